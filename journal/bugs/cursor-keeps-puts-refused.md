@@ -12,7 +12,7 @@ the index was short of room, which comes later. With no puts, the index never go
 That is the share which a scan's values may keep. Where puts would be refused anyway they stay, so a full cluster can still be backed up.
 A leader's snapshot for a catch-up gave way only when its follower next used it, which a dead one never does. It now goes at the next tick.
 
-**Cost.** On such a disk a scan, a `verify` or a catch-up begins again where puts used to wait for it. Puts may still get 507 for the few seconds of grace: 294 of 41,468
+**Cost.** On such a disk a scan or a `verify` begins again where puts used to wait for it. [A catch-up](slow-copy-is-cut-off-again-and-again.md) did too, at first. Puts may still get 507 for the few seconds of grace: 294 of 41,468
 did in the case.
 
 **Tests.** `or_if_it_is_why_puts_are_refused` in the store's `index_room.rs`, and the story `nor_does_a_leader_for_a_follower_that_died_in_its_copy`.

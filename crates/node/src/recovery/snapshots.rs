@@ -11,6 +11,7 @@ use crate::{
     task::{Fail, Served, Shared},
 };
 use bytes::Bytes;
+use oncekv_replication::Surroundings;
 use oncekv_storage::{Result, View};
 use oncekv_types::{Item, Key, LogIndex, Moment, NodeId, RangeId, ReplicaId, Span, Unique};
 use oncekv_wire::{Basis, Outline, Reply};
@@ -47,10 +48,17 @@ impl Snapshots {
         Self { cx, open: Shared::default() }
     }
 
-    /// Also drops those that keep room which is needed. Their followers ask for others, and keep what they have copied.
+    /// Also drops those that keep room which the index needs. Their followers ask for others, and keep what they have copied.
+    ///
+    /// One that only keeps puts out stays while its follower is up. The next would be listed from the first key again, so
+    /// over a slow link none would ever end.
     pub fn on_tick(&self, env: &Env) {
         let (now, cut_off) = (env.now.moment, env.store.snapshots_cut_off());
-        self.open.with(|open| open.retain(|_, snapshot| now < snapshot.expires && Some(snapshot.taken_at) >= cut_off));
+        let gives_way = |snapshot: &Snapshot| {
+            Some(snapshot.taken_at) < cut_off
+                && (env.store.index_is_short() || snapshot.reader.is_some_and(|node| !env.peers.is_up(node)))
+        };
+        self.open.with(|open| open.retain(|_, snapshot| now < snapshot.expires && !gives_way(snapshot)));
     }
 
     /// The entries after this one are what a follower will need once it has caught up.

@@ -146,6 +146,30 @@ fn nor_does_a_leader_for_a_follower_that_died_in_its_copy() {
     });
 }
 
+/// The listing takes several times as long as a scan's snapshot would be left.
+#[test]
+fn a_slow_copy_ends_though_replaced_tables_keep_puts_out() {
+    tell(shape(), |cluster| {
+        cluster.script.orders = Some(Vec::new());
+        fill(cluster, 0, 0..1000, 10);
+        let [leader, _, follower] = members(cluster, &Load::key(0));
+        cluster.swap_disk(follower, None);
+        cluster.sleep(secs(35));
+        while cluster.metrics(leader).disk.available_bytes > 0 {
+            cluster.machines[leader].media().replaced_bytes += RESERVE_BYTES / 8;
+            cluster.sleep(ms(200));
+        }
+        cluster.conditions(leader, follower).delay = ms(200)..ms(201);
+        cluster.start(follower);
+        cluster.sleep(secs(40));
+        let replicas = cluster.call(follower, Request::Replicas { node: cluster.id(follower) });
+        let Ok(Response::Replicas(replicas)) = replicas else { panic!("{replicas:?}") };
+        assert!(replicas.iter().any(|it| it.whole && it.tally.keys >= 1000), "{replicas:?}");
+        cluster.machines[leader].media().replaced_bytes = 0;
+        cluster.script = Default::default();
+    });
+}
+
 fn put_long_row(cluster: &mut Cluster, number: usize) {
     let mut write = cluster.write(&Load::key(number), Some(1));
     let Change::Put { attributes, .. } = &mut write.change else { panic!("it has a value") };
