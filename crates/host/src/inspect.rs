@@ -45,22 +45,33 @@ struct SavedPiece<'a> {
     file: &'a str,
 }
 
-/// Copies into a new folder what is left of the values whose rows the index has lost, and returns how many pieces.
-pub fn save_remnants(path: &Path, to: &Path) -> Result<u64> {
+#[derive(Default, Serialize)]
+pub struct Saved {
+    pub pieces: u64,
+    /// Of stretches whose keys are not known.
+    pub unnamed_bytes: u64,
+}
+
+/// Copies into a new folder what is left of the values whose rows the index has lost, with or without their keys.
+pub fn save_remnants(path: &Path, to: &Path) -> Result<Saved> {
     let folder = Folder::visit(path)?;
     let disk = StoppedDisk::open(path, folder.identity.disk)?;
     DirBuilder::new().mode(0o700).create(to).with_context(|| format!("cannot make {}", to.display()))?;
     let mut list = BufWriter::new(File::create_new(to.join("keys.jsonl"))?);
-    let mut pieces = 0;
+    let mut saved = Saved::default();
     oncekv_storage::read_remnants(&disk, |Remnant { key, file, offset_bytes, bytes }| -> Result<()> {
-        let name = format!("{file}-{offset_bytes}");
-        std::fs::write(to.join(&name), bytes).with_context(|| format!("cannot write to {}", to.display()))?;
-        writeln!(list, "{}", serde_json::to_string(&SavedPiece { key: &key.name(), file: &name })?)?;
-        pieces += 1;
+        let name = format!("{}{file}-{offset_bytes}", if key.is_none() { "unnamed-" } else { "" });
+        std::fs::write(to.join(&name), &bytes).with_context(|| format!("cannot write to {}", to.display()))?;
+        if let Some(key) = key {
+            writeln!(list, "{}", serde_json::to_string(&SavedPiece { key: &key.name(), file: &name })?)?;
+            saved.pieces += 1;
+        } else {
+            saved.unnamed_bytes += bytes.len() as u64;
+        }
         Ok(())
     })?;
     list.flush()?;
     // The operator may give up the originals next.
     rustix::fs::syncfs(list.get_ref())?;
-    Ok(pieces)
+    Ok(saved)
 }

@@ -2,19 +2,20 @@
 //!
 //! Such a blob can't be served, since its length and checksum are gone, but it may be the last copy of a value. Nothing
 //! tells its blocks from dead ones. So no block of a segment from before the loss is written or given back, until the
-//! node says that it has no more use for them. Meanwhile an operator can copy out those whose keys are still known.
+//! node says that it has no more use for them. Meanwhile an operator can copy them out, with their keys if those are known.
 
 use crate::{
     Result,
-    disk::{Disk, DiskError, FileId, Job},
+    disk::{BLOCK_BYTES, Disk, DiskError, FileId, FileInfo, SegmentId},
     format::{self, Table, rows::ExtentRow},
     index::{Index, View},
+    log::replay::read_what_is_left,
     model::Extent,
     read::cut,
 };
 use bytes::Bytes;
+use itertools::Itertools;
 use oncekv_types::Key;
-use std::collections::BTreeMap;
 
 const ROWS_PER_TICK: usize = 1024;
 
@@ -57,9 +58,11 @@ impl Unlisted {
     }
 }
 
-/// The bytes of one extent that a key had. They are as they were stored, padded with zeros, and unchecked.
+/// The bytes of one extent that a key had, or of a stretch that no row accounts for. They are as they were stored, padded
+/// with zeros, and unchecked.
 pub struct Remnant {
-    pub key: Key,
+    /// `None` for a stretch, which may hold any number of blobs, dead ones too.
+    pub key: Option<Key>,
     pub file: FileId,
     pub offset_bytes: u32,
     pub bytes: Bytes,
@@ -71,27 +74,41 @@ pub fn read_remnants<E: From<DiskError>>(
     mut take: impl FnMut(Remnant) -> std::result::Result<(), E>,
 ) -> std::result::Result<(), E> {
     let index = Index::new(disk.tables());
-    if index.view().checkpoint()?.kept_below.is_none() {
-        return Ok(());
-    }
-    let segments = BTreeMap::from_iter(disk.files()?.into_iter().filter_map(|info| match info.file {
-        FileId::Segment(id) => Some((id.number, id)),
-        FileId::Journal | FileId::Mark => None,
-    }));
-    for row in index.view().range(Table::Unlisted, &[], None) {
-        let (at, row) = row?;
-        let ExtentRow { len_bytes, key } = format::decode(&row)?;
-        let (number, offset_bytes) = format::split_extent_key(&at);
-        let Some(&segment) = segments.get(&number) else { continue };
-        let extent = Extent { segment, offset_bytes, len_bytes };
-        match disk.run(Job::Read(vec![extent.region()])).into_regions()?.remove(0) {
-            Ok(blocks) => {
-                let bytes = cut(&blocks, extent.blocks(), extent);
-                take(Remnant { key: Key::from_raw(key), file: FileId::Segment(segment), offset_bytes, bytes })?;
+    let kept_below = index.view().checkpoint()?.kept_below;
+    for FileInfo { file, len_bytes, .. } in disk.files()? {
+        let Some(segment) = file.segment().filter(|segment| Some(segment.number) < kept_below) else { continue };
+        let (named, live) =
+            (extents(index.view(), Table::Unlisted, segment)?, extents(index.view(), Table::Extents, segment)?);
+        let known = named.iter().chain(&live).map(|(extent, _)| *extent);
+        let unnamed = gaps(segment, known, (len_bytes / BLOCK_BYTES * BLOCK_BYTES) as u32);
+        let named = named.into_iter().map(|(extent, key)| (extent, Some(key)));
+        for (extent, key) in named.chain(unnamed.into_iter().map(|extent| (extent, None))) {
+            let Some(blocks) = read_what_is_left(disk, extent.region())? else { continue };
+            let bytes = cut(&blocks, extent.blocks(), extent);
+            if key.is_some() || bytes.iter().any(|&byte| byte != 0) {
+                take(Remnant { key, file, offset_bytes: extent.offset_bytes, bytes })?;
             }
-            Err(DiskError::Unreadable(_)) => {}
-            Err(error) => return Err(error.into()),
         }
     }
     Ok(())
+}
+
+fn extents(view: &View, table: Table, segment: SegmentId) -> Result<Vec<(Extent, Key)>> {
+    let (start, end) = (format::extent_key(segment, 0), format::extent_key(segment, u32::MAX));
+    let decode = |(at, row): (Bytes, Bytes)| {
+        let ExtentRow { len_bytes, key } = format::decode(&row)?;
+        Ok((Extent { segment, offset_bytes: format::split_extent_key(&at).1, len_bytes }, Key::from_raw(key)))
+    };
+    view.range(table, &start, Some(&end)).map(|row| decode(row?)).collect()
+}
+
+/// What lies between the extents, which may overlap.
+fn gaps(segment: SegmentId, extents: impl Iterator<Item = Extent>, len_bytes: u32) -> Vec<Extent> {
+    let (mut gaps, mut at) = (Vec::new(), 0);
+    let spans = extents.map(|extent| (extent.offset_bytes.min(len_bytes), extent.end_bytes()));
+    for (start, end) in spans.sorted().chain([(len_bytes, len_bytes)]) {
+        gaps.extend((at < start).then(|| Extent::between(segment, at, start)));
+        at = at.max(end);
+    }
+    gaps
 }

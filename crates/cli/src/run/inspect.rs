@@ -17,9 +17,13 @@ pub struct Options {
 impl Options {
     pub fn run(self, json: bool) -> Result<()> {
         if let Some(to) = &self.save_lost {
-            let pieces = oncekv_host::save_remnants(&self.dir, to)?;
-            let text = format!("Saved {}; keys.jsonl names their keys", counted(pieces, "piece"));
-            return say(if json { serde_json::json!({ "pieces": pieces }).to_string() } else { text });
+            let saved = oncekv_host::save_remnants(&self.dir, to)?;
+            let mut text = format!("Saved {}; keys.jsonl names their keys", counted(saved.pieces, "piece"));
+            if saved.unnamed_bytes > 0 {
+                let size = bytes(saved.unnamed_bytes);
+                text += &format!("\nThe files unnamed-* have {size} more, whose keys are lost or were deleted");
+            }
+            return say(if json { serde_json::to_string(&saved)? } else { text });
         }
         let bar = progress("{spinner} checked {decimal_bytes}, at {decimal_bytes_per_sec}");
         let report = oncekv_host::inspect(&self.dir, |checked| bar.set_position(checked))?;

@@ -123,7 +123,7 @@ pub fn find_batches(disk: &dyn Disk, last: &Checkpoint, files: &[FileInfo]) -> R
 }
 
 /// A block that can't be read comes as zeros, so that it costs no header but its own. `None` if that goes for all.
-fn read_what_is_left(disk: &dyn Disk, region: Region) -> Result<Option<Bytes>> {
+pub fn read_what_is_left(disk: &dyn Disk, region: Region) -> Result<Option<Bytes>> {
     if region.len_bytes == 0 {
         return Ok(Some(Bytes::new()));
     }

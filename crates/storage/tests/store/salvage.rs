@@ -8,6 +8,7 @@ use oncekv_storage::{
     read_remnants,
 };
 use oncekv_types::Span;
+use std::collections::HashSet;
 
 const KEYS: usize = 400;
 
@@ -61,7 +62,7 @@ fn a_blob_whose_item_is_lost_is_not_written_over_until_it_is_given_up() {
     let remnants = |rig: &Rig| {
         let mut keys = Vec::new();
         read_remnants(&*rig.disk, |remnant| {
-            keys.push(remnant.key);
+            keys.extend(remnant.key);
             Ok::<_, DiskError>(())
         })
         .unwrap();
@@ -86,6 +87,35 @@ fn a_blob_whose_item_is_lost_is_not_written_over_until_it_is_given_up() {
     rig.checkpoint();
     rig.reopen().unwrap();
     assert!(!rig.store.keeps_unlisted() && remnants(&rig).is_empty());
+}
+
+#[test]
+fn it_can_be_copied_out_though_the_list_of_extents_is_lost_too() {
+    let mut rig = Rig::new(Settings::new(24 * MIB));
+    (0..KEYS).step_by(20).for_each(|first| assert!(rig.put(first..first + 20, 9000)));
+    rig.checkpoint();
+    let values = rig.read(Vec::from_iter((0..KEYS).map(|number| rig.record(&key(number)).locate(&key(number)))));
+    let lost = [LostSpan { start: row(0), end: row(KEYS / 2) }, LostSpan { start: "x".into(), end: "y".into() }];
+    for span in lost {
+        let rows = rig.disk.image().rows.0.clone();
+        rig.disk.image().rows.0 =
+            rows.into_iter().filter(|(row, _)| !(&span.start..&span.end).contains(&row)).collect();
+        rig.disk.image().rows.0.insert(span.key(), Bytes::new());
+    }
+    rig.reopen().unwrap();
+
+    let mut stretches = Vec::new();
+    read_remnants(&*rig.disk, |remnant| {
+        assert_eq!(remnant.key, None);
+        stretches.extend_from_slice(&remnant.bytes);
+        Ok::<_, DiskError>(())
+    })
+    .unwrap();
+    let parts = HashSet::<_>::from_iter(stretches.windows(16));
+    for (number, value) in values.into_iter().flatten().enumerate() {
+        let is_saved = [0, 8984].map(|at| parts.contains(&value.bytes()[at..][..16]));
+        assert_eq!(is_saved, [number < KEYS / 2; 2], "value {number}");
+    }
 }
 
 #[test]
