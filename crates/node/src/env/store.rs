@@ -68,6 +68,10 @@ impl StoreHandle {
         self.0.room(bytes)
     }
 
+    pub fn set_index_copied(&mut self, is_copied: bool) {
+        self.0.set_index_copied(is_copied);
+    }
+
     pub fn allows_step(&mut self, rows: usize) -> bool {
         self.0.allows_step(rows)
     }

@@ -52,13 +52,14 @@ impl Snapshots {
     ///
     /// One that only keeps puts out stays while its follower is up. The next would be listed from the first key again, so
     /// over a slow link none would ever end.
-    pub fn on_tick(&self, env: &Env) {
+    pub fn on_tick(&self, env: &mut Env) {
         let (now, cut_off) = (env.now.moment, env.store.snapshots_cut_off());
         let gives_way = |snapshot: &Snapshot| {
             Some(snapshot.taken_at) < cut_off
                 && (env.store.index_is_short() || snapshot.reader.is_some_and(|node| !env.peers.is_up(node)))
         };
         self.open.with(|open| open.retain(|_, snapshot| now < snapshot.expires && !gives_way(snapshot)));
+        env.store.set_index_copied(self.open.with(|open| open.values().any(|snapshot| snapshot.reader.is_some())));
     }
 
     /// The entries after this one are what a follower will need once it has caught up.

@@ -91,6 +91,7 @@ struct Relief {
 /// Counts of changed bytes are values of [`Figures::changed_bytes_total`].
 #[derive(Default)]
 pub struct Squeeze {
+    pub is_index_copied: bool,
     short_since: Option<Moment>,
     changed_bytes_when_roomy: u64,
     relief: Option<Relief>,

@@ -24,7 +24,7 @@ impl Store {
     pub(super) fn keep_index_in_its_room(&mut self) {
         let figures = self.index_figures();
         self.disk.limit_index_tables(figures.reserve_bytes as u64 / TABLES_IN_RESERVE, figures.most_replaced_bytes());
-        self.disk.set_index_cramped(figures.is_cramped());
+        self.disk.set_index_cramped(figures.is_cramped() && !self.cleanup.squeeze.is_index_copied);
         self.cleanup.squeeze.tick(self.now, figures, &mut self.checkpoints, &mut self.jobs);
         self.cleanup.squeeze.limit_snapshots(self.now, figures, &mut self.garbage);
     }
@@ -74,6 +74,11 @@ impl Store {
     pub fn allows_trickle(&mut self, bytes: u64) -> bool {
         let figures = self.index_figures();
         self.cleanup.squeeze.allows_trickle(figures, bytes)
+    }
+
+    /// Whether a peer is copying from a snapshot. An early merge would then free nothing, and take as much room again.
+    pub fn set_index_copied(&mut self, is_copied: bool) {
+        self.cleanup.squeeze.is_index_copied = is_copied;
     }
 
     /// A clone of the [`crate::View`] from before this must be dropped, as it keeps room that the index or puts need.

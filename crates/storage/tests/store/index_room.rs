@@ -97,4 +97,10 @@ fn the_index_hears_that_it_is_cramped_while_puts_still_have_room() {
         }
     }
     assert!(rig.store.spare_bytes() < CAPACITY_BYTES / 4);
+
+    for is_copied in [true, false] {
+        rig.store.set_index_copied(is_copied);
+        rig.tick();
+        assert_eq!(rig.disk.image().is_index_cramped, !is_copied);
+    }
 }
