@@ -1,4 +1,4 @@
-# The backup of a rescued folder saved the real cluster instead
+# The backup of a rescued folder saved the real cluster instead (open)
 
 **Found by** following a lead from a later check of the operator's tools.
 
@@ -7,10 +7,9 @@ It had the real cluster's 100 keys, and none of the three that only the copy had
 
 **The cause.** The command followed routes. Both sides have one cluster id and one node name, so nothing told it that it had changed sides.
 
-**The fix.** An archive is read through the first endpoint while that works. And the manual's rescue now has the folder advertise a loopback address, and the commands cut off with it.
+**A fix that was undone.** Reading an archive through the first endpoint. A later check of it found that a backup behind a proxy that limits an answer's duration, as the manual advises,
+then failed all ten attempts. That takes only plain use, where this bug takes a rescue and a stale setting. It had also left backups in parts as they were.
 
-**The cost.** An archive of a prefix that lies on other nodes takes one more hop. One of a whole cluster went through one node already.
+**What is left.** The manual's rescue has the commands cut off with the folder, so no route leads anywhere else. To tell the two sides apart, answers would have to name the node's folder.
 
-**What is left.** A backup in parts follows routes by design, and so does an archive once its endpoint has failed. To tell the two sides apart, answers would have to name the node's folder.
-
-**Tests.** `an_archive_is_read_through_the_node_that_was_named` in `crates/cli/tests/cluster/backup_faults.rs`. `so_are_the_parts_of_a_backup_of_one_node` is expected to fail.
+**Tests.** `an_archive_is_read_through_the_node_that_was_named` and `so_are_the_parts_of_a_backup_of_one_node`, in `crates/cli/tests/cluster/backup_faults.rs`, are expected to fail.

@@ -94,8 +94,7 @@ impl Options {
         let (id, since) = (format!("{:032x}", rand::random::<u128>()), before.map(|header| header.id.clone()));
         let header = Header { format: FORMAT, id, since, prefix: self.prefix.clone(), registries: None };
         wait(client.load_routes(&self.prefix))?;
-        let endpoint = cluster.endpoints()[0].trim_end_matches('/').into();
-        Ok(Job { client: client.clone(), endpoint, header, earlier, began: SystemTime::now(), meter: Meter::new() })
+        Ok(Job { client: client.clone(), header, earlier, began: SystemTime::now(), meter: Meter::new() })
     }
 
     fn fill_stream(&self, cluster: &Cluster, out: File) -> Result<Summary> {

@@ -30,8 +30,6 @@ const RUNS_AT_ONCE: usize = 8;
 /// What is the same for all the archives of a backup.
 pub struct Job {
     pub client: Client,
-    /// The URL that the operator named first.
-    pub endpoint: String,
     pub header: Header,
     pub earlier: Option<Backup>,
     /// The time of the archives' own files. Two attempts that find the same keys write the same bytes, up to the summary.
@@ -51,12 +49,10 @@ impl Job {
     }
 
     /// As one archive. Each attempt reads the buckets and access keys, so they are of its own time.
-    ///
-    /// It is read through the endpoint while that works. The routes of a written-off folder may lead to its successor.
     pub fn save_all(&self, out: &mut dyn Write) -> Result<Summary> {
         let from = now();
         let header = Header { registries: self.registries()?, ..self.header.clone() };
-        Ok(self.save(&header, from, &Span::default(), &self.endpoint, out)?.0.summary)
+        Ok(self.save(&header, from, &Span::default(), "", out)?.0.summary)
     }
 
     /// Reads through the node with that URL, if there is one. Also gives the archive's listing.
