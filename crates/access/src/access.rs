@@ -4,7 +4,13 @@ use crate::{Credentials, Grant, Registry, Role, Secret, browser, holder::Holder}
 use http::{HeaderMap, header};
 use oncekv_types::{MAX_KEY_BYTES, NameHash, Service};
 use serde::{Deserialize, Serialize};
-use std::{sync::Arc, time::SystemTime};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::SystemTime,
+};
 
 pub const MAX_ACCESS_KEYS: usize = 1000;
 const MAX_NAME_BYTES: usize = 128;
@@ -172,15 +178,19 @@ impl Access {
         if id == self.first.id {
             return Err(AccessError::Invalid("this key comes from a file; replace that on each node, and restart it"));
         }
-        let remove = |keys: &mut crate::Records<Record>| keys.remove(id).map(drop).ok_or(AccessError::NoSuchKey);
-        let removed = self.keys.change(&*caller.guard(&self.service), remove).await;
+        // The table is written even if it lacks the key. A node may have a copy with it, from changes that `recover` undid.
+        let was_there = AtomicBool::new(false);
+        let remove = |keys: &mut crate::Records<Record>| {
+            was_there.store(keys.remove(id).is_some(), Relaxed);
+            Ok::<_, AccessError>(())
+        };
+        self.keys.change(&*caller.guard(&self.service), remove).await?;
+        let removed = was_there.into_inner().then_some(()).ok_or(AccessError::NoSuchKey);
         if removed.is_ok() {
             tracing::info!(id, "access key revoked");
         }
-        if matches!(removed, Ok(()) | Err(AccessError::NoSuchKey)) {
-            self.keys.settle().await?;
-            crate::barrier::pass_all_ranges(&*self.service).await?;
-        }
+        self.keys.settle().await?;
+        crate::barrier::pass_all_ranges(&*self.service).await?;
         removed
     }
 

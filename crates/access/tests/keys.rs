@@ -92,13 +92,25 @@ async fn a_node_that_missed_a_revocation_never_honours_the_key() {
 
 #[tokio::test(start_paused = true)]
 async fn nor_does_its_copy_spread_if_a_recovery_has_undone_its_last_changes() {
+    revoke_after_a_recovery(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_if_it_has_undone_the_key_itself() {
+    revoke_after_a_recovery(true).await;
+}
+
+async fn revoke_after_a_recovery(undoes_the_key: bool) {
     let cluster = Cluster::start().await;
-    let (revoked, kept) = (cluster.key(Role::Admin, "").await, cluster.key(Role::ReadWrite, "").await);
+    let (mut revoked, kept) = (cluster.key(Role::Admin, "").await, cluster.key(Role::ReadWrite, "").await);
     let key = Key::new(Space::System, "access-keys");
     let found = cluster.store.call(Request::Get { key: key.clone(), value: true }).await;
     let Ok(Response::Found { item, value: Some(value) }) = found else { panic!("{found:?}") };
     for _ in 0..20 {
         cluster.key(Role::ReadOnly, "").await;
+    }
+    if undoes_the_key {
+        revoked = cluster.key(Role::Admin, "").await;
     }
     sleep(2 * REFRESH_INTERVAL).await;
     cluster.nodes[2].set_cut_off(true);
@@ -106,7 +118,8 @@ async fn nor_does_its_copy_spread_if_a_recovery_has_undone_its_last_changes() {
     let set_back = Write { key, change, condition: Condition::default(), idempotency_key: None, permit: None };
     cluster.store.call(Request::Write(set_back)).await.unwrap();
     sleep(2 * REFRESH_INTERVAL).await;
-    cluster.a.revoke_key(&cluster.admin, &revoked.id).await.unwrap();
+    let answer = cluster.a.revoke_key(&cluster.admin, &revoked.id).await;
+    assert_eq!(answer.err(), undoes_the_key.then_some(AccessError::NoSuchKey));
 
     cluster.store.fail_span(Span::prefix(Key::new(Space::System, "")), Error::Unavailable);
     cluster.nodes[2].set_cut_off(false);
