@@ -9,10 +9,11 @@ repeated them elsewhere, and others changed the keys. When the crowd left, the f
 
 **The fix.** Once accepting has failed, and the backlog has not been empty for 10 s, connections are closed unread until it is. And the limit on files bounds the setting too.
 
-**A fix that fell short.** Connections got half of a low limit. A later check of this fix still used up 1,024 handles, with temporary files and the lobby. Connections now get a third, and the lobby an eighth.
-A backlog takes minutes to pass through so small a lobby, so there a full one counts as a failure to accept.
+**A fix that fell short.** Connections got half of a low limit. A later check of this fix still used up 1,024 handles, with temporary files and the lobby. Connections now get a third, and the lobby a quarter.
 
-**What was rejected.** The same for any backlog that is never empty for 10 s: a steady stream of short connections would then be refused. A wait for a place in the lobby is bounded by the backlog's length.
+**A fix that was undone.** Counting a small lobby that is full as a failure to accept. Half of a crowd's requests were then reset, where they had got 429. See [the lobby](crowd-waits-in-turn.md).
+
+**What was rejected.** The same for any backlog that is never empty for 10 s: a steady stream of short connections would then be refused.
 
 **The cost.** A client that connects just as such a shortage ends may have to connect again.
 

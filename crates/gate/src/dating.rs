@@ -111,11 +111,6 @@ impl DatingListener {
         Self { listener, back_at: gate.back_at.subscribe(), emptied_after: Moment::default(), failed_at: None }
     }
 
-    /// There is no file handle for the next connection.
-    pub fn note_shortage(&mut self) {
-        self.failed_at.get_or_insert_with(Instant::now);
-    }
-
     /// The next connection, and a time before it was made.
     pub async fn accept(&mut self) -> io::Result<(TcpStream, Moment)> {
         loop {
@@ -128,7 +123,7 @@ impl DatingListener {
                 accepted = self.listener.accept() => accepted,
                 Ok(()) = self.back_at.changed() => continue,
             };
-            let (socket, _) = accepted.inspect_err(|_| self.note_shortage())?;
+            let (socket, _) = accepted.inspect_err(|_| _ = self.failed_at.get_or_insert_with(Instant::now))?;
             if self.failed_at.is_none_or(|at| at.elapsed() < LONGEST_WAIT) {
                 return Ok((socket, self.emptied_after));
             }

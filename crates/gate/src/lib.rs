@@ -93,8 +93,7 @@ pub struct Gate {
     /// Places for connections that keep their buffers between requests.
     warm: Semaphore,
     lobby: Arc<Semaphore>,
-    /// Then the lobby is smaller, and the kernel's backlog may take minutes to pass through it.
-    is_short_of_files: bool,
+    lobby_size: usize,
     turned_away: AtomicU64,
     draining: CancellationToken,
     tasks: TaskTracker,
@@ -109,7 +108,7 @@ impl Gate {
         let draining = CancellationToken::new();
         // Whatever the limits say, connections and their temporary files must leave the node the handles that it needs.
         let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
-        let (most_seats, lobby) = (files.saturating_sub(OWN_FILES).max(files / 3), LOBBY.min(files / 8));
+        let (most_seats, lobby_size) = (files.saturating_sub(OWN_FILES).max(files / 3), LOBBY.min(files / 4));
         Arc::new(Self {
             limits,
             budget: Budget::new(limits.memory_bytes, draining.clone()),
@@ -117,8 +116,8 @@ impl Gate {
             sending: Sending::default(),
             seats: Seats::new(limits.connections.min(most_seats)),
             warm: Semaphore::new(connection::WARM_CONNECTIONS),
-            lobby: Arc::new(Semaphore::new(lobby)),
-            is_short_of_files: lobby < LOBBY,
+            lobby: Arc::new(Semaphore::new(lobby_size)),
+            lobby_size,
             turned_away: AtomicU64::new(0),
             draining,
             tasks: TaskTracker::new(),

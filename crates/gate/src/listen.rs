@@ -48,9 +48,6 @@ impl Gate {
         let mut listener = DatingListener::new(listener, self);
         self.tasks.spawn(async move {
             loop {
-                if gate.is_short_of_files && gate.lobby.available_permits() == 0 {
-                    listener.note_shortage();
-                }
                 let in_lobby = gate.lobby.clone().acquire_owned().await.expect("it is never closed");
                 // Connections that the kernel has already accepted are served, also when stopping.
                 let accepted = tokio::select! {
@@ -84,7 +81,9 @@ impl Gate {
         B: Body<Error: Into<Box<dyn Error + Send + Sync>>> + 'static,
     {
         let link = Arc::new(Link::default());
-        let seat = self.seats.open(&link).await;
+        // Were all to wait in vain, the kernel's backlog would take many such waits to pass through the lobby.
+        let is_hopeless = self.lobby.available_permits() < self.lobby_size / 2 && self.seats.has_just_run_out();
+        let seat = if is_hopeless { None } else { self.seats.open(&link).await };
         let _until_refused = seat.is_none().then_some(in_lobby);
         let attend = pin!(self.attend(socket, tls, handler, &link, seat.is_some()));
         link.hang_up.run_until_cancelled(attend).await;

@@ -43,6 +43,8 @@ pub(crate) struct Seats {
 struct State {
     links: HashMap<u64, Arc<Link>>,
     last_number: u64,
+    /// When a connection last waited in vain to be open.
+    ran_out_at: Option<Instant>,
     /// These are by `Kind`.
     waiting: [usize; 2],
     last_look: [Option<Instant>; 2],
@@ -90,9 +92,16 @@ impl Seats {
         self.busy.available_permits() > 0
     }
 
+    pub fn has_just_run_out(&self) -> bool {
+        self.open.available_permits() == 0 && self.state().ran_out_at.is_some_and(|at| at.elapsed() < PATIENCE)
+    }
+
     /// `None` if all stay taken by connections that are in use.
     pub async fn open(&self, link: &Arc<Link>) -> Option<Seat<'_>> {
-        let _permit = self.take(&self.open, Kind::Open, link).await?;
+        let Some(_permit) = self.take(&self.open, Kind::Open, link).await else {
+            self.state().ran_out_at = Some(Instant::now());
+            return None;
+        };
         link.begin_idle();
         let mut state = self.state();
         state.last_number += 1;

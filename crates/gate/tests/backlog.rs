@@ -51,9 +51,11 @@ async fn a_request_that_waited_for_a_file_handle_is_run_soon_or_never() {
     setrlimit(Resource::Nofile, Rlimit { current: Some(200), ..limit }).unwrap();
     let gate = Gate::new(Limits::default(), env!("CARGO_TARGET_TMPDIR").into());
     setrlimit(Resource::Nofile, limit).unwrap();
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let listener = socket.listen(1024).unwrap();
     let address = listener.local_addr().unwrap();
-    let clients = [(); 120].map(|()| {
+    let clients = [(); 600].map(|()| {
         let mut client = std::net::TcpStream::connect(address).unwrap();
         client.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
         client
@@ -62,5 +64,16 @@ async fn a_request_that_waited_for_a_file_handle_is_run_soon_or_never() {
     let before = open_files();
     gate.listen(listener, None, |_| std::future::pending::<http::Response<Full<&[u8]>>>());
     time::sleep(Duration::from_millis(300)).await;
-    assert!(open_files().saturating_sub(before) <= 100, "of {}", clients.len());
+    assert!(open_files().saturating_sub(before) <= 120);
+
+    // The last of them does not wait for all the others to wait in turn, which would take over 30 s.
+    let refusals = async {
+        for client in clients.into_iter().skip(gate.open_connections()) {
+            client.set_nonblocking(true).unwrap();
+            let mut answer = [0; 12];
+            TcpStream::from_std(client).unwrap().read_exact(&mut answer).await.unwrap();
+            assert_eq!(&answer, b"HTTP/1.1 429");
+        }
+    };
+    time::timeout(Duration::from_secs(20), refusals).await.unwrap();
 }
