@@ -114,6 +114,9 @@ impl Options {
         if !cluster.json {
             say("Next: `oncekv status`. If some keys are still unavailable, preview `oncekv recover` again")?;
             say("Next: start the lost nodes with empty folders, or add new ones; then `oncekv verify`")?;
+            say(
+                "But if this node's folder was once written off, read its log first: it may now be set apart from all peers",
+            )?;
         }
         Ok(())
     }
