@@ -12,4 +12,5 @@ the predecessor was let in as an old disk, and caught up.
 **Why it is left.** Going by rank there lost acknowledged puts when a clock was wrong. Here, writes are at risk only if two predecessors return at once,
 which is the known issue of two old disks.
 
-**Test.** `a_successor_keeps_its_name_though_the_upgrade_was_finished_with_its_predecessor`, which is expected to fail.
+**Tests.** Two are expected to fail. `nor_one_that_was_down_while_it_returned_and_ended_that_upgrade` passed before that rule, which had wrongly replaced it with a weaker one.
+`a_successor_keeps_its_name_though_the_upgrade_was_finished_with_its_predecessor` is for a successor that has since linked.

@@ -119,6 +119,15 @@ mod tests {
         }
     }
 
+    /// Every clock is right, but the two look just like a member and a predecessor whose rank is too high.
+    #[test]
+    #[should_panic(expected = "ousts")]
+    fn nor_one_that_was_down_while_it_returned_and_ended_that_upgrade() {
+        for earlier in [UNRANKED, 10] {
+            assert_stays(&folder(30, OLD, &[]), &at_work(folder(earlier, OLD, &[(FINISHING, 20), (NEW, 40)])));
+        }
+    }
+
     #[test]
     fn nor_one_that_was_down_while_it_returned_and_ended_that_upgrade_once_that_has_linked() {
         for earlier in [UNRANKED, 10] {
@@ -159,11 +168,11 @@ mod tests {
         assert_stays(&folder(15, OLD, &[(FINISHING, 40), (NEW, 40)]), &at_work(folder(30, OLD, &[(NEW, 50)])));
     }
 
-    /// Every clock is right, but the two look just like a member and a predecessor whose rank is too high.
+    /// The predecessor is confirmed only after the successor has joined, so a link doesn't help that.
     #[test]
     #[should_panic(expected = "ousts")]
     fn a_successor_keeps_its_name_though_the_upgrade_was_finished_with_its_predecessor() {
-        assert_stays(&folder(30, OLD, &[]), &at_work(folder(10, OLD, &[(FINISHING, 40), (NEW, 40)])));
+        assert_stays(&folder(30, OLD, &[(NEW, 50)]), &at_work(folder(10, OLD, &[(FINISHING, 40), (NEW, 40)])));
     }
 
     #[test]
