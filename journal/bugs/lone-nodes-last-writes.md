@@ -11,7 +11,11 @@ acknowledged is a gap, and the range refuses service until `recover`. The mark's
 
 We had rejected a second sync as doubling every put's wait. But only a sole voter needs it: with two, the other has the entry.
 
-**What stays.** Damage to the journal's end and to both marks; or to the last 0.6 s on two nodes at once, which is beyond the fault model. A node whose start found no room for the
+**What stays.** Damage to the last entry and to the newer mark, as a later check of this fix showed. What is left then is what a power cut during that write could
+have left. Writing both blocks would only move the gap to damage of both, for a third sync or a mark that can tear whole. `the_loss_of_the_last_header_shows_though_its_mark_is_lost_too`
+is expected to fail. That check also emptied the file under a running node on a full file system, and deletes then waited for room, as they would for a journal.
+
+Also damage to the last 0.6 s on two nodes at once, which is beyond the fault model. A node whose start found no room for the
 file has no marks until its next start.
 
 **Cost.** None for a range with several voters. These are for a single node, in two runs of a debug build on a loaded machine, so only the bytes are exact:
