@@ -196,7 +196,7 @@ pub fn propose_splits(replicas: &mut Replicas, env: &mut Env, range: RangeId, cu
     // A member that is stopping may reboot before it hears of the split, and would then doubt the new range. So would
     // one that has parked beside a stalled disk, and is away.
     let is_stopping = |node| env.peers.vitals(node).is_some_and(|vitals| vitals.stopping);
-    if replica.range().nodes().any(is_stopping) || !replica.range().has_quorum(|node| env.peers.is_able(node)) {
+    if replica.range().nodes().any(is_stopping) || !replica.majority_takes_entries(&env.peers) {
         return;
     }
     if receipts::affordable_copies(env.store.view(), &replica.range().span.start) < cuts.len() {

@@ -1,9 +1,10 @@
 //! Loads that grow the index, on disks that have no room for that.
 
-use crate::{fill, index_loss::items, members, tell, version};
+use crate::{fill, index_loss::items, members, route, tell, version};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_types::{
-    Answer, Change, DeleteSpan, Error, Key, Limit, PageSize, Request, Response, Scan, Space, Span, Version, Write,
+    Answer, Change, DeleteSpan, Error, Key, Limit, Order, PageSize, Request, Response, Scan, Space, Span, Version,
+    Write,
 };
 use oncekv_wire::{Message, Op};
 use std::time::Duration;
@@ -352,6 +353,29 @@ fn nor_is_a_prefix_delete_proposed_beside_it() {
         cluster.sleep(secs(20));
         assert_eq!(version(cluster.get(whole, "a0")), written[0]);
     });
+}
+
+/// After a restart of its leader, a split that waits in the log would block every read of the range.
+#[test]
+fn nor_is_a_split() {
+    for dies in [0, 1] {
+        tell(splits_by_size(), |cluster| {
+            let (whole, written) = partial_copy_beside_a_dead_node(cluster, dies);
+            let range = route(cluster, &Key::new(Space::User, "a0")).range;
+            cluster.script.orders =
+                Some(vec![Order::Split { range: range.id, generation: range.generation, parts: None }]);
+            for _ in 0..240 {
+                version(cluster.get(whole, &format!("a{}", cluster.now.as_micros() % 24)));
+                cluster.sleep(ms(40));
+            }
+            cluster.kill(whole);
+            cluster.start(whole);
+            cluster.sleep(secs(10));
+            assert_eq!(version(cluster.get(whole, "a0")), written[0]);
+            cluster.script = Default::default();
+            give_room(cluster, 2);
+        });
+    }
 }
 
 /// A known issue. Only the one whole replica could store it.

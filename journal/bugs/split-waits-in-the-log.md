@@ -1,0 +1,17 @@
+# Reads led to a split that could not commit, and a restart then stopped them
+
+**Found by** a later check of the fixes to the core. It is a sibling of [the prefix delete that waited in the log](prefix-delete-waits-in-the-log.md).
+
+**How it showed.** One node was dead, and another had no room to catch up. Gets made a range busy, and its leader proposed a split. Once that leader had restarted,
+up to 69 of 140 keys got 503 until the dead node was back.
+
+**Cause.** A split asked only for a majority of working disks. A leader that inherits one can't tell whether it has committed, so it serves none of the range's keys.
+
+**Fix.** A split needs a majority that takes entries, as a delete does.
+
+**Rejected.** One check for every proposal. It would also hold up changes of members, and we had no time to show that no repair needs those. So a change of members, or a
+merge, that is proposed in this state can still block the range's reads after a restart.
+
+**Cost.** None.
+
+**Test.** `nor_is_a_split` in the stories' `index_room.rs`.
