@@ -202,44 +202,47 @@ A run covers 25 simulated seconds on average, and 14 threads of a busy 32-core m
 
 ## Planted bugs
 
-Each bug's first failing seed is of commit `fd8cc3f`, on which `plant` caught all 34.
+All 36 were caught before release 0.4.0. The seeds are of the commits around `c213a9a`, as the run took some time.
+`recover-drops-a-key` first had to be mended: a new check in `recover` had made it harmless. `false alarm` is a node that stops because it has met two histories.
 
 | Bug | First failing seed | Caught by |
 |---|---|---|
-| `acknowledge-before-sync` | 111 | `LostWrite` |
-| `read-without-quorum` | 2 | `StaleRead` |
-| `move-pointer-blindly` | 1 | `not healthy` |
-| `free-a-shared-block` | 1 | An assertion |
+| `acknowledge-before-sync` | 169 | `false alarm` |
+| `read-without-quorum` | 2 | `false alarm` |
+| `move-pointer-blindly` | 0 | `not verified` |
+| `free-a-shared-block` | 3 | An assertion |
 | `free-before-checkpoint` | 0 | `audit` |
-| `checkpoint-forgets-annex` | 42 | `StaleRead` |
-| `header-in-an-unnamed-annex` | 2 | `StaleRead` |
-| `trust-a-torn-batch` | 23 | `own damage` |
-| `vote-from-old-disk` | 49 | `StaleRead` |
-| `no-fence` | 2 | `not verified` |
-| `revive-given-up-range` | 52 | `AppliedTwice` |
-| `take-silence-for-permission` | 52 | `StaleRead` |
-| `read-past-the-fence` | 61 | `StaleRead` |
-| `scan-at-different-moments` | 163 | `LostWrite` |
-| `scan-under-deposed-leader` | 202 | `LostWrite` |
-| `free-the-base` | 5 | `not verified` |
-| `apply-delta-without-base` | 5 | `not healthy` |
-| `apply-edit-to-any-version` | 24 | `NotLinearizable` |
-| `round-forgets-an-edit` | 3 | `NotLinearizable` |
-| `ship-no-base` | 4 | `not healthy` |
+| `checkpoint-forgets-annex` | 478 | `not healthy` |
+| `header-in-an-unnamed-annex` | 2 | `not verified` |
+| `trust-a-torn-batch` | 18 | `own damage` |
+| `vote-from-old-disk` | 10 | `false alarm` |
+| `no-fence` | 2 | `false alarm` |
+| `empty-without-gap` | 52 | `StaleRead` |
+| `trust-a-sole-voter` | 138 | `false alarm` |
+| `revive-given-up-range` | 317 | `false alarm` |
+| `take-silence-for-permission` | 817 | `false alarm` |
+| `read-past-the-fence` | 896 | `LostWrite` |
+| `scan-at-different-moments` | 22 | `ScanNotOnePoint` |
+| `scan-under-deposed-leader` | 154 | `StaleRead` |
+| `free-the-base` | 0 | `not healthy` |
+| `apply-delta-without-base` | 448 | `not healthy` |
+| `apply-edit-to-any-version` | 14 | `NotLinearizable` |
+| `round-forgets-an-edit` | 4 | `NotLinearizable` |
+| `ship-no-base` | 0 | `not verified` |
 | `delta-before-its-base-has-spread` | 15 | `no service` |
 | `merge-by-the-clock` | 121 | `StaleRead` |
 | `recover-drops-a-key` | 121 | `LostWrite` |
-| `verify-only-values` | 36 | `not healthy` |
-| `verify-without-checkpoint` | 1 | `not healthy` |
-| `trust-open-handles` | 376 | `not healthy` |
-| `verify-cached-index` | 883 | `not healthy` |
-| `trust-salvaged-keys` | 9 | `StaleRead` |
-| `overlook-a-changed-key` | 3 | `not healthy` |
-| `take-a-change-from-before-a-pause` | 255 | `AppliedTwice` |
-| `propose-an-expired-change` | 538 | `AppliedTwice` |
-| `overlook-small-leaps` | 538 | `AppliedTwice` |
-| `call-a-late-deletion-unapplied` | 526 | `LostWrite` |
-| `flush-past-a-guard` | 144 | `late write` |
+| `verify-only-values` | 27 | `not healthy` |
+| `verify-without-checkpoint` | 38 | `not healthy` |
+| `trust-open-handles` | 75 | `not healthy` |
+| `verify-cached-index` | 27 | `not healthy` |
+| `trust-salvaged-keys` | 34 | `replicas differ` |
+| `overlook-a-changed-key` | 1 | `StaleRead` |
+| `take-a-change-from-before-a-pause` | 371 | `AppliedTwice` |
+| `propose-an-expired-change` | 300 | `NotLinearizable` |
+| `overlook-small-leaps` | 1164 | `AppliedTwice` |
+| `call-a-late-deletion-unapplied` | 383 | `LostWrite` |
+| `flush-past-a-guard` | 27 | `late write` |
 
 ## An excuse that never ended
 
