@@ -89,9 +89,19 @@ impl Router {
                 other => return Ok((node, other?)),
             }
         }
+        self.call_leader(key, deadline, || Ok(op.clone())).await
+    }
+
+    /// The same, with a call that is made anew for each try, once its leader is up.
+    pub async fn call_leader(
+        &self,
+        key: &Key,
+        deadline: Moment,
+        op: impl Fn() -> Served<Op>,
+    ) -> Served<(NodeId, Reply)> {
         loop {
             let lead = self.find_leader(key, deadline).await?;
-            match self.cx.call(lead.node, op.clone(), deadline + (ANSWER_WITHIN - FIND_WITHIN)).await {
+            match self.cx.call(lead.node, op()?, deadline + (ANSWER_WITHIN - FIND_WITHIN)).await {
                 Err(Fail::Lost | Fail::Refused(Refusal::Elsewhere(_))) => {
                     self.await_other_route(key, lead, deadline).await?;
                 }

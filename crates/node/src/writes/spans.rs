@@ -11,7 +11,7 @@ use crate::{
     env::{Env, Taken},
     reads,
     replicas::{Fate, Replicas, lost_receipts, receipts, repeats},
-    routing::{Router, Who, response},
+    routing::{Router, response},
     task::{FIND_WITHIN, Fail, Served},
 };
 use futures_channel::oneshot::Receiver;
@@ -34,9 +34,11 @@ const ROOM_WITHIN: Duration = Duration::from_secs(2);
 pub async fn forward(cx: &Cx, router: &Router, delete: DeleteSpan, taken: Taken) -> Served<Response> {
     let (start, deadline) = (delete.span.start.clone(), cx.now() + FIND_WITHIN);
     router.find_leader(&start, deadline).await?;
-    let expiry = cx.env(|env| env.clock.expiry_of(taken)).ok_or(Error::Unavailable)?;
-    let op = Op::Client(Request::DeleteSpan(DeleteSpan { expiry: Some(expiry), ..delete }));
-    match router.call(&start, Who::Leader, deadline, op).await {
+    let expiry = || cx.env(|env| env.clock.expiry_of(taken)).ok_or(Error::Unavailable);
+    expiry()?;
+    // The node may be away between two tries.
+    let op = || Ok(Op::Client(Request::DeleteSpan(DeleteSpan { expiry: Some(expiry()?), ..delete.clone() })));
+    match router.call_leader(&start, deadline, op).await {
         Ok((_, reply)) => response(reply),
         Err(fatal @ Fail::Disk(_)) => Err(fatal),
         // An earlier try may have been proposed, whatever the last was told.

@@ -1,9 +1,10 @@
 //! Spans that clients name: their deletion, and bounds of any length.
 
 use crate::{members_of, tell, version};
-use oncekv_sim::{Cluster, Shape, ms};
+use oncekv_sim::{Cluster, Shape, ms, secs};
 use oncekv_storage::disk::Job;
 use oncekv_types::{Answer, DeleteSpan, Key, MAX_KEY_BYTES, Request, Response, Scan, Space, Span, Step, Write};
+use oncekv_wire::Message;
 use std::collections::BTreeSet;
 
 /// The history can't tell which keys a span had, so these are kept out of it.
@@ -67,6 +68,32 @@ fn a_step_deletes_the_keys_that_entered_the_log_while_its_leader_measured_it() {
             assert_eq!(absent, [false, true, true, true, false, false]);
         });
     }
+}
+
+/// Its receipt goes before it expires, so nothing else would stop it.
+#[test]
+fn a_node_that_was_away_does_not_send_a_step_again() {
+    let mut shape = Shape::default();
+    shape.settings.receipt_life = secs(3);
+    tell(shape, |cluster| {
+        store(cluster, &["p/a"]);
+        let [leader, _, node] = members_of(cluster, &key("p/"));
+        cluster.script.censor = Some(Box::new(move |_, to, it| to == node && matches!(it, Message::Return { .. })));
+        let deletion = cluster.submit(node, delete(Span::prefix(key("p/")), "once"));
+        cluster.sleep(ms(300));
+        cluster.pause(node, secs(12), true);
+        let thaws_at = cluster.now + secs(12);
+        assert_eq!(step(cluster.call(leader, delete(Span::prefix(key("p/")), "other"))).keys, 0);
+        let later = put(cluster, "p/a");
+        version(cluster.call(leader, later));
+        cluster.sleep(thaws_at - secs(1) - cluster.now);
+        cluster.kill(leader);
+        cluster.start(leader);
+        cluster.script.censor = None;
+        let _any_answer_is_right = cluster.wait(deletion);
+        cluster.wait_until_healthy();
+        assert!(!is_absent(cluster, "p/a"), "it has applied twice");
+    });
 }
 
 #[test]
