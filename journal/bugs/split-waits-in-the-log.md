@@ -14,4 +14,4 @@ merge, that is proposed in this state can still block the range's reads after a 
 
 **Cost.** None.
 
-**Test.** `nor_is_a_split` in the stories' `index_room.rs`.
+**Tests.** `nor_is_a_split` in the stories' `index_room.rs`. `nor_is_a_change_of_members` is expected to fail.

@@ -378,6 +378,24 @@ fn nor_is_a_split() {
     }
 }
 
+/// An open bug: see `journal/bugs/split-waits-in-the-log.md`.
+#[test]
+#[should_panic(expected = "left: Err(Unavailable)")]
+fn nor_is_a_change_of_members() {
+    for dies in [0, 1] {
+        tell(splits_by_size(), |cluster| {
+            let (whole, written) = partial_copy_beside_a_dead_node(cluster, dies);
+            cluster.join();
+            cluster.sleep(secs(150));
+            cluster.kill(whole);
+            cluster.start(whole);
+            cluster.sleep(secs(10));
+            assert_eq!(cluster.get(whole, "a0").map(|found| version(Ok(found))), Ok(written[0]));
+            give_room(cluster, 2);
+        });
+    }
+}
+
 /// A known issue. Only the one whole replica could store it.
 #[test]
 #[should_panic(expected = "Overloaded(Followers)")]
