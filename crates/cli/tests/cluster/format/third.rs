@@ -70,8 +70,12 @@ pub fn write(node: &Node, time: &str) {
 
 /// The first such headers go into the journal, and name the annex. Only a header has a value's attributes.
 pub fn write_annexed(cluster: &Cluster) {
-    let attributes = long_attributes();
+    let (attributes, mut fillers) = (long_attributes(), Vec::new());
     until("a header lies in an annex", || {
+        // The log's file may have only holes that are too short for this header, and overwrites never use them up.
+        let filler = format!("filler/{}", fillers.len());
+        cluster.node(1).put(&filler, Vec::from_iter(noise().take(16_000)));
+        fillers.push(filler);
         let put = cluster.node(1).send("PUT", &kv(ANNEXED), &[("Oncekv-Attributes", &attributes)], &annexed());
         assert_eq!(put.status, 200);
         let files = fs::read_dir(cluster.path("data/n1")).unwrap().map(|entry| entry.unwrap().path());
@@ -79,6 +83,7 @@ pub fn write_annexed(cluster: &Cluster) {
         // Cleanup may remove one meanwhile.
         segments.flat_map(fs::read).any(|bytes| memchr::memmem::find(&bytes, b"annexannex").is_some())
     });
+    fillers.iter().for_each(|key| assert_eq!(cluster.node(1).send("DELETE", &kv(key), &[], b"").status, 204));
 }
 
 /// The repeats must change nothing, so the values are compared after this.
