@@ -114,9 +114,11 @@ impl Clock {
 
     /// Whether a peer that gives this time must not be heeded yet. Any other settles it.
     pub(super) fn disputes(&mut self, time: Option<ClusterTime>) -> bool {
-        let is_far_behind = self.is_far_ahead_of(time);
+        // A head start is only a guess, and the small leaps that it would cause add up.
+        let allowed_lag = if self.head_start.is_zero() { LONGEST_STEP } else { Duration::ZERO };
+        let is_behind = time.is_some_and(|time| self.lag_of(time) > allowed_lag);
         match &mut self.trial {
-            Some(trial) if is_far_behind => trial.hurry(self.moment),
+            Some(trial) if is_behind => trial.hurry(self.moment),
             _ => self.settle(),
         }
         !self.is_settled()

@@ -4,6 +4,8 @@
 //! either this clock is wrong or that one has stood still. Receipts age only on a majority, and so on some other node too.
 //! So if *every* known peer is far behind, none has aged in the time between, and this node may take the latest of their
 //! times, unless its disk has a later one. In any other case it keeps its own.
+//!
+//! For a node that took a head start, since its clock was slow, any lag counts as far.
 
 use oncekv_types::{Moment, NodeId};
 use std::{collections::BTreeMap, time::Duration};

@@ -54,6 +54,25 @@ fn nor_does_one_that_restarts_at_once_with_a_slow_clock() {
     });
 }
 
+/// Each starts a little ahead of the others, and such leaps would add up.
+#[test]
+fn nor_do_nodes_that_restart_in_turn_with_slow_clocks() {
+    tell(Shape::default(), |cluster| {
+        let before = cluster.back_at(0);
+        for node in [1, 2] {
+            version(cluster.put(node, "k", 100));
+            cluster.sleep(secs(1));
+            version(cluster.put(node, "k", 100));
+            cluster.kill(node);
+            cluster.machines[node].wall_skew_ms = -HOUR_MS;
+            cluster.sleep(secs(16));
+            cluster.start(node);
+            cluster.wait_until_healthy();
+        }
+        assert_eq!(cluster.back_at(0), before, "it refuses what was sent before");
+    });
+}
+
 #[test]
 fn nor_does_one_with_a_slow_clock_whose_links_come_up_late_and_lose_much() {
     for passes_one_in in [1, 7, 31] {
