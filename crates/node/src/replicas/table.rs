@@ -265,10 +265,15 @@ impl Replicas {
     /// Proposes anything but a write. `None` if this node doesn't lead the range.
     pub fn propose(&mut self, env: &mut Env, range: RangeId, command: Command) -> Option<(Unique, Receiver<Fate>)> {
         let id = env.unique();
+        Some((id, self.propose_as(env, range, command, id)?))
+    }
+
+    /// The same, under an id that no other entry has or will have.
+    pub fn propose_as(&mut self, env: &Env, range: RangeId, command: Command, id: Unique) -> Option<Receiver<Fate>> {
         let replica = self.by_range.get_mut(&range).filter(|replica| replica.group.takes_proposals())?;
         replica.group.propose(vec![Proposal { command, id }.encode(env.formats.active())]);
         self.dirty.insert(range);
-        Some((id, replica.watchers.watch(id, replica.group.term(), env.now.moment + ANSWER_WITHIN)))
+        Some(replica.watchers.watch(id, replica.group.term(), env.now.moment + ANSWER_WITHIN))
     }
 
     /// Watches for a proposal that another node may make in `term`, if the replica here is sure to see its fate.

@@ -170,7 +170,8 @@ impl Forwarder {
         };
         match fate {
             Some(Fate::Written(outcome)) => Ok(outcome),
-            Some(Fate::Void) => Err(Fail::Refused(Refusal::Elsewhere(None))),
+            // What has applied is the barrier that a leader logs in place of a repeat.
+            Some(Fate::Void | Fate::Applied) => Err(Fail::Refused(Refusal::Elsewhere(None))),
             _ => Err(Error::OutcomeUnknown.into()),
         }
     }

@@ -99,7 +99,7 @@ impl Leader {
             if self.turns.join(&key, edit) && self.edit_round(&key).await? {
                 self.spawn_rounds(key.clone());
             }
-            return self.outcome(&key, told.await.ok()).await;
+            return self.outcome(&key, version, told.await.ok()).await;
         }
         let guarded_at = match &change {
             Change::Put { guard: Some(guard), .. } => Some(Box::pin(self.pass_guard(&key, guard)).await?),
@@ -220,31 +220,33 @@ impl Leader {
         if !is_delta {
             self.encoder.end_replacing(&key);
         }
-        self.outcome(&key, fate.ok()).await
+        self.outcome(&key, version, fate.ok()).await
     }
 
     fn queue(&self, write: Ready) -> oneshot::Receiver<Fate> {
         self.cx.env(|env| self.admission.with(|admission| admission.queue(env, write)))
     }
 
-    async fn outcome(&self, key: &Key, fate: Option<Fate>) -> Served<Outcome> {
+    async fn outcome(&self, key: &Key, version: Version, fate: Option<Fate>) -> Served<Outcome> {
         match fate {
             Some(Fate::Written(outcome)) => Ok(outcome),
             Some(Fate::Void) => Err(self.cx.elsewhere(key)),
             Some(Fate::Refused(error)) => Err(error.into()),
-            Some(Fate::Repeat(write)) => Box::pin(self.first_answer(*write)).await,
+            Some(Fate::Repeat(write)) => Box::pin(self.first_answer(version, *write)).await,
             _ => Err(Error::OutcomeUnknown.into()),
         }
     }
 
     /// The first write may still be in the log, and may turn out void. The repeat is then tried again.
-    async fn first_answer(&self, write: WriteCommand) -> Served<Outcome> {
+    ///
+    /// The barrier takes the attempt's id. So a forwarder that loses the answer sees that the attempt will never apply.
+    async fn first_answer(&self, version: Version, write: WriteCommand) -> Served<Outcome> {
         let (key, body) = (&write.key, write.body());
         let barrier = self.cx.with(|replicas, env| {
             let range = replicas.serving(key)?.range().id;
-            replicas.propose(env, range, Command::Barrier)
+            replicas.propose_as(env, range, Command::Barrier, version)
         });
-        let (_, passed) = barrier.ok_or_else(|| self.cx.elsewhere(key))?;
+        let passed = barrier.ok_or_else(|| self.cx.elsewhere(key))?;
         passed.await.map_err(|_| Error::OutcomeUnknown)?;
         match reads::receipt(&self.cx, key.clone(), write.idempotency_key.unwrap_or_default()).await? {
             Response::Receipt(first) => Ok(first.answer_for(body, write.digest)),

@@ -30,6 +30,25 @@ fn a_retry_under_a_new_leader_gets_the_first_answer_and_overwrites_nothing() {
 }
 
 #[test]
+fn a_repeat_gets_its_first_answer_though_the_leader_s_is_lost() {
+    tell(Shape::default(), |cluster| {
+        let [leader, follower, other] = members(cluster, "k");
+        let request = Request::Write(Write { idempotency_key: Some("once".into()), ..cluster.write("k", Some(5000)) });
+        let first = version(cluster.call(follower, request.clone()));
+        let overwritten = version(cluster.put(other, "k", 5000));
+        cluster.script.censor = Some(Box::new(|_, _, message| matches!(message, oncekv_wire::Message::Return { .. })));
+        let repeat = cluster.submit(follower, request);
+        cluster.sleep(ms(300));
+        assert_eq!(cluster.answer(repeat), None);
+        cluster.script.censor = None;
+        cluster.break_connection(leader, follower);
+
+        assert_eq!(version(cluster.wait(repeat)), first);
+        assert_eq!(version(cluster.get(follower, "k")), overwritten);
+    });
+}
+
+#[test]
 fn a_repeat_gets_its_first_answer_from_a_full_cluster() {
     tell(Shape::tiny(), |cluster| {
         let named = |name: &str, write| Request::Write(Write { idempotency_key: Some(name.into()), ..write });
