@@ -245,15 +245,16 @@ fn has_large_value(batch: &Batch) -> bool {
 impl Pages {
     /// `None` at the limit, or at the end of the span. Don't call it again after an error.
     pub async fn next(&mut self) -> Result<Option<Batch>, Error> {
-        let Fetched { batch, cursor } = match std::mem::replace(&mut self.next, Next::End(None)) {
-            Next::Here(fetched) => fetched,
-            Next::Later(cursor) => self.source.clone().fetch_midway(cursor, self.wanted).await?,
-            Next::Coming(task) => task.await.expect("fetching a page does not panic")?,
+        let fetched = match std::mem::replace(&mut self.next, Next::End(None)) {
+            Next::Here(fetched) => Ok(fetched),
+            Next::Later(cursor) => self.source.clone().fetch_midway(cursor, self.wanted).await,
+            Next::Coming(task) => task.await.expect("fetching a page does not panic"),
             end @ Next::End(_) => {
                 self.next = end;
                 return Ok(None);
             }
         };
+        let Fetched { batch, cursor } = self.close_if_gone(fetched).await?;
         self.wanted -= batch.entries.len() as u64;
         self.next = match cursor {
             Some(cursor) if self.wanted > 0 && has_large_value(&batch) => Next::Later(cursor),
@@ -271,20 +272,22 @@ impl Pages {
         self.scan.as_ref()
     }
 
-    /// Ends the scan for all who have its cursors.
-    pub async fn close(self) {
-        if let Some(cursor) = self.scan {
+    /// A scan that has lost a part is ended for all who have its cursors. Or each retry would be broken off at the same place.
+    pub async fn close_if_gone<T>(&mut self, result: Result<T, Error>) -> Result<T, Error> {
+        if let (Err(Error::ScanGone), Some(cursor)) = (&result, self.scan.clone()) {
             let _or_it_expires = self.source.service.call(Request::CloseScan(cursor)).await;
         }
+        result
     }
 
     /// Once `next` has given `None`: where to go on, if any entry is left. The scan then stays open.
     pub async fn rest(mut self) -> Result<Option<Cursor>, Error> {
-        let Next::End(Some(mut cursor)) = self.next else { return Ok(None) };
+        let Next::End(Some(cursor)) = &self.next else { return Ok(None) };
         // A page may be followed by an empty one, so look ahead.
-        let source = Source { values: false, ..self.source };
+        let (source, mut cursor) = (Source { values: false, ..self.source.clone() }, cursor.clone());
         loop {
-            let ahead = source.clone().fetch_midway(cursor.clone(), 1).await?;
+            let ahead = source.clone().fetch_midway(cursor.clone(), 1).await;
+            let ahead = self.close_if_gone(ahead).await?;
             match ahead.cursor {
                 _ if !ahead.batch.entries.is_empty() => break,
                 Some(later) => cursor = later,

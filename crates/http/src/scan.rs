@@ -146,14 +146,8 @@ impl Writer {
             for ScanEntry::Item { key, .. } | ScanEntry::Folder(key) in &batch.entries {
                 confine(&self.allowed, key)?;
             }
-            self.claim = match self.large.claim(&batch.entries).await {
-                // Or each retry would be broken off at the same place.
-                Err(Error::ScanGone) => {
-                    self.pages.close().await;
-                    return Err(Error::ScanGone);
-                }
-                claim => claim?,
-            };
+            let claim = self.large.claim(&batch.entries).await;
+            self.claim = self.pages.close_if_gone(claim).await?;
             return Ok((self.chunks(batch)?, Some(self)));
         }
         let rest = self.pages.rest().await?;

@@ -139,6 +139,24 @@ async fn a_scan_that_fails_midway_is_broken_off() {
 }
 
 #[tokio::test]
+async fn a_cursor_whose_page_was_broken_off_at_a_lost_range_gets_410() {
+    // The first ends right before that range, and meets it when it looks ahead.
+    for limit in [29, 100] {
+        let server = Server::start(Limits::default()).await;
+        for number in 10..60 {
+            server.store(user(&number.to_string()), 1).await;
+        }
+        let page = server.ask("GET /v1/scan?limit=1", b"").await;
+        let cursor = page.split_once("\"cursor\":\"").unwrap().1.split_once('"').unwrap().0;
+        server.store.fail_span(Span::prefix(user("4")), Error::ScanGone);
+        let next = format!("GET /v1/scan?limit={limit}&cursor={cursor}");
+        assert!(!server.ask(&next, b"").await.contains("\"done\""));
+        let retry = server.ask(&next, b"").await;
+        assert!(retry.starts_with("HTTP/1.1 410"), "{limit}: {retry}");
+    }
+}
+
+#[tokio::test]
 async fn a_scan_is_closed_when_it_ends_or_its_client_leaves() {
     let server = Server::start(Limits::default()).await;
     for number in 0..100 {
