@@ -121,7 +121,10 @@ async fn download_file(client: &Client, key: &str, path: &Path) -> Result<Totals
     let download = &mut found.with_context(|| format!("{key:?} was not found; for a folder, use -r"))?;
     let saved = async {
         match path.is_dir() {
-            true => create_below(&File::open(path)?, key.rsplit('/').next().unwrap_or(key))?.fill_with(download).await,
+            true => {
+                let name = key.rsplit('/').next().unwrap_or(key);
+                create_below(&File::open(path)?, name).await?.fill_with(download).await
+            }
             false => save_download(download, path).await,
         }
     };
@@ -138,7 +141,8 @@ async fn download_folder(client: &Client, prefix: &str, folder: &Path) -> Result
         // S3 tools mark a folder with an empty value under its name.
         let is_marker = record.size == 0 && name == folder_prefix(name);
         let stopped = || format!("stopped at {:?}", record.key);
-        let saved = match (!is_marker).then(|| create_below(&root, name)) {
+        let new = if is_marker { None } else { Some(create_below(&root, name).await) };
+        let saved = match new {
             Some(Ok(mut new)) => {
                 new.file.write_all(&value.unwrap_or_default()).with_context(stopped)?;
                 while let Some(bytes) = scanner.next_bytes().await.with_context(stopped)? {
@@ -163,7 +167,7 @@ async fn download_folder(client: &Client, prefix: &str, folder: &Path) -> Result
     Ok(meter.finish())
 }
 
-fn create_below(root: &File, name: &str) -> io::Result<NewFile> {
+async fn create_below(root: &File, name: &str) -> io::Result<NewFile> {
     if !is_plain_path(name) {
         return Err(io::Error::other("no file below the folder can have this name"));
     }
@@ -174,5 +178,5 @@ fn create_below(root: &File, name: &str) -> io::Result<NewFile> {
             .or_else(|error| if error == Errno::EXIST { Ok(()) } else { Err(error) })?;
         parent = openat(&parent, folder, OFlags::DIRECTORY | OFlags::NOFOLLOW, Mode::empty())?;
     }
-    NewFile::begin(parent, file.as_ref())
+    NewFile::begin(parent, file.as_ref()).await
 }

@@ -35,12 +35,15 @@ pub struct NewFile {
     pub file: File,
 }
 
+fn open_with(folder: &OwnedFd, name: &OsStr, flags: OFlags) -> Result<OwnedFd, Errno> {
+    openat(folder, name, flags | OFlags::NOFOLLOW, Mode::empty())
+}
+
 /// `None` if there is no such file.
 fn open(folder: &OwnedFd, name: &OsStr, access: OFlags) -> io::Result<Option<File>> {
-    let open_with = |flags| openat(folder, name, access | OFlags::NOFOLLOW | flags, Mode::empty());
     // It waits for no pipe that has taken the name, but for the holder of a lease, whom the kernel gives 45 s.
-    let opened = match open_with(OFlags::NONBLOCK) {
-        Err(Errno::WOULDBLOCK) => open_with(OFlags::empty()),
+    let opened = match open_with(folder, name, access | OFlags::NONBLOCK) {
+        Err(Errno::WOULDBLOCK) => open_with(folder, name, access),
         opened => opened,
     };
     match opened {
@@ -50,9 +53,18 @@ fn open(folder: &OwnedFd, name: &OsStr, access: OFlags) -> io::Result<Option<Fil
     }
 }
 
+/// Any wait is left to another thread, so that this one sees Ctrl-C.
+async fn open_old(folder: &OwnedFd, name: &OsStr) -> io::Result<Option<File>> {
+    if let Ok(file) = open_with(folder, name, OFlags::RDONLY | OFlags::NONBLOCK) {
+        return Ok(Some(file.into()));
+    }
+    let (folder, name) = (folder.try_clone()?, name.to_owned());
+    tokio::task::spawn_blocking(move || open(&folder, &name, OFlags::RDONLY)).await?
+}
+
 impl NewFile {
     /// It will replace only a regular file that we may write.
-    pub fn begin(folder: OwnedFd, name: &OsStr) -> io::Result<Self> {
+    pub async fn begin(folder: OwnedFd, name: &OsStr) -> io::Result<Self> {
         let old = match statat(&folder, name, AtFlags::SYMLINK_NOFOLLOW) {
             Err(Errno::NOENT) => None,
             Ok(old) if FileType::from_raw_mode(old.st_mode) != FileType::RegularFile => {
@@ -60,7 +72,7 @@ impl NewFile {
             }
             old => {
                 old.and(accessat(&folder, name, Access::WRITE_OK, AtFlags::empty()))?;
-                open(&folder, name, OFlags::RDONLY)?
+                open_old(&folder, name).await?
             }
         };
         let hidden_name = format!(".oncekv-{:016x}", rand::random::<u64>());
@@ -144,7 +156,7 @@ pub async fn save_download(download: &mut Download, path: &Path) -> Result<()> {
     let path = if path.is_file() { fs::canonicalize(path) } else { std::path::absolute(path) }?;
     let (folder, name) = path.parent().zip(path.file_name()).ok_or(Errno::ISDIR)?;
     let folder = rustix::fs::open(folder, OFlags::PATH | OFlags::DIRECTORY, Mode::empty())?;
-    NewFile::begin(folder, name)?.fill_with(download).await
+    NewFile::begin(folder, name).await?.fill_with(download).await
 }
 
 pub async fn copy_download(download: &mut Download, mut out: impl Write) -> Result<()> {
@@ -169,11 +181,11 @@ mod tests {
     }
 
     /// An empty download goes where a file of this mode is, if any. Gives the mode there afterwards, and whether it succeeded.
-    fn download_over(mode: Option<u32>, meanwhile: impl FnOnce(&Path)) -> (u32, bool) {
+    async fn download_over(mode: Option<u32>, meanwhile: impl FnOnce(&Path)) -> (u32, bool) {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("file");
         mode.inspect(|&mode| make(&path, mode));
-        let new = NewFile::begin(File::open(&folder).unwrap().into(), "file".as_ref()).unwrap();
+        let new = NewFile::begin(File::open(&folder).unwrap().into(), "file".as_ref()).await.unwrap();
         meanwhile(&path);
         let succeeded = new.finish().is_ok();
         assert_eq!(fs::read_to_string(&path).unwrap(), if succeeded { "" } else { "old" });
@@ -181,22 +193,22 @@ mod tests {
         (path.metadata().unwrap().mode() & 0o777, succeeded)
     }
 
-    #[test]
-    fn a_chmod_during_a_download_stands() {
-        assert_eq!(download_over(Some(0o644), |path| chmod(path, 0o640)), (0o640, true));
+    #[tokio::test]
+    async fn a_chmod_during_a_download_stands() {
+        assert_eq!(download_over(Some(0o644), |path| chmod(path, 0o640)).await, (0o640, true));
     }
 
-    #[test]
-    fn a_file_that_takes_the_name_meanwhile_is_replaced_only_if_it_has_the_same_rights() {
+    #[tokio::test]
+    async fn a_file_that_takes_the_name_meanwhile_is_replaced_only_if_it_has_the_same_rights() {
         for mode in [0o666, 0o640, 0o600] {
             let take_the_name = |path: &Path| {
                 fs::remove_file(path).unwrap();
                 make(path, mode);
             };
-            assert_eq!(download_over(Some(0o640), take_the_name), (mode, mode == 0o640));
+            assert_eq!(download_over(Some(0o640), take_the_name).await, (mode, mode == 0o640));
         }
-        assert_eq!(download_over(Some(0o640), |path| fs::remove_file(path).unwrap()), (0o640, true));
-        assert_eq!(download_over(None, |path| make(path, 0o700)), (0o700, false));
-        assert!(download_over(None, |path| fs::write(path, "old").unwrap()).1);
+        assert_eq!(download_over(Some(0o640), |path| fs::remove_file(path).unwrap()).await, (0o640, true));
+        assert_eq!(download_over(None, |path| make(path, 0o700)).await, (0o700, false));
+        assert!(download_over(None, |path| fs::write(path, "old").unwrap()).await.1);
     }
 }

@@ -236,3 +236,31 @@ signal.sigtimedwait([signal.SIGIO], 60)";
     holder.wait().unwrap();
     assert_eq!(cluster.read("shared"), "new");
 }
+
+#[test]
+fn a_cp_that_waits_for_a_lease_can_be_interrupted() {
+    const HOLDER: &str = "import fcntl, signal, sys
+file = open('copy/k')
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])
+fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+print(flush=True)
+signal.sigtimedwait([signal.SIGIO], 60)
+print(flush=True)
+sys.stdin.read()";
+    let cluster = Cluster::start("--nodes 1");
+    cluster.write("copy/k", "old");
+    cluster.node(1).put("ada/k", "new");
+    let mut python = Command::new("python3");
+    python.args(["-c", HOLDER]).current_dir(cluster.path("")).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut holder = python.spawn().unwrap();
+    let mut hear_from_holder = || holder.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    hear_from_holder();
+    let cp = cluster.command("cp -r kv:ada copy").spawn().unwrap();
+    hear_from_holder();
+    kill_process(Pid::from_child(&cp), Signal::INT).unwrap();
+    let said = String::from_utf8(cp.wait_with_output().unwrap().stderr).unwrap();
+    holder.wait().unwrap();
+    assert_eq!(cluster.read("copy/k"), "old");
+    assert!(said.contains("interrupted"), "{said}");
+    assert_eq!(fs::read_dir(cluster.path("copy")).unwrap().count(), 1);
+}
