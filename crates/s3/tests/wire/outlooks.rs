@@ -88,6 +88,34 @@ async fn a_late_first_attempt_meets_its_retry_from_before_the_end_of_an_upgrade(
     }
 }
 
+/// A known issue. Release 0.3.0 writes such a copy with no idempotency key, so nothing tells of the retry that it served.
+#[tokio::test]
+#[should_panic = "it applied twice"]
+async fn a_late_copy_onto_itself_meets_its_retry_at_a_node_of_the_last_release() {
+    let (server, _outlook) = start(Outlook { format: Format::THIRD, ..Default::default() }).await;
+    server.put("/docs/a", "first").await;
+    let first = attempt(&server, "PUT", 1).header("x-amz-copy-source", "docs/a");
+    let first = first.header("x-amz-metadata-directive", "REPLACE").header("x-amz-meta-copied", "yes").signed_ago(1);
+    old_put(&server, None).await;
+    server.put("/docs/a", "later").await;
+    outcome(&first).await;
+    assert_eq!(server.get("/docs/a").await.header("x-amz-meta-copied"), None, "it applied twice");
+}
+
+/// A known issue. With such a condition, release 0.3.0 refuses a first attempt after a mere read, so that is all that it does here.
+#[tokio::test]
+#[should_panic = "it was judged anew"]
+async fn a_write_that_a_node_of_the_last_release_has_refused_stays_refused() {
+    let (server, _outlook) = start(Outlook { format: Format::THIRD, ..Default::default() }).await;
+    let etag_of_first = "\"8b04d5e3775d298e78455efc5ca404d5\"";
+    server.put("/docs/a", "unfit").await;
+    assert_eq!(outcome(&server.request("HEAD", "/docs/a").header("if-match", etag_of_first)).await, "412");
+    server.put("/docs/a", "first").await;
+    let put = server.request("PUT", "/docs/a").header("if-match", etag_of_first).body("refused").call("same");
+    outcome(&put.header("amz-sdk-request", "attempt=2")).await;
+    assert_eq!(server.get("/docs/a").await.body, "first", "it was judged anew");
+}
+
 #[tokio::test]
 async fn a_copy_is_no_repeat_of_a_put_or_a_delete_that_had_its_key() {
     for (method, body) in [("PUT", "first"), ("PUT", "other"), ("DELETE", "")] {
