@@ -76,7 +76,7 @@ impl Options {
             "Waiting {} s. Keep the lost nodes stopped: after that long they can't serve their old ranges again.",
             rescue::WAIT.as_secs()
         ));
-        tokio::time::sleep(rescue::WAIT).await;
+        cut_off::wait_while_stopped(cluster, &plan.unreachable, rescue::WAIT).await?;
         ensure!(
             code == Plan::make(cluster, status.formats().active).await?.code(),
             "the cluster has changed meanwhile; preview `oncekv recover` again"

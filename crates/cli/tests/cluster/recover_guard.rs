@@ -8,6 +8,7 @@ use serde_json::json;
 use std::{
     io::{self, Write},
     net::TcpListener,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
     thread,
     time::Duration,
 };
@@ -52,6 +53,24 @@ fn a_node_that_refuses_the_command_is_not_taken_for_stopped() {
     assert!(preview().text().contains("--accept-data-loss"));
     relay.set(|_| Verdict::Answer(503, json!("no server is available")));
     assert!(preview().text().contains("--accept-data-loss"));
+}
+
+#[test]
+fn nor_is_a_crowded_one_that_drops_connections_and_answers_late() {
+    let cluster = Cluster::start("");
+    let relay = Relay::serve(lose_two(&cluster, "--timeout 1s"), cluster.port);
+    relay.set(|_| Verdict::CutAfter(0));
+    let preview = cluster.run("recover --timeout 1s --json").json();
+    let probes = AtomicUsize::new(0);
+    relay.set(move |line| {
+        if !line.contains("/healthz") || probes.fetch_add(1, Relaxed) != 3 {
+            return Verdict::CutAfter(0);
+        }
+        thread::sleep(Duration::from_secs(12));
+        Verdict::Answer(429, json!({ "error": "busy", "message": "" }))
+    });
+    let recover = format!("recover --timeout 1s --accept-data-loss {}", preview["code"].as_str().unwrap());
+    cluster.run(&recover).fails_with("can't reach n2, but this command can");
 }
 
 #[test]
