@@ -9,10 +9,13 @@ and an acknowledged put was lost.
 
 **The fix.** If a wait has just failed and the lobby is half full, a new connection gets 429 at once.
 
+**A fix that fell short.** A refused connection still kept its place for a second, for its client to close it. A later check of this fix had clients that didn't, and a limit of 1,024 files: answers took 28 s,
+and `recover` lost another put. It now keeps it for 0.1 s in such a crowd, and `recover` goes on asking while it waits.
+
 **What was rejected.** Refusing whenever the lobby is half full: a burst would be refused though idle connections could give way. And having the guard count a silent connection as a live node: a proxy with nothing behind it would block `recover`.
 
-**What is left.** A node that takes over 11 s to answer for another reason, as when it is paused, is out of the command's reach: see `given-up-pair-out-of-reach`.
+**What is left.** A node that doesn't answer for a minute, as when it is paused, is out of the command's reach: see `given-up-pair-out-of-reach`.
 
-**The cost.** Such a crowd's clients come back sooner.
+**The cost.** Such a crowd's clients come back sooner, and one that is still sending may see a reset in place of its 429.
 
 **Test.** The end of `crates/gate/tests/backlog.rs`.

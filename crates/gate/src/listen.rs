@@ -30,6 +30,7 @@ use tokio_util::{either::Either, sync::CancellationToken};
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 /// How long we go on discarding a refused upload. Closing sooner would reset the connection, and lose our answer.
 const LINGER: Duration = Duration::from_secs(10);
+const SWAMPED_LINGER: Duration = Duration::from_millis(100);
 /// After a stop begins, how long a quiet connection may still bring a request.
 const LAST_CALL: Duration = Duration::from_millis(500);
 /// The reason of a refusal for too many connections or requests.
@@ -69,6 +70,11 @@ impl Gate {
         });
     }
 
+    /// Nobody may stay in the lobby then, or the kernel's backlog would take many such stays to pass through it.
+    fn is_swamped(&self) -> bool {
+        self.lobby.available_permits() < self.lobby_size / 2 && self.seats.has_just_run_out()
+    }
+
     async fn admit<H, F, B>(
         self: Arc<Self>,
         socket: TcpStream,
@@ -81,9 +87,7 @@ impl Gate {
         B: Body<Error: Into<Box<dyn Error + Send + Sync>>> + 'static,
     {
         let link = Arc::new(Link::default());
-        // Were all to wait in vain, the kernel's backlog would take many such waits to pass through the lobby.
-        let is_hopeless = self.lobby.available_permits() < self.lobby_size / 2 && self.seats.has_just_run_out();
-        let seat = if is_hopeless { None } else { self.seats.open(&link).await };
+        let seat = if self.is_swamped() { None } else { self.seats.open(&link).await };
         let _until_refused = seat.is_none().then_some(in_lobby);
         let attend = pin!(self.attend(socket, tls, handler, &link, seat.is_some()));
         link.hang_up.run_until_cancelled(attend).await;
@@ -127,8 +131,9 @@ impl Gate {
             let _already_shut = stream.shutdown().await;
             tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
         };
+        let longest = if !is_seated && self.is_swamped() { SWAMPED_LINGER } else { patience(LINGER) };
         tokio::select! {
-            _ = timeout(patience(LINGER), linger) => {}
+            _ = timeout(longest, linger) => {}
             () = last_call(&self.draining) => {}
         }
     }

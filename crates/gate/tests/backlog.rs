@@ -66,14 +66,14 @@ async fn a_request_that_waited_for_a_file_handle_is_run_soon_or_never() {
     time::sleep(Duration::from_millis(300)).await;
     assert!(open_files().saturating_sub(before) <= 120);
 
-    // The last of them does not wait for all the others to wait in turn, which would take over 30 s.
+    // The last of them does not wait for all the others to wait in turn, though none of them leaves.
     let refusals = async {
-        for client in clients.into_iter().skip(gate.open_connections()) {
+        for client in clients.iter().skip(gate.open_connections()) {
             client.set_nonblocking(true).unwrap();
             let mut answer = [0; 12];
-            TcpStream::from_std(client).unwrap().read_exact(&mut answer).await.unwrap();
+            TcpStream::from_std(client.try_clone().unwrap()).unwrap().read_exact(&mut answer).await.unwrap();
             assert_eq!(&answer, b"HTTP/1.1 429");
         }
     };
-    time::timeout(Duration::from_secs(20), refusals).await.unwrap();
+    time::timeout(Duration::from_secs(15), refusals).await.unwrap();
 }
