@@ -97,6 +97,11 @@ fn a_chain_of_the_third_release_restores() {
     check_sample_chain(include_bytes!("../formats/backup-3.tar.gz"));
 }
 
+#[test]
+fn a_chain_of_the_fourth_release_restores() {
+    check_sample_chain(include_bytes!("../formats/backup-4.tar.gz"));
+}
+
 /// The sample has a backup in parts, and an archive of the changes since.
 fn check_sample_chain(sample: &[u8]) {
     let cluster = Cluster::start("--nodes 1");

@@ -168,6 +168,11 @@ fn format_3_opens_whole() {
 }
 
 #[test]
+fn format_4_opens_whole() {
+    check_sample(4, include_bytes!("../formats/4.tar.gz"));
+}
+
+#[test]
 fn a_sample_of_the_current_format_opens_whole() {
     let mut cluster = Cluster::unstarted();
     if let Some(binary) = env::var_os("ONCEKV_SAMPLE_WRITER") {
