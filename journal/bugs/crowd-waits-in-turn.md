@@ -16,6 +16,6 @@ and `recover` lost another put. It now keeps it for 0.1 s in such a crowd, and `
 
 **What is left.** A node that doesn't answer for a minute, as when it is paused, is out of the command's reach: see `given-up-pair-out-of-reach`.
 
-**The cost.** Such a crowd's clients come back sooner, and one that is still sending may see a reset in place of its 429.
+**The cost.** Such a crowd's clients come back sooner, and one that is still sending may see a reset in place of its 429: 8 of 30 puts of 1 MB did, in a later check.
 
 **Test.** The end of `crates/gate/tests/backlog.rs`.

@@ -135,6 +135,25 @@ impl Frozen {
     }
 }
 
+/// An open bug: see `journal/bugs/short-freeze.md`.
+#[test]
+#[should_panic(expected = "it has applied late")]
+fn a_write_that_waits_through_a_short_freeze_is_refused() {
+    tell(Shape::default(), |cluster| {
+        version(cluster.put(0, "k", 100));
+        let [leader, _, node] = members(cluster, "k");
+        // No ping may wait for it, to give it the time.
+        cluster.script.censor = Some(Box::new(move |_, to, _| to == node));
+        cluster.pause(node, secs(13), true);
+        let (thaws_at, put) = (cluster.now + secs(13), Request::Write(cluster.write("k", Some(100))));
+        let waiting = Vec::from_iter((0..8).map(|_| cluster.submit(node, put.clone())));
+        cluster.sleep(secs(12));
+        let frozen = Frozen { node, thaws_at, waiting, later: version(cluster.put(leader, "k", 200)) };
+        frozen.thaw(cluster);
+        frozen.assert_expired(cluster);
+    });
+}
+
 fn short_receipts() -> Shape {
     let mut shape = Shape::default();
     shape.settings.receipt_life = secs(20);
