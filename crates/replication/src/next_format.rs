@@ -8,7 +8,7 @@ use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{Condition, Format, Key, Unique, format};
 
-const FORMAT: Format = Format(5);
+const FORMAT: Format = Format(6);
 const CONTENT_TYPE: &str = "content-type";
 
 #[derive(Encode, Decode, CborLen)]
@@ -39,7 +39,7 @@ pub fn encode(proposal: &Proposal, active: Format) -> Option<Bytes> {
     Some(format::encode(&Later { command: Command::Write(write), id, content_type }))
 }
 
-/// `None` if the bytes use nothing of format 5.
+/// `None` if the bytes use nothing of format 6.
 pub fn decode(bytes: &[u8]) -> Option<Proposal> {
     if let Ok(Later { command: NewCommand::Delete(key), id, .. }) = format::decode(bytes) {
         return Some(Proposal { command: Command::Write(plain_delete(key)), id });

@@ -19,7 +19,8 @@ impl Format {
     pub const OLDEST: Self = Self(2);
     pub const THIRD: Self = Self(3);
     pub const FOURTH: Self = Self(4);
-    pub const NEWEST: Self = if cfg!(feature = "next-format") { Self(5) } else { Self::FOURTH };
+    pub const FIFTH: Self = Self(5);
+    pub const NEWEST: Self = if cfg!(feature = "next-format") { Self(6) } else { Self::FIFTH };
 }
 
 impl fmt::Display for Format {

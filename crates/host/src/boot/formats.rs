@@ -47,7 +47,7 @@ mod tests {
         let failures = Arc::new(Mutex::new(failures.into_iter().chain([Some(io::ErrorKind::PermissionDenied)])));
         let store = move |_| match failures.lock().next().expect("it goes on after a failure") {
             Some(kind) => Err(io::Error::from(kind)).context("cannot write"),
-            None => Ok(news.send(Formats::at(Format(5)))?),
+            None => Ok(news.send(Formats::at(Format(6)))?),
         };
         let Err(error) = store_forever(heard, Formats::at(Format(3)), store, &inbox).await;
         assert_eq!(error.downcast_ref().map(io::Error::kind), Some(io::ErrorKind::PermissionDenied));
