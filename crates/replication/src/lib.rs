@@ -31,6 +31,7 @@ mod consensus;
 mod election;
 mod fence;
 mod followers;
+mod footprint;
 mod group;
 mod inquiry;
 mod lag;
@@ -44,6 +45,7 @@ mod unreadable;
 
 pub use ballot::{Ballot, Parked};
 pub use command::*;
+pub use footprint::{Bases, Footprint, Reshape};
 pub use group::{Group, Received, Start, Ticked};
 pub use members::Step;
 use oncekv_types::{BootId, Epoch, NodeId};

@@ -8,8 +8,14 @@ use std::{
     ops::{Deref, DerefMut},
 };
 
-#[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Few<T, const N: usize = 1>(SmallVec<[T; N]>);
+
+impl<T, const N: usize> Default for Few<T, N> {
+    fn default() -> Self {
+        Self(SmallVec::new())
+    }
+}
 
 impl<T, const N: usize> Deref for Few<T, N> {
     type Target = SmallVec<[T; N]>;
@@ -40,6 +46,15 @@ impl<T> From<T> for Few<T> {
 impl<T, const N: usize> FromIterator<T> for Few<T, N> {
     fn from_iter<I: IntoIterator<Item = T>>(members: I) -> Self {
         Self(members.into_iter().collect())
+    }
+}
+
+impl<T, const N: usize> IntoIterator for Few<T, N> {
+    type Item = T;
+    type IntoIter = smallvec::IntoIter<[T; N]>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.0.into_iter()
     }
 }
 

@@ -8,9 +8,9 @@
 //!
 //! An edit that joins a tail is treated alike, with all of its key's blobs as its bases.
 
-use oncekv_replication::Command;
+use oncekv_replication::{Bases, Command};
 use oncekv_storage::{Result, Store};
-use oncekv_types::{Form, Key, LogIndex, RangeId, Version};
+use oncekv_types::{Key, LogIndex, RangeId, Version};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
@@ -30,11 +30,8 @@ enum Prospect {
 impl Absent {
     /// Call for each entry that is offered or stored, in order.
     pub fn note(&mut self, range: RangeId, index: LogIndex, version: Version, command: &Command, has_value: bool) {
-        if !has_value
-            && let Command::Write(write) = command
-            && write.put.is_some()
-        {
-            self.unapplied.insert(version, (range, index, write.key.clone()));
+        if !has_value && let Some((key, _)) = command.footprint().blob {
+            self.unapplied.insert(version, (range, index, key.clone()));
         }
     }
 
@@ -52,25 +49,21 @@ impl Absent {
     /// Whether the command is a delta that has to wait for its base. A base that is no longer the key's doesn't count:
     /// that delta will do nothing.
     pub fn awaits_base(&mut self, store: &Store, command: &Command) -> Result<bool> {
-        let Command::Write(write) = command else { return Ok(false) };
-        let base = match write.put.as_ref().map(|put| put.form) {
-            Some(Form::Delta { base, .. }) => Some(base.blob.version),
-            _ if write.extension().is_some() => None,
-            _ => return Ok(false),
-        };
+        let Some((key, bases)) = command.footprint().bases else { return Ok(false) };
         if !store.is_missing_any() {
             self.wanted.clear();
-        } else if let Some(record) = store.view().item(&write.key)? {
-            let needed = record.locate_missing(&write.key).filter(|blob| base.is_none_or(|base| blob.version == base));
+        } else if let Some(record) = store.view().item(key)? {
+            let needed =
+                record.locate_missing(key).filter(|blob| [Bases::All, Bases::One(blob.version)].contains(&bases));
             let prospects =
                 Vec::from_iter(needed.map(|blob| *self.wanted.entry(blob.version).or_insert(Prospect::Fetching)));
             if !prospects.is_empty() {
                 return Ok(prospects.contains(&Prospect::Fetching));
             }
         }
-        Ok(match base {
-            Some(base) => self.unapplied.contains_key(&base),
-            None => self.unapplied.values().any(|(.., key)| *key == write.key),
+        Ok(match bases {
+            Bases::One(base) => self.unapplied.contains_key(&base),
+            Bases::All => self.unapplied.values().any(|(.., absent)| absent == key),
         })
     }
 }

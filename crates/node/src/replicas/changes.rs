@@ -13,7 +13,7 @@
 use super::receipts::NewReceipts;
 use bytes::Bytes;
 use imbl::{OrdMap, Vector};
-use oncekv_replication::{Command, Group, Proposal, SpanDeletion, Surroundings};
+use oncekv_replication::{Footprint, Group, Proposal, Reshape, Surroundings};
 use oncekv_types::{Key, LogIndex, Position, RangeId, Span};
 use oncekv_wire::Basis;
 use std::sync::Arc;
@@ -76,43 +76,39 @@ impl Written {
         if std::mem::replace(&mut self.last, position).term != position.term {
             self.terms.push(position);
         }
-        match Proposal::decode(command).map(|proposal| proposal.command) {
-            Some(Command::Write(write)) => {
-                let key = self.note_key(write.key, position.index);
-                write.idempotency_key.into_iter().for_each(|text| self.note_receipt(key.clone(), text));
-            }
-            Some(Command::DeleteSpan(SpanDeletion { found, step, idempotency_key })) => {
-                self.bytes += step.start.raw().len() as u64;
-                self.note_receipt(step.start, idempotency_key);
-                self.bytes += 2 * KEY_OVERHEAD_BYTES + (found.start.raw().len() + found.end.raw().len()) as u64;
-                self.deleted.push_back((found, position.index));
-            }
-            Some(Command::Absorb { .. }) => *self = Self::after(position),
-            Some(Command::Age { .. } | Command::Anonymize(_) | Command::Split { .. }) => {
-                (self.receipts, self.receipts_after, self.receipt_bytes) = (Vector::new(), position.index, 0);
-            }
-            // No wildcard, since a new command that changes items or receipts must not be passed over.
-            Some(
-                Command::Barrier
-                | Command::Check(_)
-                | Command::Reconfigure { .. }
-                | Command::Intend { .. }
-                | Command::Freeze { .. }
-                | Command::Abandon { .. },
-            )
-            | None => {}
+        let Some(proposal) = Proposal::decode(command) else { return };
+        let Footprint { keys, deletes, receipt, sweeps_receipts, reshapes, blob: _, bases: _, grows_index: _ } =
+            proposal.command.footprint();
+        if reshapes == Some(Reshape::TakesKeysIn) {
+            return *self = Self::after(position);
         }
+        if sweeps_receipts {
+            (self.receipts, self.receipts_after, self.receipt_bytes) = (Vector::new(), position.index, 0);
+        }
+        keys.iter().for_each(|key| self.note_key(key));
+        if let Some(span) = deletes {
+            self.bytes += 2 * KEY_OVERHEAD_BYTES + (span.start.raw().len() + span.end.raw().len()) as u64;
+            self.deleted.push_back((span.clone(), position.index));
+        }
+        receipt.into_iter().for_each(|(key, text)| self.note_receipt(key, text));
     }
 
-    /// Returns the key as it is kept.
-    fn note_key(&mut self, key: Key, index: LogIndex) -> Key {
-        let key = self.keys.get_key_value(&key).map_or(key, |(kept, _)| kept.clone());
+    /// The key as it is kept, so that a long one's bytes are in memory once.
+    fn shared(&self, key: &Key) -> Option<Key> {
+        self.keys.get_key_value(key).map(|(kept, _)| kept.clone())
+    }
+
+    fn note_key(&mut self, key: &Key) {
         let bytes = KEY_OVERHEAD_BYTES + key.raw().len() as u64;
-        self.bytes += self.keys.insert(key.clone(), index).map_or(bytes, |_| 0);
-        key
+        let key = self.shared(key).unwrap_or_else(|| key.clone());
+        self.bytes += self.keys.insert(key, self.last.index).map_or(bytes, |_| 0);
     }
 
-    fn note_receipt(&mut self, key: Key, idempotency_key: String) {
+    fn note_receipt(&mut self, key: &Key, idempotency_key: &str) {
+        let key = self.shared(key).unwrap_or_else(|| {
+            self.bytes += key.raw().len() as u64;
+            key.clone()
+        });
         let made = MadeReceipt { key, idempotency_key: idempotency_key.into(), index: self.last.index };
         self.receipt_bytes += made.bytes();
         self.receipts.push_back(made);
@@ -286,7 +282,7 @@ struct Stretch {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use oncekv_replication::WriteCommand;
+    use oncekv_replication::{Command, WriteCommand};
     use oncekv_types::{Condition, Format, Generation, Term, Unique};
 
     fn at(term: u64, index: u64) -> Position {

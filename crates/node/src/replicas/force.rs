@@ -97,35 +97,39 @@ fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, rem
     for (position, proposal) in Vec::from_iter(entries) {
         let position = position.expect("the log holds it");
         let place = env.store.writable(replicas.custody).take_entry(range, position.index);
-        let is_wanted = match proposal.as_ref().map(|proposal| (proposal.id, &proposal.command)) {
-            Some((version, Command::Write(write))) => {
+        let Some(proposal) = proposal else { continue };
+        let is_wanted = match &proposal.command {
+            Command::Write(write) => {
                 let (store, entry) = (env.store.writable(replicas.custody), AsOf { generation, index: position.index });
                 let as_of = store.view().item(&write.key)?.and_then(|record| record.as_of);
                 if as_of.is_none_or(|as_of| precedes(as_of, entry)) {
                     remains.drop_expired(store, write, entry)?;
-                    !remains.did_nothing(write, version, entry)
+                    !remains.did_nothing(write, proposal.id, entry)
                 } else {
                     remains.pass_over(store, write);
                     false
                 }
             }
-            Some((_, Command::DeleteSpan(_))) => true,
+            Command::DeleteSpan(_) => true,
             // The writes after it did nothing.
-            Some((_, Command::Freeze { .. })) => break,
-            _ => false,
+            Command::Freeze { .. } => break,
+            // No client was told of these, and the new range starts afresh.
+            Command::Age { .. } | Command::Anonymize(_) | Command::Barrier | Command::Check(_) => false,
+            Command::Reconfigure { .. }
+            | Command::Split { .. }
+            | Command::Intend { .. }
+            | Command::Absorb { .. }
+            | Command::Abandon { .. } => false,
         };
-        match proposal.filter(|_| is_wanted) {
-            Some(proposal) => {
-                let key = if let Command::Write(write) = &proposal.command { Some(write.key.clone()) } else { None };
-                let fate = apply::apply(replicas, env, range, position, proposal, place)?;
-                // It may have been acknowledged, and depend on a row that no copy has any more.
-                if let Some(key) =
-                    key.filter(|_| matches!(fate, Fate::Void | Fate::Written(Outcome::ConditionFailed { .. })))
-                {
-                    remains.note(key, Setback::Older);
-                }
-            }
-            None => env.store.writable(replicas.custody).discard(place),
+        if !is_wanted {
+            env.store.writable(replicas.custody).discard(place);
+            continue;
+        }
+        let keys = Vec::from_iter(proposal.command.footprint().keys.into_iter().cloned());
+        let fate = apply::apply(replicas, env, range, position, proposal, place)?;
+        // It may have been acknowledged, and depend on a row that no copy has any more.
+        if matches!(fate, Fate::Void | Fate::Written(Outcome::ConditionFailed { .. })) {
+            keys.into_iter().for_each(|key| remains.note(key, Setback::Older));
         }
     }
     Ok(())
@@ -140,11 +144,9 @@ pub fn missing_blobs(env: &Env, lost: &Descriptor) -> Result<Vec<Located>> {
     }
     let entries = env.store.groups().get(&lost.id).into_iter().flat_map(|log| &log.entries);
     for proposal in entries.filter(|entry| entry.value.is_none()).filter_map(|entry| Proposal::decode(&entry.command)) {
-        if let Command::Write(write) = proposal.command
-            && let Some(put) = write.put
-        {
+        if let Some((key, put)) = proposal.command.footprint().blob {
             let fingerprint = put.form.stored().unwrap_or(put.fingerprint);
-            missing.push(Located::absent(&write.key, Blob { version: proposal.id, fingerprint }));
+            missing.push(Located::absent(key, Blob { version: proposal.id, fingerprint }));
         }
     }
     missing.sort_by(|a, b| a.key.cmp(&b.key));

@@ -6,7 +6,7 @@ use crate::{
     env::{Custody, Env},
     records::{self, SavedReplica},
 };
-use oncekv_replication::{Ballot, Command, Proposal};
+use oncekv_replication::{Ballot, Proposal};
 use oncekv_storage::Result;
 use oncekv_types::{
     Descriptor, Epoch, Generation, Key, LogIndex, Member, NodeInfo, Position, REPLICAS, RangeId, ReplicaId, Role,
@@ -20,10 +20,10 @@ pub fn load(env: &mut Env, custody: Custody) -> Result<Replicas> {
     let mut replicas = Replicas::new(custody);
     records::check_logs(&env.store)?;
     let entries = env.store.groups().values().flat_map(|log| &log.entries);
-    let written = Vec::from_iter(entries.filter_map(|entry| match Proposal::decode(&entry.command)?.command {
-        Command::Write(write) => Some(write.key),
-        _ => None,
-    }));
+    let mut written = Vec::new();
+    for proposal in entries.filter_map(|entry| Proposal::decode(&entry.command)) {
+        written.extend(proposal.command.footprint().keys.into_iter().cloned());
+    }
     env.store.writable(replicas.custody).warm_now(written)?;
     let mut saved = records::load_replicas(env.store.view())?;
     let touched = salvage::sift(env.store.writable(replicas.custody), &mut saved);

@@ -11,7 +11,7 @@ use crate::{
     env::{Env, PeerNews},
     records,
 };
-use oncekv_replication::{Command, Group, Proposal, Received};
+use oncekv_replication::{Group, Proposal, Received};
 use oncekv_storage::Result;
 use oncekv_types::{LogIndex, NodeId, RangeId, Route, Term, Unique};
 use oncekv_wire::{Body, GroupMessage, Message};
@@ -42,7 +42,7 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
                         break;
                     }
                     replicas.absent.note(range, index, id, &command, entry.value.is_some());
-                    if let Command::Write(_) = command {
+                    if !command.footprint().keys.is_empty() {
                         let (proposal, value) = (Box::new(Proposal { command, id }), entry.value.take());
                         offered.push_back(settle::Offered { command: entry.command.clone(), proposal, value });
                     }

@@ -11,7 +11,7 @@ use super::{
 };
 use oncekv_replication::{Command, Group, Surroundings};
 use oncekv_types::{
-    AsOf, Descriptor, Generation, Key, LogIndex, Moment, NodeId, Order, Position, Role, Route, Span, Term, Unique,
+    AsOf, Descriptor, Few, Generation, Key, LogIndex, Moment, NodeId, Order, Position, Role, Route, Span, Term, Unique,
     Version,
 };
 use oncekv_wire::{Basis, Merge, RangeState, ReadState};
@@ -290,21 +290,16 @@ impl Replica {
 
     /// The keys of the writes that follow this entry in the log, applied or not. `None` unless it can list them all.
     pub fn written_after(&self, position: Position) -> Option<impl Iterator<Item = Key>> {
-        let keys = self.group.entries_after(position.index).filter_map(|(position, command)| {
-            let proposal = self.decoded.get(position, command)?;
-            if let Command::Write(write) = &proposal.command { Some(write.key.clone()) } else { None }
+        let keys = self.group.entries_after(position.index).flat_map(|(position, command)| {
+            let proposal = self.decoded.get(position, command);
+            proposal.map_or_else(Few::<Key>::default, |it| it.command.footprint().keys.into_iter().cloned().collect())
         });
         (self.group.position(position.index) == Some(position) && !self.group.has_news()).then_some(keys)
     }
 
     /// Whether this entry of its log could change what a read of the span finds.
     pub fn may_change(&self, span: &Span, position: Position, command: &[u8]) -> bool {
-        match self.decoded.get(position, command).as_deref().map(|proposal| &proposal.command) {
-            Some(Command::Write(write)) => span.contains(&write.key),
-            Some(Command::DeleteSpan(deletion)) => span.overlaps(&deletion.step),
-            Some(Command::Barrier | Command::Age { .. } | Command::Anonymize(_) | Command::Check(_)) | None => false,
-            Some(_) => true,
-        }
+        self.decoded.get(position, command).is_some_and(|proposal| proposal.command.footprint().touches(span))
     }
 
     /// For a leader: whether a majority takes entries. Otherwise a new one would wait in the log with no limit.

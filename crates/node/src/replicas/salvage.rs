@@ -8,7 +8,7 @@ use crate::{
     env::Env,
     records::{self, SavedReplica},
 };
-use oncekv_replication::{Command, Proposal};
+use oncekv_replication::Proposal;
 use oncekv_storage::{Result, Shelf, Store};
 use oncekv_types::{Key, RangeId, Route, Span};
 use std::cmp::Reverse;
@@ -84,13 +84,10 @@ pub(super) fn give_up_unlisted(replicas: &Replicas, env: &mut Env) {
 /// A range's only member commits a write by syncing it, and may not have noted so.
 fn apply_lone_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId) -> Result<()> {
     let mut commands = env.store.groups().get(&range).into_iter().flat_map(|log| &log.entries);
-    let only_writes = commands.all(|entry| {
-        Proposal::decode(&entry.command).is_none_or(|proposal| {
-            matches!(proposal.command, Command::Write(_) | Command::DeleteSpan(_) | Command::Anonymize(_))
-        })
-    });
+    let keeps_shape = commands
+        .all(|entry| Proposal::decode(&entry.command).is_none_or(|it| it.command.footprint().reshapes.is_none()));
     let replica = replicas.at(range);
-    if replica.is_live() && replica.range().members.len() == 1 && only_writes {
+    if replica.is_live() && replica.range().members.len() == 1 && keeps_shape {
         replica.group.learn_commit(replica.group.last());
         settle::settle(replicas, env, range)?;
     }

@@ -123,12 +123,8 @@ pub(super) fn persist(replicas: &mut Replicas, env: &mut Env, range: RangeId, mu
             let at = offered.iter().position(|offered| offered.command == command);
             let found = at.and_then(|at| offered.drain(..=at).next_back());
             let (proposal, value) = found.map(|found| (found.proposal, found.value)).unzip();
-            let (key, value) = match proposal.as_deref() {
-                Some(Proposal { command: Command::Write(write), id }) => {
-                    (Some(write.key.clone()), value.flatten().map(|value| (*id, value)))
-                }
-                _ => (None, None),
-            };
+            let key = proposal.as_ref().and_then(|it| it.command.footprint().keys.first().copied().cloned());
+            let value = proposal.as_ref().map(|proposal| proposal.id).zip(value.flatten());
             decoded.note(position, proposal);
             env.clock.take_note().into_iter().for_each(|time| records::append_time(store, time));
             store.append_entry(range, NewEntry { position, commit, command, key, value })

@@ -6,15 +6,16 @@
 
 use super::table::{Notice, Replicas};
 use crate::env::Env;
-use oncekv_replication::{Command, Proposal};
+use oncekv_replication::Proposal;
 use oncekv_storage::{Result, Store, log::Entry};
 use oncekv_types::{Key, Version};
 
 /// Each with its place in the store's list. The last comes first, so that taking one moves none of the rest.
 pub fn list(store: &Store) -> Vec<(usize, Key, Version)> {
-    let describe = |(at, entry): (usize, &Entry)| match Proposal::decode(&entry.command) {
-        Some(Proposal { command: Command::Write(write), id }) => (at, write.key, id),
-        other => unreachable!("{other:?} has no value"),
+    let describe = |(at, entry): (usize, &Entry)| {
+        let Proposal { command, id } = Proposal::decode(&entry.command).expect("an empty entry has no blob");
+        let (key, _) = command.footprint().blob.expect("its blob was logged");
+        (at, key.clone(), id)
     };
     store.spares().iter().enumerate().rev().map(describe).collect()
 }

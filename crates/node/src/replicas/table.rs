@@ -488,9 +488,5 @@ impl Replicas {
 }
 
 fn reshapes(command: &[u8]) -> bool {
-    use Command::{Abandon, Absorb, Freeze, Intend, Reconfigure, Split};
-    matches!(
-        Proposal::decode(command).map(|proposal| proposal.command),
-        Some(Reconfigure { .. } | Split { .. } | Intend { .. } | Freeze { .. } | Absorb { .. } | Abandon { .. })
-    )
+    Proposal::decode(command).is_some_and(|proposal| proposal.command.footprint().reshapes.is_some())
 }

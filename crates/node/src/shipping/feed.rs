@@ -7,7 +7,7 @@ use crate::{
     env::Env,
     replicas::{Replica, Replicas, steer},
 };
-use oncekv_replication::{Command, Proposal, WriteCommand};
+use oncekv_replication::Proposal;
 use oncekv_storage::{Reading, Result, disk::JobId};
 use oncekv_types::{Key, LogIndex, NodeId, Position, RangeId, Value, Version};
 use oncekv_wire::{Body, Entry, GroupMessage, Message, RELAY_TERM};
@@ -58,8 +58,8 @@ impl Feed {
             let (mut entries, mut puts, mut bytes) = (Vec::new(), Vec::new(), 0);
             while let Some(mut entry) = rest.next_if(|_| bytes < message_bytes) {
                 let position = Position { term: entry.term, index: after.index + 1 + entries.len() as u64 };
-                if let Some(Proposal { command: Command::Write(WriteCommand { key, put: Some(put), .. }), id }) =
-                    replica.decoded().get(position, &entry.command).as_deref()
+                if let Some(Proposal { command, id }) = replica.decoded().get(position, &entry.command).as_deref()
+                    && let Some((key, put)) = command.footprint().blob
                 {
                     entry.kept = self.kept.remove(id) && put.form.is_plain();
                     puts.extend((!entry.kept).then(|| (entries.len(), key.clone(), *id)));

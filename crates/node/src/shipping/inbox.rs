@@ -7,7 +7,7 @@ use crate::{
 };
 use oncekv_replication::{Command, Proposal};
 use oncekv_storage::{Result, Room, Store};
-use oncekv_types::{Moment, NodeId, RangeId, Space, Value, Version};
+use oncekv_types::{Moment, NodeId, RangeId, Value, Version};
 use oncekv_wire::{Body, Entry, GroupMessage};
 use std::collections::VecDeque;
 
@@ -122,19 +122,12 @@ fn fit_committed(env: &mut Env, overdrawn_bytes: &mut u64, entries: &mut Vec<Ent
     first_unfit.is_none() || env.store.room_in_index() != Room::Never
 }
 
-/// Such an entry is short, and changes thousands of rows.
 fn is_step(entry: &Entry) -> bool {
-    let command = entry.value.is_none().then(|| command(entry)).flatten();
-    matches!(command, Some(Command::Age { .. } | Command::DeleteSpan(_) | Command::Anonymize(_)))
+    entry.value.is_none() && command(entry).is_some_and(|command| command.footprint().is_step())
 }
 
-/// Whether it is of a kind that a leader never proposes for a short index, since no merge gives its room back.
 fn lasts(entry: &Entry) -> bool {
-    match command(entry) {
-        Some(Command::Write(write)) => write.stored_bytes().is_some() && !write.key.is_in(Space::Internal),
-        Some(Command::Anonymize(_)) => true,
-        _ => false,
-    }
+    command(entry).is_some_and(|command| command.footprint().grows_index)
 }
 
 /// One that this release can't read is refused when its group is handed it.

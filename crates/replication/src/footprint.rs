@@ -1,0 +1,116 @@
+//! What a command may change, as far as the command itself says.
+//!
+//! Shipping, reads, catch-up and salvage go by this, and not by the command's variant. So a new command must be described
+//! here before it compiles, and they then handle it. They name each field that they pass over, so a new field stops them too.
+
+use crate::{Command, Put, SpanDeletion, WriteCommand};
+use oncekv_types::{Descriptor, Few, Form, Key, Space, Span, Version};
+
+#[derive(Debug, Default)]
+pub struct Footprint<'a> {
+    /// Those whose items it may store or delete.
+    pub keys: Few<&'a Key>,
+    /// It may delete every item in this.
+    pub deletes: Option<&'a Span>,
+    /// The put whose blob travels and is logged beside the entry, under the proposal's id.
+    pub blob: Option<(&'a Key, &'a Put)>,
+    /// Blobs of earlier writes, without which its value can't be read.
+    pub bases: Option<(&'a Key, Bases)>,
+    /// The key and the idempotency key under which it may leave a receipt.
+    pub receipt: Option<(&'a Key, &'a str)>,
+    /// Whether it may change or remove receipts that it doesn't name.
+    pub sweeps_receipts: bool,
+    /// Whether it takes room in the index that no merge gives back. A leader proposes none such for a short index.
+    pub grows_index: bool,
+    pub reshapes: Option<Reshape>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bases {
+    One(Version),
+    /// All that the key has.
+    All,
+}
+
+/// A change to a range's descriptor, or a step towards one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reshape {
+    KeepsKeys,
+    GivesKeysAway,
+    /// They were written by another log.
+    TakesKeysIn,
+}
+
+impl Footprint<'_> {
+    /// Whether it could change what a read of the span finds, or who may answer that.
+    pub fn touches(&self, span: &Span) -> bool {
+        self.reshapes.is_some()
+            || self.keys.iter().any(|key| span.contains(key))
+            || self.deletes.is_some_and(|deleted| deleted.overlaps(span))
+    }
+
+    /// Whether it is short, and yet may change thousands of rows.
+    pub fn is_step(&self) -> bool {
+        self.deletes.is_some() || (self.sweeps_receipts && self.reshapes.is_none())
+    }
+}
+
+impl Command {
+    /// Whether the range is still as the command needs it. Otherwise the command does nothing.
+    pub fn is_for(&self, range: &Descriptor) -> bool {
+        match self {
+            Self::Write(write) => range.span.contains(&write.key),
+            Self::DeleteSpan(deletion) => range.span.covers(&deletion.step),
+            Self::Anonymize(names) => names.iter().all(|name| range.span.contains(&name.key)),
+            Self::Barrier | Self::Check(_) => true,
+            Self::Age { generation, .. }
+            | Self::Reconfigure { generation, .. }
+            | Self::Split { generation, .. }
+            | Self::Intend { generation, .. }
+            | Self::Freeze { generation }
+            | Self::Absorb { generation, .. }
+            | Self::Abandon { generation } => *generation == range.generation,
+        }
+    }
+
+    pub fn footprint(&self) -> Footprint<'_> {
+        let nothing = Footprint::default();
+        match self {
+            Self::Write(write) => write.footprint(),
+            Self::DeleteSpan(SpanDeletion { step, found, idempotency_key }) => {
+                Footprint { deletes: Some(found), receipt: Some((&step.start, idempotency_key)), ..nothing }
+            }
+            Self::Age { .. } => Footprint { sweeps_receipts: true, ..nothing },
+            Self::Anonymize(_) => Footprint { sweeps_receipts: true, grows_index: true, ..nothing },
+            Self::Barrier | Self::Check(_) => nothing,
+            Self::Reconfigure { .. } | Self::Intend { .. } | Self::Freeze { .. } | Self::Abandon { .. } => {
+                Footprint { reshapes: Some(Reshape::KeepsKeys), ..nothing }
+            }
+            // These two copy anonymous receipts.
+            Self::Split { .. } => {
+                Footprint { reshapes: Some(Reshape::GivesKeysAway), sweeps_receipts: true, ..nothing }
+            }
+            Self::Absorb { .. } => Footprint { reshapes: Some(Reshape::TakesKeysIn), sweeps_receipts: true, ..nothing },
+        }
+    }
+}
+
+impl WriteCommand {
+    fn footprint(&self) -> Footprint<'_> {
+        let key = &self.key;
+        let bases = match self.put.as_ref().map(|put| put.form) {
+            Some(Form::Delta { base, .. }) => Some(Bases::One(base.blob.version)),
+            _ => self.extension().map(|_| Bases::All),
+        };
+        Footprint {
+            keys: key.into(),
+            deletes: None,
+            blob: self.put.as_ref().map(|put| (key, put)),
+            bases: bases.map(|bases| (key, bases)),
+            receipt: self.idempotency_key.as_deref().map(|text| (key, text)),
+            sweeps_receipts: false,
+            grows_index: self.stored_bytes().is_some() && !key.is_in(Space::Internal),
+            reshapes: None,
+        }
+    }
+}
