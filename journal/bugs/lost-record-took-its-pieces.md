@@ -17,7 +17,9 @@ collector of 0.3.0 would delete what `verify` has just passed.
 
 **Cost.** The key's name in the index for each MiB. A listing and a lookup more for each upload that is given up.
 
-**What stays open.** Pieces from before format 4 name no key, and only writing them again could change that. `recover` and `verify` name such a value.
+**Pieces from before format 4** name no key, so at first they were still deleted, and `recover` and `verify` named their value as broken. Now a
+collector or a purge that finds some walks all keys once, for all such bundles together, and deletes only those that no manifest names. The objection to that walk
+has lapsed: no upload leaves such pieces any more. A collector also sees them for a moment while another node deletes an old value, so it gives a walk up once
+its pieces have gone.
 
-**Tests.** `a_value_whose_record_is_lost_keeps_its_pieces`; and `so_does_one_from_before_format_4`, which is expected to fail. The audit's test
-now asks for the record only where the pieces name no key.
+**Tests.** `a_value_whose_record_is_lost_keeps_its_pieces` and `pieces_that_name_no_key_and_have_no_record_stay_only_while_a_manifest_names_them`.

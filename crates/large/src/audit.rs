@@ -7,7 +7,7 @@ use crate::{
     layout::{self, Slice, Summary},
 };
 use futures_util::{StreamExt, TryStreamExt, future::ready, stream};
-use oncekv_types::{Error, Item, Key, ScanEntry, Service, Span, Version};
+use oncekv_types::{Error, Key, ScanEntry, Service, Span, Version};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
@@ -78,18 +78,12 @@ impl Store {
         let Some((item, manifest)) = self.manifest(key).await? else { return Ok(Finding::Whole) };
         let Some(Summary { bundle, .. }) = Summary::of(&item) else { return Ok(Finding::Whole) };
         let mut offset = checked.filter(|(version, _)| *version == item.version).map_or(0, |(_, offset)| offset);
-        let has_record = self.head(&bundle.record()).await?.is_some();
-        // A collector deletes a piece that has no record and names no key.
-        let stays = |piece: &Item| has_record || layout::object_of(piece).is_some();
         let mut is_whole = true;
         while is_whole && offset < manifest.size_bytes() {
             let stretch = offset..offset.saturating_add(STRETCH_BYTES);
             offset = stretch.end;
             let is_there = |Slice { piece, piece_bytes, .. }| async move {
-                Ok(self
-                    .head(&piece)
-                    .await?
-                    .is_some_and(|piece| piece.size_bytes() == piece_bytes as u64 && stays(&piece)))
+                Ok(self.head(&piece).await?.is_some_and(|piece| piece.size_bytes() == piece_bytes as u64))
             };
             let slices: Vec<Slice> = manifest.clone().slices(bundle, stretch).collect();
             is_whole = stream::iter(slices).map(is_there).buffer_unordered(LOOKUPS_AT_ONCE).try_all(ready).await?;

@@ -14,6 +14,7 @@ use crate::{
     layout::{self, Phase, ROUNDS, Record, Summary},
     prune::Leftover,
     scans::SCAN_KEEP_ALIVE_S,
+    strays::{Search, Unnamed},
 };
 use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
 use oncekv_types::{Condition, Error, Item, Key, NodeId, ScanEntry, Service, Value, Version};
@@ -82,6 +83,7 @@ struct Collector {
     suspects: BTreeMap<BundleId, Suspect>,
     leftovers: BTreeMap<BundleId, Leftover>,
     keep_alives: BTreeMap<Key, Rounds>,
+    search: Option<Search>,
 }
 
 /// A bundle that has been unwanted, or sealed, in each of the last rounds.
@@ -125,7 +127,8 @@ impl Collector {
         // However short the rounds, they meet no more in a second than the longest may.
         let entries: usize = met.values().map(|met| met.runs.len() + usize::from(met.record)).sum();
         let earned_s = (entries * MOST_PAUSE_S as usize).div_ceil(ENTRIES_IN_A_ROUND) as u32;
-        let round = &Round { store, keep_alives: OnceCell::new(), leftovers: Mutex::default(), walks };
+        let (leftovers, unnamed) = Default::default();
+        let round = &Round { store, keep_alives: OnceCell::new(), leftovers, unnamed, walks };
         note(self.prune(round).await);
         let suspects = &self.suspects;
         let visit = |(bundle, met)| async move {
@@ -139,10 +142,29 @@ impl Collector {
             self.leftovers.entry(bundle).or_insert(leftover);
         }
         note(self.expire_keep_alives(round, node).await);
+        let unnamed = std::mem::take(&mut *round.unnamed.lock().expect("no holder panics"));
+        note(self.search(store, unnamed).await);
         match walked.is_some() && self.suspects.is_empty() && self.leftovers.is_empty() && self.keep_alives.is_empty() {
             true => MOST_PAUSE_S,
             false => earned_s.clamp(LEAST_PAUSE_S, MOST_PAUSE_S),
         }
+    }
+
+    /// Those that are met while a search is under way will be met again.
+    async fn search(&mut self, store: &Store, unnamed: Unnamed) -> Result<(), Error> {
+        self.search.take_if(|search| search.is_over());
+        let search = match &mut self.search {
+            Some(search) => search,
+            None if unnamed.is_empty() => return Ok(()),
+            None => self.search.insert(Search::begin(store, unnamed).await?),
+        };
+        search.drop_deleted(store).await?;
+        for _ in 0..PAGES_IN_A_ROUND {
+            if !search.is_over() {
+                search.step(store).await?;
+            }
+        }
+        Ok(())
     }
 
     /// It comes first in a round, so the keep-alives are listed only once these are ripe.
@@ -224,6 +246,7 @@ struct Round<'a> {
     keep_alives: OnceCell<KeepAlives>,
     /// Those that this round has found.
     leftovers: Mutex<Vec<(BundleId, Leftover)>>,
+    unnamed: Mutex<Unnamed>,
     walks: u128,
 }
 
@@ -231,7 +254,9 @@ impl Round<'_> {
     /// Returns what to remember, if the bundle is a suspect.
     async fn visit(&self, bundle: BundleId, met: Met, before: Option<Suspect>) -> Result<Option<Suspect>, Error> {
         let Some(Found { record, item }) = self.store.record(bundle).await? else {
-            return self.store.collect_strays(bundle, met.runs).await.map(|()| None);
+            let unnamed = self.store.collect_strays(bundle, met.runs).await?;
+            self.unnamed.lock().expect("no holder panics").extend(unnamed);
+            return Ok(None);
         };
         let is_due = bundle.0.wrapping_add(self.walks).is_multiple_of(WALKS_BETWEEN_PRUNINGS);
         if record.phase == Phase::Settled && is_due {

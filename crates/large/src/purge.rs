@@ -7,10 +7,14 @@ use crate::{
     calls::Store,
     collect::{BUNDLES_AT_ONCE, Met},
     layout::{self, Phase},
+    strays::{Search, Unnamed},
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 use oncekv_types::{Condition, Error, Item, Key, Service, Span, Version};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+};
 
 /// A bundle that is not settled. Its writer may be at work, or dead.
 struct Doubt {
@@ -39,7 +43,7 @@ pub async fn collect_now(service: Arc<dyn Service>) -> Result<Vec<Key>, Error> {
 impl Store {
     /// Collects what is settled, and returns what has to be looked at again.
     async fn collect_within(&self, all: Span) -> Result<BTreeMap<BundleId, Doubt>, Error> {
-        let mut doubts = BTreeMap::new();
+        let (mut doubts, unnamed) = (BTreeMap::new(), Mutex::default());
         for span in self.by_range(all).await? {
             let mut rest = Some(span);
             while let Some(span) = rest {
@@ -47,17 +51,30 @@ impl Store {
                 (page, rest) = self.page(span, Some(layout::by_run()), false).await?;
                 let mut met = BTreeMap::new();
                 Met::note(&mut met, &page);
-                let visits = stream::iter(met).map(|(bundle, met)| self.collect(bundle, met.runs));
+                let visits = stream::iter(met).map(|(bundle, met)| self.collect(bundle, met.runs, &unnamed));
                 let found: Vec<_> = visits.buffer_unordered(BUNDLES_AT_ONCE).try_collect().await?;
                 doubts.extend(found.into_iter().flatten().map(|doubt| (doubt.bundle, doubt)));
             }
         }
+        let mut search = Search::begin(self, unnamed.into_inner().expect("no holder panics")).await?;
+        while !search.is_over() {
+            search.step(self).await?;
+        }
         Ok(doubts)
     }
 
-    async fn collect(&self, bundle: BundleId, runs: Vec<u64>) -> Result<Option<Doubt>, Error> {
+    async fn collect(
+        &self,
+        bundle: BundleId,
+        runs: Vec<u64>,
+        unnamed: &Mutex<Unnamed>,
+    ) -> Result<Option<Doubt>, Error> {
         let Some(Found { record, .. }) = self.record(bundle).await? else {
-            return self.collect_strays(bundle, runs).await.map(|()| None);
+            for (bundle, runs) in self.collect_strays(bundle, runs).await? {
+                // A bundle's runs may come on several pages.
+                unnamed.lock().expect("no holder panics").entry(bundle).or_default().extend(runs);
+            }
+            return Ok(None);
         };
         if record.phase == Phase::Settled {
             match self.is_current(bundle, &record).await? {

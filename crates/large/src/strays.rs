@@ -1,42 +1,109 @@
 //! Pieces whose bundle has no record. Nearly always that was deleted, and they are to follow.
 //!
 //! But a forced recovery can lose a record and spare the manifest and the pieces, which are in other ranges. So each piece
-//! names its value's key, and none is deleted without a look at that. Those from before format 4 name none.
+//! names its value's key, and none is deleted without a look at that. Those from before format 4 name none, and take a
+//! [`Search`] of all keys.
 
 use crate::{
     BundleId,
     calls::Store,
-    layout::{self, Phase, Record},
+    layout::{self, Phase, Record, Summary},
 };
-use oncekv_types::{Condition, Error, Key, ScanEntry};
+use oncekv_types::{Condition, Error, Key, ScanEntry, Space, Span};
+use std::collections::BTreeMap;
+
+/// The runs of bundles that have no record, and whose pieces name no key.
+pub(crate) type Unnamed = BTreeMap<BundleId, Vec<u64>>;
+
+/// One walk over all clients' keys, for the manifests of some bundles.
+///
+/// A manifest never moves to another key, and none is written once its record is gone. So a bundle that the walk doesn't
+/// meet is no value's.
+pub(crate) struct Search {
+    sought: Unnamed,
+    /// The spans that are left, with the next one last.
+    ahead: Vec<Span>,
+}
+
+impl Search {
+    pub async fn begin(store: &Store, sought: Unnamed) -> Result<Self, Error> {
+        let all = Span::prefix(Key::new(Space::User, ""));
+        let mut ahead = if sought.is_empty() { Vec::new() } else { store.by_range(all).await? };
+        ahead.reverse();
+        Ok(Self { sought, ahead })
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.sought.is_empty()
+    }
+
+    /// Looks at one page of keys, or after the last deletes one bundle. It may be repeated after an error.
+    pub async fn step(&mut self, store: &Store) -> Result<(), Error> {
+        let Some(span) = self.ahead.last() else { return self.delete_one(store).await };
+        let (page, rest) = store.page(span.clone(), None, false).await?;
+        for entry in page {
+            if let ScanEntry::Item { key, item, .. } = entry
+                && let Some(Summary { bundle, .. }) = Summary::of(&item)
+                && self.sought.contains_key(&bundle)
+            {
+                store.restore_record(bundle, key).await?;
+                self.sought.remove(&bundle);
+            }
+        }
+        self.ahead.pop();
+        self.ahead.extend(rest);
+        Ok(())
+    }
+
+    async fn delete_one(&mut self, store: &Store) -> Result<(), Error> {
+        let Some(sought) = self.sought.first_entry() else { return Ok(()) };
+        // Another node's search may have found a value that has since been replaced, and still has readers.
+        if store.head(&sought.key().record()).await?.is_none() {
+            store.delete_runs(*sought.key(), sought.get().clone()).await?;
+        }
+        sought.remove();
+        Ok(())
+    }
+
+    /// Gives up on the bundles whose pieces have gone meanwhile. Whoever deletes a record goes on to delete them.
+    pub async fn drop_deleted(&mut self, store: &Store) -> Result<(), Error> {
+        while let Some(sought) = self.sought.first_entry()
+            && store.page(sought.key().pieces(), Some(layout::by_run()), false).await?.0.is_empty()
+        {
+            sought.remove();
+        }
+        Ok(())
+    }
+}
 
 impl Store {
     /// Deletes these runs, unless their bundle is a key's value. Then it gets a record again.
-    pub(crate) async fn collect_strays(&self, bundle: BundleId, runs: Vec<u64>) -> Result<(), Error> {
-        if let Some(object) = self.object_of(bundle, &runs).await? {
-            let record = Record::open(object.clone(), object);
-            if self.is_current(bundle, &record).await? {
-                return self
-                    .put(&bundle.record(), record.in_phase(Phase::Settled), Condition::absent())
-                    .await
-                    .map(drop);
-            }
-        }
-        self.delete_runs(bundle, runs).await
-    }
-
-    /// An upload may have begun before format 4, so any run may be the first to name it.
-    async fn object_of(&self, bundle: BundleId, runs: &[u64]) -> Result<Option<Key>, Error> {
-        for span in runs.iter().map(|run| bundle.pieces_of(*run)) {
-            for route in self.routes(&span).await? {
-                let (pieces, _) = self.page(route.range.span.intersection(&span), None, false).await?;
-                if let Some(ScanEntry::Item { item, .. }) = pieces.first()
-                    && let Some(object) = layout::object_of(item)
-                {
-                    return Ok(Some(object));
+    /// Returns those that it leaves for a [`Search`].
+    pub(crate) async fn collect_strays(&self, bundle: BundleId, runs: Vec<u64>) -> Result<Unnamed, Error> {
+        let mut unnamed = Unnamed::new();
+        // An upload may have begun before format 4, so any run may be the first to name the key.
+        for &run in &runs {
+            for span in self.by_range(bundle.pieces_of(run)).await? {
+                let (pieces, _) = self.page(span, None, false).await?;
+                let Some(ScanEntry::Item { item, .. }) = pieces.first() else { continue };
+                match layout::object_of(item) {
+                    Some(object) => return self.collect_named(bundle, runs, object).await.map(|()| Unnamed::new()),
+                    None => unnamed.entry(bundle).or_default().push(run),
                 }
             }
         }
-        Ok(None)
+        Ok(unnamed)
+    }
+
+    async fn collect_named(&self, bundle: BundleId, runs: Vec<u64>, object: Key) -> Result<(), Error> {
+        match self.is_current(bundle, &Record::open(object.clone(), object.clone())).await? {
+            true => self.restore_record(bundle, object).await,
+            false => self.delete_runs(bundle, runs).await,
+        }
+    }
+
+    async fn restore_record(&self, bundle: BundleId, object: Key) -> Result<(), Error> {
+        let record = Record::open(object.clone(), object).in_phase(Phase::Settled);
+        self.put(&bundle.record(), record, Condition::absent()).await.map(drop)
     }
 }

@@ -1,11 +1,11 @@
 //! A forced recovery sets some ranges back and not others, so a manifest, its record and its pieces may disagree.
 
 use super::{KEYS, SIZE, world::*};
+use bytes::Bytes;
 use oncekv_gate::Caller;
 use oncekv_large::{Audit, CommitError, MAX_PUT_BYTES, Manifest, Run, collect_now};
-use oncekv_types::{Change, Condition, Error, Format, Key, Outlook, Space, Span};
+use oncekv_types::{Change, Condition, Error, Key, PageSize, Space, Span};
 use std::time::Duration;
-use tokio::sync::watch;
 
 fn internal_keys(node: &Process) -> Vec<Key> {
     node.store().keys(&Span::prefix(Key::new(Space::Internal, "")))
@@ -17,10 +17,15 @@ async fn as_it_is(node: &Process, key: &Key) -> Change {
     Change::Put { value, attributes: item.attributes, modified_unix_ms: None, guard: None }
 }
 
-fn before_format_4() -> Process {
-    let node = Process::alone();
-    node.gate.follow(watch::channel(Outlook { format: Format::THIRD, ..Outlook::default() }).1);
-    node
+/// Leaves a value's pieces as formats before the fourth wrote them: naming no key.
+async fn put_with_unnamed_pieces(node: &Process, value: &Bytes) {
+    node.put(value).await.unwrap();
+    pass(1).await;
+    for piece in internal_keys(node).split_off(1) {
+        let (value, attributes) = (node.stored(&piece).await.1, Default::default());
+        let put = Change::Put { value, attributes, modified_unix_ms: None, guard: None };
+        node.write(piece, put, Condition::default(), None).await;
+    }
 }
 
 async fn broken(node: &Process) -> Vec<Key> {
@@ -92,16 +97,32 @@ async fn a_value_whose_record_is_lost_keeps_its_pieces() {
     }
 }
 
-/// A known issue. Nothing leads from its pieces to their key.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "its pieces are gone")]
-async fn so_does_one_from_before_format_4() {
-    let node = before_format_4();
-    node.put(&bytes(1, SIZE)).await.unwrap();
-    pass(1).await;
-    node.delete(internal_keys(&node).remove(0)).await;
-    node.collect_for(60).await;
-    assert!(node.internal_keys() >= KEYS - 1, "its pieces are gone");
+async fn pieces_that_name_no_key_and_have_no_record_stay_only_while_a_manifest_names_them() {
+    for cleanup in ["a collector", "a purge"] {
+        let (node, value) = (Process::alone(), bytes(1, SIZE));
+        // They fill some pages before the manifest.
+        for number in 0..2 * PageSize::MAX_ENTRIES {
+            let (value, attributes) = Default::default();
+            let put = Change::Put { value, attributes, modified_unix_ms: None, guard: None };
+            node.write(Key::user(&format!("!{number}")).unwrap(), put, Condition::default(), None).await;
+        }
+        put_with_unnamed_pieces(&node, &value).await;
+        let lose_record_and_collect = async || {
+            node.delete(internal_keys(&node).remove(0)).await;
+            assert_eq!(broken(&node).await, []);
+            match cleanup {
+                "a purge" => assert_eq!(collect_now(node.link.clone()).await, Ok(Vec::new())),
+                _ => node.collect_for(10).await,
+            }
+        };
+        lose_record_and_collect().await;
+        assert_eq!(node.internal_keys(), KEYS, "after {cleanup}");
+        assert!(node.get().await == value);
+        node.delete(key()).await;
+        lose_record_and_collect().await;
+        assert_eq!(node.internal_keys(), 0, "after {cleanup}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -122,18 +143,17 @@ async fn a_value_that_has_come_back_waits_for_its_new_readers() {
 
 #[tokio::test(start_paused = true)]
 async fn an_audit_finds_a_value_that_lacks_any_piece_however_many_steps_it_takes() {
-    // The first key is the record, which only pieces that name no key depend on.
-    for (node, spared) in [(before_format_4(), 0), (Process::alone(), 1)] {
-        node.put(&bytes(1, SIZE)).await.unwrap();
-        pass(1).await;
-        node.store().delay(Duration::from_millis(600));
-        assert_eq!(broken(&node).await, []);
-        for lost in internal_keys(&node).split_off(spared) {
-            let kept = as_it_is(&node, &lost).await;
-            node.delete(lost.clone()).await;
-            assert_eq!(broken(&node).await, [key()], "without {lost:?}");
-            node.write(lost, kept, Condition::default(), None).await;
-        }
+    let node = Process::alone();
+    node.put(&bytes(1, SIZE)).await.unwrap();
+    pass(1).await;
+    node.store().delay(Duration::from_millis(600));
+    assert_eq!(broken(&node).await, []);
+    // The first key is the record, which no piece depends on.
+    for lost in internal_keys(&node).split_off(1) {
+        let kept = as_it_is(&node, &lost).await;
+        node.delete(lost.clone()).await;
+        assert_eq!(broken(&node).await, [key()], "without {lost:?}");
+        node.write(lost, kept, Condition::default(), None).await;
     }
 }
 
