@@ -4,7 +4,7 @@ use super::{KEYS, SIZE, world::*};
 use bytes::Bytes;
 use oncekv_gate::Caller;
 use oncekv_large::{Audit, CommitError, MAX_PUT_BYTES, Manifest, Run, collect_now};
-use oncekv_types::{Change, Condition, Error, Key, PageSize, Space, Span};
+use oncekv_types::{Change, Condition, Error, Key, Space, Span};
 use std::time::Duration;
 
 fn internal_keys(node: &Process) -> Vec<Key> {
@@ -101,8 +101,8 @@ async fn a_value_whose_record_is_lost_keeps_its_pieces() {
 async fn pieces_that_name_no_key_and_have_no_record_stay_only_while_a_manifest_names_them() {
     for cleanup in ["a collector", "a purge"] {
         let (node, value) = (Process::alone(), bytes(1, SIZE));
-        // They fill some pages before the manifest.
-        for number in 0..2 * PageSize::MAX_ENTRIES {
+        // They come before the manifest, and take a collector more than one round.
+        for number in 0..500 {
             let (value, attributes) = Default::default();
             let put = Change::Put { value, attributes, modified_unix_ms: None, guard: None };
             node.write(Key::user(&format!("!{number}")).unwrap(), put, Condition::default(), None).await;
@@ -113,7 +113,7 @@ async fn pieces_that_name_no_key_and_have_no_record_stay_only_while_a_manifest_n
             assert_eq!(broken(&node).await, []);
             match cleanup {
                 "a purge" => assert_eq!(collect_now(node.link.clone()).await, Ok(Vec::new())),
-                _ => node.collect_for(10).await,
+                _ => node.collect_for(30).await,
             }
         };
         lose_record_and_collect().await;
