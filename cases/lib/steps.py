@@ -5,8 +5,8 @@ import time
 from .harness import product, wait_for
 
 
-def upgrade(cluster):
-    cluster.binary = product()
+def upgrade(cluster, binary=None):
+    cluster.binary = binary or product()
     for node in cluster.up():
         cluster.stop(node)
         cluster.start(node)

@@ -79,6 +79,8 @@ impl Options {
     }
 
     fn job(&self, cluster: &Cluster) -> Result<Job> {
+        // A node of release 0.2.0 would leave the sizes of an object's parts out.
+        wait(cluster.status())?;
         let client = &cluster.client;
         let settings = Settings { ca: cluster.ca.as_deref(), ..Settings::default() };
         let earlier =

@@ -4,7 +4,6 @@
 
 mod archive;
 mod audit;
-mod boundaries;
 mod bucket;
 mod chain;
 pub mod check;

@@ -8,8 +8,7 @@ use std::io::{self, Write};
 
 /// An attempt that differs is found out within this much.
 const MARK_EVERY_BYTES: u64 = 16 << 20;
-const CHANGED: &str = "a purge or a node's failure ended the backup, and some of what it had sent has changed since, \
-                       or is access keys from a node of release 0.3.0, which never seals them the same way twice; \
+const CHANGED: &str = "a purge or a node's failure ended the backup, and some of what it had sent has changed since; \
                        run it again, or write to a file";
 
 /// Of all that was sent before `end_bytes`.

@@ -5,7 +5,6 @@
 
 use crate::{
     archive::{self, Ending, Header, Saved, Summary, Value},
-    boundaries,
     listing::{self, Line, Walk},
     source::Backup,
     span::Span,
@@ -272,7 +271,7 @@ impl Saver<'_> {
 
     fn add(&mut self, record: Record, value: Value) -> Result<()> {
         let modified = humantime::parse_rfc3339(&record.modified)?.duration_since(SystemTime::UNIX_EPOCH)?;
-        let parts = boundaries::unlisted(self.client, &record)?;
+        let parts = record.parts;
         let mut saved = Saved {
             key: record.key,
             version: record.version,

@@ -15,26 +15,26 @@ fn bench(seed: u64) -> Bench {
 
 #[test]
 #[ignore = "run by `cargo xtask releases`"]
-fn a_rolling_upgrade_from_0_3_0_fails_no_request() -> Result<()> {
-    bench(1).upgrade(&release("0.3.0"), false)
+fn an_upgrade_from_0_4_0_node_by_node_fails_no_request() -> Result<()> {
+    bench(1).upgrade(&release("0.4.0"), false)
 }
 
 #[test]
 #[ignore = "run by `cargo xtask releases`"]
-fn no_check_passes_by_the_laxer_rules_of_0_3_0() -> Result<()> {
-    bench(1).upgrade_a_zone_slowly(&release("0.3.0"))
+fn an_upgrade_from_0_4_0_zone_by_zone_fails_no_request() -> Result<()> {
+    bench(1).upgrade(&release("0.4.0"), true)
 }
 
 #[test]
 #[ignore = "run by `cargo xtask releases`"]
-fn verify_fails_while_a_node_of_0_3_0_cannot_be_checked() -> Result<()> {
-    bench(1).verify_before_an_upgrade(&release("0.3.0"))
+fn the_folders_of_0_3_0_serve_after_a_crash() -> Result<()> {
+    bench(1).migrate(&release("0.3.0"))
 }
 
 #[test]
 #[ignore = "run by `cargo xtask releases`"]
-fn a_rolling_upgrade_from_0_2_0_fails_no_request() -> Result<()> {
-    bench(1).upgrade(&release("0.2.0"), false)
+fn the_raising_of_folders_of_0_3_0_may_be_cut_short() -> Result<()> {
+    bench(2).migrate(&release("0.3.0"))
 }
 
 #[test]
@@ -45,6 +45,6 @@ fn the_folders_of_0_1_0_serve_after_a_crash() -> Result<()> {
 
 #[test]
 #[ignore = "run by `cargo xtask releases`"]
-fn their_conversion_may_be_cut_short() -> Result<()> {
+fn the_conversion_of_folders_of_0_1_0_may_be_cut_short() -> Result<()> {
     bench(2).migrate(&release("0.1.0"))
 }

@@ -60,7 +60,6 @@ impl Deletion {
             return Ok(None);
         }
         let end = match self.end.as_deref() {
-            // A node of release 0.2.0 would take it for no bound.
             Some("") => return Err(Error::invalid("the end of a deletion may not be empty")),
             Some(end) => format!("&end={}", encode(end)),
             None => String::new(),

@@ -1,10 +1,10 @@
 //! The options that every client command takes. A token is never an argument, so it never shows in a process list.
 
 use crate::output;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use oncekv_access::Credentials;
 use oncekv_client::{Client, Error, Method};
-use oncekv_types::{Request, Response};
+use oncekv_types::{ClusterStatus, Format, Request, Response};
 use serde::Serialize;
 use std::{fmt::Display, fs, path::PathBuf, time::Duration};
 
@@ -77,6 +77,16 @@ impl Cluster {
 
     pub async fn call(&self, method: Method, path: &str) -> Result<(), Error> {
         self.client.call_json(method, path, None::<&()>).await
+    }
+
+    /// Fails for a cluster that has not finished format 4. Its nodes check less, and say less of what they store.
+    pub async fn status(&self) -> Result<ClusterStatus> {
+        let status = self.client.status().await?;
+        ensure!(
+            status.formats().active >= Format::OLDEST,
+            "the cluster is in a format before 4, so use the `oncekv` command of its own release; see docs/upgrades.md"
+        );
+        Ok(status)
     }
 
     pub async fn maintain(&self, request: Request) -> Result<Response, Error> {

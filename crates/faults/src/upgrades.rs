@@ -1,4 +1,4 @@
-//! From one release to another: node by node under load, and from format 1 with a full stop.
+//! From one release to another: node by node under load, and from before format 4 with a full stop.
 
 use crate::{
     Bench, Pace,
@@ -10,10 +10,9 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use oncekv_history::Outcome;
-use oncekv_types::{Format, Health};
+use oncekv_types::{Format, Formats};
 use rand::RngExt;
 use std::{
-    collections::BTreeSet,
     path::Path,
     sync::{
         Arc,
@@ -111,10 +110,7 @@ impl Bench {
             trial.client.must_write(&Change::put("faults/http/log", 1000))?;
             let append =
                 |trial: &Trial, text: &str| trial.client.write(&Change::append("faults/http/log", text.as_bytes()));
-            ensure!(
-                before >= Format::THIRD || append(trial, "early") == Outcome::Refused,
-                "format {before} took an edit"
-            );
+            ensure!(matches!(append(trial, "early"), Outcome::Stored { .. }), "format {before} took no edit");
 
             trial.say(trial.command("finish-upgrade")?.trim());
             ensure!(matches!(append(trial, "later"), Outcome::Stored { .. }), "the new format took no edit");
@@ -138,63 +134,8 @@ impl Bench {
         })
     }
 
-    /// The first zone is away until its replicas have been rebuilt in the others, and placement stays on `earlier`.
-    /// Asked at a node of that release, `status --check` must not pass until they have spread again.
-    pub fn upgrade_a_zone_slowly(&self, earlier: &Path) -> Result<()> {
-        Bench { binary: earlier.into(), ..self.clone() }.trial(Shape { zones: 3, ..Shape::small(6) }, |trial| {
-            trial.binary.clone_from(&self.binary);
-            trial.client.must_make_bucket()?;
-            trial.client.must_write_all(&puts("faults/http/doc/", 200, 200_000))?;
-            let nodes = trial.settle()?.nodes;
-            let zone = |url: &String| nodes.iter().find(|node| node.http_url == *url).map(|node| &node.zone);
-            let count_in_two = |client: &Client| {
-                let routes = client.at(2).routes()?;
-                anyhow::Ok(
-                    routes.iter().filter(|it| BTreeSet::from_iter(it.replicas.iter().map(zone)).len() < 3).count(),
-                )
-            };
-            let passes = |client: &Client, node| {
-                anyhow::Ok(client.at(node).command(&self.binary, &["status", "--check"]).output()?.status.success())
-            };
-            [0, 3].into_iter().try_for_each(|node| trial.cluster.stop(node))?;
-            trial.until(|client| {
-                (client.at(2).status()?.health == Health::Healthy).then_some(()).context("no repair")
-            })?;
-            trial.until(|client| (count_in_two(client)? > 0).then_some(()).context("the routes are old"))?;
-            ensure!(!passes(&trial.client, 2)?, "the check passed with ranges in two zones, and no upgraded node");
-
-            trial.cluster.install(0, &self.binary);
-            trial.cluster.start(0)?;
-            trial.cluster.start(3)?;
-            trial.until(|client| passes(client, 2)?.then_some(()).context("the check fails"))?;
-            // The asked node's routes may trail by a moment.
-            trial.wait(Duration::from_secs(2))?;
-            ensure!(count_in_two(&trial.client)? == 0, "the check passed with ranges in two zones");
-            let purge = trial.client.at(0).command(&self.binary, &["purge", "--accept-bounds"]).output()?;
-            says(&String::from_utf8_lossy(&purge.stdout), "n2 runs an earlier release")?;
-            ensure!(!purge.status.success(), "a purge passed for nodes of an earlier release");
-            trial.client.read_back("faults/")
-        })
-    }
-
-    /// `verify` passes only once each node can check its files. In `earlier`, one that has no replica can't.
-    pub fn verify_before_an_upgrade(&self, earlier: &Path) -> Result<()> {
-        Bench { binary: earlier.into(), ..self.clone() }.trial(Shape::sized(4, "256MiB", "128MiB"), |trial| {
-            trial.binary.clone_from(&self.binary);
-            trial.client.must_write_all(&puts("faults/http/film/", 1, 17 << 20))?;
-            let nodes = trial.settle()?.nodes;
-            let idle = nodes.iter().position(|node| node.replicas == 0).context("every node has a replica")?;
-            let said = trial.client.verify(&self.binary).err().context("verify passed with a node unchecked")?;
-            says(&said.to_string(), "1 problem")?;
-            says(&said.to_string(), &format!("{} runs an earlier release", name(idle)))?;
-            trial.cluster.stop(idle)?;
-            trial.cluster.install(idle, &self.binary);
-            trial.cluster.start(idle)
-        })
-    }
-
-    /// From release 0.1.0, which is killed under load while it is moving, splitting and catching up. With an
-    /// even seed, the conversion is cut short too, by `kill -9` or, on disks that can, by loss of power.
+    /// From a release before 0.4.0, which is killed under load while it is moving, splitting and catching up. With an
+    /// even seed, the first start is cut short too, by `kill -9` or, on disks that can, by loss of power.
     pub fn migrate(&self, earlier: &Path) -> Result<()> {
         let interrupts = self.seed.is_multiple_of(2);
         let mut shape = Shape::small(4);
@@ -205,6 +146,8 @@ impl Bench {
         Bench { binary: earlier.into(), ..self.clone() }.trial(shape, |trial| {
             trial.binary.clone_from(&self.binary);
             trial.client.must_make_bucket()?;
+            let before = trial.settle()?.formats().active;
+            says(&trial.command("verify").err().map(|it| it.to_string()).unwrap_or_default(), "its own release")?;
             let pace = Pace { clients: 12, rest_ms: 2 };
             let crowd = Crowd::mixed_with(&trial.client, "faults/", pace, trial.rng.random(), false);
             trial.client.must_write_all(&puts("faults/http/doc/", 600, 30_000))?;
@@ -240,11 +183,22 @@ impl Bench {
                 trial.client.must_scan("faults/http/")?;
                 let status =
                     trial.until(|client| client.status().ok().filter(|it| it.complete).context("no placement"))?;
-                ensure!(status.nodes.len() == 4, "a node's record of format 1 was not read: {status:?}");
+                ensure!(status.nodes.len() == 4, "a node's record was not read: {status:?}");
+                // Release 0.1.0 names no format, and understands no refusal.
+                if before != Format::default() {
+                    trial.cluster.install(1, earlier);
+                    says(&trial.cluster.start_in_vain(1)?, "can't be in this cluster")?;
+                    trial.cluster.install(1, &self.binary);
+                }
             }
             trial.cluster.start_all()?;
-            trial.settle()?;
+            ensure!(
+                trial.settle()?.formats() == Formats::at(Format::OLDEST),
+                "the folders were not raised to format 4"
+            );
             trial.wait(Duration::from_secs(2))?;
+            trial.say(trial.command("finish-upgrade")?.trim());
+            trial.wait(PAUSE)?;
             drop(crowd);
             trial.client.read_back("faults/")
         })

@@ -19,7 +19,7 @@ use crate::{
 use anyhow::{Result, anyhow};
 use oncekv_node::{Event, Node, Settings, Start};
 use oncekv_storage::disk::DiskError;
-use oncekv_types::{FolderTag, NodeInfo, Rank};
+use oncekv_types::{FolderTag, Format, NodeInfo, Rank};
 use std::{io, sync::Arc, thread, time::Duration};
 use tokio::{net::TcpListener, task::spawn_blocking, time::sleep};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
@@ -107,7 +107,7 @@ impl Site {
 
         let (site, greeter, afresh) = (self.clone(), peers.clone(), membership.is_some());
         let opened = spawn_blocking(move || site.open(&greeter, membership)).await?;
-        peers.learn_formats(self.folder.formats());
+        peers.learn_formats(self.folder.formats_in_use());
         // A membership is good for this run only, so its failure is final.
         let (node, disk) = opened.map_err(|error| if afresh { anyhow!("{error:#}") } else { error })?;
         let driver = Driver::start(node, disk.clone(), peers.clone(), &self.door, self.began, self.stop.clone())?;
@@ -133,9 +133,7 @@ impl Site {
             self.config.storage.cache.map_or((capacity_bytes / 128).clamp(32 << 20, 128 << 20), |size| size.0);
         let disk = RealDisk::open(path, disk_id, cache_bytes)?;
 
-        let formats = membership
-            .as_ref()
-            .map_or(self.folder.formats(), |membership| membership.formats.merge(self.folder.formats()));
+        let formats = self.folder.formats_in_use().merge(membership.as_ref().map(|it| it.formats).unwrap_or_default());
         let (mut settings, mut tag) = (self.settings(capacity_bytes), self.folder.tag());
         if let Some(membership) = &membership {
             let predecessor = membership.known.iter().find(|info| info.name == self.config.name);
@@ -143,6 +141,7 @@ impl Site {
             tag = FolderTag { rank, ..tag };
         }
         settings.info.folder = Some(tag);
+        settings.follows_unmarked_forgets = self.folder.formats().active == Format(2);
         let charter = membership.as_ref().map(|membership| membership.charter.clone()).or(self.folder.charter());
         settings.founders = charter.map(|charter| charter.genesis.founders.iter().map(|(info, _)| info.id()).collect());
         let known = membership.as_ref().map(|membership| membership.known.clone()).unwrap_or_default();
@@ -159,22 +158,31 @@ impl Site {
 
     /// Call it before the node does anything. Members that call in time spare an old copy a history of its own.
     fn extend_lineage(&self, node: &mut Node, peers: &Peers, grace: Duration) -> Result<()> {
-        let (epoch, number) = (node.epoch(), self.folder.draw_step_number());
+        let (epoch, number) = (node.epoch(), rand::random());
+        if self.folder.formats().active < Format::OLDEST {
+            let alone_in = node.footing().is_alone.then_some(epoch);
+            self.with_room(|| self.folder.finish_raising(alone_in))?;
+        }
         if !node.footing().is_alone || self.folder.lineage().with_epoch(epoch, number).is_none() {
             return Ok(());
         }
         peers.set_footing(node.footing());
         thread::sleep(grace);
+        self.with_room(|| {
+            self.folder.change_lineage(|own| own.with_epoch(epoch, number).filter(|_| peers.callers().is_empty()))
+        })?;
+        Ok(peers.callers().into_iter().try_for_each(|member| node.handle(self.began.now(), Event::Met(member)))?)
+    }
+
+    /// Changes the identity, and gives up the ballast if that is what it takes.
+    fn with_room(&self, change: impl Fn() -> Result<()>) -> Result<()> {
         let store = || {
-            let stored =
-                self.folder.change_lineage(|own| own.with_epoch(epoch, number).filter(|_| peers.callers().is_empty()));
-            stored.map_err(|error| match error.downcast_ref().map(io::Error::kind) {
+            change().map_err(|error| match error.downcast_ref().map(io::Error::kind) {
                 Some(io::ErrorKind::StorageFull) => DiskError::Full,
                 _ => DiskError::Io(format!("{error:#}")),
             })
         };
-        Ballast::open(&self.folder.path)?.make_room_for(store)?;
-        Ok(peers.callers().into_iter().try_for_each(|member| node.handle(self.began.now(), Event::Met(member)))?)
+        Ok(Ballast::open(&self.folder.path)?.make_room_for(store)?)
     }
 
     /// Reserves follow from this, so it is never more than the file system has, whatever the limit.
@@ -208,8 +216,8 @@ impl Site {
         let inbox = driver.inbox.clone();
         peers.admit(inbox.clone());
         self.door.lead_to(Some(inbox.clone()));
-        let (folder, began) = (self.folder.clone(), self.began);
-        let store = move |formats| folder.store_formats(formats, began.now().unix_ms);
+        let folder = self.folder.clone();
+        let store = move |formats| folder.store_formats(formats);
         let bases_bytes = self.settings(self.capacity_bytes()).base_cache_bytes;
         let _dividing = memory::divide(&self.config, bases_bytes, inbox.clone(), self.door.memory_is_short.clone())?;
         tokio::select! {

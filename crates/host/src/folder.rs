@@ -4,14 +4,14 @@ use crate::{
     Config,
     disk::{self, DiskId},
     files::{self, Depth, sync_folder},
-    lineage::{self, Lineage},
+    lineage::Lineage,
     twin::Twin,
     write_off::{self, Probation},
 };
 use anyhow::{Context, Result, bail, ensure};
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_node::Genesis;
-use oncekv_types::{FolderId, FolderTag, Format, Formats, Rank, Release, format};
+use oncekv_types::{Epoch, FolderId, FolderTag, Format, Formats, Rank, Release, format};
 use parking_lot::Mutex;
 use std::{
     fs::{self, DirBuilder, File, TryLockError},
@@ -30,7 +30,7 @@ pub const NEW_INDEX: &str = "index-2";
 /// A process that has been killed keeps its folder and ports until its last writes have ended.
 const EXIT_TIME: Duration = Duration::from_secs(1);
 
-/// Whether the folder is in format 2, but its index is still the old one.
+/// Whether the folder has left format 1, but its index is still the old one.
 pub fn is_half_converted(path: &Path) -> bool {
     path.join(NEW_INDEX).exists()
 }
@@ -84,7 +84,7 @@ pub struct Identity {
     pub rank: Option<Rank>,
     #[cbor(n(7), default, skip_if = "Lineage::is_empty")]
     pub lineage: Lineage,
-    /// When it had its name as an upgrade to format 4 was being finished. The highest rank if it joined after that.
+    /// When it had its name as release 0.4.0 finished an upgrade to format 4. The highest rank if it joined after that.
     #[n(9)]
     pub confirmed: Option<Rank>,
 }
@@ -106,12 +106,12 @@ impl Identity {
     }
 
     fn lineage(&self) -> Lineage {
-        self.lineage.clone().at(self.formats)
+        if self.charter.is_some() { self.lineage.clone().sealed() } else { Lineage::default() }
     }
 
     /// What a release must have to open the folder.
     fn format(&self) -> Format {
-        self.formats.required.max(Format::OLDEST)
+        if self.charter.is_some() { self.formats.required } else { Format::OLDEST }
     }
 
     /// The format's number comes first, and by itself, so that any release can read it.
@@ -232,8 +232,7 @@ impl Folder {
     pub fn enrol(&self, charter: Charter, formats: Formats, rank: Rank, lineage: Lineage) -> Result<()> {
         self.change(|identity| {
             let formats = identity.formats.merge(formats);
-            let confirmed =
-                if formats.active >= Format::FOURTH { Some(Rank(u64::MAX)) } else { confirmation(formats, rank) };
+            let confirmed = Some(Rank(u64::MAX));
             Some(Identity { charter: Some(charter), formats, rank: Some(rank), lineage, confirmed, ..identity.clone() })
         })?;
         self.unmark()
@@ -256,26 +255,33 @@ impl Folder {
         self.stored.lock().lineage()
     }
 
-    /// For a step of its lineage.
-    pub fn draw_step_number(&self) -> u64 {
-        lineage::step_number(self.tag().id, rand::random())
-    }
-
     /// Stores what `change` returns, if anything.
     pub fn change_lineage(&self, change: impl FnOnce(&Lineage) -> Option<Lineage>) -> Result<()> {
         self.change(|identity| Some(Identity { lineage: change(&identity.lineage())?, ..identity.clone() }))
     }
 
+    /// As stored.
     pub fn formats(&self) -> Formats {
         self.stored.lock().formats
     }
 
+    /// Those that its node runs in. A folder that is being raised has yet to store them.
+    pub fn formats_in_use(&self) -> Formats {
+        let least = if self.charter().is_some() { Formats::at(Format::OLDEST) } else { Formats::default() };
+        self.formats().merge(least)
+    }
+
     /// Afterwards, a release that lacks the required format refuses the folder.
-    pub fn store_formats(&self, formats: Formats, unix_ms: u64) -> Result<()> {
+    pub fn store_formats(&self, formats: Formats) -> Result<()> {
+        self.change(|identity| Some(Identity { formats: identity.formats.merge(formats), ..identity.clone() }))
+    }
+
+    /// The last step of [raising](crate::migration) the folder. `alone_in` is the epoch of a node that is alone.
+    pub fn finish_raising(&self, alone_in: Option<Epoch>) -> Result<()> {
         self.change(|identity| {
-            let formats = identity.formats.merge(formats);
-            let now = Rank::after(identity.rank.unwrap_or_default(), unix_ms);
-            Some(Identity { formats, confirmed: identity.confirmed.or(confirmation(formats, now)), ..identity.clone() })
+            let lineage = identity.lineage.clone().raised(alone_in, rand::random());
+            let formats = identity.formats.merge(Formats::at(Format::OLDEST));
+            Some(Identity { formats, lineage, ..identity.clone() })
         })
     }
 
@@ -289,11 +295,6 @@ impl Folder {
         *latest = identity;
         Ok(())
     }
-}
-
-/// Format 4 becomes active only once every member has stored that it is required. Any other folder skips that step.
-fn confirmation(formats: Formats, now: Rank) -> Option<Rank> {
-    (formats.required >= Format::FOURTH && formats.active < Format::FOURTH).then_some(now)
 }
 
 /// For a node that has run. Only `offered_bytes` is new in its identity, which is not worth keeping it down for. It mends
@@ -319,12 +320,12 @@ pub fn lock(path: &Path) -> Result<File> {
     }
 }
 
-fn read_identity(path: &Path) -> Result<Option<Identity>> {
+pub fn read_identity(path: &Path) -> Result<Option<Identity>> {
     let (file, failed) = (identity_file(path), || format!("cannot read the identity in {}", path.display()));
     let Some(bytes) = file.read().with_context(failed)? else { return Ok(None) };
     let (format, shown, name) = (format::decode(&bytes).with_context(failed)?, path.display(), Release::this().name);
     ensure!(Format::NEWEST >= format, "{shown} is in format {format}, which release {name} lacks; install a later one");
-    ensure!(Format::OLDEST <= format, "{shown} is in format {format}; `oncekv serve` converts it");
+    ensure!(format > Format(1), "{shown} is in format {format}; `oncekv serve` converts it");
     format::decode(&bytes[minicbor::len(format)..]).map(Some).with_context(failed)
 }
 
@@ -345,20 +346,6 @@ fn ensure_unused(path: &Path) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_folder_is_confirmed_only_if_the_end_of_the_upgrade_waited_for_it() {
-        for is_member in [false, true] {
-            let root = tempfile::tempdir().unwrap();
-            let folder = Folder::claim(&Config::new("n1", "test", root.path())).unwrap();
-            folder.store_formats(Formats::at(Format::THIRD), 1).unwrap();
-            if is_member {
-                folder.store_formats(Formats { required: Format::FOURTH, active: Format::THIRD }, 2).unwrap();
-            }
-            folder.store_formats(Formats::at(Format::FOURTH), 3).unwrap();
-            assert_eq!(read_identity(root.path()).unwrap().unwrap().confirmed, is_member.then_some(Rank(2)));
-        }
-    }
 
     #[test]
     fn a_full_file_system_stops_a_start_only_if_the_identity_is_in_doubt() {

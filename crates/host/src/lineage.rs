@@ -6,32 +6,19 @@
 //! Invariant: only a node that is alone adds a step to its lineage. It stores each new epoch before it acts in it, and a
 //! random growth before it lets another node in. So of two lineages of one history, one has the other's last step.
 //!
-//! Releases before 0.4.0 add no steps, and drop the lineage. So it proves nothing until format 4 is active, which *seals*
-//! it. By then every member has it, as links hand it on, and the format spreads only over links.
-//!
-//! A lineage that may have been dropped is *outweighed* by one that has grown or is sealed. The node with the latter then
-//! goes by its records of members: see `peers/kinship.rs`.
+//! A folder that has no step begins at the root, as all do in a cluster that grew before format 4.
 
 #[cfg(test)]
 mod histories;
 
 use minicbor::{CborLen, Decode, Encode};
-use oncekv_types::{Epoch, FolderId, Format, Formats};
+use oncekv_types::Epoch;
 
 /// A copy from more reboots ago than this is taken for another history.
 const KEPT_EPOCHS: usize = 32;
-/// Begins a lineage that is sealed while it is empty.
 const ROOT: Step = Step::Growth(0);
 
-/// The bits of a step's number that are those of the folder that took it.
-const FOLDER: u64 = u64::MAX << 32;
-
-/// A number for a step of this folder.
-pub fn step_number(folder: FolderId, random: u64) -> u64 {
-    folder.0 & FOLDER | random & !FOLDER
-}
-
-/// Each has a [number](step_number), so no two are alike.
+/// Each has a random number, so no two are alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 #[cbor(flat)]
 enum Step {
@@ -45,6 +32,7 @@ enum Step {
 pub struct Lineage {
     #[cbor(n(0), decode_with = "oncekv_types::format::strict")]
     steps: Vec<Step>,
+    /// Release 0.4.0 trusts a lineage only if this is set.
     #[n(1)]
     is_sealed: bool,
 }
@@ -57,7 +45,7 @@ pub enum Kinship {
     Outgrown,
     /// The reverse.
     Outgrows,
-    /// They have parted, or may have, and nothing shows which should go on.
+    /// They have parted, and nothing shows which should go on.
     Apart,
 }
 
@@ -66,17 +54,22 @@ impl Lineage {
         self.steps.is_empty()
     }
 
-    pub fn is_sealed(&self) -> bool {
-        self.is_sealed
-    }
-
-    /// As it stands in a cluster with these formats.
-    pub fn at(mut self, formats: Formats) -> Self {
-        self.is_sealed |= formats.active >= Format::FOURTH;
-        if self.is_sealed && self.is_empty() {
+    /// As it stands for a folder that is in a cluster.
+    pub fn sealed(mut self) -> Self {
+        self.is_sealed = true;
+        if self.is_empty() {
             self.steps.push(ROOT);
         }
         self
+    }
+
+    /// For a folder from before format 4. `alone_in` is the epoch of a node that is alone, and so may be an old copy. With
+    /// no step of its own it would begin at the root, and pass for one history with the cluster that grew from it.
+    pub fn raised(mut self, alone_in: Option<Epoch>, number: u64) -> Self {
+        if self.is_empty() {
+            self.steps.extend(alone_in.map(|epoch| Step::Alone(epoch, number)));
+        }
+        self.sealed()
     }
 
     /// Whether its last step is one that a node took alone.
@@ -106,13 +99,7 @@ impl Lineage {
         Some(next)
     }
 
-    /// Whether a caller of [`Kinship::OneHistory`] spares a lone node that step, so that it catches up. A folder that has
-    /// served alone with no step to show for it may have gone on from where the caller's side left it.
-    pub fn is_spared_by(&self, caller: &Self) -> bool {
-        self.ends_alone() || !caller.is_sealed
-    }
-
-    /// What it must become before a node that is alone hands out its charter. The joiner may run a release with no lineage.
+    /// What it must become before a node that is alone hands out its charter.
     pub fn before_a_join(&self, number: u64) -> Option<Self> {
         self.ends_alone().then(|| self.with_growth(number))
     }
@@ -125,11 +112,6 @@ impl Lineage {
         is_alone.then(|| self.with_growth(number))
     }
 
-    /// Whether it goes on from the one that any node with none gets as format 4 becomes active.
-    pub fn begins_at_root(&self) -> bool {
-        self.steps.first() == Some(&ROOT)
-    }
-
     fn with_growth(&self, number: u64) -> Self {
         Self { steps: [&self.steps[..], &[Step::Growth(number)]].concat(), is_sealed: self.is_sealed }
     }
@@ -139,19 +121,14 @@ impl Lineage {
     }
 
     fn continues(&self, other: &Self) -> bool {
-        if other.is_empty() {
-            // It may be a member that an earlier release has run on. But it may as well be of a cluster that grew under
-            // such a release, before a copy began this lineage.
-            return self.begins_at_root() || !(self.is_sealed || self.ends_alone());
-        }
         // This side may have begun its next epoch on a copy, while the other went on in the last.
         let may_have_gone_on = |pair: &[Step]| matches!(pair, [last @ Step::Alone(..), Step::Alone(..)] if other.steps.last() == Some(last));
-        self.covers(other) && !(self.is_sealed && self.steps.windows(2).any(may_have_gone_on))
+        self.covers(other) && !self.steps.windows(2).any(may_have_gone_on)
     }
 
     fn outgrows(&self, other: &Self) -> bool {
         let (own, theirs) = (self.growths(), other.growths());
-        self.is_sealed && other.ends_alone() && own.len() > theirs.len() && own.starts_with(&theirs)
+        other.ends_alone() && own.len() > theirs.len() && own.starts_with(&theirs)
     }
 
     pub fn kinship(&self, other: &Self) -> Kinship {
@@ -165,22 +142,6 @@ impl Lineage {
             Kinship::Apart
         }
     }
-
-    /// Whether the [`Kinship`] proves nothing, as an earlier release may have dropped a lineage. The other node may then
-    /// be a member as well as one of another history.
-    pub fn outweighs(&self, other: &Self) -> bool {
-        match self.kinship(other) {
-            Kinship::OneHistory => other.is_empty() && !self.is_empty() && !self.begins_at_root(),
-            Kinship::Apart => self.is_sealed && !other.is_sealed,
-            Kinship::Outgrown | Kinship::Outgrows => false,
-        }
-    }
-
-    /// Whether that folder has run alone in neither lineage. Two histories have no other folder in common than such a one.
-    pub fn shows_no_step_of(&self, other: &Self, folder: FolderId) -> bool {
-        let is_its = |&(Step::Alone(_, number) | Step::Growth(number)): &Step| (number ^ folder.0) & FOLDER == 0;
-        !self.steps.iter().chain(&other.steps).any(is_its)
-    }
 }
 
 #[cfg(test)]
@@ -193,7 +154,7 @@ mod tests {
 
     #[test]
     fn it_takes_each_epoch_once_and_keeps_only_the_latest_but_every_growth() {
-        let founded = Lineage::default().at(Formats::at(Format::FOURTH));
+        let founded = Lineage::default().sealed();
         let grown = then_alone(founded.clone(), [1]).before_a_join(7).unwrap();
         assert_eq!((then_alone(grown.clone(), [1]).with_epoch(Epoch(1), 2), grown.before_a_join(8)), (None, None));
         let rebooted = then_alone(grown.clone(), 2..=100);

@@ -54,5 +54,5 @@ mod writes;
 pub use footing::Footing;
 pub use io::*;
 pub use node::Node;
-pub use records::{Imported, SavedReplica};
+pub use records::{Imported, SavedReplica, load_peers};
 pub use settings::{Compression, Settings};

@@ -13,7 +13,7 @@ use crate::{
 };
 use futures_channel::oneshot::{self, Receiver, Sender};
 use oncekv_replication::Surroundings;
-use oncekv_types::{Change, Error, Format, Limit, Moment, NodeId, Value, Write};
+use oncekv_types::{Change, Error, Limit, Moment, NodeId, Value, Write};
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
@@ -141,8 +141,7 @@ impl Memory {
     /// A forwarded value is here already, so it can't wait. Small ones are left to the leader's queue.
     pub async fn take_for_write(&self, caller: NodeId, write: Write) -> Served<(Write, Option<Reservation<'_>>)> {
         let bytes = self.cx.env(|env| leading_bytes(env, &write));
-        // A refusal in format 2 can't name its reason, so the forwarder would fail the put and not let it wait.
-        if bytes <= SMALL_BYTES || self.cx.env(|env| env.formats.active()) < Format::THIRD {
+        if bytes <= SMALL_BYTES {
             return Ok((write, None));
         }
         let need = Need { line: Line::Puts, caller, bytes };

@@ -11,6 +11,9 @@ pub struct Settings {
     pub release: oncekv_types::Release,
     /// The cluster's founders, if they are known.
     pub founders: Option<Vec<oncekv_types::NodeId>>,
+    /// Whether the folder was in format 1 or 2 until this start. Releases 0.1.0 and 0.2.0 left no mark of a `forget`, and
+    /// told every empty node of all founders, even of forgotten ones.
+    pub follows_unmarked_forgets: bool,
     pub storage: oncekv_storage::Settings,
     /// A range splits above either of these.
     pub range_max_bytes: u64,
@@ -90,6 +93,7 @@ impl Settings {
             info,
             release: oncekv_types::Release::this(),
             founders: None,
+            follows_unmarked_forgets: false,
             storage: oncekv_storage::Settings::new(capacity_bytes),
             range_max_bytes,
             range_max_keys,

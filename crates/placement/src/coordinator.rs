@@ -308,20 +308,6 @@ pub fn status_from_reports(
     ClusterStatus { health, complete: false, ..status }
 }
 
-/// Holds a `status` that is by old rules to this release's too. The other arguments are as for [`status_from_reports`].
-pub fn judge_again(
-    status: &mut ClusterStatus,
-    settings: Settings,
-    routes: &RouteTable,
-    mut nodes: Vec<NodeInfo>,
-    reports: Vec<Report>,
-) {
-    // The zone of one that was forgotten must not count.
-    nodes.retain(|info| status.nodes.iter().any(|node| node.name == info.name));
-    let draining = status.nodes.iter().filter(|node| node.draining).map(|node| NodeId::of(&node.name)).collect();
-    status::tighten(status, judge_reports(settings, routes, nodes, draining, reports));
-}
-
 fn judge_reports(
     settings: Settings,
     routes: &RouteTable,

@@ -27,9 +27,8 @@ mod status;
 mod streak;
 mod survivors;
 
-pub use coordinator::{Coordinator, judge_again, status_from_reports};
+pub use coordinator::{Coordinator, status_from_reports};
 pub use estimate::time_left;
 pub use formats::FormatKeeper;
 pub use reporter::Reporter;
 pub use settings::Settings;
-pub use status::{has_zones, needs_one_zone};

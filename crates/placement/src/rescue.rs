@@ -7,7 +7,7 @@ use crate::{
     survivors::{self, Survivor},
 };
 use oncekv_types::{
-    Answer, ClusterStatus, Descriptor, Error, Format, Generation, Health, NodeId, Request, Response, Span, Tally,
+    Answer, ClusterStatus, Descriptor, Error, Generation, Health, NodeId, Request, Response, Span, Tally,
 };
 use std::{collections::BTreeSet, time::Duration};
 
@@ -68,16 +68,6 @@ pub struct Plan {
     pub partial: bool,
     /// If set, the plan must not be carried out.
     pub too_few: Option<TooFew>,
-    /// Those of the unreachable nodes that are not known to have run release 0.4.0 or later.
-    of_unknown_release: Vec<String>,
-}
-
-impl Plan {
-    /// The lost nodes that may run release 0.2.0, which serves its old ranges however long it was away. The plan must not
-    /// be carried out until empty nodes have their names. No node of that release starts once format 3 is active.
-    pub fn heedless(&self, active: Format) -> &[String] {
-        if active < Format::THIRD { &self.of_unknown_release } else { &[] }
-    }
 }
 
 /// Whether this status leaves anything to look for.
@@ -127,9 +117,7 @@ pub async fn plan<E: From<String>>(
         let merged = best.is_none() && holder.is_some();
         Rescue { node, kept: best.map(|it| it.state.tally), merged, range, survivors: survivors.clone() }
     };
-    let is_untagged = |name: &&String| nodes.iter().any(|info| info.name == **name && info.folder.is_none());
-    let of_unknown_release = unreachable.iter().filter(is_untagged).cloned().collect();
-    Ok(Plan { rescues: stuck.into_iter().map(rescue).collect(), unreachable, partial, too_few, of_unknown_release })
+    Ok(Plan { rescues: stuck.into_iter().map(rescue).collect(), unreachable, partial, too_few })
 }
 
 /// The replicas on these nodes, and the nodes that don't answer.

@@ -79,35 +79,14 @@ pub(crate) fn of_atlas(
 }
 
 /// Whether the nodes that are to stay, up or down, are in enough zones for each replica to have its own.
-pub fn has_zones<'a>(nodes: impl Iterator<Item = &'a NodeStatus>) -> bool {
+fn has_zones<'a>(nodes: impl Iterator<Item = &'a NodeStatus>) -> bool {
     nodes.filter(|node| !node.draining).map(|node| &node.zone).collect::<BTreeSet<_>>().len() >= REPLICAS
 }
 
 /// Whether the loss of a zone that has several of its voters would stop the range.
-pub fn needs_one_zone<Zone: PartialEq>(range: &Descriptor, zone: impl Fn(NodeId) -> Zone) -> bool {
+fn needs_one_zone<Zone: PartialEq>(range: &Descriptor, zone: impl Fn(NodeId) -> Zone) -> bool {
     let shares_zone = |voter| range.voters().any(|node| node != voter && zone(node) == zone(voter));
     range.voters().any(|voter| shares_zone(voter) && !range.has_quorum(|node| zone(node) != zone(voter)))
-}
-
-/// Makes a status from an earlier release's placement no better than `own`, which is by this one's rules.
-pub(crate) fn tighten(status: &mut ClusterStatus, own: ClusterStatus) {
-    for seen in own.nodes {
-        if let Some(node) = status.nodes.iter_mut().find(|node| node.name == seen.name) {
-            node.safe_to_stop &= seen.safe_to_stop;
-            // That release passes on only the figures that it knows.
-            if seen.up {
-                node.metrics = seen.metrics;
-            }
-        }
-    }
-    status.ranges_at_risk = status.ranges_at_risk.max(own.ranges_at_risk);
-    status.ranges_in_too_few_zones = own.ranges_in_too_few_zones;
-    // Only placement can tell an outage from a hand-over or a split.
-    if status.unreadable_values() > 0 {
-        status.health = Health::Unavailable;
-    } else if status.health == Health::Healthy && own.health != Health::Healthy {
-        status.health = Health::Degraded;
-    }
 }
 
 impl<'a> Row<'a> {

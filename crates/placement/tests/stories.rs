@@ -1,6 +1,6 @@
 //! Exact exchanges between a few reporters and a coordinator.
 
-use oncekv_placement::{Coordinator, Reporter, Settings, judge_again, status_from_reports};
+use oncekv_placement::{Coordinator, Reporter, Settings, status_from_reports};
 use oncekv_types::{Generation, Term, *};
 use std::time::Duration;
 
@@ -138,30 +138,6 @@ fn a_node_that_lags_may_not_stop_if_the_others_would_make_no_majority() {
     story.metrics[1] = NodeMetrics { apart_from: Some(vec!["n0".into()]), ..story.metrics[0].clone() };
     story.second(&[0, 1, 2]);
     assert_eq!(story.safe_to_stop(), [false; 3]);
-}
-
-#[test]
-fn what_an_earlier_releases_placement_overlooks_still_counts() {
-    let judge = |zones: &str, change: fn(&mut NodeMetrics)| {
-        let mut story = Story::new(4);
-        story.second(&[0, 1, 2, 3]);
-        let mut status = ClusterStatus { ranges_in_too_few_zones: None, ..story.status() };
-        assert!(status.health == Health::Healthy && status.is_by_old_rules());
-        let nodes =
-            Vec::from_iter(zones.chars().enumerate().map(|(node, it)| NodeInfo { zone: it.into(), ..info(node) }));
-        story.reporters = nodes.iter().map(|info| Reporter::new(info.clone(), BootId(1), Epoch(7))).collect();
-        story.reporters[0].set_range(everything());
-        change(&mut story.metrics[1]);
-        let reports = story.reporters.iter_mut().zip(story.metrics).map(|(it, metrics)| it.report(metrics));
-        judge_again(&mut status, settings(), &RouteTable::default(), nodes, reports.collect());
-        assert!(status.complete && !status.is_by_old_rules());
-        (status.health, status.nodes[0].safe_to_stop)
-    };
-    assert_eq!(judge("abca", |_| {}), (Health::Healthy, true));
-    assert_eq!(judge("abac", |_| {}), (Health::Degraded, true));
-    assert_eq!(judge("abca", |it| it.front_ends.leaving = Some(true)), (Health::Healthy, false));
-    assert_eq!(judge("abca", |it| it.apart_from = Some(vec!["n2".into()])), (Health::Degraded, false));
-    assert_eq!(judge("abca", |it| it.unreadable_values = Some(1)), (Health::Unavailable, true));
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Format 5 of the made-up next release, with which upgrades are tested. No real release is built with it.
+//! Format 6 of the made-up next release, with which upgrades are tested. No real release is built with it.
 //!
 //! It adds a command, for a plain delete, and a field, for a put's content type. A replica that skipped either would
 //! differ from its peers.

@@ -78,7 +78,7 @@ fn the_ballot_of_an_emptied_replica() {
 
 #[test]
 fn an_entry_with_a_later_field_or_command_is_refused() {
-    let known = Proposal { command: Command::Barrier, id: UNIQUE }.encode(Format(2));
+    let known = Proposal { command: Command::Barrier, id: UNIQUE }.encode(Format::OLDEST);
     assert!(Proposal::check(&known).is_ok());
     let later_field = oncekv_types::format::encode(&(Command::Barrier, UNIQUE, 1));
     let later_command = oncekv_types::format::encode(&([99], UNIQUE));

@@ -36,6 +36,11 @@ pub struct Inspection {
     pub examples: Vec<String>,
 }
 
+/// A stopped node's index, as of its last checkpoint.
+pub fn view_of(disk: &dyn Disk) -> View {
+    Index::new(disk.tables()).view().clone()
+}
+
 impl Inspection {
     pub fn note_fault(&mut self, fault: impl ToString) {
         self.faults += 1;

@@ -51,7 +51,7 @@ pub use budget::Duty;
 pub use format::Shelf;
 pub use garbage::PinId;
 pub use index::View;
-pub use inspect::Inspection;
+pub use inspect::{Inspection, view_of};
 pub use model::{Located, Place, Record};
 pub use read::Reading;
 pub use room::Room;

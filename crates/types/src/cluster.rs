@@ -320,11 +320,6 @@ impl DiskMetrics {
 }
 
 impl ClusterStatus {
-    /// Whether its verdicts may be those of a release before 0.4.0, which overlooks more.
-    pub fn is_by_old_rules(&self) -> bool {
-        self.ranges_in_too_few_zones.is_none()
-    }
-
     pub fn depends_on_one_zone(&self) -> bool {
         self.ranges_in_too_few_zones.is_some_and(|ranges| ranges > 0)
     }

@@ -16,7 +16,8 @@ use std::fmt;
 pub struct Format(#[n(0)] pub u16);
 
 impl Format {
-    pub const OLDEST: Self = Self(2);
+    /// The earliest that a running node can be in. A folder from before is raised to it as its node starts.
+    pub const OLDEST: Self = Self::FOURTH;
     pub const THIRD: Self = Self(3);
     pub const FOURTH: Self = Self(4);
     pub const FIFTH: Self = Self(5);
@@ -66,7 +67,9 @@ pub struct Release {
 pub enum Unsupported {
     #[error("release {release} lacks format {required}, which the cluster requires; install a later release")]
     TooOld { release: String, required: Format },
-    #[error("release {release} no longer has format {active}; first finish the upgrade to an earlier release")]
+    #[error(
+        "the cluster is in format {active}, which release {release} doesn't work in; stop every node, and start them all in this release"
+    )]
     TooNew { release: String, active: Format },
 }
 
@@ -91,7 +94,7 @@ impl Release {
 /// Why the cluster's format can't be raised now.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NotUpgraded {
-    #[error("the nodes' releases are unknown: placement can't be reached, or they run 0.1.0")]
+    #[error("the nodes' releases are unknown: placement can't be reached")]
     Unknown,
     #[error("{0} is down, so its release is unknown; start it, or drain and forget it")]
     Down(String),

@@ -1,6 +1,5 @@
 //! What is wrong with a cluster, and what to do next. One line covers all the nodes that have the same trouble.
 
-use super::upgraded::{ASK_ANOTHER, is_in_doubt};
 use crate::output::{bytes, counted, time};
 use oncekv_types::{
     Affected, CERTIFICATE_WARNING, ClusterStatus, Formats, Health, NodeStatus, NotUpgraded, Outage, REPLICAS, Slowness,
@@ -34,10 +33,6 @@ impl Findings {
         }
         findings.nodes(status);
         findings.repair(status);
-        if is_in_doubt(status) {
-            let problem = "The asked node's release checks less, and no upgraded node could be asked";
-            findings.add(problem.into(), Some(ASK_ANOTHER.into()));
-        }
         if let Some(ranges @ 1..) = status.ranges_in_too_few_zones {
             let problem = format!("The loss of one zone would stop {}", counted(ranges, "range"));
             let step = "stop no zone until they have spread, which needs a node with room in each of three zones";

@@ -9,7 +9,6 @@ pub mod purge;
 pub mod recover;
 pub mod status;
 pub mod upgrade;
-mod upgraded;
 pub mod verify;
 
 use crate::connect::Cluster;

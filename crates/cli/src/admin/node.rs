@@ -1,6 +1,5 @@
 //! `node`: takes a node out of service, for a while or for good.
 
-use super::upgraded;
 use crate::{
     connect::Cluster,
     output::{bytes, counted, progress, time, warn},
@@ -76,7 +75,7 @@ fn find<'a>(status: &'a ClusterStatus, name: &str) -> Result<&'a NodeStatus> {
 
 /// Fails for a drain that the server would refuse.
 async fn preview(cluster: &Cluster, name: &str, dry_run: bool) -> Result<()> {
-    let status = cluster.client.status().await?;
+    let status = cluster.status().await?;
     ensure!(status.complete, "placement can't be reached, so nothing can move; see `oncekv status`");
     let node = find(&status, name)?;
     let DrainTargets { nodes, free_bytes } = status.drain_targets(node)?;
@@ -131,7 +130,7 @@ async fn follow_drain(cluster: &Cluster, name: &str) -> Result<()> {
 async fn can_stop(cluster: &Cluster, name: &str, wait: Duration) -> Result<()> {
     let began = Instant::now();
     loop {
-        let (status, _) = upgraded::status(cluster).await?;
+        let status = cluster.status().await?;
         let safe = find(&status, name)?.safe_to_stop && status.complete;
         if safe || began.elapsed() >= wait {
             let text = match safe {

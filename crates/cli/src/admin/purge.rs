@@ -1,6 +1,6 @@
 //! `purge`. It succeeds only if every node has erased all that was deleted or overwritten before it began.
 
-use super::{Map, bounds, describe, upgraded::is_upgraded};
+use super::{Map, bounds, describe};
 use crate::{
     connect::Cluster,
     output::{counted, progress, say},
@@ -41,9 +41,9 @@ struct Report {
 }
 
 pub async fn run(Options { accept_bounds }: Options, cluster: &Cluster) -> Result<()> {
+    cluster.status().await?;
     let bar = progress("{spinner} {elapsed}: {msg}");
-    let mut carrier =
-        OverHttp { cluster, bar, accept_bounds, bounds_left: Ok(BTreeSet::new()), outdated: BTreeSet::new() };
+    let mut carrier = OverHttp { cluster, bar, accept_bounds, bounds_left: Ok(BTreeSet::new()) };
     let outcome = carrier.passes().await;
     carrier.bar.finish_and_clear();
     let Outcome { rewritten, purged, problems } = outcome.map_err(anyhow::Error::msg)?;
@@ -63,10 +63,6 @@ pub async fn run(Options { accept_bounds }: Options, cluster: &Cluster) -> Resul
         });
     }
 
-    report.purged.retain(|node| !carrier.outdated.contains(node));
-    let outdated =
-        |node| format!("{node} runs an earlier release, whose purge misses some files; upgrade it, and purge again");
-    report.problems.extend(carrier.outdated.iter().map(outdated));
     match carrier.bounds_left {
         Ok(bounds) => report.bounds_left = bounds,
         Err(error) => report.problems.push(format!("the ranges' bounds were not checked: {error:#}")),
@@ -123,8 +119,6 @@ struct OverHttp<'a> {
     accept_bounds: bool,
     /// Noted before the nodes erase too, since one that merges meanwhile may stay in their files.
     bounds_left: Result<BTreeSet<String>>,
-    /// The nodes that were seen in an earlier release, before or after they erased.
-    outdated: BTreeSet<String>,
 }
 
 impl OverHttp<'_> {
@@ -172,9 +166,8 @@ impl Carrier for OverHttp<'_> {
     }
 
     async fn nodes(&mut self) -> Result<Nodes, String> {
-        let status = self.cluster.client.status().await.map_err(in_words)?;
+        let status = self.cluster.status().await.map_err(in_words)?;
         let name = |node: &NodeStatus| node.name.clone();
-        self.outdated.extend(status.nodes.iter().filter(|node| node.up && !is_upgraded(node)).map(name));
         let names = |up| status.nodes.iter().filter(|node| node.up == up).map(name).collect();
         Ok(Nodes { up: names(true), down: names(false), complete: status.complete })
     }

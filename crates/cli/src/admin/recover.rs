@@ -17,7 +17,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use oncekv_client::Error;
 use oncekv_placement::rescue::{self, Rescue, TooFew};
-use oncekv_types::{Answer, Format, Key, RangeId, Request, Response, Setback, Setbacks, Space, Span, Tally, checksum};
+use oncekv_types::{Answer, Key, RangeId, Request, Response, Setback, Setbacks, Space, Span, Tally, checksum};
 use serde::Serialize;
 use serde_json::json;
 use std::collections::BTreeMap;
@@ -58,13 +58,13 @@ struct Plan {
 
 impl Options {
     pub async fn run(self, cluster: &Cluster) -> Result<()> {
-        let status = cluster.client.status().await?;
+        let status = cluster.status().await?;
         let nothing = || cluster.report(json!({ "steps": [] }), "Nothing to recover: every known range has a majority");
         if !rescue::is_needed(&status) {
             return nothing();
         }
         warn("Asking each node and range whether it serves. One that does not takes a while to say so.");
-        let plan = Plan::make(cluster, status.formats().active).await?;
+        let plan = Plan::make(cluster).await?;
         if plan.steps.is_empty() {
             return nothing();
         }
@@ -78,7 +78,7 @@ impl Options {
         ));
         cut_off::wait_while_stopped(cluster, &plan.unreachable, rescue::WAIT).await?;
         ensure!(
-            code == Plan::make(cluster, status.formats().active).await?.code(),
+            code == Plan::make(cluster).await?.code(),
             "the cluster has changed meanwhile; preview `oncekv recover` again"
         );
         let (mut setbacks, mut more_in_logs) = (Vec::new(), BTreeMap::<_, u64>::new());
@@ -123,17 +123,11 @@ impl Options {
 }
 
 impl Plan {
-    async fn make(cluster: &Cluster, format: Format) -> Result<Self> {
+    async fn make(cluster: &Cluster) -> Result<Self> {
         let plan = rescue::plan(async |requests| ask(cluster, requests).await).await.map_err(anyhow::Error::msg)?;
         if !plan.rescues.is_empty() {
             cut_off::ensure_stopped(cluster, &plan.unreachable).await?;
         }
-        let heedless = plan.heedless(format).join(", ");
-        ensure!(
-            heedless.is_empty() || plan.rescues.is_empty(),
-            "the upgrade is not finished, so {heedless} may run release 0.2.0, and would then come back and serve stale \
-             values. Erase their folders, start them under the same names, and preview `oncekv recover` again"
-        );
         if let Some(TooFew { to_replace, lost }) = plan.too_few.filter(|_| !plan.rescues.is_empty()) {
             bail!(
                 "too few nodes are left: the lost ones could come back and serve their old ranges without them. Erase \

@@ -1,6 +1,6 @@
 //! `status`: the verdict, then what is wrong, then what to do next, then the figures.
 
-use super::{findings::Findings, upgraded};
+use super::findings::Findings;
 use crate::{
     connect::Cluster,
     output::{bytes, counted, table},
@@ -24,7 +24,7 @@ pub struct Options {
 
 impl Options {
     pub async fn run(self, cluster: &Cluster) -> Result<()> {
-        let (status, _) = settled(cluster, SETTLING_TIME, is_unsettled).await?;
+        let status = settled(cluster, SETTLING_TIME, is_unsettled).await?;
         cluster.report(&status, render(&status))?;
         ensure!(status.health != Health::Unavailable, "some keys are unavailable");
         ensure!(status.health == Health::Healthy || !self.check, "the cluster is degraded");
@@ -42,7 +42,6 @@ fn is_unexplained(status: &ClusterStatus) -> bool {
         && status.ranges_at_risk + status.ranges_refusing_puts == 0
         && !status.has_just_refused_puts()
         && !status.depends_on_one_zone()
-        && !upgraded::is_in_doubt(status)
         && status.nodes.iter().all(|node| node.up)
 }
 
@@ -51,17 +50,17 @@ fn may_be_starting(node: &NodeStatus) -> bool {
     !node.up && node.metrics.release.name.is_empty() && node.silent_seconds < SETTLING_TIME.as_secs()
 }
 
-/// Asks again, for up to `patience`, while the status is one that may be about to pass. See [`upgraded::status`].
+/// Asks again, for up to `patience`, while the status is one that may be about to pass.
 pub async fn settled(
     cluster: &Cluster,
     patience: Duration,
     may_pass: fn(&ClusterStatus) -> bool,
-) -> Result<(ClusterStatus, Cluster)> {
+) -> Result<ClusterStatus> {
     let began = Instant::now();
     loop {
-        let (status, asked) = upgraded::status(cluster).await?;
+        let status = cluster.status().await?;
         if !may_pass(&status) || began.elapsed() >= patience {
-            return Ok((status, asked));
+            return Ok(status);
         }
         tokio::time::sleep(POLL).await;
     }

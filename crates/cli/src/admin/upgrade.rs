@@ -19,7 +19,7 @@ pub struct Options {
 
 impl Options {
     pub async fn run(self, cluster: &Cluster) -> Result<()> {
-        let status = cluster.client.status().await?;
+        let status = cluster.status().await?;
         let (format, before) = (status.common_format()?, status.formats().active);
         if self.dry_run && before < format {
             let text = format!("Format {format} would replace format {before}. After that, no node can be rolled back");

@@ -3,10 +3,9 @@
 
 use super::{
     Map,
-    audit::{LOST_PIECES, find_broken, find_unreadable},
+    audit::{LOST_PIECES, find_broken},
     describe,
     status::settled,
-    upgraded::{ASK_ANOTHER, is_in_doubt},
 };
 use crate::{
     connect::Cluster,
@@ -15,8 +14,7 @@ use crate::{
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, future::join_all, stream};
 use oncekv_types::{
-    CheckProgress, ClusterStatus, Descriptor, Format, Key, NodeId, RangeId, Request, Response, Route, Space, Span,
-    Unique,
+    CheckProgress, ClusterStatus, Descriptor, Key, NodeId, RangeId, Request, Response, Route, Space, Span, Unique,
 };
 use serde::Serialize;
 use std::{
@@ -50,9 +48,6 @@ struct Findings {
     /// Those that were asked to read something.
     #[serde(skip)]
     nodes: BTreeSet<NodeId>,
-    /// The asked node's release can't look for large values' pieces.
-    #[serde(skip)]
-    is_unaudited: bool,
 }
 
 struct Verifier<'a> {
@@ -71,8 +66,7 @@ struct Check {
 
 impl Options {
     pub async fn run(self, cluster: &Cluster) -> Result<()> {
-        let (status, cluster) = &settled(cluster, SETTLING_TIME, would_fail).await?;
-        ensure!(!is_in_doubt(status), "the asked node's release can't check large values; {ASK_ANOTHER}");
+        let status = settled(cluster, SETTLING_TIME, would_fail).await?;
         let hopeless = status.ranges_unavailable > 0 && self.prefix.is_none();
         ensure!(
             !hopeless,
@@ -95,13 +89,8 @@ impl Options {
                 (total.ranges + found.ranges, total.keys + found.keys, total.bytes + found.bytes);
             total.problems.extend(found.problems);
             total.nodes.extend(found.nodes);
-            total.is_unaudited |= found.is_unaudited;
             bar.set_message(bytes(total.bytes));
             bar.inc(1);
-        }
-        if total.is_unaudited {
-            bar.set_message("reading large values");
-            total.problems.extend(verifier.large_values_by_reading(&self.prefix.unwrap_or_default()).await);
         }
         if span != Span::all() {
             let slivers = slivers(&Map::fetch(cluster, Span::all()).await?, total.nodes.clone());
@@ -111,13 +100,9 @@ impl Options {
                 total.nodes.extend(found.nodes);
             }
         }
-        let up = status.nodes.iter().filter(|node| node.up);
-        let (oldest, others): (Vec<_>, Vec<_>) =
-            up.partition(|node| node.metrics.release.newest_format < Format::THIRD);
-        let others = others.iter().filter(|node| !total.nodes.contains(&NodeId::of(&node.name)));
+        let others = status.nodes.iter().filter(|node| node.up && !total.nodes.contains(&NodeId::of(&node.name)));
         let problems = join_all(others.map(|node| verifier.files_alone(&node.name))).await;
         total.problems.extend(problems.into_iter().flatten());
-        total.problems.extend(oldest.iter().map(|node| too_old(&node.name)));
         bar.finish_and_clear();
 
         total.ok = total.problems.is_empty();
@@ -155,11 +140,6 @@ fn slivers(map: &Map, mut covered: BTreeSet<NodeId>) -> Vec<Span> {
     slivers
 }
 
-/// Release 0.2.0 checks only values, and 0.3.0 checks its other files only along with a replica.
-fn too_old(name: &str) -> String {
-    format!("{name} runs an earlier release, which can't check its files; upgrade it, and verify again")
-}
-
 fn holders(range: &Descriptor) -> impl Iterator<Item = NodeId> {
     range.voters().chain(range.suspended())
 }
@@ -171,22 +151,11 @@ impl Verifier<'_> {
         if found.ranges == 0 {
             return found;
         }
-        match find_broken(self.cluster, &span, &mut broken).await {
-            Ok(could_look) => found.is_unaudited = !could_look,
-            Err(error) => found.problems.push(format!("{}: large values were not checked: {error}", describe(&span))),
+        if let Err(error) = find_broken(self.cluster, &span, &mut broken).await {
+            found.problems.push(format!("{}: large values were not checked: {error}", describe(&span)));
         }
         found.problems.extend(broken.iter().map(|key| format!("{:?}: {LOST_PIECES}", key.name())));
         found
-    }
-
-    /// Returns the problems.
-    async fn large_values_by_reading(&self, prefix: &str) -> Vec<String> {
-        let problem =
-            |(key, error)| format!("{key:?}: this large value can't be read, and may have lost pieces: {error}");
-        match find_unreadable(&self.cluster.client, prefix).await {
-            Ok(unreadable) => unreadable.into_iter().map(problem).collect(),
-            Err(error) => vec![format!("large values were not checked: {error}")],
-        }
     }
 
     async fn piece(&self, mut rest: Span) -> Findings {
@@ -217,9 +186,6 @@ impl Verifier<'_> {
     /// For a node with no replica to check. Damage there would cost the first one that it gets. Returns any problem.
     async fn files_alone(&self, name: &str) -> Option<String> {
         let error = self.reading(NodeId::of(name), Unique::default()).await.err()?;
-        if matches!(error.downcast_ref(), Some(oncekv_client::Error::Refused { code, .. }) if code == "scan_gone") {
-            return Some(too_old(name));
-        }
         Some(format!("{name} was not checked: {error:#}"))
     }
 

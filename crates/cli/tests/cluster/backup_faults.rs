@@ -154,36 +154,6 @@ fn a_backup_to_a_pipe_never_joins_two_points() {
     }
 }
 
-/// The relay seals the access keys as release 0.3.0 does, with a new salt each time. The first scan breaks off.
-fn broken_backup_of_keys_that_are_sealed_anew() -> Ran {
-    let (relay, cluster) = Relay::with_cluster();
-    cluster.node(1).put("film", vec![1; MAX_VALUE_BYTES + 1]);
-    let attempts = AtomicUsize::new(0);
-    relay.set(move |line| {
-        if line.contains("/v1/registries") {
-            let keys = serde_json::json!({ "count": 1, "sealed": attempts.fetch_add(1, Relaxed).to_string() });
-            Verdict::Answer(200, serde_json::json!({ "buckets": {}, "access_keys": keys }))
-        } else if attempts.load(Relaxed) == 1 {
-            Verdict::CutAfter(5_000_000)
-        } else {
-            Verdict::Pass
-        }
-    });
-    cluster.run(&format!("backup '' --endpoint {}", relay.url))
-}
-
-#[test]
-fn a_backup_to_a_pipe_names_keys_that_are_sealed_anew_as_a_reason_to_fail() {
-    broken_backup_of_keys_that_are_sealed_anew().fails_with("access keys from a node of release 0.3.0");
-}
-
-#[test]
-#[should_panic(expected = "has changed since")]
-fn a_backup_to_a_pipe_goes_on_though_its_keys_are_sealed_anew() {
-    let backup = broken_backup_of_keys_that_are_sealed_anew();
-    assert!(backup.ok, "{}", backup.err);
-}
-
 #[test]
 fn a_backup_names_the_large_value_at_which_it_always_breaks_off() {
     let (relay, cluster) = Relay::with_cluster();
@@ -249,7 +219,7 @@ fn parts_that_an_old_node_may_have_left_out_fail_the_backup() {
     relay.set(
         move |line| if line.contains("/v1/status") { Verdict::Answer(200, status.clone()) } else { Verdict::Pass },
     );
-    cluster.run(&line).fails_with("release 0.2");
+    cluster.run(&line).fails_with("a format before 4");
 }
 
 #[test]

@@ -49,7 +49,6 @@ impl Client {
         self.add_write(change, &self.send(request, change.bytes()), |reply| match reply.status {
             412 => Some(Outcome::ConditionFailed { current: reply.etag() }),
             404 if change.patch.is_some() => Some(Outcome::NotFound),
-            409 if change.patch.is_some() && reply.text().contains("old_format") => Some(Outcome::Refused),
             422 => Some(Outcome::IdempotencyMismatch),
             _ => None,
         })

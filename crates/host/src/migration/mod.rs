@@ -1,4 +1,9 @@
-//! Converts a folder of format 1 to format 2. Only the index and the identity are written; values stay where they are.
+//! Brings a folder of format 1, 2 or 3 to format 4, while no peer runs in one of those. Values stay where they are.
+//!
+//! A folder of format 2 or 3 is *raised*: only its identity changes. That first requires format 4, which bars the releases
+//! that lack it, so the node may open in it. [`Folder::finish_raising`](folder::Folder::finish_raising) then makes it active.
+//!
+//! One of format 1 is first converted to format 2, which takes a new index.
 //!
 //! Invariant: whenever this is cut short, the folder is whole in one format or the other.
 //!
@@ -7,6 +12,7 @@
 //! 3. The new index takes the old one's place. A second attempt goes on from where the first got to.
 
 mod convert;
+mod raise;
 #[cfg(test)]
 mod tests;
 
@@ -36,8 +42,14 @@ use std::{
 };
 use tokio::task::spawn_blocking;
 
-/// Does nothing unless the folder is in format 1, or an earlier attempt was cut short.
+/// Does nothing to a folder in which format 4 is active, or a later one.
 pub async fn run(config: &Config, tls: Option<&Certificates>) -> Result<()> {
+    convert_format_1(config, tls).await?;
+    raise::run(config, tls).await
+}
+
+/// Does nothing unless the folder is in format 1, or an earlier attempt was cut short.
+async fn convert_format_1(config: &Config, tls: Option<&Certificates>) -> Result<()> {
     let given = config.clone();
     let Some(migration) = spawn_blocking(move || Migration::begin(&given)).await?? else { return Ok(()) };
     let migration = Arc::new(migration);

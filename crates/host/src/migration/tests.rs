@@ -50,7 +50,10 @@ impl Sample {
 
     async fn finish(&self) -> Vec<(Bytes, Bytes)> {
         run(&self.config, None).await.unwrap();
-        assert_eq!(Folder::visit(&self.config.dir).unwrap().formats(), Formats::at(Format(2)));
+        assert_eq!(
+            Folder::visit(&self.config.dir).unwrap().formats(),
+            Formats { required: Format(4), active: Format(2) }
+        );
         assert!(folder::identity_file(&self.config.dir).is_settled());
         let tables = Index::read_only(real(), &self.path(INDEX), 1 << 20).unwrap();
         tables.range(&[], &[0xff]).map(Result::unwrap).collect()

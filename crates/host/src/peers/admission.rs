@@ -38,7 +38,11 @@ impl Peers {
             // It has founded again, from a copy of its marked folder, while its cluster could not reach it.
             let calls_it_a_member = matches!(hello.purpose, Purpose::Link { to, .. } if to == self.info.id());
             let is_sole_founder = self.folder.charter().is_some_and(|charter| charter.genesis.founders.len() == 1);
-            if calls_it_a_member && own.shares_mark_with(its) && is_sole_founder && self.lineage().has_never_grown() {
+            if calls_it_a_member
+                && own.shares_mark_with(its)
+                && is_sole_founder
+                && self.folder.lineage().has_never_grown()
+            {
                 self.write_off(Refusal::Outgrown(caller.info.clone().into()).to_string());
             }
             return Err(Refusal::OtherCluster(self.cluster.clone()));
@@ -48,8 +52,8 @@ impl Peers {
             Purpose::Link { to, .. } if to != self.info.id() => return Err(Refusal::OtherNode(self.info.name.clone())),
             Purpose::Ask | Purpose::Link { .. } => {}
         }
+        caller.ensure_upgraded()?;
         if ids.is_some() {
-            self.inquire_about(caller).await;
             self.ensure_one_history(caller)?;
         }
         if caller.info.is_among(&self.state.lock().footing.forgotten) {
@@ -91,7 +95,8 @@ impl Peers {
         found
             .into_iter()
             .flatten()
-            .filter(|other| other.info.name == caller.info.name && other.boot != caller.boot && self.is_kin(other))
+            .filter(|other| other.info.name == caller.info.name && other.boot != caller.boot)
+            .filter(|other| other.ensure_upgraded().is_ok() && self.is_kin(other))
             .collect()
     }
 

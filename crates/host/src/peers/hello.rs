@@ -8,6 +8,7 @@ use super::{
     socket::{self, Duplex, Stream},
 };
 use crate::{
+    Config,
     config::Address,
     folder::{Charter, ClusterId},
     lineage::Lineage,
@@ -18,7 +19,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{
-    BootId, Formats, NodeId, NodeInfo, Rank, Release, Unsupported,
+    BootId, Format, Formats, NodeId, NodeInfo, Rank, Release, Unsupported,
     format::{self, Encoded},
 };
 use oncekv_wire::Lane;
@@ -47,7 +48,7 @@ pub struct Card {
     /// Unknown until it has a cluster.
     #[n(4)]
     pub formats: Formats,
-    /// Placement has answered it. In a release before 0.4.0: any member that knew its name has let it in.
+    /// Placement has answered it.
     #[n(5)]
     pub accepted: bool,
     #[cbor(n(6), default, skip_if = "Lineage::is_empty")]
@@ -58,6 +59,20 @@ pub struct Card {
 }
 
 impl Card {
+    fn is_before_format_4(&self) -> bool {
+        self.formats != Formats::default() && self.formats.active < Format::OLDEST
+    }
+
+    /// Ask this first. The lineage of a node that has not finished format 4 proves nothing, so no link is made with one.
+    pub fn ensure_upgraded(&self) -> Result<(), Refusal> {
+        if !self.is_before_format_4() {
+            return Ok(());
+        }
+        let (active, this) = (self.formats.active, Release::this().name);
+        let reason = format!("it runs in format {active}, and others have left that; start it in release {this}");
+        Err(Refusal::Release { node: self.info.name.clone(), reason })
+    }
+
     /// Two nodes talk in the later of their active formats, provided that both their releases can be in the cluster.
     pub fn agree(&self, other: &Card) -> Result<(), Refusal> {
         let formats = self.formats.merge(other.formats);
@@ -112,7 +127,7 @@ pub struct Welcome {
     /// Only in answer to [`Purpose::Ask`].
     #[cbor(n(1), decode_with = "format::strict")]
     pub standing: Option<Standing>,
-    /// The callee knew the caller's name, and has found no other process that outranks it. Releases before 0.4.0 heed it.
+    /// Nothing heeds it, but release 0.4.0 can't read a welcome without it.
     #[n(2)]
     pub accepts: bool,
 }
@@ -161,11 +176,9 @@ pub enum Refusal {
         #[n(1)]
         reason: String,
     },
-    /// Only for a caller that has named its folder, which no release before 0.4.0 does.
     #[error("an operator has run `oncekv node forget` on its node")]
     #[n(5)]
     Forgotten,
-    /// Only for a caller that has a lineage.
     #[error(
         "it has served alone, but {} at {} is in a cluster that this node belongs to. Both have grown from one folder, \
          and that cluster lacks any writes that this one has taken since they parted",
@@ -188,10 +201,7 @@ impl Refusal {
     /// What it means for the caller, which has this name.
     pub fn ousting(&self, name: &str) -> Option<Ousting> {
         match self {
-            Self::NameTaken(holder) if holder.folder.is_some() => Some(Ousting::WrittenOff(self.to_string())),
-            Self::Forgotten | Self::Outgrown(_) => Some(Ousting::WrittenOff(self.to_string())),
-            // A release before 0.4.0 has judged by uptime alone, and may have taken the successor for the predecessor.
-            Self::NameTaken(_) => Some(Ousting::Refused(self.clone())),
+            Self::NameTaken(_) | Self::Forgotten | Self::Outgrown(_) => Some(Ousting::WrittenOff(self.to_string())),
             Self::Release { node, .. } if node == name => Some(Ousting::Refused(self.clone())),
             _ => None,
         }
@@ -221,7 +231,7 @@ pub async fn accept(stream: &mut Stream) -> Result<Option<Hello>> {
     // From the version in this, the caller can tell its own operator what is wrong.
     send(stream, &()).await?;
     ensure!(version == 1, "it speaks version {version} of the peer protocol, and this release speaks {VERSION}");
-    ensure!(body == oncekv_format1::PROBE, "it runs release 0.1.0, which can't join a cluster in format 2; upgrade it");
+    ensure!(body == oncekv_format1::PROBE, "it runs release 0.1.0, which can't join this cluster; upgrade it");
     Ok(None)
 }
 
@@ -244,6 +254,23 @@ pub async fn may_run_format_1(address: &str, cluster: &str, tls: Option<&Certifi
     }
 }
 
+/// Likewise for a node of the cluster with this id that answers in format 2 or 3, whatever its release.
+pub async fn may_run_format_2_or_3(address: &str, config: &Config, id: ClusterId, tls: Option<&Certificates>) -> bool {
+    let Ok(address) = address.parse() else { return false };
+    let Ok(candidates) = Names::default().resolve(&address).await else { return false };
+    let (boot, uptime, formats, accepted, lineage, confirmed) = Default::default();
+    let from =
+        Card { info: config.info(), boot, uptime, release: Release::this(), formats, accepted, lineage, confirmed };
+    let hello = Hello { cluster: config.cluster.clone(), cluster_id: Some(id), from, purpose: Purpose::Probe };
+    let probe =
+        async { exchange(&mut socket::connect(&address, &candidates, Lane::Control, tls).await?, &hello).await };
+    match timeout(HELLO_TIMEOUT, probe).await {
+        Ok(Ok(Ok(welcome))) => welcome.from.is_before_format_4(),
+        Ok(_) => false,
+        Err(_silent) => true,
+    }
+}
+
 async fn receive(stream: &mut (impl AsyncRead + Unpin)) -> Result<(u16, Bytes)> {
     let mut magic = [0; MAGIC.len()];
     stream.read_exact(&mut magic).await?;
@@ -261,7 +288,7 @@ pub(super) mod tests {
     use crate::{disk::DiskId, folder::Identity};
     use oncekv_golden::{Golden, samples::*};
     use oncekv_node::Genesis;
-    use oncekv_types::{Epoch, FolderId, FolderTag, Format};
+    use oncekv_types::{Epoch, FolderId, FolderTag};
 
     pub fn card() -> Card {
         let (uptime, lineage) = (Duration::new(2, 3), Lineage::default());

@@ -74,8 +74,6 @@ impl Peers {
         };
         let (hello, mut stream) = timeout(HELLO_TIMEOUT, greeting).await.context("it did not greet us in time")??;
         let Some(hello) = hello else { return Ok(()) };
-        let accepts =
-            !matches!(hello.purpose, Purpose::Probe) && self.state.lock().members.contains_key(&hello.from.info.id());
         let messages = Arc::default();
         let judged = self.judge(&hello).await;
         let standing = matches!(hello.purpose, Purpose::Ask).then(|| self.standing());
@@ -91,14 +89,14 @@ impl Peers {
                     self.prepare_for_member(&hello.from).await?;
                     self.introduce(hello.from.info.clone());
                 }
-                (_, Some(Standing::Running { .. })) => self.prepare_for_joiner(&hello.from.info).await?,
+                (_, Some(Standing::Running { .. })) => self.prepare_for_joiner().await?,
                 (_, Some(Standing::Fresh { .. })) => _ = self.state.lock().askers.insert(hello.from.boot),
                 (_, Some(Standing::Opening) | None) => {}
             }
             Ok::<_, Refusal>(None)
         };
         let verdict = verdict.await;
-        let reply: Reply = verdict.clone().map(|_| Welcome { from: self.card(), standing, accepts });
+        let reply: Reply = verdict.clone().map(|_| Welcome { from: self.card(), standing, accepts: true });
         hello::send(&mut stream, &reply).await?;
 
         let Ok(Some((lane, session, inbox))) = verdict else { return Ok(()) };

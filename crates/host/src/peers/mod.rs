@@ -12,7 +12,7 @@ mod outbound;
 mod socket;
 mod succession;
 
-pub use hello::{Card, Ousting, Refusal, Standing, may_run_format_1};
+pub use hello::{Card, Ousting, Refusal, Standing, may_run_format_1, may_run_format_2_or_3};
 pub use outbound::Link;
 
 use crate::{
@@ -83,14 +83,8 @@ struct State {
     askers: BTreeSet<BootId>,
     /// Processes that were turned away in doubt, and since when, until that has been logged.
     doubted: BTreeMap<BootId, Option<Instant>>,
-    /// When the last of them with no lineage called.
-    doubted_at: Option<Instant>,
-    /// Those among them that placement has answered, while this node is alone.
-    at_work_elsewhere: BTreeSet<NodeId>,
     /// The members as the node had stored them. Hearsay may replace one in `members` before it has called.
     recalled: BTreeMap<NodeId, NodeInfo>,
-    /// Nodes with no lineage that may not be members yet: this one has given them its charter, or a member has named them.
-    expected: BTreeMap<NodeId, NodeInfo>,
     holders: HashMap<NodeId, admission::Holder>,
     /// Ends the connections that a peer has made since its last control connection began.
     sessions: HashMap<NodeId, CancellationToken>,
@@ -116,7 +110,7 @@ impl Peers {
             tls,
             names: Names::default(),
             state: Mutex::new(State { charter: folder.charter(), ..State::default() }),
-            formats: watch::Sender::new(folder.formats()),
+            formats: watch::Sender::new(folder.formats_in_use()),
             folder,
             ousted: SetOnce::new(),
             link_failed: Notify::new(),
@@ -128,7 +122,7 @@ impl Peers {
         let formats = *self.formats.borrow();
         Card {
             info: NodeInfo { folder: Some(self.folder.tag()), ..self.info.clone() },
-            lineage: self.folder.lineage().at(formats),
+            lineage: self.folder.lineage(),
             confirmed: self.folder.confirmed(),
             boot: self.boot,
             uptime: self.began.elapsed(),
@@ -239,10 +233,13 @@ impl Peers {
                 let _ = self.ousted.set(ousting);
             }
             let welcome = reply?;
+            if !matches!(purpose, Purpose::Probe) {
+                welcome.from.ensure_upgraded()?;
+            }
             let is_running =
                 matches!(purpose, Purpose::Link { .. }) || matches!(welcome.standing, Some(Standing::Running { .. }));
             if cluster_id.is_some() && is_running {
-                self.take_welcome(&welcome.from).await?;
+                self.prepare_for_member(&welcome.from).await?;
             }
             Ok((stream, welcome))
         };

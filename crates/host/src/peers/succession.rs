@@ -65,38 +65,28 @@ impl Card {
 #[cfg(test)]
 mod tests {
     use super::{
-        super::{
-            Peers,
-            hello::tests::{card, ranked},
-        },
+        super::hello::tests::{card, ranked},
         *,
-    };
-    use crate::{
-        Config,
-        folder::{Charter, ClusterId, Folder},
-        lineage::Lineage,
-        uptime::Uptime,
     };
     use itertools::{Itertools, iproduct};
     use oncekv_golden::samples::node_info;
-    use oncekv_node::Genesis;
     use oncekv_types::{FolderTag, Formats, NodeInfo};
     use std::time::Duration;
 
-    const OLD: Formats = Formats { required: Format::THIRD, active: Format::THIRD };
-    const FINISHING: Formats = Formats { required: Format::FOURTH, active: Format::THIRD };
+    const OLD: Formats = Formats { required: Format(3), active: Format(3) };
+    const FINISHING: Formats = Formats { required: Format::FOURTH, active: Format(3) };
     const NEW: Formats = Formats { required: Format::FOURTH, active: Format::FOURTH };
     /// The rank of a folder that joined, or has since run, under a release before 0.4.0.
     const UNRANKED: u64 = 0;
 
-    /// The card of a folder that has joined in these formats, and has then stored others, each at its time.
+    /// The card of a folder that release 0.4.0 has joined in these formats, and that has then stored others, each at its time.
     fn folder(rank: u64, joined_in: Formats, news: &[(Formats, u64)]) -> Card {
-        let root = tempfile::tempdir().unwrap();
-        let config = Config::new("n1", "test", root.path());
-        let (folder, genesis) = (Folder::claim(&config).unwrap(), Genesis { founders: Vec::new() });
-        folder.enrol(Charter { id: ClusterId(1), genesis }, joined_in, Rank(rank), Lineage::default()).unwrap();
-        news.iter().for_each(|&(formats, unix_ms)| folder.store_formats(formats, unix_ms).unwrap());
-        Peers::new(&config, None, Uptime::start(), folder.into()).card()
+        let formats = news.iter().fold(joined_in, |all, &(formats, _)| all.merge(formats));
+        let finishing = news.iter().find(|(formats, _)| *formats == FINISHING);
+        let confirmed = finishing.map(|&(_, unix_ms)| Rank::after(Rank(rank), unix_ms));
+        let confirmed = if joined_in == NEW { Some(Rank(u64::MAX)) } else { confirmed };
+        let folder = Some(FolderTag { id: FolderId(rand::random()), rank: Rank(rank) });
+        Card { info: NodeInfo { folder, ..node_info() }, formats, confirmed, accepted: false, ..card() }
     }
 
     fn at_work(card: Card) -> Card {
@@ -264,7 +254,7 @@ mod tests {
         let predecessor = Card { formats: Formats::at(Format::FOURTH), ..ranked(9) };
         let copy = Card { confirmed: Some(Rank(10)), accepted: false, ..predecessor.clone() };
         let folder = Some(FolderTag { id: FolderId(8), rank: Rank(0) });
-        for active in [Format::THIRD, Format::FOURTH] {
+        for active in [Format(3), Format::FOURTH] {
             let formats = Formats { required: Format::FOURTH, active };
             let successor = Card { info: NodeInfo { folder, ..node_info() }, formats, ..copy.clone() };
             assert!(successor.outranks(&predecessor) && !predecessor.outranks(&successor));

@@ -12,12 +12,12 @@ use crate::{
 };
 use bytes::Bytes;
 use futures_util::future::join_all;
-use oncekv_placement::{Coordinator, judge_again, keepers::Quarters, status_from_reports};
+use oncekv_placement::{Coordinator, keepers::Quarters, status_from_reports};
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Reading, Result};
 use oncekv_types::{
-    Attributes, Change, ClusterStatus, Condition, Error, Format, Key, Moment, NodeId, NodeInfo, Position, RangeId,
-    Report, Request, Response, Span, Term, Value, Write, drain_key, forgotten_folders_key, format, node_key,
+    Attributes, Change, ClusterStatus, Condition, Error, Key, Moment, NodeId, NodeInfo, Position, RangeId, Report,
+    Request, Response, Span, Term, Value, Write, drain_key, forgotten_folders_key, format, node_key,
 };
 use oncekv_wire::{Op, Reply};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -89,8 +89,7 @@ impl Coordination {
     }
 
     pub fn on_tick(self: &Arc<Self>, replicas: &Replicas, env: &mut Env) -> Result<()> {
-        // Release 0.2.0 leaves no mark of a `forget`.
-        if env.peers.tick().is_multiple_of(STRANGERS_EVERY_TICKS) && env.formats.active() >= Format::THIRD {
+        if env.peers.tick().is_multiple_of(STRANGERS_EVERY_TICKS) {
             let counted = forgotten::gone(env).into_iter().filter(|info| !env.peers.is_visitor(info.id()));
             counted.for_each(|info| self.cx.spawn(self.clone().register_if_missing(info)));
         }
@@ -206,16 +205,13 @@ impl Coordination {
         self.writes.write(Write { key, change, condition, idempotency_key: None, permit: None }).await.map(drop)
     }
 
-    /// From placement if it can be reached, or else straight from the nodes that can. From both, while placement runs on
-    /// an earlier release.
+    /// From placement if it can be reached, or else straight from the nodes that can.
     pub async fn status(&self) -> Served<Response> {
         let (op, deadline) = (Op::Client(Request::Status), self.cx.now() + STATUS_WITHIN);
         let reply = survive(self.router.call(&Key::default(), Who::Leader, deadline, op).await)?;
-        let by_old_rules = match reply.map(|(_, reply)| response(reply)).transpose()? {
-            Some(Response::Status(status)) if status.is_by_old_rules() => Some(*status),
-            Some(response) => return Ok(response),
-            None => None,
-        };
+        if let Some((_, reply)) = reply {
+            return response(reply);
+        }
         let nodes: Vec<_> =
             self.cx.env(|env| env.peers.iter().map(|(_, info)| info).chain([&env.settings.info]).cloned().collect());
         let (deadline, mut reports) = (self.cx.now() + POLL_WITHIN, Vec::new());
@@ -224,13 +220,7 @@ impl Coordination {
                 reports.push(*report);
             }
         }
-        let status = self.cx.env(|env| match by_old_rules {
-            Some(mut status) => {
-                judge_again(&mut status, settings(env), &env.routes, nodes, reports);
-                status
-            }
-            None => status_from_reports(settings(env), &env.routes, nodes, reports),
-        });
+        let status = self.cx.env(|env| status_from_reports(settings(env), &env.routes, nodes, reports));
         Ok(Response::Status(Box::new(status)))
     }
 

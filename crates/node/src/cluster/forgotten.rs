@@ -74,11 +74,11 @@ pub(super) async fn look_up(cx: &Cx, router: &Router, name: &str) -> Served<Reco
 /// For a node with no record and no mark, as a `forget` under 0.1.0 or 0.2.0 left it. Only founders get replicas before
 /// they have a record, and only `recover` loses one. So any other node was forgotten, or has never had data.
 ///
-/// A founder with no record may instead have died in the cluster's first moments. In format 2 it counts as forgotten all
-/// the same, since its replicas have been rebuilt, and those releases offered no way to forget it.
+/// A founder with no record may instead have died in the cluster's first moments. In a folder from those releases it
+/// counts as forgotten all the same, since its replicas have been rebuilt, and those releases offered no way to forget it.
 async fn was_dropped(cx: &Cx, router: &Router, name: &str) -> Served<bool> {
     let is_founder = |env: &Env| env.settings.founders.as_ref().is_none_or(|all| all.contains(&NodeId::of(name)));
-    if cx.env(|env| is_founder(env) && !env.roll.may_follow_unmarked_forgets()) {
+    if cx.env(|env| is_founder(env) && !env.settings.follows_unmarked_forgets) {
         return Ok(false);
     }
     let (key, op) = (node_key(name), Op::Client(Request::Routes(Span::system())));

@@ -21,7 +21,7 @@ pub use index_room::RECEIPT_BYTES;
 use lasting_routes::LastingRoutes;
 use oncekv_placement::{FormatKeeper, keepers::Quarters};
 use oncekv_storage::{Result, Store, disk::Disk};
-use oncekv_types::{BootId, ClusterTime, Epoch, Error, Format, Formats, Key, Limit, NodeId, Route, Unique};
+use oncekv_types::{BootId, ClusterTime, Epoch, Formats, Key, NodeId, Route, Unique};
 use oncekv_wire::{Message, Op, Refusal, Reply, Vitals};
 use past_dates::{PastDates, Today};
 pub use peers::{PeerNews, Peers};
@@ -68,7 +68,7 @@ impl Env {
         // Clients see versions, so these must not give away the seed, from which the journal's salt comes.
         let last_unique = Unique { boot: BootId(rng.random()), serial: 0 };
         let (routes, waiters, unstored_formats, calls_to_self) = Default::default();
-        let (lasting_routes, roll) = (LastingRoutes::load(store.view())?, Roll::load(store.view(), formats.active())?);
+        let (lasting_routes, roll) = (LastingRoutes::load(store.view())?, Roll::load(store.view(), &settings)?);
         let past_dates = PastDates::load(store.view(), now.moment)?;
         let (store, custody) = StoreHandle::new(store);
         let env = Self {
@@ -178,7 +178,7 @@ impl Env {
 
     /// It may walk all routes.
     pub fn update_roll(&mut self) {
-        self.roll.update(&mut self.store.0, &self.routes, &mut self.peers, self.formats.active());
+        self.roll.update(&mut self.store.0, &self.routes, &mut self.peers);
     }
 
     pub fn set_quarters(&mut self, quarters: Quarters) {
@@ -222,12 +222,7 @@ impl Env {
         std::mem::take(&mut self.calls_to_self)
     }
 
-    pub fn answer(&mut self, caller: NodeId, id: Unique, mut result: std::result::Result<Reply, Refusal>) {
-        if let Err(Refusal::Failed(Error::Overloaded(limit))) = &mut result
-            && self.formats.active() < Format::THIRD
-        {
-            *limit = Limit::Unknown;
-        }
+    pub fn answer(&mut self, caller: NodeId, id: Unique, result: std::result::Result<Reply, Refusal>) {
         match caller == self.id {
             true => self.waiters.on_return(id, result),
             false => self.peers.send(caller, Message::Return { id, result }),

@@ -1,11 +1,11 @@
 //! Which of its peers a node must hear from after a long absence: see `placement/keepers.rs`.
 
 use super::{Env, Peers, routes::Routes};
-use crate::records;
+use crate::{Settings, records};
 use oncekv_placement::keepers::{Keepers, Quarters, are_too_few};
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Result, Store, View};
-use oncekv_types::{Epoch, ForgottenFolders, Format, NodeId, NodeInfo};
+use oncekv_types::{Epoch, ForgottenFolders, NodeId, NodeInfo};
 use std::collections::BTreeSet;
 
 pub struct Roll {
@@ -18,13 +18,11 @@ pub struct Roll {
     /// By the routes, as of `route_changes_seen`.
     keepers: Keepers,
     route_changes_seen: u64,
-    /// The cluster's active one.
-    format: Format,
-    format_at_start: Format,
+    follows_unmarked_forgets: bool,
 }
 
 impl Roll {
-    pub(super) fn load(view: &View, format: Format) -> Result<Self> {
+    pub(super) fn load(view: &View, settings: &Settings) -> Result<Self> {
         let (quarters, given_up) = (records::load_quarters(view)?, records::load_given_up(view)?);
         let (introduced, keepers) = Default::default();
         let forgotten = records::load_forgotten(view)?;
@@ -35,8 +33,7 @@ impl Roll {
             introduced,
             keepers,
             route_changes_seen: 0,
-            format,
-            format_at_start: format,
+            follows_unmarked_forgets: settings.follows_unmarked_forgets,
         })
     }
 
@@ -50,16 +47,10 @@ impl Roll {
         self.keepers.complete && !self.keepers.nodes.contains(&node) && peers.silent_ticks(node) > 0
     }
 
-    /// Whether it may be no more than a name, or is only a visitor. Releases 0.1.0 and 0.2.0 told every empty node of all
-    /// founders, even of forgotten ones, and left no mark of a `forget`.
+    /// Whether it may be no more than a name, or is only a visitor.
     pub fn is_hearsay(&self, node: NodeId, peers: &Peers) -> bool {
         let is_unheard = peers.last_epoch(node) == Epoch::default() && !self.quarters.contains_key(&node);
-        peers.is_visitor(node) || (self.format < Format::THIRD && is_unheard)
-    }
-
-    /// Whether this process may be the first here since a release that left no mark of a `forget`.
-    pub fn may_follow_unmarked_forgets(&self) -> bool {
-        self.format_at_start < Format::THIRD
+        peers.is_visitor(node) || (self.follows_unmarked_forgets && is_unheard)
     }
 
     pub fn forgotten(&self) -> &ForgottenFolders {
@@ -100,8 +91,7 @@ impl Roll {
         records::save_given_up(store, &self.given_up);
     }
 
-    pub(super) fn update(&mut self, store: &mut Store, routes: &Routes, peers: &mut Peers, format: Format) {
-        self.format = format;
+    pub(super) fn update(&mut self, store: &mut Store, routes: &Routes, peers: &mut Peers) {
         if self.given_up.iter().any(|&node| peers.is_up(node)) {
             self.given_up.retain(|&node| !peers.is_up(node));
             records::save_given_up(store, &self.given_up);

@@ -3,7 +3,6 @@
 //! The store can erase only what it knows to be dead. So first each replica here applies an entry that was proposed since,
 //! and the keys and spares that no replica owns are dropped.
 
-use super::names::must_leave_names;
 use crate::{
     checks::Checks,
     cx::Cx,
@@ -21,8 +20,6 @@ const KEPT: usize = 16;
 /// For each range to catch up, and each stretch of orphans to go.
 const PATIENCE: Duration = Duration::from_secs(30);
 const POLL_FOR: Duration = Duration::from_secs(1);
-const NAMES_LEFT: &str = "its dead values are gone, but records of idempotency keys still name deleted keys; \
-                          run `oncekv finish-upgrade` or wait 12 minutes, and purge again";
 
 pub struct Purges {
     cx: Cx,
@@ -81,7 +78,6 @@ impl Purges {
             let reason = "its replicas are behind, or still being moved; try again once `oncekv status` is healthy";
             return Ok(PurgeProgress::Failed(reason.into()));
         }
-        let leaves_names = must_leave_names(&self.cx).await?;
         self.cx.env(|env| {
             env.renew_lasting_routes();
             env.store.start_erasing();
@@ -89,7 +85,6 @@ impl Purges {
         loop {
             match self.cx.env(|env| env.store.erasing()) {
                 Erasing::UnderWay(doing) => self.show(PurgeProgress::UnderWay(doing.into())),
-                Erasing::Finished if leaves_names => return Ok(PurgeProgress::Failed(NAMES_LEFT.into())),
                 Erasing::Finished => return Ok(PurgeProgress::Finished),
                 Erasing::Failed(reason) => return Ok(PurgeProgress::Failed(reason)),
             }

@@ -8,7 +8,7 @@ use crate::{
 };
 use oncekv_replication::{Command, ReceiptName};
 use oncekv_storage::{Result, View};
-use oncekv_types::{Error, Format, Key, Span};
+use oncekv_types::{Error, Key, Span};
 use std::time::Duration;
 
 /// For the names in one entry.
@@ -17,9 +17,6 @@ const ROOM_WITHIN: Duration = Duration::from_secs(3);
 
 /// Takes one step within a range that is led here, and returns where the next begins.
 pub async fn drop_names(cx: &Cx, span: Span) -> Served<Key> {
-    if !can_drop(cx) {
-        return Ok(span.end);
-    }
     let (start, (view, most_receipts)) =
         (span.start.clone(), cx.env(|env| (env.store.view().clone(), 50 * env.settings.step_keys)));
     let (names, next) = cx.unless_stalled(cx.read_index(&view, move |view| list(view, span, most_receipts))).await??;
@@ -53,16 +50,6 @@ async fn await_room(cx: &Cx, start: &Key, rows: usize) -> Served<()> {
         cx.tick().await;
     }
     Err(Error::NoSpace.into())
-}
-
-/// Whether this node has such receipts, and the cluster's format can't drop their names.
-pub async fn must_leave_names(cx: &Cx) -> Served<bool> {
-    let view = cx.env(|env| env.store.view().clone());
-    Ok(!can_drop(cx) && !cx.read_index(&view, |view| list(view, Span::all(), usize::MAX)).await?.0.is_empty())
-}
-
-fn can_drop(cx: &Cx) -> bool {
-    cx.env(|env| env.formats.active()) >= Format::THIRD
 }
 
 /// The first receipts that may name a deleted key, and where to go on.

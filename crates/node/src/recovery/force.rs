@@ -19,9 +19,7 @@ use futures_util::future::try_join_all;
 use oncekv_placement::rescue::{LEAP, era};
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Room, View};
-use oncekv_types::{
-    Descriptor, Error, Format, Generation, NodeId, Position, RangeId, ReplicaState, Response, Route, Span,
-};
+use oncekv_types::{Descriptor, Error, Generation, NodeId, Position, RangeId, ReplicaState, Response, Route, Span};
 use oncekv_wire::{Message, Op, Refusal, Reply};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -218,7 +216,7 @@ async fn tell(cx: &Cx, node: NodeId, route: &Route) -> Served<()> {
 /// Incomplete copies may each lack different keys. This takes from a member's whatever is missing or older here.
 async fn gather(cx: &Cx, repair: &ValueRepair, member: NodeId, span: &Span, remains: &mut Remains) -> Served<Stored> {
     let still_wanted = || cx.with(|replicas, _| (!has_complete_copy(replicas, span)).then_some(()).ok_or(Fail::Lost));
-    let mut from = (cx.env(|env| env.formats.active()) >= Format::THIRD).then(Bytes::new);
+    let mut from = Some(Bytes::new());
     while let Some(start) = from {
         let op = Op::ListRemainingReceipts { span: span.clone(), from: start };
         let Reply::Receipts { receipts, next } = repair.ask(member, op, 0).await? else { return Err(Fail::Lost) };

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use oncekv_placement::rescue::era;
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Result, Shelf};
-use oncekv_types::{Descriptor, Error, Format, Key, Limit, Outcome, Span, Version};
+use oncekv_types::{Descriptor, Error, Key, Limit, Outcome, Span, Version};
 use oncekv_wire::Receipt;
 
 /// Call it as the node starts, before the store forgets its loss.
@@ -52,8 +52,5 @@ pub fn has_caveat(env: &Env, range: &Descriptor) -> bool {
 pub fn refusal(env: &Env, range: &Descriptor, key: &Key, idempotency_key: &str) -> Option<Error> {
     let has_receipt =
         || matches!(receipts::find(env.store.view(), &range.span.start, key, idempotency_key), Ok(Some(_)));
-    (has_caveat(env, range) && !has_receipt()).then(|| match env.formats.active() >= Format::FOURTH {
-        true => Error::Overloaded(Limit::LostOutcomes),
-        false => Error::Unavailable,
-    })
+    (has_caveat(env, range) && !has_receipt()).then_some(Error::Overloaded(Limit::LostOutcomes))
 }

@@ -6,7 +6,7 @@
 use super::{Replica, receipts};
 use crate::env::Env;
 use oncekv_replication::{Command, Group, Proposal, SpanDeletion, WriteCommand};
-use oncekv_types::{Format, LogIndex, Term};
+use oncekv_types::{LogIndex, Term};
 use rustc_hash::{FxBuildHasher, FxHashSet};
 use std::{collections::VecDeque, hash::BuildHasher};
 
@@ -43,11 +43,8 @@ impl Unapplied {
 }
 
 /// Whether the write is sure to be no repeat. If so, the leader must propose it at `index`.
-///
-/// Until the upgrade is finished, any may be proposed, as a leader of release 0.3.0 would anyway.
 pub(super) fn may_propose(replica: &mut Replica, env: &Env, write: &WriteCommand, index: LogIndex) -> bool {
-    let named = name(write).zip(write.idempotency_key.as_ref()).filter(|_| env.formats.active() >= Format::FOURTH);
-    let Some((name, text)) = named else { return true };
+    let Some((name, text)) = name(write).zip(write.idempotency_key.as_ref()) else { return true };
     if receipts::find(env.store.view(), &replica.range().span.start, &write.key, text) != Ok(None) {
         return false;
     }

@@ -150,7 +150,7 @@ pub fn park(replicas: &mut Replicas, env: &Env, is_time: bool) -> bool {
             let will_split =
                 group.unapplied(group.committed()).chain(group.uncommitted().map(|(_, it)| it)).any(|it| splits(it));
             if is_time && !will_split {
-                group.park(trustee, env.formats.active(), &env.peers);
+                group.park(trustee, &env.peers);
                 parked.push(group.range().id);
             }
         }

@@ -20,7 +20,7 @@ use bytes::Bytes;
 use futures_util::future::{Either, select};
 use oncekv_codec::{Ancestry, Comparison, Difference, Encoded};
 use oncekv_storage::{Record, Result};
-use oncekv_types::{Blob, Error, Form, Format, Item, Key, Limit, RangeId, Value, Version};
+use oncekv_types::{Blob, Error, Form, Item, Key, Limit, RangeId, Value, Version};
 use std::{pin::pin, sync::Arc, time::Duration};
 
 /// A put goes whole rather than wait longer for its key's record.
@@ -115,8 +115,7 @@ impl Encoder {
     /// Queue the result with no `await` in between.
     pub async fn encode_if_suited(&self, range: RangeId, key: &Key, version: Version, value: Value) -> Served<Encoded> {
         let looks_compressible = self.cx.env(|env| env.settings.compression.suits(key, &value));
-        let is_sketched =
-            self.cx.env(|env| env.settings.compression.sketches(key, &value) && env.formats.active() >= Format::THIRD);
+        let is_sketched = self.cx.env(|env| env.settings.compression.sketches(key, &value));
         if !looks_compressible && !is_sketched {
             return Ok(Encoded { blob: value, form: Form::Plain });
         }

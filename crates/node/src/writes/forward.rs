@@ -13,9 +13,7 @@ use crate::{
     shipping::Inbox,
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared},
 };
-use oncekv_types::{
-    Change, Condition, Error, Format, Key, Limit, Misfit, Moment, NodeId, Outcome, Request, Response, Write,
-};
+use oncekv_types::{Change, Condition, Error, Key, Limit, Moment, NodeId, Outcome, Request, Response, Write};
 use oncekv_wire::{Op, Refusal};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -49,10 +47,9 @@ impl Forwarder {
     }
 
     pub async fn flush(&self, key: Key) -> Served<Response> {
-        let has_guards = self.cx.env(|env| env.formats.active() >= Format::THIRD);
         let condition = Condition::never();
         self.write(Write { key, change: Change::Delete, condition, idempotency_key: None, permit: None }).await?;
-        Ok(if has_guards { Response::Done } else { Response::Absent })
+        Ok(Response::Done)
     }
 
     pub async fn write_taken(&self, write: Write, taken: Taken) -> Served<Outcome> {
@@ -70,9 +67,6 @@ impl Forwarder {
                 continue;
             }
             let expiry = self.cx.env(|env| env.clock.expiry_of(taken)).ok_or(Error::Unavailable)?;
-            if matches!(write.change, Change::Patch(_)) && self.cx.env(|env| env.formats.active() < Format::THIRD) {
-                return Ok(Outcome::Misfit(Misfit::OldFormat));
-            }
             if write.change.body().is_some_and(|body| self.must_wait(leader, body.size_bytes())) {
                 if self.cx.now() >= began + WAIT_AT_MOST {
                     return Err(Error::Overloaded(Limit::Leader).into());

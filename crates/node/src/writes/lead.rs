@@ -23,8 +23,8 @@ use futures_channel::oneshot;
 use oncekv_codec::Encoded;
 use oncekv_replication::{Command, Put, WriteCommand};
 use oncekv_types::{
-    Blob, Change, ClusterTime, Condition, Error, Form, Format, Guard, Item, Key, Limit, Moment, Outcome, RangeId,
-    Response, Term, Value, Version, Write,
+    Blob, Change, ClusterTime, Condition, Error, Form, Guard, Item, Key, Limit, Moment, Outcome, RangeId, Response,
+    Term, Value, Version, Write,
 };
 use oncekv_wire::Refusal;
 use std::{sync::Arc, time::Duration};
@@ -87,8 +87,7 @@ impl Leader {
         // A write keeps its place in line from one try to the next, but still gets some time here.
         let waited = Duration::from_millis(waited_ms.into()).min(WAIT_AT_MOST / 2);
         let since = Moment(self.cx.now().0.saturating_sub(waited));
-        let keeps_digest = idempotency_key.is_some() && self.cx.env(|env| env.formats.active() >= Format::FOURTH);
-        let digest = if keeps_digest { change.digest() } else { None };
+        let digest = idempotency_key.as_ref().and_then(|_| change.digest());
         if let Change::Patch(patch) = change {
             let (fate, told) = oneshot::channel();
             let edit = Asked { range, term, version, patch, condition, idempotency_key, digest, since, expiry, fate };

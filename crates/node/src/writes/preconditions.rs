@@ -10,7 +10,7 @@ use crate::{
     routing::{Router, Who, response},
     task::{FIND_WITHIN, Fail, Served},
 };
-use oncekv_types::{ClusterTime, Error, Format, Generation, Guard, Request, Response};
+use oncekv_types::{ClusterTime, Error, Generation, Guard, Request, Response};
 use oncekv_wire::Op;
 
 /// A leader's state just before it read a guard's key.
@@ -20,12 +20,9 @@ pub struct Unflushed {
     pub flushes: u64,
 }
 
-/// Only release 0.2.0 gives a change no expiry, and none of its nodes runs once format 3 is active.
+/// Every node gives a change an expiry, so one that has none is refused.
 pub fn has_expired(env: &Env, expiry: Option<ClusterTime>) -> bool {
-    match expiry {
-        Some(expiry) => expiry < env.clock.time(),
-        None => env.formats.active() >= Format::THIRD,
-    }
+    expiry.is_none_or(|expiry| expiry < env.clock.time())
 }
 
 /// Refuses the write unless the guard holds at some moment during the call.

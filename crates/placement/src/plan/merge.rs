@@ -7,7 +7,7 @@ use crate::{
     node::Slot,
     range::{Pairing, Range},
 };
-use oncekv_types::{Format, Order, REPLICAS, RangeId};
+use oncekv_types::{Order, REPLICAS, RangeId};
 
 /// The most ranges whose neighbours are looked up, for one report.
 const LOOK_UPS: usize = 64;
@@ -30,16 +30,8 @@ impl Planner<'_> {
         (node_bytes / PARTS_OF_A_NODE).max(self.settings.trifle_bytes() * 4).min(most)
     }
 
-    /// What its leader compares with `range.max_size`. Release 0.2.0 takes the bytes before compression, and would
-    /// split again what was merged by the stored ones.
-    fn size_bytes(&self, range: &Range) -> u64 {
-        let is_old = |&slot: &Slot| self.node(slot).metrics.release.newest_format < Format::THIRD;
-        let logical_bytes = if range.footprint.homes.iter().any(is_old) { range.tally.bytes } else { 0 };
-        range.tally.stored_bytes.max(logical_bytes)
-    }
-
     pub(super) fn may_merge(&self, range: &Range) -> bool {
-        self.size_bytes(range) <= self.merged_max_bytes()
+        range.tally.stored_bytes <= self.merged_max_bytes()
             && range.id() != RangeId::SYSTEM
             && self.is_cold(range)
             && self.now - range.warm >= self.settings.merge_after / if range.tally.keys == 0 { EMPTY_HASTE } else { 1 }
@@ -47,7 +39,7 @@ impl Planner<'_> {
 
     fn fit_together(&self, left: &Range, right: &Range) -> bool {
         left.route.range.span.end == right.route.range.span.start
-            && self.size_bytes(left) + self.size_bytes(right) <= self.merged_max_bytes()
+            && left.tally.stored_bytes + right.tally.stored_bytes <= self.merged_max_bytes()
             && left.tally.keys + right.tally.keys <= self.settings.range_max_keys / 4
             && [left, right].iter().all(|range| self.may_merge(range) && range.lagging.is_empty() && range.is_free())
     }

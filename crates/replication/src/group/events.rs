@@ -2,7 +2,7 @@
 
 use super::{Group, Received, Ticked};
 use crate::{Parked, Proposal, Surroundings, inquiry::may_vouch};
-use oncekv_types::{Descriptor, Format, LogIndex, NodeId, Position, ReplicaId, Term};
+use oncekv_types::{Descriptor, LogIndex, NodeId, Position, ReplicaId, Term};
 use oncekv_wire::{Body, FollowerState, GroupMessage, Incarnations, LogState, RELAY_TERM};
 use rand::Rng;
 
@@ -234,11 +234,10 @@ impl Group {
     }
 
     /// It takes no further part until its node has restarted.
-    pub fn park(&mut self, trustee: ReplicaId, active: Format, around: &impl Surroundings) {
+    pub fn park(&mut self, trustee: ReplicaId, around: &impl Surroundings) {
         let mut others = self.raft.others().into_iter().map(|member| member.replica).filter(|&other| other != trustee);
         let deputy = others.find(|&other| may_vouch(self.range(), self.replica(), other));
-        // Nodes of 0.3.0 would drop the trustee's name from the incarnation, and so release the replica in that one's place.
-        self.doubt(Some((trustee, deputy.filter(|_| active >= Format::FOURTH))), around);
+        self.doubt(Some((trustee, deputy)), around);
     }
 
     /// Whether it is in doubt with no other voter to ask. Its node must then ask every node that it knows.

@@ -110,7 +110,7 @@ impl Cluster {
             ("stand", []) => _ = self.group(id).stand(&view),
             ("park", []) => {
                 let trustee = self.group(id).trustee(&view, |_| false).expect("it has reason to park");
-                self.group(id).park(trustee, oncekv_types::Format::NEWEST, &view);
+                self.group(id).park(trustee, &view);
             }
             ("hand-over", &[to]) => self.group(id).hand_over(to, &view),
             ("move", &[add, remove]) => {

@@ -2,7 +2,7 @@
 
 use crate::{members, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Cut, Shape, ms, secs};
-use oncekv_types::{ByteRange, Change, Error, Form, Format, Health, Item, Key, Request, Response, Space, Value};
+use oncekv_types::{ByteRange, Change, Error, Form, Health, Item, Key, Request, Response, Space, Value};
 use oncekv_wire::{Message, Op};
 use std::ops::Range;
 
@@ -249,23 +249,5 @@ fn saves_that_race_with_deletes_and_new_texts_all_succeed_at_once() {
         }));
         cluster.sleep(ms(90));
         assert!(sent.into_iter().all(|id| cluster.answer(id).is_some_and(Result::is_ok)));
-    });
-}
-
-#[test]
-fn huge_texts_through_many_nodes_are_not_refused_before_an_upgrade_is_finished() {
-    let mut shape = Shape { nodes: 5, ..Shape::default() };
-    shape.settings.release.newest_format = Format::OLDEST;
-    tell(shape, |cluster| {
-        cluster.wait_until_healthy();
-        cluster.script.drag = Some(Box::new(|_, _| ms(300)));
-        let sent = Vec::from_iter(cluster.nodes().map(|node| {
-            let write = Cluster::write_of(&format!("k{node}"), Some(vec![b'a' + node as u8; 12 << 20].into()));
-            cluster.submit(node, Request::Write(write))
-        }));
-        for id in sent {
-            version(cluster.wait(id));
-        }
-        cluster.script.drag = None;
     });
 }

@@ -4,7 +4,7 @@ use crate::{fill, members, route, tell, time_to_write, version};
 use oncekv_placement::rescue::{self, Rescue};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_storage::disk::Job;
-use oncekv_types::{Descriptor, Epoch, Error, Format, Key, Order, RangeId, Request, Response, Route, Span, Term};
+use oncekv_types::{Descriptor, Epoch, Error, Key, Order, RangeId, Request, Response, Route, Span, Term};
 use oncekv_wire::{Message, Op, Reply};
 use std::{cell::RefCell, rc::Rc};
 
@@ -334,22 +334,5 @@ fn a_second_recovery_begins_a_later_era_than_the_first() {
         let eras = Vec::from_iter(cluster.routes(0).iter().map(|route| rescue::era(route.range.generation)));
         assert_eq!(eras, [2, 2]);
         (1..4).for_each(|node| cluster.take_over(node));
-    });
-}
-
-/// The simulator's nodes have no folder tags, as those of release 0.2.0 have none.
-#[test]
-fn in_format_2_lost_nodes_of_an_unknown_release_must_first_be_replaced() {
-    tell(Shape::default(), |cluster| {
-        [1, 2].into_iter().for_each(|node| cluster.destroy(node));
-        cluster.sleep(secs(5));
-        let plan = cluster.plan_recovery(0).unwrap();
-        assert!(plan.heedless(Format::THIRD).is_empty());
-        assert_eq!(plan.heedless(Format(2)), ["n1", "n2"]);
-        [1, 2].into_iter().for_each(|node| cluster.take_over(node));
-        cluster.sleep(secs(5));
-        let plan = cluster.plan_recovery(0).unwrap();
-        assert!(plan.heedless(Format(2)).is_empty() && !plan.rescues.is_empty());
-        cluster.recover_and_accept();
     });
 }

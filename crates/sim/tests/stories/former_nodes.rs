@@ -5,7 +5,7 @@ mod forgetting;
 use crate::{fill, members, members_of, tell, time_to_write, version};
 use oncekv_placement::rescue;
 use oncekv_sim::{Cluster, Cut, Load, Shape, secs};
-use oncekv_types::{Error, Format, Key, Request, Response, Span, Version, Write, forgotten_key, node_key};
+use oncekv_types::{Error, Key, Request, Response, Span, Version, Write, forgotten_key, node_key};
 
 fn load(cluster: &mut Cluster) {
     fill(cluster, 0, 0..48, 9000);
@@ -135,9 +135,9 @@ fn a_member_that_was_lost_first_asks_the_nodes_that_its_fellows_met_since() {
 }
 
 #[test]
-fn it_does_so_before_an_upgrade_is_finished_too() {
+fn a_member_that_was_lost_first_asks_them_though_its_folder_is_from_format_2() {
     let mut shape = seven_nodes();
-    shape.settings.release.newest_format = Format::OLDEST;
+    shape.settings.follows_unmarked_forgets = true;
     lose_a_member_before_two_nodes_join(shape);
 }
 
@@ -206,7 +206,7 @@ fn an_empty_node_does_not_make_the_others_wait_for_a_founder_that_was_forgotten(
 #[test]
 fn nor_does_a_name_that_an_earlier_release_has_left_in_a_folder() {
     let mut shape = Shape::tiny();
-    shape.settings.release.newest_format = Format::OLDEST;
+    shape.settings.follows_unmarked_forgets = true;
     tell(shape, |cluster| {
         let written = replace_a_founder(cluster);
         let unmark = Write { key: forgotten_key("n0"), ..cluster.write("", None) };
@@ -220,7 +220,7 @@ fn nor_does_a_name_that_an_earlier_release_has_left_in_a_folder() {
         assert!(time_to_write(cluster, 1, "other") < secs(10));
         assert_eq!(version(cluster.get(2, "k")), written);
 
-        // Or it would count, and be registered again, once the upgrade is finished.
+        // Or it would count, and be registered again, after the next start.
         cluster.sleep(secs(20));
         for node in 1..4 {
             let routes = cluster.call(node, Request::Routes(Span::system()));

@@ -2,11 +2,10 @@
 
 use crate::{fill, members, tell, version};
 use futures_util::FutureExt;
-use oncekv_placement::purge::{self, Carrier, Nodes, Problem};
+use oncekv_placement::purge::{self, Carrier, Nodes};
 use oncekv_sim::{Cluster, Cut, Load, Nemesis, Shape, ms, secs};
 use oncekv_types::{
-    Change, DeleteSpan, Form, Format, Formats, Item, Key, PageSize, Request, Response, Scan, Space, Span, Step, Value,
-    Write,
+    Change, DeleteSpan, Form, Item, Key, PageSize, Request, Response, Scan, Space, Span, Step, Value, Write,
 };
 use oncekv_wire::{Message, Op};
 
@@ -164,22 +163,6 @@ fn a_deleted_name_goes_at_once_and_its_writes_still_take_effect_once_wherever_th
         assert!(!members(cluster, &names[0]).contains(&drained) && cluster.now - before < secs(300));
         cluster.set_draining(drained, false);
         assert_eq!(send_puts(cluster), first);
-    });
-}
-
-#[test]
-fn a_purge_fails_while_the_format_keeps_a_deleted_name() {
-    tell(Shape::default(), |cluster| {
-        cluster.nodes().for_each(|node| cluster.machines[node].media().formats = Formats::at(Format::OLDEST));
-        reboot_all(cluster);
-        let delete = Write { idempotency_key: Some("once".into()), ..cluster.write("ada", None) };
-        insist(cluster, Request::Write(delete));
-        let problems = purge::run(&mut Simulated(cluster), 1).now_or_never().unwrap().unwrap().problems;
-        let names_them =
-            |it: &Problem| matches!(it, Problem::Failed { reason, .. } if reason.contains("name deleted keys"));
-        assert!(problems.len() == 3 && problems.iter().all(names_them), "{problems:?}");
-        cluster.sleep(secs(12 * 60));
-        purge(cluster);
     });
 }
 

@@ -4,8 +4,8 @@ use crate::{fill, tell, version};
 use oncekv_placement::rescue;
 use oncekv_sim::{Cluster, Cut, Shape, ms, secs};
 use oncekv_types::{
-    Change, FolderId, FolderTag, ForgottenFolders, Format, Key, NodeId, Rank, Release, Request, Response, Span, Value,
-    Write, forgotten_folders_key, forgotten_key, format, node_key,
+    Change, FolderId, FolderTag, ForgottenFolders, Key, NodeId, Rank, Request, Response, Span, Value, Write,
+    forgotten_folders_key, forgotten_key, format, node_key,
 };
 
 fn change(cluster: &mut Cluster, key: Key, size_bytes: Option<usize>) {
@@ -102,19 +102,19 @@ fn nor_does_that_folder_itself_if_it_calls_while_they_start() {
 
 #[test]
 fn a_forget_that_left_no_mark_reaches_a_node_that_missed_it() {
-    forget_without_a_mark(&["n0", "n1", "n2"], Format::NEWEST);
+    forget_without_a_mark(&["n0", "n1", "n2"], false);
 }
 
-/// It was forgotten in format 2, like all that left no mark. The upgrade is finished as soon as it can be.
+/// It was forgotten in format 2, like all that left no mark.
 #[test]
-fn so_does_that_of_a_founder() {
-    forget_without_a_mark(&["n0", "n1", "n2", "n3"], Format::OLDEST);
+fn an_unmarked_forget_of_a_founder_reaches_a_node_at_its_first_start_after_format_2() {
+    forget_without_a_mark(&["n0", "n1", "n2", "n3"], true);
 }
 
 /// Releases 0.1.0 and 0.2.0 only deleted its record.
-fn forget_without_a_mark(founders: &[&str], format: Format) {
+fn forget_without_a_mark(founders: &[&str], is_from_format_2: bool) {
     let mut shape = Shape::tiny();
-    shape.settings.release.newest_format = format;
+    shape.settings.follows_unmarked_forgets = is_from_format_2;
     shape.settings.founders = Some(founders.iter().map(|name| NodeId::of(name)).collect());
     tell(shape, |cluster| {
         join(cluster, FolderId(7));
@@ -127,14 +127,11 @@ fn forget_without_a_mark(founders: &[&str], format: Format) {
         cluster.sleep(secs(5));
         // A new placement doesn't pass the news on.
         (1..3).for_each(|node| cluster.kill(node));
-        for node in 0..3 {
-            cluster.machines[node].settings.release = Release::this();
-            cluster.start(node);
-        }
-        cluster.call(1, Request::RequireFormat(Format::NEWEST)).unwrap();
+        (0..3).for_each(|node| cluster.start(node));
         cluster.sleep(secs(30));
         assert_eq!(cluster.wait_until_healthy().nodes.len(), 3, "it is listed again");
 
+        (0..3).for_each(|node| cluster.machines[node].settings.follows_unmarked_forgets = false);
         cold_start(cluster, |_| {});
         assert_eq!(version(cluster.get(0, "k")), written);
     });

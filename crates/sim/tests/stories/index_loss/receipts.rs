@@ -6,8 +6,8 @@ use oncekv_replication::{Command, Proposal};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_storage::disk::LostSpan;
 use oncekv_types::{
-    Answer, Condition, DeleteSpan, Error, Format, Health, Key, Limit, Order, Outcome, Request, Response, Space, Span,
-    Version, Write,
+    Answer, Condition, DeleteSpan, Error, Health, Key, Limit, Order, Outcome, Request, Response, Space, Span, Version,
+    Write,
 };
 use oncekv_wire::{Body, GroupMessage, Message};
 use std::{
@@ -20,13 +20,6 @@ const LOST: Error = Error::Overloaded(Limit::LostOutcomes);
 
 fn keyed(write: Write) -> Request {
     Request::Write(Write { idempotency_key: Some("once".into()), ..write })
-}
-
-/// Only until the upgrade is finished do repeats enter the log.
-fn logging_repeats() -> Shape {
-    let mut shape = uncached();
-    shape.settings.release.newest_format = Format::THIRD;
-    shape
 }
 
 /// The leader's clock may be a little slow.
@@ -107,7 +100,7 @@ fn a_wrong_guess_gives_way_to_the_refusal_that_another_copy_has() {
 #[test]
 fn a_merge_does_not_apply_a_repeated_delete_whose_receipt_only_others_have() {
     for is_replayed in [false, true] {
-        tell(logging_repeats(), |cluster| {
+        tell(uncached(), |cluster| {
             load(cluster);
             let delete = keyed(cluster.write("k", None));
             cluster.call(0, delete.clone()).unwrap();
@@ -129,7 +122,7 @@ fn a_merge_does_not_apply_a_repeated_delete_whose_receipt_only_others_have() {
 
 #[test]
 fn nor_a_repeated_put_that_a_restart_has_replayed_without_its_receipt() {
-    tell(logging_repeats(), |cluster| {
+    tell(uncached(), |cluster| {
         load(cluster);
         let put = keyed(cluster.write("k", Some(100)));
         let first = version(cluster.call(0, put.clone()));
@@ -286,13 +279,6 @@ fn repeat_just_before_every_copy_loses_its_receipt(shape: Shape) {
 #[test]
 fn a_repeat_from_just_before_every_copy_lost_its_receipt_does_not_apply() {
     repeat_just_before_every_copy_loses_its_receipt(uncached());
-}
-
-/// A known issue: see `journal/bugs/repeat-whose-receipt-all-lost.md`.
-#[test]
-#[should_panic(expected = "it has applied twice")]
-fn nor_does_it_before_the_upgrade_is_finished() {
-    repeat_just_before_every_copy_loses_its_receipt(logging_repeats());
 }
 
 /// Sends the request, and repeats it before that can commit. A checkpoint could fall between two such entries. Returns the
