@@ -1,4 +1,4 @@
-# The backup of a rescued folder saved the real cluster instead (open)
+# The backup of a rescued folder saved the real cluster instead
 
 **Found by** following a lead from a later check of the operator's tools.
 
@@ -10,6 +10,6 @@ It had the real cluster's 100 keys, and none of the three that only the copy had
 **A fix that was undone.** Reading an archive through the first endpoint. A later check of it found that a backup behind a proxy that limits an answer's duration, as the manual advises,
 then failed all ten attempts. That takes only plain use, where this bug takes a rescue and a stale setting. It had also left backups in parts as they were.
 
-**What is left.** The manual's rescue has the commands cut off with the folder, so no route leads anywhere else. To tell the two sides apart, answers would have to name the node's folder.
+**The fix.** `oncekv rescue` gives the folder a new cluster id, and the client already follows no route into another cluster.
 
-**Tests.** `an_archive_is_read_through_the_node_that_was_named` and `so_are_the_parts_of_a_backup_of_one_node`, in `crates/cli/tests/cluster/backup_faults.rs`, are expected to fail.
+**Test.** `a_backup_of_a_rescued_folder_has_its_own_keys_though_it_advertises_the_real_node`, in `crates/cli/tests/cluster/rescue.rs`.

@@ -7,7 +7,7 @@ When the two met, all five nodes were written off, in 12 of 12 runs. In 2 of the
 
 **The cause.** That `recover` takes all of the folder's ranges to a later era, and the real replicas yield to it. Once the file was deleted, nothing said that the folder had been written off.
 
-**The fix.** A second file outlasts the mark, until placement has answered the node. If a range is recovered with no other survivor before then, that file first becomes `set-apart`. Such a node serves clients,
+**The first fix, in 0.4.0.** A second file outlasts the mark, until placement has answered the node. If a range is recovered with no other survivor before then, that file first becomes `set-apart`. Such a node serves clients,
 and makes and takes no connection to a peer.
 
 | Other option | Verdict |
@@ -18,7 +18,11 @@ and makes and takes no connection to a peer.
 
 **The cost.** A real node that is the only survivor before it has been accepted again takes no joiner, until its operator deletes `set-apart` and restarts it. Its log says so.
 
-**What is left.** A `recover` with several survivors sets none apart. In a cluster of five or more, it needs empty nodes beside the folder. The manual now says to erase them all after the backup.
+**What that left.** A `recover` with several survivors set none apart, and a cluster of five or more needs empty nodes beside the folder. When that side met the cluster,
+two real nodes were written off, and none of 21 keys was served.
 
-**Tests.** `a_written_off_folder_that_is_recovered_by_itself_never_reaches_its_cluster` and `one_that_has_been_a_member_again_is_recovered_like_any_other` in `crates/host/tests/cluster/names.rs`.
-`nor_does_one_that_is_recovered_beside_an_empty_node` is expected to fail.
+**The fix.** The table's objection to a new cluster id holds only for a running node. So `oncekv rescue` draws a new cluster id and folder id while the node is stopped, and
+empty nodes then join that id. `recover` refuses a folder that has the second file. Setting apart, and its hooks in every connection, are deleted.
+A rescued node still calls its old peers' addresses, and an empty node there might have joined it. An empty node now prefers any member at the addresses in its own settings.
+
+**Tests.** `a_rescued_folder_never_reaches_its_old_cluster_nor_does_an_empty_node_beside_it` and `no_range_is_recovered_on_a_folder_that_was_written_off`, in `crates/host/tests/cluster/names.rs`.

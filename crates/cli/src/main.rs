@@ -69,6 +69,8 @@ enum Command {
     FinishUpgrade(admin::upgrade::Options),
     /// After losing most of a range's disks for good, go on with what is left. This may lose data
     Recover(admin::recover::Options),
+    /// Make a stopped node's folder a cluster of its own, for good, to get at data that only it has
+    Rescue(run::rescue::Options),
     /// Create, list or revoke access keys
     #[command(subcommand)]
     Key(admin::keys::Command),
@@ -99,6 +101,7 @@ async fn run(Arguments { command, client }: Arguments) -> Result<()> {
         Command::Node(command) => command.run(&client.connect()?).await,
         Command::FinishUpgrade(options) => options.run(&client.connect()?).await,
         Command::Recover(options) => options.run(&client.connect()?).await,
+        Command::Rescue(options) => options.run(client.json),
         Command::Key(command) => command.run(&client.connect()?).await,
         Command::Bench(options) => options.run(&client.connect()?).await,
         Command::Completions { shell } => {

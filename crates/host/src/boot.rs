@@ -9,7 +9,7 @@ use crate::{
     disk::{self, Ballast, RealDisk},
     driver::{Door, Driver},
     folder::Folder,
-    founding::{self, GRACE, Membership},
+    founding::{self, Membership},
     memory,
     peers::{Ousting, Peers},
     tls::Certificates,
@@ -20,8 +20,8 @@ use anyhow::{Result, anyhow};
 use oncekv_node::{Event, Node, Settings, Start};
 use oncekv_storage::disk::DiskError;
 use oncekv_types::{FolderTag, Format, NodeInfo, Rank};
-use std::{io, sync::Arc, thread, time::Duration};
-use tokio::{net::TcpListener, task::spawn_blocking, time::sleep};
+use std::{io, sync::Arc, time::Duration};
+use tokio::{net::TcpListener, runtime::Handle, task::spawn_blocking, time::sleep};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 /// After a salvage, or a start that found no space.
@@ -142,22 +142,23 @@ impl Site {
         }
         settings.info.folder = Some(tag);
         settings.follows_unmarked_forgets = self.folder.formats().active == Format(2);
+        settings.was_written_off = write_off::has_past_mark(path)?;
         let charter = membership.as_ref().map(|membership| membership.charter.clone()).or(self.folder.charter());
         settings.founders = charter.map(|charter| charter.genesis.founders.iter().map(|(info, _)| info.id()).collect());
         let known = membership.as_ref().map(|membership| membership.known.clone()).unwrap_or_default();
         let genesis = membership.as_ref().map(|membership| membership.charter.genesis.clone());
         let start = Start { boot: peers.boot, known, genesis, formats };
         let mut node = Node::open(settings, disk.clone(), start, self.began.now()).inspect_err(|_| disk.close())?;
-        let grace = if membership.is_some() { Duration::ZERO } else { GRACE };
+        let has_run = membership.is_none();
         membership.map(|it| self.folder.enrol(it.charter, formats, tag.rank, it.lineage)).transpose()?;
-        self.extend_lineage(&mut node, peers, grace).inspect_err(|_| disk.close())?;
+        self.extend_lineage(&mut node, peers, has_run).inspect_err(|_| disk.close())?;
         disk.look_after(self.folder.clone());
         tracing::info!(name = self.config.name, capacity_bytes, "the node is running");
         Ok((node, disk))
     }
 
     /// Call it before the node does anything. Members that call in time spare an old copy a history of its own.
-    fn extend_lineage(&self, node: &mut Node, peers: &Peers, grace: Duration) -> Result<()> {
+    fn extend_lineage(&self, node: &mut Node, peers: &Peers, has_run: bool) -> Result<()> {
         let (epoch, number) = (node.epoch(), rand::random());
         if self.folder.formats().active < Format::OLDEST {
             let alone_in = node.footing().is_alone.then_some(epoch);
@@ -167,7 +168,16 @@ impl Site {
             return Ok(());
         }
         peers.set_footing(node.footing());
-        thread::sleep(grace);
+        if has_run {
+            Handle::current().block_on(async {
+                tokio::select! {
+                    biased;
+                    ousting = peers.ousted() => Err(self.give_way(ousting)),
+                    () = self.stop.cancelled() => Err(anyhow!("the node was stopped as it waited for its peers")),
+                    () = founding::await_callers(&self.config, peers) => Ok(()),
+                }
+            })?;
+        }
         self.with_room(|| {
             self.folder.change_lineage(|own| own.with_epoch(epoch, number).filter(|_| peers.callers().is_empty()))
         })?;
@@ -203,6 +213,7 @@ impl Site {
         storage.scrub_bytes_per_s = config.storage.scrub.map_or(storage.scrub_bytes_per_s, |size| size.0);
         storage.least_scrub_bytes_per_s = config.storage.scrub.map_or(storage.least_scrub_bytes_per_s, |size| size.0);
         settings.range_max_bytes = config.range.max_size.map_or(settings.range_max_bytes, |size| size.0);
+        settings.names_no_peer = config.other_seeds().next().is_none();
         settings.repair_after = config.repair.after.unwrap_or(settings.repair_after);
         settings.base_cache_bytes = config.compression.cache.map_or(settings.base_cache_bytes, |size| size.0);
         let compression = &mut settings.compression;

@@ -6,7 +6,7 @@ use crate::{
     files::{self, Depth, sync_folder},
     lineage::Lineage,
     twin::Twin,
-    write_off::{self, Probation},
+    write_off,
 };
 use anyhow::{Context, Result, bail, ensure};
 use minicbor::{CborLen, Decode, Encode};
@@ -18,13 +18,12 @@ use std::{
     io::{self, ErrorKind, Write},
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
-    sync::Arc,
     thread,
     time::{Duration, Instant},
 };
 
 /// A file with a random number, which `oncekv init` leaves. It lets the folder found a cluster, and goes once it has one.
-const FOUNDER_MARK: &str = "founder";
+pub const FOUNDER_MARK: &str = "founder";
 /// Where the conversion from format 1 builds the index that takes the old one's place.
 pub const NEW_INDEX: &str = "index-2";
 /// A process that has been killed keeps its folder and ports until its last writes have ended.
@@ -124,7 +123,6 @@ pub struct Folder {
     pub path: PathBuf,
     /// As it was found.
     pub identity: Identity,
-    pub probation: Arc<Probation>,
     /// Held while it is written.
     latest: Mutex<Identity>,
     /// As last written, for those that must not wait for the disk.
@@ -133,9 +131,9 @@ pub struct Folder {
 }
 
 impl Folder {
-    fn new(path: &Path, identity: Identity, _lock: File) -> Result<Self> {
+    fn new(path: &Path, identity: Identity, _lock: File) -> Self {
         let (latest, stored) = (identity.clone().into(), identity.clone().into());
-        Ok(Self { path: path.into(), probation: Probation::read(path)?.into(), latest, stored, identity, _lock })
+        Self { path: path.into(), latest, stored, identity, _lock }
     }
 
     /// Makes the folder if need be.
@@ -162,7 +160,7 @@ impl Folder {
             Err(error) if has_run && may_start_despite(&error, &file) => {}
             written => written.with_context(|| format!("cannot write to {shown}"))?,
         }
-        let folder = Self::new(path, identity, _lock)?;
+        let folder = Self::new(path, identity, _lock);
         if folder.identity.charter.is_some() {
             folder.unmark()?;
         }
@@ -210,7 +208,7 @@ impl Folder {
         let _lock = lock(path)?;
         let identity = read_identity(path)?.with_context(|| format!("{} is not a node's folder", path.display()))?;
         ensure!(!is_half_converted(path), "{} is being converted; `oncekv serve` finishes that", path.display());
-        Self::new(path, identity, _lock)
+        Ok(Self::new(path, identity, _lock))
     }
 
     /// False once the file system has been unmounted, or while its device fails every read.

@@ -19,7 +19,7 @@ use crate::{
     peers::{Card, Peers, Refusal, Standing},
 };
 use anyhow::{Result, bail, ensure};
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use itertools::Itertools;
 use oncekv_node::Genesis;
 use oncekv_types::{Formats, NodeInfo};
@@ -29,7 +29,7 @@ use tokio::time::{Instant, sleep};
 const ROUND_PAUSE: Duration = Duration::from_millis(50);
 const REPORT_PAUSE: Duration = Duration::from_secs(5);
 /// Time for the members of its own cluster to call a node that has just started.
-pub const GRACE: Duration = Duration::from_secs(2);
+const GRACE: Duration = Duration::from_secs(2);
 
 pub struct Membership {
     pub charter: Charter,
@@ -130,6 +130,32 @@ fn found_cluster(id: ClusterId, founders: Vec<Card>) -> Result<Membership> {
     Ok(Membership { charter: Charter { id, genesis }, known, formats, lineage: Lineage::default() })
 }
 
+/// For a node that knows no peer, and whose disk may be a copy from before its cluster grew. Its settings are not on that
+/// disk. So it goes on alone only if each address in them leads to itself, or to a node that has never run.
+pub async fn await_callers(config: &Config, peers: &Peers) {
+    sleep(GRACE).await;
+    let may_be_a_member = async |address| match peers.probe(address).await {
+        Some(card) if card.boot == peers.boot || card.formats == Formats::default() => None,
+        _ => Some(address),
+    };
+    let mut next_report = Instant::now();
+    while peers.callers().is_empty() {
+        let awaited = join_all(config.other_seeds().map(may_be_a_member)).await.into_iter().flatten().join(", ");
+        if awaited.is_empty() {
+            return;
+        }
+        if Instant::now() >= next_report {
+            tracing::warn!(
+                awaited,
+                "this folder knows no other node, but the settings name some, so it may be an old copy. It serves nothing \
+                 until one of them calls. If this is the cluster's only node, name only its own address, in `founders`"
+            );
+            next_report = Instant::now() + REPORT_PAUSE;
+        }
+        sleep(ROUND_PAUSE).await;
+    }
+}
+
 /// For a node that has a cluster: waits until another member of it is running. Fails if only strangers answer.
 pub async fn find_member(config: &Config, peers: &Peers) -> Result<Membership> {
     let began = Instant::now();
@@ -145,7 +171,8 @@ pub async fn find_member(config: &Config, peers: &Peers) -> Result<Membership> {
     }
 }
 
-/// Asks the configured addresses, and whoever has called us a member. A caller's cluster counts only if it `is_ours`.
+/// Asks the configured addresses, and whoever has called us a member. A caller's cluster counts only if it `is_ours`,
+/// and no configured address has a member: a rescued folder still calls the addresses of the cluster that it came from.
 async fn ask_around(
     config: &Config,
     peers: &Peers,
@@ -154,7 +181,7 @@ async fn ask_around(
     let callers = peers.callers().into_iter().filter_map(|caller| caller.peer_address.parse().ok());
     let seeds: BTreeSet<_> = config.founders.iter().chain(&config.join).collect();
     let mut addresses: BTreeSet<Address> = seeds.iter().copied().cloned().chain(callers).collect();
-    let mut found = Answers::default();
+    let (mut found, mut through_caller) = (Answers::default(), None);
     if addresses.remove(&config.peer_address()) {
         found.fresh.push(peers.card());
     }
@@ -169,8 +196,12 @@ async fn ask_around(
             Ok((card, Standing::Running { charter, members })) => {
                 let known = [card.info].into_iter().chain(members).collect();
                 let membership = Membership { charter, known, formats: card.formats, lineage: card.lineage };
-                if seeds.contains(address) || is_ours(&membership) {
+                if seeds.contains(address) {
                     return Ok(membership);
+                }
+                if is_ours(&membership) {
+                    through_caller = Some(membership);
+                    continue;
                 }
                 found
                     .uninvited
@@ -195,5 +226,5 @@ async fn ask_around(
         }
         found.others += 1;
     }
-    Err(found)
+    through_caller.ok_or(found)
 }

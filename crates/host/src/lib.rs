@@ -25,7 +25,7 @@ pub use config::Config;
 pub use inspect::{FolderReport, Saved, inspect, save_remnants};
 pub use secrets::{make_secrets, renew_certificates};
 pub use tls::Certificates;
-pub use write_off::StaysOut;
+pub use write_off::{StaysOut, rescue};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use boot::Site;
@@ -34,9 +34,12 @@ use folder::Folder;
 use oncekv_node::Event;
 use oncekv_system::{errors, files, pool, seal, threads, twin};
 use oncekv_types::{FrontEndMetrics, Moment, RecentRequests, Service};
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
+use std::{
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 use tokio::{
     net::TcpListener,
@@ -62,6 +65,11 @@ pub fn init(config: &Config) -> Result<()> {
     Folder::claim(config)?.mark_as_founder()
 }
 
+/// Whether [`init`] has marked the folder, and it has yet to found its cluster.
+pub fn is_yet_to_found(folder: &Path) -> bool {
+    folder.join(folder::FOUNDER_MARK).exists()
+}
+
 /// Locks the folder, binds the peer port, and returns at once.
 /// Until the cluster has been founded or joined, calls are answered with `Unavailable`.
 pub async fn start(config: &Config) -> Result<Host> {
@@ -79,7 +87,7 @@ pub async fn start(config: &Config) -> Result<Host> {
         TcpListener::bind(address).await.with_context(|| format!("peer.listen: can't listen on {address}"))?;
 
     let began = Uptime::start();
-    let door = Arc::new(Door::new(began, folder.probation.clone()));
+    let door = Arc::new(Door::new(began));
     let (stop, ended) = (CancellationToken::new(), Arc::new(SetOnce::new()));
     let host = Host {
         door: door.clone(),

@@ -117,7 +117,8 @@ impl Core {
 
     fn on_message(&self, from: NodeId, message: Message) -> Result<()> {
         match message {
-            Message::Ping { id, time, missed } => self.cx.env(|env| {
+            Message::Ping { id, time, missed, is_empty } => self.cx.env(|env| {
+                env.peers.set_empty(from, is_empty == Some(true));
                 if env.hear_ping_time(from, time) {
                     env.peers.on_ping(from, id, env.clock.leapt_to(), missed.unwrap_or_default());
                 }
@@ -186,6 +187,7 @@ impl Core {
         env.store.tick(now, env.now.unix_ms, in_use)?;
         // On a busy loop, some entries have always just arrived.
         let entries_wait = !self.wants_log() && env.store.is_backlogged(0);
+        env.peers.set_empty(env.id, replicas.iter().len() == 0);
         env.peers.on_tick(env.store.is_stalled(), env.store.spare_bytes(), entries_wait);
         services.metrics.time(|watch| watch.on_tick(now, env.peers.tick(), env.peers.own().backlogged));
         self.spread_peer_news(replicas, env);

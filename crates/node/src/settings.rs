@@ -14,6 +14,10 @@ pub struct Settings {
     /// Whether the folder was in format 1 or 2 until this start. Releases 0.1.0 and 0.2.0 left no mark of a `forget`, and
     /// told every empty node of all founders, even of forgotten ones.
     pub follows_unmarked_forgets: bool,
+    /// The folder was written off, and its cluster has not accepted it since.
+    pub was_written_off: bool,
+    /// The operator has given no other node's address, so only the disk says that there are any.
+    pub names_no_peer: bool,
     pub storage: oncekv_storage::Settings,
     /// A range splits above either of these.
     pub range_max_bytes: u64,
@@ -94,6 +98,8 @@ impl Settings {
             release: oncekv_types::Release::this(),
             founders: None,
             follows_unmarked_forgets: false,
+            was_written_off: false,
+            names_no_peer: false,
             storage: oncekv_storage::Settings::new(capacity_bytes),
             range_max_bytes,
             range_max_keys,

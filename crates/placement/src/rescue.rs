@@ -68,6 +68,8 @@ pub struct Plan {
     pub partial: bool,
     /// If set, the plan must not be carried out.
     pub too_few: Option<TooFew>,
+    /// The nodes that answer from folders which were written off. If there are any, it must not be carried out either.
+    pub written_off: Vec<String>,
 }
 
 /// Whether this status leaves anything to look for.
@@ -107,6 +109,8 @@ pub async fn plan<E: From<String>>(
         lost.extend(others);
     }
     let too_few = (to_replace > 0).then_some(TooFew { to_replace, lost });
+    let was_written_off = |node| found.iter().any(|it| it.node == node && it.state.was_written_off == Some(true));
+    let written_off = up.iter().filter(|name| was_written_off(NodeId::of(name))).cloned().collect();
     let rescue = |range: Descriptor| {
         let remains = survivors::best_remains(&range, &found);
         let ancestor = survivors::best_ancestor(&range, &found).filter(|_| remains.is_none());
@@ -117,7 +121,7 @@ pub async fn plan<E: From<String>>(
         let merged = best.is_none() && holder.is_some();
         Rescue { node, kept: best.map(|it| it.state.tally), merged, range, survivors: survivors.clone() }
     };
-    Ok(Plan { rescues: stuck.into_iter().map(rescue).collect(), unreachable, partial, too_few })
+    Ok(Plan { rescues: stuck.into_iter().map(rescue).collect(), unreachable, partial, too_few, written_off })
 }
 
 /// The replicas on these nodes, and the nodes that don't answer.

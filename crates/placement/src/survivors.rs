@@ -75,6 +75,7 @@ mod tests {
 
     fn survivor(node: u64, range: &Descriptor, (term, index): (u64, u64), whole: bool) -> Survivor {
         let state = ReplicaState {
+            was_written_off: None,
             range: range.clone(),
             last: Position { term: Term(term), index: LogIndex(index) },
             whole,

@@ -262,6 +262,10 @@ pub struct NodeMetrics {
     /// Ranges that it leads, and that refuse writes for [`crate::Limit::LostOutcomes`]. Absent if there are none.
     #[n(19)]
     pub ranges_with_lost_outcomes: Option<u64>,
+    /// Set if its settings give no other node's address.
+    #[n(20)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub names_no_peer: Option<bool>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]

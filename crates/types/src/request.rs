@@ -509,6 +509,10 @@ pub struct ReplicaState {
     #[n(4)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub applied: Option<LogIndex>,
+    /// Set if its node's folder was written off, and has not been accepted since.
+    #[n(5)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub was_written_off: Option<bool>,
 }
 
 pub type Answer = Result<Response, Error>;

@@ -84,6 +84,9 @@ pub enum Message {
         /// The nodes that the sender needs, and pings in vain.
         #[n(2)]
         missed: Option<Vec<NodeId>>,
+        /// Set if the sender has no replica.
+        #[n(3)]
+        is_empty: Option<bool>,
     },
     #[n(1)]
     Pong {

@@ -75,6 +75,9 @@ impl Findings {
             self.each(&up, trouble);
         }
         self.each(&up, |node| draining(status, node));
+        if status.nodes.len() > 1 {
+            self.each(&up, names_no_peer);
+        }
         // In a healthy cluster these are the copies of planned moves.
         if status.health != Health::Healthy {
             self.each(&up, catching_up);
@@ -208,6 +211,14 @@ fn certificate(NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding {
 
 fn has_lost_keys(node: &NodeStatus) -> bool {
     node.metrics.has_lost_keys == Some(true)
+}
+
+fn names_no_peer(node: &NodeStatus) -> Finding {
+    let name = &node.name;
+    let problem =
+        format!("The settings of {name} name no other node, so an old copy of its disk could serve by itself");
+    let step = format!("in the settings of {name}, replace `founders` with `join` and the other nodes' peer addresses");
+    node.metrics.names_no_peer.map(|_| (problem, Some(step + ", and restart it")))
 }
 
 fn catching_up(node @ NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding {

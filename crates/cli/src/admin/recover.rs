@@ -114,9 +114,6 @@ impl Options {
         if !cluster.json {
             say("Next: `oncekv status`. If some keys are still unavailable, preview `oncekv recover` again")?;
             say("Next: start the lost nodes with empty folders, or add new ones; then `oncekv verify`")?;
-            say(
-                "But if this node's folder was once written off, read its log first: it may now be set apart from all peers",
-            )?;
         }
         Ok(())
     }
@@ -126,6 +123,13 @@ impl Plan {
     async fn make(cluster: &Cluster) -> Result<Self> {
         let plan = rescue::plan(async |requests| ask(cluster, requests).await).await.map_err(anyhow::Error::msg)?;
         if !plan.rescues.is_empty() {
+            ensure!(
+                plan.written_off.is_empty(),
+                "the folder of {} was written off, and what is recovered from it could displace the real cluster's data. \
+                 To get at its data, stop it and run `oncekv rescue --config FILE`. Only if it does belong to the real \
+                 cluster, delete the file `was-written-off` in it, and restart it",
+                plan.written_off.join(", ")
+            );
             cut_off::ensure_stopped(cluster, &plan.unreachable).await?;
         }
         if let Some(TooFew { to_replace, lost }) = plan.too_few.filter(|_| !plan.rescues.is_empty()) {

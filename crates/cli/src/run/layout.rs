@@ -1,6 +1,6 @@
 //! The configuration files of a `dev` cluster.
 //!
-//! The first run's nodes stay the founders for good, and later ones join them. No file is written until all are valid.
+//! The first run's nodes are the founders, and later ones join them. No file is written until all are valid.
 
 use super::bind;
 use anyhow::{Context, Result, ensure};
@@ -46,7 +46,7 @@ impl Layout {
         let known: Vec<Config> = paths.map(|path| read_as_written(&path)).collect::<Result<_>>()?;
         let first = known.first().cloned();
         let count = self.nodes.map_or(if known.is_empty() { 3 } else { 0 }, usize::from).max(known.len());
-        let founders = first.as_ref().map_or(count, |first| first.founders.len());
+        let founders = first.as_ref().map_or(count, |first| first.founders.len().max(1));
         let port = self.port.or(first.as_ref().map(|first| first.http.listen.port())).unwrap_or(DEFAULT_PORT);
         let last_port = usize::from(port) + usize::from(PEER_OFFSET) + count - 1;
         ensure!(last_port <= u16::MAX.into(), "--port {port} is too high: the last peer port would be {last_port}");
@@ -56,6 +56,9 @@ impl Layout {
         for index in 0..count {
             let mut config = known.get(index).unwrap_or(&template).clone();
             place(&mut config, index, port, founders);
+            if index == 0 && founders == 1 && !known.is_empty() && !oncekv_host::is_yet_to_found(&self.dir.join("n1")) {
+                name_joiners(&mut config, count);
+            }
             self.apply_settings(&mut config)?;
             let ports = [("HTTP", config.http.listen), ("S3", config.s3.listen), ("peers", config.peer.listen)];
             for (what, address) in ports {
@@ -120,6 +123,13 @@ fn place(config: &mut Config, index: usize, port: u16, founders: usize) {
     config.http.listen = address(0, index);
     config.s3.listen = address(S3_OFFSET, index);
     config.peer.listen = address(PEER_OFFSET, index);
+}
+
+/// So that a sole founder can't serve alone from an old copy of its folder.
+fn name_joiners(founder: &mut Config, nodes: usize) {
+    let first = founder.peer.listen;
+    founder.join = (1..nodes).map(|index| SocketAddr::from((first.ip(), first.port() + index as u16)).into()).collect();
+    founder.founders.retain(|_| nodes == 1);
 }
 
 /// With its paths still relative, so that the folder can be moved or copied.

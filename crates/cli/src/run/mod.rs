@@ -5,6 +5,7 @@ pub mod init;
 pub mod inspect;
 mod layout;
 mod logging;
+pub mod rescue;
 pub mod secrets;
 pub mod serve;
 

@@ -344,33 +344,3 @@ fn an_object_in_a_backup_in_parts_keeps_a_bucket_that_is_deleted_meanwhile() {
     cluster.run("restore all").text();
     assert_eq!(node.s3(Node::OPEN, "GET", "/photos/cat", &[], b"").text(), "meow");
 }
-
-/// A written-off folder that is started for a rescue may advertise the address that its successor has now.
-/// An open bug: see `journal/bugs/rescue-backs-up-the-successor.md`.
-fn assert_follows_no_route(line: &str) {
-    let (relay, cluster) = Relay::with_cluster();
-    put_all(&cluster, "a b c", "first");
-    cluster.run("backup '' monday.tar").text();
-    put_all(&cluster, "b c", "again");
-    let scans = Arc::new(AtomicUsize::new(0));
-    let counted = scans.clone();
-    relay.set(move |line| {
-        counted.fetch_add(line.contains("/v1/scan").into(), Relaxed);
-        Verdict::Pass
-    });
-    cluster.run(&format!("{line} --endpoint http://127.0.0.1:{}/", cluster.port)).text();
-    assert_eq!(scans.load(Relaxed), 0, "it read from another address");
-}
-
-#[test]
-#[should_panic(expected = "it read from another address")]
-fn an_archive_is_read_through_the_node_that_was_named() {
-    assert_follows_no_route("backup '' all.tar");
-    assert_follows_no_route("backup '' changes.tar --since monday.tar");
-}
-
-#[test]
-#[should_panic(expected = "it read from another address")]
-fn so_are_the_parts_of_a_backup_of_one_node() {
-    assert_follows_no_route("backup '' parts/");
-}

@@ -37,7 +37,7 @@ fn dev_stops_its_nodes_and_reopens_with_more() {
     assert!(cluster.stop() && test_kill_process(pid).is_err());
 
     cluster.try_start("--nodes 3").unwrap();
-    assert!(cluster.read("data/n1.toml").contains("founders") && cluster.read("data/n3.toml").contains("join"));
+    assert!(["data/n1.toml", "data/n3.toml"].iter().all(|file| cluster.read(file).contains("join")));
     assert!(cluster.read("data/n3.toml").contains("1GiB"));
     assert_eq!(cluster.node(3).get(&kv("k")).header("etag"), etag);
     cluster.until_status("every range has three replicas", |it| {

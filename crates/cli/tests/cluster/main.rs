@@ -25,6 +25,7 @@ mod purge;
 mod recover_guard;
 mod registries;
 mod relay;
+mod rescue;
 mod revocation;
 mod scans;
 mod tar_archives;

@@ -1,12 +1,11 @@
 //! The [`Service`] that front ends call. It outlives each boot of the node, and answers in time whatever that does.
 
-use crate::{inbox::Inbox, uptime::Uptime, write_off::Probation};
+use crate::{inbox::Inbox, uptime::Uptime};
 use oncekv_node::Event;
 use oncekv_types::{Answer, Error, Moment, Outlook, Request, Service};
-use std::{pin::Pin, sync::Arc, time::Duration};
+use std::{pin::Pin, time::Duration};
 use tokio::{
     sync::watch,
-    task::spawn_blocking,
     time::{Instant, timeout, timeout_at},
 };
 
@@ -17,7 +16,6 @@ const OPEN_WITHIN: Duration = Duration::from_secs(4);
 
 pub struct Door {
     began: Uptime,
-    probation: Arc<Probation>,
     inbox: watch::Sender<Option<Inbox>>,
     /// When the node's last absence ended.
     pub back_at: watch::Sender<Moment>,
@@ -27,10 +25,9 @@ pub struct Door {
 }
 
 impl Door {
-    pub fn new(began: Uptime, probation: Arc<Probation>) -> Self {
+    pub fn new(began: Uptime) -> Self {
         Self {
             began,
-            probation,
             inbox: Default::default(),
             back_at: Default::default(),
             outlook: Default::default(),
@@ -68,9 +65,7 @@ impl Service for Door {
     fn call_sent_after(&self, sent_after: Moment, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
         let unanswered = request.if_unanswered();
         let deadline = Instant::now() + LAST_MOMENT;
-        let leaves_one = matches!(&request, Request::ForceRange { survivors: Some(nodes), .. } if nodes.len() == 1);
-        let probation = leaves_one.then(|| self.probation.clone());
-        let posted = match self.inbox.borrow().as_ref().filter(|_| !leaves_one) {
+        let posted = match self.inbox.borrow().as_ref() {
             Some(inbox) => Ok(inbox.call(sent_after, request)),
             None => Err((self.inbox.subscribe(), request)),
         };
@@ -79,14 +74,6 @@ impl Service for Door {
                 Ok(answer) => answer,
                 Err((_, Request::Metrics)) => return Err(Error::Unavailable),
                 Err((mut door, request)) => {
-                    if let Some(probation) = probation {
-                        let noted =
-                            timeout(OPEN_WITHIN, spawn_blocking(move || probation.set_apart_if_it_lasts())).await;
-                        if !matches!(noted, Ok(Ok(Ok(())))) {
-                            tracing::warn!(?noted, "cannot set the folder apart, so no range is recovered");
-                            return Err(Error::Unavailable);
-                        }
-                    }
                     let opened = timeout(OPEN_WITHIN, door.wait_for(Option::is_some)).await;
                     opened
                         .ok()

@@ -4,6 +4,7 @@ use super::{
     PROBE_TIMEOUT, Peers,
     hello::{Card, Hello, Purpose, Refusal},
 };
+use crate::write_off;
 use futures_util::future::join_all;
 use oncekv_node::Footing;
 use std::{
@@ -14,7 +15,7 @@ use std::{
     },
     time::Duration,
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 /// For what a process sent before it ended to arrive. With two probes, it fits into the time for a greeting.
@@ -71,10 +72,10 @@ impl Peers {
 
     /// A forgotten folder may be running, this node's own too, if it came back before the others had heard of the `forget`.
     pub fn set_footing(&self, footing: Footing) {
-        if footing.is_accepted {
-            self.folder.probation.end();
-        }
         let mut state = self.state.lock();
+        if footing.is_accepted && !state.footing.is_accepted {
+            write_off::remove_past_mark(&self.folder.path);
+        }
         if footing.forgotten.contains(&self.folder.tag().id) {
             self.write_off(Refusal::Forgotten.to_string());
         }
@@ -85,9 +86,7 @@ impl Peers {
 
     /// Other live processes with the caller's name. A node that has only moved leaves none at its old address.
     async fn namesakes(&self, caller: &Card) -> Vec<Card> {
-        let probe = async |address: String| {
-            Some(timeout(PROBE_TIMEOUT, self.dial(&address.parse().ok()?, Purpose::Probe)).await.ok()?.ok()?.1.from)
-        };
+        let probe = async |address: String| self.probe(&address.parse().ok()?).await;
         let found = match caller.info.name == self.info.name {
             true => vec![Some(self.card())],
             false => join_all(self.rival_addresses(caller).into_iter().map(probe)).await,

@@ -49,8 +49,8 @@ impl Peers {
             let failure = tokio::select! {
                 accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
                     Ok((tcp, from)) => {
-                        let served = self.folder.probation.links.clone().run_until_cancelled_owned(self.clone().serve(tcp));
-                        connections.spawn(async move { served.await.unwrap_or(Ok(())).with_context(|| format!("from {from}")) });
+                        let served = self.clone().serve(tcp);
+                        connections.spawn(async move { served.await.with_context(|| format!("from {from}")) });
                         None
                     }
                     Err(error) => {

@@ -23,7 +23,7 @@ use crate::{
     tls::Certificates,
     uptime::Uptime,
 };
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use hello::{Hello, Purpose, Welcome};
 use names::Names;
 use oncekv_node::{Event, Footing};
@@ -45,7 +45,6 @@ use tokio_util::sync::CancellationToken;
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 /// For a question that is asked while a caller waits for its greeting.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
-const SET_APART: &str = "this node is set apart";
 
 /// This node among its peers, for the length of one boot.
 pub struct Peers {
@@ -219,8 +218,12 @@ impl Peers {
         Ok((welcome.from, welcome.standing.context("it did not say where it stands")?))
     }
 
+    /// Who is there. It changes nothing at either end.
+    pub async fn probe(&self, address: &Address) -> Option<Card> {
+        Some(timeout(PROBE_TIMEOUT, self.dial(address, Purpose::Probe)).await.ok()?.ok()?.1.from)
+    }
+
     async fn dial(&self, address: &Address, purpose: Purpose) -> Result<(Stream, Welcome)> {
-        ensure!(!self.folder.probation.links.is_cancelled(), SET_APART);
         let lane = if let Purpose::Link { lane, .. } = purpose { lane } else { Lane::Control };
         // A look-up alone may take as long as the greeting is given.
         let candidates = self.names.resolve(address).await?;

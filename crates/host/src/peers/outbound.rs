@@ -1,6 +1,6 @@
 //! Sends messages to one peer. If any lane breaks, all are closed, what waits is dropped, and the node is told.
 
-use super::{Peers, SET_APART, frame::Batch, hello::Purpose};
+use super::{Peers, frame::Batch, hello::Purpose};
 use crate::inbox::Inbox;
 use anyhow::{Result, anyhow, bail};
 use futures_util::future::try_join_all;
@@ -117,7 +117,6 @@ async fn run(peers: Arc<Peers>, to: NodeInfo, inbox: Inbox, mut queues: Vec<Queu
         let session = Session { peers: &peers, to: &to, wanted: SetOnce::new(), control_up: SetOnce::new() };
         let pumped = tokio::select! {
             biased;
-            () = peers.folder.probation.links.cancelled() => Err(anyhow!(SET_APART)),
             () = overflowed.notified() => Err(anyhow!("too many messages are waiting for it")),
             pumped = try_join_all(queues.iter_mut().map(|queue| session.pump(queue))) => pumped,
         };

@@ -73,6 +73,39 @@ async fn one_that_has_served_alone_is_written_off_when_its_cluster_calls() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_old_copy_of_a_sole_founder_serves_nothing_alone_if_its_settings_name_others() {
+    let mut grown = Grown::new(true).await;
+    let join = grown.plan.nodes[1..].iter().map(Config::peer_address).collect();
+    (grown.plan.nodes[0].founders, grown.plan.nodes[0].join) = (Vec::new(), join);
+    let get = Request::Get { key: document(100).0, value: true };
+    let stopped = grown.start_on_image().await;
+    sleep(Duration::from_secs(3)).await;
+    assert_eq!(stopped.service().call(get).await, Err(Error::Unavailable));
+    stopped.stop().await;
+
+    let (old, others) = (grown.start_on_image().await, grown.start_others().await);
+    assert_saved(&old).await;
+    old.stop().await;
+    stop_all(&others).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_single_node_whose_settings_name_new_nodes_lets_them_join_after_a_reboot() {
+    let mut plan = Plan::new(1);
+    let hosts = plan.start().await;
+    save(&hosts[0]).await;
+    stop_all(&hosts).await;
+    // Its new id has no witness.
+    rescue(&plan.nodes[0]).unwrap();
+    let joiner = Config { join: std::mem::take(&mut plan.nodes[0].founders), ..plan.config("n2") };
+    plan.nodes[0].join = vec![joiner.peer_address()];
+    plan.nodes.push(joiner);
+    let hosts = plan.start().await;
+    assert_saved(&hosts[1]).await;
+    stop_all(&hosts).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_joins_such_a_copy_takes_no_member_s_name() {
     let grown = Grown::new(true).await;
     let old = grown.start_on_image().await;

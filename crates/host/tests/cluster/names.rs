@@ -135,10 +135,13 @@ async fn write_off_third(plan: &Plan) -> Descriptor {
     route.range
 }
 
-/// Recovers the range on n3.
-async fn recover(host: &Host, range: Descriptor, survivors: &[&str]) {
+fn force_on_third(range: Descriptor, survivors: &[&str]) -> Request {
     let survivors = Some(survivors.iter().map(|name| NodeId::of(name)).collect());
-    until(host, Request::ForceRange { node: NodeId::of("n3"), range, survivors }, Some).await;
+    Request::ForceRange { node: NodeId::of("n3"), range, survivors }
+}
+
+async fn recover(host: &Host, range: Descriptor, survivors: &[&str]) {
+    until(host, force_on_third(range, survivors), Some).await;
     assert_serves(host).await;
 }
 
@@ -146,52 +149,55 @@ fn empty_first(plan: &Plan) -> Config {
     Config { join: vec![plan.nodes[2].peer_address()], ..plan.config("n1") }
 }
 
-async fn assert_kept_from_third(real: &Host, time: Duration) {
-    let began = std::time::Instant::now();
-    while began.elapsed() < time {
-        sleep(Duration::from_millis(200)).await;
-        let sees_it = |status: &ClusterStatus| status.nodes.iter().any(|node| node.name == "n3" && node.up);
-        let has_met = tokio::select! {
-            _ = real.failed() => true,
-            answer = real.service().call(Request::Status) => matches!(answer, Ok(Response::Status(it)) if sees_it(&it)),
-        };
-        assert!(!has_met, "the two have met");
-    }
+#[tokio::test(flavor = "multi_thread")]
+async fn no_range_is_recovered_on_a_folder_that_was_written_off() {
+    let plan = Plan::new(3);
+    let (range, old) = (write_off_third(&plan).await, start(&plan.nodes[2]).await.unwrap());
+    let states = until(&old, Request::Replicas { node: NodeId::of("n3") }, Some).await;
+    assert!(matches!(states, Response::Replicas(states) if states[0].was_written_off == Some(true)));
+    assert_eq!(old.service().call(force_on_third(range, &["n3"])).await, Err(Error::Unavailable));
+    old.stop().await;
 }
 
+/// In a cluster of five or more, `recover` asks for the empty node.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_written_off_folder_that_is_recovered_by_itself_never_reaches_its_cluster() {
+async fn a_rescued_folder_never_reaches_its_old_cluster_nor_does_an_empty_node_beside_it() {
     let plan = Plan::new(3);
-    let (range, rescued) = (write_off_third(&plan).await, start(&plan.nodes[2]).await.unwrap());
-    recover(&rescued, range, &["n3"]).await;
-    let real = [start(&plan.nodes[0]).await.unwrap(), start(&plan.nodes[1]).await.unwrap()];
-    assert_kept_from_third(&real[0], Duration::from_secs(3)).await;
-    rescued.stop().await;
-    let restarted = start(&plan.nodes[2]).await.unwrap();
-    assert_kept_from_third(&real[0], Duration::from_secs(3)).await;
-    restarted.stop().await;
+    let range = write_off_third(&plan).await;
+    let apart = Config { founders: vec![plan.nodes[2].peer_address()], ..plan.nodes[2].clone() };
+    rescue(&apart).unwrap();
+    let rescued = [start(&apart).await.unwrap(), start(&empty_first(&plan)).await.unwrap()];
+    recover(&rescued[0], range, &["n1", "n3"]).await;
 
+    let real = [start(&plan.nodes[0]).await.unwrap(), start(&plan.nodes[1]).await.unwrap()];
     let successor = start(&plan.joiner("n3")).await.unwrap();
     healthy(&real[0], 3).await;
-    assert_serves(&real[0]).await;
+    save(&real[0]).await;
+    assert_serves(&rescued[0]).await;
+    assert_saved(&successor).await;
     successor.stop().await;
     stop_all(&real).await;
-}
-
-/// In a cluster of five or more, `recover` asks for that.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the two have met")]
-async fn nor_does_one_that_is_recovered_beside_an_empty_node() {
-    let plan = Plan::new(3);
-    let (range, rescued) = (write_off_third(&plan).await, start(&plan.nodes[2]).await.unwrap());
-    let empty = start(&empty_first(&plan)).await.unwrap();
-    recover(&rescued, range, &["n1", "n3"]).await;
-    empty.stop().await;
-    assert_kept_from_third(&start(&plan.nodes[1]).await.unwrap(), PATIENCE).await;
+    stop_all(&rescued).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn one_that_has_been_a_member_again_is_recovered_like_any_other() {
+async fn a_folder_that_release_0_4_0_has_set_apart_starts_only_once_it_is_rescued() {
+    let plan = Plan::new(1);
+    assert_says(&rescue(&plan.nodes[0]).unwrap_err().to_string(), "never been in a cluster");
+    let hosts = plan.start().await;
+    save(&hosts[0]).await;
+    assert_says(&rescue(&plan.nodes[0]).unwrap_err().to_string(), "in use");
+    stop_all(&hosts).await;
+    fs::write(plan.nodes[0].dir.join("set-apart"), "").unwrap();
+    assert_says(&failure(&plan.nodes[0]).await, "oncekv rescue");
+    rescue(&plan.nodes[0]).unwrap();
+    let hosts = plan.start().await;
+    assert_saved(&hosts[0]).await;
+    stop_all(&hosts).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_written_off_folder_that_has_been_a_member_again_is_recovered_like_any_other() {
     let plan = Plan::new(3);
     let range = write_off_third(&plan).await;
     let hosts = plan.start().await;

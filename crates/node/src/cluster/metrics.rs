@@ -82,6 +82,7 @@ impl Metrics {
                 has_lost_keys: Some(env.store.keeps_unlisted()),
                 unreadable_values: Some(self.repair.unreadable_values()).filter(|&count| count > 0),
                 ranges_with_lost_outcomes: Some(with_caveat).filter(|&count| count > 0),
+                names_no_peer: env.settings.names_no_peer.then_some(true),
                 apart_from: env.peers.apart_from(),
                 disk: env.store.metrics(),
             }

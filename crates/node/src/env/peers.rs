@@ -42,6 +42,8 @@ struct Peer {
     calls_until: u64,
     /// See [`Peers::is_visitor`].
     is_visitor: bool,
+    /// By its last ping, it has no replica.
+    is_empty: bool,
     /// Pongs to earlier pings than this are stale.
     least_serial: u64,
     /// What is to be sent to it waits for this node's disk.
@@ -68,6 +70,8 @@ pub struct Peers {
     left_by: Option<u64>,
     /// Rises while entries wait for the disk.
     pressure: u8,
+    /// This node has no replica.
+    is_empty: bool,
     all: BTreeMap<NodeId, Peer>,
     links: Links,
     /// Dead nodes that an operator is draining, as placement last said.
@@ -120,6 +124,7 @@ impl Peers {
             time: None,
             left_by: None,
             pressure: 0,
+            is_empty: false,
             all,
             links: Links::default(),
             given_up: Vec::new(),
@@ -256,6 +261,20 @@ impl Peers {
         self.all.get(&node).is_some_and(|peer| peer.is_visitor)
     }
 
+    /// Whether it has said that it has no replica.
+    pub fn is_empty(&self, node: NodeId) -> bool {
+        self.all.get(&node).is_some_and(|peer| peer.is_empty)
+    }
+
+    /// It may be this node.
+    pub fn set_empty(&mut self, node: NodeId, is_empty: bool) {
+        match self.all.get_mut(&node) {
+            Some(peer) => peer.is_empty = is_empty,
+            None if node == self.me => self.is_empty = is_empty,
+            None => {}
+        }
+    }
+
     fn set_visitor(&mut self, node: NodeId, is_visitor: bool) {
         if self.all.get_mut(&node).is_some_and(|peer| std::mem::replace(&mut peer.is_visitor, is_visitor) != is_visitor)
         {
@@ -348,7 +367,8 @@ impl Peers {
         peer.ping_at = now + if peer.up { PING_TICKS } else { 1 + (now - peer.answered).min(40) / 20 };
         let is_missed = |peer: &Peer| !peer.up && now < peer.needed_until && now - peer.answered >= DOWN_AFTER_TICKS;
         let missed = if_any(self.all.iter().filter(|(_, peer)| is_missed(peer)).map(|(&node, _)| node));
-        self.send(node, Message::Ping { id: Unique { boot: self.own.boot, serial: now }, time: self.time, missed });
+        let (id, is_empty) = (Unique { boot: self.own.boot, serial: now }, self.is_empty.then_some(true));
+        self.send(node, Message::Ping { id, time: self.time, missed, is_empty });
     }
 
     pub fn set_short_index(&mut self, short_index: Option<ShortIndex>) {

@@ -67,9 +67,11 @@ impl Roll {
         peers.iter().map(|(node, _)| node).filter(move |&node| !self.given_up.contains(&node) && is_known(node))
     }
 
-    /// The same, with visitors and those that were given up.
+    /// The same, with those that were given up, and visitors that may have replicas. One with none may be a joiner with a
+    /// wrong address, which nobody could ever forget.
     pub fn all_nodes(&self, peers: &Peers) -> BTreeSet<NodeId> {
-        let is_added = |node: &NodeId| self.given_up.contains(node) || peers.is_visitor(*node);
+        let is_added =
+            |&node: &NodeId| self.given_up.contains(&node) || (peers.is_visitor(node) && !peers.is_empty(node));
         self.nodes(peers).chain(peers.iter().map(|(node, _)| node).filter(is_added)).collect()
     }
 

@@ -36,13 +36,14 @@ const ROOM_WITHIN: Duration = Duration::from_secs(3);
 const ROWS_AT_ONCE: usize = 16;
 
 /// Those with a leader too, so that no old copy is forced over keys that another range still serves.
-pub fn replica_states(replicas: &Replicas) -> Response {
+pub fn replica_states(replicas: &Replicas, env: &Env) -> Response {
     let states = replicas.iter().map(|replica| ReplicaState {
         range: replica.range().clone(),
         last: replica.group().last(),
         applied: Some(replica.group().applied().index),
         whole: replica.is_complete(),
         tally: replica.count().tally(),
+        was_written_off: env.settings.was_written_off.then_some(true),
     });
     Response::Replicas(states.collect())
 }
@@ -65,6 +66,11 @@ impl Forcing {
     }
 
     pub async fn force(&self, lost: Descriptor, survivors: Option<Vec<NodeId>>) -> Served<Response> {
+        // The command has refused already, unless it is of release 0.4.0.
+        if self.cx.env(|env| env.settings.was_written_off) {
+            tracing::error!("no range is recovered on a folder that was written off; stop it, and run `oncekv rescue`");
+            return Err(Error::Unavailable.into());
+        }
         let range = lost.id;
         let (repeat, first_answer) = oneshot::channel();
         if self.repeats.with(|repeats| repeats.get_mut(&range).map(|waiting| waiting.push(repeat))).is_some() {

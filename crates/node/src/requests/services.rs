@@ -212,7 +212,7 @@ impl Services {
                 Box::pin(purge::step(&self.cx, &self.repair, &self.leader, span)).await.map(Response::Step)
             }
             Request::Purge { purge, .. } => Ok(Response::Purge(self.purges.poll(purge).await)),
-            Request::Replicas { .. } => Ok(self.cx.with(|replicas, _| recovery::replica_states(replicas))),
+            Request::Replicas { .. } => Ok(self.cx.with(|replicas, env| recovery::replica_states(replicas, env))),
             Request::RequireFormat(required) => {
                 self.cx.env(|env| env.learn_formats(Formats { required, ..Formats::default() }));
                 Ok(Response::Done)

@@ -94,3 +94,16 @@ fn so_it_does_after_power_cuts_under_load() {
         }
     });
 }
+
+#[test]
+fn a_single_node_that_reboots_does_not_wait_for_an_empty_joiner_that_it_cannot_call() {
+    tell(Shape { nodes: 1, founders: 1, ..Shape::default() }, |cluster| {
+        let written = version(cluster.put(0, "k", 500));
+        let joiner = cluster.join();
+        cluster.set_cut(0, joiner, Some(Cut::Drop));
+        cluster.cut_power(0);
+        cluster.start(0);
+        cluster.sleep(secs(5));
+        assert_eq!(version(cluster.get(0, "k")), written);
+    });
+}

@@ -25,7 +25,7 @@ fn envelopes() {
     let (boot, epoch) = (BootId(1), Epoch(2));
     let vitals = Vitals { boot, epoch, spare_bytes: 3, stalled: true, stopping: true, ..Vitals::default() };
     golden.variants([
-        Message::Ping { id, time: None, missed: None },
+        Message::Ping { id, time: None, missed: None, is_empty: None },
         Message::Pong { id, vitals, time: None, leapt_to: None, reached: None, absences: None },
         Message::Group(GroupMessage {
             range: RangeId(1),
@@ -184,7 +184,7 @@ fn expiries_and_guards() {
     let (id, time) = (Unique::default(), Some(ClusterTime(300)));
     let guard = Some(Box::new(Guard { key: key(), fingerprint: value().fingerprint(), digest: None }));
     let mut golden = Golden::default();
-    golden.record(Message::Ping { id, time, missed: None }).record(Message::Pong {
+    golden.record(Message::Ping { id, time, missed: None, is_empty: None }).record(Message::Pong {
         id,
         vitals: Vitals::default(),
         time,
@@ -212,7 +212,7 @@ fn expiries_and_guards() {
 fn broken_links() {
     let (id, nodes) = (oncekv_types::Unique::default(), Some(vec![oncekv_types::NodeId(7)]));
     let (mut golden, vitals) = (Golden::default(), Vitals { broken_links: Some(1), ..Vitals::default() });
-    golden.record(Message::Ping { id, time: None, missed: nodes.clone() });
+    golden.record(Message::Ping { id, time: None, missed: nodes.clone(), is_empty: None });
     golden.record(Message::Pong { id, vitals, time: None, leapt_to: None, reached: nodes, absences: None });
     insta::assert_snapshot!(golden);
 }

@@ -9,6 +9,7 @@ const CURSOR: BulletinCursor = BulletinCursor { coordinator: UNIQUE, news: 1, ba
 pub fn metrics() -> NodeMetrics {
     let requests = RecentRequests { window_ms: 1, by_latency: vec![2], failed: 3, out_of_space: 4 };
     NodeMetrics {
+        names_no_peer: None,
         client_bytes_total: None,
         waited_us_total: None,
         has_lost_keys: None,

@@ -139,6 +139,7 @@ fn answers() {
         Response::CheckStarted { check: UNIQUE, range: descriptor() },
         Response::Check(CheckProgress { finished: true, read: TALLY, digest: 4, damaged: 5, file_steps: None }),
         Response::Replicas(vec![ReplicaState {
+            was_written_off: None,
             range: descriptor(),
             last: POSITION,
             whole: true,
