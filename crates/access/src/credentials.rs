@@ -1,7 +1,7 @@
 //! An access key's id and secret. A secret leaves these types only through a call named `expose`.
 
 use serde::{Deserialize, Serialize};
-use std::{fmt, fs, io, path::Path, str::FromStr};
+use std::{fmt, io, path::Path, str::FromStr};
 use subtle::ConstantTimeEq;
 
 const MIN_SECRET_BYTES: usize = 32;
@@ -55,9 +55,7 @@ impl Credentials {
 
     /// Reads a file that holds one token. An error never quotes the file's text.
     pub fn read(path: &Path) -> io::Result<Self> {
-        let text = fs::read_to_string(path)?;
-        let token = text.trim_start_matches('\u{feff}').trim();
-        token.parse().map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+        oncekv_text::read(path)?.trim().parse().map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
     }
 
     pub fn expose_token(&self) -> String {

@@ -9,6 +9,11 @@ pub use oncekv_types::{PART_SIZES, is_derived};
 use oncekv_types::Attributes;
 use serde::{Deserialize, Serialize};
 
+/// How the names of our own headers begin.
+pub const HEADER_PREFIX: &str = "oncekv-";
+/// Those of them that a request may have.
+pub const REQUEST_HEADERS: [&str; 4] = [ATTRIBUTES, CLUSTER, MODIFIED, RESTORE];
+
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
 /// A value's attributes other than its content type, written like a query string.
 pub const ATTRIBUTES: &str = "oncekv-attributes";

@@ -32,10 +32,10 @@ pub fn settings(ca: Option<&Path>) -> Result<AmazonS3Builder> {
     // As with Amazon's tools, a bundle replaces the system's authorities. `--ca` may be meant for the cluster alone.
     let mut options = ClientOptions::new().with_no_system_certificates(bundle.is_some());
     for path in bundle.as_deref().into_iter().chain(ca) {
-        let pem = fs::read(path).with_context(|| path.display().to_string())?;
-        let certificates = Certificate::from_pem_bundle(&pem)?;
-        ensure!(!certificates.is_empty(), "{} holds no certificate", path.display());
-        options = certificates.into_iter().fold(options, ClientOptions::with_root_certificate);
+        let read = fs::read(path).and_then(|pem| oncekv_text::certificates(&pem));
+        for certificate in read.with_context(|| path.display().to_string())? {
+            options = options.with_root_certificate(Certificate::from_der(&certificate)?);
+        }
     }
     let mut builder = AmazonS3Builder::new().with_client_options(options);
     for (name, value) in env::vars_os() {

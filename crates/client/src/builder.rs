@@ -8,14 +8,11 @@ use hyper_util::{
     rt::{TokioExecutor, TokioTimer},
 };
 use std::{
+    fmt::Display,
     sync::{Arc, Mutex},
     time::Duration,
 };
-use tokio_rustls::rustls::{
-    ClientConfig, RootCertStore,
-    crypto::ring,
-    pki_types::{CertificateDer, pem::PemObject},
-};
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto::ring};
 
 const CONNECT_TIME: Duration = Duration::from_secs(3);
 /// Well under the time after which a node closes a quiet connection.
@@ -97,11 +94,11 @@ impl Builder {
             None => {}
             Some(_) if !secure => return Err(Error::invalid("a CA is given, but the endpoint is not https")),
             Some(pem) => {
-                roots.add_parsable_certificates(CertificateDer::pem_slice_iter(pem).flatten());
+                let unusable = |why: &dyn Display| Error::invalid(format!("the CA file can't be used: {why}"));
+                for certificate in oncekv_text::certificates(pem).map_err(|why| unusable(&why))? {
+                    roots.add(certificate).map_err(|why| unusable(&why))?;
+                }
             }
-        }
-        if secure && roots.is_empty() {
-            return Err(Error::invalid("the CA file holds no certificate"));
         }
         Ok(config.with_root_certificates(roots).with_no_client_auth())
     }

@@ -173,6 +173,7 @@ impl Gate {
             link.set_shows_data(false);
             let mut response = answer.await;
             link.set_shows_data(reads && response.status().is_success());
+            self.correct_date(response.headers_mut());
             // An HTTP/1.0 request is refused if it does not say where its body ends.
             let body_is_left = !link.is_read_whole() || (is_old && response.status().is_client_error());
             if draining.is_cancelled() || self.is_outdated() || body_is_left {

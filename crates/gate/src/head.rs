@@ -1,6 +1,7 @@
 //! Refuses a request whose head leaves open what its body is, or what it asks for.
 
 use http::{HeaderMap, HeaderName, Method, Version, header};
+use oncekv_api::{HEADER_PREFIX, REQUEST_HEADERS};
 
 /// Each of these takes one value, and a second line would be ignored. So would that of any `oncekv-` header.
 const SINGLE: [&str; 13] = [
@@ -29,6 +30,8 @@ pub enum BadHead {
     Unsupported(HeaderName, &'static str),
     #[error("{0} is not supported; send the method itself")]
     MethodOverride(HeaderName),
+    #[error("{0} is no header of a request to this release; check its spelling")]
+    Unknown(HeaderName),
     #[error("in HTTP/1.0, a request with a body needs a Content-Length")]
     NoLength,
 }
@@ -38,6 +41,9 @@ pub fn check_head<B>(request: &http::Request<B>) -> Result<(), BadHead> {
     let headers = request.headers();
     if let Some(name) = headers.keys().find(|name| METHOD_OVERRIDES.contains(&name.as_str())) {
         return Err(BadHead::MethodOverride(name.clone()));
+    }
+    if let Some(name) = headers.keys().find(|name| is_unknown(name.as_str())) {
+        return Err(BadHead::Unknown(name.clone()));
     }
     if let Some(name) = repeated(headers) {
         return Err(BadHead::Repeated(name.clone()));
@@ -55,10 +61,15 @@ pub fn check_head<B>(request: &http::Request<B>) -> Result<(), BadHead> {
     Ok(())
 }
 
+/// A slip in typing, or a header of a later release, must not be taken for honoured.
+fn is_unknown(name: &str) -> bool {
+    name.starts_with(HEADER_PREFIX) && !REQUEST_HEADERS.contains(&name)
+}
+
 fn repeated(headers: &HeaderMap) -> Option<&HeaderName> {
     if headers.len() == headers.keys_len() {
         return None;
     }
-    let is_single = |name: &str| SINGLE.contains(&name) || name.starts_with("oncekv-");
+    let is_single = |name: &str| SINGLE.contains(&name) || name.starts_with(HEADER_PREFIX);
     headers.keys().find(|name| is_single(name.as_str()) && headers.get_all(*name).iter().nth(1).is_some())
 }

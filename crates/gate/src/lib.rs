@@ -34,7 +34,7 @@ pub use gather::UploadError;
 pub use head::{BadHead, check_head};
 pub use listen::NO_SEAT;
 pub use pages::{Batch, Pages, Share, Start};
-pub use upload::Upload;
+pub use upload::{STALLED, Upload};
 
 use budget::Budget;
 use ledger::Line;

@@ -1,6 +1,7 @@
 //! Passes the node's [`Outlook`] on to the front ends.
 
 use crate::Gate;
+use http::{HeaderMap, header};
 use oncekv_types::{Format, Outlook};
 use std::time::{Duration, SystemTime};
 use tokio::sync::watch;
@@ -24,5 +25,13 @@ impl Gate {
         let seconds = self.outlook().clock_correction_seconds;
         let correction = Duration::from_secs(seconds.unsigned_abs());
         if seconds < 0 { SystemTime::now() - correction } else { SystemTime::now() + correction }
+    }
+
+    /// hyper would date an answer by this node's clock, and SDKs set the time that they sign with by that.
+    pub(crate) fn correct_date(&self, headers: &mut HeaderMap) {
+        if self.outlook().clock_correction_seconds != 0 {
+            let date = httpdate::fmt_http_date(self.time_of_day());
+            headers.insert(header::DATE, date.try_into().expect("a date is plain text"));
+        }
     }
 }

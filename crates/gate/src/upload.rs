@@ -11,6 +11,8 @@ use std::{
 };
 use tokio::time::Instant;
 
+pub const STALLED: &str = "no more of the body came for too long";
+
 /// A request's body. It fails with `TimedOut` if its client falls silent.
 pub struct Upload {
     body: Incoming,
@@ -40,7 +42,7 @@ impl Body for Upload {
         self.caller.clock.set_paused(polled.is_pending());
         let Poll::Ready(frame) = polled else {
             ready!(self.poll_silence(cx));
-            return Poll::Ready(Some(Err(io::ErrorKind::TimedOut.into())));
+            return Poll::Ready(Some(Err(io::Error::new(io::ErrorKind::TimedOut, STALLED))));
         };
         self.silent_since = None;
         if frame.is_none() || self.body.is_end_stream() {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
 };
-use rustls::pki_types::ServerName;
+use rustls::pki_types::{CertificateDer, ServerName};
 use std::{
     fs::{self, DirBuilder, File},
     io::Write,
@@ -66,7 +66,7 @@ pub fn renew_certificates(dir: &Path, nodes: &[String]) -> Result<Vec<PathBuf>> 
         ensure!(!folders.is_empty(), "{} holds no node's folder", dir.display());
     }
     let renew = |folder: &PathBuf| {
-        let (names, key) = (names_in(&read(folder, "node.crt")?)?, KeyPair::from_pem(&read(folder, "node.key")?)?);
+        let (names, key) = (names_in(&first_certificate(folder, "node.crt")?)?, key_pair(folder, "node.key")?);
         // A running node may be reading it.
         let (path, mut next) = (folder.join("node.crt"), tempfile::NamedTempFile::new_in(folder)?);
         next.write_all(issue(names, &key, &issuer)?.as_bytes())?;
@@ -78,7 +78,17 @@ pub fn renew_certificates(dir: &Path, nodes: &[String]) -> Result<Vec<PathBuf>> 
 }
 
 fn issuer(dir: &Path) -> Result<Issuer<'static, KeyPair>> {
-    Ok(Issuer::from_ca_cert_pem(&read(dir, "ca.crt")?, KeyPair::from_pem(&read(dir, "ca.key")?)?)?)
+    Ok(Issuer::from_ca_cert_der(&first_certificate(dir, "ca.crt")?, key_pair(dir, "ca.key")?)?)
+}
+
+fn first_certificate(folder: &Path, name: &str) -> Result<CertificateDer<'static>> {
+    let found = oncekv_text::certificates(read(folder, name)?.as_bytes());
+    Ok(found.with_context(|| folder.join(name).display().to_string())?.remove(0))
+}
+
+fn key_pair(folder: &Path, name: &str) -> Result<KeyPair> {
+    let found = oncekv_text::private_key(read(folder, name)?.as_bytes());
+    Ok(KeyPair::try_from(&found.with_context(|| folder.join(name).display().to_string())?)?)
 }
 
 /// A node's certificate, in PEM.
@@ -92,9 +102,8 @@ fn issue(names: Vec<String>, key: &KeyPair, issuer: &Issuer<KeyPair>) -> Result<
     Ok(params.signed_by(key, issuer)?.pem())
 }
 
-fn names_in(pem: &str) -> Result<Vec<String>> {
-    let (_, pem) = x509_parser::pem::parse_x509_pem(pem.as_bytes())?;
-    let certificate = pem.parse_x509()?;
+fn names_in(certificate: &CertificateDer) -> Result<Vec<String>> {
+    let (_, certificate) = x509_parser::parse_x509_certificate(certificate)?;
     let names = certificate.subject_alternative_name()?.context("its certificate names no host")?;
     let text = |name: &GeneralName| match *name {
         GeneralName::DNSName(name) => Ok(name.into()),
@@ -128,7 +137,7 @@ fn params(subject: &str, names: &[String], days: u32) -> Result<CertificateParam
 
 fn read(folder: &Path, name: &str) -> Result<String> {
     let path = folder.join(name);
-    fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
+    oncekv_text::read(&path).with_context(|| format!("cannot read {}", path.display()))
 }
 
 fn write(folder: &Path, name: &str, text: &str) -> Result<()> {

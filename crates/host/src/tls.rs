@@ -5,17 +5,18 @@
 
 use crate::Config;
 use anyhow::{Context, Result, ensure};
+use oncekv_text::{certificates, private_key};
 use oncekv_types::CERTIFICATE_WARNING;
 use parking_lot::RwLock;
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     client::{WebPkiServerVerifier, danger::ServerCertVerifier},
     crypto::CryptoProvider,
-    pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject},
+    pki_types::{CertificateDer, UnixTime},
     server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier},
     sign::{CertifiedKey, SingleCertAndKey},
 };
-use std::{fmt, ops::Range, path::PathBuf, sync::Arc, time::Duration};
+use std::{fmt, fs, io, ops::Range, path::PathBuf, sync::Arc, time::Duration};
 use tokio::{
     sync::Notify,
     task::spawn_blocking,
@@ -144,15 +145,14 @@ impl fmt::Debug for Certificates {
 
 impl Loaded {
     fn read(config: &Config) -> Result<Self> {
-        let path = config.tls.key.as_ref().context("tls.key is not set")?;
-        let key = PrivateKeyDer::from_pem_file(path).with_context(|| format!("tls.key: {}", path.display()))?;
-        let own = CertifiedKey::from_der(read_certificates("tls.cert", &config.tls.cert)?, key, &ring());
+        let key = read_pem("tls.key", &config.tls.key, private_key)?;
+        let own = CertifiedKey::from_der(read_pem("tls.cert", &config.tls.cert, certificates)?, key, &ring());
         let own = Arc::new(own.context("tls.cert and tls.key can't be used together")?);
         let terms = own.cert.iter().map(term_unix_s).collect::<Result<Vec<_>>>().context("tls.cert")?;
         let (start_unix_s, mut ends) = (terms[0].start, Vec::from_iter(terms.iter().map(|term| term.end)));
         let (mut authorities, mut peers) = (Vec::new(), None);
         if config.wants_peer_tls() {
-            authorities = read_certificates("tls.ca", &config.tls.ca)?;
+            authorities = read_pem("tls.ca", &config.tls.ca, certificates)?;
             peers = Some(PeerTls::new(&own, roots(&authorities)?)?);
             // While one authority takes over from another, both are listed.
             ends.extend(authorities.iter().flat_map(term_unix_s).map(|term| term.end).max());
@@ -226,11 +226,7 @@ fn term_unix_s(certificate: &CertificateDer) -> Result<Range<i64>> {
     Ok(parsed.validity().not_before.timestamp()..parsed.validity().not_after.timestamp())
 }
 
-fn read_certificates(setting: &str, path: &Option<PathBuf>) -> Result<Vec<CertificateDer<'static>>> {
+fn read_pem<T>(setting: &str, path: &Option<PathBuf>, parse: fn(&[u8]) -> io::Result<T>) -> Result<T> {
     let path = path.as_ref().with_context(|| format!("{setting} is not set"))?;
-    let found: Vec<_> = CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect)
-        .with_context(|| format!("{setting}: {}", path.display()))?;
-    ensure!(!found.is_empty(), "{setting}: {} holds no PEM certificate", path.display());
-    Ok(found)
+    fs::read(path).and_then(|pem| parse(&pem)).with_context(|| format!("{setting}: {}", path.display()))
 }

@@ -100,7 +100,7 @@ impl Node {
     pub fn outlook(&self) -> oncekv_types::Outlook {
         self.core.cx().env(|env| oncekv_types::Outlook {
             format: env.formats.active(),
-            clock_correction_seconds: (env.today().unix_ms as i64 - env.now.unix_ms as i64) / 1000,
+            clock_correction_seconds: -env.clock_error_seconds(),
         })
     }
 

@@ -3,7 +3,7 @@
 use http::{HeaderName, HeaderValue, StatusCode, header::CONTENT_TYPE};
 use oncekv_access::AccessError;
 use oncekv_api::OVERLOAD;
-use oncekv_gate::UploadError;
+use oncekv_gate::{STALLED, UploadError};
 use oncekv_large::{CommitError, ReceiveError};
 use oncekv_types::{Error, Limit};
 use s3s::{S3Error, S3ErrorCode, StdError, s3_error};
@@ -72,9 +72,11 @@ pub fn bad_copy(error: ReceiveError<Error>) -> S3Error {
 pub fn bad_upload(error: ReceiveError<StdError>) -> S3Error {
     // The library doesn't export its stream errors, so their text is all that tells them apart. Each is a refusal.
     refused_body(error, |cause| match cause.to_string() {
-        text if text.ends_with("Sha256Mismatch") => {
-            custom(StatusCode::BAD_REQUEST, "XAmzContentSHA256Mismatch", "the body's SHA-256 is not the signed one")
+        text if text.ends_with(crate::signature::MISMATCH) => {
+            custom(StatusCode::BAD_REQUEST, "XAmzContentSHA256Mismatch", text)
         }
+        // Every SDK tries again on this code.
+        text if text.ends_with(STALLED) => s3_error!(RequestTimeout, "{STALLED}"),
         text if text.ends_with("SignatureMismatch") => s3_error!(SignatureDoesNotMatch, "a chunk is wrongly signed"),
         text if text.ends_with(crate::chunks::NO_ROOM) => failed(Error::Overloaded(Limit::Memory)),
         text => s3_error!(IncompleteBody, "the body is malformed or was cut short: {text}"),

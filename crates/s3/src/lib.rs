@@ -21,6 +21,7 @@ mod lengthy;
 mod list;
 mod multipart;
 mod once;
+mod rclone;
 mod read;
 mod screen;
 mod signature;
@@ -166,7 +167,7 @@ impl S3 {
         }
         let request = screen::screen(request, &self.chunks)?;
         self.screen_web_pages(request.headers(), &address, invited)?;
-        match self.signatures.check(request, &address).await? {
+        match self.signatures.check(request, &address, self.store.gate.time_of_day()).await? {
             Checked::Refused(answer) => Ok(answer),
             Checked::Right(request) => {
                 address.refuse_if_ambiguous(&self.store).await?;

@@ -84,7 +84,8 @@ impl Call<'_> {
         let (listing, naming) = self.page(&input, &marker).await?;
         Ok(listing.answer(ListObjectsOutput {
             name: Some(input.bucket),
-            prefix: Some(naming.encode(input.prefix.unwrap_or_default())),
+            // Amazon leaves this one as it is, and so SDKs don't decode it.
+            prefix: Some(input.prefix.unwrap_or_default()),
             delimiter: input.delimiter.filter(|text| !text.is_empty()).map(|text| naming.encode(text)),
             marker: Some(naming.encode(marker)),
             max_keys: input.max_keys.or(Some(MAX_ENTRIES as i32)),
@@ -128,7 +129,7 @@ impl Call<'_> {
         if input.version_id_marker.as_deref().is_some_and(|id| !["", "null"].contains(&id)) {
             return Err(s3_error!(InvalidArgument, "the only version id is null"));
         }
-        let marker = key_marker;
+        let (marker, naming) = (key_marker, Naming::new("", &encoding_type)?);
         let input =
             ListObjectsInput { bucket, delimiter, encoding_type, marker, max_keys, prefix, ..Default::default() };
         let listed = self.list_objects(input).await?;
@@ -145,7 +146,7 @@ impl Call<'_> {
         };
         Ok(listed.map_output(|page| ListObjectVersionsOutput {
             name: page.name,
-            prefix: page.prefix,
+            prefix: page.prefix.map(|prefix| naming.encode(prefix)),
             delimiter: page.delimiter,
             key_marker: page.marker,
             max_keys: page.max_keys,

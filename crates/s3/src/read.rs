@@ -6,7 +6,7 @@ use crate::{
     conditions::{Conditions, Verdict, precondition_failed},
     digests::{self, Algorithm, CHECKSUM_TYPE, FULL_OBJECT},
     error::{failed, no_such_key},
-    screen,
+    rclone, screen,
 };
 use base64::prelude::*;
 use futures_util::TryStreamExt;
@@ -54,13 +54,16 @@ impl Call<'_> {
     pub async fn head_object(&self, input: HeadObjectInput) -> Reply<HeadObjectOutput> {
         let key = self.object(Role::ReadOnly, &input.bucket, &input.key).await?;
         let (mut item, mut stored) = (self.store.head(&key).await?.ok_or_else(no_such_key)?, None);
-        if input.part_number.is_some() && is_large(&item) {
+        if (input.part_number.is_some() && is_large(&item)) || self.rclone_lacks_md5(&item) {
             let found = self.download(&key).await?;
             (item, stored) = (found.item, Some(found.bytes));
         }
         let part = input.part_number.map(|number| (number, part_sizes(&item, stored.as_deref())));
         check(self.store.gate.format(), &Conditions::for_read(&self.headers), &item)?;
-        let Selection { content_range, headers, .. } = self.select(&item, input.range, part)?;
+        let Selection { content_range, mut headers, .. } = self.select(&item, input.range, part)?;
+        if let Some(value) = stored.filter(|_| self.rclone_lacks_md5(&item)) {
+            headers.insert(rclone::MD5, rclone::md5(value).await.try_into().expect("base64 is plain text"));
+        }
         Ok(S3Response::with_headers(HeadObjectOutput { content_range, ..Default::default() }, headers))
     }
 
@@ -92,6 +95,9 @@ impl Call<'_> {
     ) -> S3Result<Selection> {
         let size_bytes = size_bytes(item);
         let mut headers = attributes::to_headers(&item.attributes, attributes::describes);
+        if self.rclone_lacks_md5(item) {
+            headers.remove(rclone::MD5);
+        }
         headers.entry(header::CONTENT_TYPE).or_insert(HeaderValue::from_static("application/octet-stream"));
         headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
         headers.extend(validators(item, self.store.gate.format()));

@@ -121,7 +121,7 @@ fn signed_headers<'a>(uri: &'a Uri, headers: &'a HeaderMap) -> S3Result<Cow<'a, 
     if parameter(uri, "X-Amz-Signature").is_some() {
         let seconds = parameter(uri, "X-Amz-Expires").and_then(|seconds| seconds.parse::<i64>().ok());
         if seconds.is_some_and(i64::is_negative) {
-            return Err(s3_error!(AccessDenied, "Request has expired"));
+            return Err(signature::age::expired());
         }
         if seconds.is_none_or(|seconds| seconds as u64 > MAX_PRESIGNED_SECONDS) {
             return Err(lasts_too_long());

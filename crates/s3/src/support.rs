@@ -48,7 +48,10 @@ const MEANINGFUL: Allowed = &[
     "if-match",
     "if-none-match",
     "if-unmodified-since",
-    "oncekv-attributes",
+    oncekv_api::ATTRIBUTES,
+    oncekv_api::CLUSTER,
+    oncekv_api::MODIFIED,
+    oncekv_api::RESTORE,
     "range",
     "repr-digest",
 ];

@@ -266,6 +266,9 @@ pub struct NodeMetrics {
     #[n(20)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub names_no_peer: Option<bool>,
+    /// How far its time of day is ahead of most nodes'. Absent unless it is so wrong that the node goes by theirs.
+    #[n(22)]
+    pub clock_error_seconds: Option<i64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]

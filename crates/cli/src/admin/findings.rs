@@ -71,7 +71,7 @@ impl Findings {
     fn nodes(&mut self, status: &ClusterStatus) {
         let (up, down): (Vec<_>, Vec<_>) = status.nodes.iter().partition(|node| node.up);
         self.each(&down, |node| unreachable(node, status.health));
-        for trouble in [apart, stalled, slow, damaged, short_of_space, certificate] {
+        for trouble in [apart, stalled, slow, damaged, short_of_space, certificate, wrong_clock] {
             self.each(&up, trouble);
         }
         self.each(&up, |node| draining(status, node));
@@ -207,6 +207,13 @@ fn certificate(NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding {
         Err(_) => format!("The certificate of {name} has expired, so new connections to it fail"),
     };
     Some((problem, Some("`oncekv secrets DIR --renew`, and copy each new node.crt to its node".into())))
+}
+
+fn wrong_clock(NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding {
+    let seconds = metrics.clock_error_seconds?;
+    let (error, way) = (time(seconds.unsigned_abs()), if seconds < 0 { "behind" } else { "ahead of" });
+    let problem = format!("The clock of {name} is {error} {way} most nodes', so it goes by theirs");
+    Some((problem, Some(format!("check how {name} keeps its time, such as by NTP"))))
 }
 
 fn has_lost_keys(node: &NodeStatus) -> bool {

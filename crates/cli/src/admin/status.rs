@@ -253,6 +253,13 @@ mod tests {
     }
 
     #[test]
+    fn a_wrong_clock_is_named() {
+        let mut status = healthy();
+        status.nodes[1].metrics.clock_error_seconds = Some(-360);
+        assert!(render(&status).contains("The clock of n2 is 6m behind most nodes'"), "{}", render(&status));
+    }
+
+    #[test]
     fn an_upgrade_is_led_step_by_step() {
         let mut status = healthy();
         status.nodes[0].metrics.release = release("0.3.0", 3);

@@ -135,5 +135,5 @@ fn name_joiners(founder: &mut Config, nodes: usize) {
 /// With its paths still relative, so that the folder can be moved or copied.
 fn read_as_written(path: &Path) -> Result<Config> {
     Config::load(path)?;
-    Ok(toml::from_str(&fs::read_to_string(path)?)?)
+    Ok(toml::from_str(&oncekv_text::read(path)?)?)
 }

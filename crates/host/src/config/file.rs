@@ -1,16 +1,14 @@
 //! Settings to and from TOML. An error names the file, the line and the key.
 
 use super::Config;
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use std::{fs, path::Path};
+use anyhow::{Context, Result, anyhow, bail};
+use std::path::Path;
 use toml::{Table, Value, de::DeTable};
 
 impl Config {
     /// Reads and checks a file. Relative paths in it start from its folder.
     pub fn load(path: &Path) -> Result<Self> {
-        let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let (text, _, malformed) = encoding_rs::UTF_8.decode(&bytes);
-        ensure!(!malformed, "{} is not UTF-8 text; save it as that", path.display());
+        let text = oncekv_text::read(path).with_context(|| format!("cannot read {}", path.display()))?;
         let mut config = Self::parse(&text).map_err(|error| anyhow!("{}: {error}", path.display()))?;
         let folder = std::path::absolute(path)?.with_file_name("");
         let files = [&mut config.tls.ca, &mut config.tls.cert, &mut config.tls.key, &mut config.auth.admin_key];

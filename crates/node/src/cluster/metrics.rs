@@ -84,6 +84,7 @@ impl Metrics {
                 ranges_with_lost_outcomes: Some(with_caveat).filter(|&count| count > 0),
                 names_no_peer: env.settings.names_no_peer.then_some(true),
                 apart_from: env.peers.apart_from(),
+                clock_error_seconds: Some(env.clock_error_seconds()).filter(|&seconds| seconds != 0),
                 disk: env.store.metrics(),
             }
         })

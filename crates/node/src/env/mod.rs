@@ -111,6 +111,11 @@ impl Env {
         Today { moment: self.now.moment, unix_ms: self.time_of_day.unix_ms(self.now.unix_ms) }
     }
 
+    /// How far this node's time of day is ahead of [`Env::today`].
+    pub fn clock_error_seconds(&self) -> i64 {
+        (self.now.unix_ms as i64 - self.today().unix_ms as i64) / 1000
+    }
+
     /// Call it before anything else that the ping says is acted on. Returns whether it may be.
     pub fn hear_ping_time(&mut self, from: NodeId, time: Option<ClusterTime>) -> bool {
         if self.clock.disputes(time) {

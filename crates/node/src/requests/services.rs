@@ -218,7 +218,8 @@ impl Services {
                 Ok(Response::Done)
             }
             Request::ShareTable(copy, leased_until) => {
-                self.leader.permits.with(|permits| permits.share(copy, leased_until));
+                let now = self.cx.now();
+                self.leader.permits.with(|permits| permits.share(copy, leased_until, now));
                 Ok(Response::Done)
             }
             Request::Table { table, own, .. } => Ok(self.leader.permits.with(|permits| permits.report(table, own))),

@@ -74,7 +74,7 @@ impl Leader {
     pub async fn lead(self: &Arc<Self>, attempt: Attempt) -> Served<Outcome> {
         let version = attempt.version;
         if let Some(permit) = attempt.write.permit {
-            self.permits.with(|permits| permits.begin(version, permit))?;
+            super::permits::begin(&self.cx, &self.permits, version, permit).await?;
         }
         let outcome = self.propose(attempt).await;
         self.permits.with(|permits| permits.end(version));

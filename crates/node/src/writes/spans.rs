@@ -50,7 +50,7 @@ pub async fn forward(cx: &Cx, router: &Router, delete: DeleteSpan, taken: Taken)
 pub async fn lead(cx: &Cx, leader: &Leader, delete: DeleteSpan) -> Served<Step> {
     let id = cx.env(|env| env.unique());
     if let Some(permit) = delete.permit {
-        leader.permits.with(|permits| permits.begin(id, permit))?;
+        super::permits::begin(cx, &leader.permits, id, permit).await?;
     }
     let step = take_step(cx, delete, |now| leader.permits.with(|permits| permits.has_lapsed(id, now))).await;
     leader.permits.with(|permits| permits.end(id));

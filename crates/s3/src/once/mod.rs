@@ -44,8 +44,7 @@ impl Call<'_> {
         // A presigned URL may be sent at any time.
         let signed_at = self.signed_at().filter(|_| self.headers.contains_key("authorization"));
         if signed_at.is_some_and(|time| time < self.store.gate.time_of_day() - ATTEMPTS_WITHIN) {
-            let message = "it was signed over five minutes ago, so another attempt may have been applied and forgotten";
-            return Err(s3_error!(RequestTimeTooSkewed, "{message}; is the client's clock slow?"));
+            return Err(crate::signature::age::too_old_to_tell(&self.headers));
         }
         match str::from_utf8(key.as_bytes()) {
             Ok(key) if (1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&key.len()) => Ok(Some(key.into())),

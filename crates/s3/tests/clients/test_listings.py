@@ -29,8 +29,9 @@ def test_a_slow_put_does_not_outlive_its_bucket(cluster, s3, bucket):
     assert cluster.kv("GET", f"{bucket}/a").status == 404
 
 
-def test_an_encoded_listing_encodes_its_prefix(s3, bucket):
-    assert s3.list_objects(Bucket=bucket, Prefix="a+b %/", EncodingType="url")["Prefix"] == "a%2Bb%20%25/"
+@pytest.mark.parametrize("call", ["list_objects", "list_objects_v2", "list_object_versions"])
+def test_a_listing_echoes_its_prefix(s3, bucket, call):
+    assert getattr(s3, call)(Bucket=bucket, Prefix="a+b %41/")["Prefix"] == "a+b %41/"
 
 
 def test_only_create_bucket_makes_a_bucket(cluster, s3):

@@ -2,9 +2,11 @@
 
 use crate::client::{Request, Server, sha256};
 use base64::prelude::*;
+use oncekv_gate::Limits;
 use oncekv_large::MAX_PUT_BYTES;
 use oncekv_types::Space;
 use s3s::crypto::{Checksum, Crc32};
+use std::time::Duration;
 
 const CRC32_OF_HELLO: &str = "NhCmhg==";
 
@@ -127,5 +129,35 @@ async fn an_xml_body_may_come_in_chunks() {
         server.put("/docs/a", "text").await;
         let answer = request.send_as_it_is().await;
         assert_eq!([answer.outcome(), server.get("/docs/a").await.outcome()], ["200", "404 NoSuchKey"], "{number}");
+    }
+}
+
+#[tokio::test]
+async fn a_put_in_chunked_transfer_is_stored_only_as_it_was_signed() {
+    let server = Server::open().await;
+    let mismatch = "400 XAmzContentSHA256Mismatch";
+    for (payload, outcome) in
+        [(sha256("other"), mismatch), (sha256("hello"), "200"), ("UNSIGNED-PAYLOAD".into(), "200")]
+    {
+        let put = server.request("PUT", &format!("/docs/{payload}")).header("x-amz-content-sha256", &payload);
+        let put = put.unsigned_header("content-length", "").unsigned_header("transfer-encoding", "chunked");
+        assert_eq!(put.body("2\r\nhe\r\n3\r\nllo\r\n0\r\n\r\n").send().await.outcome(), outcome);
+        assert_eq!(server.get(&format!("/docs/{payload}")).await.body == "hello", outcome == "200");
+    }
+}
+
+#[tokio::test]
+async fn a_body_that_stalls_gets_the_code_on_which_sdks_try_again() {
+    let server = Server::start_within(Limits { idle: Duration::from_secs(1), ..Default::default() }, None, None).await;
+    let plain = |method, target| server.request(method, target).body("half").sign().0;
+    let bodies = [
+        plain("PUT", "/docs/a"),
+        plain("POST", "/docs?delete="),
+        with_trailer(&server, 5, "5\r\nhe").sign().0,
+        server.request("PUT", "/docs/a").signed_chunks(&["hello"]).tamper(|body| body[..20].into()),
+    ];
+    for begun in bodies {
+        let answer = begun.unsigned_header("content-length", 200).send_as_it_is().await;
+        assert_eq!(answer.outcome(), "400 RequestTimeout", "{answer:?}");
     }
 }

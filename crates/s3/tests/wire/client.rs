@@ -34,7 +34,11 @@ impl Server {
     }
 
     pub async fn start(admin: Option<Credentials>, upload_lifetime: Option<Duration>) -> Self {
-        let (store, gate) = (MemStore::new(), Gate::new(Limits::default(), env!("CARGO_TARGET_TMPDIR").into()));
+        Self::start_within(Limits::default(), admin, upload_lifetime).await
+    }
+
+    pub async fn start_within(limits: Limits, admin: Option<Credentials>, upload_lifetime: Option<Duration>) -> Self {
+        let (store, gate) = (MemStore::new(), Gate::new(limits, env!("CARGO_TARGET_TMPDIR").into()));
         let access = match admin.clone() {
             Some(admin) => Access::required(store.clone(), admin),
             None => Access::open(store.clone(), Vec::new()),
@@ -117,7 +121,11 @@ impl Request {
     }
 
     pub fn signed_ago(self, seconds: u64) -> Self {
-        Self { time: signing_time(SystemTime::now() - Duration::from_secs(seconds)), ..self }
+        self.signed_at(SystemTime::now() - Duration::from_secs(seconds))
+    }
+
+    pub fn signed_at(self, time: SystemTime) -> Self {
+        Self { time: signing_time(time), ..self }
     }
 
     pub fn header(mut self, name: &str, value: impl ToString) -> Self {

@@ -2,6 +2,7 @@
 
 mod bodies;
 mod client;
+mod clocks;
 mod faults;
 mod guards;
 mod meanings;

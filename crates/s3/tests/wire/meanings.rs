@@ -20,6 +20,8 @@ async fn a_header_that_would_change_a_write_is_never_ignored() {
         (server.request("DELETE", "/docs/a").header("range", "bytes=0-1"), "501 NotImplemented"),
         (put().header("content-encoding", "gzip, aws-chunked"), "400 InvalidRequest"),
         (put().body("").unsigned_header("content-length", ""), "411 MissingContentLength"),
+        (put().header("oncekv-ttl", "1h"), "400 InvalidRequest"),
+        (put().header("oncekv-modified", "2001-01-01T00:00:00Z"), "501 NotImplemented"),
         (put().header("x-http-method-override", "DELETE"), "400 InvalidRequest"),
         (put().header("if-unmodified-since", "yesterday"), "400 InvalidArgument"),
         (put().unsigned_header("Content-MD5", md5).unsigned_header("content-md5", md5), "400 InvalidRequest"),
@@ -205,4 +207,18 @@ async fn a_star_in_quotes_is_a_star() {
         let put = server.request("PUT", "/docs/a").header(condition, "\"*\"").body(body).send().await;
         assert_eq!((&*put.outcome(), &*server.get("/docs/a").await.body), (answer, left));
     }
+}
+
+#[tokio::test]
+async fn rclone_is_told_the_md5_of_a_value_that_came_through_http() {
+    use oncekv_types::{Change, Key, Request, Service, Value, Write};
+    let (server, name) = (Server::open().await, "x-amz-meta-md5chksum");
+    let (value, attributes) = (Value::new("hello".into()), [(name.into(), "from before an edit".into())].into());
+    let change = Change::Put { value, attributes, modified_unix_ms: None, guard: None };
+    let (key, condition) = (Key::user("docs/a").unwrap(), Default::default());
+    let write = Write { key, change, condition, idempotency_key: None, permit: None };
+    server.store.call(Request::Write(write)).await.unwrap();
+    let ask = |method| server.request(method, "/docs/a").unsigned_header("user-agent", "rclone/v1.60.1").send();
+    assert_eq!(ask("HEAD").await.header(name), Some("XUFAKrxLKna5cZ2REBfFkg=="));
+    assert_eq!(ask("GET").await.header(name), None);
 }

@@ -288,3 +288,13 @@ fn even_if_the_first_pings_of_that_node_give_no_time() {
         frozen.assert_expired(cluster);
     });
 }
+
+#[test]
+fn the_status_names_the_node_whose_time_of_day_is_wrong() {
+    tell(Shape::default(), |cluster| {
+        cluster.machines[1].wall_skew_ms = -360_000;
+        cluster.sleep(secs(10));
+        let errors = cluster.status(0).unwrap().nodes.into_iter().map(|node| node.metrics.clock_error_seconds);
+        assert!(matches!(Vec::from_iter(errors)[..], [None, Some(-361..=-358), None]));
+    });
+}

@@ -150,6 +150,22 @@ fn a_leader_whose_copy_of_the_keys_has_no_lease_proposes_no_write_with_a_permit(
 }
 
 #[test]
+fn a_write_with_a_permit_waits_for_a_lease_that_is_about_to_be_renewed() {
+    tell(Shape::default(), |cluster| {
+        let [leader, other, _] = members(cluster, "k");
+        let [table, record] = ["keys", "ada"].map(NameHash::of);
+        for (serial, records, refusal) in [(1, &[record][..], None), (2, &[], Some(Error::Revoked))] {
+            cluster.call(leader, share(1, &[record], Moment(ms(1)))).unwrap();
+            let put = Write { permit: Some(Permit { table, serial: 1, record }), ..cluster.write("k", Some(5000)) };
+            let waiting = cluster.submit(other, Request::Write(put));
+            cluster.sleep(ms(800));
+            cluster.call(leader, share(serial, records, Moment(secs(3600)))).unwrap();
+            assert_eq!(cluster.wait(waiting).err(), refusal);
+        }
+    });
+}
+
+#[test]
 fn a_barrier_passes_only_once_the_range_s_earlier_writes_are_decided() {
     tell(Shape::default(), |cluster| {
         let [leader, follower, third] = members(cluster, "k");

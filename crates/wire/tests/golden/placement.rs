@@ -14,6 +14,7 @@ pub fn metrics() -> NodeMetrics {
         waited_us_total: None,
         has_lost_keys: None,
         apart_from: None,
+        clock_error_seconds: None,
         unreadable_values: None,
         ranges_with_lost_outcomes: None,
         ready: true,

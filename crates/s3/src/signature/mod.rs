@@ -1,0 +1,124 @@
+//! Finds out who signed a request.
+//!
+//! The `s3s` library checks signatures in headers, in a pass of its own that parses nothing else. It goes by this
+//! node's clock, which may be wrong. So we judge a signature's age ourselves, and check presigned URLs.
+
+pub mod age;
+mod payload;
+mod presigned;
+mod v2;
+
+pub use payload::MISMATCH;
+pub use v2::{V2_HEADERS, V2_PARAMETERS, is_v2};
+
+use crate::{address::Address, error::denied, screen};
+use http::{Extensions, HeaderMap, Method, Request, Response, Uri};
+use oncekv_access::Access;
+use s3s::{
+    Body, S3Request, S3Response, S3Result, TrailingHeaders,
+    auth::{S3Auth, SecretKey},
+    config::{S3Config, StaticConfigProvider},
+    route::S3Route,
+    service::{S3Service, S3ServiceBuilder},
+    validation::NameValidation,
+};
+use std::{sync::Arc, time::SystemTime};
+
+/// Among the extensions of a request whose signature is right.
+#[derive(Clone)]
+pub struct Signed {
+    pub key_id: String,
+    /// They arrive with the end of the body.
+    pub trailers: Option<TrailingHeaders>,
+}
+
+pub enum Checked {
+    /// Its body is out of its framing, and fails unless it is as it was signed.
+    Right(Request<Body>),
+    Refused(Response<Body>),
+}
+
+pub struct Signatures {
+    access: Access,
+    library: S3Service,
+}
+
+impl Signatures {
+    pub fn new(access: Access) -> Self {
+        let mut builder = S3ServiceBuilder::new(HandBack);
+        let mut config = S3Config::default();
+        config.presigned_url_max_skew_time_secs = u32::MAX;
+        builder.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
+        builder.set_auth(Secrets(access.clone()));
+        builder.set_validation(HandBack);
+        builder.set_route(HandBack);
+        Self { access, library: builder.build() }
+    }
+
+    /// `now` is the cluster's time of day.
+    pub async fn check(&self, request: Request<Body>, address: &Address, now: SystemTime) -> S3Result<Checked> {
+        let (mut head, body) = request.into_parts();
+        let key_id = if is_v2(&head.uri) {
+            v2::check(&self.access, &head, address, now).await?
+        } else if screen::parameter(&head.uri, "X-Amz-Signature").is_some() {
+            presigned::check(&self.access, &head, now).await?
+        } else {
+            age::check_skew(&head.headers, now)?;
+            return self.check_header(Request::from_parts(head, body)).await;
+        };
+        head.extensions.insert(Signed { key_id, trailers: None });
+        let body = payload::as_signed(body, &head.headers);
+        Ok(Checked::Right(Request::from_parts(head, body)))
+    }
+
+    async fn check_header(&self, mut request: Request<Body>) -> S3Result<Checked> {
+        let (method, uri) = (request.method().clone(), request.uri().clone());
+        // The library would refuse such a body unless its length is known.
+        let kept = payload::is_unframed(request.headers()).then(|| std::mem::take(request.body_mut()));
+        let answer = crate::call_library(&self.library, request).await?;
+        if answer.extensions().get::<Signed>().is_none() {
+            return Ok(Checked::Refused(answer));
+        }
+        let (handed_back, decoded) = answer.into_parts();
+        let mut request = Request::new(kept.map_or(decoded, |body| payload::as_signed(body, &handed_back.headers)));
+        (*request.method_mut(), *request.uri_mut()) = (method, uri);
+        (*request.headers_mut(), *request.extensions_mut()) = (handed_back.headers, handed_back.extensions);
+        Ok(Checked::Right(request))
+    }
+}
+
+pub struct Secrets(pub Access);
+
+#[async_trait::async_trait]
+impl S3Auth for Secrets {
+    async fn get_secret_key(&self, id: &str) -> S3Result<SecretKey> {
+        let (secret, _) = self.0.look_up(id).await.map_err(denied)?;
+        Ok(secret.expose().into())
+    }
+}
+
+/// Takes every request once its signature is checked, and gives it back in the shape of an answer.
+struct HandBack;
+
+impl s3s::S3 for HandBack {}
+
+impl NameValidation for HandBack {
+    /// The path may not begin with the bucket.
+    fn validate_bucket_name(&self, _: &str) -> bool {
+        true
+    }
+}
+
+#[async_trait::async_trait]
+impl S3Route for HandBack {
+    fn is_match(&self, _: &Method, _: &Uri, _: &HeaderMap, _: &mut Extensions) -> bool {
+        true
+    }
+
+    async fn call(&self, request: S3Request<Body>) -> S3Result<S3Response<Body>> {
+        let S3Request { input, headers, mut extensions, credentials, trailing_headers: trailers, .. } = request;
+        let key_id = credentials.expect("the library refuses an unsigned request to a route").access_key;
+        extensions.insert(Signed { key_id, trailers });
+        Ok(S3Response { extensions, ..S3Response::with_headers(input, headers) })
+    }
+}

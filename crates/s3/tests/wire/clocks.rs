@@ -1,0 +1,56 @@
+//! A signature's age counts by most nodes' clocks, and an answer has their date.
+
+use crate::client::Server;
+use oncekv_types::Outlook;
+use std::time::Duration;
+use tokio::sync::watch;
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// One node whose clock is an hour slow, and one whose clock is an hour fast.
+async fn with_wrong_clocks() -> [Server; 2] {
+    let servers = [Server::open().await, Server::open().await];
+    for (server, clock_correction_seconds) in servers.iter().zip([3600, -3600]) {
+        server.gate.follow(watch::channel(Outlook { clock_correction_seconds, ..Default::default() }).1);
+    }
+    servers
+}
+
+#[tokio::test]
+async fn a_node_with_a_wrong_clock_dates_its_answers_as_the_others_do() {
+    for server in with_wrong_clocks().await {
+        let before = server.gate.time_of_day() - Duration::from_secs(1);
+        let date = httpdate::parse_http_date(server.get("/docs").await.header("date").unwrap()).unwrap();
+        assert!((before..=server.gate.time_of_day()).contains(&date), "{date:?} is not just after {before:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_node_with_a_wrong_clock_takes_the_signatures_that_the_others_take() {
+    for server in with_wrong_clocks().await {
+        let (now, skewed) = (server.gate.time_of_day(), "403 RequestTimeTooSkewed");
+        let put = |time| server.request("PUT", "/docs/a").signed_at(time);
+        for (time, outcome) in [(now - 14 * MINUTE, "200"), (now - 16 * MINUTE, skewed), (now + 16 * MINUTE, skewed)] {
+            assert_eq!(put(time).send().await.outcome(), outcome);
+        }
+        for (time, outcome) in [(now, "200"), (now - 3 * MINUTE, "403 AccessDenied"), (now + 16 * MINUTE, skewed)] {
+            assert_eq!(put(time).presign(120).send_as_it_is().await.outcome(), outcome);
+        }
+    }
+}
+
+#[tokio::test]
+async fn only_a_first_attempt_that_has_waited_too_long_is_told_to_sign_anew() {
+    let server = Server::open().await;
+    let put = |attempt| {
+        let put = server.request("PUT", "/docs/a").call("queued").body("text");
+        put.header("amz-sdk-request", format!("attempt={attempt}; max=3"))
+    };
+    assert_eq!(put(1).signed_ago(310).send().await.outcome(), "503 SlowDown");
+    // The first attempt may have been applied, and forgotten. So may an earlier call with the program's own key.
+    for old in [put(2), put(1).header("idempotency-key", "job")] {
+        assert_eq!(old.signed_ago(310).send().await.outcome(), "403 RequestTimeTooSkewed");
+    }
+    assert_eq!(server.get("/docs/a").await.outcome(), "404 NoSuchKey");
+    assert_eq!(put(2).send().await.outcome(), "200");
+}
