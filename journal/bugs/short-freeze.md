@@ -1,4 +1,4 @@
-# A write that waited through a freeze of 10 to 15 s applied (open)
+# A write that waited through a freeze of 10 to 15 s applied
 
 **Found by** the round's last check of a record of requests against the promises. Release 0.3.0 has it too.
 
@@ -7,6 +7,7 @@ None did in 13 freezes of 16 to 20 s, nor in 22 with the clocks running. Their c
 
 **The cause,** by reading. Such a node learns of its absence only from a peer's time, and the writes race the pings. Then only their expiry holds them back, which is 15 s.
 
-**No fix was tried,** as it was found too late for a change to the core. A shorter expiry would refuse writes that are only slow.
+**Fix.** A change lasts 10 s, as long as the longest pause that is no absence. The fear was that this would refuse writes that are only slow, but a node gives up on a request after 8 s anyway.
+Nodes of 0.4.0 still give a change 15 s, so receipts and the leap beyond a frozen node still allow for that. `types/timeouts.rs` derives them all.
 
-**Test.** `a_write_that_waits_through_a_short_freeze_is_refused` is expected to fail.
+**Test.** `a_write_that_waits_through_a_short_freeze_is_refused`, with freezes of 11 to 14 s.

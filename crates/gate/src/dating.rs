@@ -8,7 +8,7 @@
 //! A node that has no file handle left is not away, but leaves connections in the kernel all the same. It closes those unread.
 
 use crate::Gate;
-use oncekv_types::{Answer, Error, Moment, Request, Service};
+use oncekv_types::{Answer, Error, Moment, Request, Service, timeouts::LONGEST_PAUSE};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use std::{
     io,
@@ -22,8 +22,6 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-/// As long as a pause must be to count as an absence.
-const LONGEST_WAIT: Duration = Duration::from_secs(10);
 const PULSE: Duration = Duration::from_secs(1);
 
 tokio::task_local! {
@@ -47,7 +45,7 @@ impl Dated {
     fn pulse(&self) {
         let mut ran_at = self.ran_at.lock().expect("nothing panics with it");
         let now = self.node.now();
-        if now - std::mem::replace(&mut *ran_at, now) > LONGEST_WAIT + PULSE {
+        if now - std::mem::replace(&mut *ran_at, now) > LONGEST_PAUSE + PULSE {
             self.note_absence(now);
         }
     }
@@ -124,7 +122,7 @@ impl DatingListener {
                 Ok(()) = self.back_at.changed() => continue,
             };
             let (socket, _) = accepted.inspect_err(|_| _ = self.failed_at.get_or_insert_with(Instant::now))?;
-            if self.failed_at.is_none_or(|at| at.elapsed() < LONGEST_WAIT) {
+            if self.failed_at.is_none_or(|at| at.elapsed() < LONGEST_PAUSE) {
                 return Ok((socket, self.emptied_after));
             }
         }

@@ -4,7 +4,7 @@
 
 use crate::{Caller, Upload, alarm::Alarm};
 use http::Request;
-use oncekv_types::{Error, Limit};
+use oncekv_types::{Error, Limit, timeouts::FRONT_END_ANSWERS_WITHIN};
 use std::{
     future::poll_fn,
     pin::pin,
@@ -12,9 +12,6 @@ use std::{
     time::Duration,
 };
 use tokio::time::Instant;
-
-/// Just over what one call to the store may take, and short of the 10 s that are promised.
-const ANSWER_WITHIN: Duration = Duration::from_millis(9300);
 
 /// A request that has stood in line for longer than this no longer leaves the store all the time that it may take.
 const SPARE: Duration = Duration::from_secs(1);
@@ -49,7 +46,7 @@ impl Default for Clock {
 impl Clock {
     /// For a request that has already waited.
     pub fn after(wait: Duration) -> Self {
-        let due = Due::At(Instant::now() + ANSWER_WITHIN.saturating_sub(wait));
+        let due = Due::At(Instant::now() + FRONT_END_ANSWERS_WITHIN.saturating_sub(wait));
         Self(Arc::new(Mutex::new(State { due, queued: wait })))
     }
 
@@ -75,7 +72,7 @@ impl Clock {
     }
 
     pub fn spent(&self) -> Duration {
-        ANSWER_WITHIN.saturating_sub(self.left())
+        FRONT_END_ANSWERS_WITHIN.saturating_sub(self.left())
     }
 
     pub fn set_paused(&self, paused: bool) {
@@ -102,7 +99,7 @@ impl Clock {
 impl Caller {
     /// Starts the request's time afresh, for a body that is stored bit by bit and has just made progress.
     pub fn renew_time(&self) {
-        self.clock.state().due = Due::At(Instant::now() + ANSWER_WITHIN);
+        self.clock.state().due = Due::At(Instant::now() + FRONT_END_ANSWERS_WITHIN);
     }
 
     /// As [`in_time`].

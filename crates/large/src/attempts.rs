@@ -15,11 +15,11 @@ use std::{
 use tokio::time::{Instant, sleep};
 
 /// For this long, a receipt makes other attempts repeats.
-pub const ATTEMPTS_WITHIN: Duration = Duration::from_secs(300);
+pub const ATTEMPTS_WITHIN: Duration = oncekv_types::timeouts::REPEATS_WITHIN;
 const LOOK_EVERY: Duration = Duration::from_secs(10);
-/// A receipt lasts 35 s longer than the five minutes in which an attempt may arrive. A request whose body names its keys
+/// A receipt lasts this much longer than the five minutes in which an attempt may arrive. A request whose body names its keys
 /// can't look for theirs, so that body must be whole by then.
-pub const FIRST_LOOK_WITHIN: Duration = Duration::from_secs(35);
+pub const FIRST_LOOK_WITHIN: Duration = oncekv_types::timeouts::REPEAT_TAKES;
 
 type Rounds = dyn Fn(usize) -> Option<String> + Send + Sync;
 

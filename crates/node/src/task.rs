@@ -3,12 +3,9 @@
 use futures_util::future::BoxFuture;
 use oncekv_storage::disk::DiskError;
 use oncekv_types::Error;
+pub use oncekv_types::timeouts::{FIND_WITHIN, NODE_ANSWERS_WITHIN as ANSWER_WITHIN};
 use oncekv_wire::Refusal;
-use std::{sync::Mutex, time::Duration};
-
-/// How long a request looks for a node that can serve it.
-pub const FIND_WITHIN: Duration = Duration::from_secs(4);
-pub const ANSWER_WITHIN: Duration = Duration::from_secs(8);
+use std::sync::Mutex;
 
 pub type Task = BoxFuture<'static, oncekv_storage::Result<()>>;
 

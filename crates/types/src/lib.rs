@@ -29,6 +29,7 @@ mod short_bytes;
 mod slowness;
 mod tables;
 mod time;
+pub mod timeouts;
 
 pub use buffer::*;
 pub use cluster::*;

@@ -2,15 +2,13 @@
 
 use crate::{inbox::Inbox, uptime::Uptime};
 use oncekv_node::Event;
-use oncekv_types::{Answer, Error, Moment, Outlook, Request, Service};
+use oncekv_types::{Answer, Error, Moment, Outlook, Request, Service, timeouts::HOST_ANSWERS_WITHIN};
 use std::{pin::Pin, time::Duration};
 use tokio::{
     sync::watch,
     time::{Instant, timeout, timeout_at},
 };
 
-/// The node answers sooner by itself, unless a stalled disk holds up its loop.
-const LAST_MOMENT: Duration = Duration::from_millis(8900);
 /// How long a request waits for a node that is starting, so that a restart refuses nobody.
 const OPEN_WITHIN: Duration = Duration::from_secs(4);
 
@@ -64,7 +62,7 @@ impl Service for Door {
 
     fn call_sent_after(&self, sent_after: Moment, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
         let unanswered = request.if_unanswered();
-        let deadline = Instant::now() + LAST_MOMENT;
+        let deadline = Instant::now() + HOST_ANSWERS_WITHIN;
         let posted = match self.inbox.borrow().as_ref() {
             Some(inbox) => Ok(inbox.call(sent_after, request)),
             None => Err((self.inbox.subscribe(), request)),

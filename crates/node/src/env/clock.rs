@@ -11,17 +11,14 @@
 
 use super::trial::Trial;
 use crate::Now;
-use oncekv_types::{ClusterTime, Moment, NodeId};
+use oncekv_types::{
+    ClusterTime, Moment, NodeId,
+    timeouts::{BEYOND_CHANGES, CHANGE_LASTS, LONGEST_PAUSE},
+};
 use std::time::Duration;
 
-/// A longer gap between two turns is an absence. So are leaps that add up to more.
-const LONGEST_STEP: Duration = Duration::from_secs(10);
 /// Leaps are forgiven at this fraction of the time that passes, since no two clocks have the same pace.
 const DRIFT_DIVISOR: u32 = 8;
-/// From when a node takes a change until a leader proposes it. Both may be some seconds off the cluster's time.
-const CHANGE_LASTS: Duration = Duration::from_secs(15);
-/// A leap of this much makes a node that was frozen leap too, and ends the changes that it had taken.
-const BEYOND_CHANGES: Duration = CHANGE_LASTS.saturating_add(LONGEST_STEP);
 /// A smaller change of the lead waits for the next checkpoint.
 const LEAST_LEAP_MS: u64 = 1000;
 /// The log gets the time no more often.
@@ -40,7 +37,7 @@ pub struct Clock {
     time: Duration,
     moment: Moment,
     back_at: Moment,
-    /// Pings that waited for a paused node bring it up to date in many small leaps.
+    /// Pings that waited for a paused node bring it up to date in many small leaps. They add up to an absence.
     leaps: Duration,
     /// Where its last absence left it.
     leapt_to: Option<ClusterTime>,
@@ -63,7 +60,7 @@ impl Clock {
     /// back with a slow clock. Such a clock can't say how long the node was down, so it then starts well beyond `noted`.
     pub fn new(now: Now, saved_lead_ms: i64, noted: ClusterTime) -> Self {
         let by_day_ms = now.unix_ms.saturating_add_signed(saved_lead_ms);
-        let is_slow = Duration::from_millis(noted.0.saturating_sub(by_day_ms)) > LONGEST_STEP;
+        let is_slow = Duration::from_millis(noted.0.saturating_sub(by_day_ms)) > LONGEST_PAUSE;
         let head_start = if is_slow { BEYOND_CHANGES } else { Duration::ZERO };
         let time = ClusterTime(by_day_ms.max(noted.0) + head_start.as_millis() as u64);
         let mut clock = Self {
@@ -91,7 +88,7 @@ impl Clock {
         self.moment = moment;
         self.time += passed;
         self.leaps = self.leaps.saturating_sub(passed / DRIFT_DIVISOR);
-        if passed > LONGEST_STEP {
+        if passed > LONGEST_PAUSE {
             self.note_absence();
         }
         self.trial.take_if(|trial| trial.has_lapsed(moment));
@@ -115,7 +112,7 @@ impl Clock {
     /// Whether a peer that gives this time must not be heeded yet. Any other settles it.
     pub(super) fn disputes(&mut self, time: Option<ClusterTime>) -> bool {
         // A head start is only a guess, and the small leaps that it would cause add up.
-        let allowed_lag = if self.head_start.is_zero() { LONGEST_STEP } else { Duration::ZERO };
+        let allowed_lag = if self.head_start.is_zero() { LONGEST_PAUSE } else { Duration::ZERO };
         let is_behind = time.is_some_and(|time| self.lag_of(time) > allowed_lag);
         match &mut self.trial {
             Some(trial) if is_behind => trial.hurry(self.moment),
@@ -141,7 +138,7 @@ impl Clock {
     }
 
     pub(super) fn is_far_ahead_of(&self, time: Option<ClusterTime>) -> bool {
-        time.is_some_and(|time| self.lag_of(time) > LONGEST_STEP)
+        time.is_some_and(|time| self.lag_of(time) > LONGEST_PAUSE)
     }
 
     fn lag_of(&self, time: ClusterTime) -> Duration {
@@ -150,13 +147,13 @@ impl Clock {
 
     /// A peer that has been silent for this long had already been away when this node last logged an entry.
     pub(super) fn silence_that_misses_entries(&self) -> Duration {
-        LONGEST_STEP + self.lag_of(self.noted)
+        LONGEST_PAUSE + self.lag_of(self.noted)
     }
 
     /// For a peer that it has worked on without. If that one is far ahead, it may have stood still meanwhile and not
     /// fallen behind. So this goes further, and makes that one leap too.
     pub fn hear_from_missed(&mut self, time: ClusterTime) {
-        let is_far_ahead = Duration::from_millis(time.0) > self.time + LONGEST_STEP;
+        let is_far_ahead = Duration::from_millis(time.0) > self.time + LONGEST_PAUSE;
         self.hear(if is_far_ahead { ClusterTime(time.0 + BEYOND_CHANGES.as_millis() as u64) } else { time });
     }
 
@@ -167,7 +164,7 @@ impl Clock {
         if !std::mem::replace(&mut self.has_heard, true) {
             self.first_leap = leap;
         }
-        if self.leaps > LONGEST_STEP {
+        if self.leaps > LONGEST_PAUSE {
             self.leaps = Duration::ZERO;
             self.leapt_to = Some(time);
             self.unshared = Some(time);
@@ -185,8 +182,8 @@ impl Clock {
         }
     }
 
-    fn note_absence(&mut self) {
-        if self.back_at == Moment::default() || self.moment - self.back_at > LONGEST_STEP {
+    pub(super) fn note_absence(&mut self) {
+        if self.back_at == Moment::default() || self.moment - self.back_at > LONGEST_PAUSE {
             tracing::info!("the node may have been away, and takes no change that waited for it");
         }
         // It must rise even if the monotonic clock has not.

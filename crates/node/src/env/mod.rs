@@ -21,7 +21,7 @@ pub use index_room::RECEIPT_BYTES;
 use lasting_routes::LastingRoutes;
 use oncekv_placement::{FormatKeeper, keepers::Quarters};
 use oncekv_storage::{Result, Store, disk::Disk};
-use oncekv_types::{BootId, ClusterTime, Epoch, Formats, Key, NodeId, Route, Unique};
+use oncekv_types::{BootId, ClusterTime, Epoch, Formats, Key, NodeId, Route, Unique, timeouts::LONGEST_PAUSE};
 use oncekv_wire::{Message, Op, Refusal, Reply, Vitals};
 use past_dates::{PastDates, Today};
 pub use peers::{PeerNews, Peers};
@@ -141,6 +141,10 @@ impl Env {
         time: Option<ClusterTime>,
         leapt_to: Option<ClusterTime>,
     ) -> bool {
+        // The others may have worked on without it, at an earlier time. No time of theirs then shows that it stood still.
+        if self.peers.is_silent_for(from, LONGEST_PAUSE) && self.peers.misses_half_for(LONGEST_PAUSE) {
+            self.clock.note_absence();
+        }
         if !self.clock.disputes(time) {
             self.clock.hear_answer(time, leapt_to);
         } else if let Some(time) = time.filter(|_| self.peers.is_recent(id)) {

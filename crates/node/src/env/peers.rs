@@ -220,6 +220,12 @@ impl Peers {
         self.is_silent_for(node, time) && self.all.get(&node).is_some_and(is_sought)
     }
 
+    /// Whether at least half of the nodes that it pings, itself counted, have been silent for that long.
+    pub fn misses_half_for(&self, time: Duration) -> bool {
+        let pinged = self.all.iter().filter(|(_, peer)| self.tick < peer.watched_until);
+        2 * pinged.clone().filter(|&(&node, _)| self.is_silent_for(node, time)).count() > pinged.count()
+    }
+
     /// Whether it has been silent or stalled for that long.
     pub fn is_absent_for(&self, node: NodeId, time: Duration) -> bool {
         self.absent_ticks(node) > time.div_duration_f64(TICK) as u64

@@ -2,7 +2,7 @@
 
 use crate::{members, tell, time_to_write, version};
 use oncekv_node::RequestId;
-use oncekv_sim::{Cluster, Shape, ms, secs};
+use oncekv_sim::{Cluster, Cut, Shape, ms, secs};
 use oncekv_types::{Error, Request, Version, Write};
 use oncekv_wire::Message;
 use std::{cell::Cell, time::Duration};
@@ -115,7 +115,7 @@ impl Frozen {
         // Some are read as it thaws, and some a little later.
         let waiting = Vec::from_iter((0..8).map(|_| cluster.submit(node, put.clone())));
         stopped.iter().for_each(|&other| cluster.start(other));
-        let via = (node + 1) % 3;
+        let via = stopped.first().copied().unwrap_or((node + 1) % 3);
         time_to_write(cluster, via, "other");
         version(cluster.call(via, put));
         let later = version(cluster.put(via, "k", 200));
@@ -135,19 +135,21 @@ impl Frozen {
     }
 }
 
-/// An open bug: see `journal/bugs/short-freeze.md`.
 #[test]
-#[should_panic(expected = "it has applied late")]
 fn a_write_that_waits_through_a_short_freeze_is_refused() {
+    [11, 12, 13, 14].map(secs).into_iter().for_each(overwrite_during_a_freeze_of);
+}
+
+fn overwrite_during_a_freeze_of(time: Duration) {
     tell(Shape::default(), |cluster| {
         version(cluster.put(0, "k", 100));
         let [leader, _, node] = members(cluster, "k");
         // No ping may wait for it, to give it the time.
         cluster.script.censor = Some(Box::new(move |_, to, _| to == node));
-        cluster.pause(node, secs(13), true);
-        let (thaws_at, put) = (cluster.now + secs(13), Request::Write(cluster.write("k", Some(100))));
+        cluster.pause(node, time, true);
+        let (thaws_at, put) = (cluster.now + time, Request::Write(cluster.write("k", Some(100))));
         let waiting = Vec::from_iter((0..8).map(|_| cluster.submit(node, put.clone())));
-        cluster.sleep(secs(12));
+        cluster.sleep(time - secs(1));
         let frozen = Frozen { node, thaws_at, waiting, later: version(cluster.put(leader, "k", 200)) };
         frozen.thaw(cluster);
         frozen.assert_expired(cluster);
@@ -240,9 +242,7 @@ fn so_it_does_if_all_others_start_with_slow_clocks_once_it_is_frozen() {
     });
 }
 
-/// An open bug: see `journal/bugs/frozen-ahead-of-the-others.md`.
 #[test]
-#[should_panic(expected = "it has applied late")]
 fn even_if_they_restart_again_as_it_thaws() {
     tell(short_receipts(), |cluster| {
         let frozen = freeze_ahead_of_the_others(cluster);
@@ -251,6 +251,41 @@ fn even_if_they_restart_again_as_it_thaws() {
         [0, 1].into_iter().for_each(|node| cluster.start(node));
         frozen.assert_expired(cluster);
     });
+}
+
+/// The key's members are down for minutes, and start with slow clocks once all other machines are frozen. They restart
+/// again at the thaw.
+fn freeze_those_without_a_replica(nodes: usize) {
+    tell(Shape { nodes, ..short_receipts() }, |cluster| {
+        cluster.script.orders = Some(Vec::new());
+        cluster.wait_until_healthy();
+        let members = members(cluster, "k");
+        let outsiders = Vec::from_iter(cluster.nodes().filter(|node| !members.contains(node)));
+        members.into_iter().for_each(|node| cluster.kill(node));
+        cluster.sleep(secs(120));
+        members.into_iter().for_each(|node| cluster.machines[node].wall_skew_ms = -110_000);
+        for &also_frozen in &outsiders[1..] {
+            cluster.pause(also_frozen, secs(80), true);
+            members.into_iter().for_each(|node| cluster.set_cut(node, also_frozen, Some(Cut::Drop)));
+        }
+        let frozen = Frozen::begin(cluster, outsiders[0], &members);
+        members.into_iter().for_each(|node| cluster.kill(node));
+        frozen.thaw(cluster);
+        cluster.heal_network();
+        members.into_iter().for_each(|node| cluster.start(node));
+        frozen.assert_expired(cluster);
+        cluster.script.orders = None;
+    });
+}
+
+#[test]
+fn a_write_expires_in_a_machine_that_froze_ahead_of_the_others_and_shares_no_range_with_them() {
+    freeze_those_without_a_replica(4);
+}
+
+#[test]
+fn a_write_expires_in_one_of_two_machines_that_froze_together_ahead_of_the_others() {
+    freeze_those_without_a_replica(5);
 }
 
 /// It never falls behind the others, so it doesn't leap.
