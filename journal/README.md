@@ -73,6 +73,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Memory for peers](memory-for-peers.md) | What a request makes other nodes keep is counted too; idle connections give way |
 | [S3](s3-on-s3s.md) | How much to leave to the `s3s` crate |
 | [Access keys](access-keys.md) | One table, copied to every node under a lease |
+| [Verdicts](verdicts.md) | A node asks the members what became of a write whose leader died or stalled |
 | [Silent nodes](silent-nodes.md) | The Rust client gives up on a node after about a second |
 | [Backups](backups.md) | Backups in parts, and since an earlier one |
 | [Backups' limits](backup-limits.md) | What a restore refuses, and what a backup must carry |

@@ -37,6 +37,8 @@ pub struct Settings {
     pub changed_keys_bytes: u64,
     /// Writes are refused while this much waits to be proposed.
     pub waiting_bytes: u64,
+    /// Of how many of the latest entries it can tell other nodes how they ended.
+    pub remembered_fates: usize,
     /// The values in one message, unless a single one is larger.
     pub message_bytes: u64,
     /// The keys in one step of catch-up, or of any other walk that sends them.
@@ -111,10 +113,10 @@ impl Settings {
             retained_log_bytes: (capacity_bytes / 512).clamp(4 * MIB, 64 * MIB),
             changed_keys_bytes: (capacity_bytes / 256).clamp(8 * MIB, 128 * MIB),
             waiting_bytes: 128 * MIB,
+            remembered_fates: 50_000,
             message_bytes: MIB,
             step_keys: 1000,
-            // Five minutes, and as long as a repeat can take unnoticed: 10 s in a socket, 10 s in a front end and 15 s after.
-            receipt_life: Duration::from_secs(335),
+            receipt_life: oncekv_types::timeouts::RECEIPT_LASTS,
             scan_life: Duration::from_secs(62),
         }
     }

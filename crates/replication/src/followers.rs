@@ -24,6 +24,8 @@ struct Follower {
     /// The tick of the last heartbeat, and whether the next should come at once.
     heartbeat_at: u64,
     urgent: bool,
+    /// The index at which a probe has ended since the last heartbeat.
+    resumed_at: Option<LogIndex>,
     matched_at_reply: LogIndex,
     /// The commit index at the last two heartbeats. A follower that has the older of them keeps up.
     commits: [LogIndex; 2],
@@ -116,6 +118,7 @@ impl Followers {
         if let Some(matched) = raft.matched_by(to) {
             follower.lag.on_heartbeat(matched, commit.index, now);
         }
+        follower.resumed_at = None;
         (follower.heartbeat_at, follower.urgent, follower.commits) = (now, false, [follower.commits[1], commit.index]);
         raft.say(to, Body::Heartbeat { commit, trimmed: raft.trimmed() });
     }
@@ -180,7 +183,10 @@ impl Followers {
         let follower = self.get_mut(raft, from);
         follower.held_ack = follower.held_ack.max(index);
         raft.step(from, raft.term(), Body::Appended { index: index.min(raft.persisted()), rejected: None });
-        raft.end_probe(from);
+        // A follower that refuses the next entry would otherwise be sent it again at each round trip.
+        if raft.is_probing(from) && follower.resumed_at.replace(index) != Some(index) {
+            raft.end_probe(from);
+        }
     }
 
     /// The leader's own disk has more entries now.

@@ -171,7 +171,8 @@ impl Cluster {
             machine if is_empty => machine.is_up() || !machine.forgotten,
             machine => machine.is_up() && !self.is_cut(node, other),
         });
-        let known = found.map(|other| self.machines[other].settings.info.clone()).collect();
+        let known = Vec::from_iter(found.map(|other| self.machines[other].settings.info.clone()));
+        let has_found_none = known.is_empty();
         let genesis = is_empty.then(|| self.genesis.clone());
         let Some(formats) = self.formats_at_start(node) else { return };
         let machine = &mut self.machines[node];
@@ -194,8 +195,28 @@ impl Cluster {
                 let first_tick = self.now + self.dice.spread(ms(1)..ms(100));
                 self.plan(first_tick, Happening::Tick(Life { node, boot }));
                 self.wake(Life { node, boot });
+                if has_found_none && stranger.is_none() {
+                    self.seek_member(Life { node, boot });
+                }
             }
         }
+    }
+
+    /// The host goes on asking the addresses in its settings until a member answers.
+    fn seek_member(&mut self, life: Life) {
+        self.after(secs(1), move |cluster| {
+            let node = life.node;
+            let answers = |&other: &usize| {
+                let machine = &cluster.machines[other];
+                let is_cut = cluster.is_cut(node, other) || cluster.is_cut(other, node);
+                machine.id != cluster.id(node) && machine.is_up() && !machine.displaced && !is_cut
+            };
+            match cluster.nodes().find(answers) {
+                Some(member) => cluster.tell(life, Event::Met(cluster.machines[member].settings.info.clone())),
+                None if cluster.life(node) == Some(life) => cluster.seek_member(life),
+                None => {}
+            }
+        });
     }
 
     /// Does what the host and its supervisor would.

@@ -112,6 +112,7 @@ impl Shape {
         settings.repair_after = secs(dice.pick(&[2, 4, 10]));
         settings.retained_log_bytes = dice.pick(&[1, 8, 256]) * KIB;
         settings.changed_keys_bytes = dice.pick(&[1, 64, 64]) * KIB;
+        settings.remembered_fates = dice.pick(&[3, 1000, 1000]);
         settings.step_keys = dice.pick(&[2, 5, 100]);
         settings.receipt_life = dice.pick(&[secs(3), settings.receipt_life, settings.receipt_life]);
         settings.scan_life = secs(dice.pick(&[3, 60]));

@@ -31,25 +31,6 @@ fn three_hundred_seeds_pass_and_reach_every_mechanism() {
     }
 }
 
-/// Open bugs: see `journal/bugs/last-failing-seeds.md`. Any change to the node may hide them, so trace them first.
-#[test]
-#[should_panic(expected = "not recovered")]
-fn seed_52547_passes() {
-    run(52_547).unwrap();
-}
-
-#[test]
-#[should_panic(expected = "no service")]
-fn seed_55619_passes() {
-    run(55_619).unwrap();
-}
-
-#[test]
-#[should_panic(expected = "not healthy")]
-fn seed_91505_passes() {
-    run(91_505).unwrap();
-}
-
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 1000..1010 {

@@ -160,6 +160,39 @@ pub enum Op {
         #[cbor(n(1), with = "format::bytes")]
         from: Bytes,
     },
+    /// `Verdict`. Format 5.
+    #[n(70)]
+    Fate(#[n(0)] Sought),
+}
+
+/// An attempt at a write, whose leader has not said how it ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct Sought {
+    #[n(0)]
+    pub range: RangeId,
+    #[n(1)]
+    pub term: Term,
+    #[n(2)]
+    pub version: Version,
+    /// An entry that had been applied before the attempt was made.
+    #[n(3)]
+    pub after: Option<LogIndex>,
+}
+
+/// What one node knows of an attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+#[cbor(flat)]
+pub enum Verdict {
+    #[n(0)]
+    Written(#[n(0)] Outcome),
+    /// It did nothing, and never will.
+    #[n(1)]
+    Void,
+    /// Its term has not ended there, so ask again.
+    #[n(2)]
+    Open,
+    #[n(3)]
+    Unknown,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode, CborLen)]
@@ -240,6 +273,8 @@ pub enum Reply {
     Routes(#[n(0)] Vec<Route>),
     #[n(10)]
     Report(#[n(0)] Box<Report>),
+    #[n(70)]
+    Verdict(#[n(0)] Verdict),
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode, CborLen)]

@@ -141,10 +141,9 @@ async fn await_stuck(cx: &Cx, range: RangeId) -> Served<()> {
     let survivor = cx.with(|replicas, env| {
         // A leader may have survived without its majority.
         let replica = replicas.get(range)?;
-        Some((
-            replica.shape(),
-            replica.group().has_able_leader(&env.peers) && replica.stuck_for(env.now.moment) < STUCK_AFTER,
-        ))
+        let is_led = replica.group().has_able_leader(&env.peers) && replica.stuck_for(env.now.moment) < STUCK_AFTER;
+        // An idle log never looks stuck.
+        Some((replica.shape(), is_led && replica.range().has_quorum(|node| env.peers.is_up(node))))
     });
     match survivor {
         Some((_, true)) => Err(Error::Unavailable.into()),

@@ -16,10 +16,13 @@ pub(super) fn apply_committed(replicas: &mut Replicas, env: &mut Env, range: Ran
     let custody = replicas.custody;
     loop {
         let replica = replicas.at(range);
-        let term_before = replica.group.applied().term;
+        let before = replica.group.applied();
         let Some((position, command)) = replica.group.take_committed() else { return Ok(()) };
         replica.note_applied();
-        if position.term > term_before {
+        // On an index that has lost rows, an entry may end otherwise than on the other replicas.
+        let is_sure = env.store.loss().is_empty();
+        replica.watchers.seen_after = replica.watchers.seen_after.or(Some(before)).filter(|_| is_sure);
+        if position.term > before.term {
             replica.watchers.void_before(position.term);
         }
         let place = env.store.writable(custody).take_entry(range, position.index);
@@ -30,8 +33,11 @@ pub(super) fn apply_committed(replicas: &mut Replicas, env: &mut Env, range: Ran
             replica.recent.note(position.index, proposal.as_ref().map(|proposal| proposal.id));
         }
         let Some(proposal) = proposal else { continue };
-        let watcher = replica.watchers.take(proposal.id);
+        let (id, watcher) = (proposal.id, replica.watchers.take(proposal.id));
         let fate = apply(replicas, env, range, position, proposal, place)?;
+        if is_sure {
+            replicas.fates.note(id, &fate, env.settings.remembered_fates);
+        }
         if let Some(watcher) = watcher {
             watcher.send(fate).ok();
         }

@@ -13,6 +13,7 @@ mod count;
 mod decide;
 mod decoded;
 pub mod disowned;
+pub mod fates;
 pub mod force;
 mod gaps;
 mod guesses;

@@ -48,6 +48,8 @@ pub(super) fn steer(replicas: &mut Replicas, env: &mut Env, range: RangeId) {
     let step = match replica.merge() {
         _ if env.peers.own().stopping => Some(Step::HandOver),
         _ if !replica.may_steer(now) => None,
+        // The same command would pile up behind the one that doesn't commit.
+        Merge::Absorbing(_) if replica.is_stuck(now) => None,
         Merge::Absorbing(right) => merge::next_command(replicas, env, generation, right).map(Step::Propose),
         Merge::None => replica.group.next_step(peers, is_absent, is_gone),
         Merge::Frozen(_) => None,

@@ -2,7 +2,7 @@
 
 use futures_channel::oneshot::{self, Receiver, Sender};
 use oncekv_replication::WriteCommand;
-use oncekv_types::{Error, Moment, Outcome, Term, Unique};
+use oncekv_types::{Error, Moment, Outcome, Position, Term, Unique};
 use rustc_hash::FxHashMap;
 
 /// How a proposal ended. If its watcher is dropped instead, that is unknown.
@@ -30,7 +30,11 @@ struct Watcher {
 }
 
 #[derive(Default)]
-pub struct Watchers(FxHashMap<Unique, Watcher>);
+pub struct Watchers {
+    all: FxHashMap<Unique, Watcher>,
+    /// The fate of each applied entry after this one has gone to [`Fates`](super::fates::Fates).
+    pub seen_after: Option<Position>,
+}
 
 impl Watchers {
     /// Tells the fate of a proposal that is made in `term`, if at all, and after this call.
@@ -41,25 +45,25 @@ impl Watchers {
     }
 
     pub fn add(&mut self, id: Unique, term: Term, deadline: Moment, fate: Sender<Fate>) {
-        self.0.insert(id, Watcher { term, deadline, fate });
+        self.all.insert(id, Watcher { term, deadline, fate });
     }
 
     pub fn take(&mut self, id: Unique) -> Option<Sender<Fate>> {
-        if self.0.is_empty() {
+        if self.all.is_empty() {
             return None;
         }
-        self.0.remove(&id).map(|watcher| watcher.fate)
+        self.all.remove(&id).map(|watcher| watcher.fate)
     }
 
     /// An entry of this term is being applied, so none of an earlier term can follow.
     pub fn void_before(&mut self, term: Term) {
-        for (_, watcher) in self.0.extract_if(|_, watcher| watcher.term < term) {
+        for (_, watcher) in self.all.extract_if(|_, watcher| watcher.term < term) {
             watcher.fate.send(Fate::Void).ok();
         }
     }
 
     pub fn expire(&mut self, now: Moment) {
-        self.0.retain(|_, watcher| now < watcher.deadline);
+        self.all.retain(|_, watcher| now < watcher.deadline);
     }
 }
 

@@ -9,7 +9,7 @@ use crate::{
     purge::{self, Purges},
     reads,
     recovery::{self, CatchUp, Forcing, Snapshots, ValueRepair},
-    replicas::steer,
+    replicas::{fates, steer},
     routing::{Router, Who, response},
     scans::{self, PartRead, Parts, Scans},
     shipping::{Feeds, Inbox},
@@ -136,6 +136,7 @@ impl Services {
                 let outcome = self.leader.lead(Attempt { range, term, version, write, waited_ms, expiry }).await?;
                 Ok(Reply::Client(Response::Written(outcome)))
             }
+            Op::Fate(sought) => Ok(Reply::Verdict(self.cx.with(|replicas, _| fates::verdict(replicas, sought)))),
             Op::LaterRoutes(ranges) => Ok(recovery::later_routes(&self.cx, &ranges).await),
             Op::Locate(key) => Err(self.cx.elsewhere(&key)),
             Op::ReadState(range) => {

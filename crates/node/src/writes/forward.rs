@@ -4,6 +4,7 @@ use super::{
     admission::WAIT_AT_MOST,
     flight::Flight,
     lead::{Attempt, Leader},
+    verdicts,
 };
 use crate::{
     cx::Cx,
@@ -13,9 +14,14 @@ use crate::{
     shipping::Inbox,
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared},
 };
+use futures_util::{
+    FutureExt, TryFutureExt,
+    future::{Either, select},
+};
+use oncekv_replication::Surroundings;
 use oncekv_types::{Change, Condition, Error, Key, Limit, Moment, NodeId, Outcome, Request, Response, Write};
-use oncekv_wire::{Op, Refusal};
-use std::{collections::BTreeMap, sync::Arc};
+use oncekv_wire::{Op, Refusal, Sought};
+use std::{collections::BTreeMap, pin::pin, sync::Arc};
 
 /// How many messages' worth of puts may be on their way to one leader, however little it has answered. Behind a slow
 /// link they would take seconds, so there it is as few as one.
@@ -42,18 +48,18 @@ impl Forwarder {
     }
 
     /// For a write of the node's own.
-    pub async fn write(&self, write: Write) -> Served<Outcome> {
+    pub async fn write(self: &Arc<Self>, write: Write) -> Served<Outcome> {
         self.write_taken(write, self.cx.env(|env| env.clock.take(env.clock.back_at()))).await
     }
 
-    pub async fn flush(&self, key: Key) -> Served<Response> {
+    pub async fn flush(self: &Arc<Self>, key: Key) -> Served<Response> {
         let condition = Condition::never();
         self.write(Write { key, change: Change::Delete, condition, idempotency_key: None, permit: None }).await?;
         Ok(Response::Done)
     }
 
-    pub async fn write_taken(&self, write: Write, taken: Taken) -> Served<Outcome> {
-        let (own_id, began) = self.cx.env(|env| (env.id, env.now.moment));
+    pub async fn write_taken(self: &Arc<Self>, write: Write, taken: Taken) -> Served<Outcome> {
+        let began = self.cx.now();
         let mut find_by = began + FIND_WITHIN;
         let mut refused_by = None;
         loop {
@@ -80,10 +86,7 @@ impl Forwarder {
             let waited = self.cx.now() - began;
             let waited_ms = waited.as_millis() as u32;
             let attempt = Attempt { range, term, version, write: write.clone(), waited_ms, expiry: Some(expiry) };
-            let result = match leader == own_id {
-                true => self.leader.lead(attempt).await,
-                false => Box::pin(self.forward(leader, attempt, began + ANSWER_WITHIN)).await,
-            };
+            let result = self.settle(lead, attempt, began + ANSWER_WITHIN).await;
             match result {
                 Err(Fail::Refused(Refusal::Elsewhere(_))) => {
                     refused_by = Some(lead);
@@ -125,6 +128,36 @@ impl Forwarder {
             flight.is_full(flight.prompt_bytes().map_or(least_bytes, |bytes| bytes.max(message_bytes).min(least_bytes)))
         };
         self.flights.with(|flights| flights.get(&leader).is_some_and(is_full))
+    }
+
+    /// Takes the leader's word on the attempt, or else another member's. It fails with `Elsewhere` only if the attempt
+    /// will never apply.
+    async fn settle(self: &Arc<Self>, lead: Lead, attempt: Attempt, deadline: Moment) -> Served<Outcome> {
+        let (range, term, version, key) = (attempt.range, attempt.term, attempt.version, attempt.write.key.clone());
+        let (is_own, after) = self.cx.with(|replicas, env| {
+            (lead.node == env.id, replicas.get(range).map(|replica| replica.group().applied().index))
+        });
+        let this = self.clone();
+        let answer = match is_own {
+            true => async move { this.leader.lead(attempt).await }.boxed(),
+            false => async move { this.forward(lead.node, attempt, deadline).await }.boxed(),
+        };
+        let ask = || Box::pin(verdicts::ask_members(&self.cx, &key, Sought { range, term, version, after }, deadline));
+        let verdict = async {
+            verdicts::await_trouble(&self.cx, &key, lead).await;
+            ask().await
+        };
+        let is_able = || self.cx.env(|env| env.peers.is_able(lead.node));
+        match select(answer, pin!(verdict)).await {
+            Either::Left((Err(Fail::Refused(Refusal::Failed(Error::OutcomeUnknown))), _)) => ask().await,
+            Either::Left((settled, _)) => settled,
+            Either::Right((Err(Fail::Refused(Refusal::Failed(_))), answer)) if is_able() => answer.await,
+            Either::Right((verdict, answer)) => {
+                // It has books to close.
+                self.cx.spawn(answer.map_ok(drop));
+                verdict
+            }
+        }
     }
 
     /// It fails with `Elsewhere` only if the attempt will never apply.

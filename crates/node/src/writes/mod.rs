@@ -17,6 +17,7 @@ mod preconditions;
 mod repeats;
 pub mod spans;
 mod turns;
+mod verdicts;
 
 pub use forward::Forwarder;
 pub use lead::{Attempt, Leader};

@@ -44,7 +44,7 @@ impl Consensus {
         self.raft.prs().get(replica.0).filter(|_| self.is_leader()).map(|progress| LogIndex(progress.matched))
     }
 
-    pub(super) fn is_probing(&self, replica: ReplicaId) -> bool {
+    pub fn is_probing(&self, replica: ReplicaId) -> bool {
         self.raft.prs().get(replica.0).is_some_and(|progress| progress.state == ProgressState::Probe)
     }
 

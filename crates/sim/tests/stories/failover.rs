@@ -190,3 +190,48 @@ fn puts_that_are_forwarded_over_a_slow_link_soon_stop_queueing_on_it() {
         assert!(slowest < secs(5), "an answer took {slowest:?}");
     });
 }
+
+/// Returns the key's members, the leader first, and a node that is none of them. Nothing moves afterwards.
+fn members_and_outsider(cluster: &mut Cluster) -> ([usize; 3], usize) {
+    cluster.script.orders = Some(Vec::new());
+    cluster.wait_until_healthy();
+    let members = members(cluster, "k");
+    let outsider = cluster.nodes().find(|node| !members.contains(node)).unwrap();
+    version(cluster.put(outsider, "k", 2000));
+    (members, outsider)
+}
+
+/// Sends a put every 5 ms, before and after the fault, through the node that `via` picks from the leader and an outsider.
+fn every_put_succeeds_through(via: fn(usize, usize) -> usize, fault: fn(&mut Cluster, usize)) {
+    tell(Shape { nodes: 4, ..Shape::default() }, |cluster| {
+        let ([leader, ..], outsider) = members_and_outsider(cluster);
+        let (began, mut sent) = (cluster.now, Vec::new());
+        for number in 0..40 {
+            let write = cluster.write(&Load::key(number), Some(2000));
+            sent.push(cluster.submit(via(leader, outsider), Request::Write(write)));
+            cluster.sleep(if number == 20 { ms(1) } else { ms(5) });
+            if number == 20 {
+                fault(cluster, leader);
+            }
+        }
+        sent.into_iter().for_each(|id| _ = version(cluster.wait(id)));
+        assert!(cluster.now - began < secs(4), "they took {:?}", cluster.now - began);
+        cluster.script.orders = None;
+    });
+}
+
+fn stall(cluster: &mut Cluster, node: usize) {
+    cluster.machines[node].stalled_until = cluster.now + secs(20);
+}
+
+#[test]
+fn no_put_through_a_node_without_a_replica_fails_when_the_leader_dies_or_stalls() {
+    for fault in [Cluster::kill, Cluster::cut_power, stall] {
+        every_put_succeeds_through(|_, outsider| outsider, fault);
+    }
+}
+
+#[test]
+fn no_put_through_the_leader_fails_when_its_disk_stalls() {
+    every_put_succeeds_through(|leader, _| leader, stall);
+}

@@ -184,3 +184,20 @@ fn an_entry_that_only_an_incomplete_replica_has_is_handed_to_one_that_can_lead()
         version(cluster.get(other, "k"));
     });
 }
+
+/// It has forgotten its peers' addresses, and they don't know its new one.
+#[test]
+fn a_successor_that_loses_its_index_behind_a_cut_finds_its_peers_once_that_heals() {
+    tell(Shape::default(), |cluster| {
+        fill(cluster, 0, 0..8, 9000);
+        let successor = cluster.displace(0);
+        cluster.isolate(successor, Cut::Drop);
+        cluster.start(successor);
+        cluster.sleep(secs(6));
+        cluster.kill(0);
+        ruin(cluster, successor, LostSpan::all());
+        cluster.sleep(secs(12));
+        cluster.heal_network();
+        cluster.wait_until_healthy();
+    });
+}

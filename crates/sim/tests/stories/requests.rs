@@ -215,6 +215,8 @@ fn a_leader_refuses_a_permit_that_it_knows_to_be_void_and_owns_up_to_those_that_
 #[test]
 fn a_write_whose_time_ran_out_on_a_busy_leader_that_handed_over_is_not_told_that_nobody_leads() {
     let mut shape = Shape::default();
+    // In format 5 the members would call the attempt void at once, in time for another.
+    shape.settings.release.newest_format = oncekv_types::Format::FOURTH;
     shape.settings.storage.cache_bytes = 0;
     tell(shape, |cluster| {
         cluster.script.orders = Some(Vec::new());

@@ -652,3 +652,60 @@ fn no_split_is_proposed_while_a_member_reboots_beside_a_stalled_disk() {
         assert!(time_to_write(cluster, leader, HIGH) < secs(4));
     });
 }
+
+#[test]
+fn a_follower_that_cannot_take_a_merge_is_not_sent_it_at_each_round_trip() {
+    // What follows the merge takes a second message, which the follower rejects.
+    let mut shape = Shape::default();
+    shape.settings.message_bytes = 1;
+    tell(shape, |cluster| {
+        let (merge, upper) = split(cluster);
+        let ([leader, one, other], [upper_leader, ..]) = (members(cluster, LOW), members(cluster, HIGH));
+        let (lacking, absent) = if one == upper_leader { (other, one) } else { (one, other) };
+        let absorbs = |command: &Command| matches!(command, Command::Absorb { .. });
+        let sends = Rc::new(Cell::new(0));
+        let counted = sends.clone();
+        cluster.script.censor = Some(Box::new(move |from, to, message| {
+            counted.set(counted.get() + u32::from(to == lacking && carries(message, absorbs)));
+            ([from, to].contains(&lacking) && concerns(message, upper)) || (to == absent && carries(message, absorbs))
+        }));
+        order(cluster, merge, |_| sends.get() > 0);
+        cluster.isolate(absent, Cut::Drop);
+        assert!(cluster.put(leader, LOW, 3000).is_err());
+        sends.set(0);
+        cluster.sleep(secs(2));
+        assert!(sends.get() < 50, "it was sent {} times in two seconds", sends.get());
+    });
+}
+
+/// A frozen range takes no entry, so its log never looks stuck, and the suspended member never gets its vote back.
+#[test]
+fn a_frozen_range_can_be_recovered_on_a_member_whose_leader_has_no_majority() {
+    let mut shape = Shape::default();
+    shape.settings.suspend_after = secs(3);
+    tell(shape, |cluster| {
+        split(cluster);
+        let [coordinator, ..] = members_of(cluster, &Key::default());
+        let suspended = members(cluster, HIGH)[1..].iter().copied().find(|&node| node != coordinator).unwrap();
+        cluster.isolate(suspended, Cut::Drop);
+        cluster.sleep(secs(8));
+        let (lower, right) = (range_of(cluster, LOW), range_of(cluster, HIGH));
+        let leader = route(cluster, &right.span.start).leader.unwrap();
+        let leader = cluster.number(leader);
+        let lost = cluster.nodes().find(|node| ![leader, suspended].contains(node)).unwrap();
+        let absorbs = |command: &Command| matches!(command, Command::Absorb { .. });
+        let sent = censor_and_watch(cluster, absorbs, move |_, _, message| carries(message, absorbs));
+        let merge = Order::Merge { range: lower.id, generation: lower.generation, right: right.clone() };
+        order(cluster, merge, |_| sent.get());
+        cluster.destroy(lost);
+        cluster.script = Script::default();
+        cluster.heal_network();
+        cluster.sleep(secs(10));
+
+        let survivors = Some(vec![cluster.id(leader), cluster.id(suspended)]);
+        let force = Request::ForceRange { node: cluster.id(suspended), range: right, survivors };
+        assert!(cluster.call(suspended, force).is_ok(), "it takes the range to be serving");
+        cluster.join();
+        cluster.recover_and_accept();
+    });
+}

@@ -111,6 +111,7 @@ fn calls() {
         Op::Describe,
         Op::ListRemains(span()),
         Op::ListRemainingReceipts { span: span(), from: "from".into() },
+        Op::Fate(Sought { range, term: Term(4), version: id, after: Some(LogIndex(5)) }),
     ]);
     insta::assert_snapshot!(golden);
 }
@@ -164,6 +165,7 @@ fn replies() {
         Reply::Update(update()),
         Reply::Routes(vec![route()]),
         Reply::Report(report()),
+        Reply::Verdict(Verdict::Void),
     ]);
     golden.variants([Merge::None, Merge::Absorbing(descriptor()), Merge::Frozen(POSITION)]);
     golden.variants([Refusal::Elsewhere(Some(route().into())), Refusal::Failed(Error::NoSpace)]);
@@ -263,4 +265,10 @@ fn digests_and_the_time_of_day() {
     golden.record(oncekv_types::Guard { key: key(), fingerprint: FINGERPRINT, digest });
     golden.record(Vitals { unix_ms: Some(5), ..Vitals::default() });
     insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn verdicts() {
+    let verdicts = [Verdict::Written(Outcome::Deleted), Verdict::Void, Verdict::Open, Verdict::Unknown];
+    insta::assert_snapshot!(Golden::default().variants(verdicts).to_string());
 }
