@@ -1,20 +1,16 @@
 //! Keeps a client with one cluster: the first that answers it, at one of its endpoints.
 //!
 //! An address may lead elsewhere, as through a tunnel, or once it has been reused. So each request names the cluster,
-//! and a node of another refuses it. Nodes of release 0.3 ignore that name, so a node that is not known to check it is
-//! asked for its own first. Those of release 0.2 tell none, and are taken on trust.
+//! and a node of another refuses it. Any other server would ignore that name, so an address is first asked something
+//! harmless, and must answer with the cluster's id.
 
 use crate::{Client, Error, routes::Url, setback::Setback, transport::Transport};
 use http::{HeaderMap, HeaderValue};
 use oncekv_api::{CLUSTER, RouteHints};
-use std::time::Duration;
-use tokio::time::Instant;
 
 /// The routes of no keys, since only the cluster's id is wanted.
 pub(crate) const ASK: &str = "/v1/routes?start=0&end=0";
-/// Too short for an address to change hands.
-const TOLD_FOR: Duration = Duration::from_secs(1);
-const FOREIGN: &str = "the node there belongs to another cluster";
+const FOREIGN: &str = "what answers there belongs to another cluster, or to none";
 
 /// What we know of the node at an address.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -23,8 +19,6 @@ pub(crate) enum Membership {
     Unknown,
     /// It is ours, and refuses what is meant for another cluster.
     Checks,
-    /// It was ours then.
-    Told(Instant),
     Foreign,
 }
 
@@ -43,13 +37,13 @@ impl Client {
 
 impl Transport {
     /// The first id to be heard is ours.
-    pub fn is_ours(&self, id: &[u8]) -> bool {
+    fn is_ours(&self, id: &[u8]) -> bool {
         HeaderValue::from_bytes(id).is_ok_and(|id| *self.cluster.get_or_init(|| id.clone()) == id)
     }
 
     /// Takes in routes, unless they are another cluster's.
     pub fn learn(&self, hints: RouteHints) -> bool {
-        let are_ours = hints.cluster.as_ref().is_none_or(|id| self.is_ours(id.as_bytes()));
+        let are_ours = hints.cluster.as_ref().zip(self.cluster.get()).is_none_or(|(id, own)| own == id);
         if are_ours {
             self.routes().learn(hints);
         }
@@ -70,12 +64,11 @@ impl Transport {
         if is_ours == Some(false) { Err(FOREIGN.into()) } else { Ok(()) }
     }
 
-    /// Succeeds if the node is ours, which it may have to ask. Says whether the node checks for itself.
+    /// Succeeds if the node is ours, which it may have to ask. False while this client has yet to hear of any cluster.
     pub async fn vet(&self, url: &Url) -> Result<bool, Setback> {
         let membership = *self.routes().membership(url);
         match membership {
             Membership::Checks => return Ok(true),
-            Membership::Told(at) if at.elapsed() < TOLD_FOR => return Ok(false),
             _ if self.cluster.get().is_none() => return Ok(false),
             _ => {}
         }
@@ -84,14 +77,13 @@ impl Transport {
             return Ok(true);
         }
         let is_endpoint = self.routes().is_endpoint(url);
-        let answer = answer.map_err(|setback| match setback {
+        answer.map_err(|setback| match setback {
             Setback::InDoubt(why) => Setback::Unreachable(why),
             // Another cluster would refuse our token too.
             Setback::Final(error) if !is_endpoint => Setback::Unreachable(error.to_string()),
             setback => setback,
         })?;
-        let is_ours = serde_json::from_slice(answer.body()).is_ok_and(|hints| self.learn(hints));
-        *self.routes().membership(url) = if is_ours { Membership::Told(Instant::now()) } else { Membership::Foreign };
-        if is_ours { Ok(false) } else { Err(Setback::Unreachable(FOREIGN.into())) }
+        *self.routes().membership(url) = Membership::Foreign;
+        Err(Setback::Unreachable(FOREIGN.into()))
     }
 }

@@ -164,7 +164,7 @@ impl Write<String> {
     }
 
     /// Like [`Write::restoring`], for a value with [`Record::parts`]. The bytes must begin with that many sizes, in 8
-    /// big-endian bytes each. Nodes of release 0.2 refuse it.
+    /// big-endian bytes each.
     pub fn restoring_parts(self, count: usize) -> Self {
         self.header(HeaderName::from_static(RESTORE), &format!("{RESTORE_PARTS}{count}"))
     }

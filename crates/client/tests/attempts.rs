@@ -34,7 +34,7 @@ async fn socket() -> (TcpListener, String) {
     (listener, url)
 }
 
-/// A node of release 0.3, which tells its cluster only with its routes. `answer` gets all requests but those and probes.
+/// A server that names no cluster. `answer` gets all requests but those for routes, and probes.
 fn serve<F>(
     listener: TcpListener,
     routes: serde_json::Value,
@@ -86,11 +86,16 @@ async fn skip(seconds: u64) {
 }
 
 #[tokio::test]
-async fn a_node_that_checks_no_cluster_is_asked_for_its_own() {
+async fn a_server_that_names_no_cluster_gets_no_write_though_a_route_leads_to_it() {
     let ((ours, our_url), (theirs, their_url)) = (socket().await, socket().await);
-    let routes = |id| json!({ "cluster": id, "routes": [{ "start": "", "leader": their_url, "replicas": [] }] });
-    serve(ours, routes("ours"), async |_| stored());
-    serve(theirs, routes("theirs"), async |_| failure(403, "it reached the other cluster"));
+    let routes = json!({ "cluster": "ours", "routes": [{ "start": "", "leader": their_url, "replicas": [] }] });
+    serve(theirs, routes.clone(), async |_| failure(403, "it reached the other server"));
+    gate().listen(ours, None, move |request| {
+        let mut reply =
+            if request.uri().path() == "/v1/routes" { Response::new(routes.to_string().into()) } else { stored() };
+        reply.headers_mut().insert("oncekv-cluster", "ours".try_into().unwrap());
+        std::future::ready(reply)
+    });
     let client = Client::builder(&our_url).build().unwrap();
     client.load_routes("").await.unwrap();
     assert_eq!(client.put("k", "").await.unwrap(), "v1");
@@ -156,7 +161,7 @@ async fn a_gateways_failure_promises_nothing() {
 #[tokio::test]
 async fn after_a_doubt_only_a_verdict_from_the_log_is_a_refusal() {
     let after_doubt = async |status, code| scripted(vec![failure(504, "outcome_unknown"), failure(status, code)]).await;
-    for (status, code) in [(404, "no route"), (409, "old_format"), (412, "a gateway's"), (302, "")] {
+    for (status, code) in [(404, "no route"), (409, "conflict"), (412, "a gateway's"), (302, "")] {
         let answer = after_doubt(status, code).await.append("k", b"more").await;
         assert!(matches!(answer, Err(Error::OutcomeUnknown(_))), "{answer:?}");
     }

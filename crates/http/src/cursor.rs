@@ -23,7 +23,6 @@ pub fn unseal(text: &str) -> Option<Vec<u8>> {
     (checksum(sealed) == u64::from_le_bytes(*sum)).then(|| sealed.to_vec())
 }
 
-/// Release 0.3.0 writes no cohort, and reads no further than the span.
 pub fn decode(text: &str) -> Option<(Cursor, Span, Cohort)> {
     let sealed = unseal(text)?;
     let fields = sealed.strip_prefix(&[FORMAT])?;

@@ -6,7 +6,7 @@ use super::{
     janitor::Chore,
     manifest::Label,
     pace::Pace,
-    parity::{Layout, Stripes},
+    parity::Layout,
     table::{ByMemory, Cache, Table},
     writer::TableWriter,
 };
@@ -22,7 +22,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU64, Ordering::Relaxed},
         mpsc::Sender,
     },
     thread,
@@ -33,8 +33,6 @@ pub struct TableFolder {
     pub files: Arc<dyn FileSystem>,
     pub path: PathBuf,
     pub pace: Pace,
-    /// Whether the format allows them in new tables.
-    pub has_wide_stripes: AtomicBool,
     writable: bool,
     cache: Arc<Cache>,
     next_number: AtomicU64,
@@ -58,7 +56,6 @@ impl TableFolder {
             files,
             path: path.into(),
             pace: Pace::default(),
-            has_wide_stripes: false.into(),
             writable,
             cache: Arc::new(Cache::with_weighter((cache_bytes >> 12) as usize, cache_bytes, ByMemory)),
             next_number: (last.unwrap_or(0) + 1).into(),
@@ -130,8 +127,7 @@ impl TableFolder {
             return Ok(None);
         }
         let number = self.next_number.fetch_add(1, Relaxed);
-        let stripes = if self.has_wide_stripes.load(Relaxed) { Stripes::Wide } else { Stripes::Narrow };
-        let (written, path, began) = (writer.finish(number, stripes), self.table_path(age, number), Instant::now());
+        let (written, path, began) = (writer.finish(number), self.table_path(age, number), Instant::now());
         let label = Label::new(age, written.layout, written.root, written.checksum);
         let table = self.store(&path, &written.bytes).and_then(|rested| {
             // Nothing depends on the new table yet, so no fault in it is damage to the index.
@@ -216,6 +212,7 @@ mod tests {
     use oncekv_storage::disk::Changes;
     use oncekv_system::files::{OpenFile, real};
     use std::ffi::OsString;
+    use std::sync::atomic::AtomicBool;
 
     /// The file's folder is deleted just after its second piece has been written. Removals fail while the flag is set.
     struct Meddled(Arc<dyn FileSystem>, AtomicBool);

@@ -37,7 +37,6 @@ use oncekv_system::{
     pool::Pool,
     threads,
 };
-use oncekv_types::Format;
 use parking_lot::{Condvar, Mutex};
 use snapshot::{Run, Snapshot};
 use stack::{Slot, Stack};
@@ -200,11 +199,6 @@ impl Index {
     /// Until a merge has got through a table, that takes room beside its merged part. So a small disk needs small ones.
     pub fn limit_tables(&self, table_bytes: u64) {
         self.shared.table_bytes.store((table_bytes as usize).clamp(LEAST_TABLE_BYTES, MOST_TABLE_BYTES), Relaxed);
-    }
-
-    /// Call with the cluster's active format, whenever that may have risen.
-    pub fn set_format(&self, active: Format) {
-        self.shared.folder.has_wide_stripes.store(active >= Format::FOURTH, Relaxed);
     }
 
     /// From now on, a merge that may free nothing with its next table stops unless that fits in `room_bytes`.

@@ -82,9 +82,12 @@ impl Stream {
     }
 
     /// The bytes of a table's file.
-    pub fn finish(mut self, table: u64, stripes: Stripes) -> (Layout, Vec<u8>) {
-        let layout =
-            Layout { table, data_pages: (self.pages.len() / PAGE_BYTES).next_multiple_of(PAGES_PER_BLOCK), stripes };
+    pub fn finish(mut self, table: u64) -> (Layout, Vec<u8>) {
+        let layout = Layout {
+            table,
+            data_pages: (self.pages.len() / PAGE_BYTES).next_multiple_of(PAGES_PER_BLOCK),
+            stripes: Stripes::Wide,
+        };
         layout.protect(&mut self.pages);
         (layout, self.pages)
     }

@@ -9,7 +9,7 @@
 use super::{
     block::{BlockWriter, Kind},
     filter::{self, KeyHash},
-    parity::{Layout, Stripes},
+    parity::Layout,
     records::{Handle, Stream},
 };
 use bytes::Bytes;
@@ -99,7 +99,7 @@ impl TableWriter {
         self.bound_bytes = 0;
     }
 
-    pub fn finish(mut self, table: u64, stripes: Stripes) -> Written {
+    pub fn finish(mut self, table: u64) -> Written {
         assert!(!self.is_empty(), "a table has an entry");
         self.end_block(self.last.clone());
         self.end_partition();
@@ -107,7 +107,7 @@ impl TableWriter {
         let partitions: Vec<_> = partitions.map(|(bound, record)| (bound, self.stream.append(&record))).collect();
         let summary = Summary { last: self.last.into(), checksum: self.stream.checksum(), ..self.summary };
         let root = self.stream.append(&directory(Kind::Root, &format::encode(&summary), &partitions));
-        let (layout, bytes) = self.stream.finish(table, stripes);
+        let (layout, bytes) = self.stream.finish(table);
         Written { layout, bytes, root, checksum: summary.checksum }
     }
 }

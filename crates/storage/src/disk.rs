@@ -5,7 +5,7 @@
 
 pub use crate::work::{Output, Work};
 use bytes::Bytes;
-use oncekv_types::{Epoch, Format, ShortBytes};
+use oncekv_types::{Epoch, ShortBytes};
 use std::{fmt, sync::Arc, time::Duration};
 
 /// Every offset and length in a job is a multiple of this.
@@ -231,9 +231,6 @@ pub trait Disk: Send + Sync {
 
     /// While it is, the index is merged as eagerly as an idle one. Quick.
     fn set_index_cramped(&self, _is_cramped: bool) {}
-
-    /// Lets the index's files have what the cluster's active format has. Quick.
-    fn set_format(&self, _active: Format) {}
 
     /// What was last set, unless the machine has been restarted since.
     fn witness(&self) -> Option<Witness>;

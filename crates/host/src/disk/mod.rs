@@ -29,7 +29,6 @@ use convoy::Convoy;
 use files::Files;
 use oncekv_index::Index;
 use oncekv_storage::disk::{Changes, Disk, DiskError, Done, FileId, FileInfo, Job, JobId, Run, Tables, Usage, Witness};
-use oncekv_types::Format;
 use std::{
     fs, io,
     os::unix::fs::MetadataExt,
@@ -278,10 +277,6 @@ impl Disk for RealDisk {
 
     fn set_index_cramped(&self, is_cramped: bool) {
         self.index.set_cramped(is_cramped);
-    }
-
-    fn set_format(&self, active: Format) {
-        self.index.set_format(active);
     }
 
     fn witness(&self) -> Option<Witness> {

@@ -87,7 +87,7 @@ async fn ensure_stopped(config: &Config, tls: Option<&Certificates>, addresses: 
 
 struct Migration {
     path: PathBuf,
-    /// In format 2.
+    /// Converted. It requires format 4 already, as the new index's tables are of that.
     identity: Identity,
     _lock: File,
 }
@@ -115,7 +115,7 @@ impl Migration {
             id: ClusterId(charter.id),
             genesis: Genesis { founders: charter.into_founders() },
         });
-        let formats = Formats::at(Format(2));
+        let formats = Formats { required: Format::OLDEST, active: Format(2) };
         let identity = Identity { charter, offered_bytes, formats, ..Identity::new(cluster, name, DiskId(disk)) };
         if identity.charter.is_none() {
             // It has never run, so it has nothing to convert.
@@ -153,7 +153,7 @@ impl Migration {
         // Release 0.1.0 wrote it after each sync, so the node took part until then at least.
         let present_at_unix_ms = witness_file.written_at_unix_ms();
         witness_file.set(converted.witness.map(|witness| Witness { present_at_unix_ms, ..witness }))?;
-        tracing::info!(keys = converted.keys, "the folder is in format 2");
+        tracing::info!(keys = converted.keys, "the index is converted");
         Ok(())
     }
 }

@@ -225,7 +225,6 @@ fn an_index_of_format_2_is_read_through_its_parity() {
 fn from_format_4_on_any_three_percent_of_a_table_are_mended_even_without_a_manifest() {
     let (scratch, mut model, mut random) = (Scratch::new(), Model::new(), StdRng::seed_from_u64(1));
     let disk = scratch.open().unwrap();
-    disk.set_format(oncekv_types::Format::FOURTH);
     run(&disk, Job::Create { file: FileId::Journal, len_bytes: 4096 });
     commit(&disk, (0..7000).map(|at| (key(at), Some(noise(&mut random, 999..1000)))), &mut model);
     disk.close();

@@ -97,7 +97,6 @@ impl Env {
     pub fn set_now(&mut self, now: Now) {
         self.now = now;
         self.clock.advance(now.moment);
-        self.store.0.set_format(self.formats.active());
         if self.clock.has_lead_leapt(now.unix_ms) {
             self.store.request_checkpoint();
         }

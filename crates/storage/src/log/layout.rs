@@ -72,7 +72,7 @@ impl Log {
 
     /// The whole blocks that the header of these notes would take beside their blobs, if it had better lie there.
     fn header_beside<'a>(&self, blobs: &[Bytes], notes: impl Iterator<Item = &'a Note>, space: &Space) -> Option<u32> {
-        if !self.may_annex || blobs.is_empty() {
+        if blobs.is_empty() {
             return None;
         }
         let len_bytes = header::len_bytes(notes, blobs.len() as u64);

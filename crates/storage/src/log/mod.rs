@@ -71,8 +71,6 @@ pub(crate) struct Log {
     groups: Groups,
     journal: Journal,
     annexes: Annexes,
-    /// Whether the cluster's format has them.
-    may_annex: bool,
     queue: Queue,
     /// Applied indexes, which ride along with the next batch.
     applied: BTreeMap<RangeId, LogIndex>,
@@ -96,7 +94,6 @@ impl Log {
             groups,
             journal,
             annexes: Annexes::default(),
-            may_annex: false,
             applied: BTreeMap::new(),
             in_flight: VecDeque::new(),
             void_through: BTreeMap::new(),
@@ -179,10 +176,6 @@ impl Log {
         self.groups.remove(range);
         self.applied.remove(&range);
         self.void_through.insert(range, self.queue.appended());
-    }
-
-    pub fn allow_annexes(&mut self) {
-        self.may_annex = true;
     }
 
     pub fn wants_checkpoint(&self) -> bool {

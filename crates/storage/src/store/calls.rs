@@ -16,7 +16,7 @@ use crate::{
     space::Target,
 };
 use bytes::Bytes;
-use oncekv_types::{AsOf, Epoch, Fingerprint, Format, Item, Key, LogIndex, RangeId, Span, Value, Version};
+use oncekv_types::{AsOf, Epoch, Fingerprint, Item, Key, LogIndex, RangeId, Span, Value, Version};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -24,14 +24,6 @@ use std::sync::Arc;
 impl Store {
     pub fn epoch(&self) -> Epoch {
         self.epoch
-    }
-
-    /// Call with the cluster's active format, whenever that may have risen.
-    pub fn set_format(&mut self, active: Format) {
-        self.disk.set_format(active);
-        if active >= Format::THIRD {
-            self.log.allow_annexes();
-        }
     }
 
     /// Appends the group's term, vote and whatever else must be durable with them.

@@ -2,7 +2,7 @@
 
 use crate::rig::{MIB, RANGE, Rig, key};
 use oncekv_storage::{Settings, disk::FileId};
-use oncekv_types::{Form, Format};
+use oncekv_types::Form;
 
 const PUTS: usize = 12;
 
@@ -15,9 +15,8 @@ fn save(rig: &mut Rig, batch: usize) {
 }
 
 /// With two batches in the journal, which name the annex.
-fn after_ten_batches(format: Format) -> Rig {
+fn after_ten_batches() -> Rig {
     let mut rig = Rig::new(Settings::new(256 * MIB));
-    rig.store.set_format(format);
     (0..10).for_each(|batch| save(&mut rig, batch));
     rig.store.audit().unwrap();
     rig
@@ -34,7 +33,7 @@ fn journal(rig: &Rig) -> Vec<u8> {
 
 #[test]
 fn a_batch_of_small_records_is_one_write_and_is_replayed() {
-    let mut rig = after_ten_batches(Format::THIRD);
+    let mut rig = after_ten_batches();
     let before = (rig.writes, journal(&rig));
     save(&mut rig, 10);
     assert!((rig.writes - 1, journal(&rig)) == before);
@@ -43,16 +42,8 @@ fn a_batch_of_small_records_is_one_write_and_is_replayed() {
 }
 
 #[test]
-fn the_last_release_finds_every_header_in_the_journal_until_the_format_is_raised() {
-    let mut rig = after_ten_batches(Format::OLDEST);
-    let bytes = journal(&rig);
-    assert_eq!(bytes.chunks(4096).filter(|block| block[..8] == bytes[..8]).count(), 10);
-    assert_eq!(replayed_batches(&mut rig), 10);
-}
-
-#[test]
 fn batches_after_a_checkpoint_are_found_and_the_blocks_of_those_before_it_come_free() {
-    let mut rig = after_ten_batches(Format::THIRD);
+    let mut rig = after_ten_batches();
     rig.checkpoint();
     assert_eq!(rig.store.metrics().freed_bytes_total, 8 * 8192);
     (10..15).for_each(|batch| save(&mut rig, batch));
@@ -63,7 +54,7 @@ fn batches_after_a_checkpoint_are_found_and_the_blocks_of_those_before_it_come_f
 #[test]
 fn after_a_reboot_neither_a_damaged_name_nor_a_missing_annex_passes_for_a_torn_end() {
     for damaged_header in [Some(0), Some(1), None] {
-        let mut rig = after_ten_batches(Format::THIRD);
+        let mut rig = after_ten_batches();
         let mut image = rig.disk.image();
         image.witness = None;
         match damaged_header {
@@ -82,7 +73,7 @@ fn cut_the_segments(rig: &Rig, len_bytes: usize) {
 
 #[test]
 fn nor_does_an_annex_that_is_cut_short() {
-    let mut rig = after_ten_batches(Format::THIRD);
+    let mut rig = after_ten_batches();
     cut_the_segments(&rig, 64 << 10);
     rig.disk.image().witness = None;
     assert!(replayed_batches(&mut rig) < 10 && rig.store.has_lost_batches());
@@ -91,7 +82,6 @@ fn nor_does_an_annex_that_is_cut_short() {
 #[test]
 fn a_file_that_was_cut_before_it_was_named_gets_no_headers_and_shows_no_loss() {
     let mut rig = Rig::new(Settings::new(256 * MIB));
-    rig.store.set_format(Format::THIRD);
     assert!(rig.has_room(4096));
     cut_the_segments(&rig, 256 << 10);
     (0..10).for_each(|batch| save(&mut rig, batch));
@@ -108,7 +98,6 @@ fn a_header_is_found_wherever_it_lies_in_a_long_annex() {
     for blocks_before in 1..=4 {
         let settings = Settings { min_segment_bytes: segment_bytes, max_segment_bytes: segment_bytes, ..large.clone() };
         let mut rig = Rig::new(settings);
-        rig.store.set_format(Format::THIRD);
         assert!(rig.put([BATCHES * PUTS], blocks_before * 4096));
         (0..BATCHES).for_each(|batch| save(&mut rig, batch));
         let journal = journal(&rig);
