@@ -4,12 +4,9 @@ use crate::{Credentials, Grant, Registry, Role, Secret, browser, holder::Holder}
 use http::{HeaderMap, header};
 use oncekv_types::{MAX_KEY_BYTES, NameHash, Service};
 use serde::{Deserialize, Serialize};
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::SystemTime,
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 pub const MAX_ACCESS_KEYS: usize = 1000;
@@ -142,7 +139,7 @@ impl Access {
         caller.require(Role::Admin)?;
         self.check(&spec)?;
         let credentials = Credentials::generate();
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let now = oncekv_runtime::unix_time();
         let KeySpec { name, role, prefix } = spec;
         let info =
             KeyInfo { id: credentials.id.clone(), name, role, prefix, created_unix_ms: Some(now.as_millis() as u64) };

@@ -1,6 +1,5 @@
 //! The time by which leases run out. The time of day plays no part in it.
 
-use rustix::time::{ClockId, clock_gettime};
 use std::{ops::Add, time::Duration};
 use tokio::time::Instant;
 
@@ -14,8 +13,7 @@ pub(crate) struct Moment {
 
 impl Moment {
     pub fn now() -> Self {
-        let since_boot = clock_gettime(ClockId::Boottime).try_into().expect("the machine has booted");
-        Self { awake: Instant::now(), since_boot }
+        Self { awake: Instant::now(), since_boot: oncekv_runtime::since_boot() }
     }
 
     /// Zero once either clock has got there.

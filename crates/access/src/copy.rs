@@ -8,7 +8,7 @@ use oncekv_types::{Error, NameHash, TableCopy};
 use serde::de::DeserializeOwned;
 use std::{sync::Arc, time::Duration};
 use tokio::{
-    sync::watch,
+    sync::{Notify, watch},
     time::{Instant, timeout},
 };
 
@@ -52,11 +52,12 @@ pub(crate) enum Source {
     Peers,
 }
 
-pub(crate) struct LocalCopy<T>(watch::Sender<Option<Leased<T>>>);
+/// The requests that wait for a lease have a queue, since a `watch` wakes many in an order that no seed can replay.
+pub(crate) struct LocalCopy<T>(watch::Sender<Option<Leased<T>>>, Notify);
 
 impl<T> LocalCopy<T> {
     pub fn new() -> Self {
-        Self(watch::Sender::new(None))
+        Self(watch::Sender::new(None), Notify::new())
     }
 
     pub fn subscribe(&self) -> watch::Receiver<Option<Leased<T>>> {
@@ -77,16 +78,19 @@ impl<T> LocalCopy<T> {
         let valid = |leased: &Option<Leased<T>>| {
             leased.as_ref().filter(|leased| !leased.time_left().is_zero()).map(|leased| leased.table.clone())
         };
-        let mut table = valid(&self.0.borrow());
-        if table.is_none() {
-            let mut changes = self.subscribe();
-            let renewed = changes.wait_for(|leased| {
-                table = valid(leased);
-                table.is_some()
-            });
-            let _in_vain = timeout(LEASE, renewed).await;
+        if let Some(table) = valid(&self.0.borrow()) {
+            return Ok(table);
         }
-        table.ok_or(Error::Unavailable)
+        let renewed = async {
+            loop {
+                let renewal = self.1.notified();
+                if let Some(table) = valid(&self.0.borrow()) {
+                    return table;
+                }
+                renewal.await;
+            }
+        };
+        timeout(LEASE, renewed).await.map_err(|_| Error::Unavailable)
     }
 
     /// `table` is the answer to a question that was begun at `asked`.
@@ -100,5 +104,6 @@ impl<T> LocalCopy<T> {
             }
             own.until = own.until.max(until);
         });
+        self.1.notify_waiters();
     }
 }

@@ -43,8 +43,8 @@ impl Credentials {
     /// The lengths are those of Amazon's keys, which some S3 clients insist on.
     pub fn generate() -> Self {
         Self {
-            id: format!("OK{}", hex::encode_upper(rand::random::<[u8; 9]>())),
-            secret: Secret(hex::encode(rand::random::<[u8; 20]>())),
+            id: format!("OK{}", hex::encode_upper(oncekv_runtime::random::<[u8; 9]>())),
+            secret: Secret(hex::encode(oncekv_runtime::random::<[u8; 20]>())),
         }
     }
 

@@ -21,7 +21,7 @@ use std::{
         Arc, Weak,
         atomic::{AtomicU64, Ordering},
     },
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 use tokio::{
     sync::Mutex,
@@ -254,7 +254,7 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
                 tracing::debug!(table = %registry.key.name(), "its vouchers have changed");
             }
             drop(registry);
-            sleep(REFRESH_INTERVAL.mul_f64(1.0 + rand::random::<f64>() * nodes as f64 / 4.0)).await;
+            sleep(REFRESH_INTERVAL.mul_f64(1.0 + oncekv_runtime::random::<f64>() * nodes as f64 / 4.0)).await;
         }
     }
 
@@ -338,5 +338,5 @@ fn numbered(idempotency_key: &str, number: u32) -> String {
 
 /// It goes by the time too, so that it passes those of changes that `recover` has undone. Some node may have their copy yet.
 fn serial_after(last: u64) -> u64 {
-    (last + 1).max(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64)
+    (last + 1).max(oncekv_runtime::unix_time().as_micros() as u64)
 }

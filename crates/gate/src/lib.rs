@@ -23,6 +23,7 @@ mod sips;
 mod socket;
 mod spool;
 mod stall;
+mod stream;
 mod transfers;
 mod upload;
 

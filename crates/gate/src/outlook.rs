@@ -24,7 +24,8 @@ impl Gate {
     pub fn time_of_day(&self) -> SystemTime {
         let seconds = self.outlook().clock_correction_seconds;
         let correction = Duration::from_secs(seconds.unsigned_abs());
-        if seconds < 0 { SystemTime::now() - correction } else { SystemTime::now() + correction }
+        let own = oncekv_runtime::time_of_day();
+        if seconds < 0 { own - correction } else { own + correction }
     }
 
     /// hyper would date an answer by this node's clock, and SDKs set the time that they sign with by that.

@@ -59,7 +59,7 @@ impl Spool {
     }
 
     pub fn empty(self: &Arc<Self>) -> Spooled {
-        Spooled { spool: self.clone(), file: None, key: rand::random(), len_bytes: 0, claimed_bytes: 0 }
+        Spooled { spool: self.clone(), file: None, key: oncekv_runtime::random(), len_bytes: 0, claimed_bytes: 0 }
     }
 
     /// Whether downloads might lack the room for this much. What they write also lowers their limit, so it asks for twice.

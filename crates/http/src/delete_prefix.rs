@@ -27,7 +27,7 @@ impl Api {
         }
         // Even without the client's, a step that reaches its leader twice must not delete twice.
         let idempotency_key = receive::idempotency_key(&call)?;
-        let idempotency_key = idempotency_key.unwrap_or_else(|| format!("{:x}", rand::random::<u128>()));
+        let idempotency_key = idempotency_key.unwrap_or_else(|| format!("{:x}", oncekv_runtime::random::<u128>()));
         let (began, mut deleted) = (Instant::now(), 0);
         while !rest.is_empty() {
             let delete =

@@ -34,7 +34,7 @@ impl Api {
         let (body, _reservation) = claimed_body(&large, upload, of_body).await?;
         let patch = match body.len() <= INLINE_BYTES {
             true => Patch::new(body, claims),
-            false => tokio::task::spawn_blocking(|| Patch::new(body, claims)).await.expect("it can't panic"),
+            false => oncekv_runtime::compute(|| Patch::new(body, claims)).await,
         };
         let patch = patch.map_err(|error| Failure::bad("bad_edits", error))?;
         if !patch.reach.is_append && write.condition.if_match.is_none() {

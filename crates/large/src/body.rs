@@ -25,7 +25,7 @@ pub trait Digest: Send + Sized + 'static {
             self.update(&bytes);
             self
         };
-        async move { if is_quick { update() } else { tokio::task::spawn_blocking(update).await.expect("it can't panic") } }
+        async move { if is_quick { update() } else { oncekv_runtime::compute(update).await } }
     }
 }
 

@@ -173,8 +173,7 @@ impl Pieces {
         self.refuse_if_lost().await?;
         let Self { store, bundle, manifest, draft, .. } = self;
         let value = Value::new(format::encode(&manifest));
-        let summary = tokio::task::spawn_blocking(move || Summary::new(bundle, &manifest)).await;
-        summary.expect("checksums combine").add_to(&mut attributes);
+        oncekv_runtime::compute(move || Summary::new(bundle, &manifest)).await.add_to(&mut attributes);
 
         let began = Instant::now();
         let (record, sealed) = store.seal(bundle).await?;
@@ -206,7 +205,7 @@ impl Large {
         let record = Record::open(object.clone(), keeper.clone());
         // Each attempt has an id of its own, as one that failed may still land, and must not bring a record back.
         let put = || async {
-            let bundle = BundleId(rand::random());
+            let bundle = BundleId(oncekv_runtime::random());
             self.store.put(&bundle.record(), Value::new(format::encode(&record)), Condition::default()).await?;
             Ok(bundle)
         };

@@ -5,11 +5,7 @@
 
 use crate::{calls::Store, cover::Cover, keep_alive::AGAIN_AFTER, layout, scans::SCAN_KEEP_ALIVE_S};
 use oncekv_types::{Attributes, Condition, Error};
-use std::{
-    collections::HashMap,
-    sync::Mutex,
-    time::{Duration, SystemTime},
-};
+use std::{collections::HashMap, sync::Mutex, time::Duration};
 use tokio::time::Instant;
 
 const COHORT_S: u64 = 10;
@@ -22,7 +18,7 @@ pub struct Cohort(pub u64);
 
 impl Cohort {
     pub fn now() -> Self {
-        Self(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / COHORT_S)
+        Self(oncekv_runtime::unix_time().as_secs() / COHORT_S)
     }
 }
 

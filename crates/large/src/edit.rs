@@ -111,7 +111,7 @@ impl Large {
             let put = Change::Put { value, attributes: whole.attributes, modified_unix_ms: None, guard: None };
             digests.all_match().then_some(put).ok_or(Misfit::WrongDigest)
         };
-        Ok(tokio::task::spawn_blocking(edit).await.expect("it can't panic"))
+        Ok(oncekv_runtime::compute(edit).await)
     }
 }
 

@@ -263,7 +263,7 @@ pub(crate) fn all_keep_alives() -> Span {
 }
 
 pub(crate) fn new_keep_alive() -> Key {
-    internal(&format!("{KEEP_ALIVES}{:032x}", rand::random::<u128>()))
+    internal(&format!("{KEEP_ALIVES}{:032x}", oncekv_runtime::random::<u128>()))
 }
 
 pub(crate) fn scan_keep_alive(scan: Unique) -> Key {

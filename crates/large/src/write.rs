@@ -286,7 +286,7 @@ impl Large {
         S: Stream<Item = Result<Bytes, E>> + Unpin,
         D: Digest,
     {
-        let run = Run { id: rand::random(), size_bytes: 0, checksum: 0 };
+        let run = Run { id: oncekv_runtime::random(), size_bytes: 0, checksum: 0 };
         let mut written = WrittenRun { store: self.store.clone(), bundle, run, is_kept: false };
         let mut writer = RunWriter::new(self, object, (!self.is_repeat().await?).then_some(bundle), run.id);
         let digest = writer.push_rest(&mut body, digest).await?;

@@ -115,9 +115,5 @@ pub fn timestamp(unix_ms: u64) -> Option<Timestamp> {
 }
 
 pub fn now_unix_ms() -> u64 {
-    unix_ms(SystemTime::now())
-}
-
-pub fn unix_ms(time: SystemTime) -> u64 {
-    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+    oncekv_runtime::unix_time().as_millis() as u64
 }

@@ -121,7 +121,7 @@ impl S3 {
     }
 
     async fn respond(self: Arc<Self>, request: Request<oncekv_gate::Upload>) -> Response<Body> {
-        let (id, method) = (format!("{:016X}", rand::random::<u64>()), request.method().clone());
+        let (id, method) = (format!("{:016X}", oncekv_runtime::random::<u64>()), request.method().clone());
         // hyper sends no `100 Continue` for an empty body. Many releases of botocore then take this answer's status
         // for that of the next put on the connection, so the connection must end here.
         let skips_continue = request.headers().contains_key(header::EXPECT) && request.body().is_end_stream();

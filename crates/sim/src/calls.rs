@@ -3,8 +3,8 @@
 use crate::{Cluster, cluster::Life, ms, secs};
 use oncekv_node::{Event, RequestId};
 use oncekv_types::{
-    Answer, Attributes, Change, ClusterStatus, Condition, Error, Key, NodeId, NodeMetrics, Request, Response, Route,
-    Space, Span, Value, Write, drain_key, forgotten_key, node_key,
+    Answer, Attributes, Change, ClusterStatus, Condition, Error, Key, Moment, NodeId, NodeMetrics, Request, Response,
+    Route, Space, Span, Value, Write, drain_key, forgotten_key, node_key,
 };
 use std::{collections::BTreeMap, time::Duration};
 
@@ -51,6 +51,17 @@ impl Cluster {
             }
             None => self.calls.answers.extend(client.is_none().then_some((id, Err(Error::Unavailable)))),
         }
+        RequestId(id)
+    }
+
+    /// For a front end, whose node has just had its turn.
+    pub(crate) fn submit_sent_after(&mut self, life: Life, sent_after: Moment, request: Request) -> RequestId {
+        self.calls.made += 1;
+        let (id, sent) = (self.calls.made, self.now);
+        tracing::debug!("request {id} of a front end: {request:?}");
+        let paused_for = self.process(life).expect("it is alive").paused_by(sent);
+        self.calls.open.insert(id, Call { life, request: request.clone(), sent, paused_for, client: None });
+        self.tell(life, Event::Request { id: RequestId(id), sent_after, request });
         RequestId(id)
     }
 
@@ -102,6 +113,7 @@ impl Cluster {
             self.calls.open.remove(&id.0).unwrap_or_else(|| panic!("contract: request {} was answered twice", id.0));
         self.check_deadline(id.0, &call);
         let answer = answer.unwrap_or(Err(Error::OutcomeUnknown));
+        let Some(answer) = self.answer_front_end(id, answer) else { return };
         self.coverage.add_answer(&call.request, &answer);
         self.record.add(&call, &answer, self.now);
         match call.client {

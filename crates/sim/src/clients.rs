@@ -107,6 +107,10 @@ impl Cluster {
         self.arrive_client(self.clients.phase);
     }
 
+    pub(crate) fn has_load(&self) -> bool {
+        self.clients.load.is_some()
+    }
+
     fn arrive_client(&mut self, phase: u64) {
         let Some(load) = self.clients.load.as_ref().filter(|_| self.clients.phase == phase) else { return };
         let gap = self.dice.spread(load.gap.clone());

@@ -4,6 +4,7 @@ use crate::{
     Coverage, Dice, Machine, Script, Shape,
     calls::Calls,
     clients::Clients,
+    front::FrontEnds,
     network::{Network, Packet},
     record::Record,
 };
@@ -51,6 +52,7 @@ pub struct Cluster {
     pub(crate) network: Network,
     pub(crate) calls: Calls,
     pub(crate) clients: Clients,
+    pub(crate) front_ends: FrontEnds,
     pub(crate) record: Record,
     agenda: BTreeMap<(Duration, u64), Happening>,
     planned: u64,
@@ -74,6 +76,7 @@ impl Cluster {
             network: Network::default(),
             calls: Calls::default(),
             clients: Clients::default(),
+            front_ends: FrontEnds::default(),
             record: Record::default(),
             agenda: BTreeMap::new(),
             planned: 0,

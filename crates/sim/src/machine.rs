@@ -14,7 +14,7 @@ use oncekv_types::{BootId, Formats, Moment, NodeId};
 use std::{ops::Range, sync::Arc, time::Duration};
 
 /// Where the wall clocks start.
-const UNIX_MS: u64 = 1_800_000_000_000;
+pub(crate) const UNIX_MS: u64 = 1_800_000_000_000;
 
 pub struct Machine {
     pub settings: Settings,
@@ -253,6 +253,7 @@ impl Cluster {
         }
         machine.media().end_process();
         process.unread.into_iter().for_each(|packet| self.drain(&packet));
+        self.end_front_ends(node);
         self.abandon_calls(node);
         self.close_links(node);
     }

@@ -1,7 +1,7 @@
 //! Runs seeds, prints what they covered, and says how to replay each that failed.
 
 use clap::Parser;
-use oncekv_sim::{logger, run_many, secs};
+use oncekv_sim::{has_front_ends, logger, run_many, secs};
 use std::{num::NonZero, process::ExitCode, thread, time::Instant};
 
 #[global_allocator]
@@ -16,6 +16,9 @@ struct Options {
     /// How many seeds to run
     #[arg(long, default_value_t = 1000)]
     seeds: u64,
+    /// Of those, run only the ones that have the HTTP and S3 front ends
+    #[arg(long)]
+    front_ends: bool,
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<NonZero<usize>>,
@@ -39,7 +42,8 @@ fn main() -> ExitCode {
     let threads = options.threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
     let began = Instant::now();
     let summary = run_many(
-        options.first..options.first.saturating_add(options.seeds),
+        (options.first..options.first.saturating_add(options.seeds))
+            .filter(|&seed| !options.front_ends || has_front_ends(seed)),
         threads,
         options.max_failures,
         secs(options.hung_after),

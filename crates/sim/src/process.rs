@@ -6,7 +6,7 @@ use crate::{
     network::Packet,
     secs, us,
 };
-use oncekv_node::{Effect, Event, Node, TICK};
+use oncekv_node::{Effect, Event, Node, Now, TICK};
 use oncekv_storage::disk::{DiskError, Done, Job, JobId};
 use oncekv_types::{BootId, Moment, NodeId};
 use oncekv_wire::Lane;
@@ -25,6 +25,8 @@ pub(crate) struct Process {
     leapt: Duration,
     paused_until: Duration,
     paused_for: Duration,
+    /// The part of that in which its clock stood still.
+    pub slept_for: Duration,
     inbox: Vec<Event>,
     /// Messages that have reached the machine.
     pub unread: VecDeque<Packet>,
@@ -47,6 +49,7 @@ impl Process {
             leapt: Duration::ZERO,
             paused_until: Duration::ZERO,
             paused_for: Duration::ZERO,
+            slept_for: Duration::ZERO,
             inbox: Vec::new(),
             unread: VecDeque::new(),
             waking: false,
@@ -81,6 +84,7 @@ impl Cluster {
         process.paused_for += longer;
         if clock_stops {
             process.started += longer;
+            process.slept_for += longer;
         }
     }
 
@@ -123,12 +127,18 @@ impl Cluster {
             Ok(effects) => effects.into_iter().for_each(|effect| self.carry_out(life, effect)),
             Err(error) => self.on_fatal(life.node, &error),
         }
+        self.run_front_ends(life);
+    }
+
+    /// As the node's process reads them.
+    pub(crate) fn clocks_of(&self, node: usize) -> Now {
+        let process = self.machines[node].process.as_ref().expect("it is up");
+        self.machines[node]
+            .clocks(self.now, (self.now - process.started) * process.pace_permille / 1000 + process.leapt)
     }
 
     fn turn(&mut self, life: Life) -> Result<Vec<Effect>, DiskError> {
-        let machine = &self.machines[life.node];
-        let process = machine.process.as_ref().expect("it was just woken");
-        let now = machine.clocks(self.now, (self.now - process.started) * process.pace_permille / 1000 + process.leapt);
+        let now = self.clocks_of(life.node);
         let process = self.process(life).expect("it was just woken");
         process.waking = false;
         for event in std::mem::take(&mut process.inbox) {

@@ -1,6 +1,6 @@
 //! Writes down every answer about a user's key, in the form that [`oncekv_history`] checks.
 
-use crate::calls::Call;
+use crate::{calls::Call, front::is_front_key};
 use oncekv_history::{self as history, Action, Body, Entry, Link, Operation, Seen};
 use oncekv_types::{
     Answer, Change, Condition, DeleteSpan, Edit, Error, Item, Key, Misfit, Outcome, Page, Request, Response, Scan,
@@ -142,6 +142,7 @@ impl Record {
             self.operations.len() - 1
         };
         match (&call.request, answer) {
+            (Request::List { scan, .. }, _) if scan.span.start.is_in(Space::Internal) => {}
             (Request::Write(sent), _) if sent.key.raw()[0] == Space::User as u8 => {
                 push(Action::Write(write(sent, answer, &self.patched)));
                 if let Change::Put { value, .. } = &sent.change {
@@ -191,7 +192,8 @@ impl Record {
 
     fn extend(&mut self, at: usize, page: &Page, values: bool) -> &mut history::Scan {
         let Action::Scan(scan) = &mut self.operations[at].action else { unreachable!("only scans have pages") };
-        scan.entries.extend(page.entries.iter().map(|entry| match entry {
+        let is_own = |(ScanEntry::Item { key, .. } | ScanEntry::Folder(key)): &&ScanEntry| !is_front_key(key);
+        scan.entries.extend(page.entries.iter().filter(is_own).map(|entry| match entry {
             ScanEntry::Item { key, item, value } => {
                 Entry::Item { key: name(key), seen: seen(item, value.as_ref(), values, &mut self.sums) }
             }

@@ -5,7 +5,6 @@ use std::{
     cell::Cell,
     collections::BTreeMap,
     fmt,
-    ops::Range,
     panic::catch_unwind,
     sync::mpsc,
     thread,
@@ -44,11 +43,21 @@ impl fmt::Display for Failure {
     }
 }
 
+/// The cluster of a seed's run, and which of 16 kinds that is.
+fn draw(dice: &mut Dice) -> (Shape, u32) {
+    (Shape::draw(dice), dice.within(0..16))
+}
+
+/// Whether this seed's run has the HTTP and S3 front ends too.
+pub fn has_front_ends(seed: u64) -> bool {
+    matches!(draw(&mut Dice::new(seed)).1, 6 | 8)
+}
+
 /// Returns the run's digest, and what it covered.
 pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
     let outcome = catch_unwind(|| {
         let mut dice = Dice::new(seed);
-        let (mut shape, kind) = (Shape::draw(&mut dice), dice.within(0..16));
+        let (mut shape, kind) = draw(&mut dice);
         if kind < 3 || kind == 5 {
             // A full disk beside a lost node would be two faults.
             shape.settings.storage.capacity_bytes = 8 << 20;
@@ -64,6 +73,12 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
             shape.settings.storage.capacity_bytes = 8 << 20;
             (shape.settings.suspend_after, shape.settings.repair_after) = (secs(50), secs(600));
         }
+        if has_front_ends(seed) {
+            // The front ends count on a receipt's whole life.
+            shape.settings.receipt_life = Shape::default().settings.receipt_life;
+            shape.settings.scan_life = Shape::default().settings.scan_life;
+            shape.settings.storage.capacity_bytes = 8 << 20;
+        }
         tracing::info!("{shape:?}");
         let mut cluster = Cluster::new(seed, shape);
         match kind {
@@ -72,6 +87,7 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
             2 => cluster.suffer_disaster(),
             3 | 4 => Nemesis::with_decay().rampage(&mut cluster),
             5 => cluster.suffer_successions(),
+            _ if has_front_ends(seed) => cluster.rampage_with_front_ends(),
             7 => cluster.suffer_hidden_damage(),
             _ => Nemesis::default().rampage(&mut cluster),
         }
@@ -95,7 +111,12 @@ pub struct Summary {
 }
 
 /// Starts no more seeds once `max_failures` have failed or hung. The thread of a hung one is left running.
-pub fn run_many(mut seeds: Range<u64>, threads: usize, max_failures: usize, hung_after: Duration) -> Summary {
+pub fn run_many(
+    mut seeds: impl Iterator<Item = u64>,
+    threads: usize,
+    max_failures: usize,
+    hung_after: Duration,
+) -> Summary {
     let (sender, outcomes) = mpsc::channel();
     let (mut summary, mut running) = (Summary::default(), BTreeMap::new());
     loop {

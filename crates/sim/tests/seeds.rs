@@ -1,6 +1,6 @@
 //! Fixed seeds of the random simulation.
 
-use oncekv_sim::{Coverage, Dice, logger, run, run_index, run_many, secs};
+use oncekv_sim::{Coverage, Dice, has_front_ends, logger, run, run_index, run_many, secs};
 
 #[test]
 fn three_hundred_seeds_pass_and_reach_every_mechanism() {
@@ -29,6 +29,17 @@ fn three_hundred_seeds_pass_and_reach_every_mechanism() {
     ] {
         assert!(summary.coverage.runs(event) >= 15, "too few runs had {event:?}:\n{}", summary.coverage);
     }
+    for event in [
+        "large: stored",
+        "large: all collected",
+        "access: a key in use was revoked",
+        "s3: a race was lost",
+        "s3: a put saved its bucket",
+        "s3: a refusal was repeated",
+        "s3: a write was repeated",
+    ] {
+        assert!(summary.coverage.runs(event) >= 4, "too few runs had {event:?}:\n{}", summary.coverage);
+    }
 }
 
 #[test]
@@ -38,6 +49,23 @@ fn a_seed_replays_exactly() {
         assert_eq!(run(seed), elsewhere.join().unwrap());
     }
     assert_ne!(run(1000), run(1001));
+}
+
+#[test]
+fn runs_with_front_ends_replay_exactly() {
+    let mut replayed = Coverage::default();
+    let events =
+        ["large: stored", "access: a key in use was revoked", "s3: a race was lost", "s3: a write was repeated"];
+    for seed in (1000..).filter(|&seed| has_front_ends(seed)).take(100) {
+        let elsewhere = std::thread::spawn(move || run(seed));
+        let (digest, coverage) = run(seed).unwrap();
+        replayed.merge(&coverage);
+        assert_eq!(Ok((digest, coverage)), elsewhere.join().unwrap());
+        if events.iter().all(|event| replayed.runs(event) >= 2) {
+            return;
+        }
+    }
+    panic!("too few runs had {events:?}:\n{replayed}");
 }
 
 /// Set `INDEX_SEEDS` to run more. The last seed is logged.

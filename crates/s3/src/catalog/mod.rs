@@ -164,7 +164,7 @@ impl Catalog {
             return Err(not_empty());
         }
         // Deletions that meet share one mark, so that they don't fail each other.
-        let own = rand::random();
+        let own = oncekv_runtime::random();
         self.change(None, |buckets| Ok(_ = buckets.get_mut(name).ok_or_else(no_such_bucket)?.mark.get_or_insert(own)))
             .await?;
         let mark = self.cached(name).ok_or_else(no_such_bucket)?.mark.ok_or_else(not_empty)?;

@@ -271,7 +271,7 @@ impl Call<'_> {
             Some((sum, part_bytes(part)))
         };
         let sums: Option<Vec<_>> = parts.iter().map(of_part).collect();
-        let whole = tokio::task::spawn_blocking(move || algorithm.combine(sums?)).await.expect("checksums combine");
+        let whole = oncekv_runtime::compute(move || algorithm.combine(sums?)).await;
         if let Some(whole) = whole {
             return Ok(whole);
         }
@@ -293,7 +293,7 @@ impl Call<'_> {
                     digests.update(&chunk);
                     digests
                 };
-                digests = tokio::task::spawn_blocking(add).await.expect("a digest takes any bytes");
+                digests = oncekv_runtime::compute(add).await;
             }
         }
         Ok(digests.finish().remove(algorithm.header()).expect("it was asked for"))

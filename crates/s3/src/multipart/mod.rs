@@ -153,7 +153,7 @@ impl Call<'_> {
         attributes.insert(BUCKET.into(), self.require_bucket(&input.bucket).await?.created_unix_ms.to_string());
 
         // The time comes first, because S3 lists an object's uploads oldest first.
-        let id = format!("{:0TIME_DIGITS$x}{}", now_unix_ms(), hex::encode(rand::random::<[u8; 10]>()));
+        let id = format!("{:0TIME_DIGITS$x}{}", now_unix_ms(), hex::encode(oncekv_runtime::random::<[u8; 10]>()));
         let record = put(Value::new(Default::default()), attributes);
         self.store.change(Upload::new(&object, &id)?.record(), record).await?;
         Ok(S3Response::new(CreateMultipartUploadOutput {

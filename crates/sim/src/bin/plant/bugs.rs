@@ -6,7 +6,7 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 36] = [
+pub const BUGS: [Bug; 40] = [
     Bug {
         name: "acknowledge-before-sync",
         edit: (
@@ -217,5 +217,18 @@ pub const BUGS: [Bug; 36] = [
             "before != unflushed",
             "before.generation != unflushed.generation",
         ),
+    },
+    Bug {
+        name: "collect-under-a-reader",
+        edit: ("crates/large/src/keep_alive.rs", "let mut wait = FIRST_AFTER;", "let mut wait = FIRST_AFTER * 100;"),
+    },
+    Bug { name: "revoke-without-waiting", edit: ("crates/access/src/access.rs", "self.keys.settle().await?;", "") },
+    Bug {
+        name: "delete-a-bucket-without-waiting",
+        edit: ("crates/s3/src/catalog/mod.rs", "self.registry.settle().await.map_err(failed)?;", ""),
+    },
+    Bug {
+        name: "forget-a-refusal",
+        edit: ("crates/s3/src/once/refusals.rs", "if KEPT.contains(error.code()) {", "if false {"),
     },
 ];

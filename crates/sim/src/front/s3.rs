@@ -1,0 +1,99 @@
+//! S3 calls, sent as an SDK sends them: each attempt is signed afresh.
+
+use super::{
+    client::{Answer, Client, Exchange, Port},
+    server::ADMIN_TOKEN,
+};
+use bytes::Bytes;
+use http::Request;
+use ring::{digest, hmac};
+use std::collections::BTreeMap;
+
+#[derive(Clone, Debug)]
+pub(super) struct Call {
+    method: &'static str,
+    path: String,
+    /// In canonical form.
+    query: String,
+    headers: BTreeMap<&'static str, String>,
+    body: Bytes,
+}
+
+impl Call {
+    pub fn new(method: &'static str, target: &str) -> Self {
+        let (path, query) = target.split_once('?').unwrap_or((target, ""));
+        Self { method, path: format!("/{path}"), query: query.into(), headers: BTreeMap::new(), body: Bytes::new() }
+    }
+
+    pub fn header(mut self, name: &'static str, text: impl ToString) -> Self {
+        self.headers.insert(name, text.to_string());
+        self
+    }
+
+    pub fn is_put(&self) -> bool {
+        self.method == "PUT"
+    }
+
+    pub fn body(self, body: Bytes) -> Self {
+        Self { body, ..self }
+    }
+
+    /// Gives it an idempotency key: boto3's invocation id, or one that its user chose.
+    pub fn keyed(self, client: &Client) -> Self {
+        match client.chance(70) {
+            true => self.header("user-agent", "Boto3/1.45.0").header("amz-sdk-invocation-id", client.serial()),
+            false => self.header("idempotency-key", client.serial()),
+        }
+    }
+
+    pub async fn send(&self, client: &Client) -> Answer {
+        let time = humantime::format_rfc3339_seconds(client.time_of_day()).to_string().replace(['-', ':'], "");
+        let Self { method, path, query, mut headers, body } =
+            self.clone().header("x-amz-date", &time).header("x-amz-content-sha256", "UNSIGNED-PAYLOAD");
+        headers.insert("host", "localhost".into());
+        let lines: String = headers.iter().map(|(name, text)| format!("{name}:{text}\n")).collect();
+        let names = Vec::from_iter(headers.keys().copied()).join(";");
+        let canonical = [method, &path, &query, &lines, &names, "UNSIGNED-PAYLOAD"].join("\n");
+        let scope = format!("{}/us-east-1/s3/aws4_request", &time[..8]);
+        let hash = hex::encode(digest::digest(&digest::SHA256, canonical.as_bytes()));
+        let text = format!("AWS4-HMAC-SHA256\n{time}\n{scope}\n{hash}");
+        let (id, secret) = ADMIN_TOKEN.split_once('.').expect("it is a token");
+        let step = |key: Vec<u8>, part: &str| {
+            hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &key), part.as_bytes()).as_ref().to_vec()
+        };
+        let signature = hex::encode(scope.split('/').chain([&*text]).fold(format!("AWS4{secret}").into(), step));
+        let credentials = format!("Credential={id}/{scope}, SignedHeaders={names}, Signature={signature}");
+        headers.insert("authorization", format!("AWS4-HMAC-SHA256 {credentials}"));
+        headers.remove("host");
+        let head = Request::builder().method(method).uri(format!("{path}?{query}"));
+        let head = headers.into_iter().fold(head, |head, (name, text)| head.header(name, text));
+        let answer = client.send(Exchange::new(Port::S3, head, body)).await;
+        // A copy that takes long gets 200 first, and its error later.
+        match answer.element("Code") {
+            Some(_) if answer.status == 200 => Answer { status: 504, ..answer },
+            _ => answer,
+        }
+    }
+
+    pub async fn insist(&self, client: &Client) -> Option<Answer> {
+        client.insist(async || self.send(client).await).await
+    }
+}
+
+impl Answer {
+    /// The text of the first XML element with this name.
+    pub fn element(&self, name: &str) -> Option<&str> {
+        Some(self.text().split_once(&format!("<{name}>"))?.1.split_once('<')?.0)
+    }
+
+    /// The status, and the error's code if there is one.
+    pub fn outcome(&self) -> String {
+        format!("{} {}", self.status, self.element("Code").unwrap_or_default()).trim().into()
+    }
+
+    /// Without its quotes.
+    pub fn etag(&self) -> Option<String> {
+        let etag = self.header("etag").or(self.element("ETag"))?;
+        Some(etag.replace("&quot;", "").replace('"', ""))
+    }
+}

@@ -1,0 +1,214 @@
+//! The front ends of each process, put together as `oncekv serve` does. They begin, pause and end with it.
+
+use super::{
+    client::{Answer, Exchange, Pause, Port},
+    runtime::Runtime,
+};
+use crate::{Cluster, cluster::Life, process::Process};
+use bytes::Bytes;
+use futures_channel::oneshot;
+use futures_util::{FutureExt, StreamExt, stream};
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::Frame;
+use hyper_util::rt::TokioIo;
+use oncekv_access::Access;
+use oncekv_gate::{Gate, Limits};
+use oncekv_http::Api;
+use oncekv_node::RequestId;
+use oncekv_s3::S3;
+use oncekv_types::{self as types, Moment, NodeId, Outlook, Request, Service};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    pin::Pin,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+use tokio::{
+    io::DuplexStream,
+    sync::watch,
+    time::{Instant, sleep},
+};
+
+pub(super) const ADMIN_TOKEN: &str = "admin.00000000000000000000000000000000";
+/// What a connection buffers. So a client that stops reading soon stops its answer.
+const SOCKET_BYTES: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct Servers {
+    are_wanted: bool,
+    running: BTreeMap<usize, Server>,
+    /// Who waits for each call to a node.
+    callers: BTreeMap<u64, oneshot::Sender<types::Answer>>,
+}
+
+struct Server {
+    runtime: Runtime,
+    door: Arc<Door>,
+    handlers: Handlers,
+    outlook: watch::Sender<Outlook>,
+    /// Made since its last turn, each with the end of the node's last absence at that time.
+    connections: Vec<(u64, Moment, Exchange)>,
+    /// The exchanges that it has yet to answer.
+    open: BTreeSet<u64>,
+    answers: Arc<Mutex<Vec<Ended>>>,
+}
+
+type Ended = (u64, Option<Answer>);
+
+/// The node, as its front ends see it.
+struct Door {
+    zero: Instant,
+    back_at: watch::Sender<Moment>,
+    calls: Mutex<Vec<(Moment, Request, oneshot::Sender<types::Answer>)>>,
+}
+
+impl Service for Door {
+    fn call(&self, request: Request) -> Pin<Box<dyn Future<Output = types::Answer> + Send>> {
+        let back_at = *self.back_at.borrow();
+        self.call_sent_after(back_at, request)
+    }
+
+    fn now(&self) -> Moment {
+        Moment(self.zero.elapsed())
+    }
+
+    fn call_sent_after(&self, after: Moment, request: Request) -> Pin<Box<dyn Future<Output = types::Answer> + Send>> {
+        let (caller, answer) = oneshot::channel();
+        self.calls.lock().expect("one thread has it").push((after, request, caller));
+        Box::pin(answer.map(|answer| answer.expect("every call is answered")))
+    }
+}
+
+#[derive(Clone)]
+struct Handlers {
+    gate: Arc<Gate>,
+    http: Arc<Api>,
+    s3: Arc<S3>,
+}
+
+impl Handlers {
+    fn start(door: Arc<Door>, node: NodeId, outlook: watch::Receiver<Outlook>) -> Self {
+        // Nothing is spooled, since the budget never runs short.
+        let gate = Gate::new(Limits::default(), std::env::temp_dir());
+        gate.follow(outlook);
+        let service = gate.date_calls(door.clone(), door.back_at.subscribe());
+        let access = Access::required(service.clone(), ADMIN_TOKEN.parse().expect("it is a token"));
+        oncekv_large::start_collecting(service.clone(), node);
+        let s3 = S3::start(service.clone(), gate.clone(), access.clone(), Default::default(), None);
+        let sweeper = s3.clone();
+        let sweep_parts = Box::new(move || sweeper.clone().sweep_parts().boxed());
+        Self { http: Api::new(service, gate.clone(), access, s3.buckets(), sweep_parts), gate, s3 }
+    }
+
+    async fn serve(self, port: Port, opened_after: Moment, socket: DuplexStream) {
+        match port {
+            Port::Http => self.gate.serve(socket, opened_after, |request| self.http.clone().answer(request)).await,
+            Port::S3 => self.gate.serve(socket, opened_after, |request| self.s3.clone().handle(request)).await,
+        }
+    }
+}
+
+/// The client's end of a connection. `None` if that broke before the answer's head had come.
+async fn converse(socket: DuplexStream, Exchange { request, pause, .. }: Exchange) -> Option<Answer> {
+    let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(socket)).await.ok()?;
+    tokio::spawn(connection);
+    let (uploading, downloading) = match pause {
+        Pause::Never => (None, None),
+        Pause::Uploading(time) => (Some(time), None),
+        Pause::Downloading(time) => (None, Some(time)),
+    };
+    let in_halves = |mut body: Bytes| {
+        let halves = [(None, body.split_to(body.len() / 2)), (uploading, body)];
+        StreamBody::new(Box::pin(stream::iter(halves).filter(|(_, half)| std::future::ready(!half.is_empty())).then(
+            async |(pause, half)| {
+                rest(pause).await;
+                Ok::<_, Infallible>(Frame::data(half))
+            },
+        )))
+    };
+    let (head, body) = sender.send_request(request.map(in_halves)).await.ok()?.into_parts();
+    rest(downloading).await;
+    let body = body.collect().await.ok().map(|body| body.to_bytes());
+    Some(Answer { status: head.status.as_u16(), headers: head.headers, body })
+}
+
+async fn rest(time: Option<Duration>) {
+    if let Some(time) = time {
+        sleep(time).await;
+    }
+}
+
+impl Cluster {
+    pub(super) fn start_servers(&mut self) {
+        self.front_ends.servers.are_wanted = true;
+    }
+
+    pub(super) fn stop_servers(&mut self) {
+        self.front_ends.servers.are_wanted = false;
+        self.nodes().for_each(|node| self.end_front_ends(node));
+    }
+
+    /// False if the node refuses the connection.
+    pub(super) fn connect(&mut self, node: usize, id: u64, exchange: Exchange) -> bool {
+        let Some((life, server)) = self.life(node).zip(self.front_ends.servers.running.get_mut(&node)) else {
+            return false;
+        };
+        server.connections.push((id, *server.door.back_at.borrow(), exchange));
+        server.open.insert(id);
+        self.rouse(life);
+        true
+    }
+
+    /// Call it after each of the node's turns.
+    pub(crate) fn run_front_ends(&mut self, life: Life) {
+        if !self.front_ends.servers.are_wanted || self.process(life).is_none() {
+            return;
+        }
+        let _span = tracing::error_span!("n", node = life.node).entered();
+        let (now, machine) = (self.clocks_of(life.node), &self.machines[life.node]);
+        let Process { node, slept_for, .. } = machine.process.as_ref().expect("it was just found");
+        let server = self.front_ends.servers.running.entry(life.node).or_insert_with(|| {
+            let (mut runtime, outlook) = (Runtime::new(life.boot.0), watch::Sender::new(node.outlook()));
+            let (door, handlers) = runtime.run(now, *slept_for, || {
+                let (zero, back_at) = (Instant::now() - now.moment.0, watch::Sender::new(node.back_at()));
+                let door = Arc::new(Door { zero, back_at, calls: Mutex::default() });
+                (door.clone(), Handlers::start(door, machine.id, outlook.subscribe()))
+            });
+            let (connections, open, answers) = Default::default();
+            Server { runtime, door, handlers, outlook, connections, open, answers }
+        });
+        server.outlook.send_replace(node.outlook());
+        server.door.back_at.send_if_modified(|last| std::mem::replace(last, node.back_at()) != node.back_at());
+        server.runtime.run(now, *slept_for, || {
+            for (id, opened_after, exchange) in server.connections.drain(..) {
+                let ((near, far), answers) = (tokio::io::duplex(SOCKET_BYTES), server.answers.clone());
+                tokio::spawn(server.handlers.clone().serve(exchange.port, opened_after, far));
+                tokio::spawn(
+                    converse(near, exchange).map(move |it| answers.lock().expect("one thread has it").push((id, it))),
+                );
+            }
+        });
+        let calls = std::mem::take(&mut *server.door.calls.lock().expect("one thread has it"));
+        let answers = std::mem::take(&mut *server.answers.lock().expect("one thread has it"));
+        server.open.retain(|open| answers.iter().all(|(id, _)| id != open));
+        for (sent_after, request, caller) in calls {
+            let id = self.submit_sent_after(life, sent_after, request);
+            self.front_ends.servers.callers.insert(id.0, caller);
+        }
+        answers.into_iter().for_each(|(id, answer)| self.end_exchange(id, answer));
+    }
+
+    /// Gives the answer back unless a front end made the call.
+    pub(crate) fn answer_front_end(&mut self, id: RequestId, answer: types::Answer) -> Option<types::Answer> {
+        let Some(caller) = self.front_ends.servers.callers.remove(&id.0) else { return Some(answer) };
+        let _or_it_has_ended = caller.send(answer);
+        None
+    }
+
+    pub(crate) fn end_front_ends(&mut self, node: usize) {
+        if let Some(Server { open, .. }) = self.front_ends.servers.running.remove(&node) {
+            open.into_iter().for_each(|id| self.end_exchange(id, None));
+        }
+    }
+}
