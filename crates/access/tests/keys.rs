@@ -2,14 +2,14 @@
 
 use http::{HeaderMap, HeaderName};
 use oncekv_access::{Access, AccessError, Credentials, Grant, KeySpec, REFRESH_INTERVAL, Role};
-use oncekv_memstore::MemStore;
+use oncekv_sim::Embedded;
 use oncekv_types::{Change, Condition, Error, Key, Request, Response, Service, Space, Span, Value, Write};
 use std::sync::Arc;
 use tokio::{task::JoinSet, time::sleep};
 
 struct Cluster {
-    store: Arc<MemStore>,
-    nodes: [Arc<MemStore>; 3],
+    store: Arc<Embedded>,
+    nodes: [Arc<Embedded>; 3],
     first: Credentials,
     admin: Grant,
     a: Access,
@@ -19,7 +19,7 @@ struct Cluster {
 
 impl Cluster {
     async fn start() -> Self {
-        let (store, first) = (MemStore::new(), Credentials::generate());
+        let (store, first) = (Embedded::new(), Credentials::generate());
         let nodes = [store.clone(), store.add_node(), store.add_node()];
         let [a, b, c] = nodes.clone().map(|node| Access::required(node, first.clone()));
         let admin = a.authenticate(&bearer(&first)).await.unwrap();
@@ -156,13 +156,13 @@ async fn nor_while_a_range_may_still_commit_one_of_the_key_s_writes() {
 }
 
 /// A cluster of four with a key in use, of which the last two nodes are then cut off together.
-async fn split_in_halves() -> (Cluster, Credentials, Arc<MemStore>, Access) {
+async fn split_in_halves() -> (Cluster, Credentials, Arc<Embedded>, Access) {
     let cluster = Cluster::start().await;
     let key = cluster.key(Role::ReadWrite, "").await;
     let fourth = cluster.store.add_node();
     let d = Access::required(fourth.clone(), cluster.first.clone());
     sleep(REFRESH_INTERVAL * 10).await;
-    MemStore::cut_off_together(&[&cluster.nodes[2], &fourth]);
+    Embedded::cut_off_together(&[&cluster.nodes[2], &fourth]);
     (cluster, key, fourth, d)
 }
 
@@ -313,7 +313,7 @@ async fn no_secret_is_printed_or_listed() {
 
 #[tokio::test(start_paused = true)]
 async fn an_open_cluster_serves_programs_and_its_own_pages_only() {
-    let open = Access::open(MemStore::new(), vec!["kv.internal".into()]);
+    let open = Access::open(Embedded::new(), vec!["kv.internal".into()]);
     for host in ["127.0.0.1:7400", "[::1]:7400", "localhost", "KV.internal:80"] {
         let own_page = [("host", host), ("origin", &format!("http://{host}")), ("sec-fetch-site", "same-origin")];
         assert_eq!(open.screen(&headers(&own_page)), Ok(()), "{host}");

@@ -2,14 +2,14 @@
 
 use http::{HeaderMap, header::AUTHORIZATION};
 use oncekv_access::{Access, Credentials, KeySpec, Role};
-use oncekv_memstore::MemStore;
+use oncekv_sim::Embedded;
 use oncekv_types::{Error, Key, Span};
 
 #[tokio::test(start_paused = true)]
 async fn a_revocation_is_logged_though_a_range_has_no_majority() {
     let log = tempfile::NamedTempFile::new().unwrap();
     tracing_subscriber::fmt().with_writer(log.reopen().unwrap()).init();
-    let (store, first) = (MemStore::new(), Credentials::generate());
+    let (store, first) = (Embedded::new(), Credentials::generate());
     let access = Access::required(store.clone(), first.clone());
     let headers = HeaderMap::from_iter([(AUTHORIZATION, format!("Bearer {}", first.expose_token()).parse().unwrap())]);
     let admin = access.authenticate(&headers).await.unwrap();

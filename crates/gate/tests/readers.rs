@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use http_body_util::Full;
 use oncekv_gate::{Caller, Gate, Limits, Start};
-use oncekv_memstore::MemStore;
+use oncekv_sim::Embedded;
 use oncekv_types::{Answer, Change, Key, Request, Scan, Service, Span, Value, Write};
 use std::{
     pin::Pin,
@@ -51,7 +51,7 @@ fn put(name: &str, size_bytes: usize) -> Request {
 }
 
 /// Its one value is longer at each read.
-struct Growing(Arc<MemStore>, AtomicUsize);
+struct Growing(Arc<Embedded>, AtomicUsize);
 
 impl Service for Growing {
     fn call(&self, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
@@ -65,13 +65,13 @@ impl Service for Growing {
 
 #[tokio::test]
 async fn a_value_that_keeps_growing_can_be_read() {
-    let service = Growing(MemStore::new(), AtomicUsize::new(1 << 20));
+    let service = Growing(Embedded::new(), AtomicUsize::new(1 << 20));
     let found = gate().get(&service, &Key::user("log").unwrap(), &Caller::default()).await;
     assert!(found.unwrap().unwrap().is_whole());
 }
 
 /// It notes each use, and takes seconds for a later page that has entries.
-struct Crowded(Arc<MemStore>, Mutex<Vec<Instant>>);
+struct Crowded(Arc<Embedded>, Mutex<Vec<Instant>>);
 
 impl Service for Crowded {
     fn call(&self, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
@@ -87,7 +87,7 @@ impl Service for Crowded {
 
 #[tokio::test(start_paused = true)]
 async fn a_scan_that_is_being_sent_is_used_every_second_however_slow_the_store() {
-    let crowded = Arc::new(Crowded(MemStore::new(), Mutex::default()));
+    let crowded = Arc::new(Crowded(Embedded::new(), Mutex::default()));
     for number in 0..30 {
         crowded.0.call(put(&number.to_string(), 1)).await.unwrap();
     }

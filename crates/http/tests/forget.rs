@@ -6,14 +6,14 @@ use common::{answer, serve};
 use futures_util::future::BoxFuture;
 use oncekv_access::Access;
 use oncekv_gate::{Gate, Limits};
-use oncekv_memstore::MemStore;
+use oncekv_sim::Embedded;
 use oncekv_types::*;
 use std::sync::{Arc, Mutex};
 use tokio::{io::AsyncWriteExt, net::TcpStream};
 
 /// Its node `n4` has been drained and stopped.
 struct Cluster {
-    store: Arc<MemStore>,
+    store: Arc<Embedded>,
     written: Mutex<Vec<Key>>,
 }
 
@@ -42,7 +42,7 @@ impl Service for Cluster {
 /// Without the notes, a missing record would be written again. Without the mark, a listed node would get replicas.
 #[tokio::test]
 async fn a_node_s_record_goes_after_the_notes_that_it_is_forgotten_and_before_the_mark_of_its_drain() {
-    let cluster = Arc::new(Cluster { store: MemStore::new(), written: Mutex::default() });
+    let cluster = Arc::new(Cluster { store: Embedded::new(), written: Mutex::default() });
     let gate = Gate::new(Limits::default(), env!("CARGO_TARGET_TMPDIR").into());
     let address = serve(cluster.clone(), &gate, Access::open(cluster.clone(), Vec::new())).await;
     let mut socket = TcpStream::connect(address).await.unwrap();

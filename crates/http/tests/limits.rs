@@ -1,4 +1,4 @@
-//! The API under pressure and with a failing store, over real sockets and a store in memory.
+//! The API under pressure and with a failing store, over real sockets and a simulated node.
 
 mod common;
 
@@ -6,7 +6,7 @@ use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use common::{answer, serve};
 use oncekv_access::{Access, Credentials};
 use oncekv_gate::{Gate, Limits, MAX_HEAD_BYTES};
-use oncekv_memstore::MemStore;
+use oncekv_sim::Embedded;
 use oncekv_types::{
     Change, Cursor, Error, Key, MAX_VALUE_BYTES, PageSize, Request, Response, Scan, ScanEntry, Service, Space, Span,
     Value, Write, checksum, format,
@@ -19,7 +19,7 @@ use tokio::{
 };
 
 struct Server {
-    store: Arc<MemStore>,
+    store: Arc<Embedded>,
     gate: Arc<Gate>,
     address: SocketAddr,
     token: String,
@@ -31,7 +31,7 @@ impl Server {
     }
 
     async fn with_spool(limits: Limits, folder: &str) -> Self {
-        let (store, gate, admin) = (MemStore::new(), Gate::new(limits, folder.into()), Credentials::generate());
+        let (store, gate, admin) = (Embedded::new(), Gate::new(limits, folder.into()), Credentials::generate());
         let token = admin.expose_token();
         let address = serve(store.clone(), &gate, Access::required(store.clone(), admin)).await;
         Self { store, gate, address, token }

@@ -2,9 +2,32 @@
 
 use crate::{Cluster, cluster::Life};
 use oncekv_node::Event;
-use oncekv_types::Formats;
+use oncekv_types::{Format, Formats, Release, Request};
 
 impl Cluster {
+    /// Has the node run this release from its next start on, and restarts it if it is up.
+    pub fn upgrade(&mut self, node: usize) {
+        (self.shape.settings.release, self.machines[node].settings.release) = (Release::this(), Release::this());
+        if self.machines[node].is_up() {
+            self.kill(node);
+            self.start(node);
+        }
+    }
+
+    /// As `oncekv finish-upgrade` does. It returns once every node may write the newest format.
+    pub fn finish_upgrade(&mut self) {
+        self.eventually("not upgraded", |cluster| {
+            let node = cluster.any_node();
+            cluster.call(node, Request::RequireFormat(Format::NEWEST)).map_err(|error| error.to_string())?;
+            cluster.is_upgraded().then_some(()).ok_or("some node is in an older format".into())
+        });
+    }
+
+    pub(crate) fn is_upgraded(&self) -> bool {
+        let mut running = self.machines.iter().filter_map(|machine| machine.process.as_ref());
+        running.all(|process| process.node.outlook().format == Format::NEWEST)
+    }
+
     /// What a node starts with. An empty one takes them from the members. `None` if its release is refused.
     pub(crate) fn formats_at_start(&mut self, node: usize) -> Option<Formats> {
         let mut formats = self.machines[node].media().formats;

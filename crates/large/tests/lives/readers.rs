@@ -155,6 +155,8 @@ async fn a_scan_that_outlasts_its_cohort_keeps_its_own_values_only() {
         glance(&node, &scans, Cohort(0)).await;
         node.delete(key()).await;
         for _ in 0..6 {
+            let page = oncekv_types::PageSize { entries: 1, values: false, room_bytes: 0 };
+            node.send(oncekv_types::Request::NextPage { cursor: cursor.clone(), page }).await;
             drop(scans.keep_alive(&cursor, Cohort(0), folder(name)));
             pass(50).await;
         }

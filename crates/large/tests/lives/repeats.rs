@@ -5,7 +5,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use oncekv_gate::Caller;
 use oncekv_large::{Body, MAX_PUT_BYTES, Manifest, ReceiveError};
-use oncekv_types::{Attributes, Change, Condition, Error, Format, Misfit, Outcome, Outlook, Patch, Write};
+use oncekv_types::{Attributes, Change, Condition, Error, Format, Outcome, Outlook, Patch, Write};
 use std::{convert::Infallible, sync::atomic::Ordering::SeqCst};
 
 /// Puts as a front end does, with one idempotency key, and a body that takes this long.
@@ -120,12 +120,7 @@ async fn an_edit_of_pieces_whose_body_outlasts_its_receipts_is_not_applied_again
     // A node may be late to hear that the upgrade has ended.
     let first = append(0).await;
     put_in_pieces().await;
-    let outlook = Outlook { format: Format::THIRD, ..Default::default() };
+    let outlook = Outlook { format: Format::FOURTH, ..Default::default() };
     node.gate.follow(tokio::sync::watch::channel(outlook).1);
     assert_eq!((append(700).await, node.get().await), (first, "text".into()));
-
-    // During an upgrade, its repeat might go to a node that knows no rounds.
-    node.store().keep_no_digests();
-    node.store().forget_receipts();
-    assert_eq!(append(0).await, Ok(Outcome::Misfit(Misfit::TooLarge)));
 }

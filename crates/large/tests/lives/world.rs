@@ -1,10 +1,10 @@
-//! A store in memory with a collector, and processes that use it and can be frozen at any call.
+//! A node with a collector, and processes that use it and can be frozen at any call.
 
 use bytes::Bytes;
 use futures_util::{Stream, TryStreamExt, stream};
 use oncekv_gate::{Caller, Gate, Limits};
 use oncekv_large::{Body, CommitError, Content, Digest, Large, MAX_PUT_BYTES, Staged, size_bytes, start_collecting};
-use oncekv_memstore::MemStore;
+use oncekv_sim::Embedded;
 use oncekv_types::{Generation, Term, *};
 use std::{
     convert::Infallible,
@@ -51,7 +51,7 @@ pub async fn pass(seconds: u64) {
 
 /// One process's link to the store.
 pub struct Link {
-    store: Arc<MemStore>,
+    store: Arc<Embedded>,
     /// Calls past this many wait until it is raised.
     pub calls_left: Arc<AtomicI64>,
     pub is_full: AtomicBool,
@@ -72,7 +72,7 @@ impl Service for Link {
                 Request::Routes(span) => Ok(Response::Routes { routes: routes(&store, &span), nodes: Vec::new() }),
                 Request::Write(Write { change: Change::Put { .. }, .. }) if is_full => Err(Error::NoSpace),
                 Request::Flush(_) if !has_guards => Ok(Response::Absent),
-                request => store.call(request).await.map(as_for_pieces),
+                request => store.call(request).await,
             }
         })
     }
@@ -83,18 +83,8 @@ fn lists_pieces(request: &Request) -> bool {
     matches!(request, Request::Routes(span) | Request::Scan { scan: Scan { span, .. }, .. } if span.start.name().starts_with("large/"))
 }
 
-/// The store in memory refuses every patch. A leader refuses those of a value in pieces, as too large.
-fn as_for_pieces(mut response: Response) -> Response {
-    if let Response::Written(Outcome::Misfit(misfit))
-    | Response::Receipt(oncekv_types::FirstWrite { outcome: Outcome::Misfit(misfit), .. }) = &mut response
-    {
-        *misfit = oncekv_types::Misfit::TooLarge;
-    }
-    response
-}
-
 /// A range for every five keys, so that bundles and runs are split.
-fn routes(store: &MemStore, within: &Span) -> Vec<Route> {
+fn routes(store: &Embedded, within: &Span) -> Vec<Route> {
     let cuts = store.keys(&Span::all()).into_iter().skip(2).step_by(5);
     let bounds: Vec<Key> = [Key::default()].into_iter().chain(cuts).chain([Key::END]).collect();
     let spans = bounds.windows(2).map(|pair| Span { start: pair[0].clone(), end: pair[1].clone() });
@@ -115,14 +105,14 @@ pub struct Process {
 impl Process {
     /// A new store, and the process that collects in it.
     pub fn start() -> Self {
-        let process = Self::on(MemStore::new());
+        let process = Self::on(Embedded::new());
         start_collecting(process.link.clone(), NODE);
         process
     }
 
     /// A new store, in which nothing collects.
     pub fn alone() -> Self {
-        Self::on(MemStore::new())
+        Self::on(Embedded::new())
     }
 
     /// Collects for a while, as a process that then dies, and that remembers nothing of earlier ones.
@@ -152,7 +142,7 @@ impl Process {
         Self::on(self.link.store.clone())
     }
 
-    fn on(store: Arc<MemStore>) -> Self {
+    fn on(store: Arc<Embedded>) -> Self {
         let link = Arc::new(Link {
             store,
             calls_left: Arc::new(i64::MAX.into()),
@@ -175,7 +165,7 @@ impl Process {
         self.link.store.keys(&Span::prefix(Key::new(Space::Internal, ""))).len()
     }
 
-    pub fn store(&self) -> &MemStore {
+    pub fn store(&self) -> &Embedded {
         &self.link.store
     }
 

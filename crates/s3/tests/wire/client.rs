@@ -1,9 +1,9 @@
-//! A server over a store in memory, and a client that signs by itself and sends exactly what it is told to.
+//! A server over a simulated node, and a client that signs by itself and sends exactly what it is told to.
 
 use oncekv_access::{Access, Credentials};
 use oncekv_gate::{Gate, Limits};
-use oncekv_memstore::MemStore;
 use oncekv_s3::S3;
+use oncekv_sim::Embedded;
 use oncekv_types::{Key, Space, Span};
 use ring::{digest, hmac};
 use s3s::dto::{Timestamp, TimestampFormat};
@@ -19,7 +19,7 @@ use tokio::{
 };
 
 pub struct Server {
-    pub store: Arc<MemStore>,
+    pub store: Arc<Embedded>,
     pub gate: Arc<Gate>,
     pub s3: Arc<S3>,
     pub access: Access,
@@ -38,7 +38,7 @@ impl Server {
     }
 
     pub async fn start_within(limits: Limits, admin: Option<Credentials>, upload_lifetime: Option<Duration>) -> Self {
-        let (store, gate) = (MemStore::new(), Gate::new(limits, env!("CARGO_TARGET_TMPDIR").into()));
+        let (store, gate) = (Embedded::new(), Gate::new(limits, env!("CARGO_TARGET_TMPDIR").into()));
         let access = match admin.clone() {
             Some(admin) => Access::required(store.clone(), admin),
             None => Access::open(store.clone(), Vec::new()),

@@ -1,4 +1,4 @@
-//! What no well-behaved client would send, and what only a store in memory can show. Real clients are in `../clients`.
+//! What no well-behaved client would send, and what only a simulated node can show. Real clients are in `../clients`.
 
 mod bodies;
 mod client;

@@ -199,6 +199,20 @@ impl Cluster {
         answers.into_iter().for_each(|(id, answer)| self.end_exchange(id, answer));
     }
 
+    /// Makes a call that is not recorded, and runs until it is answered or `limit` has passed.
+    pub(crate) fn call_as_front_end(
+        &mut self,
+        node: usize,
+        request: Request,
+        limit: Duration,
+    ) -> oneshot::Receiver<types::Answer> {
+        let (life, (caller, answer)) = (self.life(node).expect("it is up"), oneshot::channel());
+        let id = self.submit_sent_after(life, self.back_at(node), request).0;
+        self.front_ends.servers.callers.insert(id, caller);
+        self.run_until(limit, |cluster| !cluster.front_ends.servers.callers.contains_key(&id));
+        answer
+    }
+
     /// Gives the answer back unless a front end made the call.
     pub(crate) fn answer_front_end(&mut self, id: RequestId, answer: types::Answer) -> Option<types::Answer> {
         let Some(caller) = self.front_ends.servers.callers.remove(&id.0) else { return Some(answer) };
