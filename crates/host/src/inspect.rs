@@ -11,7 +11,7 @@ use std::{
     fs::{DirBuilder, File},
     io::{BufWriter, Write},
     os::unix::fs::DirBuilderExt,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 #[derive(Debug, Serialize)]
@@ -20,6 +20,11 @@ pub struct FolderReport {
     pub cluster: String,
     #[serde(flatten)]
     pub found: Inspection,
+}
+
+/// Where the machine keeps the witness of this folder, and of all its copies.
+pub fn witness_path(path: &Path) -> Result<PathBuf> {
+    Ok(crate::disk::witness_path(Folder::visit(path)?.identity.disk))
 }
 
 /// Damage is part of the report. `progress` is told the bytes checked so far.

@@ -117,13 +117,17 @@ impl Core {
 
     fn on_message(&self, from: NodeId, message: Message) -> Result<()> {
         match message {
-            Message::Ping { id, time, missed, is_empty } => self.cx.env(|env| {
+            Message::Ping { id, time, missed, is_empty, progress } => self.cx.env(|env| {
                 env.peers.set_empty(from, is_empty == Some(true));
                 if env.hear_ping_time(from, time) {
-                    env.peers.on_ping(from, id, env.clock.leapt_to(), missed.unwrap_or_default());
+                    let is_old = progress.and_then(|progress| env.heard_progress.on_ping(from, progress));
+                    env.peers.on_ping(from, id, env.clock.leapt_to(), missed.unwrap_or_default(), is_old);
                 }
             }),
-            Message::Pong { id, vitals, time, leapt_to, reached, absences } => self.cx.with(|replicas, env| {
+            Message::Pong { id, vitals, time, leapt_to, reached, absences, is_old } => self.cx.with(|replicas, env| {
+                if let Some(is_old) = is_old {
+                    replicas.on_judgement(env, from, id, is_old);
+                }
                 if !env.hear_pong_time(from, id, time, leapt_to) {
                     return;
                 }
@@ -265,6 +269,7 @@ impl Core {
             effects.extend(contest::take_verdict(replicas, env)?.map(Effect::Forked));
             if env.store.wants_checkpoint() {
                 env.save_clock();
+                env.save_heard_progress();
                 replicas.start_checkpoint(env);
             }
             effects.extend(env.store.flush(env.now.moment)?.into_iter().map(|(id, job)| Effect::Disk { id, job }));

@@ -13,8 +13,8 @@ use oncekv_storage::{
 use oncekv_types::{
     ClusterTime, DeletedDates, Descriptor, Epoch, ForgottenFolders, NodeId, NodeInfo, RangeId, ReplicaId, Term, format,
 };
-use oncekv_wire::{RangeState, Receipt};
-use std::collections::BTreeSet;
+use oncekv_wire::{Progress, RangeState, Receipt};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// No range has this id. Its ballot has the cluster's time for a term, so that earlier releases can pass over it.
 const TIME_KEEPER: RangeId = RangeId(0);
@@ -48,6 +48,10 @@ enum Tag {
     GivenUp = b'g' as isize,
     /// Under the id 0: the [`ForgottenFolders`].
     Forgotten = b'x' as isize,
+    /// Under the id 0, from format 5 on: the last [`SettledEpoch`].
+    SettledEpoch = b'e' as isize,
+    /// By node, from format 5 on: its id, and the [`Progress`] that it has told of.
+    HeardProgress = b'h' as isize,
 }
 
 impl Tag {
@@ -89,6 +93,35 @@ pub struct SavedReplica {
     pub stored_bytes: i64,
     #[n(7)]
     pub internal_keys: i64,
+}
+
+/// An epoch in which all of the node's replicas have been out of doubt, and the last such before it.
+#[derive(Clone, Copy, Debug, Encode, Decode, CborLen)]
+pub struct SettledEpoch {
+    #[n(0)]
+    pub epoch: Epoch,
+    #[n(1)]
+    pub parent: Epoch,
+}
+
+pub fn load_settled_epoch(view: &View) -> Result<Option<SettledEpoch>> {
+    view.shelved(Shelf::Node, &Tag::SettledEpoch.key(0))
+}
+
+pub fn save_settled_epoch(store: &mut Store, settled: &SettledEpoch) {
+    store.shelve(Shelf::Node, &Tag::SettledEpoch.key(0), settled);
+}
+
+pub fn load_heard_progress(view: &View) -> Result<BTreeMap<NodeId, Vec<Progress>>> {
+    Ok(Tag::HeardProgress.load(view)?.into_iter().collect())
+}
+
+/// `None` forgets the node.
+pub fn save_heard_progress(store: &mut Store, node: NodeId, heard: Option<&Vec<Progress>>) {
+    match heard {
+        Some(heard) => store.shelve(Shelf::Node, &Tag::HeardProgress.key(node.0), &(node, heard.clone())),
+        None => store.unshelve(Shelf::Node, &Tag::HeardProgress.key(node.0)),
+    }
 }
 
 pub fn load_peers(view: &View) -> Result<Vec<(NodeInfo, Epoch)>> {

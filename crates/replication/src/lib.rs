@@ -66,4 +66,8 @@ pub trait Surroundings {
     fn is_outpaced(&self, _: NodeId) -> bool {
         false
     }
+    /// Whether that node has yet to say if it has heard this node's disk further on.
+    fn may_yet_prove_old(&self, _: NodeId) -> bool {
+        false
+    }
 }

@@ -90,6 +90,13 @@ impl Trust {
         self.has_gap
     }
 
+    /// Until each voter's node has judged this disk, it counts as having one. Or of two old disks, the first to be
+    /// found out would take a floor from the other, and close its gap before that had opened.
+    pub fn may_have_gap(&self, around: &impl Surroundings) -> bool {
+        let mut members = self.doubted_range().into_iter().flat_map(|range| &range.members);
+        self.has_gap || members.any(|member| member.role.votes() && around.may_yet_prove_old(member.node))
+    }
+
     pub fn open_gap(&mut self) {
         self.has_gap = true;
     }
@@ -176,7 +183,8 @@ impl Trust {
     /// Asks those that have not replied, or ends the inquiry. Returns the new floor, if that has set one.
     pub fn inquire(&mut self, raft: &mut Consensus, around: &impl Surroundings) -> Option<Position> {
         let is_answered = |inquiry: &Inquiry| {
-            inquiry.awaited().is_empty() && !self.may_have_lost_commits() && !self.awaits_all_nodes()
+            let may_lack_commits = self.may_have_gap(around) && inquiry.has_majority_of_gaps();
+            inquiry.awaited().is_empty() && !may_lack_commits && !self.awaits_all_nodes()
         };
         let floor = match &self.state {
             State::InDoubt(inquiry) | State::Reviewing(inquiry) if is_answered(inquiry) => {

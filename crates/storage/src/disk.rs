@@ -195,6 +195,10 @@ pub struct Witness {
     /// See [`crate::Store::present_at_unix_ms`].
     #[n(3)]
     pub present_at_unix_ms: Option<u64>,
+    /// While the disk lacks batches: how far it had got. What an old copy writes meanwhile must not make the real disk look
+    /// old in its turn.
+    #[n(4)]
+    pub furthest_batch: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

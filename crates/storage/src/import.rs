@@ -85,6 +85,15 @@ impl Import {
         self.index.insert(Table::Spares, &[], &rows::spare_rows(&self.spares));
         self.index.insert(Table::Checkpoint, &[], &rows::CheckpointRow::from(&self.checkpoint));
         let Checkpoint { epoch, number, replay_from, .. } = self.checkpoint;
-        (self.take_changes(), Witness { epoch, batch: replay_from.batch, checkpoint: number, present_at_unix_ms: None })
+        (
+            self.take_changes(),
+            Witness {
+                epoch,
+                batch: replay_from.batch,
+                checkpoint: number,
+                present_at_unix_ms: None,
+                furthest_batch: None,
+            },
+        )
     }
 }

@@ -64,6 +64,18 @@ pub struct Vitals {
     pub broken_links: Option<u16>,
 }
 
+/// How far a node's disk has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct Progress {
+    #[n(0)]
+    pub epoch: Epoch,
+    #[n(1)]
+    pub batch: u64,
+    /// The epoch that came before. Without it this is a question, from a disk that may be an old copy.
+    #[n(2)]
+    pub parent: Option<Epoch>,
+}
+
 /// A node's index has so little room left that nothing lasting may be added to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct ShortIndex {
@@ -87,6 +99,9 @@ pub enum Message {
         /// Set if the sender has no replica.
         #[n(3)]
         is_empty: Option<bool>,
+        /// From format 5 on.
+        #[n(4)]
+        progress: Option<Progress>,
     },
     #[n(1)]
     Pong {
@@ -105,6 +120,9 @@ pub enum Message {
         /// The peers that the sender has found silent or stalled, each with the ticks for which it has been.
         #[n(5)]
         absences: Option<Vec<(NodeId, u64)>>,
+        /// If the ping's [`Progress`] was a question: whether the sender has heard that disk further on.
+        #[n(6)]
+        is_old: Option<bool>,
     },
     #[n(2)]
     Group(#[n(0)] GroupMessage),

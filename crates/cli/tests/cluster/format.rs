@@ -114,6 +114,13 @@ pub fn start_on_sample(archive: &[u8]) -> Cluster {
     cluster.stop();
     fs::remove_dir_all(cluster.path("data/n1")).unwrap();
     tar::Archive::new(GzDecoder::new(archive)).unpack(cluster.path("data")).unwrap();
+    // Another test's witness would prove the sample old. So it is emptied, and kept from all nodes until the tests end.
+    // Format 1 gets a new one as it is converted.
+    if let Ok(witness) = oncekv_host::witness_path(&cluster.path("data/n1")) {
+        let witness = fs::File::create(witness).unwrap();
+        let _or_another_test_has_it = witness.try_lock();
+        std::mem::forget(witness);
+    }
     cluster
         .write("data/n1.toml", cluster.read("data/n1.toml").replace(&name_line(&cluster), &cluster.read("data/name")));
     cluster.try_start(ONE_NODE).unwrap();

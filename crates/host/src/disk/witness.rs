@@ -41,7 +41,7 @@ pub struct WitnessFile {
     warning: Once,
 }
 
-fn path_of(disk: DiskId) -> PathBuf {
+pub fn path_of(disk: DiskId) -> PathBuf {
     format!("/dev/shm/oncekv-{:032x}", disk.0).into()
 }
 
@@ -124,7 +124,7 @@ mod tests {
     use oncekv_types::Epoch;
 
     fn witness(batch: u64) -> Option<Witness> {
-        Some(Witness { epoch: Epoch(7), batch, checkpoint: 1, present_at_unix_ms: None })
+        Some(Witness { epoch: Epoch(7), batch, checkpoint: 1, present_at_unix_ms: None, furthest_batch: None })
     }
 
     #[test]

@@ -130,7 +130,13 @@ fn parts_are_padded_to_blocks_and_holes_read_as_zeros() {
 #[test]
 fn the_witness_outlives_the_disk_but_not_a_discard() {
     let scratch = Scratch::new();
-    let witness = Some(Witness { epoch: Epoch(u64::MAX), batch: 2, checkpoint: 3, present_at_unix_ms: Some(4) });
+    let witness = Some(Witness {
+        epoch: Epoch(u64::MAX),
+        batch: 2,
+        checkpoint: 3,
+        present_at_unix_ms: Some(4),
+        furthest_batch: Some(5),
+    });
     assert_eq!(scratch.open().unwrap().witness(), None);
     scratch.open().unwrap().set_witness(witness).unwrap();
     assert_eq!(scratch.open().unwrap().witness(), witness);

@@ -6,6 +6,7 @@ mod lasting_routes;
 mod links;
 mod past_dates;
 mod peers;
+mod progress;
 mod roll;
 mod routes;
 mod store;
@@ -21,10 +22,11 @@ pub use index_room::RECEIPT_BYTES;
 use lasting_routes::LastingRoutes;
 use oncekv_placement::{FormatKeeper, keepers::Quarters};
 use oncekv_storage::{Result, Store, disk::Disk};
-use oncekv_types::{BootId, ClusterTime, Epoch, Formats, Key, NodeId, Route, Unique, timeouts::LONGEST_PAUSE};
+use oncekv_types::{BootId, ClusterTime, Epoch, Format, Formats, Key, NodeId, Route, Unique, timeouts::LONGEST_PAUSE};
 use oncekv_wire::{Message, Op, Refusal, Reply, Vitals};
 use past_dates::{PastDates, Today};
 pub use peers::{PeerNews, Peers};
+use progress::{HeardProgress, OwnProgress};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use roll::Roll;
 use routes::Routes;
@@ -42,6 +44,7 @@ pub struct Env {
     pub rng: StdRng,
     pub store: StoreHandle,
     pub peers: Peers,
+    pub heard_progress: HeardProgress,
     pub routes: Routes,
     pub lasting_routes: LastingRoutes,
     pub roll: Roll,
@@ -62,7 +65,9 @@ impl Env {
         let (id, mut rng) = (settings.info.id(), StdRng::seed_from_u64(boot.0));
         let store = Store::open(settings.storage.clone(), disk, Epoch(boot.0), rng.random(), now.moment)?;
         let own = Vitals { boot, epoch: store.epoch(), spare_bytes: store.spare_bytes(), ..Vitals::default() };
-        let peers = Peers::new(id, own, crate::records::load_peers(store.view())?);
+        let mut peers = Peers::new(id, own, crate::records::load_peers(store.view())?);
+        peers.progress = OwnProgress::load(&store)?;
+        let heard_progress = HeardProgress::load(&store)?;
         let lead_ms = crate::records::load_clock_lead_ms(store.view())?;
         let clock = Clock::new(now, lead_ms, crate::records::load_time(&store)?);
         // Clients see versions, so these must not give away the seed, from which the journal's salt comes.
@@ -79,6 +84,7 @@ impl Env {
             rng,
             store,
             peers,
+            heard_progress,
             routes,
             lasting_routes,
             roll,
@@ -158,6 +164,16 @@ impl Env {
         if let Some(time) = self.clock.settled_time() {
             crate::records::save_time(&mut self.store.0, time);
         }
+    }
+
+    /// For a checkpoint that is about to start.
+    pub fn save_heard_progress(&mut self) {
+        self.heard_progress.save(&mut self.store.0, |node| self.peers.knows(node));
+    }
+
+    /// `is_clear` says whether the node has replicas, and none is in doubt.
+    pub fn tick_progress(&mut self, is_clear: impl FnOnce() -> bool) {
+        self.peers.progress.tick(&mut self.store.0, || self.formats.active() >= Format::FIFTH && is_clear());
     }
 
     pub fn unique(&mut self) -> Unique {

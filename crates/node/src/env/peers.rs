@@ -3,7 +3,7 @@
 //! A peer is up while it answers pings, which proves the link in both directions. Only peers that share a range or
 //! a request with this node are pinged. Time is counted in ticks, so a node that was paused doesn't blame its peers.
 
-use super::links::Links;
+use super::{links::Links, progress::OwnProgress};
 use crate::{Effect, TICK};
 use oncekv_replication::Surroundings;
 use oncekv_types::{BootId, ClusterTime, Epoch, NodeId, NodeInfo, Unique};
@@ -74,6 +74,7 @@ pub struct Peers {
     is_empty: bool,
     all: BTreeMap<NodeId, Peer>,
     links: Links,
+    pub progress: OwnProgress,
     /// Dead nodes that an operator is draining, as placement last said.
     given_up: Vec<NodeId>,
     /// Likewise: see [`oncekv_types::Update`].
@@ -108,6 +109,10 @@ impl Surroundings for Peers {
     fn is_outpaced(&self, node: NodeId) -> bool {
         self.outpaced.contains(&node)
     }
+
+    fn may_yet_prove_old(&self, node: NodeId) -> bool {
+        node != self.me && self.progress.awaits(node)
+    }
 }
 
 impl Peers {
@@ -127,6 +132,7 @@ impl Peers {
             is_empty: false,
             all,
             links: Links::default(),
+            progress: OwnProgress::default(),
             given_up: Vec::new(),
             slow: Vec::new(),
             outpaced: Vec::new(),
@@ -374,7 +380,8 @@ impl Peers {
         let is_missed = |peer: &Peer| !peer.up && now < peer.needed_until && now - peer.answered >= DOWN_AFTER_TICKS;
         let missed = if_any(self.all.iter().filter(|(_, peer)| is_missed(peer)).map(|(&node, _)| node));
         let (id, is_empty) = (Unique { boot: self.own.boot, serial: now }, self.is_empty.then_some(true));
-        self.send(node, Message::Ping { id, time: self.time, missed, is_empty });
+        let progress = self.progress.for_peer(node);
+        self.send(node, Message::Ping { id, time: self.time, missed, is_empty, progress });
     }
 
     pub fn set_short_index(&mut self, short_index: Option<ShortIndex>) {
@@ -413,13 +420,20 @@ impl Peers {
         }
     }
 
-    pub fn on_ping(&mut self, from: NodeId, id: Unique, leapt_to: Option<ClusterTime>, missed: Vec<NodeId>) {
+    pub fn on_ping(
+        &mut self,
+        from: NodeId,
+        id: Unique,
+        leapt_to: Option<ClusterTime>,
+        missed: Vec<NodeId>,
+        is_old: Option<bool>,
+    ) {
         self.all.entry(from).and_modify(|peer| peer.calls_until = self.tick + DOWN_AFTER_TICKS);
         missed.iter().for_each(|&node| self.probe(node));
         self.links.note_missed(from, missed, self.tick);
         let reached = if_any(self.links.apart_from(from).filter(|&node| node != self.me && self.is_up(node)));
         let absences = if_any(self.absences());
-        self.send(from, Message::Pong { id, vitals: self.own, time: self.time, leapt_to, reached, absences });
+        self.send(from, Message::Pong { id, vitals: self.own, time: self.time, leapt_to, reached, absences, is_old });
     }
 
     /// A peer's word that these answer it. One that is silent here stays watched, until the link is mended.

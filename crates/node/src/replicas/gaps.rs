@@ -4,12 +4,29 @@
 use super::table::Replicas;
 use crate::env::Env;
 use oncekv_replication::Surroundings;
+use oncekv_types::{NodeId, Unique};
 
 /// A minute. The first comes sooner, once the members have had time to answer.
 const COMPLAIN_EVERY_TICKS: u64 = 600;
 const COMPLAIN_FIRST_AT_TICK: u64 = 30;
 
+impl Replicas {
+    /// A peer's answer to the `ping` that asked whether this disk is old.
+    pub fn on_judgement(&mut self, env: &mut Env, from: NodeId, ping: Unique, is_old: bool) {
+        if ping.boot != env.peers.boot() || !env.peers.progress.on_answer(from) || !is_old {
+            return;
+        }
+        if !env.store.has_lost_batches() {
+            let peer = env.peers.info(from).map(|info| &info.name);
+            tracing::warn!(peer, "a peer has heard this disk further on, so it is an old copy of itself");
+            env.store.writable(self.custody).note_lost_batches();
+        }
+        self.iter_mut().for_each(|replica| replica.group.open_gap_if_in_doubt());
+    }
+}
+
 pub(super) fn tick(replicas: &Replicas, env: &mut Env) {
+    env.tick_progress(|| replicas.iter().len() > 0 && !replicas.iter().any(|replica| replica.group.is_in_doubt()));
     if env.store.has_lost_batches() && !replicas.iter().any(|replica| replica.group.has_gap()) {
         env.store.writable(replicas.custody).forget_lost_batches();
     }
@@ -20,8 +37,8 @@ pub(super) fn tick(replicas: &Replicas, env: &mut Env) {
     if ranges > 0 {
         tracing::error!(
             ranges,
-            "most replicas of these ranges are on empty disks or have lost synced entries, so acknowledged writes may \
-             be gone. They serve nothing until one of the real disks is back, or you accept that; preview `oncekv recover`"
+            "most replicas of these ranges are on empty or old disks, or have lost synced entries, so acknowledged \
+             writes may be gone. They serve nothing until one of the real disks is back, or you accept that; preview `oncekv recover`"
         );
     }
 }

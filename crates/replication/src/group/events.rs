@@ -77,7 +77,7 @@ impl Group {
             _ if self.fence.refuses(from, &incarnations) => self.raft.say(from, Body::Fenced),
             Body::Inquire { round } => {
                 self.followers.forget_progress(&mut self.raft, from);
-                self.raft.say(from, Body::InquireReply { round, log: self.log_state(from) });
+                self.raft.say(from, Body::InquireReply { round, log: self.log_state(from, around) });
             }
             Body::InquireReply { round, log } => {
                 let has_stored_mine = incarnations.of(self.replica()) == self.fence.own();
@@ -282,7 +282,7 @@ impl Group {
         self.raft.commit().max(self.trust.proven())
     }
 
-    fn log_state(&self, asker: ReplicaId) -> LogState {
+    fn log_state(&self, asker: ReplicaId, around: &impl Surroundings) -> LogState {
         // A non-voter can't be elected to hand on what only it holds, so that must not become anyone's floor.
         let may_vote =
             self.raft.votes() || self.unapplied(self.committed()).any(|command| Proposal::reconfigures(command));
@@ -292,7 +292,7 @@ impl Group {
             commit,
             changing: self.raft.changing_voters(),
             asker_was: self.fence.previous(asker),
-            has_gap: self.trust.has_gap(),
+            has_gap: self.trust.may_have_gap(around),
         }
     }
 

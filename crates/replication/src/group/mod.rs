@@ -172,9 +172,16 @@ impl Group {
         self.whole
     }
 
-    /// Whether it started with a gap, and has yet to get back all that it may have lost.
+    /// Whether it has a gap, and has yet to get back all that it may have lost.
     pub fn has_gap(&self) -> bool {
         self.trust.has_gap()
+    }
+
+    /// For when its disk turns out to be old. One that is out of doubt has a floor already.
+    pub fn open_gap_if_in_doubt(&mut self) {
+        if self.is_in_doubt() {
+            self.trust.open_gap();
+        }
     }
 
     /// Whether it and other members with gaps make a majority. Unless one of those gaps closes, only a forced recovery

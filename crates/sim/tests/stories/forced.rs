@@ -242,6 +242,7 @@ fn a_later_route_in_the_same_answer_hides_no_recovery() {
         // Those routes were made up.
         for (node, image) in images.into_iter().enumerate() {
             cluster.swap_disk(node, Some(image));
+            cluster.cut_power(node);
         }
     });
 }

@@ -115,3 +115,103 @@ fn so_does_a_recovery() {
         assert_ne!(version(cluster.get(c, "k")), written);
     });
 }
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Proof {
+    Witness,
+    /// The machines reboot, and C has heard later batches of the copies' epochs.
+    LaterBatch,
+    /// The machines also rebooted after they were copied.
+    LaterEpoch,
+}
+
+/// C is down while A and B commit a put. Both then start on old copies. Returns the put's version, and A's real disk.
+fn put_back_two_old_disks(cluster: &mut Cluster, [a, b, c]: [usize; 3], proof: Proof) -> (Version, Media) {
+    version(cluster.put(a, "k", 500));
+    cluster.sleep(secs(1));
+    let copies = [a, b].map(|node| (node, cluster.image(node)));
+    if proof == Proof::LaterEpoch {
+        for node in [a, b] {
+            cluster.cut_power(node);
+            cluster.start(node);
+            cluster.wait_until_healthy();
+        }
+    }
+    if proof != Proof::Witness {
+        (0..30).for_each(|_| _ = version(cluster.put(a, "k", 500)));
+        // C stores what it has heard with its next checkpoint.
+        cluster.sleep(secs(35));
+    }
+    cluster.cut_power(c);
+    let written = version(cluster.put(a, "k", 500));
+    let [real, _] = copies.map(|(node, copy)| cluster.swap_disk(node, Some(copy)));
+    if proof != Proof::Witness {
+        // A start at which C is not there to be asked changes nothing.
+        for _ in 0..2 {
+            [a, b].into_iter().for_each(|node| cluster.cut_power(node));
+            [a, b].into_iter().for_each(|node| cluster.start(node));
+            cluster.sleep(secs(2));
+        }
+        // A is found out first.
+        cluster.script.censor = Some(Box::new(move |from, to, _| (from, to) == (c, b)));
+        cluster.start(c);
+        cluster.sleep(secs(5));
+        cluster.script.censor = None;
+    }
+    // The second time the nodes have to remember it.
+    for _ in 0..2 {
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.sleep(secs(10));
+        for node in cluster.nodes() {
+            assert_eq!(cluster.get(node, "k"), Err(Error::Unavailable), "{proof:?}");
+        }
+        cluster.kill(a);
+        cluster.cut_power(b);
+    }
+    (written, real)
+}
+
+#[test]
+fn two_disks_that_are_proved_old_make_no_majority_and_one_real_disk_ends_the_wait() {
+    for proof in [Proof::Witness, Proof::LaterBatch, Proof::LaterEpoch] {
+        tell(Shape::default(), |cluster| {
+            let nodes @ [a, _, c] = members(cluster, "k");
+            let (written, real) = put_back_two_old_disks(cluster, nodes, proof);
+            cluster.swap_disk(a, Some(real));
+            cluster.end_faults();
+            cluster.wait_until_healthy();
+            assert_eq!(version(cluster.get(c, "k")), written);
+        });
+    }
+}
+
+#[test]
+fn a_recovery_ends_the_wait_of_two_disks_that_are_proved_old() {
+    tell(Shape::default(), |cluster| {
+        let nodes @ [.., c] = members(cluster, "k");
+        let (written, _) = put_back_two_old_disks(cluster, nodes, Proof::LaterBatch);
+        cluster.end_faults();
+        cluster.sleep(secs(5));
+        cluster.recover_and_accept();
+        assert_ne!(version(cluster.get(c, "k")), written);
+    });
+}
+
+#[test]
+fn old_disks_that_have_caught_up_one_at_a_time_are_not_taken_for_old_after_a_power_cut() {
+    tell(Shape::default(), |cluster| {
+        for node in cluster.nodes() {
+            let copy = cluster.image(node);
+            (0..100).for_each(|_| _ = version(cluster.put(node, "k", 500)));
+            cluster.sleep(secs(1));
+            cluster.swap_disk(node, Some(copy));
+            cluster.cut_power(node);
+            cluster.start(node);
+            cluster.wait_until_healthy();
+        }
+        cluster.sleep(secs(1));
+        cluster.nodes().for_each(|node| cluster.cut_power(node));
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.wait_until_healthy();
+    });
+}

@@ -168,6 +168,11 @@ impl Store {
         self.checkpoints.last().number
     }
 
+    /// The number of the last batch that is durable. Only damage or an old copy of the disk makes it go back.
+    pub fn synced_batch(&self) -> u64 {
+        self.log.journal().synced().batch
+    }
+
     /// A snapshot, whose blobs within `span` stay readable while [`Store::is_pinned`].
     pub fn pin(&mut self, span: Span) -> (PinId, View) {
         self.pin_all([span].into())

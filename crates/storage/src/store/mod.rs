@@ -75,6 +75,8 @@ pub struct Store {
     loss: Loss,
     unlisted: Unlisted,
     lost_batches: bool,
+    /// How far the witness had seen this disk, or another copy of it, get before this start.
+    furthest_batch: u64,
     is_sealed: bool,
 }
 
@@ -329,6 +331,7 @@ impl Store {
             batch,
             checkpoint,
             present_at_unix_ms: self.present_at_unix_ms,
+            furthest_batch: self.lost_batches.then_some(self.furthest_batch),
         }))
     }
 

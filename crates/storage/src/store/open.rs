@@ -56,7 +56,8 @@ impl Store {
     ) -> Result<Self> {
         let mut index = Index::new(disk.tables());
         let (mut last, loss) = (index.view().checkpoint()?, Loss::load(index.view())?);
-        let witness = disk.witness().filter(|witness| witness.epoch == last.epoch && witness.checkpoint <= last.number);
+        let noted = disk.witness();
+        let witness = noted.filter(|witness| witness.epoch == last.epoch && witness.checkpoint <= last.number);
         let mut files = disk.files()?;
 
         let journal_bytes = files.iter().find(|info| info.file == FileId::Journal).map_or(0, |info| info.len_bytes);
@@ -105,8 +106,13 @@ impl Store {
             tracing::error!(batch, "the journal is damaged; what it lost will be fetched from peers");
         }
         let current = !replayed.damaged && witness.is_some_and(|witness| witness.batch <= replayed.batch);
-        if !current {
+        let furthest_batch = noted.map_or(0, |noted| noted.furthest_batch.unwrap_or(noted.batch));
+        let is_old = furthest_batch > replayed.batch;
+        // A witness that proves a loss stays until a checkpoint has that too.
+        if !current && !is_old {
             disk.set_witness(None)?;
+        } else if !current && !replayed.damaged {
+            tracing::warn!("this disk is an old copy of itself; what it lacks will be fetched from peers");
         }
         // A folder that has lost its whole index remembers no more than an empty one.
         let fresh_epoch = if loss.is_total() { fresh_epoch } else { last.epoch.followed_by(fresh_epoch) };
@@ -132,7 +138,8 @@ impl Store {
             ),
             mark: Default::default(),
             cleanup: Cleanup::new(last.scrub_from.clone()),
-            lost_batches: last.lost_batches || replayed.damaged,
+            lost_batches: last.lost_batches || replayed.damaged || is_old,
+            furthest_batch,
             is_sealed: last.is_sealed && !has_broken_seal && last.journal_bytes == settings.journal_bytes,
             checkpoints: Checkpoints::new(last),
             uncovered_since: None,
@@ -164,10 +171,16 @@ impl Store {
         Ok(store)
     }
 
-    /// Whether this start, or an earlier one, found that batches which had been synced are lost. Unlike a disk that
+    /// Whether batches that had been synced are known to be lost, to damage or to an old copy. Unlike a disk that
     /// merely may be old, this one has forgotten something. It stays so until [`Store::forget_lost_batches`].
     pub fn has_lost_batches(&self) -> bool {
         self.lost_batches
+    }
+
+    /// For a disk that a peer has proved old. Durable with the next checkpoint.
+    pub fn note_lost_batches(&mut self) {
+        self.lost_batches = true;
+        self.checkpoints.request();
     }
 
     /// Durable with the next checkpoint.

@@ -25,8 +25,8 @@ fn envelopes() {
     let (boot, epoch) = (BootId(1), Epoch(2));
     let vitals = Vitals { boot, epoch, spare_bytes: 3, stalled: true, stopping: true, ..Vitals::default() };
     golden.variants([
-        Message::Ping { id, time: None, missed: None, is_empty: None },
-        Message::Pong { id, vitals, time: None, leapt_to: None, reached: None, absences: None },
+        Message::Ping { id, time: None, missed: None, is_empty: None, progress: None },
+        Message::Pong { id, vitals, time: None, leapt_to: None, reached: None, absences: None, is_old: None },
         Message::Group(GroupMessage {
             range: RangeId(1),
             from: ReplicaId(2),
@@ -176,7 +176,7 @@ fn replies() {
 fn absences() {
     let (id, vitals, absences) = (Default::default(), Vitals::default(), Some(vec![(oncekv_types::NodeId(2), 30)]));
     let mut golden = Golden::default();
-    golden.record(Message::Pong { id, vitals, time: None, leapt_to: None, reached: None, absences });
+    golden.record(Message::Pong { id, vitals, time: None, leapt_to: None, reached: None, absences, is_old: None });
     insta::assert_snapshot!(golden);
 }
 
@@ -186,13 +186,14 @@ fn expiries_and_guards() {
     let (id, time) = (Unique::default(), Some(ClusterTime(300)));
     let guard = Some(Box::new(Guard { key: key(), fingerprint: value().fingerprint(), digest: None }));
     let mut golden = Golden::default();
-    golden.record(Message::Ping { id, time, missed: None, is_empty: None }).record(Message::Pong {
+    golden.record(Message::Ping { id, time, missed: None, is_empty: None, progress: None }).record(Message::Pong {
         id,
         vitals: Vitals::default(),
         time,
         leapt_to: time,
         reached: None,
         absences: None,
+        is_old: None,
     });
     golden.record(Change::Put { value: value(), attributes: attributes(), modified_unix_ms: None, guard });
     golden.record(DeleteSpan { span: span(), idempotency_key: "i".into(), permit: None, expiry: time });
@@ -214,8 +215,27 @@ fn expiries_and_guards() {
 fn broken_links() {
     let (id, nodes) = (oncekv_types::Unique::default(), Some(vec![oncekv_types::NodeId(7)]));
     let (mut golden, vitals) = (Golden::default(), Vitals { broken_links: Some(1), ..Vitals::default() });
-    golden.record(Message::Ping { id, time: None, missed: nodes.clone(), is_empty: None });
-    golden.record(Message::Pong { id, vitals, time: None, leapt_to: None, reached: nodes, absences: None });
+    golden.record(Message::Ping { id, time: None, missed: nodes.clone(), is_empty: None, progress: None });
+    golden.record(Message::Pong {
+        id,
+        vitals,
+        time: None,
+        leapt_to: None,
+        reached: nodes,
+        absences: None,
+        is_old: None,
+    });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn a_disks_progress() {
+    use oncekv_types::Epoch;
+    let (id, vitals, mut golden) = (oncekv_types::Unique::default(), Vitals::default(), Golden::default());
+    let progress = Some(Progress { epoch: Epoch(7), batch: 8, parent: Some(Epoch(6)) });
+    golden.record(Message::Ping { id, time: None, missed: None, is_empty: None, progress });
+    let is_old = Some(true);
+    golden.record(Message::Pong { id, vitals, time: None, leapt_to: None, reached: None, absences: None, is_old });
     insta::assert_snapshot!(golden);
 }
 

@@ -285,6 +285,13 @@ fn a_merge_keeps_its_own_edits_until_it_has_seen_every_copy() {
             cluster.sleep(secs(5));
             cluster.swap_disk(oldest, Some(with_another_blob));
             cluster.swap_disk(unedited, Some(without_the_edit));
+            // Nothing may prove them old, or the range would wait for that reason.
+            [oldest, unedited].into_iter().for_each(|node| cluster.cut_power(node));
+            cluster.script.alter = Some(Box::new(|_, message| {
+                if let Message::Pong { is_old: Some(is_old), .. } = message {
+                    *is_old = false;
+                }
+            }));
             cluster.script.censor = None;
             assert_eq!(lose_other_rows_and_merge(cluster), [Response::Done]);
             assert_eq!(version(cluster.get(0, "k")), edited);

@@ -1,0 +1,110 @@
+//! Lets peers prove that a disk is an old copy, after a reboot has taken its witness.
+//!
+//! Once none of its replicas is in doubt, a node stores its epoch as *settled*, and its pings say how far it has got in
+//! that. Its peers remember. In a later epoch it first asks each of them about the last settled one on its disk. The disk is
+//! old if a peer has heard a later batch of that epoch, or of an epoch that followed it. A disk that is current
+//! has had both, so it is never taken for old.
+
+use crate::records::{self, SettledEpoch};
+use oncekv_storage::{Result, Store};
+use oncekv_types::{Epoch, NodeId};
+use oncekv_wire::Progress;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Of each peer. A copy from before so many reboots goes unnoticed.
+const MOST_EPOCHS: usize = 16;
+
+/// What this node says of its own disk.
+#[derive(Default)]
+pub struct OwnProgress {
+    /// The last settled epoch, if that is not the present one, and the batch at which this process began.
+    question: Option<Progress>,
+    /// The peers that have answered it.
+    judges: BTreeSet<NodeId>,
+    /// With the checkpoint that makes it durable.
+    settled: Option<(SettledEpoch, u64)>,
+    reached: Option<Progress>,
+}
+
+impl OwnProgress {
+    pub fn load(store: &Store) -> Result<Self> {
+        Ok(match records::load_settled_epoch(store.view())? {
+            None => Self::default(),
+            Some(settled) if settled.epoch == store.epoch() => Self { settled: Some((settled, 0)), ..Self::default() },
+            Some(SettledEpoch { epoch, .. }) => Self {
+                question: Some(Progress { epoch, batch: store.synced_batch(), parent: None }),
+                ..Self::default()
+            },
+        })
+    }
+
+    /// For a ping to that node.
+    pub fn for_peer(&self, node: NodeId) -> Option<Progress> {
+        self.question.filter(|_| self.awaits(node)).or(self.reached)
+    }
+
+    pub fn awaits(&self, node: NodeId) -> bool {
+        self.question.is_some() && !self.judges.contains(&node)
+    }
+
+    /// Returns whether the answer was awaited.
+    pub fn on_answer(&mut self, from: NodeId) -> bool {
+        self.question.is_some() && self.judges.insert(from)
+    }
+
+    /// `may_settle` is asked only until it holds.
+    pub(super) fn tick(&mut self, store: &mut Store, may_settle: impl FnOnce() -> bool) {
+        match self.settled {
+            // Peers must hear of no epoch that a power cut could make this disk forget.
+            Some((SettledEpoch { epoch, parent }, checkpoint)) if store.checkpointed() >= checkpoint => {
+                self.reached = Some(Progress { epoch, batch: store.synced_batch(), parent: Some(parent) });
+            }
+            None if !store.has_lost_batches() && may_settle() => {
+                let parent = self.question.map_or_else(Epoch::default, |question| question.epoch);
+                let settled = SettledEpoch { epoch: store.epoch(), parent };
+                records::save_settled_epoch(store, &settled);
+                self.settled = Some((settled, store.request_checkpoint()));
+            }
+            _ => {}
+        }
+    }
+}
+
+/// What this node has heard of its peers' disks.
+pub struct HeardProgress {
+    /// One for each epoch, in the order in which they were first heard.
+    by_node: BTreeMap<NodeId, Vec<Progress>>,
+    unsaved: BTreeSet<NodeId>,
+}
+
+impl HeardProgress {
+    pub fn load(store: &Store) -> Result<Self> {
+        Ok(Self { by_node: records::load_heard_progress(store.view())?, unsaved: BTreeSet::new() })
+    }
+
+    /// For a question, returns whether that disk is old.
+    pub fn on_ping(&mut self, from: NodeId, said: Progress) -> Option<bool> {
+        let heard = self.by_node.entry(from).or_default();
+        if said.parent.is_none() {
+            let is_later =
+                |it: &Progress| it.parent == Some(said.epoch) || (it.epoch == said.epoch && it.batch > said.batch);
+            return Some(heard.iter().any(is_later));
+        }
+        match heard.iter_mut().find(|it| it.epoch == said.epoch) {
+            Some(known) if known.batch >= said.batch => return None,
+            Some(known) => *known = said,
+            None => heard.push(said),
+        }
+        heard.drain(..heard.len().saturating_sub(MOST_EPOCHS));
+        self.unsaved.insert(from);
+        None
+    }
+
+    /// For a checkpoint that is about to start. It drops the nodes that are no longer known.
+    pub(super) fn save(&mut self, store: &mut Store, is_known: impl Fn(NodeId) -> bool) {
+        self.unsaved.extend(self.by_node.extract_if(.., |node, _| !is_known(*node)).map(|(node, _)| node));
+        for node in std::mem::take(&mut self.unsaved) {
+            records::save_heard_progress(store, node, self.by_node.get(&node));
+        }
+    }
+}

@@ -1,0 +1,31 @@
+# Proving a disk old
+
+**The problem.** n3 is down while n1 and n2 acknowledge writes, and both then start on copies of their disks. Each was only *in doubt*, as after a reboot, so they
+agreed on a log without those writes: 20 of 20 puts were gone, under `HEALTHY`, and `verify` passed. That is beyond the fault model, but two empty disks
+already made the range wait, and we had said that two old ones could not be noticed. That was wrong twice over.
+
+**The witness.** Where the machine has not rebooted, its witness is ahead of the disk, and the store threw that proof away. It now counts as lost batches,
+so each replica has a gap, and two gaps stop the range.
+
+**The peers.** A restored machine has nearly always rebooted. But the third replica must be asked anyway, and has usually heard the disk since the copy.
+
+| What a peer remembers | Why not, or why |
+|---|---|
+| The highest checkpoint or batch number | A copy that has caught up still has lower numbers than its original had. A peer that missed that would call it old at every reboot, and two such nodes would stop a range after an ordinary power cut. Leaping ahead mends it only if someone has told the copy how far |
+| The same, with a count of epochs | The same fault, more rarely |
+| **For each epoch, its last batch and the epoch before it** | A disk is old if its last epoch went further, or had a successor. A current disk has had both, so there is no false alarm, and the order of pings doesn't matter. It costs about 30 bytes in a ping, and a row for each peer in a checkpoint |
+
+Only *settled* epochs count: those in which no replica was in doubt any more. So a copy that merely starts and waits doesn't condemn the real disk, and a
+second reboot of the copy still asks about the same epoch.
+
+**Wrong guesses.**
+
+- That a pong could simply open a gap. n1 hears from n3 first, takes its floor from n2, which reports no gap yet, and closes its own before n2 is found out.
+  So a replica in doubt counts as having a gap until every voter's node has answered. The price: an empty disk beside a rebooted node waits until that one reaches the third.
+- That the witness could just go on with the copy. The copy's own ballots took it past the real disk, which was then called old when it returned, and the wait
+  did not end. The witness now keeps the number that proved the loss.
+
+**What is left.** If nobody who is up has heard either disk since its copy, and both machines have rebooted, every bit is as after a power cut. A peer stores what it heard with
+its checkpoints, so its crash forgets up to 30 s. A peer that missed a whole epoch can't link the next to the copy's.
+
+**What changes for an operator.** Copies of running disks that are put back on most nodes now need `recover`, even where the third replica has every write: nobody can know that it has.
