@@ -127,7 +127,7 @@ impl Embedded {
         self.state().members.retain(|info| info.id() != self.id);
     }
 
-    /// From now on, every call that names a key, or asks for metrics, gets this error.
+    /// From now on, every call that names a key gets this error, and the node gives no metrics.
     pub fn fail(&self, error: Option<Error>) {
         self.state().failure = error.map(|error| (Span::all(), error));
         self.state().failure_of_puts = None;
@@ -275,10 +275,8 @@ impl State {
             let is_reached = island.map_or(!self.cut_off.contains_key(node), |island| island.reachable.contains(node));
             return is_reached.then_some(()).ok_or(Error::Unavailable);
         }
-        if let (Request::Metrics, Some((span, error))) = (request, &self.failure)
-            && *span == Span::all()
-        {
-            return Err(*error);
+        if *request == Request::Metrics && self.failure.as_ref().is_some_and(|(span, _)| *span == Span::all()) {
+            return Err(Error::Unavailable);
         }
         let Some(key) = key_of(request) else { return Ok(()) };
         if island.is_some() {
