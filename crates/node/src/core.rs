@@ -96,6 +96,7 @@ impl Core {
                 env.peers.on_link_down(node);
                 self.spread_peer_news(replicas, env);
             }),
+            Event::LinkLoss { peer, is_lossy } => self.cx.env(|env| env.peers.set_lossy(peer, is_lossy)),
             Event::Met(info) => self.cx.env(|env| env.on_call(info)),
             Event::FrontEnds(figures) => self.services.metrics.set_front_ends(figures),
             Event::Disk { id, done } => self.cx.with(|replicas, env| self.on_disk(replicas, env, id, done))?,

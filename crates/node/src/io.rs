@@ -61,6 +61,11 @@ pub enum Event {
     },
     /// A connection to or from the peer broke, or was refused.
     LinkDown(NodeId),
+    /// The link to the peer has begun or ceased to lose packets.
+    LinkLoss {
+        peer: NodeId,
+        is_lossy: bool,
+    },
     /// A peer has introduced itself.
     Met(NodeInfo),
     /// The latest figures from around the node, which it passes on in its own.

@@ -147,7 +147,8 @@ impl Node {
 
     /// How many nodes it can't reach, though others can.
     pub fn broken_links(&self) -> usize {
-        self.metrics.apart_from.as_ref().map_or(0, Vec::len)
+        let has_lossy_end = self.metrics.lossy_links.as_ref().is_some_and(|links| links.are_most);
+        self.metrics.apart_from.as_ref().map_or(0, Vec::len) + usize::from(has_lossy_end)
     }
 
     /// Whether either says that it can't reach the other.

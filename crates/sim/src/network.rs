@@ -125,6 +125,11 @@ impl Cluster {
         }
     }
 
+    /// Tells a running node what its host would find out from TCP.
+    pub fn report_loss(&mut self, node: usize, peer: usize, is_lossy: bool) {
+        self.tell(self.life(node).expect("it runs"), Event::LinkLoss { peer: self.id(peer), is_lossy });
+    }
+
     /// Loses what is under way in one direction, and tells both ends.
     pub fn break_connection(&mut self, from: usize, to: usize) {
         self.network.links[from][to].connection += 1;

@@ -269,6 +269,9 @@ pub struct NodeMetrics {
     /// How far its time of day is ahead of most nodes'. Absent unless it is so wrong that the node goes by theirs.
     #[n(22)]
     pub clock_error_seconds: Option<i64>,
+    /// Absent if there are none.
+    #[n(23)]
+    pub lossy_links: Option<crate::LossyLinks>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]

@@ -30,6 +30,17 @@ impl FrontEndMetrics {
     }
 }
 
+/// One node's links that lose packets, or lose all large ones.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
+pub struct LossyLinks {
+    /// The names at their other ends.
+    #[n(0)]
+    pub peers: Vec<String>,
+    /// Then the fault is at this end, and the node should lead nothing.
+    #[n(1)]
+    pub are_most: bool,
+}
+
 /// The requests for keys that one node has answered in the last few seconds, through either API.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct RecentRequests {

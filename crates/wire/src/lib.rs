@@ -59,7 +59,7 @@ pub struct Vitals {
     /// Its time of day.
     #[n(8)]
     pub unix_ms: Option<u64>,
-    /// How many nodes it can't reach, though a peer can. `None` for none.
+    /// How many nodes it can't reach, though a peer can, and one more if most of its links are lossy. `None` for none.
     #[n(9)]
     pub broken_links: Option<u16>,
 }

@@ -74,6 +74,7 @@ impl Findings {
         for trouble in [apart, stalled, slow, damaged, short_of_space, certificate, wrong_clock] {
             self.each(&up, trouble);
         }
+        self.each(&Vec::from_iter(&status.nodes), |node| lossy(status, node));
         self.each(&up, |node| draining(status, node));
         if status.nodes.len() > 1 {
             self.each(&up, names_no_peer);
@@ -158,6 +159,22 @@ fn unreachable(node: &NodeStatus, health: Health) -> Finding {
 fn apart(NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding {
     let others = metrics.apart_from.as_ref()?.join(", ");
     Some((format!("{name} can't reach {others}, though other nodes can"), Some("mend the network between them".into())))
+}
+
+/// The nodes at the other ends of its lossy links, whichever end has found them so.
+fn lossy_peers<'a>(status: &'a ClusterStatus, node: &NodeStatus) -> Vec<&'a NodeStatus> {
+    let finds =
+        |a: &NodeStatus, b: &NodeStatus| a.up && a.metrics.lossy_links.iter().any(|it| it.peers.contains(&b.name));
+    status.nodes.iter().filter(|other| finds(node, other) || finds(other, node)).collect()
+}
+
+/// A link is put down to the end that has more such links.
+fn lossy(status: &ClusterStatus, node: &NodeStatus) -> Finding {
+    let (name, rank) = (&node.name, |node: &NodeStatus| (lossy_peers(status, node).len(), !node.up, node.name.clone()));
+    let peers = lossy_peers(status, node).into_iter().filter(|other| rank(other) < rank(node));
+    let peers = Vec::from_iter(peers.map(|other| &*other.name));
+    let step = format!("check the network of {name}, and that its MTU holds all the way");
+    (!peers.is_empty()).then(|| (format!("Packets are lost between {name} and {}", peers.join(", ")), Some(step)))
 }
 
 fn suspect_disk(name: &str) -> Option<String> {

@@ -253,6 +253,20 @@ mod tests {
     }
 
     #[test]
+    fn the_node_that_lossy_links_have_in_common_is_named() {
+        let mut status = healthy();
+        for node in [0, 2] {
+            let links = oncekv_types::LossyLinks { peers: vec!["n2".into()], are_most: false };
+            status.nodes[node].metrics.lossy_links = Some(links);
+        }
+        let text = render(&status);
+        assert!(
+            text.contains("Packets are lost between n2 and n1, n3") && text.matches("Packets").count() == 1,
+            "{text}"
+        );
+    }
+
+    #[test]
     fn a_wrong_clock_is_named() {
         let mut status = healthy();
         status.nodes[1].metrics.clock_error_seconds = Some(-360);

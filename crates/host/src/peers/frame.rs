@@ -1,6 +1,7 @@
 //! Messages on a stream: a sealed head, then the values that it names. Values are never copied on the way out, and
 //! each one that comes in gets an allocation of its own.
 
+use super::progress::Gauge;
 use crate::seal::{self, PREFIX_BYTES};
 use anyhow::{Result, ensure};
 use bytes::{BufMut, Bytes};
@@ -12,6 +13,9 @@ use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWri
 /// What a lane keeps of its memory for heads.
 const KEPT_BYTES: usize = 8 << 10;
 
+/// The head of a frame that only tries the link. It is no CBOR message, and fills a jumbo packet.
+static FILLER: [u8; 12 << 10] = [0; _];
+
 /// Messages that go out together.
 #[derive(Default)]
 pub struct Batch {
@@ -19,6 +23,7 @@ pub struct Batch {
     heads: Vec<u8>,
     /// Each value, and how much of `heads` goes before it.
     values: Vec<(usize, Bytes)>,
+    frames: u64,
 }
 
 impl Batch {
@@ -29,10 +34,16 @@ impl Batch {
         let (prefix, head) = self.heads[start..].split_at_mut(PREFIX_BYTES);
         prefix.copy_from_slice(&seal::prefix(head));
         self.values.extend(message.values().into_iter().map(|value| (self.heads.len(), value.bytes().clone())));
+        self.frames += 1;
+    }
+
+    pub fn push_filler(&mut self) {
+        self.heads.extend([&seal::prefix(&FILLER)[..], &FILLER].concat());
+        self.frames += 1;
     }
 
     /// Leaves it empty.
-    pub async fn write(&mut self, stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+    pub async fn write(&mut self, stream: &mut (impl AsyncWrite + Unpin), gauge: &Gauge) -> io::Result<()> {
         let (mut pieces, mut start) = (Vec::with_capacity(2 * self.values.len() + 1), 0);
         for (end, value) in &self.values {
             pieces.extend([&self.heads[start..*end], value].map(IoSlice::new));
@@ -40,7 +51,7 @@ impl Batch {
         }
         pieces.push(IoSlice::new(&self.heads[start..]));
         pieces.retain(|piece| !piece.is_empty());
-        write_all(stream, pieces).await?;
+        write_all(stream, pieces, std::mem::take(&mut self.frames), gauge).await?;
         self.values.clear();
         self.heads.clear();
         self.heads.shrink_to(KEPT_BYTES);
@@ -48,25 +59,43 @@ impl Batch {
     }
 }
 
-async fn write_all(stream: &mut (impl AsyncWrite + Unpin), mut pieces: Vec<IoSlice<'_>>) -> io::Result<()> {
-    let mut rest = &mut pieces[..];
-    while !rest.is_empty() {
-        match stream.write_vectored(rest).await? {
-            0 => return Err(ErrorKind::WriteZero.into()),
-            written => IoSlice::advance_slices(&mut rest, written),
+async fn write_all(
+    stream: &mut (impl AsyncWrite + Unpin),
+    mut pieces: Vec<IoSlice<'_>>,
+    frames: u64,
+    gauge: &Gauge,
+) -> io::Result<()> {
+    let (mut left_bytes, mut rest): (usize, _) = (pieces.iter().map(|piece| piece.len()).sum(), &mut pieces[..]);
+    while left_bytes > 0 {
+        let written_bytes = match gauge.room_bytes() {
+            0 => {
+                stream.flush().await?;
+                gauge.next_report().await;
+                continue;
+            }
+            room_bytes if room_bytes < left_bytes => stream.write(&rest[0][..room_bytes.min(rest[0].len())]).await?,
+            _ => stream.write_vectored(rest).await?,
+        };
+        if written_bytes == 0 {
+            return Err(ErrorKind::WriteZero.into());
         }
+        IoSlice::advance_slices(&mut rest, written_bytes);
+        left_bytes -= written_bytes;
+        gauge.note_written(written_bytes, if left_bytes == 0 { frames } else { 0 });
     }
     stream.flush().await
 }
 
-pub async fn read_head(stream: &mut (impl AsyncBufRead + Unpin)) -> Result<Partial> {
+/// `None` for a filler.
+pub async fn read_head(stream: &mut (impl AsyncBufRead + Unpin)) -> Result<Option<Partial>> {
+    let decode = |head: &[u8]| (head != FILLER).then(|| Partial::decode(head)).transpose();
     // Nearly every head lies whole in the buffer.
     if let Some(head) = seal::body(stream.fill_buf().await?) {
-        let (partial, sealed_bytes) = (Partial::decode(head)?, PREFIX_BYTES + head.len());
+        let (partial, sealed_bytes) = (decode(head)?, PREFIX_BYTES + head.len());
         stream.consume(sealed_bytes);
         return Ok(partial);
     }
-    Ok(Partial::decode(&read_sealed(stream, MAX_HEAD_BYTES).await?)?)
+    Ok(decode(&read_sealed(stream, MAX_HEAD_BYTES).await?)?)
 }
 
 pub async fn read_values(stream: &mut (impl AsyncRead + Unpin), partial: Partial) -> Result<Message> {

@@ -5,12 +5,13 @@ use super::{
     admission::Holder,
     frame,
     hello::{self, Card, Purpose, Refusal, Reply, Standing, Welcome},
-    socket::{self, Stream},
+    progress::{self, Tally},
+    socket,
 };
 use crate::inbox::Inbox;
 use anyhow::{Context, Result};
 use oncekv_node::Event;
-use oncekv_types::NodeInfo;
+use oncekv_types::{NodeId, NodeInfo};
 use oncekv_wire::Lane;
 use std::{
     convert::Infallible,
@@ -23,12 +24,13 @@ use std::{
     time::Duration,
 };
 use tokio::{
-    io::BufReader,
+    io::{AsyncBufRead, AsyncRead, AsyncWrite, BufReader},
     net::{TcpListener, TcpStream},
+    sync::Semaphore,
     task::JoinSet,
     time::{Instant, sleep, timeout},
 };
-use tokio_util::sync::CancellationToken;
+use tokio_util::{io::InspectReader, sync::CancellationToken};
 
 /// Small, so that most of a large value is read straight into its own memory.
 const READ_BUFFER_BYTES: usize = 16 << 10;
@@ -100,8 +102,9 @@ impl Peers {
         hello::send(&mut stream, &reply).await?;
 
         let Ok(Some((lane, session, inbox))) = verdict else { return Ok(()) };
-        let peer = hello.from.info;
-        let received = self.receive(stream, &peer, lane, &inbox, &messages);
+        let (peer, arriving) = (hello.from.info, &self.arriving[lane as usize]);
+        let receiver = Receiver { from: peer.id(), lane, inbox: &inbox, arriving, messages: &messages };
+        let received = receiver.run(stream, progress::is_known_to(&hello.from.release));
         let Some(Err(error)) = session.run_until_cancelled(received).await else {
             return Ok(());
         };
@@ -115,37 +118,6 @@ impl Peers {
             inbox.post(Event::LinkDown(peer.id()));
         }
         Err(error.context(peer.name))
-    }
-
-    async fn receive(
-        &self,
-        stream: Stream,
-        peer: &NodeInfo,
-        lane: Lane,
-        inbox: &Inbox,
-        messages: &AtomicU64,
-    ) -> Result<Infallible> {
-        let (mut stream, from) = (BufReader::with_capacity(READ_BUFFER_BYTES, stream), peer.id());
-        loop {
-            let head = frame::read_head(&mut stream).await?;
-            messages.fetch_add(1, Relaxed);
-            let weight_bytes = head.weight_bytes();
-            let value_bytes: usize = head.value_sizes().iter().sum();
-            if value_bytes <= LARGE_BYTES {
-                inbox.deliver(from, lane, frame::read_values(&mut stream, head).await?, weight_bytes).await;
-                continue;
-            }
-            let room = self.arriving[lane as usize].acquire_many(value_bytes.min(ARRIVING_BYTES) as u32).await?;
-            let mut values = pin!(frame::read_values(&mut stream, head));
-            let message = match timeout(ARRIVAL_TIME, &mut values).await {
-                Ok(message) => message,
-                Err(_slow) => {
-                    drop(room);
-                    values.await
-                }
-            };
-            inbox.deliver(from, lane, message?, weight_bytes).await;
-        }
     }
 
     /// Refuses unless the node runs.
@@ -165,6 +137,56 @@ impl Peers {
             inbox.post(Event::Met(caller.clone()));
         }
         state.sessions.entry(caller.id()).or_default().clone()
+    }
+}
+
+/// One lane, after its greeting.
+pub struct Receiver<'a> {
+    pub from: NodeId,
+    pub lane: Lane,
+    pub inbox: &'a Inbox,
+    /// Room for large messages.
+    pub arriving: &'a Semaphore,
+    pub messages: &'a AtomicU64,
+}
+
+impl Receiver<'_> {
+    pub async fn run(&self, stream: impl AsyncRead + AsyncWrite, sender_takes_reports: bool) -> Result<Infallible> {
+        let ((lane, reports), tally) = (tokio::io::split(stream), Tally::default());
+        let lane = InspectReader::new(lane, |bytes| tally.note_bytes(bytes.len()));
+        tokio::select! {
+            biased;
+            ended = self.receive(BufReader::with_capacity(READ_BUFFER_BYTES, lane), &tally) => ended,
+            never = tally.keep_reporting(self.lane, reports), if sender_takes_reports => match never {},
+        }
+    }
+
+    async fn receive(&self, mut stream: impl AsyncBufRead + Unpin, tally: &Tally) -> Result<Infallible> {
+        loop {
+            let Some(head) = frame::read_head(&mut stream).await? else {
+                tally.note_frame();
+                tally.report_at_once();
+                continue;
+            };
+            self.messages.fetch_add(1, Relaxed);
+            let weight_bytes = head.weight_bytes();
+            let value_bytes: usize = head.value_sizes().iter().sum();
+            let mut values = pin!(frame::read_values(&mut stream, head));
+            let (message, _room) = if value_bytes <= LARGE_BYTES {
+                (values.await, None)
+            } else {
+                let room = tally.holding(self.arriving.acquire_many(value_bytes.min(ARRIVING_BYTES) as u32)).await?;
+                match timeout(ARRIVAL_TIME, &mut values).await {
+                    Ok(message) => (message, Some(room)),
+                    Err(_slow) => {
+                        drop(room);
+                        (values.await, None)
+                    }
+                }
+            };
+            tally.note_frame();
+            tally.holding(self.inbox.deliver(self.from, self.lane, message?, weight_bytes)).await;
+        }
     }
 }
 

@@ -7,8 +7,10 @@ mod frame;
 mod hello;
 mod inbound;
 mod kinship;
+mod loss;
 mod names;
 mod outbound;
+mod progress;
 mod socket;
 mod succession;
 

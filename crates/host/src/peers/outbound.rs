@@ -1,27 +1,39 @@
 //! Sends messages to one peer. If any lane breaks, all are closed, what waits is dropped, and the node is told.
 
-use super::{Peers, frame::Batch, hello::Purpose};
+use super::{
+    Peers,
+    frame::Batch,
+    hello::Purpose,
+    loss::Loss,
+    progress::{self, Gauge},
+    socket,
+};
 use crate::inbox::Inbox;
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use futures_util::future::try_join_all;
 use oncekv_node::Event;
 use oncekv_types::{NodeId, NodeInfo};
 use oncekv_wire::{Lane, Message};
+use parking_lot::Mutex;
 use std::{
-    mem::take,
+    convert::Infallible,
+    io,
+    mem::{replace, take},
+    os::fd::RawFd,
+    pin::pin,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
 use tokio::{
-    io::AsyncReadExt,
+    io::{AsyncWrite, AsyncWriteExt},
     sync::{
         Notify, SetOnce,
         mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
     },
-    time::sleep,
+    time::{Instant, sleep},
 };
 use tokio_util::task::AbortOnDropHandle;
 
@@ -29,6 +41,10 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// The node keeps well below this. Should a lane hold so much all the same, the link is broken, so that both ends
 /// know that messages were lost.
 const MAX_QUEUED_BYTES: u64 = 256 << 20;
+const LOSS_LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A connection that fails sooner was closed, and has not lost the frame.
+const LARGE_FRAME_PATIENCE: Duration = Duration::from_secs(2);
+const LOSES_LARGE: &str = "small packets reach it and large ones don't; check the MTU along the way";
 const BATCH_MESSAGES: usize = 128;
 const BATCH_BYTES: u64 = 1 << 20;
 
@@ -112,9 +128,10 @@ impl Link {
 }
 
 async fn run(peers: Arc<Peers>, to: NodeInfo, inbox: Inbox, mut queues: Vec<Queue>, overflowed: Arc<Notify>) {
-    let mut last_error = String::new();
+    let (mut last_error, loss) = (String::new(), Mutex::new(Loss::new(to.id(), inbox.clone())));
     loop {
-        let session = Session { peers: &peers, to: &to, wanted: SetOnce::new(), control_up: SetOnce::new() };
+        let session =
+            Session { peers: &peers, to: &to, loss: &loss, wanted: SetOnce::new(), control_up: SetOnce::new() };
         let pumped = tokio::select! {
             biased;
             () = overflowed.notified() => Err(anyhow!("too many messages are waiting for it")),
@@ -155,6 +172,7 @@ impl Drop for OpenLink<'_> {
 struct Session<'a> {
     peers: &'a Peers,
     to: &'a NodeInfo,
+    loss: &'a Mutex<Loss>,
     wanted: SetOnce<()>,
     control_up: SetOnce<()>,
 }
@@ -163,7 +181,7 @@ impl Session<'_> {
     /// Returns once the queue is closed and empty. The control lane opens first, whichever lane is wanted.
     async fn pump(&self, queue: &mut Queue) -> Result<()> {
         let is_control = queue.lane == Lane::Control;
-        let mut next = tokio::select! {
+        let next = tokio::select! {
             biased;
             Some(first) = queue.messages.recv() => Some(first),
             _ = self.wanted.wait(), if is_control => None,
@@ -173,40 +191,89 @@ impl Session<'_> {
             let _ = self.wanted.set(());
             self.control_up.wait().await;
         }
-        let purpose = Purpose::Link { to: self.to.id(), lane: queue.lane };
-        let (mut stream, _) = self.peers.dial(&self.to.peer_address.parse()?, purpose).await?;
+        let (purpose, began) = (Purpose::Link { to: self.to.id(), lane: queue.lane }, Instant::now());
+        let dialled = self.peers.dial(&self.to.peer_address.parse()?, purpose).await;
+        let (stream, welcome) = dialled.inspect_err(|_| self.loss.lock().note_failed_call())?;
+        let is_watched = progress::is_known_to(&welcome.from.release);
+        // A greeting takes two round trips at least.
+        let gauge = if is_watched { Gauge::new(queue.lane, began.elapsed() / 2) } else { Gauge::blind() };
+        let (socket, (reports, mut lane)) = (stream.as_raw_fd(), tokio::io::split(stream));
+        let mut watch = pin!(gauge.watch(reports));
+        if is_control && is_watched {
+            let began = Instant::now();
+            let tried = tokio::select! {
+                Err(error) = &mut watch => Err(error),
+                tried = try_large_frame(&mut lane, &gauge) => tried,
+            };
+            let loses_large = tried.is_err() && began.elapsed() >= LARGE_FRAME_PATIENCE;
+            self.loss.lock().set_loses_large(loses_large);
+            tried.context(if loses_large { LOSES_LARGE } else { "just after its greeting" })?;
+        }
         let _ = self.control_up.set(());
         let _open = is_control.then(|| OpenLink::note(self.peers, self.to.id()));
 
-        let mut batch = Batch::default();
+        let batches = AtomicU32::new(0);
+        tokio::select! {
+            biased;
+            Err(error) = &mut watch => match error.downcast_ref().map(io::Error::kind) {
+                Some(io::ErrorKind::UnexpectedEof) => bail!("it closed the connection"),
+                _ => return Err(error),
+            },
+            sent = send_all(next, queue, &mut lane, &gauge, &batches) => sent?,
+            Err(error) = self.count_losses(socket, &batches), if is_control => return Err(error.into()),
+        }
+        // To close with a report unread would reset the connection, and might lose the last messages.
+        lane.shutdown().await?;
+        let _closed = watch.await;
+        Ok(())
+    }
+
+    /// Each of the control lane's batches is about one packet.
+    async fn count_losses(&self, socket: RawFd, batches: &AtomicU32) -> io::Result<Infallible> {
+        let mut resent = 0;
         loop {
-            if let Some((first, mut places)) = next {
-                batch.push(&first);
-                drop(first);
-                for _ in 1..BATCH_MESSAGES {
-                    if places.bytes >= BATCH_BYTES {
-                        break;
-                    }
-                    let Ok((message, place)) = queue.messages.try_recv() else { break };
-                    batch.push(&message);
-                    places.absorb(place);
-                }
-                batch.write(&mut stream).await?;
-            }
-            next = tokio::select! {
-                biased;
-                // The peer never writes, so this ends only with the connection.
-                ended = stream.read_u8() => match ended {
-                    Err(error) if error.kind() != std::io::ErrorKind::UnexpectedEof => bail!(error),
-                    _ => bail!("it closed the connection"),
-                },
-                more = queue.messages.recv() => more,
-            };
-            if next.is_none() {
-                return Ok(());
-            }
+            sleep(LOSS_LOOK_EVERY).await;
+            let before = replace(&mut resent, socket::packets_resent(socket)?);
+            self.loss.lock().note_look(batches.swap(0, Relaxed), resent.wrapping_sub(before));
         }
     }
+}
+
+/// A link that passes only small packets would carry pings, and nothing of use. It is better down.
+async fn try_large_frame(lane: &mut (impl AsyncWrite + Unpin), gauge: &Gauge) -> Result<()> {
+    let mut batch = Batch::default();
+    batch.push_filler();
+    batch.write(lane, gauge).await?;
+    while gauge.has_unread() {
+        gauge.next_report().await;
+    }
+    Ok(())
+}
+
+/// Returns once the queue is closed and empty.
+async fn send_all(
+    mut next: Option<Queued>,
+    queue: &mut Queue,
+    lane: &mut (impl AsyncWrite + Unpin),
+    gauge: &Gauge,
+    batches: &AtomicU32,
+) -> io::Result<()> {
+    let mut batch = Batch::default();
+    while let Some((first, mut places)) = if next.is_some() { next.take() } else { queue.messages.recv().await } {
+        batch.push(&first);
+        drop(first);
+        for _ in 1..BATCH_MESSAGES {
+            if places.bytes >= BATCH_BYTES {
+                break;
+            }
+            let Ok((message, place)) = queue.messages.try_recv() else { break };
+            batch.push(&message);
+            places.absorb(place);
+        }
+        batch.write(lane, gauge).await?;
+        batches.fetch_add(1, Relaxed);
+    }
+    Ok(())
 }
 
 #[cfg(test)]

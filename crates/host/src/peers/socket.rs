@@ -1,15 +1,20 @@
 //! TCP and TLS, set up so that a dead path is noticed soon, and a slow one is left alone.
 //!
-//! A lane whose receiver holds back looks just like a dead one to its sender's timeout. So only the control lane, which
-//! is never held back, has that timeout. The others are watched by their receivers, whose probes the sender's kernel
-//! answers however much waits. Any one connection may die alone, as when a firewall forgets it.
+//! A lane whose receiver holds back looks just like a dead one to its sender's kernel. So only the control lane, which
+//! is never held back, has that timeout. Receivers probe their senders, whose kernels answer however much waits. That
+//! finds an idle connection that has died alone, as when a firewall forgets it. `progress` watches those in use.
 
 use crate::{config::Address, tls::Certificates};
 use anyhow::{Context, Result};
 use futures_util::future::select_all;
 use oncekv_wire::Lane;
 use socket2::{SockRef, TcpKeepalive};
-use std::{net::SocketAddr, time::Duration};
+use std::{
+    io,
+    net::SocketAddr,
+    os::fd::{AsRawFd, RawFd},
+    time::Duration,
+};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
@@ -26,7 +31,10 @@ const PROBE_PAUSE: Duration = Duration::from_secs(1);
 pub trait Duplex: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Duplex for T {}
 
-pub type Stream = Box<dyn Duplex>;
+pub trait Connection: Duplex + AsRawFd {}
+impl<T: Duplex + AsRawFd> Connection for T {}
+
+pub type Stream = Box<dyn Connection>;
 
 /// `candidates` are what the address resolves to.
 pub async fn connect(
@@ -70,7 +78,21 @@ pub async fn accept(tcp: TcpStream, tls: Option<&Certificates>) -> Result<Stream
 }
 
 /// Has the kernel end the connection once the other one has been silent for that long.
-fn watch(tcp: &TcpStream, silence: Duration) -> std::io::Result<()> {
+fn watch(tcp: &TcpStream, silence: Duration) -> io::Result<()> {
     SockRef::from(tcp).set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE_PAUSE).with_interval(PROBE_PAUSE))?;
     SockRef::from(tcp).set_tcp_user_timeout(Some(silence))
+}
+
+/// How many packets the kernel has had to send again on this connection.
+#[allow(unsafe_code, reason = "none of our libraries reads TCP_INFO")]
+pub fn packets_resent(socket: RawFd) -> io::Result<u32> {
+    let mut len = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: the struct has only integers, and the kernel writes no more than `len` bytes of it.
+    unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        match libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut len) {
+            0 => Ok(info.tcpi_total_retrans),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
 }

@@ -85,6 +85,7 @@ impl Metrics {
                 names_no_peer: env.settings.names_no_peer.then_some(true),
                 apart_from: env.peers.apart_from(),
                 clock_error_seconds: Some(env.clock_error_seconds()).filter(|&seconds| seconds != 0),
+                lossy_links: env.peers.lossy_links(),
                 disk: env.store.metrics(),
             }
         })

@@ -4,7 +4,7 @@
 //! node's word that a silent one is well. Nothing but the choice of leaders and of new members rests on this.
 
 use oncekv_types::NodeId;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A node that dies or returns is seen to do so by all its peers within this long of each other.
 const BROKEN_AFTER_TICKS: u64 = 20;
@@ -17,6 +17,8 @@ pub struct Links {
     missed_by: BTreeMap<NodeId, (Vec<NodeId>, u64)>,
     /// The nodes that are silent here, with the first and the last tick at which a peer said that it reaches them.
     reached_by_others: BTreeMap<NodeId, (u64, u64)>,
+    /// The nodes to which packets get lost, as the host has found.
+    lossy: BTreeSet<NodeId>,
 }
 
 impl Links {
@@ -40,6 +42,19 @@ impl Links {
 
     pub fn note_up(&mut self, node: NodeId) {
         self.reached_by_others.remove(&node);
+    }
+
+    pub fn set_lossy(&mut self, node: NodeId, is_lossy: bool) {
+        _ = if is_lossy { self.lossy.insert(node) } else { self.lossy.remove(&node) };
+    }
+
+    pub fn lossy(&self) -> &BTreeSet<NodeId> {
+        &self.lossy
+    }
+
+    /// Whether the fault is at this node's end: most of its links to the peers that are `up` lose packets, and not just one.
+    pub fn are_most_lossy(&self, up: impl Iterator<Item = NodeId>) -> bool {
+        self.lossy.len() > 1 && self.lossy.len() > up.filter(|node| !self.lossy.contains(node)).count()
     }
 
     pub fn on_tick(&mut self, tick: u64) {

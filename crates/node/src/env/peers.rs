@@ -6,7 +6,7 @@
 use super::{links::Links, progress::OwnProgress};
 use crate::{Effect, TICK};
 use oncekv_replication::Surroundings;
-use oncekv_types::{BootId, ClusterTime, Epoch, NodeId, NodeInfo, Unique};
+use oncekv_types::{BootId, ClusterTime, Epoch, LossyLinks, NodeId, NodeInfo, Unique};
 use oncekv_wire::{Message, ShortIndex, Vitals};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -352,6 +352,7 @@ impl Peers {
             self.set_visitor(node, true);
         } else {
             self.all.remove(&node);
+            self.links.set_lossy(node, false);
             self.effects.push(Effect::Forget(node));
             self.unsaved.insert(node);
         }
@@ -394,7 +395,8 @@ impl Peers {
         // It takes several ticks either way, so one short stall of a busy disk doesn't count.
         self.pressure = if entries_wait { (self.pressure + 4).min(20) } else { self.pressure.saturating_sub(1) };
         self.links.on_tick(self.tick);
-        let broken_links = Some(self.links.broken().count() as u16).filter(|&count| count > 0);
+        let broken_links = self.links.broken().count() as u16 + u16::from(self.has_lossy_end());
+        let broken_links = Some(broken_links).filter(|&count| count > 0);
         self.own = Vitals { stalled, spare_bytes, backlogged: self.pressure > 8, broken_links, ..self.own };
         let now = self.tick;
         let watched = self.all.iter().filter(|(_, peer)| peer.up || now < peer.watched_until);
@@ -446,7 +448,20 @@ impl Peers {
         }
     }
 
-    /// How many nodes it can't reach, though others can. It may be this node.
+    pub fn set_lossy(&mut self, node: NodeId, is_lossy: bool) {
+        self.links.set_lossy(node, is_lossy);
+    }
+
+    fn has_lossy_end(&self) -> bool {
+        self.links.are_most_lossy(self.all.iter().filter(|(_, peer)| peer.up).map(|(&node, _)| node))
+    }
+
+    pub fn lossy_links(&self) -> Option<LossyLinks> {
+        let peers = if_any(self.links.lossy().iter().filter_map(|&node| Some(self.info(node)?.name.clone())))?;
+        Some(LossyLinks { peers, are_most: self.has_lossy_end() })
+    }
+
+    /// How many nodes it can't reach, though others can, and one more if most of its links are lossy. It may be this node.
     pub fn broken_links(&self, node: NodeId) -> u16 {
         self.vitals(node).and_then(|vitals| vitals.broken_links).unwrap_or_default()
     }

@@ -16,6 +16,11 @@ use std::time::Duration;
 /// How long a leader waits for followers with full disks to take an entry.
 const FULL_PATIENCE: Duration = Duration::from_secs(2);
 const FULL_ASIDE_TICKS: u64 = 20;
+/// Links give up a stuck lane a little sooner. This is for whatever they can't see.
+const FUTILE_AFTER: Duration = Duration::from_millis(4500);
+const FUTILE_ASIDE_TICKS: u64 = 50;
+/// A large entry gets as much longer as it takes at this pace.
+const SLOW_LINK_BYTES_PER_S: u64 = 256 << 10;
 /// A copy to a node that has been silent for this long is given up. It may be a repair, and it keeps others waiting.
 const LEARNER_PATIENCE: Duration = Duration::from_secs(20);
 /// Long enough for a leader with a damaged entry to ask the others for their logs, and for one of them to be elected.
@@ -105,12 +110,32 @@ fn unstick(replica: &mut Replica, env: &Env) -> bool {
     // One that is catching up would take no other leader's entries either.
     let blocks = |node| is_full(node) && !replica.group.is_catching_up(node);
     let blocked = replica.stuck_as_leader_for(now) > FULL_PATIENCE && replica.range().voters().any(blocks);
-    if blocked {
-        // Under another leader, the entry that they have no room for is dropped, and deletes get through.
-        replica.group.stand_aside(peers, FULL_ASIDE_TICKS);
+    // Under another leader, the entry that they have no room for is dropped, and deletes get through.
+    let aside_ticks =
+        blocked.then_some(FULL_ASIDE_TICKS).or_else(|| is_futile(replica, env).then_some(FUTILE_ASIDE_TICKS));
+    if let Some(ticks) = aside_ticks {
+        replica.group.stand_aside(peers, ticks);
         replica.note_progress(now, true);
     }
-    blocked
+    aside_ticks.is_some()
+}
+
+/// Whether it has committed nothing for long, for no reason that it can see, while the others could do without it.
+fn is_futile(replica: &Replica, env: &Env) -> bool {
+    let (group, stuck_for) = (&replica.group, replica.stuck_as_leader_for(env.now.moment));
+    if stuck_for < FUTILE_AFTER {
+        return false;
+    }
+    let entries = env.store.groups().get(&replica.range().id).into_iter().flat_map(|log| &log.entries);
+    let values = entries.filter(|entry| entry.position.index > group.committed()).filter_map(|it| it.value.as_ref());
+    let largest_bytes = values.map(|value| u64::from(value.fingerprint.size_bytes)).max().unwrap_or(0);
+    let has_no_excuse = |node| {
+        let is_ready = env.peers.vitals(node).is_some_and(|it| !it.stalled && !it.backlogged && !it.stopping);
+        node != env.id && is_ready && !group.is_catching_up(node)
+    };
+    stuck_for >= FUTILE_AFTER + Duration::from_secs(largest_bytes / SLOW_LINK_BYTES_PER_S)
+        && group.has_working_quorum(&env.peers)
+        && replica.range().has_quorum(has_no_excuse)
 }
 
 /// The leader can't send a voter this uncommitted entry, as its value is damaged.

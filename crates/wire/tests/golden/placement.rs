@@ -15,6 +15,7 @@ pub fn metrics() -> NodeMetrics {
         has_lost_keys: None,
         apart_from: None,
         clock_error_seconds: None,
+        lossy_links: None,
         unreadable_values: None,
         ranges_with_lost_outcomes: None,
         ready: true,

@@ -3,7 +3,7 @@
 use crate::{fill, members, members_of, route, tell, version};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
 use oncekv_types::{Error, Health, Key, Order, Request, Response, Space, Write};
-use oncekv_wire::{Message, Op};
+use oncekv_wire::{Body, Message, Op};
 use std::{cell::Cell, rc::Rc};
 
 const KEYS: usize = 64;
@@ -153,5 +153,43 @@ fn a_range_that_stays_frozen_is_called_unavailable() {
             status.unavailable.iter().any(|outage| outage.end.is_none() && outage.of == oncekv_types::Affected::Keys)
         );
         cluster.script = Default::default();
+    });
+}
+
+#[test]
+fn a_node_whose_links_are_lossy_leads_nothing_until_they_are_mended() {
+    tell(Shape::tiny(), |cluster| {
+        fill(cluster, 0, 0..KEYS, 8000);
+        cluster.sleep(secs(30));
+        let [lossy, one, other] = members_of(cluster, &Key::default());
+        let report = |cluster: &mut Cluster, is_lossy| {
+            for (node, peer) in [(lossy, one), (lossy, other), (one, lossy), (other, lossy)] {
+                cluster.report_loss(node, peer, is_lossy);
+            }
+        };
+        let leads = |cluster: &Cluster| cluster.metrics(lossy).leaders > 0;
+        report(cluster, true);
+        cluster.sleep(secs(5));
+        assert!(!cluster.run_until(secs(120), leads));
+        let status = cluster.status(one).unwrap();
+        let are_most = |node: usize| status.nodes[node].metrics.lossy_links.as_ref().unwrap().are_most;
+        assert_eq!([lossy, one, other].map(are_most), [true, false, false]);
+        report(cluster, false);
+        assert!(cluster.run_until(secs(120), leads));
+    });
+}
+
+#[test]
+fn a_leader_whose_entries_vanish_while_its_pings_pass_resigns() {
+    tell(Shape::default(), |cluster| {
+        let [leader, other, _] = members(cluster, "k");
+        let led = cluster.metrics(leader).leaders;
+        cluster.script.censor = Some(Box::new(move |from, _, message| {
+            from == leader && matches!(message, Message::Group(it) if matches!(it.body, Body::Append { .. }))
+        }));
+        let void = cluster.write("k", Some(8000));
+        cluster.submit(other, Request::Write(void));
+        assert!(cluster.run_until(secs(5), |cluster| cluster.metrics(leader).leaders < led));
+        version(cluster.put(other, "k", 8000));
     });
 }
