@@ -21,7 +21,15 @@ fn make(old: &[u8], edits: &[(usize, usize, Vec<u8>)]) -> (Vec<u8>, Vec<u8>) {
 
 fn item_of(value: &Value) -> Item {
     let (version, fingerprint) = (Version::default(), value.fingerprint());
-    Item { version, fingerprint, modified_unix_ms: 0, attributes: [].into(), form: Form::Plain, tail: None }
+    Item {
+        version,
+        fingerprint,
+        modified_unix_ms: 0,
+        attributes: [].into(),
+        form: Form::Plain,
+        tail: None,
+        stamped: None,
+    }
 }
 
 proptest! {

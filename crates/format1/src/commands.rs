@@ -16,7 +16,7 @@ pub fn command(bytes: &[u8]) -> Result<Bytes, Error> {
         return Ok(Bytes::new());
     }
     let Proposal { command, id } = decode(bytes)?;
-    Ok(today::Proposal { command: command.into(), id: id.into() }.encode(Format::OLDEST))
+    Ok(today::Proposal { command: command.into(), id: id.into(), time: None }.encode(Format::OLDEST))
 }
 
 /// A ballot in today's bytes.
@@ -104,7 +104,7 @@ struct Put {
 
 impl From<Put> for today::Put {
     fn from(Put { fingerprint, unix_ms, attributes }: Put) -> Self {
-        Self { fingerprint: fingerprint.into(), unix_ms, attributes, form: oncekv_types::Form::Plain }
+        Self { fingerprint: fingerprint.into(), unix_ms: Some(unix_ms), attributes, form: oncekv_types::Form::Plain }
     }
 }
 

@@ -125,7 +125,7 @@ impl From<RangeState> for oncekv_wire::RangeState {
             Merge::Absorbing(right) => oncekv_wire::Merge::Absorbing(right.into()),
             Merge::Frozen(at) => oncekv_wire::Merge::Frozen(at.into()),
         };
-        Self { range: range.into(), applied: applied.into(), merge }
+        Self { range: range.into(), applied: applied.into(), stamps: Default::default(), merge }
     }
 }
 

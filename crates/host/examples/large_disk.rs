@@ -155,6 +155,7 @@ fn main() -> Result<()> {
             );
             let item = Item {
                 tail: None,
+                stamped: None,
                 version,
                 fingerprint: value.fingerprint(),
                 modified_unix_ms: 0,

@@ -214,6 +214,7 @@ impl Site {
         storage.least_scrub_bytes_per_s = config.storage.scrub.map_or(storage.least_scrub_bytes_per_s, |size| size.0);
         settings.range_max_bytes = config.range.max_size.map_or(settings.range_max_bytes, |size| size.0);
         settings.names_no_peer = config.other_seeds().next().is_none();
+        settings.keep_changes = config.changes.keep.unwrap_or(settings.keep_changes);
         settings.repair_after = config.repair.after.unwrap_or(settings.repair_after);
         settings.base_cache_bytes = config.compression.cache.map_or(settings.base_cache_bytes, |size| size.0);
         let compression = &mut settings.compression;

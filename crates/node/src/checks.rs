@@ -1,4 +1,4 @@
-//! `verify`: every replica reads a span from its disk, as of one entry, and sums it up in a digest.
+//! `verify`: every replica reads a span from its disk, as of one entry, and sums up its items and other rows in a digest.
 //!
 //! Those reads don't show that a restart would find the same, so a check ends only after a checkup of the store too.
 //! That takes in the whole disk, so one serves for a series of checks. A node that has no part in any is asked for the
@@ -7,12 +7,18 @@
 
 use crate::{
     cx::Cx,
-    replicas::Fate,
+    records::page,
+    replicas::{
+        Fate, ToCheck,
+        rows::{self, NamedRow},
+    },
     task::{FIND_WITHIN, Served, Shared},
 };
+use bytes::Bytes;
 use oncekv_replication::Command;
 use oncekv_storage::{Located, PinId, Result, View};
-use oncekv_types::{CheckProgress, Error, Response, Space, Span, Unique, checksum, format};
+use oncekv_types::{CheckProgress, Error, Response, Space, Span, Stamps, Unique, checksum, checksum_after, format};
+use oncekv_wire::RowKind;
 use std::{collections::VecDeque, sync::Arc};
 
 /// Results that are kept for whoever asked.
@@ -90,14 +96,14 @@ impl Checks {
     }
 
     /// Each replica's part, once it has applied the entry and pinned the snapshot.
-    pub fn begin(self: &Arc<Self>, id: Unique, span: Span, pin: PinId, view: View) {
+    pub fn begin(self: &Arc<Self>, ToCheck { id, span, pin, view, stamps }: ToCheck) {
         self.results.with(|results| {
             results.truncate(KEPT - 1);
             results.push_front((id, CheckProgress::default()));
         });
         let this = self.clone();
         self.cx.spawn(async move {
-            let read = this.read_all(id, pin, view, span).await;
+            let read = this.read_all(id, pin, view, span, stamps).await;
             let checkpoint = this.cx.env(|env| {
                 env.store.unpin(pin);
                 env.store.secure_repairs()
@@ -116,9 +122,23 @@ impl Checks {
         Ok(found.ok_or(Error::ScanGone)?)
     }
 
-    async fn read_all(&self, id: Unique, pin: PinId, view: View, mut span: Span) -> Served<()> {
+    async fn read_all(&self, id: Unique, pin: PinId, view: View, mut span: Span, stamps: Stamps) -> Served<()> {
         let mut progress = CheckProgress::default();
         let limits = self.cx.env(|env| (4 * env.settings.step_keys, 4 * env.settings.message_bytes));
+        // In format 4 the digest must be the one that release 0.4.0 gives, of the items alone.
+        if stamps.have_begun() {
+            progress.digest = checksum(&format::encode(&stamps));
+            for &kind in RowKind::ALL {
+                let mut from = Some(Bytes::new());
+                while let Some(start) = from {
+                    let span = span.clone();
+                    let step = move |view: &View| digest_rows(view, kind, &span, &start, progress.digest, limits.0);
+                    (progress.digest, from) = self.cx.read_index(&view, step).await?;
+                    self.cx.env(|env| env.store.is_pinned(pin)).then_some(()).ok_or(Error::ScanGone)?;
+                    self.update(id, |shown| *shown = progress)?;
+                }
+            }
+        }
         while !progress.finished {
             let step = move |view: &View| (digest_some(view, &mut span, &mut progress, limits), span, progress);
             let wanted;
@@ -131,6 +151,20 @@ impl Checks {
         }
         Ok(())
     }
+}
+
+/// Gives the digest with the next rows added, and the name of the one after them.
+fn digest_rows(
+    view: &View,
+    kind: RowKind,
+    span: &Span,
+    from: &[u8],
+    digest: u64,
+    limit: usize,
+) -> Result<(u64, Option<Bytes>)> {
+    let (rows, next) = page(rows::within(view, kind, span, from), limit)?;
+    let add = |digest, (name, row): NamedRow| checksum_after(digest, &format::encode(&(kind, checksum(&name), row)));
+    Ok((rows.into_iter().fold(digest, add), next))
 }
 
 /// Adds the next keys to the digest, moves the span's start past them, and returns the values to read.

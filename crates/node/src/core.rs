@@ -59,6 +59,7 @@ impl Core {
         cx.spawn(services.reports.clone().report_forever());
         cx.spawn(cluster::look_for_forgotten_forever(cx.clone(), services.router.clone()));
         cx.spawn(upkeep::survey_forever(cx.clone()));
+        cx.spawn(upkeep::expire_tombstones_forever(cx.clone()));
         cx.spawn(orphans.clone().drop_forever());
         cx.spawn(services.repair.clone().repair_forever());
         let requests = Arc::new(Requests::new(services.clone()));
@@ -247,7 +248,7 @@ impl Core {
         match notice {
             Notice::Ship(node, message) => services.feeds.with(|feeds| feeds.push(replicas, env, node, message)),
             Notice::Behind { range, leader } => services.catch_up.begin(replicas, range, leader),
-            Notice::Check { id, span, pin, view } => services.checks.begin(id, span, pin, view),
+            Notice::Check(check) => services.checks.begin(check),
             Notice::AgeReceipts { range, generation, term } => {
                 self.cx.spawn(upkeep::age_receipts(self.cx.clone(), range, generation, term));
             }

@@ -22,6 +22,7 @@
 //! | `excerpts` | Nothing: it reads a part of a value |
 //! | `routing`, `shipping` | The search for a leader; entries on their way to and from peers |
 //! | `memory` | What reads and forwarded puts hold, and who waits for it |
+//! | `format4` | The dates that a leader of format 4 has to remember |
 //! | `cx` | Nothing: it is a task's handle on what follows |
 //! | `replicas` | Each replica's life, its Raft group and its applied state |
 //! | `env` | The store, the cluster's time, the peers, the routes, and what tasks wait for |
@@ -33,6 +34,7 @@ mod cx;
 mod env;
 mod excerpts;
 mod footing;
+mod format4;
 mod io;
 mod memory;
 mod node;

@@ -1,6 +1,6 @@
 //! The node as the outside sees it: events in, effects out, and its tasks run in between.
 
-use crate::{Effect, Event, Footing, Now, Settings, Start, core::Core, task::Task};
+use crate::{Effect, Event, Footing, Now, Settings, Start, core::Core, replicas::tombstones, task::Task};
 use futures_util::{
     StreamExt,
     stream::FuturesUnordered,
@@ -153,9 +153,21 @@ impl Node {
         self.core.cx().env(|env| env.store.damaged_keys())
     }
 
-    /// Checks the space accounts against the index. It reads every record.
+    /// Checks the space accounts against the index, and the rows against their ranges' stamps. It reads every record.
     pub fn audit(&self) -> std::result::Result<(), String> {
-        self.core.cx().env(|env| env.store.audit())
+        self.core.cx().with(|replicas, env| {
+            env.store.audit()?;
+            replicas.iter().try_for_each(|own| tombstones::audit(env.store.view(), own))
+        })
+    }
+
+    /// For a key that a replica here shows as absent: its tombstone's stamp, or else its range's horizon.
+    pub fn deleted_by(&self, key: &oncekv_types::Key) -> Option<oncekv_types::Stamp> {
+        self.core.cx().with(|replicas, env| {
+            let (own, view) = (replicas.serving(key)?, env.store.view());
+            let tombstone = tombstones::get(view, key).ok().filter(|_| view.item(key) == Ok(None))?;
+            Some(tombstone.map_or(own.stamps().horizon, |tombstone| tombstone.stamp))
+        })
     }
 }
 

@@ -11,9 +11,9 @@ use oncekv_storage::{
     log::{GroupLog, Lsn},
 };
 use oncekv_types::{
-    ClusterTime, DeletedDates, Descriptor, Epoch, ForgottenFolders, NodeId, NodeInfo, RangeId, ReplicaId, Term, format,
+    ClusterTime, Descriptor, Epoch, ForgottenFolders, NodeId, NodeInfo, RangeId, ReplicaId, Term, format,
 };
-use oncekv_wire::{Progress, RangeState, Receipt};
+use oncekv_wire::{DeletedDates, Progress, RangeState, Receipt};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// No range has this id. Its ballot has the cluster's time for a term, so that earlier releases can pass over it.
@@ -37,7 +37,7 @@ enum Tag {
     /// By range: a [`SavedReplica`].
     Replica = b'r' as isize,
     /// By range: the least id that a new replica here may have, so that a late message can't revive a removed one.
-    Tombstone = b't' as isize,
+    LeastReplica = b't' as isize,
     /// By the sum of its id and generation: the descriptor of a range whose keys have been through a forced recovery.
     Recovered = b'f' as isize,
     /// By range: the descriptor of one that split off while a replica here was behind, and that a copy then passed over.
@@ -243,14 +243,14 @@ pub fn remove_replica(store: &mut Store, range: RangeId) {
     store.unshelve(Shelf::Node, &Tag::Replica.key(range.0));
 }
 
-pub fn save_tombstone(store: &mut Store, range: RangeId, least_next: ReplicaId) {
-    store.shelve(Shelf::Node, &Tag::Tombstone.key(range.0), &least_next);
+pub fn save_least_replica(store: &mut Store, range: RangeId, least_next: ReplicaId) {
+    store.shelve(Shelf::Node, &Tag::LeastReplica.key(range.0), &least_next);
 }
 
 /// The least id that a new replica of the range may have here.
 pub fn least_replica(store: &Store, range: RangeId) -> Result<ReplicaId> {
-    let tombstone = store.view().shelved(Shelf::Node, &Tag::Tombstone.key(range.0))?;
-    Ok(tombstone.max(ballot(store, range).map(|ballot| ballot.replica)).unwrap_or_default())
+    let saved = store.view().shelved(Shelf::Node, &Tag::LeastReplica.key(range.0))?;
+    Ok(saved.max(ballot(store, range).map(|ballot| ballot.replica)).unwrap_or_default())
 }
 
 /// Call it before [`ballot`], and before the log's entries are decoded.
@@ -298,6 +298,7 @@ pub fn remove_receipt(store: &mut Store, key: &[u8]) {
 }
 
 /// A record from a folder in an earlier format.
+#[expect(clippy::large_enum_variant, reason = "each is used at once")]
 pub enum Imported {
     Peer(NodeInfo, Epoch),
     Replica(SavedReplica),
@@ -310,7 +311,7 @@ impl Imported {
         let (key, row) = match self {
             Self::Peer(info, epoch) => (Tag::Peer.key(info.id().0), format::encode(&SavedPeer { info, epoch })),
             Self::Replica(replica) => (Tag::Replica.key(replica.state.range.id.0), format::encode(&replica)),
-            Self::Tombstone(range, least_next) => (Tag::Tombstone.key(range.0), format::encode(&least_next)),
+            Self::Tombstone(range, least_next) => (Tag::LeastReplica.key(range.0), format::encode(&least_next)),
             Self::Receipt(key, receipt) => return import.shelve(Shelf::Receipts, &key, format::encode(&receipt)),
         };
         import.shelve(Shelf::Node, &key, row);
@@ -333,7 +334,12 @@ mod tests {
 
     #[test]
     fn the_records_keep_their_bytes() {
-        let state = RangeState { range: descriptor(), applied: POSITION, merge: oncekv_wire::Merge::None };
+        let state = RangeState {
+            range: descriptor(),
+            applied: POSITION,
+            merge: oncekv_wire::Merge::None,
+            stamps: Default::default(),
+        };
         let mut golden = Golden::default();
         golden.record(SavedPeer { info: node_info(), epoch: Epoch(1) }).record(ReplicaId(2));
         golden.record(SavedReplica {
@@ -346,7 +352,7 @@ mod tests {
             stored_bytes: 4,
             internal_keys: 77,
         });
-        let keys = [Tag::Peer, Tag::Replica, Tag::Tombstone].map(|tag| tag.key(1).escape_ascii().to_string());
+        let keys = [Tag::Peer, Tag::Replica, Tag::LeastReplica].map(|tag| tag.key(1).escape_ascii().to_string());
         insta::assert_snapshot!(format!("{golden}\n{}", keys.join("\n")));
     }
 }

@@ -45,6 +45,8 @@ pub struct Settings {
     pub step_keys: usize,
     /// An idempotency key is remembered for at least this long, and at most about twice as long.
     pub receipt_life: Duration,
+    /// A deleted key's tombstone stays this long, unless an index needs its room or a purge erases it.
+    pub keep_changes: Duration,
     /// A scan is closed once it has been unused for this long.
     pub scan_life: Duration,
 }
@@ -117,6 +119,7 @@ impl Settings {
             message_bytes: MIB,
             step_keys: 1000,
             receipt_life: oncekv_types::timeouts::RECEIPT_LASTS,
+            keep_changes: Duration::from_secs(24 * 3600),
             scan_life: Duration::from_secs(62),
         }
     }

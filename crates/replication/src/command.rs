@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{
-    Attributes, Condition, Descriptor, Epoch, Extension, Fingerprint, Form, Format, Key, Member, Misfit, NodeId,
-    Position, RangeId, Span, Unique, Version,
+    Attributes, Condition, Descriptor, EntryTime, Epoch, Extension, Fingerprint, Form, Format, Key, Member, Misfit,
+    NodeId, Position, RangeId, Span, Stamp, Unique, Version,
 };
 use oncekv_types::{Generation, format};
 
@@ -81,6 +81,14 @@ pub enum Command {
     /// Format 3. Files the range's receipts among these under digests, so that they name no key.
     #[n(11)]
     Anonymize(#[n(0)] Vec<ReceiptName>),
+    /// Format 5. It spares those with a greater stamp, whose keys have been deleted again.
+    #[n(12)]
+    EraseTombstones {
+        #[n(0)]
+        keys: Vec<Key>,
+        #[n(1)]
+        up_to: Stamp,
+    },
 }
 
 /// What a receipt is filed under.
@@ -124,14 +132,6 @@ pub struct WriteCommand {
 }
 
 impl WriteCommand {
-    /// The date of the value that it would store.
-    pub fn unix_ms(&self) -> Option<u64> {
-        match &self.edit {
-            Some(EditCommand { effect: Effect::Extend(extension), .. }) => Some(extension.unix_ms),
-            _ => self.put.as_ref().map(|put| put.unix_ms),
-        }
-    }
-
     /// The patch that it adds to its key's tail.
     pub fn extension(&self) -> Option<&Extension> {
         match &self.edit.as_ref()?.effect {
@@ -187,8 +187,9 @@ pub enum Effect {
 pub struct Put {
     #[n(0)]
     pub fingerprint: Fingerprint,
+    /// The date that its client gave, or before format 5, its leader. Otherwise it is dated as it applies.
     #[n(1)]
-    pub unix_ms: u64,
+    pub unix_ms: Option<u64>,
     #[n(2)]
     pub attributes: Attributes,
     /// A delta does nothing unless the key still has its base.
@@ -211,6 +212,9 @@ pub struct Proposal {
     /// For a put, this is its version.
     #[n(1)]
     pub id: Unique,
+    /// Format 5.
+    #[n(2)]
+    pub time: Option<EntryTime>,
 }
 
 impl Proposal {

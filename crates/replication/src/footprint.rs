@@ -8,7 +8,7 @@ use oncekv_types::{Descriptor, Few, Form, Key, Space, Span, Version};
 
 #[derive(Debug, Default)]
 pub struct Footprint<'a> {
-    /// Those whose items it may store or delete.
+    /// Those whose items or tombstones it may change.
     pub keys: Few<&'a Key>,
     /// It may delete every item in this.
     pub deletes: Option<&'a Span>,
@@ -20,6 +20,8 @@ pub struct Footprint<'a> {
     pub receipt: Option<(&'a Key, &'a str)>,
     /// Whether it may change or remove receipts that it doesn't name.
     pub sweeps_receipts: bool,
+    /// Whether it is short, and yet may change thousands of rows.
+    pub is_step: bool,
     /// Whether it takes room in the index that no merge gives back. A leader proposes none such for a short index.
     pub grows_index: bool,
     pub reshapes: Option<Reshape>,
@@ -48,11 +50,6 @@ impl Footprint<'_> {
             || self.keys.iter().any(|key| span.contains(key))
             || self.deletes.is_some_and(|deleted| deleted.overlaps(span))
     }
-
-    /// Whether it is short, and yet may change thousands of rows.
-    pub fn is_step(&self) -> bool {
-        self.deletes.is_some() || (self.sweeps_receipts && self.reshapes.is_none())
-    }
 }
 
 impl Command {
@@ -62,6 +59,7 @@ impl Command {
             Self::Write(write) => range.span.contains(&write.key),
             Self::DeleteSpan(deletion) => range.span.covers(&deletion.step),
             Self::Anonymize(names) => names.iter().all(|name| range.span.contains(&name.key)),
+            Self::EraseTombstones { keys, .. } => keys.iter().all(|key| range.span.contains(key)),
             Self::Barrier | Self::Check(_) => true,
             Self::Age { generation, .. }
             | Self::Reconfigure { generation, .. }
@@ -77,11 +75,15 @@ impl Command {
         let nothing = Footprint::default();
         match self {
             Self::Write(write) => write.footprint(),
-            Self::DeleteSpan(SpanDeletion { step, found, idempotency_key }) => {
-                Footprint { deletes: Some(found), receipt: Some((&step.start, idempotency_key)), ..nothing }
-            }
-            Self::Age { .. } => Footprint { sweeps_receipts: true, ..nothing },
-            Self::Anonymize(_) => Footprint { sweeps_receipts: true, grows_index: true, ..nothing },
+            Self::DeleteSpan(SpanDeletion { step, found, idempotency_key }) => Footprint {
+                deletes: Some(found),
+                receipt: Some((&step.start, idempotency_key)),
+                is_step: true,
+                ..nothing
+            },
+            Self::Age { .. } => Footprint { sweeps_receipts: true, is_step: true, ..nothing },
+            Self::Anonymize(_) => Footprint { sweeps_receipts: true, is_step: true, grows_index: true, ..nothing },
+            Self::EraseTombstones { keys, .. } => Footprint { keys: keys.iter().collect(), is_step: true, ..nothing },
             Self::Barrier | Self::Check(_) => nothing,
             Self::Reconfigure { .. } | Self::Intend { .. } | Self::Freeze { .. } | Self::Abandon { .. } => {
                 Footprint { reshapes: Some(Reshape::KeepsKeys), ..nothing }
@@ -109,6 +111,7 @@ impl WriteCommand {
             bases: bases.map(|bases| (key, bases)),
             receipt: self.idempotency_key.as_deref().map(|text| (key, text)),
             sweeps_receipts: false,
+            is_step: false,
             grows_index: self.stored_bytes().is_some() && !key.is_in(Space::Internal),
             reshapes: None,
         }

@@ -6,7 +6,7 @@
 use crate::{Command, Proposal, WriteCommand};
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
-use oncekv_types::{Condition, Format, Key, Unique, format};
+use oncekv_types::{Condition, EntryTime, Format, Key, Unique, format};
 
 const FORMAT: Format = Format(6);
 const CONTENT_TYPE: &str = "content-type";
@@ -18,6 +18,8 @@ struct Later<C> {
     #[n(1)]
     id: Unique,
     #[n(2)]
+    time: Option<EntryTime>,
+    #[n(3)]
     content_type: Option<String>,
 }
 
@@ -30,25 +32,25 @@ enum NewCommand {
 
 /// `None` if the bytes are to be those of an earlier format.
 pub fn encode(proposal: &Proposal, active: Format) -> Option<Bytes> {
-    let (Command::Write(write), id) = (&proposal.command, proposal.id) else { return None };
+    let &Proposal { command: Command::Write(ref write), id, time } = proposal else { return None };
     let mut write = Some(write).filter(|_| active >= FORMAT)?.clone();
     if write == plain_delete(write.key.clone()) {
-        return Some(format::encode(&Later { command: NewCommand::Delete(write.key), id, content_type: None }));
+        return Some(format::encode(&Later { command: NewCommand::Delete(write.key), id, time, content_type: None }));
     }
     let content_type = Some(write.put.as_mut()?.attributes.remove(CONTENT_TYPE)?);
-    Some(format::encode(&Later { command: Command::Write(write), id, content_type }))
+    Some(format::encode(&Later { command: Command::Write(write), id, time, content_type }))
 }
 
 /// `None` if the bytes use nothing of format 6.
 pub fn decode(bytes: &[u8]) -> Option<Proposal> {
-    if let Ok(Later { command: NewCommand::Delete(key), id, .. }) = format::decode(bytes) {
-        return Some(Proposal { command: Command::Write(plain_delete(key)), id });
+    if let Ok(Later { command: NewCommand::Delete(key), id, time, .. }) = format::decode(bytes) {
+        return Some(Proposal { command: Command::Write(plain_delete(key)), id, time });
     }
-    let Later { command: Command::Write(mut write), id, content_type } = format::decode(bytes).ok()? else {
+    let Later { command: Command::Write(mut write), id, time, content_type } = format::decode(bytes).ok()? else {
         return None;
     };
     write.put.as_mut()?.attributes.insert(CONTENT_TYPE.into(), content_type?);
-    Some(Proposal { command: Command::Write(write), id })
+    Some(Proposal { command: Command::Write(write), id, time })
 }
 
 fn plain_delete(key: Key) -> WriteCommand {

@@ -5,12 +5,13 @@ use oncekv_replication::{
     Ballot, Command, EditCommand, Effect, Parked, Proposal, Put, ReceiptName, SpanDeletion, WriteCommand,
 };
 use oncekv_types::{
-    Condition, Epoch, Extension, Form, Format, Generation, LogIndex, Misfit, NodeId, Position, RangeId, ReplicaId, Term,
+    ClusterTime, Condition, EntryTime, Epoch, Extension, Form, Format, Generation, LogIndex, Misfit, NodeId, Past,
+    Position, RangeId, ReplicaId, Stamp, Term,
 };
 use oncekv_wire::{Incarnation, Incarnations};
 
 fn put(form: Form) -> Option<Put> {
-    Some(Put { fingerprint: FINGERPRINT, unix_ms: 1, attributes: attributes(), form })
+    Some(Put { fingerprint: FINGERPRINT, unix_ms: Some(1), attributes: attributes(), form })
 }
 
 #[test]
@@ -34,8 +35,19 @@ fn commands() {
         Command::Check(span()),
         Command::DeleteSpan(SpanDeletion { step: span(), found: span(), idempotency_key: "i".into() }),
         Command::Anonymize(vec![ReceiptName { key: key(), idempotency_key: "i".into() }]),
+        Command::EraseTombstones { keys: vec![key()], up_to: Stamp(7) },
     ]);
-    golden.record(Proposal { command: Command::Barrier, id: UNIQUE });
+    golden.record(Proposal { command: Command::Barrier, id: UNIQUE, time: None });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn an_entry_that_is_dated_as_it_applies() {
+    let time = EntryTime { cluster: ClusterTime(1), unix_ms: 2, skips_tombstones: false, format_4: None };
+    let first = EntryTime { skips_tombstones: true, format_4: Some(Past { dated_unix_s: 3, read_unix_s: 4 }), ..time };
+    let mut golden = Golden::default();
+    golden.record(Proposal { command: Command::Barrier, id: UNIQUE, time: Some(time) }).record(first);
+    golden.record(Put { unix_ms: None, ..put(Form::Plain).unwrap() });
     insta::assert_snapshot!(golden);
 }
 
@@ -78,9 +90,9 @@ fn the_ballot_of_an_emptied_replica() {
 
 #[test]
 fn an_entry_with_a_later_field_or_command_is_refused() {
-    let known = Proposal { command: Command::Barrier, id: UNIQUE }.encode(Format::OLDEST);
+    let known = Proposal { command: Command::Barrier, id: UNIQUE, time: None }.encode(Format::OLDEST);
     assert!(Proposal::check(&known).is_ok());
-    let later_field = oncekv_types::format::encode(&(Command::Barrier, UNIQUE, 1));
+    let later_field = oncekv_types::format::encode(&(Command::Barrier, UNIQUE, None::<EntryTime>, 1));
     let later_command = oncekv_types::format::encode(&([99], UNIQUE));
     for (bytes, words) in [(later_field, "field from a later format"), (later_command, "unknown enum variant 99")] {
         assert!(Proposal::check(&bytes).unwrap_err().to_string().contains(words));

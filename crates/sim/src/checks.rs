@@ -150,6 +150,7 @@ impl Cluster {
 
     pub fn check_history(&self) {
         oncekv_history::check(&self.record.operations).unwrap_or_else(|violation| panic!("{violation}"));
+        self.record.sightings.check();
     }
 
     /// Stops the load, and checks everything. Faults must have been ended.
@@ -163,6 +164,7 @@ impl Cluster {
         self.machines.iter_mut().for_each(Machine::forget_past_faults);
 
         self.eventually("not verified", Self::verify);
+        self.check_tombstones();
         self.eventually("wrong count", Self::compare_counts);
         self.check_writes_flow();
         self.check_history();

@@ -29,6 +29,7 @@ mod remains;
 mod script;
 mod seeds;
 mod shape;
+mod stamps;
 mod succession;
 mod takeover;
 mod torn;

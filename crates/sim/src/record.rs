@@ -1,6 +1,6 @@
 //! Writes down every answer about a user's key, in the form that [`oncekv_history`] checks.
 
-use crate::{calls::Call, front::is_front_key};
+use crate::{calls::Call, front::is_front_key, stamps::Sightings};
 use oncekv_history::{self as history, Action, Body, Entry, Link, Operation, Seen};
 use oncekv_types::{
     Answer, Change, Condition, DeleteSpan, Edit, Error, Item, Key, Misfit, Outcome, Page, Request, Response, Scan,
@@ -20,6 +20,7 @@ pub(crate) struct Record {
     /// By a patch's checksum, the value that it makes of the version that it names, if it fits that.
     pub patched: BTreeMap<u64, Body>,
     sums: Sums,
+    pub sightings: Sightings,
     /// Each step of deleting a span is recorded as a delete of every key in it that is ever written.
     span_deletions: Vec<(Span, Operation)>,
 }
@@ -137,6 +138,7 @@ fn empty_scan(Scan { span, folders }: &Scan) -> history::Scan {
 impl Record {
     pub fn add(&mut self, call: &Call, answer: &Answer, now: Duration) {
         let (sent_us, answered_us) = (call.sent.as_micros() as u64, now.as_micros() as u64);
+        self.sightings.add(&call.request, answer, call.sent, now);
         let mut push = |action| {
             self.operations.push(Operation { client: call.client.unwrap_or(0), sent_us, answered_us, action });
             self.operations.len() - 1

@@ -115,6 +115,7 @@ impl Shape {
         settings.remembered_fates = dice.pick(&[3, 1000, 1000]);
         settings.step_keys = dice.pick(&[2, 5, 100]);
         settings.receipt_life = dice.pick(&[secs(3), settings.receipt_life, settings.receipt_life]);
+        settings.keep_changes = settings.receipt_life;
         settings.scan_life = secs(dice.pick(&[3, 60]));
         settings.placement.heavy_load_bytes_per_s = dice.pick(&[64, 1024]) * KIB;
         let nodes = dice.pick(&[3, 3, 4, 4, 5]);

@@ -1,72 +1,191 @@
 //! How a write is dated, and what an HTTP date then proves about its key.
 //!
-//! A date has whole seconds, and a write is dated before it commits. So a client may have seen an earlier value in the very
-//! second of the present one, or some seconds after it. The milliseconds of an item's time say whether that can be.
-//!
-//! | Milliseconds | The write |
-//! |---|---|
-//! | Even | Replaced nothing, and followed no recent delete |
-//! | Odd | May have replaced a value, which was dated in an earlier second |
-//! | 999 | Shares its second with a value that it replaced |
+//! Invariant: a date with which a client may have seen an earlier value of a key never holds for the present one. A date has
+//! whole seconds, clocks go wrong, and a write commits some time after it is dated. So each item keeps its key's [`Past`].
 
-use crate::Item;
+use crate::{Item, Stamp, Tombstone, format::is_default};
 use minicbor::{CborLen, Decode, Encode};
-use std::collections::BTreeMap;
 
-const SHARED_MS: u64 = 999;
 /// An acknowledged write has committed by this long after its date, even if its leader's clock was some seconds slow.
 pub const SETTLES_WITHIN_S: u64 = 15;
-/// A value that is dated further ahead had a wrong date, which must not pass to every later write.
+/// A date that is further ahead is wrong, and the key's next value doesn't follow it.
 pub const MOST_AHEAD_S: u64 = 15 * 60;
+/// Before format 5, an item's milliseconds were these if it shared its second with the value that it replaced. They were
+/// even if it replaced nothing and followed no recent delete, and otherwise odd. Rows and backups still have such dates.
+pub const SHARED_MS: u64 = 999;
 
-/// What a node hands on of the dates of deleted values, to its next start or to a copy of a range.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
-pub struct DeletedDates {
-    /// No delete, and no other deleted value, is dated later. It is 0 before the first.
+/// Bounds on the dates of some values that are gone.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct Past {
+    /// None had a later `Last-Modified`, but for those that a client gave, and that were far ahead.
     #[n(0)]
-    pub latest_unix_ms: u64,
-    /// Those that were ahead of its clock, by the checksum of the key.
+    pub dated_unix_s: u64,
+    /// None could be read later, or had a later `Last-Modified` of any kind.
     #[n(1)]
-    pub ahead: BTreeMap<u64, u64>,
+    pub read_unix_s: u64,
 }
 
-/// What a leader knows of the value that a write replaces.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Replaced {
-    Nothing,
-    /// If there is one, it was not written lately.
-    Unknown,
-    Dated {
-        unix_ms: u64,
-    },
-}
-
-impl Replaced {
-    pub fn of(item: Option<&Item>) -> Self {
-        item.map_or(Self::Nothing, |item| Self::Dated { unix_ms: item.modified_unix_ms })
-    }
-
-    /// The time for a write that is made now. It is in the present second, unless the replaced one is ahead of that.
-    pub fn next_unix_ms(self, now_unix_ms: u64) -> u64 {
-        let second = now_unix_ms / 1000;
-        match self {
-            Self::Nothing => now_unix_ms & !1,
-            Self::Dated { unix_ms } if (second..second + MOST_AHEAD_S).contains(&(unix_ms / 1000)) => {
-                unix_ms / 1000 * 1000 + SHARED_MS
-            }
-            Self::Unknown | Self::Dated { .. } => second * 1000 + ((now_unix_ms % 1000) | 1).min(SHARED_MS - 2),
+impl Past {
+    pub fn and(self, other: Self) -> Self {
+        Self {
+            dated_unix_s: self.dated_unix_s.max(other.dated_unix_s),
+            read_unix_s: self.read_unix_s.max(other.read_unix_s),
         }
     }
+
+    /// That of a value with this date, which an entry of `now_unix_ms` replaces or deletes.
+    pub fn of(dated_unix_ms: u64, now_unix_ms: u64) -> Self {
+        let dated_unix_s = dated_unix_ms / 1000;
+        Self { dated_unix_s, read_unix_s: dated_unix_s.max(now_unix_ms / 1000 + SETTLES_WITHIN_S) }
+    }
+}
+
+/// What an item has had since format 5.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct Stamped {
+    #[n(0)]
+    pub stamp: Stamp,
+    /// An earlier value of its key may have had the same `Last-Modified`.
+    #[cbor(n(1), default, skip_if = "is_default")]
+    pub shares_date: bool,
+    /// By its client, as in a restore.
+    #[cbor(n(2), default, skip_if = "is_default")]
+    pub is_date_given: bool,
+    /// Of the key's earlier values. A bound that the item's own date implies is zero.
+    #[cbor(n(3), default, skip_if = "is_default")]
+    pub past: Past,
+}
+
+fn is_far_ahead(unix_ms: u64, now_unix_ms: u64) -> bool {
+    unix_ms / 1000 >= now_unix_ms / 1000 + MOST_AHEAD_S
 }
 
 impl Item {
     /// Whether a client has this very value, if it names a `Last-Modified` that it read, or a later time at which it read.
     pub fn is_unmodified_since(&self, unix_s: u64) -> bool {
-        let (second, ms) = (self.modified_unix_ms / 1000, self.modified_unix_ms % 1000);
-        match unix_s.checked_sub(second) {
-            None => false,
-            Some(0) => ms != SHARED_MS,
-            Some(later_s) => ms % 2 == 0 || later_s > SETTLES_WITHIN_S,
+        match (unix_s.checked_sub(self.modified_unix_ms / 1000), self.stamped) {
+            (None, _) => false,
+            (Some(0), _) => !self.shares_date(),
+            (Some(_), Some(stamped)) => unix_s > stamped.past.read_unix_s,
+            (Some(later_s), None) => self.modified_unix_ms.is_multiple_of(2) || later_s > SETTLES_WITHIN_S,
         }
+    }
+
+    /// Whether an earlier value of its key may have had the same `Last-Modified`.
+    pub fn shares_date(&self) -> bool {
+        self.stamped.map_or(self.modified_unix_ms % 1000 == SHARED_MS, |stamped| stamped.shares_date)
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        self.stamped.unwrap_or_default().stamp
+    }
+
+    /// What it leaves when an entry with this stamp and time replaces or deletes it.
+    pub fn end(&self, stamp: Stamp, now_unix_ms: u64) -> Tombstone {
+        let mut own = Past::of(self.modified_unix_ms, now_unix_ms);
+        // Unlike a clock that has been set back, such a date says nothing of the time before it. So later values can
+        // still have a `Last-Modified` that holds.
+        if self.stamped.is_none_or(|it| it.is_date_given) && is_far_ahead(self.modified_unix_ms, now_unix_ms) {
+            own.dated_unix_s = 0;
+        }
+        let past = self.stamped.unwrap_or_default().past.and(own);
+        Tombstone { stamp, modified_unix_ms: self.modified_unix_ms, past }
+    }
+
+    /// Stamps it, and dates it by the entry's time. `before` is what the key's last value has left.
+    pub fn begin(&mut self, before: &Tombstone, stamp: Stamp, now_unix_ms: u64) {
+        let last_unix_ms = before.modified_unix_ms;
+        self.modified_unix_ms = match last_unix_ms / 1000 > now_unix_ms / 1000 {
+            false => last_unix_ms.max(now_unix_ms),
+            true if is_far_ahead(last_unix_ms, now_unix_ms) => now_unix_ms,
+            // A second of its own, which later puts then share, so that a busy key's date doesn't run away.
+            true => last_unix_ms.next_multiple_of(1000),
+        };
+        let (second, Past { dated_unix_s, read_unix_s }) = (self.modified_unix_ms / 1000, before.past);
+        let if_later = |unix_s| if unix_s > second { unix_s } else { 0 };
+        let past = Past { dated_unix_s: if_later(dated_unix_s), read_unix_s: if_later(read_unix_s) };
+        self.stamped = Some(Stamped { stamp, past, shares_date: dated_unix_s >= second, is_date_given: false });
+    }
+
+    /// The same, but it keeps the date that its client gave. A client may have read another value elsewhere until now, as
+    /// from the cluster that a backup was made of.
+    pub fn begin_as_given(&mut self, before: &Tombstone, stamp: Stamp, now_unix_ms: u64, shares_date: bool) {
+        let (given_unix_ms, past) = (self.modified_unix_ms, before.past.and(Past::of(0, now_unix_ms)));
+        let latest_unix_s = if given_unix_ms > now_unix_ms { before.past.read_unix_s } else { past.dated_unix_s };
+        let follows_one = before.past != Past::default() && latest_unix_s >= given_unix_ms / 1000;
+        let shares_date = shares_date || follows_one || given_unix_ms % 1000 == SHARED_MS;
+        self.stamped = Some(Stamped { stamp, past, shares_date, is_date_given: true });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const YEAR_MS: u64 = 365 * 86_400_000;
+
+    fn item(modified_unix_ms: u64) -> Item {
+        let (version, fingerprint, attributes, form) = Default::default();
+        Item { version, fingerprint, modified_unix_ms, attributes, form, tail: None, stamped: None }
+    }
+
+    fn put(last: Option<&Item>, now_unix_ms: u64, given_unix_ms: Option<u64>) -> Item {
+        let before = last.map(|last| last.end(Stamp(1), now_unix_ms)).unwrap_or_default();
+        let mut new = item(given_unix_ms.unwrap_or_default());
+        match given_unix_ms {
+            Some(_) => new.begin_as_given(&before, Stamp(1), now_unix_ms, false),
+            None => new.begin(&before, Stamp(1), now_unix_ms),
+        }
+        new
+    }
+
+    fn own_date_holds(item: &Item) -> bool {
+        item.is_unmodified_since(item.modified_unix_ms / 1000)
+    }
+
+    #[test]
+    fn no_earlier_date_holds_after_any_four_puts_by_wrong_clocks_or_with_given_dates() {
+        let times = [YEAR_MS + 100, YEAR_MS + 700, YEAR_MS + 1000, YEAR_MS + 50_300, YEAR_MS + 3_600_000];
+        let given = [None, Some(5000), Some(YEAR_MS + 400), Some(YEAR_MS + 50_000), Some(3 * YEAR_MS)];
+        let puts = Vec::from_iter(times.into_iter().flat_map(|now| given.map(|given| (now, given))));
+        for number in 0..puts.len().pow(4) {
+            let mut items: Vec<Item> = Vec::new();
+            for (now, given) in (0..4).map(|digit| puts[number / puts.len().pow(digit) % puts.len()]) {
+                let new = put(items.last(), now, given);
+                let holds = |earlier: &Item| new.is_unmodified_since(earlier.modified_unix_ms / 1000);
+                assert!(!items.iter().any(holds), "{new:?} after {items:?}");
+                items.push(new);
+            }
+        }
+    }
+
+    #[test]
+    fn a_key_that_is_saved_again_and_again_after_a_fast_clock_stays_within_a_second_of_that() {
+        let ahead = put(None, YEAR_MS + 50_300, None);
+        let first = put(Some(&ahead), YEAR_MS, None);
+        let last = (1..100).fold(first.clone(), |last, ms| put(Some(&last), YEAR_MS + ms, None));
+        assert!(own_date_holds(&first));
+        assert_eq!([first.modified_unix_ms, last.modified_unix_ms], [YEAR_MS + 51_000; 2]);
+    }
+
+    #[test]
+    fn a_given_date_that_is_years_ahead_leaves_the_next_value_a_date_that_holds() {
+        let next = put(Some(&put(None, YEAR_MS, Some(3 * YEAR_MS))), YEAR_MS + 2000, None);
+        assert!(next.modified_unix_ms == YEAR_MS + 2000 && own_date_holds(&next), "{next:?}");
+    }
+
+    #[test]
+    fn a_restored_value_has_its_own_date_hold_and_none_from_then_until_its_restore() {
+        let restored = put(None, YEAR_MS, Some(5000));
+        let holds = [5, 6, YEAR_MS / 1000, YEAR_MS / 1000 + 16].map(|unix_s| restored.is_unmodified_since(unix_s));
+        assert_eq!(holds, [true, false, false, true]);
+    }
+
+    #[test]
+    fn an_item_of_format_4_is_judged_by_its_milliseconds() {
+        let holds = |unix_ms| [4, 5, 6, 21].map(|unix_s| item(unix_ms).is_unmodified_since(unix_s));
+        assert_eq!(holds(5002), [false, true, true, true]);
+        assert_eq!(holds(5003), [false, true, false, true]);
+        assert_eq!(holds(5999), [false, false, false, true]);
     }
 }

@@ -204,6 +204,7 @@ pub struct Extension {
     /// The item's new one.
     #[n(1)]
     pub fingerprint: Fingerprint,
+    /// From format 5 on, its entry's time counts instead.
     #[n(2)]
     pub unix_ms: u64,
     /// The names of attributes that go.
@@ -256,6 +257,7 @@ impl Item {
             attributes,
             form: self.form,
             tail: Some(Box::new(tail)),
+            stamped: None,
         }
     }
 }

@@ -51,6 +51,11 @@ pub fn strict<'a, C, T: Decode<'a, C>>(decoder: &mut Decoder<'a>, context: &mut 
     T::decode(decoder, context).map_err(|error| if error.is_unknown_variant() { Error::message(error) } else { error })
 }
 
+/// For `#[cbor(default, skip_if)]`.
+pub fn is_default<T: Default + PartialEq>(field: &T) -> bool {
+    *field == T::default()
+}
+
 /// For `#[cbor(with)]` on a `Bytes`. Decoding copies, so that a key that lives long doesn't pin a whole message.
 pub mod bytes {
     use super::{Bytes, Decoder, Error};

@@ -1,6 +1,6 @@
 //! Values, and what is known about them.
 
-use crate::{Tail, Version, format};
+use crate::{Stamped, Tail, Version, format};
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -87,14 +87,14 @@ impl fmt::Debug for Value {
 pub type Attributes = BTreeMap<String, String>;
 
 /// What every replica knows about a key's current value.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Item {
     #[n(0)]
     pub version: Version,
     /// The value's size, and unless there is a [`Tail`], its checksum.
     #[n(1)]
     pub fingerprint: Fingerprint,
-    /// As its leader [dated](crate::Replaced) the write, unless that gave a time. It orders nothing.
+    /// As its entry [dated](Item::begin) the write, unless that gave a time. It orders nothing.
     #[n(2)]
     pub modified_unix_ms: u64,
     #[n(3)]
@@ -106,6 +106,21 @@ pub struct Item {
     #[serde(skip)]
     #[n(5)]
     pub tail: Option<Box<Tail>>,
+    /// `None` if it was written before format 5.
+    #[serde(skip)]
+    #[n(6)]
+    pub stamped: Option<Stamped>,
+}
+
+/// The derived one would count a plain form that later fields follow as a null, though it is written in full.
+impl<C> CborLen<C> for Item {
+    fn cbor_len(&self, context: &mut C) -> usize {
+        let Self { version, fingerprint, modified_unix_ms, attributes, form, tail, stamped } = self;
+        let first_bytes = (version, fingerprint, modified_unix_ms, attributes).cbor_len(context);
+        let later_bytes = [form.cbor_len(context), tail.cbor_len(context), stamped.cbor_len(context)];
+        let last = [!form.is_default(), tail.is_some(), stamped.is_some()].iter().rposition(|&is_set| is_set);
+        first_bytes + last.map_or(0, |last| later_bytes[..=last].iter().sum())
+    }
 }
 
 /// How a value is kept on disks and sent between nodes. It is the same on every replica, and clients never see it.

@@ -58,6 +58,7 @@ impl PageSize {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 #[cbor(flat)]
+#[expect(clippy::large_enum_variant, reason = "nearly all are items")]
 pub enum ScanEntry {
     #[n(0)]
     Item {

@@ -1,12 +1,14 @@
 //! What one node can ask of another. Values are named by key and version, never by place.
 
+use crate::{RawRow, RowKind, rows::named_rows};
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{
     AsOf, BootId, Descriptor, Error, Fingerprint, Folders, Generation, Item, Key, Outcome, PageSize, Position, RangeId,
     ReplicaId, Report, Request, Response, Route, ScanEntry, Span, Step, Tally, Unique, Update, Value, Version, Write,
 };
-use oncekv_types::{DeletedDates, LogIndex, Term, format};
+use oncekv_types::{LogIndex, Stamps, Term, format};
+use std::collections::BTreeMap;
 
 /// Each variant names its [`Reply`].
 #[derive(Clone, Debug, PartialEq, Encode, Decode, CborLen)]
@@ -109,9 +111,9 @@ pub enum Op {
         #[n(2)]
         end: Option<Key>,
     },
-    /// `Receipts`. The last page closes the source.
+    /// `Rows`. The last page of receipts closes the source.
     #[n(12)]
-    ListReceipts {
+    ListRows {
         #[n(0)]
         source: Unique,
         #[cbor(n(1), with = "format::bytes")]
@@ -119,6 +121,9 @@ pub enum Op {
         /// Asks for only those that were made after `since`, as the source's [`Outline`] has offered.
         #[n(2)]
         new_only: Option<bool>,
+        /// Receipts, unless it says.
+        #[cbor(n(3), decode_with = "format::strict")]
+        kind: Option<RowKind>,
     },
     /// `Client(Done)`. To the leader of a range that its lower neighbour wants to absorb.
     #[n(13)]
@@ -152,13 +157,16 @@ pub enum Op {
     /// `Items`: the first that the callee has in the span, with their values intact. They may be out of date.
     #[n(19)]
     ListRemains(#[n(0)] Span),
-    /// `Receipts`: the callee's in the span, whether or not its replica is whole. From format 3 on.
+    /// `Rows`: the callee's in the span, whether or not its replica is whole.
     #[n(20)]
-    ListRemainingReceipts {
+    ListRemainingRows {
         #[n(0)]
         span: Span,
         #[cbor(n(1), with = "format::bytes")]
         from: Bytes,
+        /// Receipts, unless it says.
+        #[cbor(n(2), decode_with = "format::strict")]
+        kind: Option<RowKind>,
     },
     /// `Verdict`. Format 5.
     #[n(70)]
@@ -261,9 +269,9 @@ pub enum Reply {
         deleted: Option<DeletedDates>,
     },
     #[n(7)]
-    Receipts {
-        #[cbor(n(0), with = "keyed_receipts")]
-        receipts: Vec<(Bytes, Receipt)>,
+    Rows {
+        #[cbor(n(0), with = "named_rows")]
+        rows: Vec<(Bytes, RawRow)>,
         #[cbor(n(1), with = "format::optional_bytes")]
         next: Option<Bytes>,
     },
@@ -303,7 +311,7 @@ pub struct ReadState {
     pub incarnations: crate::Incarnations,
 }
 
-/// A range's replicated state, apart from its keys and receipts.
+/// A range's replicated state, apart from its keys' rows.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct RangeState {
     #[n(0)]
@@ -312,6 +320,9 @@ pub struct RangeState {
     pub applied: Position,
     #[n(2)]
     pub merge: Merge,
+    /// Format 5.
+    #[cbor(n(3), default, skip_if = "format::is_default")]
+    pub stamps: Stamps,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
@@ -392,34 +403,13 @@ pub struct Basis {
     pub applied: Position,
 }
 
-/// Encodes each receipt's key as a string of bytes.
-mod keyed_receipts {
-    use super::{Bytes, CborLen, Decode, Encode, Receipt};
-    use minicbor::{
-        Decoder, Encoder,
-        bytes::ByteSlice,
-        decode::Error,
-        encode::{Error as EncodeError, Write},
-    };
-
-    fn borrowed(receipts: &[(Bytes, Receipt)]) -> Vec<(&ByteSlice, &Receipt)> {
-        receipts.iter().map(|(key, receipt)| (key[..].into(), receipt)).collect()
-    }
-
-    pub fn encode<C, W: Write>(
-        receipts: &[(Bytes, Receipt)],
-        encoder: &mut Encoder<W>,
-        context: &mut C,
-    ) -> Result<(), EncodeError<W::Error>> {
-        borrowed(receipts).encode(encoder, context)
-    }
-
-    pub fn decode<C>(decoder: &mut Decoder<'_>, context: &mut C) -> Result<Vec<(Bytes, Receipt)>, Error> {
-        let receipts = Vec::<(&ByteSlice, Receipt)>::decode(decoder, context)?;
-        Ok(receipts.into_iter().map(|(key, receipt)| (Bytes::copy_from_slice(key), receipt)).collect())
-    }
-
-    pub fn cbor_len<C>(receipts: &[(Bytes, Receipt)], context: &mut C) -> usize {
-        borrowed(receipts).cbor_len(context)
-    }
+/// Format 4. What a node hands on of the dates of deleted values, to its next start or to a copy of a range.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct DeletedDates {
+    /// No delete, and no other deleted value, is dated later. It is 0 before the first.
+    #[n(0)]
+    pub latest_unix_ms: u64,
+    /// Those that were ahead of its clock, by the checksum of the key.
+    #[n(1)]
+    pub ahead: BTreeMap<u64, u64>,
 }

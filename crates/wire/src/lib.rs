@@ -7,6 +7,7 @@ mod call;
 mod frame;
 mod group;
 mod incarnation;
+mod rows;
 
 pub use call::*;
 pub use frame::*;
@@ -14,6 +15,7 @@ pub use group::*;
 pub use incarnation::*;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{BootId, Change, ClusterTime, Epoch, NodeId, Request, Response, Route, ScanEntry, Unique, Value};
+pub use rows::{RawRow, RowKind};
 
 /// Each pair of nodes has one ordered connection for each lane, each way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, CborLen)]

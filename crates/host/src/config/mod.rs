@@ -48,6 +48,8 @@ pub struct Config {
     #[serde(default, skip_serializing_if = "is_default")]
     pub repair: Repair,
     #[serde(default, skip_serializing_if = "is_default")]
+    pub changes: Changes,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub compression: Compression,
     #[serde(default, skip_serializing_if = "is_default")]
     pub tls: Tls,
@@ -127,6 +129,13 @@ pub struct Range {
 pub struct Repair {
     #[serde(with = "humantime_serde")]
     pub after: Option<Duration>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Changes {
+    #[serde(with = "humantime_serde")]
+    pub keep: Option<Duration>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -228,6 +237,7 @@ impl Config {
             storage: Storage::default(),
             range: Range::default(),
             repair: Repair::default(),
+            changes: Changes::default(),
             compression: Compression::default(),
             tls: Tls::default(),
             auth: Auth::default(),

@@ -83,6 +83,7 @@ impl Config {
         let allowed = Duration::from_secs(1)..=Duration::from_secs(30 * 24 * 3600);
         let times = [
             ("repair.after", self.repair.after),
+            ("changes.keep", self.changes.keep),
             ("limits.idle", self.limits.idle),
             ("s3.upload_lifetime", self.s3.upload_lifetime),
         ];

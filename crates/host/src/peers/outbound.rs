@@ -305,7 +305,8 @@ mod tests {
         let peers = Peers::new(&config, None, Uptime::start(), Folder::claim(&config).unwrap().into());
         let inbox = Inbox::default();
         let link = Link::new(peers, to, inbox.clone());
-        let op = Op::ListReceipts { source: Unique::default(), from: Bytes::from(vec![0; 1 << 20]), new_only: None };
+        let op =
+            Op::ListRows { source: Unique::default(), from: Bytes::from(vec![0; 1 << 20]), new_only: None, kind: None };
         let message = Message::Call { id: Unique::default(), op };
 
         for _ in 0..MAX_QUEUED_BYTES.div_ceil(message.weight_bytes()) {

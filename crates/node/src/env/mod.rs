@@ -4,7 +4,6 @@ mod clock;
 mod index_room;
 mod lasting_routes;
 mod links;
-mod past_dates;
 mod peers;
 mod progress;
 mod roll;
@@ -15,7 +14,7 @@ mod trial;
 mod waiters;
 mod waits;
 
-use crate::{Effect, Now, Settings, Start, task::Fail};
+use crate::{Effect, Now, Settings, Start, format4::past_dates::PastDates, task::Fail};
 use clock::Clock;
 pub use clock::Taken;
 pub use index_room::RECEIPT_BYTES;
@@ -24,7 +23,6 @@ use oncekv_placement::{FormatKeeper, keepers::Quarters};
 use oncekv_storage::{Result, Store, disk::Disk};
 use oncekv_types::{BootId, ClusterTime, Epoch, Format, Formats, Key, NodeId, Route, Unique, timeouts::LONGEST_PAUSE};
 use oncekv_wire::{Message, Op, Refusal, Reply, Vitals};
-use past_dates::{PastDates, Today};
 pub use peers::{PeerNews, Peers};
 use progress::{HeardProgress, OwnProgress};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -112,13 +110,13 @@ impl Env {
     }
 
     /// For dating a write.
-    pub fn today(&self) -> Today {
-        Today { moment: self.now.moment, unix_ms: self.time_of_day.unix_ms(self.now.unix_ms) }
+    pub fn today_unix_ms(&self) -> u64 {
+        self.time_of_day.unix_ms(self.now.unix_ms)
     }
 
     /// How far this node's time of day is ahead of [`Env::today`].
     pub fn clock_error_seconds(&self) -> i64 {
-        (self.now.unix_ms as i64 - self.today().unix_ms as i64) / 1000
+        (self.now.unix_ms as i64 - self.today_unix_ms() as i64) / 1000
     }
 
     /// Call it before anything else that the ping says is acted on. Returns whether it may be.

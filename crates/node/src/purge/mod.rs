@@ -6,15 +6,23 @@ mod names;
 
 pub use local::Purges;
 
-use crate::{cx::Cx, reads, recovery::ValueRepair, task::Served, writes::Leader};
+use crate::{cx::Cx, reads, recovery::ValueRepair, task::Served, upkeep::erase_tombstones, writes::Leader};
 use oncekv_types::{Span, Step};
+use oncekv_wire::RowKind;
 
 /// The keys that it passes keep nothing of what was deleted or overwritten before it began.
 pub async fn step(cx: &Cx, repair: &ValueRepair, leader: &Leader, span: Span) -> Served<Step> {
     let part = reads::confirm(cx, &span).await?;
-    let end = names::drop_names(cx, part.clone()).await?;
-    if end == part.start {
-        return Ok(Step { keys: 0, next: end });
+    let mut end = part.end.clone();
+    for kind in RowKind::ALL {
+        let part = Span { start: part.start.clone(), end };
+        end = match kind {
+            RowKind::Tombstone => erase_tombstones(cx, part, |_| true).await?,
+            RowKind::Receipt => names::drop_names(cx, part).await?,
+        };
+        if end == span.start {
+            return Ok(Step { keys: 0, next: end });
+        }
     }
     bases::drop_bases(cx, repair, leader, Span { end, ..part }).await
 }

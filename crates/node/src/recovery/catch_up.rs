@@ -5,25 +5,25 @@
 //! changes, so after a crash it compares again and keeps what it had already fetched.
 //!
 //! If the leader knows which keys were written after the last entry that was applied to them here, only those are compared.
-//! Likewise for receipts, of which a busy range has millions.
+//! Likewise for the keys' [other rows](rows), of which a busy range has millions.
 
 use super::{repair::ValueRepair, snapshots::page_of_items};
 use crate::{
     cx::Cx,
     env::Env,
-    records::{self, page},
+    format4::past_dates,
+    records::page,
     replicas::{
         Count, Replicas,
         copies::{Difference, Target},
-        receipts::within,
-        spares, split,
+        rows, spares, split,
     },
     task::{Fail, Served, Shared},
 };
 use bytes::Bytes;
 use oncekv_storage::{Result, Room, View};
-use oncekv_types::{AsOf, Generation, Item, Key, NodeId, RangeId, Span, Unique};
-use oncekv_wire::{Op, Outline, Reply};
+use oncekv_types::{AsOf, Format, Generation, Item, Key, NodeId, RangeId, Span, Unique};
+use oncekv_wire::{Op, Outline, Reply, RowKind};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// How many ranges one node copies at a time.
@@ -93,21 +93,21 @@ impl CatchUp {
         self.learn_routes(leader, self.cx.with(|replicas, _| split::passed_over(replicas, shape, &state))?).await?;
         let shape = self.cx.with(|replicas, env| {
             split::commit_before_copy(replicas, env, &state);
-            let (shape, today) = (replicas.begin_copy(env, shape, &state, since)?, env.today());
-            if let Some(deleted) = deleted {
-                env.past_dates.note_copy(state.range.span.clone(), deleted, today);
-            }
+            let shape = replicas.begin_copy(env, shape, &state, since)?;
+            past_dates::note_copy(env, &state.range.span, deleted);
             Served::Ok(shape)
         })?;
         let as_of = AsOf { generation: state.range.generation, index: state.applied.index };
         let (target, span) = (Target { range, shape, as_of }, state.range.span.clone());
         let copy = Copy { target, leader, source, span, is_partial: Shared::default() };
-        let new_only = changes_only.as_ref().is_some_and(|outline| outline.has_new_receipts_only == Some(true));
-        let count = match changes_only {
+        let count = match &changes_only {
             Some(outline) => self.copy_changes(&copy, outline).await?,
             None => self.copy_items(&copy, &copy.span).await?,
         };
-        self.copy_receipts(&copy, new_only).await?;
+        // A copy that was cut short may have been of a later snapshot.
+        for kind in rows::kinds(state.stamps.have_begun() || self.cx.env(|env| env.formats.active() >= Format::FIFTH)) {
+            self.copy_rows(&copy, kind, changes_only.as_ref().is_some_and(|it| lists_new_only(it, kind))).await?;
+        }
         if copy.is_partial.with(|is_partial| *is_partial) {
             tracing::warn!(%range, "the index has no room for a copy of this range; delete keys, or add space");
             self.cx.sleep(REST_AFTER_NO_ROOM).await;
@@ -148,7 +148,7 @@ impl CatchUp {
             };
             for (key, item) in &items {
                 count.replace(key, None, Some(item));
-                self.note_listed(key);
+                self.note_listed(key, Some(item));
             }
             let mut span = Span { start, end: next.clone().unwrap_or(part.end.clone()) };
             while !span.is_empty() {
@@ -165,7 +165,7 @@ impl CatchUp {
         Ok(count)
     }
 
-    async fn copy_changes(&self, copy: &Copy, outline: Outline) -> Served<Count> {
+    async fn copy_changes(&self, copy: &Copy, outline: &Outline) -> Served<Count> {
         for span in &outline.deleted {
             self.copy_items(copy, span).await?;
         }
@@ -175,8 +175,9 @@ impl CatchUp {
             let Reply::Changes { changes, next } = self.repair.ask(copy.leader, op, 0).await? else {
                 return Err(Fail::Lost);
             };
-            changes.iter().for_each(|(key, _)| self.note_listed(key));
+            changes.iter().for_each(|(key, item)| self.note_listed(key, item.as_ref()));
             self.cx.warm(changes.iter().map(|(key, _)| key)).await?;
+            self.cx.with(|replicas, env| copy.target.remove_outdated(replicas, env, &changes))?;
             self.adopt(copy, changes).await?;
             from = next;
         }
@@ -185,10 +186,8 @@ impl CatchUp {
 
     /// Takes the leader's items, and fetches the values that they need.
     async fn adopt(&self, copy: &Copy, differences: Vec<Difference>) -> Served<()> {
-        self.cx.env(|env| {
-            let (today, items) = (env.today(), differences.iter().flat_map(|(_, item)| item));
-            items.for_each(|item| env.past_dates.note_stored(item.modified_unix_ms, today));
-        });
+        let items = differences.iter().flat_map(|(_, item)| item);
+        self.cx.env(|env| items.for_each(|item| past_dates::note_stored(env, item)));
         let mut needed = Vec::new();
         for step in in_steps(differences) {
             let step = self.those_that_fit(copy, step, takes_room).await?;
@@ -225,34 +224,49 @@ impl CatchUp {
         Ok(fitting)
     }
 
-    fn note_listed(&self, key: &Key) {
-        self.listed_bytes.with(|bytes| *bytes += (key.raw().len() + size_of::<Item>()) as u64);
+    fn note_listed(&self, key: &Key, item: Option<&Item>) {
+        self.listed_bytes.with(|bytes| *bytes += minicbor::len((key, item)) as u64);
     }
 
-    async fn copy_receipts(&self, copy: &Copy, new_only: bool) -> Served<()> {
+    async fn copy_rows(&self, copy: &Copy, kind: RowKind, new_only: bool) -> Served<()> {
         let mut from = Some(Bytes::new());
         while let Some(start) = from {
-            let op = Op::ListReceipts { source: copy.source, from: start.clone(), new_only: new_only.then_some(true) };
-            let Reply::Receipts { mut receipts, mut next } = self.repair.ask(copy.leader, op, 0).await? else {
+            let op = Op::ListRows {
+                source: copy.source,
+                from: start.clone(),
+                new_only: new_only.then_some(true),
+                kind: kind.named(),
+            };
+            let Reply::Rows { rows: mut listed, mut next } = self.repair.ask(copy.leader, op, 0).await? else {
                 return Err(Fail::Lost);
             };
             // This node may have far more than were listed, and each that it removes takes room at first.
-            let own = |env: &mut Env| page(within(env.store.view(), &copy.span, &start), 4 * env.settings.step_keys);
+            let own = |env: &mut Env| {
+                page(rows::within(env.store.view(), kind, &copy.span, &start), 4 * env.settings.step_keys)
+            };
             if !new_only
                 && let Some(end) = self.cx.env(own)?.1.filter(|end| next.as_ref().is_none_or(|next| end < next))
             {
-                receipts.retain(|(key, _)| *key < end);
+                listed.retain(|(name, _)| *name < end);
                 next = Some(end);
             }
-            let adds_row = |view: &View, (key, _): &(Bytes, _)| Ok(records::receipt(view, key)?.is_none());
-            let receipts = self.those_that_fit(copy, receipts, adds_row).await?;
+            let adds_row = |view: &View, (name, _): &(Bytes, _)| Ok(rows::get(view, kind, name)?.is_none());
+            let listed = self.those_that_fit(copy, listed, adds_row).await?;
             self.cx.with(|replicas, env| match new_only {
-                true => copy.target.add_receipts(replicas, env, receipts),
-                false => copy.target.adopt_receipts(replicas, env, &start, receipts, next.as_ref()),
+                true => copy.target.add_rows(replicas, env, kind, listed),
+                false => copy.target.adopt_rows(replicas, env, kind, (&start, next.as_ref()), listed),
             })?;
             from = next;
         }
         Ok(())
+    }
+}
+
+/// Whether the source can name each row of the kind that the missed entries may have made.
+fn lists_new_only(outline: &Outline, kind: RowKind) -> bool {
+    match kind {
+        RowKind::Tombstone => outline.deleted.is_empty(),
+        RowKind::Receipt => outline.has_new_receipts_only == Some(true),
     }
 }
 

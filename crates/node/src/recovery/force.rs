@@ -4,12 +4,14 @@ use super::{ValueRepair, catch_up::await_synced, repair::Stored, snapshots::page
 use crate::{
     cx::Cx,
     env::Env,
+    format4::past_dates,
     records::page,
     replicas::{
         self, Replicas,
         force::has_complete_copy,
-        lost_receipts, receipts,
+        lost_receipts,
         remains::{Remains, Row},
+        rows,
     },
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared, survive},
 };
@@ -19,8 +21,10 @@ use futures_util::future::try_join_all;
 use oncekv_placement::rescue::{LEAP, era};
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Room, View};
-use oncekv_types::{Descriptor, Error, Generation, NodeId, Position, RangeId, ReplicaState, Response, Route, Span};
-use oncekv_wire::{Message, Op, Refusal, Reply};
+use oncekv_types::{
+    Descriptor, Error, Format, Generation, NodeId, Position, RangeId, ReplicaState, Response, Route, Span,
+};
+use oncekv_wire::{Message, Op, RawRow, Refusal, Reply, RowKind};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -221,12 +225,14 @@ async fn tell(cx: &Cx, node: NodeId, route: &Route) -> Served<()> {
 /// Incomplete copies may each lack different keys. This takes from a member's whatever is missing or older here.
 async fn gather(cx: &Cx, repair: &ValueRepair, member: NodeId, span: &Span, remains: &mut Remains) -> Served<Stored> {
     let still_wanted = || cx.with(|replicas, _| (!has_complete_copy(replicas, span)).then_some(()).ok_or(Fail::Lost));
-    let mut from = Some(Bytes::new());
-    while let Some(start) = from {
-        let op = Op::ListRemainingReceipts { span: span.clone(), from: start };
-        let Reply::Receipts { receipts, next } = repair.ask(member, op, 0).await? else { return Err(Fail::Lost) };
-        remains.set_receipts_aside(receipts);
-        from = next;
+    for kind in rows::kinds(cx.env(|env| env.formats.active()) >= Format::FIFTH) {
+        let mut from = Some(Bytes::new());
+        while let Some(start) = from {
+            let op = Op::ListRemainingRows { span: span.clone(), from: start, kind: kind.named() };
+            let Reply::Rows { rows, next } = repair.ask(member, op, 0).await? else { return Err(Fail::Lost) };
+            remains.take_rows(kind, rows).map_err(|_| Fail::Lost)?;
+            from = next;
+        }
     }
     let mut from = Some(span.start.clone());
     while let Some(start) = from {
@@ -236,11 +242,8 @@ async fn gather(cx: &Cx, repair: &ValueRepair, member: NodeId, span: &Span, rema
             return Err(Fail::Lost);
         };
         cx.env(|env| {
-            let today = env.today();
-            items.iter().for_each(|(_, item)| env.past_dates.note_stored(item.modified_unix_ms, today));
-            if let Some(deleted) = deleted.filter(|_| start == span.start) {
-                env.past_dates.note_copy(span.clone(), deleted, today);
-            }
+            items.iter().for_each(|(_, item)| past_dates::note_stored(env, item));
+            past_dates::note_copy(env, span, deleted.filter(|_| start == span.start));
         });
         cx.warm(items.iter().map(|(key, _)| key)).await?;
         // An earlier release sends neither.
@@ -298,14 +301,15 @@ fn has_room_for_values(env: &Env, span: &Span) -> bool {
     Span::system().covers(span) || env.store.has_blocks_for_repairs()
 }
 
-/// Serves [`Op::ListRemainingReceipts`].
-pub async fn list_remaining_receipts(cx: &Cx, span: Span, from: Bytes) -> Served<Reply> {
+/// Serves [`Op::ListRemainingRows`].
+pub async fn list_remaining_rows(cx: &Cx, kind: RowKind, span: Span, from: Bytes) -> Served<Reply> {
     let (view, limit) = cx.env(|env| (env.store.view().clone(), env.settings.step_keys));
-    let caveat = cx.env(|env| lost_receipts::caveat(env, &span))?.filter(|_| from.is_empty());
-    let list = move |view: &View| page(receipts::within(view, &span, &from), limit);
-    let (mut receipts, next) = cx.read_index(&view, list).await?;
-    receipts.extend(caveat);
-    Ok(Reply::Receipts { receipts, next })
+    let caveat =
+        cx.env(|env| lost_receipts::caveat(env, &span))?.filter(|_| kind == RowKind::Receipt && from.is_empty());
+    let list = move |view: &View| page(rows::within(view, kind, &span, &from), limit);
+    let (mut rows, next) = cx.read_index(&view, list).await?;
+    rows.extend(caveat.map(|(name, caveat)| (name, RawRow::of(&caveat))));
+    Ok(Reply::Rows { rows, next })
 }
 
 /// Serves [`Op::ListRemains`].

@@ -6,15 +6,18 @@
 use crate::{
     cx::Cx,
     env::Env,
-    records::{self, Page, page},
-    replicas::receipts::{self, NewReceipts},
+    records::{Page, page},
+    replicas::{
+        receipts::NewReceipts,
+        rows::{self, NamedRow},
+    },
     task::{Fail, Served, Shared},
 };
 use bytes::Bytes;
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Result, View};
 use oncekv_types::{Item, Key, LogIndex, Moment, NodeId, RangeId, ReplicaId, Span, Unique};
-use oncekv_wire::{Basis, Outline, Reply};
+use oncekv_wire::{Basis, Outline, Reply, RowKind};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 const IDLE_AT_MOST: Duration = Duration::from_secs(60);
@@ -149,22 +152,33 @@ impl Snapshots {
         Ok(self.cx.unless_stalled(self.cx.read_index(&view, list)).await??)
     }
 
-    pub async fn list_receipts(&self, id: Unique, from: Bytes, new_only: bool) -> Served<Reply> {
+    pub async fn list_rows(&self, id: Unique, kind: RowKind, from: Bytes, new_only: bool) -> Served<Reply> {
         let (view, span, limit) = self.use_snapshot(id)?;
-        let new = self.open.with(|open| open.get(&id)?.new_receipts.clone()).filter(|_| new_only);
-        let list = move |view: &View| match new {
-            Some(new) => {
-                let look_up = |name: Bytes| Ok(records::receipt(view, &name)?.map(|receipt| (name, receipt)));
-                page(new.filed_from(&from).map(look_up).filter_map(Result::transpose), limit)
+        let (keys, receipts) = self.open.with(|open| {
+            open.get(&id)
+                .filter(|_| new_only)
+                .map(|it| (it.missed.clone(), it.new_receipts.clone()))
+                .unwrap_or_default()
+        });
+        let list = move |view: &View| {
+            let names: Option<Vec<Bytes>> = match kind {
+                RowKind::Tombstone => keys.map(|keys| {
+                    let rest = &keys[keys.partition_point(|key| *key.raw() < *from)..];
+                    rest.iter().take(limit + 1).map(|key| Bytes::copy_from_slice(key.raw())).collect()
+                }),
+                RowKind::Receipt => receipts.map(|new| new.filed_from(&from).take(limit + 1).collect()),
+            };
+            match names {
+                Some(names) => look_up(view, kind, names, limit),
+                None => page(rows::within(view, kind, &span, &from), limit),
             }
-            None => page(receipts::within(view, &span, &from), limit),
         };
-        let (receipts, next) = self.cx.unless_stalled(self.cx.read_index(&view, list)).await??;
-        if next.is_none() {
+        let (rows, next) = self.cx.unless_stalled(self.cx.read_index(&view, list)).await??;
+        if next.is_none() && RowKind::ALL.ends_with(&[kind]) {
             let expires = self.cx.now() + AFTERWARDS;
             self.open.with(|open| open.get_mut(&id).map(|ended| (ended.expires, ended.reader) = (expires, None)));
         }
-        Ok(Reply::Receipts { receipts, next })
+        Ok(Reply::Rows { rows, next })
     }
 
     /// Also gives the length of a page.
@@ -176,6 +190,13 @@ impl Snapshots {
             Ok((snapshot.view.clone(), snapshot.span.clone(), limit))
         })
     }
+}
+
+/// Those that exist of the first `limit` names, and the name after them.
+fn look_up(view: &View, kind: RowKind, mut names: Vec<Bytes>, limit: usize) -> Result<(Vec<NamedRow>, Option<Bytes>)> {
+    let next = names.drain(limit.min(names.len())..).next();
+    let find = |name: Bytes| rows::get(view, kind, &name).map(|row| row.map(|row| (name, row))).transpose();
+    Ok((names.into_iter().filter_map(find).collect::<Result<_>>()?, next))
 }
 
 /// As [`page`], but it also ends by the size of the items, which attributes and tails can make hundreds of times larger.

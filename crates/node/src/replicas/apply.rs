@@ -1,8 +1,9 @@
 //! Applies committed entries, each as its command says.
 
 use super::{
-    merge, receipts, split,
-    table::{Notice, Replicas},
+    Replica, merge, receipts, split,
+    table::{Notice, Replicas, ToCheck},
+    tombstones,
     watchers::Fate,
     write::Applying,
 };
@@ -49,21 +50,31 @@ pub(super) fn apply(
     env: &mut Env,
     range: RangeId,
     position: Position,
-    Proposal { command, id }: Proposal,
+    Proposal { command, id, time }: Proposal,
     place: Place,
 ) -> Result<Fate> {
     let custody = replicas.custody;
     let replica = replicas.at(range);
-    if replica.is_frozen() && command != Command::Barrier || !command.is_for(replica.range()) {
+    // Its replicas need not all apply what follows the freeze, so that must change nothing.
+    if let Some(time) = time.as_ref().filter(|_| !replica.is_frozen()) {
+        replica.stamps.advance(time);
+    }
+    if is_void(replica, &command, time.is_some()) {
         env.store.writable(custody).discard(place);
         return Ok(Fate::Void);
     }
     // A forced recovery applies entries that the group has not taken.
     let as_of = AsOf { index: position.index, ..replica.as_of() };
     match command {
-        Command::Write(write) => return Applying { replicas, env, range, as_of }.write(id, write, place),
+        Command::Write(write) => return Applying { replicas, env, range, as_of, time }.write(id, write, place),
         Command::DeleteSpan(deletion) => {
-            return Applying { replicas, env, range, as_of }.delete_span(deletion).map(Fate::Stepped);
+            return Applying { replicas, env, range, as_of, time }.delete_span(deletion).map(Fate::Stepped);
+        }
+        Command::EraseTombstones { keys, up_to } => {
+            for key in &keys {
+                let erased = tombstones::take(env.store.writable(custody), key, |it| it.stamp <= up_to)?;
+                erased.iter().for_each(|tombstone| replica.stamps.erase(tombstone));
+            }
         }
         Command::Anonymize(names) => {
             let (store, start) = (env.store.writable(custody), &replica.range().span.start);
@@ -74,7 +85,8 @@ pub(super) fn apply(
             let span = span.intersection(&replica.range().span);
             let (pin, view) = env.store.writable(custody).pin(span.clone());
             replica.group.announce_commit();
-            replicas.notify(Notice::Check { id, span, pin, view });
+            let stamps = replica.stamps;
+            replicas.notify(Notice::Check(ToCheck { id, span, pin, view, stamps }));
         }
         Command::Age { from, .. } => {
             replica.note_aged(env.now.moment);
@@ -89,6 +101,18 @@ pub(super) fn apply(
         | Command::Abandon { .. } => apply_change(replicas, env, range, position, command)?,
     }
     Ok(Fate::Applied)
+}
+
+fn is_void(replica: &Replica, command: &Command, has_time: bool) -> bool {
+    // A leader that was behind on the format, or on a merge with a range of format 4, has left out what dating a put needs.
+    let is_undated = replica.stamps.have_begun() && !(has_time && replica.stamps.covers_format_4);
+    let changes_items = || {
+        let footprint = command.footprint();
+        !footprint.keys.is_empty() || footprint.deletes.is_some()
+    };
+    (replica.is_frozen() && *command != Command::Barrier)
+        || !command.is_for(replica.range())
+        || (is_undated && changes_items())
 }
 
 /// A change of bounds or members, for the range's current generation. A node has one index, so none moves a value.

@@ -77,8 +77,17 @@ impl Written {
             self.terms.push(position);
         }
         let Some(proposal) = Proposal::decode(command) else { return };
-        let Footprint { keys, deletes, receipt, sweeps_receipts, reshapes, blob: _, bases: _, grows_index: _ } =
-            proposal.command.footprint();
+        let Footprint {
+            keys,
+            deletes,
+            receipt,
+            sweeps_receipts,
+            reshapes,
+            blob: _,
+            bases: _,
+            is_step: _,
+            grows_index: _,
+        } = proposal.command.footprint();
         if reshapes == Some(Reshape::TakesKeysIn) {
             return *self = Self::after(position);
         }
@@ -303,7 +312,7 @@ mod tests {
             }),
         };
         let entry = |(index, name)| {
-            let proposal = Proposal { command: command(name), id: Unique::default() };
+            let proposal = Proposal { command: command(name), id: Unique::default(), time: None };
             (at(1 + u64::from(index >= 13), index), proposal.encode(Format::NEWEST))
         };
         let kept = (11..).zip(entries.chars()).map(entry).collect();

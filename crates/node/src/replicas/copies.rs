@@ -1,11 +1,16 @@
 //! Changes the keys of a replica that is copying its range to those of its leader's snapshot.
 
-use super::{receipts, replica::Phase, table::Replicas};
-use crate::{env::Env, records, task::Served};
+use super::{
+    replica::Phase,
+    rows::{self, NamedRow},
+    table::Replicas,
+    tombstones,
+};
+use crate::{env::Env, task::Served};
 use bytes::Bytes;
 use oncekv_storage::{Located, Place};
 use oncekv_types::{AsOf, Item, Key, RangeId, Span, Unique};
-use oncekv_wire::Receipt;
+use oncekv_wire::RowKind;
 use std::collections::BTreeMap;
 
 /// What a key should become: the leader's item, or nothing.
@@ -49,37 +54,51 @@ impl Target {
         Ok(needed)
     }
 
-    pub fn add_receipts(&self, replicas: &Replicas, env: &mut Env, listed: Vec<(Bytes, Receipt)>) -> Served<()> {
+    /// For keys that have changed, before [`Target::add_rows`] brings what they have now.
+    pub fn remove_outdated(&self, replicas: &Replicas, env: &mut Env, changed: &[Difference]) -> Served<()> {
         self.span(replicas)?;
-        listed.iter().for_each(|(key, it)| records::save_receipt(env.store.writable(replicas.custody), key, it));
+        let store = env.store.writable(replicas.custody);
+        for kind in RowKind::ALL {
+            match kind {
+                RowKind::Tombstone => {
+                    changed.iter().try_for_each(|(key, _)| tombstones::take(store, key, |_| true).map(drop))?
+                }
+                // The source offers only the new ones if no other has changed.
+                RowKind::Receipt => {}
+            }
+        }
         Ok(())
     }
 
-    /// Makes its receipts from `from` to before `next` those listed.
-    pub fn adopt_receipts(
+    pub fn add_rows(&self, replicas: &Replicas, env: &mut Env, kind: RowKind, listed: Vec<NamedRow>) -> Served<()> {
+        self.span(replicas)?;
+        listed.iter().for_each(|(name, row)| rows::save(env.store.writable(replicas.custody), kind, name, row));
+        Ok(())
+    }
+
+    /// Makes its rows from the name `from` to before `next` those listed.
+    pub fn adopt_rows(
         &self,
         replicas: &Replicas,
         env: &mut Env,
-        from: &[u8],
-        listed: Vec<(Bytes, Receipt)>,
-        next: Option<&Bytes>,
+        kind: RowKind,
+        (from, next): (&[u8], Option<&Bytes>),
+        listed: Vec<NamedRow>,
     ) -> Served<()> {
         let span = self.span(replicas)?;
         let store = env.store.writable(replicas.custody);
         let view = store.view().clone();
         let mut listed = BTreeMap::from_iter(listed);
-        for row in receipts::within(&view, span, from) {
-            let (key, receipt) = row?;
-            match listed.get(&key) {
-                _ if next.is_some_and(|next| key >= next) => break,
-                Some(same) if *same == receipt => _ = listed.remove(&key),
+        for own in rows::within(&view, kind, span, from) {
+            let (name, row) = own?;
+            match listed.get(&name) {
+                _ if next.is_some_and(|next| name >= next) => break,
+                Some(same) if *same == row => _ = listed.remove(&name),
                 Some(_) => {}
-                None => records::remove_receipt(store, &key),
+                None => rows::remove(store, kind, &name),
             }
         }
-        for (key, receipt) in &listed {
-            records::save_receipt(store, key, receipt);
-        }
+        listed.iter().for_each(|(name, row)| rows::save(store, kind, name, row));
         Ok(())
     }
 }

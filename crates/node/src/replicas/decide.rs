@@ -40,5 +40,13 @@ pub(super) fn decide(
     }
     // A rewrite's condition names the version, which stays.
     let version = current.filter(|_| matches!(form, Form::Rewritten { .. })).unwrap_or(version);
-    Decision::Store(Item { version, fingerprint, modified_unix_ms: unix_ms, attributes, form, tail: None })
+    Decision::Store(Item {
+        version,
+        fingerprint,
+        modified_unix_ms: unix_ms.unwrap_or_default(),
+        attributes,
+        form,
+        tail: None,
+        stamped: None,
+    })
 }

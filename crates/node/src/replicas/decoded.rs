@@ -44,7 +44,8 @@ mod tests {
     #[test]
     fn an_entry_that_was_overwritten_is_never_given_for_its_successor() {
         let at = |term, index| Position { term: Term(term), index: LogIndex(index) };
-        let proposal = |serial| Proposal { command: Command::Barrier, id: Unique { serial, ..Unique::default() } };
+        let proposal =
+            |serial| Proposal { command: Command::Barrier, id: Unique { serial, ..Unique::default() }, time: None };
         let (mut decoded, in_log) = (Decoded::default(), proposal(9).encode(Format::NEWEST));
         (1..=4).for_each(|index| decoded.note(at(1, index), Some(proposal(index).into())));
         assert_eq!(decoded.get(at(1, 3), &in_log).as_deref(), Some(&proposal(3)));

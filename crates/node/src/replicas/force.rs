@@ -14,8 +14,8 @@ use oncekv_placement::rescue::LEAP;
 use oncekv_replication::{Command, Proposal};
 use oncekv_storage::{Located, Result};
 use oncekv_types::{
-    AsOf, Blob, Descriptor, Error, Generation, LogIndex, Member, Outcome, Position, RangeId, ReplicaId, Role, Setback,
-    Span, Term,
+    AsOf, Blob, Descriptor, Error, Format, Generation, LogIndex, Member, Outcome, Past, Position, RangeId, ReplicaId,
+    Role, Setback, Span, Stamp, Stamps, Term,
 };
 use oncekv_wire::{Merge, RangeState};
 use rand::RngExt;
@@ -62,6 +62,7 @@ pub fn refound(
     // Those entries may have split or merged it. It still gets the span that the operator was shown.
     for other in replicas.owners_within(&lost.span).cloned().collect::<Vec<_>>() {
         generation = generation.max(other.generation);
+        remains.stamps = remains.stamps.and(replicas.at(other.id).stamps);
         if other.id != lost.id {
             replicas.remove(env, other.id, NEVER_AGAIN);
         }
@@ -80,11 +81,21 @@ pub fn refound(
         // The system range's journal may still hold a commit index of its predecessor's.
         applied: Position { term: term.next(), index: last_index + LEAP },
         merge: Merge::None,
+        stamps: stamps_after_loss(env, remains.stamps),
     };
     tracing::warn!(range = %lost.id, span = ?lost.span, "an operator has forced this node to stand for a lost range");
     let phase = Phase::AwaitingCheckpoint { number: env.store.request_checkpoint(), forced: true };
     replicas.create(env, replica, state, phase, Count { estimated: true, ..Count::default() });
     Ok(id)
+}
+
+/// Writes until now may be lost, and with them their stamps, dates and tombstones.
+fn stamps_after_loss(env: &Env, known: Stamps) -> Stamps {
+    if !known.have_begun() && env.formats.active() < Format::FIFTH {
+        return known;
+    }
+    let (last, now_unix_ms) = (Stamp(known.last.0 + 1).max(Stamp::at(env.clock.time())), env.today_unix_ms());
+    Stamps { last, horizon: last, erased: known.erased.and(Past::of(now_unix_ms, now_unix_ms)), covers_format_4: false }
 }
 
 /// An incomplete replica applies no entries, and the last that were acknowledged may be in no member's index. This
@@ -114,7 +125,8 @@ fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, rem
             // The writes after it did nothing.
             Command::Freeze { .. } => break,
             // No client was told of these, and the new range starts afresh.
-            Command::Age { .. } | Command::Anonymize(_) | Command::Barrier | Command::Check(_) => false,
+            Command::Age { .. } | Command::Anonymize(_) | Command::EraseTombstones { .. } => false,
+            Command::Barrier | Command::Check(_) => false,
             Command::Reconfigure { .. }
             | Command::Split { .. }
             | Command::Intend { .. }
@@ -122,6 +134,7 @@ fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, rem
             | Command::Abandon { .. } => false,
         };
         if !is_wanted {
+            proposal.time.iter().for_each(|time| replicas.at(range).stamps.advance(time));
             env.store.writable(replicas.custody).discard(place);
             continue;
         }

@@ -35,7 +35,12 @@ pub(super) fn join(replicas: &mut Replicas, env: &mut Env, range: &Descriptor, b
     }
     let allowed = member.replica >= records::least_replica(&env.store, range.id)?;
     if allowed && replicas.fork.is_none() && superseded(env, range, member.replica).is_none() {
-        let state = RangeState { range: range.clone(), applied: Position::default(), merge: Merge::None };
+        let state = RangeState {
+            range: range.clone(),
+            applied: Position::default(),
+            merge: Merge::None,
+            stamps: Default::default(),
+        };
         replicas.create(env, member.replica, state, Phase::Empty, Count::default());
         // A replica that was given up still inquires. And any message may be old, if this node has been away.
         if body.is_inquiry() || replicas.unconfirmed().next().is_some() {

@@ -78,7 +78,7 @@ pub(super) fn absorb(
 ) -> Result<()> {
     let upper = replicas.get(right.id);
     let upper = upper.filter(|upper| upper.phase().is_complete() && *upper.merge() == Merge::Frozen(frozen));
-    let Some((upper_count, upper_aged_at)) = upper.map(|upper| (upper.count(), upper.aged_at())) else {
+    let Some((upper_count, upper_aged_at, upper_stamps)) = upper.map(|it| (it.count(), it.aged_at(), it.stamps)) else {
         replicas.await_copy(env, range);
         return Ok(());
     };
@@ -92,6 +92,7 @@ pub(super) fn absorb(
         (Span { end: right.span.end.clone(), ..old.span }, old.generation.max(right.generation).next());
     lower.group.set_range(Descriptor { span, generation, ..old });
     lower.reshape(env.unique(), lower.count() + upper_count);
+    lower.stamps = lower.stamps.and(upper_stamps);
     lower.set_merge(Merge::None, env.now.moment);
     lower.note_aged(upper_aged_at.max(lower.aged_at()));
     replicas.remove(env, right.id, NEVER_AGAIN);

@@ -44,7 +44,7 @@ pub fn load(env: &mut Env, custody: Custody) -> Result<Replicas> {
     }
     for (&range, log) in env.store.groups() {
         for entry in &log.entries {
-            let Some(Proposal { command, id }) = Proposal::decode(&entry.command) else { continue };
+            let Some(Proposal { command, id, .. }) = Proposal::decode(&entry.command) else { continue };
             replicas.absent.note(range, entry.position.index, id, &command, entry.value.is_some());
         }
     }
@@ -110,8 +110,12 @@ fn make_first_ranges(replicas: &mut Replicas, env: &mut Env, genesis: &Genesis) 
         let range = Descriptor { id, span, generation: Generation(REPLICAS as u64), members: members.clone() };
         env.learn(&Route { range: range.clone(), term: Term(0), leader: None });
         if let Some(&Member { replica, .. }) = range.member(env.id) {
-            let state =
-                RangeState { range, applied: Position { term: Term(1), index: LogIndex(1) }, merge: Merge::None };
+            let state = RangeState {
+                range,
+                applied: Position { term: Term(1), index: LogIndex(1) },
+                merge: Merge::None,
+                stamps: Default::default(),
+            };
             let phase = Phase::AwaitingCheckpoint { number: env.store.request_checkpoint(), forced: false };
             replicas.create(env, replica, state, phase, Count::default());
         }

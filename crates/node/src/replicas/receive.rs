@@ -35,7 +35,7 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
         let mut taken = 0;
         for (index, entry) in after.index.following().zip(&mut *entries) {
             match Proposal::check(&entry.command) {
-                Ok(Some(Proposal { command, id })) => {
+                Ok(Some(Proposal { command, id, time })) => {
                     let committed = index <= *commit;
                     let lacks_base = !committed && replicas.absent.awaits_base(&env.store, &command)?;
                     if lacks_base || !merge::may_take(replicas, env, range, &command, committed) {
@@ -43,7 +43,7 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
                     }
                     replicas.absent.note(range, index, id, &command, entry.value.is_some());
                     if !command.footprint().keys.is_empty() {
-                        let (proposal, value) = (Box::new(Proposal { command, id }), entry.value.take());
+                        let (proposal, value) = (Box::new(Proposal { command, id, time }), entry.value.take());
                         offered.push_back(settle::Offered { command: entry.command.clone(), proposal, value });
                     }
                 }

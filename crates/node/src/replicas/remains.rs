@@ -5,7 +5,7 @@
 //!
 //! A receipt that is a *guess* (see [`Origin`]) goes with the row that it made, and gives way to any copy's certain one.
 
-use super::{receipts, table::Replicas};
+use super::{receipts, rows::NamedRow, table::Replicas};
 use crate::{
     env::{Env, RECEIPT_BYTES},
     records,
@@ -13,8 +13,10 @@ use crate::{
 use bytes::Bytes;
 use oncekv_replication::WriteCommand;
 use oncekv_storage::{Located, Place, Record, Result, Store, View};
-use oncekv_types::{AsOf, Item, Key, Outcome, Response, Setback, Setbacks, Span, Version};
-use oncekv_wire::{Origin, Receipt};
+use oncekv_types::{
+    AsOf, Item, Key, Outcome, Response, Setback, Setbacks, Span, Stamps, Tombstone, Version, format::Malformed,
+};
+use oncekv_wire::{Origin, Receipt, RowKind};
 use std::collections::{BTreeMap, BTreeSet};
 
 const MOST_NAMED: usize = 1000;
@@ -33,6 +35,8 @@ pub struct Remains {
     guesses: BTreeMap<Key, BTreeMap<Bytes, Receipt>>,
     /// Blobs that are missing here, and that another survivor has.
     pub elsewhere: BTreeSet<Version>,
+    /// They cover the other copies' items and tombstones.
+    pub(super) stamps: Stamps,
     setbacks: BTreeMap<Key, Setback>,
 }
 
@@ -62,6 +66,7 @@ impl Remains {
         }
         let mut needed = Vec::new();
         for (key, item, as_of) in rows {
+            self.stamps.last = self.stamps.last.max(item.stamp());
             let own = store.view().item(&key)?;
             let is_kept = match &own {
                 None => false,
@@ -97,7 +102,22 @@ impl Remains {
         self.unreadable.extend(unreadable);
     }
 
-    /// Takes all of another copy's receipts, before its rows.
+    /// Takes all of another copy's other rows, before its items.
+    pub fn take_rows(&mut self, kind: RowKind, rows: Vec<NamedRow>) -> std::result::Result<(), Malformed> {
+        for (name, row) in rows {
+            match kind {
+                RowKind::Receipt => self.set_receipts_aside(vec![(name, row.read()?)]),
+                // It may be a guess too, and so takes no value away. No reader of changes gets past a recovery anyway.
+                RowKind::Tombstone => {
+                    let tombstone: Tombstone = row.read()?;
+                    self.stamps.last = self.stamps.last.max(tombstone.stamp);
+                    self.stamps.erase(&tombstone);
+                }
+            }
+        }
+        Ok(())
+    }
+
     pub fn set_receipts_aside(&mut self, receipts: Vec<(Bytes, Receipt)>) {
         for (name, receipt) in receipts {
             if is_guess(&receipt) {
@@ -312,7 +332,7 @@ mod tests {
     fn write(body: Option<&'static str>) -> WriteCommand {
         let put = body.map(|body| {
             let fingerprint = Value::new(body.into()).fingerprint();
-            Put { fingerprint, unix_ms: 0, attributes: Default::default(), form: Default::default() }
+            Put { fingerprint, unix_ms: None, attributes: Default::default(), form: Default::default() }
         });
         let (key, idempotency_key) = (Key::new(Space::User, "k"), Some("once".into()));
         WriteCommand { key, put, condition: Default::default(), idempotency_key, edit: None, digest: None }

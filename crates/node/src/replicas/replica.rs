@@ -9,10 +9,10 @@ use super::{
     standing::{Standing, Title},
     watchers::Watchers,
 };
-use oncekv_replication::{Command, Group, Surroundings};
+use oncekv_replication::{Group, Surroundings};
 use oncekv_types::{
-    AsOf, Descriptor, Few, Generation, Key, LogIndex, Moment, NodeId, Order, Position, Role, Route, Span, Term, Unique,
-    Version,
+    AsOf, Descriptor, Few, Generation, Key, LogIndex, Moment, NodeId, Order, Position, Role, Route, Span, Stamps, Term,
+    Unique, Version,
 };
 use oncekv_wire::{Basis, Merge, RangeState, ReadState};
 use std::{fmt, time::Duration};
@@ -65,6 +65,8 @@ pub struct Replica {
     pub(super) decoded: Decoded,
     pub(super) meter: Meter,
     pub(super) recent: Recent,
+    /// They change only with an entry, a copy or a split, each of which also has the next checkpoint save it.
+    pub(super) stamps: Stamps,
     pub(super) unapplied: super::repeats::Unapplied,
     pub(super) watchers: Watchers,
     title: Title,
@@ -106,6 +108,7 @@ impl Replica {
             decoded: Decoded::default(),
             meter: Meter::default(),
             recent: Recent::default(),
+            stamps: Stamps::default(),
             unapplied: Default::default(),
             watchers: Watchers::default(),
             title: Title::Confirmed,
@@ -144,6 +147,10 @@ impl Replica {
         &self.merge
     }
 
+    pub fn stamps(&self) -> Stamps {
+        self.stamps
+    }
+
     pub fn count(&self) -> Count {
         self.count
     }
@@ -162,7 +169,12 @@ impl Replica {
     }
 
     pub fn state(&self) -> RangeState {
-        RangeState { range: self.range().clone(), applied: self.group.applied(), merge: self.merge.clone() }
+        RangeState {
+            range: self.range().clone(),
+            applied: self.group.applied(),
+            merge: self.merge.clone(),
+            stamps: self.stamps,
+        }
     }
 
     /// The point of the entry that it has last applied, or is applying.
@@ -249,6 +261,7 @@ impl Replica {
         assert!(self.title == Title::Confirmed || !self.group.is_leader(), "it leads in silence: {self:?}");
         assert!(self.is_live() || !self.group.is_leader(), "it leads without its keys: {self:?}");
         assert!(self.group.applied().index <= self.group.committed(), "it applied past its commit: {self:?}");
+        assert!(self.stamps.horizon <= self.stamps.last, "it erased what it never stamped: {:?}", self.stamps);
         assert!(self.copied_changes.is_none() || self.phase == Phase::Copying, "its copy never ended: {self:?}");
     }
 
@@ -310,17 +323,6 @@ impl Replica {
     /// Its part in confirming a read of the span that is served here.
     pub fn read_state_for(&self, span: &Span) -> Option<ReadState> {
         self.group.own_read_state(|position, command| self.may_change(span, position, command))
-    }
-
-    /// The dates that earlier leaders gave the key in entries that it has yet to apply. Those may have been acknowledged.
-    pub fn inherited_dates(&self, key: &Key) -> impl Iterator<Item = u64> {
-        let unapplied = self.group.entries_after(self.group.applied().index);
-        unapplied.take_while(|(position, _)| position.term < self.group.term()).filter_map(
-            move |(position, command)| match &self.decoded.get(position, command)?.command {
-                Command::Write(write) if write.key == *key => write.unix_ms(),
-                _ => None,
-            },
-        )
     }
 
     /// Whether an operator has made it, and a crash could still undo that. No other node may hear of it until then.

@@ -3,13 +3,13 @@
 //! Each one whose keys may be wrong goes back to copying. It then serves nothing and can't lead, compares its keys
 //! with its leader's, and fetches only the values that it lacks. The others go on as they were.
 
-use super::{Replica, lost_receipts, receipts, settle, table::Replicas};
+use super::{Replica, lost_receipts, rows, settle, table::Replicas};
 use crate::{
     env::Env,
     records::{self, SavedReplica},
 };
 use oncekv_replication::Proposal;
-use oncekv_storage::{Result, Shelf, Store};
+use oncekv_storage::{Result, Store};
 use oncekv_types::{Key, RangeId, Route, Span};
 use std::cmp::Reverse;
 
@@ -25,11 +25,7 @@ pub(super) fn sift(store: &mut Store, saved: &mut Vec<SavedReplica>) -> Vec<Span
             }
         }
     }
-    let is_touched = |span: &&Span| {
-        let (start, end) = receipts::bounds(span);
-        store.loss().touches_items(span) || store.loss().touches_shelf(Shelf::Receipts, &start, &end)
-    };
-    saved.iter().map(|replica| &replica.state.range.span).filter(is_touched).cloned().collect()
+    saved.iter().map(|it| &it.state.range.span).filter(|span| rows::may_be_lost(store, span)).cloned().collect()
 }
 
 /// Call once the replicas have applied what is known to be committed. That is right for each key that the loss

@@ -8,6 +8,7 @@ use super::{
 };
 use crate::{
     env::Env,
+    format4::past_dates,
     records,
     task::{ANSWER_WITHIN, Served},
 };
@@ -15,7 +16,7 @@ use bytes::Bytes;
 use futures_channel::oneshot::Sender;
 use oncekv_replication::{Command, Durable, Proposal, WriteCommand};
 use oncekv_storage::{Result, log::NewEntry};
-use oncekv_types::{Position, RangeId, Span, Value, Version};
+use oncekv_types::{EntryTime, Format, Position, RangeId, Span, Value, Version};
 use oncekv_wire::Message;
 use std::collections::VecDeque;
 
@@ -34,18 +35,28 @@ pub(super) struct Offered {
     pub value: Option<Value>,
 }
 
+/// For the entries that a leader proposes now. Its range may have come to format 5 before this node has heard of that.
+pub(super) fn entry_time(replica: &Replica, env: &Env) -> Option<EntryTime> {
+    (env.formats.active() >= Format::FIFTH || replica.stamps.have_begun()).then(|| EntryTime {
+        cluster: env.clock.time(),
+        unix_ms: env.today_unix_ms(),
+        skips_tombstones: env.short_index_in(replica.range()).is_some(),
+        format_4: (!replica.stamps.covers_format_4).then(|| past_dates::of_deleted(env, replica)),
+    })
+}
+
 /// The replica must take proposals.
 pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, writes: Vec<Admitted>) {
     let replica = replicas.at(range);
     let (term, last) = (replica.group.term(), replica.group.last().index);
-    let mut offered = VecDeque::with_capacity(writes.len());
+    let (mut offered, time) = (VecDeque::with_capacity(writes.len()), entry_time(replica, env));
     for Admitted { version, command, value, fate } in writes {
         if !repeats::may_propose(replica, env, &command, last + (offered.len() as u64 + 1)) {
             fate.send(Fate::Repeat(Box::new(command))).ok();
             continue;
         }
         replica.watchers.add(version, term, env.now.moment + ANSWER_WITHIN, fate);
-        let proposal = Box::new(Proposal { command: Command::Write(command), id: version });
+        let proposal = Box::new(Proposal { command: Command::Write(command), id: version, time });
         offered.push_back(Offered { command: proposal.encode(env.formats.active()), proposal, value });
     }
     if offered.is_empty() {

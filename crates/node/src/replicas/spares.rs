@@ -13,7 +13,7 @@ use oncekv_types::{Key, Version};
 /// Each with its place in the store's list. The last comes first, so that taking one moves none of the rest.
 pub fn list(store: &Store) -> Vec<(usize, Key, Version)> {
     let describe = |(at, entry): (usize, &Entry)| {
-        let Proposal { command, id } = Proposal::decode(&entry.command).expect("an empty entry has no blob");
+        let Proposal { command, id, .. } = Proposal::decode(&entry.command).expect("an empty entry has no blob");
         let (key, _) = command.footprint().blob.expect("its blob was logged");
         (at, key.clone(), id)
     };

@@ -75,6 +75,7 @@ pub(super) fn split(
     let (meter, led, replica) =
         (parent.meter.split(&right.span.start), parent.group.is_leader(), parent.group.replica());
     let (is_confirmed, aged_at) = (parent.title() == Title::Confirmed, parent.aged_at());
+    let stamps = parent.stamps;
     env.learn(&parent.group.route());
     env.learn(&Route { range: right.clone(), term: Term(0), leader: None });
     match replicas.get(id) {
@@ -83,7 +84,7 @@ pub(super) fn split(
             replicas.inherit(env, right, position, count);
         }
         None if replica >= records::least_replica(&env.store, id)? => {
-            let state = RangeState { range: right, applied: position, merge: Merge::None };
+            let state = RangeState { range: right, applied: position, merge: Merge::None, stamps };
             replicas.create(env, replica, state, Phase::Live, count);
         }
         // This node has left the new range since.
@@ -97,7 +98,7 @@ pub(super) fn split(
     if !is_confirmed {
         child.set_title(Title::Unconfirmed);
     }
-    child.meter = meter;
+    (child.meter, child.stamps) = (meter, stamps);
     child.note_aged(aged_at);
     child.changes.note_origin(range, position);
     if led && child.standing().takes_entries() {

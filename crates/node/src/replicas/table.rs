@@ -11,6 +11,7 @@ use super::{
     holds::Holds,
     leftovers::Leftovers,
     replica::{Phase, Replica},
+    settle,
     standing::Title,
     watchers::Fate,
 };
@@ -23,8 +24,8 @@ use futures_channel::oneshot::Receiver;
 use oncekv_replication::{Ballot, Command, Group, Proposal, Start};
 use oncekv_storage::{PinId, Result, View};
 use oncekv_types::{
-    Descriptor, Epoch, Generation, Key, LogIndex, Moment, NodeId, Position, RangeId, ReplicaId, Span, Term, Unique,
-    Version,
+    Descriptor, Epoch, Generation, Key, LogIndex, Moment, NodeId, Position, RangeId, ReplicaId, Span, Stamps, Term,
+    Unique, Version,
 };
 use oncekv_wire::{Basis, GroupMessage, RangeState};
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,12 +43,7 @@ pub enum Notice {
         leader: NodeId,
     },
     /// `verify` wants this snapshot read.
-    Check {
-        id: Unique,
-        span: Span,
-        pin: PinId,
-        view: View,
-    },
+    Check(ToCheck),
     /// The leader here should age the range's receipts.
     AgeReceipts {
         range: RangeId,
@@ -64,6 +60,14 @@ pub enum Notice {
     Removed(RangeId),
     /// The store may hold keys that no replica owns.
     Disowned,
+}
+
+pub struct ToCheck {
+    pub id: Unique,
+    pub span: Span,
+    pub pin: PinId,
+    pub view: View,
+    pub stamps: Stamps,
 }
 
 pub struct Replicas {
@@ -274,7 +278,8 @@ impl Replicas {
     /// The same, under an id that no other entry has or will have.
     pub fn propose_as(&mut self, env: &Env, range: RangeId, command: Command, id: Unique) -> Option<Receiver<Fate>> {
         let replica = self.by_range.get_mut(&range).filter(|replica| replica.group.takes_proposals())?;
-        replica.group.propose(vec![Proposal { command, id }.encode(env.formats.active())]);
+        let time = settle::entry_time(replica, env);
+        replica.group.propose(vec![Proposal { command, id, time }.encode(env.formats.active())]);
         self.dirty.insert(range);
         Some(replica.watchers.watch(id, replica.group.term(), env.now.moment + ANSWER_WITHIN))
     }
@@ -299,7 +304,7 @@ impl Replicas {
 
     /// Makes a replica, with whatever the log holds for it.
     pub(super) fn create(&mut self, env: &mut Env, replica: ReplicaId, state: RangeState, phase: Phase, count: Count) {
-        let RangeState { range, applied, merge } = state;
+        let RangeState { range, applied, merge, stamps } = state;
         let id = range.id;
         let stored = records::ballot(&env.store, id).filter(|ballot| ballot.replica == replica);
         let born = range.member(env.id).filter(|member| member.replica == replica).map(|member| member.born);
@@ -330,6 +335,7 @@ impl Replicas {
         };
         let group = Group::new(start, env.id, env.store.epoch());
         self.by_range.insert(id, Replica::new(group, phase, merge, count, env.unique(), env.now.moment));
+        self.at(id).stamps = stamps;
         self.dirty.insert(id);
     }
 
@@ -430,6 +436,7 @@ impl Replicas {
         let dropped = replica.group.restart_from(snapshot.range, snapshot.applied);
         replica.set_merge(snapshot.merge, env.now.moment);
         replica.note_aged(env.now.moment);
+        replica.stamps = snapshot.stamps;
         *replica.count_mut() = count;
         replica.enter(Phase::AwaitingCheckpoint { number: env.store.request_checkpoint(), forced: false });
         env.store.writable(self.custody).drop_entries(range, dropped);
@@ -449,8 +456,9 @@ impl Replicas {
     }
 
     fn save(&mut self, env: &mut Env) {
+        let unix_ms = env.today_unix_ms();
         let store = env.store.writable(self.custody);
-        env.past_dates.save(store);
+        env.past_dates.save(store, env.now.moment, unix_ms);
         for replica in self.by_range.values_mut() {
             if replica.take_unsaved() {
                 let Count { keys, bytes, stored_bytes, internal_keys, estimated } = replica.count();
@@ -484,7 +492,7 @@ impl Replicas {
         let store = env.store.writable(self.custody);
         store.drop_group(range);
         records::remove_replica(store, range);
-        records::save_tombstone(store, range, least_next);
+        records::save_least_replica(store, range, least_next);
         store.request_checkpoint();
         self.notices.push(Notice::Removed(range));
     }

@@ -5,12 +5,13 @@ use super::{
     guesses::Certainty,
     receipts,
     table::Replicas,
+    tombstones,
     watchers::Fate,
 };
-use crate::{env::Env, records};
+use crate::{env::Env, format4::past_dates, records};
 use oncekv_replication::{SpanDeletion, WriteCommand};
 use oncekv_storage::{Place, Record, Result};
-use oncekv_types::{AsOf, Item, Key, Outcome, RangeId, Step, Version};
+use oncekv_types::{AsOf, EntryTime, Item, Key, Outcome, RangeId, Space, Stamps, Step, Tombstone, Version};
 use oncekv_wire::{Origin, Receipt};
 
 /// One entry, while it is being applied.
@@ -19,6 +20,8 @@ pub(super) struct Applying<'a> {
     pub env: &'a mut Env,
     pub range: RangeId,
     pub as_of: AsOf,
+    /// `None` in format 4. Otherwise the replica's last stamp is this entry's.
+    pub time: Option<EntryTime>,
 }
 
 impl Applying<'_> {
@@ -35,6 +38,7 @@ impl Applying<'_> {
         replica.meter.note_write(&write.key, write.stored_bytes().unwrap_or(0));
         let (old, certainty) = (store.replaced_by_entry(&write.key)?, Certainty::of(store, &write, self.as_of));
         let old = old.as_deref();
+        let is_date_given = write.edit.is_none() && write.put.as_ref().is_some_and(|put| put.unix_ms.is_some());
         let WriteCommand { key, put, condition, idempotency_key, edit, digest } = write;
         let outcome = match decide(old.map(|old| &old.item), version, &condition, put, edit) {
             Decision::Void => {
@@ -45,10 +49,14 @@ impl Applying<'_> {
                 store.discard(place);
                 outcome
             }
-            Decision::Store(item) => {
-                // A purge's rewrite keeps the version.
-                if item.version == version {
-                    self.replicas.client_bytes += body.map_or(0, |body| u64::from(body.size_bytes));
+            Decision::Store(mut item) => {
+                match old.filter(|old| old.item.version == item.version) {
+                    // A purge's rewrite is no change to a client.
+                    Some(same) => item.stamped = same.item.stamped,
+                    None => {
+                        self.replicas.client_bytes += body.map_or(0, |body| u64::from(body.size_bytes));
+                        self.date(&key, old, &mut item, is_date_given)?;
+                    }
                 }
                 self.store(&key, old, item, certainty.as_of(old), place)
             }
@@ -86,20 +94,48 @@ impl Applying<'_> {
         Ok(done)
     }
 
+    /// Stamps and dates a key's next item, which takes the place of its tombstone.
+    fn date(&mut self, key: &Key, old: Option<&Record>, item: &mut Item, is_date_given: bool) -> Result<()> {
+        let Some(EntryTime { unix_ms, .. }) = self.time else { return Ok(()) };
+        let Stamps { last: stamp, erased, .. } = self.replicas.at(self.range).stamps;
+        let before = match old {
+            Some(old) => Some(old.item.end(stamp, unix_ms)),
+            None => tombstones::take(self.env.store.writable(self.replicas.custody), key, |_| true)?,
+        };
+        let before = before.unwrap_or(Tombstone { past: erased, ..Tombstone::default() });
+        match is_date_given {
+            true => item.begin_as_given(&before, stamp, unix_ms, false),
+            false => item.begin(&before, stamp, unix_ms),
+        }
+        Ok(())
+    }
+
     /// Every entry that gives a key an item does so here.
     fn store(&mut self, key: &Key, old: Option<&Record>, item: Item, as_of: Option<AsOf>, place: Place) -> Outcome {
-        let (version, modified_unix_ms, today) = (item.version, item.modified_unix_ms, self.env.today());
+        let stored = Outcome::Stored { version: item.version, modified_unix_ms: item.modified_unix_ms };
+        past_dates::note_stored(self.env, &item);
         self.replicas.at(self.range).count_mut().replace(key, old.map(|old| &old.item), Some(&item));
         self.env.store.writable(self.replicas.custody).put(key, old, item, as_of, place);
-        self.env.past_dates.note_stored(modified_unix_ms, today);
-        Outcome::Stored { version, modified_unix_ms }
+        stored
     }
 
     /// Every entry that takes a key's item away does so here.
     fn delete(&mut self, key: &Key, old: &Record) {
-        let today = self.env.today();
-        self.replicas.at(self.range).count_mut().replace(key, Some(&old.item), None);
-        self.env.store.writable(self.replicas.custody).delete(key, old);
-        self.env.past_dates.note_deleted(key, old.item.modified_unix_ms, today);
+        let store = self.env.store.writable(self.replicas.custody);
+        let replica = self.replicas.at(self.range);
+        replica.count_mut().replace(key, Some(&old.item), None);
+        store.delete(key, old);
+        match self.time {
+            None => past_dates::note_deleted(self.env, key, &old.item),
+            // No client reads the changes or the dates of the others.
+            Some(_) if !key.is_in(Space::User) => {}
+            Some(EntryTime { unix_ms, skips_tombstones, .. }) => {
+                let tombstone = old.item.end(replica.stamps.last, unix_ms);
+                match skips_tombstones {
+                    true => replica.stamps.erase(&tombstone),
+                    false => tombstones::save(store, key, &tombstone),
+                }
+            }
+        }
     }
 }

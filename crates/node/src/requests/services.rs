@@ -162,9 +162,11 @@ impl Services {
             }
             Op::ListItems { source, from, end } => self.snapshots.list_items(source, from, end).await,
             Op::ListRemains(span) => recovery::list_remains(&self.cx, span).await,
-            Op::ListRemainingReceipts { span, from } => recovery::list_remaining_receipts(&self.cx, span, from).await,
-            Op::ListReceipts { source, from, new_only } => {
-                self.snapshots.list_receipts(source, from, new_only == Some(true)).await
+            Op::ListRemainingRows { span, from, kind } => {
+                recovery::list_remaining_rows(&self.cx, kind.unwrap_or_default(), span, from).await
+            }
+            Op::ListRows { source, from, new_only, kind } => {
+                self.snapshots.list_rows(source, kind.unwrap_or_default(), from, new_only == Some(true)).await
             }
             Op::Freeze { range, generation } => {
                 self.cx.with(|replicas, env| steer::freeze(replicas, env, range, generation));

@@ -58,7 +58,7 @@ impl Feed {
             let (mut entries, mut puts, mut bytes) = (Vec::new(), Vec::new(), 0);
             while let Some(mut entry) = rest.next_if(|_| bytes < message_bytes) {
                 let position = Position { term: entry.term, index: after.index + 1 + entries.len() as u64 };
-                if let Some(Proposal { command, id }) = replica.decoded().get(position, &entry.command).as_deref()
+                if let Some(Proposal { command, id, .. }) = replica.decoded().get(position, &entry.command).as_deref()
                     && let Some((key, put)) = command.footprint().blob
                 {
                     entry.kept = self.kept.remove(id) && put.form.is_plain();

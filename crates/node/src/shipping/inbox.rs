@@ -123,7 +123,7 @@ fn fit_committed(env: &mut Env, overdrawn_bytes: &mut u64, entries: &mut Vec<Ent
 }
 
 fn is_step(entry: &Entry) -> bool {
-    entry.value.is_none() && command(entry).is_some_and(|command| command.footprint().is_step())
+    entry.value.is_none() && command(entry).is_some_and(|command| command.footprint().is_step)
 }
 
 fn lasts(entry: &Entry) -> bool {

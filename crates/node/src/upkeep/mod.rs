@@ -3,7 +3,9 @@
 mod ageing;
 mod orphans;
 mod survey;
+mod tombstones;
 
 pub use ageing::age_receipts;
 pub use orphans::{Orphans, has_orphans};
 pub use survey::survey_forever;
+pub use tombstones::{erase_some as erase_tombstones, expire_tombstones_forever};

@@ -9,7 +9,7 @@
 use crate::{
     cx::Cx,
     env::Env,
-    replicas::{Replicas, disowned, receipts, spares},
+    replicas::{Replicas, disowned, rows, spares},
     task::{Served, Shared, survive},
 };
 use futures_util::future::join_all;
@@ -117,8 +117,6 @@ pub fn has_orphans(store: &Store, gap: &Span) -> Result<bool> {
 }
 
 fn first_orphan(store: &Store, gap: &Span) -> Result<Option<Key>> {
-    let item = store.view().items(gap).next().transpose()?.map(|(key, _)| key);
-    let receipt = receipts::within(store.view(), gap, &[]).next().transpose()?.map(|(key, _)| receipts::owner(&key));
     let spares = spares::list(store).into_iter().map(|(_, key, _)| key).filter(|key| gap.contains(key));
-    Ok(spares.chain(item).chain(receipt).min())
+    Ok(spares.chain(rows::first_key(store.view(), gap)?).min())
 }

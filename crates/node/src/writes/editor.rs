@@ -13,6 +13,7 @@ use super::{
 };
 use crate::{
     cx::Cx,
+    format4::dates::date_edit,
     memory::{Line, Memory, Need},
     recovery::ValueRepair,
     replicas::{Fate, receipts},
@@ -22,8 +23,8 @@ use futures_channel::oneshot::Sender;
 use oncekv_codec::{Digests, Encoded};
 use oncekv_replication::{EditCommand, Effect, Put, WriteCommand};
 use oncekv_types::{
-    Claim, ClusterTime, Condition, Error, Form, Item, Key, Misfit, Moment, Patch, RangeId, Replaced, Term, Value,
-    Version, Versions, is_derived,
+    Claim, ClusterTime, Condition, Error, Form, Item, Key, Misfit, Moment, Patch, RangeId, Term, Value, Version,
+    Versions, is_derived,
 };
 use std::sync::Arc;
 
@@ -143,17 +144,14 @@ impl Editor {
                 return Ok(Plan { from, effect: Effect::Put, folded: Some(folded) });
             }
         }
-        let extension = item.extension(edits.bytes().clone(), size_bytes as u32, self.date_after(item));
+        let unix_ms = self.cx.env(|env| date_edit(env, item)).unwrap_or_default();
+        let extension = item.extension(edits.bytes().clone(), size_bytes as u32, unix_ms);
         if has_more {
             draft.item = Some(item.extended(asked.version, &extension));
         } else {
             draft.is_closed = true;
         }
         plain(Effect::Extend(extension))
-    }
-
-    fn date_after(&self, item: &Item) -> u64 {
-        Replaced::of(Some(item)).next_unix_ms(self.cx.env(|env| env.today().unix_ms))
     }
 
     /// A repeat does nothing, so the round's later edits must not build on it. One that names a version fails its
@@ -237,7 +235,7 @@ impl Editor {
         }
         let mut attributes = item.attributes.clone();
         attributes.retain(|name, _| !is_derived(name));
-        Ok((Put { fingerprint, unix_ms: self.date_after(item), attributes, form }, blob))
+        Ok((Put { fingerprint, unix_ms: self.cx.env(|env| date_edit(env, item)), attributes, form }, blob))
     }
 }
 

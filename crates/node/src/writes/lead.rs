@@ -2,7 +2,6 @@
 
 use super::{
     admission::{Admission, Ready, WAIT_AT_MOST},
-    dates::{Dated, Dates},
     editor::{Asked, Editor},
     encoder::Encoder,
     permits::Permits,
@@ -12,6 +11,7 @@ use super::{
 use crate::{
     cx::Cx,
     env::Env,
+    format4::dates::{Dates, date_put},
     memory::Memory,
     reads,
     recovery::ValueRepair,
@@ -110,10 +110,10 @@ impl Leader {
             Change::Put { value, attributes, modified_unix_ms, .. } => {
                 let fingerprint = value.fingerprint();
                 let Encoded { blob, form } = self.encoder.encode_if_suited(range, &key, version, value).await?;
-                let unix_ms = match modified_unix_ms {
-                    Some(given) => given,
-                    None => dated.insert(self.date(&key, since).await?).unix_ms,
-                };
+                if modified_unix_ms.is_none() {
+                    dated = date_put(&self.cx, &self.dates, &key, since).await?;
+                }
+                let unix_ms = modified_unix_ms.or(dated.as_ref().map(|dated| dated.unix_ms));
                 (Some(Put { fingerprint, unix_ms, attributes, form }), Some(blob))
             }
             Change::Delete | Change::Patch(_) => (None, None),
@@ -122,20 +122,9 @@ impl Leader {
         let since = dated.as_ref().map_or(since, |dated| dated.since);
         let outcome = self.submit(Ready { range, term, version, command, blob, since, expiry, guarded_at }).await;
         if let Some(dated) = dated {
-            let may_be_stored = match outcome {
-                Ok(outcome) => matches!(outcome, Outcome::Stored { version: stored, .. } if stored == version),
-                Err(ref fail) => matches!(fail, Fail::Refused(Refusal::Failed(Error::OutcomeUnknown))),
-            };
-            self.dates.with(|dates| dates.end(dated, may_be_stored));
+            self.dates.with(|dates| dates.end(dated, version, &outcome));
         }
         outcome
-    }
-
-    async fn date(&self, key: &Key, since: Moment) -> Served<Dated> {
-        if self.cx.env(|env| env.past_dates.may_be_ahead_on_disk(env.today())) {
-            Box::pin(self.cx.unless_stalled(self.cx.warm([key]))).await.map_err(|_| self.cx.elsewhere(key))??;
-        }
-        Ok(self.cx.with(|replicas, env| self.dates.with(|dates| dates.begin(replicas, env, key, since)))?)
     }
 
     fn spawn_rounds(self: &Arc<Self>, key: Key) {
@@ -193,7 +182,7 @@ impl Leader {
         let version = self.cx.env(|env| env.unique());
         let form =
             Form::Rewritten { blob: Blob { version, fingerprint: blob.fingerprint() }, compressed: !form.is_plain() };
-        let put = Put { fingerprint, unix_ms: item.modified_unix_ms, attributes: item.attributes, form };
+        let put = Put { fingerprint, unix_ms: Some(item.modified_unix_ms), attributes: item.attributes, form };
         let condition = Condition::version(item.version);
         let command = WriteCommand {
             key: key.clone(),

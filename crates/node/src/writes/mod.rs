@@ -6,7 +6,6 @@
 mod admission;
 mod backlog;
 mod bases;
-mod dates;
 mod editor;
 mod encoder;
 mod flight;

@@ -171,7 +171,7 @@ impl Cluster {
         match step {
             Some(Step::Propose(_)) if !group.takes_proposals() => self.output.push("refused".into()),
             Some(Step::Propose(command)) => {
-                group.propose(vec![Proposal { command, id: Default::default() }.encode(Format::OLDEST)]);
+                group.propose(vec![Proposal { command, id: Default::default(), time: None }.encode(Format::OLDEST)]);
             }
             Some(Step::HandOver) => {
                 group.successor(&view, |_| true).into_iter().for_each(|to| group.hand_over(to, &view))

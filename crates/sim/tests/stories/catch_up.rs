@@ -353,7 +353,7 @@ fn a_follower_is_sent_only_the_receipts_that_it_missed_unless_some_have_aged() {
             let listed = Rc::new(RefCell::new(BTreeSet::new()));
             let seen = listed.clone();
             cluster.script.alter = Some(Box::new(move |_, message| {
-                if let Message::Return { result: Ok(Reply::Receipts { receipts, .. }), .. } = message {
+                if let Message::Return { result: Ok(Reply::Rows { rows: receipts, .. }), .. } = message {
                     seen.borrow_mut().extend(receipts.iter().map(|(name, _)| name.clone()));
                 }
             }));

@@ -1,6 +1,6 @@
 //! A date that a client got with one value never holds for a later one.
 
-use crate::{members, tell, version};
+use crate::{members, tell, tell_in_both_formats, version};
 use oncekv_sim::{Cluster, Shape, ms, secs};
 use oncekv_types::{Answer, Condition, DeleteSpan, Item, Key, Outcome, Request, Response, Span, Write};
 use oncekv_wire::{Body, Message};
@@ -18,7 +18,7 @@ fn second(item: &Item) -> u64 {
 
 #[test]
 fn a_last_modified_does_not_hold_for_the_next_value_even_after_a_delete() {
-    tell(Shape::default(), |cluster| {
+    tell_in_both_formats(Shape::default(), |cluster| {
         let mut seen = Vec::new();
         for deletes in [false, true, true, false, true] {
             if deletes {
@@ -47,7 +47,7 @@ fn a_last_modified_does_not_hold_for_the_next_value_even_after_a_delete() {
 /// Some S3 clients leave out of a listing what is dated after it began.
 #[test]
 fn no_write_is_dated_in_a_second_that_has_yet_to_begin() {
-    tell(Shape::default(), |cluster| {
+    tell_in_both_formats(Shape::default(), |cluster| {
         for turn in 0..20 {
             let answer = match turn % 4 {
                 1 => {
@@ -64,8 +64,16 @@ fn no_write_is_dated_in_a_second_that_has_yet_to_begin() {
 }
 
 #[test]
-fn the_date_of_an_edit_does_not_hold_for_a_put_after_a_delete() {
+fn a_key_that_is_saved_twice_in_a_second_is_not_dated_after_the_next_key_that_is_saved() {
     tell(Shape::default(), |cluster| {
+        let dates = ["k", "k", "l"].map(|key| date_of(cluster.put(0, key, 100)));
+        assert!(dates.is_sorted(), "{dates:?}");
+    });
+}
+
+#[test]
+fn the_date_of_an_edit_does_not_hold_for_a_put_after_a_delete() {
+    tell_in_both_formats(Shape::default(), |cluster| {
         for _ in 0..3 {
             version(cluster.put(0, "k", 100));
             cluster.sleep(secs(3));
@@ -81,7 +89,7 @@ fn the_date_of_an_edit_does_not_hold_for_a_put_after_a_delete() {
 
 #[test]
 fn a_put_after_a_delete_allows_for_a_clock_that_is_a_little_slow() {
-    tell(Shape::default(), |cluster| {
+    tell_in_both_formats(Shape::default(), |cluster| {
         version(cluster.put(0, "k", 100));
         cluster.sleep(secs(20));
         cluster.delete(0, "k").unwrap();
@@ -99,7 +107,7 @@ fn a_put_after_a_delete_allows_for_a_clock_that_is_a_little_slow() {
 
 #[test]
 fn so_does_one_after_a_delete_of_its_prefix() {
-    tell(Shape::default(), |cluster| {
+    tell_in_both_formats(Shape::default(), |cluster| {
         version(cluster.put(0, "k", 100));
         cluster.sleep(secs(20));
         let span = Span::prefix(Key::user("k").unwrap());
@@ -113,7 +121,7 @@ fn so_does_one_after_a_delete_of_its_prefix() {
 
 #[test]
 fn a_deleted_value_of_a_fast_clock_is_remembered_after_its_leader_has_died() {
-    tell(Shape::default(), |cluster| {
+    tell_in_both_formats(Shape::default(), |cluster| {
         let [leader, follower, _] = members(cluster, "k");
         cluster.machines[leader].wall_skew_ms = 50_000;
         version(cluster.put(leader, "k", 100));
@@ -128,7 +136,7 @@ fn a_deleted_value_of_a_fast_clock_is_remembered_after_its_leader_has_died() {
 
 #[test]
 fn puts_that_overlap_are_dated_one_after_another() {
-    tell(Shape::default(), |cluster| {
+    tell_in_both_formats(Shape::default(), |cluster| {
         let [leader, ..] = members(cluster, "k");
         let puts = [100, 200].map(|size| {
             let write = cluster.write("k", Some(size));
@@ -146,7 +154,7 @@ fn puts_that_overlap_are_dated_one_after_another() {
 
 #[test]
 fn a_refused_put_uses_up_no_date() {
-    tell(Shape::default(), |cluster| {
+    tell_in_both_formats(Shape::default(), |cluster| {
         for _ in 0..3 {
             let write = Write { condition: Condition::version(Default::default()), ..cluster.write("k", Some(100)) };
             cluster.call(0, Request::Write(write)).unwrap();
@@ -159,7 +167,7 @@ fn a_refused_put_uses_up_no_date() {
 
 #[test]
 fn a_leader_whose_clock_is_wrong_dates_writes_by_the_others() {
-    tell(Shape::default(), |cluster| {
+    tell_in_both_formats(Shape::default(), |cluster| {
         let [leader, follower, _] = members(cluster, "k");
         version(cluster.put(leader, "k", 100));
         for (skew_ms, is_one_down) in [(-120_000, false), (86_400_000, false), (-120_000, true)] {
@@ -204,7 +212,7 @@ fn restart_all(cluster: &mut Cluster) {
 
 #[test]
 fn the_date_of_a_deleted_value_outlives_a_restart_of_every_node() {
-    tell(Shape::default(), |cluster| {
+    tell_in_both_formats(Shape::default(), |cluster| {
         let [leader, ..] = members(cluster, "k");
         let seen = put_ahead(cluster, leader);
         cluster.delete(leader, "k").unwrap();
@@ -216,7 +224,7 @@ fn the_date_of_a_deleted_value_outlives_a_restart_of_every_node() {
 
 #[test]
 fn so_does_the_margin_after_a_delete() {
-    tell(Shape::default(), |cluster| {
+    tell_in_both_formats(Shape::default(), |cluster| {
         version(cluster.put(0, "k", 100));
         cluster.sleep(secs(20));
         cluster.delete(0, "k").unwrap();
@@ -228,7 +236,7 @@ fn so_does_the_margin_after_a_delete() {
 
 #[test]
 fn a_copy_of_a_range_brings_the_date_of_a_deleted_value() {
-    tell(Shape::default(), |cluster| {
+    tell_in_both_formats(Shape::default(), |cluster| {
         let [leader, second_member, third] = members(cluster, "k");
         let seen = put_ahead(cluster, leader);
         cluster.delete(leader, "k").unwrap();
@@ -246,7 +254,7 @@ fn a_copy_of_a_range_brings_the_date_of_a_deleted_value() {
 
 #[test]
 fn a_clock_that_is_set_back_dates_no_put_before_a_deleted_value() {
-    tell(Shape::default(), |cluster| {
+    tell_in_both_formats(Shape::default(), |cluster| {
         let [leader, ..] = members(cluster, "k");
         let seen = put_ahead(cluster, leader);
         cluster.delete(leader, "k").unwrap();
@@ -260,7 +268,7 @@ fn a_clock_that_is_set_back_dates_no_put_before_a_deleted_value() {
 
 #[test]
 fn a_new_leader_dates_a_put_after_one_that_it_has_yet_to_apply() {
-    tell(Shape::default(), |cluster| {
+    tell_in_both_formats(Shape::default(), |cluster| {
         let [leader, follower, third] = members(cluster, "k");
         cluster.script.censor = Some(Box::new(move |from, _, message| {
             let has_entries = |body: &Body| matches!(body, Body::Append { entries, .. } if !entries.is_empty());

@@ -1,6 +1,6 @@
 //! A date that is ahead passes to no other key. s5cmd leaves out of a listing what is dated after it began.
 
-use crate::{members, tell};
+use crate::{members, tell, tell_in_both_formats};
 use oncekv_sim::{Cluster, Shape, secs};
 use oncekv_types::{Outcome, Response};
 
@@ -21,7 +21,7 @@ fn put_ahead(cluster: &mut Cluster, leader: usize) -> u64 {
 
 /// One value is dated 55 s ahead, and every node restarts with a right clock.
 fn put_beside_a_date_that_is_ahead(is_deleted: bool) {
-    tell(Shape::default(), |cluster| {
+    tell_in_both_formats(Shape::default(), |cluster| {
         let [leader, ..] = members(cluster, "k");
         let ahead = put_ahead(cluster, leader);
         if is_deleted {
@@ -47,7 +47,7 @@ fn nor_does_one_that_was_deleted() {
 
 #[test]
 fn nor_on_a_node_that_has_copied_its_range_since() {
-    tell(Shape::default(), |cluster| {
+    tell_in_both_formats(Shape::default(), |cluster| {
         let [leader, second, third] = members(cluster, "k");
         let ahead = put_ahead(cluster, leader);
         cluster.delete(leader, "k").unwrap();
@@ -63,10 +63,8 @@ fn nor_on_a_node_that_has_copied_its_range_since() {
     });
 }
 
-/// A known issue. Any key may have had a value in the time that comes again.
 #[test]
-#[should_panic = "another key took the date"]
-fn nor_after_the_clocks_are_set_back() {
+fn no_new_key_is_dated_ahead_after_the_clocks_are_set_back() {
     tell(Shape::default(), |cluster| {
         cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 55_000);
         let ahead = put(cluster, 0, "k");

@@ -30,6 +30,7 @@ mod scans;
 mod slow_nodes;
 mod sole_voters;
 mod spans;
+mod tombstones;
 mod two_histories;
 #[cfg(feature = "next-format")]
 mod upgrades;
@@ -50,6 +51,17 @@ fn tell(shape: Shape, story: impl Fn(&mut Cluster)) {
         cluster.end_faults();
         cluster.finish();
     }
+}
+
+fn in_format_4(mut shape: Shape) -> Shape {
+    shape.settings.release.newest_format = oncekv_types::Format::FOURTH;
+    shape
+}
+
+/// For a promise that format 4 keeps in another way.
+fn tell_in_both_formats(shape: Shape, story: impl Fn(&mut Cluster)) {
+    tell(in_format_4(shape.clone()), &story);
+    tell(shape, story);
 }
 
 fn route(cluster: &mut Cluster, key: &Key) -> Route {

@@ -28,8 +28,15 @@ fn scattered() -> Place {
 
 fn records() -> [Record; 3] {
     let Blob { version, fingerprint } = blob(1);
-    let item =
-        |form| Item { version, fingerprint, modified_unix_ms: 9, attributes: Default::default(), form, tail: None };
+    let item = |form| Item {
+        version,
+        fingerprint,
+        modified_unix_ms: 9,
+        attributes: Default::default(),
+        form,
+        tail: None,
+        stamped: None,
+    };
     let base = Base { blob: blob(2), expanded_bytes: None };
     let delta = Form::Delta { stored: blob(3).fingerprint, base, spent_bytes: 4, sketch: None };
     [

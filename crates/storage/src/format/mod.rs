@@ -10,6 +10,7 @@
 //! | `k` | key | its item, and where its blobs are |
 //! | `m` | key | nothing: one of its blobs waits for repair |
 //! | `n` | any | the node's own state |
+//! | `q` | key | the node's tombstone for it |
 //! | `r` | any | the node's receipts for idempotent writes |
 //! | `s` | segment | its size, and how much of it is live |
 //! | `u` | segment, offset | a row of `x` whose item was lost, while its blocks are kept |
@@ -42,6 +43,8 @@ pub enum Table {
     Items = b'k' as isize,
     Damaged = b'm' as isize,
     Node = b'n' as isize,
+    /// While it is empty, damage that spans it also takes the node's state, and so costs no more than before it existed.
+    Tombstones = b'q' as isize,
     Receipts = b'r' as isize,
     Segments = b's' as isize,
     Unlisted = b'u' as isize,
@@ -54,6 +57,7 @@ pub enum Table {
 #[derive(Clone, Copy, Debug)]
 pub enum Shelf {
     Node,
+    Tombstones,
     Receipts,
 }
 
@@ -61,6 +65,7 @@ impl From<Shelf> for Table {
     fn from(shelf: Shelf) -> Self {
         match shelf {
             Shelf::Node => Self::Node,
+            Shelf::Tombstones => Self::Tombstones,
             Shelf::Receipts => Self::Receipts,
         }
     }

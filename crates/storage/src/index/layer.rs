@@ -173,7 +173,7 @@ pub(super) mod tests {
 
     pub fn record(modified_unix_ms: u64) -> Record {
         let (version, fingerprint, attributes, form) = Default::default();
-        let item = Item { version, fingerprint, modified_unix_ms, attributes, form, tail: None };
+        let item = Item { version, fingerprint, modified_unix_ms, attributes, form, tail: None, stamped: None };
         Record { item, as_of: None, own: Slot::default(), base: None }
     }
 

@@ -276,7 +276,15 @@ impl Rig {
             let modified_unix_ms = self.unix_ms();
             appended.push((
                 key,
-                Item { version, fingerprint, modified_unix_ms, attributes: Default::default(), form, tail: None },
+                Item {
+                    version,
+                    fingerprint,
+                    modified_unix_ms,
+                    attributes: Default::default(),
+                    form,
+                    tail: None,
+                    stamped: None,
+                },
             ));
         }
         self.settle();

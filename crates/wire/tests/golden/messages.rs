@@ -102,7 +102,7 @@ fn calls() {
             since: Some(Basis { range, applied: POSITION }),
         },
         Op::ListItems { source: id, from: key(), end: Some(key()) },
-        Op::ListReceipts { source: id, from: "r".into(), new_only: None },
+        Op::ListRows { source: id, from: "r".into(), new_only: None, kind: None },
         Op::Freeze { range, generation },
         Op::Report(report()),
         Op::ReportNow,
@@ -110,7 +110,7 @@ fn calls() {
         Op::LaterRoutes(vec![(key(), generation)]),
         Op::Describe,
         Op::ListRemains(span()),
-        Op::ListRemainingReceipts { span: span(), from: "from".into() },
+        Op::ListRemainingRows { span: span(), from: "from".into(), kind: None },
         Op::Fate(Sought { range, term: Term(4), version: id, after: Some(LogIndex(5)) }),
     ]);
     insta::assert_snapshot!(golden);
@@ -120,7 +120,7 @@ fn calls() {
 fn replies() {
     let mut golden = Golden::default();
     let (replica, commit) = (ReplicaId(1), Some(POSITION));
-    let state = RangeState { range: descriptor(), applied: POSITION, merge: Merge::None };
+    let state = RangeState { range: descriptor(), applied: POSITION, merge: Merge::None, stamps: Default::default() };
     let receipt = Receipt {
         body: Some(FINGERPRINT),
         outcome: Outcome::Deleted,
@@ -161,7 +161,7 @@ fn replies() {
         },
         Reply::Changes { changes: vec![(key(), Some(item())), (key(), None)], next: Some(key()) },
         Reply::Items { items: vec![(key(), item())], next: Some(key()), as_of: None, unreadable: None, deleted: None },
-        Reply::Receipts { receipts: vec![("r".into(), receipt)], next: Some("s".into()) },
+        Reply::Rows { rows: vec![("r".into(), oncekv_wire::RawRow::of(&receipt))], next: Some("s".into()) },
         Reply::Update(update()),
         Reply::Routes(vec![route()]),
         Reply::Report(report()),
@@ -264,9 +264,27 @@ fn remains_with_when_they_were_current() {
 
 #[test]
 fn remains_with_the_latest_date() {
-    let deleted = Some(oncekv_types::DeletedDates { latest_unix_ms: 5, ahead: [(6, 7)].into() });
+    let deleted = Some(oncekv_wire::DeletedDates { latest_unix_ms: 5, ahead: [(6, 7)].into() });
     let reply = Reply::Items { items: Vec::new(), next: None, as_of: None, unreadable: None, deleted };
     insta::assert_snapshot!(Golden::default().record(reply).to_string());
+}
+
+#[test]
+fn stamps_and_tombstones() {
+    use oncekv_types::{Item, Past, Stamp, Stamped, Stamps, Tombstone};
+    use oncekv_wire::RowKind;
+    let (mut golden, past) = (Golden::default(), Past { dated_unix_s: 1, read_unix_s: 2 });
+    let stamped = Stamped { stamp: Stamp(3), ..Stamped::default() };
+    golden.record(Item { stamped: Some(stamped), form: Default::default(), ..item() });
+    golden.record(Stamped { past, shares_date: true, ..stamped }).record(Stamped { is_date_given: true, ..stamped });
+    golden.record(Tombstone { stamp: Stamp(3), modified_unix_ms: 4, past });
+    let stamps = Stamps { last: Stamp(4), horizon: Stamp(3), erased: past, covers_format_4: true };
+    golden.record(RangeState { range: descriptor(), applied: POSITION, merge: Merge::None, stamps });
+    let kind = RowKind::Tombstone.named();
+    golden.variants(RowKind::ALL.iter().copied());
+    golden.record(Op::ListRows { source: UNIQUE, from: "r".into(), new_only: None, kind });
+    golden.record(Op::ListRemainingRows { span: span(), from: "from".into(), kind });
+    insta::assert_snapshot!(golden);
 }
 
 #[test]

@@ -19,6 +19,7 @@ pub fn item() -> Item {
         attributes: attributes(),
         form: COMPRESSED,
         tail: None,
+        stamped: None,
     }
 }
 

@@ -6,7 +6,23 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 40] = [
+pub const BUGS: [Bug; 43] = [
+    Bug {
+        name: "put-passes-over-tombstone",
+        edit: (
+            "crates/node/src/replicas/write.rs",
+            "let before = before.unwrap_or(",
+            "let before = before.filter(|_| old.is_some()).unwrap_or(",
+        ),
+    },
+    Bug {
+        name: "merge-forgets-horizon",
+        edit: ("crates/types/src/stamps.rs", "horizon: self.horizon.max(other.horizon),", "horizon: self.horizon,"),
+    },
+    Bug {
+        name: "copy-keeps-outdated-tombstone",
+        edit: ("crates/node/src/replicas/copies.rs", "take(store, key, |_| true)", "take(store, key, |_| false)"),
+    },
     Bug {
         name: "acknowledge-before-sync",
         edit: (
@@ -123,14 +139,14 @@ pub const BUGS: [Bug; 40] = [
     Bug {
         name: "apply-delta-without-base",
         edit: (
-            "crates/node/src/replicas/apply.rs",
+            "crates/node/src/replicas/decide.rs",
             "old_item.map(Item::base_version) != Some(base.blob.version)",
             "false && base.expanded_bytes.is_some()",
         ),
     },
     Bug {
         name: "apply-edit-to-any-version",
-        edit: ("crates/node/src/replicas/apply.rs", "edit.from != current", "false && edit.from != current"),
+        edit: ("crates/node/src/replicas/decide.rs", "edit.from != current", "false && edit.from != current"),
     },
     Bug {
         name: "round-forgets-an-edit",

@@ -1,12 +1,15 @@
-//! Keeps the dates that the index can't show a leader, above all those of deleted values, since a put follows them too.
+//! Format 4 has no tombstones. This keeps the dates that the index can't show a leader, above all those of deleted values, since a put follows them too.
 //!
 //! Invariant: no date of a value that this node's replicas have had is forgotten. It is kept for its key, or for a span,
 //! or once it has passed, for all keys. A checkpoint saves the latest of those that were deleted, and those that are ahead by
 //! key. A copy of a range brings the same along. A value that is still there has its date in its record, and so moves no other key's.
 
-use crate::records;
+use super::dates::Replaced;
+use crate::{env::Env, records, replicas::Replica};
+use oncekv_replication::Proposal;
 use oncekv_storage::{Result, Store, View};
-use oncekv_types::{DeletedDates, Key, MOST_AHEAD_S, Moment, Replaced, SETTLES_WITHIN_S, Span, checksum};
+use oncekv_types::{Item, Key, MOST_AHEAD_S, Moment, Past, SETTLES_WITHIN_S, Span, checksum};
+use oncekv_wire::DeletedDates;
 use rustc_hash::FxHashMap;
 use std::{cmp::Ordering, time::Duration};
 
@@ -17,14 +20,53 @@ const MOST_KEYS: usize = 50_000;
 /// They are all in one row. A further one stands for every key, after a start or a copy.
 const MOST_KEYS_AHEAD: usize = 1024;
 
+/// For each item that an entry or a copy gives a key.
+pub fn note_stored(env: &mut Env, item: &Item) {
+    if item.stamped.is_none() {
+        let today = Today::of(env);
+        env.past_dates.note_stored(item.modified_unix_ms, today);
+    }
+}
+
+/// For an entry of format 4.
+pub fn note_deleted(env: &mut Env, key: &Key, item: &Item) {
+    let today = Today::of(env);
+    env.past_dates.note_deleted(key, item.modified_unix_ms, today);
+}
+
+/// A replica here skips entries, and copies the span from a node that has seen these.
+pub fn note_copy(env: &mut Env, span: &Span, deleted: Option<DeletedDates>) {
+    let today = Today::of(env);
+    deleted.into_iter().for_each(|deleted| env.past_dates.note_copy(span.clone(), deleted, today));
+}
+
+/// What a leader hands over to format 5: it covers all that was deleted here, and all that its log may yet delete.
+pub fn of_deleted(env: &Env, replica: &Replica) -> Past {
+    let (dates, group) = (&env.past_dates, replica.group());
+    let deleted_unix_ms = dates.deleted.ahead.values().fold(dates.deleted.latest_unix_ms, |a, &b| a.max(b));
+    let deleted = if deleted_unix_ms > 0 { Past::of(deleted_unix_ms, deleted_unix_ms) } else { Past::default() };
+    let unapplied = group.unapplied(group.last().index).filter_map(|command| Proposal::decode(command));
+    let today = Today::of(env);
+    unapplied.filter(|proposal| proposal.time.is_none()).fold(deleted, |past, proposal| {
+        let mut latest_unix_ms = today.unix_ms;
+        let dated_unix_ms = super::dates::date_in(&proposal.command).map(|(_, unix_ms)| unix_ms);
+        dated_unix_ms.into_iter().chain([dates.stored_unix_ms]).for_each(|it| today.raise(&mut latest_unix_ms, it));
+        past.and(Past::of(latest_unix_ms, today.unix_ms))
+    })
+}
+
 /// This node's clock, and the time of day with which it would date a write.
 #[derive(Clone, Copy)]
-pub struct Today {
-    pub moment: Moment,
+pub(super) struct Today {
+    moment: Moment,
     pub unix_ms: u64,
 }
 
 impl Today {
+    pub fn of(env: &Env) -> Self {
+        Self { moment: env.now.moment, unix_ms: env.today_unix_ms() }
+    }
+
     /// A later date is wrong, and must not pass to other writes.
     fn believes(self, unix_ms: u64) -> bool {
         unix_ms / 1000 < self.unix_ms / 1000 + MOST_AHEAD_S
@@ -72,7 +114,7 @@ pub struct PastDates {
 }
 
 impl PastDates {
-    pub(super) fn load(view: &View, now: Moment) -> Result<Self> {
+    pub fn load(view: &View, now: Moment) -> Result<Self> {
         let saved = records::load_latest_dates(view)?;
         let mut dates = Self { stored_unix_ms: saved.0, deleted: saved.1.clone(), saved, ..Self::default() };
         dates.of_spans.extend(dates.deleted().map(|it| (Span::all(), Deletion::new(it.latest_unix_ms, now))));
@@ -80,7 +122,11 @@ impl PastDates {
     }
 
     /// For a checkpoint that is about to start.
-    pub fn save(&mut self, store: &mut Store) {
+    pub fn save(&mut self, store: &mut Store, moment: Moment, unix_ms: u64) {
+        // In format 5 nothing else would drop the checksums of deleted names.
+        if !self.deleted.ahead.is_empty() {
+            self.tidy(Today { moment, unix_ms });
+        }
         let latest = (self.stored_unix_ms, self.deleted.clone());
         if std::mem::replace(&mut self.saved, latest) != self.saved {
             records::save_latest_dates(store, &self.saved);
@@ -94,15 +140,15 @@ impl PastDates {
 
     /// Whether a record that only the disk has may have a date that has yet to pass. Those since the last checkpoint began
     /// are in memory.
-    pub fn may_be_ahead_on_disk(&self, today: Today) -> bool {
+    pub(super) fn may_be_ahead_on_disk(&self, today: Today) -> bool {
         today.has_yet_to_pass(self.saved.0)
     }
 
-    pub fn note_stored(&mut self, dated_unix_ms: u64, today: Today) {
+    fn note_stored(&mut self, dated_unix_ms: u64, today: Today) {
         today.raise(&mut self.stored_unix_ms, dated_unix_ms);
     }
 
-    pub fn note_deleted(&mut self, key: &Key, dated_unix_ms: u64, today: Today) {
+    fn note_deleted(&mut self, key: &Key, dated_unix_ms: u64, today: Today) {
         self.tidy(today);
         let name = checksum(key.raw());
         if !self.keeps_ahead(name, dated_unix_ms, today) {
@@ -123,8 +169,7 @@ impl PastDates {
         keeps
     }
 
-    /// A replica here skips entries, and copies the span from a node that has seen these.
-    pub fn note_copy(&mut self, span: Span, DeletedDates { mut latest_unix_ms, ahead }: DeletedDates, today: Today) {
+    fn note_copy(&mut self, span: Span, DeletedDates { mut latest_unix_ms, ahead }: DeletedDates, today: Today) {
         self.tidy(today);
         for (name, dated_unix_ms) in ahead {
             if !self.keeps_ahead(name, dated_unix_ms, today) {
@@ -139,7 +184,7 @@ impl PastDates {
     ///
     /// A date that may be another key's is shared only in the present second, as that spoils the put's own `Last-Modified`.
     /// One that is ahead moves that time past it.
-    pub fn before(&mut self, key: &Key, today: Today) -> (Replaced, u64) {
+    pub(super) fn before(&mut self, key: &Key, today: Today) -> (Replaced, u64) {
         self.tidy(today);
         let (mut is_unsure, mut others_unix_ms) = (today.moment < self.crowded_until, 0);
         today.raise(&mut others_unix_ms, self.passed_unix_ms);

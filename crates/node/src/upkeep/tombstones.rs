@@ -1,0 +1,113 @@
+//! A leader has tombstones erased: once they are older than `changes.keep`, when an index needs their room, and for a purge.
+
+use crate::{
+    cx::Cx,
+    env::Env,
+    replicas::{Fate, Replica, tombstones},
+    task::{Served, survive},
+};
+use oncekv_replication::Command;
+use oncekv_storage::{Result, View};
+use oncekv_types::{ClusterTime, Error, Key, Limit, Span, Stamp, Tombstone};
+use std::time::Duration;
+
+/// For the keys in one entry.
+const ENTRY_BYTES: usize = 64 << 10;
+const ROOM_WITHIN: Duration = Duration::from_secs(3);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// So a tombstone is read about this often, and outlives `changes.keep` by up to this part of it.
+const WALKS_IN_A_LIFE: u32 = 8;
+/// A node that restarts more often than it walks must still get to that.
+const FIRST_WALK_WITHIN: Duration = Duration::from_secs(600);
+
+pub async fn expire_tombstones_forever(cx: Cx) -> Served<()> {
+    let keep = cx.env(|env| env.settings.keep_changes);
+    let mut walk_at = cx.now() + FIRST_WALK_WITHIN.min(keep / WALKS_IN_A_LIFE);
+    loop {
+        cx.sleep(LOOK_EVERY).await;
+        for span in led_spans(&cx, |own, env| env.short_index_in(own.range()).is_some()) {
+            survive(erase_all(&cx, span, |_| true).await)?;
+        }
+        if cx.now() >= walk_at {
+            walk_at = cx.now() + keep / WALKS_IN_A_LIFE;
+            let (time, today_unix_s) = cx.env(|env| (env.clock.time(), env.today_unix_ms() / 1000));
+            let before = Stamp::at(ClusterTime(time.0.saturating_sub(keep.as_millis() as u64)));
+            // One whose dates have yet to pass would cast doubt on those of all the range's new keys.
+            let has_expired = move |it: &Tombstone| it.stamp < before && it.past.read_unix_s < today_unix_s;
+            for span in led_spans(&cx, |_, _| true) {
+                survive(erase_all(&cx, span, has_expired).await)?;
+            }
+        }
+    }
+}
+
+fn led_spans(cx: &Cx, is_wanted: impl Fn(&Replica, &Env) -> bool) -> Vec<Span> {
+    cx.with(|replicas, env| {
+        let led = replicas.iter().filter(|own| own.group().is_leader() && own.stamps().have_begun());
+        led.filter(|own| is_wanted(own, env)).map(|own| own.range().span.clone()).collect()
+    })
+}
+
+async fn erase_all(cx: &Cx, mut span: Span, is_due: impl Fn(&Tombstone) -> bool + Copy + Send + 'static) -> Served<()> {
+    while !span.is_empty() {
+        span.start = erase_some(cx, span.clone(), is_due).await?;
+    }
+    Ok(())
+}
+
+/// Takes one step within a range that is led here, and returns where the next begins.
+pub async fn erase_some(cx: &Cx, span: Span, is_due: impl Fn(&Tombstone) -> bool + Send + 'static) -> Served<Key> {
+    let (start, (view, step_keys)) =
+        (span.start.clone(), cx.env(|env| (env.store.view().clone(), env.settings.step_keys)));
+    let (due, next) =
+        cx.unless_stalled(cx.read_index(&view, move |view| list(view, span, step_keys, is_due))).await??;
+    // What follows may wait for a merge, whose replaced tables this would keep.
+    drop(view);
+    let Some(up_to) = due.iter().map(|(_, stamp)| *stamp).max() else { return Ok(next) };
+    await_room(cx, &start, due.len()).await?;
+    let command = Command::EraseTombstones { keys: due.into_iter().map(|(key, _)| key).collect(), up_to };
+    let proposed = cx.with(|replicas, env| replicas.propose(env, replicas.owner(&start)?.range().id, command));
+    match proposed {
+        Some((_, fate)) => (fate.await == Ok(Fate::Applied)).then_some(next),
+        None => None,
+    }
+    .ok_or_else(|| cx.elsewhere(&start))
+}
+
+/// Each erased row takes room until the index is merged. And steps that can't commit would pile up in the log.
+async fn await_room(cx: &Cx, start: &Key, rows: usize) -> Served<()> {
+    let deadline = cx.now() + ROOM_WITHIN;
+    while cx.now() < deadline {
+        let is_allowed = cx.with(|replicas, env| {
+            let own =
+                replicas.owner(start).filter(|own| own.group().is_leader()).ok_or_else(|| env.elsewhere(start))?;
+            Served::Ok(own.group().has_working_quorum(&env.peers) && env.allows_step(own.range(), rows))
+        })?;
+        if is_allowed {
+            return Ok(());
+        }
+        cx.tick().await;
+    }
+    Err(Error::Overloaded(Limit::Space).into())
+}
+
+/// The first that are due, and where to go on.
+fn list(
+    view: &View,
+    span: Span,
+    step_keys: usize,
+    is_due: impl Fn(&Tombstone) -> bool,
+) -> Result<(Vec<(Key, Stamp)>, Key)> {
+    let (mut due, mut bytes) = (Vec::new(), 0);
+    for (number, row) in tombstones::within(view, &span).enumerate() {
+        let (key, tombstone) = row?;
+        if due.len() >= step_keys || bytes >= ENTRY_BYTES || number >= 16 * step_keys {
+            return Ok((due, key));
+        }
+        if is_due(&tombstone) {
+            bytes += key.raw().len();
+            due.push((key, tombstone.stamp));
+        }
+    }
+    Ok((due, span.end))
+}

@@ -1,0 +1,124 @@
+//! Stamps order the changes of a range's keys, and tombstones remember its deletes. Both begin with format 5.
+//!
+//! Invariant: a key's next change has a greater stamp than its range has now. The log alone decides that. The cluster's time
+//! only keeps the stamps of different ranges near each other, so a stamp is no date, and doesn't order two ranges.
+
+use crate::{ClusterTime, Past, format::is_default};
+use minicbor::{CborLen, Decode, Encode};
+
+/// Zero is that of everything from before format 5.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode, CborLen)]
+#[cbor(transparent)]
+pub struct Stamp(#[n(0)] pub u64);
+
+impl Stamp {
+    /// No entry that is proposed from then on gets a lesser one.
+    pub fn at(time: ClusterTime) -> Self {
+        Self(time.0 << 16)
+    }
+}
+
+/// What a deleted key leaves behind, until it is put again, or the tombstone is erased.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct Tombstone {
+    #[n(0)]
+    pub stamp: Stamp,
+    /// The deleted value's.
+    #[n(1)]
+    pub modified_unix_ms: u64,
+    /// It covers that value too.
+    #[n(2)]
+    pub past: Past,
+}
+
+/// What a leader adds to each entry, so that applying it needs no clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct EntryTime {
+    #[n(0)]
+    pub cluster: ClusterTime,
+    #[n(1)]
+    pub unix_ms: u64,
+    /// A member's index is short of room, so a delete raises the horizon in place of leaving a tombstone.
+    #[cbor(n(2), default, skip_if = "is_default")]
+    pub skips_tombstones: bool,
+    /// Covers all that format 4 has deleted from the range, for as long as that [may not](Stamps::covers_format_4).
+    #[n(3)]
+    pub format_4: Option<Past>,
+}
+
+/// A range's part. All its replicas have the same at each entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct Stamps {
+    /// No row of the range has a greater one.
+    #[n(0)]
+    pub last: Stamp,
+    /// A user's key that was deleted with a greater stamp than this has a tombstone, or has been put again.
+    #[n(1)]
+    pub horizon: Stamp,
+    /// Stands for the past of each key that has neither an item nor a tombstone.
+    #[n(2)]
+    pub erased: Past,
+    /// Whether those two allow for the deletes of format 4, which left nothing in the range.
+    #[n(3)]
+    pub covers_format_4: bool,
+}
+
+impl Stamps {
+    pub fn have_begun(&self) -> bool {
+        self.last > Stamp(0)
+    }
+
+    /// Makes `last` the stamp of the entry that is being applied.
+    pub fn advance(&mut self, time: &EntryTime) {
+        self.last = Stamp(self.last.0 + 1).max(Stamp::at(time.cluster));
+        if let Some(past) = time.format_4.filter(|_| !self.covers_format_4) {
+            self.erase(&Tombstone { stamp: self.last, modified_unix_ms: 0, past });
+            self.covers_format_4 = true;
+        }
+    }
+
+    /// The range goes on without this tombstone.
+    pub fn erase(&mut self, tombstone: &Tombstone) {
+        self.horizon = self.horizon.max(tombstone.stamp);
+        self.erased = self.erased.and(tombstone.past);
+    }
+
+    /// For a range that has the keys of both.
+    pub fn and(self, other: Self) -> Self {
+        Self {
+            last: self.last.max(other.last),
+            horizon: self.horizon.max(other.horizon),
+            erased: self.erased.and(other.erased),
+            covers_format_4: self.covers_format_4 && other.covers_format_4,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(cluster_ms: u64) -> EntryTime {
+        EntryTime { cluster: ClusterTime(cluster_ms), unix_ms: 0, skips_tombstones: false, format_4: None }
+    }
+
+    #[test]
+    fn stamps_follow_the_cluster_s_time_and_rise_when_that_falls() {
+        let mut stamps = Stamps::default();
+        let next = |cluster_ms| {
+            stamps.advance(&at(cluster_ms));
+            stamps.last.0
+        };
+        assert_eq!([0, 2, 2, 1, 3].map(next), [1, 2 << 16, (2 << 16) + 1, (2 << 16) + 2, 3 << 16]);
+    }
+
+    #[test]
+    fn a_merge_with_a_range_of_format_4_has_to_learn_of_its_deletes() {
+        let (mut stamps, past) = (Stamps::default(), Past { dated_unix_s: 5, read_unix_s: 20 });
+        stamps.advance(&EntryTime { format_4: Some(Past::default()), ..at(1) });
+        let mut merged = stamps.and(Stamps::default());
+        assert!(stamps.covers_format_4 && !merged.covers_format_4);
+        merged.advance(&EntryTime { format_4: Some(past), ..at(2) });
+        assert_eq!((merged.horizon, merged.erased, merged.covers_format_4), (merged.last, past, true));
+    }
+}
