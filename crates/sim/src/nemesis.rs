@@ -119,7 +119,11 @@ impl Nemesis {
 
     fn roll_back(&mut self, cluster: &mut Cluster, node: usize) {
         let Some(node) = self.choose_victim(cluster, node) else { return };
-        let Some(image) = self.images.get(&node).cloned() else { return };
+        let Some(mut image) = self.images.get(&node).cloned() else { return };
+        let later = cluster.image(node);
+        if later.id == image.id && cluster.dice.chance(30) {
+            image.mix_with(&mut cluster.dice, &later);
+        }
         if cluster.dice.chance(30) {
             cluster.cut_power(node);
         }

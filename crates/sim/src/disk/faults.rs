@@ -8,7 +8,7 @@ use crate::Dice;
 use bytes::Bytes;
 use oncekv_storage::disk::{Changes, FileId, Job, LostSpan};
 use oncekv_types::{Key, ShortBytes};
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 const SECTOR: usize = 512;
 
@@ -124,6 +124,21 @@ impl Media {
                 let zeros = File { blocks: vec![Some(Bytes::new()); file.blocks.len()], ..File::default() };
                 self.replace(dice, target, Some(zeros));
             }
+        }
+    }
+
+    /// Makes this image a copy that took until `later`: the index and each file are from one time or the other.
+    pub fn mix_with(&mut self, dice: &mut Dice, later: &Self) {
+        self.spoiled = true;
+        for id in BTreeSet::from_iter(self.files.keys().chain(later.files.keys()).copied()) {
+            if dice.chance(if id == FileId::Journal { 80 } else { 50 }) {
+                self.files.remove(&id);
+                self.files.extend(later.files.get(&id).map(|file| (id, file.clone())));
+            }
+        }
+        self.ruins.extend(later.ruins.iter().cloned());
+        if dice.chance(30) {
+            (self.index, self.formats) = (later.index.clone(), later.formats);
         }
     }
 

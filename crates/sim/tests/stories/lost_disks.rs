@@ -106,3 +106,23 @@ fn a_node_killed_again_and_again_as_it_applies_and_opens_stays_in_step() {
         }
     });
 }
+
+#[test]
+fn a_folder_that_was_copied_file_by_file_under_load_heals_from_its_peers() {
+    for turn in 0..40 {
+        tell(Shape::tiny(), |cluster| {
+            let overwrite = |cluster: &mut Cluster, times| {
+                (0..times).for_each(|number| _ = version(cluster.put(0, &format!("k{}", number % 7), 9000)));
+            };
+            overwrite(cluster, 20 + turn);
+            let mut copy = cluster.image(1);
+            overwrite(cluster, 10 + 3 * turn);
+            let later = cluster.image(1);
+            copy.mix_with(&mut cluster.dice, &later);
+            cluster.cut_power(1);
+            cluster.swap_disk(1, Some(copy));
+            cluster.start(1);
+            cluster.wait_until_healthy();
+        });
+    }
+}

@@ -97,7 +97,7 @@ fn records_keep_their_bytes() {
         Note::Ballot { range: RangeId(3), ballot: Bytes::from_static(b"vote") },
         Note::Entry { range: RangeId(4), commit: LogIndex(5), entry: entries().remove(1) },
     ];
-    let batch = Batch { number: 7, synced: 6, notes, annex: None, blobs_hash: None };
+    let batch = Batch { number: 7, synced: 6, notes, annex: None, blobs_hash: None, checkpoint: None };
     let header = batch.encode(0x5a17);
     assert_eq!(Batch::decode(&header, 0x5a17), Ok(Some((batch, header.len() as u64))));
 
@@ -134,7 +134,8 @@ fn headers_and_checkpoints_say_how_long_an_annex_was() {
 
 fn with_annex(seen_bytes: Option<u32>) -> String {
     let annex = crate::model::Annex { segment: SORTED, seen_bytes };
-    let batch = Batch { number: 7, synced: 6, notes: Vec::new(), annex: Some(annex), blobs_hash: None };
+    let batch =
+        Batch { number: 7, synced: 6, notes: Vec::new(), annex: Some(annex), blobs_hash: None, checkpoint: None };
     let header = batch.encode(0x5a17);
     assert_eq!(Batch::decode(&header, 0x5a17), Ok(Some((batch, header.len() as u64))));
     let checkpoint = Checkpoint { annexes: vec![annex], ..checkpoint() };
@@ -145,7 +146,15 @@ fn with_annex(seen_bytes: Option<u32>) -> String {
 #[test]
 fn a_header_keeps_the_hash_of_its_blobs() {
     let blobs_hash = Some(super::header::hash_blobs(0x5a17, &[vec![1; 3000].into(), "blob".into()]));
-    let batch = Batch { number: 7, synced: 6, notes: Vec::new(), annex: None, blobs_hash };
+    let batch = Batch { number: 7, synced: 6, notes: Vec::new(), annex: None, blobs_hash, checkpoint: None };
+    let header = batch.encode(0x5a17);
+    assert_eq!(Batch::decode(&header, 0x5a17), Ok(Some((batch, header.len() as u64))));
+    insta::assert_snapshot!(line("header", &header));
+}
+
+#[test]
+fn a_header_names_the_checkpoint_that_it_follows() {
+    let batch = Batch { number: 7, synced: 6, notes: Vec::new(), annex: None, blobs_hash: None, checkpoint: Some(3) };
     let header = batch.encode(0x5a17);
     assert_eq!(Batch::decode(&header, 0x5a17), Ok(Some((batch, header.len() as u64))));
     insta::assert_snapshot!(line("header", &header));
@@ -181,7 +190,14 @@ fn a_note_takes_no_more_than_is_allowed_for_it() {
         value,
     };
     let note = Note::Entry { range: RangeId(u64::MAX), commit: LogIndex::MAX, entry };
-    let batch = |notes| Batch { number: u64::MAX, synced: u64::MAX, notes, annex: None, blobs_hash: Some(u64::MAX) };
+    let batch = |notes| Batch {
+        number: u64::MAX,
+        synced: u64::MAX,
+        notes,
+        annex: None,
+        blobs_hash: Some(u64::MAX),
+        checkpoint: Some(u64::MAX),
+    };
     let len_bytes = |notes| batch(notes).encode(0).len() as u64;
     assert!(len_bytes(vec![note.clone(); 30]) <= super::header::len_bytes([&note; 30].into_iter(), 0));
     let allowed_bytes = super::header::most_bytes(&note) + 100 * super::header::EXTENT_BYTES;

@@ -40,6 +40,8 @@ struct Body<'a> {
     blobs_hash: Option<u64>,
     #[n(5)]
     annex_seen_bytes: Option<u32>,
+    #[n(6)]
+    checkpoint: Option<u64>,
 }
 
 #[derive(Encode, Decode, CborLen)]
@@ -95,7 +97,7 @@ pub fn most_bytes(note: &Note) -> u64 {
 /// The most that a header takes that names no annex, once these notes have got so many more extents.
 pub fn len_bytes<'a>(notes: impl Iterator<Item = &'a Note>, extents: u64) -> u64 {
     /// With the body's numbers, and the lengths of its arrays.
-    const FRAME_BYTES: u64 = PREFIX_BYTES as u64 + 38;
+    const FRAME_BYTES: u64 = PREFIX_BYTES as u64 + 48;
     FRAME_BYTES + extents * EXTENT_BYTES + notes.map(|note| minicbor::len(NoteRow::from(note)) as u64).sum::<u64>()
 }
 
@@ -106,8 +108,8 @@ impl Batch {
         let notes = self.notes.iter().map(NoteRow::from).collect();
         let annex = self.annex.map(|annex| place::segment_code(annex.segment));
         let annex_seen_bytes = self.annex.and_then(|annex| annex.seen_bytes);
-        let Self { number, synced, blobs_hash, .. } = *self;
-        encode_onto(&Body { number, synced, notes, annex, blobs_hash, annex_seen_bytes }, &mut bytes);
+        let Self { number, synced, blobs_hash, checkpoint, .. } = *self;
+        encode_onto(&Body { number, synced, notes, annex, blobs_hash, annex_seen_bytes, checkpoint }, &mut bytes);
         let body_bytes = (bytes.len() - PREFIX_BYTES) as u32;
         bytes[..8].copy_from_slice(&salt.to_le_bytes());
         bytes[16..PREFIX_BYTES].copy_from_slice(&body_bytes.to_le_bytes());
@@ -120,10 +122,10 @@ impl Batch {
     /// and can't be decoded is an error.
     pub fn decode(bytes: &[u8], salt: u64) -> Result<Option<(Self, u64)>> {
         let Some(body) = intact_body(bytes, salt) else { return Ok(None) };
-        let Body { number, synced, notes, annex, blobs_hash, annex_seen_bytes: seen_bytes } = decode(body)?;
+        let Body { number, synced, notes, annex, blobs_hash, annex_seen_bytes: seen_bytes, checkpoint } = decode(body)?;
         let notes = notes.into_iter().map(Note::from).collect();
         let annex = annex.map(rows::segment).transpose()?.map(|segment| Annex { segment, seen_bytes });
-        let batch = Self { number, synced, notes, annex, blobs_hash };
+        let batch = Self { number, synced, notes, annex, blobs_hash, checkpoint };
         Ok(Some((batch, (PREFIX_BYTES + body.len()) as u64)))
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::{
     disk::{BLOCK_BYTES, FileId, Region, Run},
-    model::JournalPoint,
+    model::{Checkpoint, JournalPoint},
 };
 use bytes::Bytes;
 use std::ops::Range;
@@ -13,7 +13,8 @@ pub struct Journal {
     /// After the last batch that was begun, and after the last that is synced.
     head: JournalPoint,
     synced: JournalPoint,
-    /// Where replay would start.
+    /// The last durable checkpoint, and where replay would start.
+    checkpoint: u64,
     tail_bytes: u64,
     /// What the head last passed over, unwritten, to begin at the front again.
     skipped: Range<u64>,
@@ -23,11 +24,15 @@ impl Journal {
     /// An empty one, whose first batch follows `batch`.
     pub fn new(len_bytes: u64, salt: u64, batch: u64) -> Self {
         let start = JournalPoint { batch, offset_bytes: 0 };
-        Self { len_bytes, salt, head: start, synced: start, tail_bytes: 0, skipped: 0..0 }
+        Self { len_bytes, salt, head: start, synced: start, checkpoint: 0, tail_bytes: 0, skipped: 0..0 }
     }
 
     pub fn salt(&self) -> u64 {
         self.salt
+    }
+
+    pub fn checkpoint(&self) -> u64 {
+        self.checkpoint
     }
 
     pub fn head(&self) -> JournalPoint {
@@ -89,7 +94,7 @@ impl Journal {
         self.synced = through;
     }
 
-    pub fn on_checkpoint(&mut self, replay_from: JournalPoint) {
-        self.tail_bytes = replay_from.offset_bytes;
+    pub fn on_checkpoint(&mut self, checkpoint: &Checkpoint) {
+        (self.checkpoint, self.tail_bytes) = (checkpoint.number, checkpoint.replay_from.offset_bytes);
     }
 }

@@ -45,7 +45,8 @@ impl Log {
         let to_name = wanted.filter(|_| granted.is_none()).map(|_| of_blobs[0][0].segment);
         let annex = to_name.and_then(|id| self.annexes.name(id, space.segments()[id].size, jobs));
         let blobs_hash = (!blobs.is_empty()).then(|| header::hash_blobs(self.journal.salt(), &blobs));
-        let batch = Batch { number, synced: self.journal.synced().batch, notes, annex, blobs_hash };
+        let (synced, checkpoint) = (self.journal.synced().batch, Some(self.journal.checkpoint()));
+        let batch = Batch { number, synced, notes, annex, blobs_hash, checkpoint };
 
         let encoded = batch.encode(self.journal.salt());
         let header_bytes = encoded.len() as u64;

@@ -68,7 +68,8 @@ impl Mark {
             return;
         }
         (self.batch, self.next_at, self.running) = (log.journal().synced().batch, now + EVERY, Some(log.synced()));
-        let mark = Batch { number: 0, synced: self.batch, notes: Vec::new(), annex: None, blobs_hash: None };
+        let mark =
+            Batch { number: 0, synced: self.batch, notes: Vec::new(), annex: None, blobs_hash: None, checkpoint: None };
         let run = Run { region: blocks()[self.written % 2], parts: vec![(0, mark.encode(log.journal().salt()))] };
         jobs.start(Job::Write(vec![run]), Task::Mark);
     }

@@ -24,7 +24,7 @@ use crate::{
     garbage::Garbage,
     index::Index,
     jobs::{Jobs, Task},
-    model::{Annex, Extent, JournalPoint, Place},
+    model::{Annex, Checkpoint, Extent, JournalPoint, Place},
     read::Reads,
     space::Space,
 };
@@ -194,8 +194,8 @@ impl Log {
         self.annexes.on_measured(segment);
     }
 
-    pub fn on_checkpoint(&mut self, replay_from: JournalPoint) {
-        self.journal.on_checkpoint(replay_from);
+    pub fn on_checkpoint(&mut self, checkpoint: &Checkpoint) {
+        self.journal.on_checkpoint(checkpoint);
     }
 
     pub fn next_batch_at(&self, budget: &Budget) -> Option<Moment> {

@@ -74,9 +74,14 @@ impl Found {
             let (batch, len_bytes) = Batch::decode(&bytes[at..], last.salt)?.unzip();
             let len_bytes = len_bytes.unwrap_or(1).next_multiple_of(BLOCK_BYTES) as usize;
             self.synced = self.synced.max(batch.as_ref().map_or(0, |batch| batch.synced));
-            if let Some(batch) = batch.filter(|batch| batch.number > last.replay_from.batch) {
-                self.batches.insert(batch.number, batch);
-                places.push((at as u32, len_bytes as u32));
+            match batch.filter(|batch| batch.number > last.replay_from.batch) {
+                // The index is older than the journal, as when a folder is copied file by file under a running node.
+                Some(batch) if batch.checkpoint > Some(last.number) => self.synced = self.synced.max(batch.number),
+                Some(batch) => {
+                    self.batches.insert(batch.number, batch);
+                    places.push((at as u32, len_bytes as u32));
+                }
+                None => {}
             }
             at += len_bytes;
         }

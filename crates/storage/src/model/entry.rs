@@ -95,6 +95,9 @@ pub struct Batch {
     pub annex: Option<Annex>,
     /// See [`hash_blobs`](crate::format::header::hash_blobs). Releases up to 0.3.0 wrote none.
     pub blobs_hash: Option<u64>,
+    /// The last checkpoint that was durable when it was made. It may use blocks that this one freed, so it can't follow an
+    /// earlier one. Releases up to 0.4.0 don't say.
+    pub checkpoint: Option<u64>,
 }
 
 /// A point between two batches. Offsets count on past the journal's end, and wrap only when they are used.

@@ -308,7 +308,7 @@ impl Store {
         if committed.rows() > MANY_CHANGES {
             self.jobs.work(Task::Drop, move || drop(committed));
         }
-        self.log.on_checkpoint(self.checkpoints.last().replay_from);
+        self.log.on_checkpoint(self.checkpoints.last());
         self.garbage.on_checkpoint_end(self.jobs.last());
         self.update_witness()
     }

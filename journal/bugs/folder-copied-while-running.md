@@ -1,0 +1,19 @@
+# A folder that was copied under a running node panicked at every start
+
+**Found by** a script that copies a folder file by file, as rsync does, while clients overwrite, and then boots the node on the copy.
+
+**How it showed.** "An extent is held twice", at each start. `inspect` found nothing wrong.
+
+**Cause.** The index was copied before the journal. In between, a checkpoint freed blocks, and later batches used them again. Replay took those batches, since
+their numbers followed on, and so two values claimed one block.
+
+**Fix.** A header names the last checkpoint that was durable when it was made. Replay stops at one that names a later checkpoint than the index has. What it has
+replayed by then is exactly what a crash could have left. The rest counts as lost to damage, and comes from the peers. Files of values from another moment were
+already found by their checksums, and missing tables of the index are salvaged.
+
+**Rejected.** Checking each replayed extent against the index. It needs no new field, but it costs a walk at every start, it fails where the index has lost
+rows too, and it misses other things that rest on a checkpoint, such as entries that follow a catch-up.
+
+**What is left.** Headers of 0.4.0 and older name no checkpoint. Erase such a copy if it won't start.
+
+**Tests.** `a_folder_that_was_copied_file_by_file_under_load_heals_from_its_peers`. The simulator's old images are now often a mixture of two moments too.
