@@ -96,6 +96,7 @@ const TROUBLES = [
   (node) => !node.up && `has been unreachable for ${time(node.silent_seconds)}`,
   (node) => node.state === "stalled" && "has a stalled disk",
   (node) => node.slow && `is slow: ${SLOWNESS[node.slow]}`,
+  (node) => node.up && node.metrics.disk.lacks_inodes && "has run out of inodes",
   (node) => node.state === "full" && "is full",
   (node) => node.state === "draining" && `is draining, with ${count(node.replicas)} replicas left`,
   (node) => node.up && node.metrics.disk.damaged_values_total && "has found damaged values",
@@ -195,13 +196,14 @@ function map() {
 
 function show(status) {
   view.nodes = status.nodes.map((node) => ({ ...node, state: stateOf(node, status.health) }));
+  const ifCounted = (text) => (status.ranges_uncounted ? "unknown" : text);
   const totals = {
     "Nodes up": `${sum(status.nodes, (node) => node.up)} of ${status.nodes.length}`,
     Ranges: count(status.ranges) + (status.ranges_moving ? `, ${count(status.ranges_moving)} moving` : ""),
     Format: Math.max(0, ...status.nodes.map((node) => node.metrics.formats.active)) || "–",
-    Keys: count(status.keys),
-    "Live data": bytes(status.live_bytes),
-    Stored: bytes(status.stored_bytes),
+    Keys: ifCounted(count(status.keys)),
+    "Live data": ifCounted(bytes(status.live_bytes)),
+    Stored: ifCounted(bytes(status.stored_bytes)),
     "Left to repair": bytes(status.repair_bytes),
     "Written / saved": writtenPerSaved(status.nodes),
   };

@@ -56,7 +56,7 @@ impl Api {
         let status = self.full_status(call).await?;
         let node = member(&status, name)?;
         // While the members of some range are unknown, no node is safe to stop.
-        if node.up || node.replicas > 0 || !node.safe_to_stop {
+        if node.up || node.is_member() || !node.safe_to_stop {
             let message = "only a node that is stopped and has no replicas can be forgotten; drain it, then stop it";
             return Err(Failure::new(StatusCode::CONFLICT, "node_in_use", message));
         }

@@ -10,8 +10,8 @@ use crate::{
     range::{Range, SETTLING_TIME},
 };
 use oncekv_types::{
-    ClusterStatus, Descriptor, Health, Key, Moment, NodeId, NodeInfo, NodeStatus, Outage, REPLICAS, RangeId, Span,
-    Tally,
+    ClusterStatus, Descriptor, Health, Key, Moment, NodeId, NodeInfo, NodeStatus, Outage, REPLICAS, RangeId, Role,
+    Span, Tally,
 };
 use std::{collections::BTreeSet, time::Duration};
 
@@ -192,11 +192,16 @@ impl<'a> Census<'a> {
         for replica in &replicas {
             let Row { status, in_flux: node_in_flux, .. } = &mut self.rows[replica.row];
             *node_in_flux |= in_flux;
+            status.safe_to_stop &= serves && spare.contains(&replica.node) && (led || !replica.confirmed);
+            let is_learner = descriptor.member(replica.node).is_some_and(|it| matches!(it.role, Role::Learner { .. }));
+            if is_learner && !status.up {
+                *status.copies_cut_short.get_or_insert(0) += 1;
+                continue;
+            }
             status.replicas += 1;
             status.live_bytes += tally.bytes;
             status.stored_bytes += tally.stored_bytes;
             status.leaders += u64::from(led && range.route.leader == Some(replica.node));
-            status.safe_to_stop &= serves && spare.contains(&replica.node) && (led || !replica.confirmed);
         }
         self.all_led &= led || in_flux;
         let status = &mut self.status;
@@ -212,7 +217,7 @@ impl<'a> Census<'a> {
             let absent = replicas.iter().filter(|replica| !replica.present).map(|replica| &self.rows[replica.row]);
             // A node that is up, but may not vote yet, is itself waiting for those that are down.
             let down = absent.filter(|row| !row.status.up).map(|row| row.status.name.clone());
-            self.count_outage(descriptor.span.clone(), down.collect());
+            self.count_outage(descriptor.span.clone(), down.collect(), range.measured);
         }
     }
 
@@ -228,12 +233,16 @@ impl<'a> Census<'a> {
             if splitting(&gap) {
                 self.all_led &= down.is_empty();
             } else {
-                self.count_outage(gap, down);
+                self.count_outage(gap, down, false);
             }
         }
     }
 
-    fn count_outage(&mut self, span: Span, mut nodes: Vec<String>) {
+    fn count_outage(&mut self, span: Span, mut nodes: Vec<String>, is_measured: bool) {
+        // The system range has no keys that count.
+        if !is_measured && span != Span::system() {
+            *self.status.ranges_uncounted.get_or_insert(0) += 1;
+        }
         self.status.ranges_unavailable += 1;
         nodes.sort();
         match self.outages.last_mut() {

@@ -211,6 +211,8 @@ pub struct Usage {
     pub index_replaced_bytes: u64,
     /// All that commits and merges have written since the disk was opened.
     pub index_written_bytes: u64,
+    /// The file system can hardly make another file.
+    pub lacks_inodes: bool,
 }
 
 pub trait Disk: Send + Sync {

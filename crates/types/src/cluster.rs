@@ -163,6 +163,9 @@ pub struct ClusterStatus {
     /// Ranges that the loss of one zone would stop, though the cluster has three. Releases before 0.4.0 don't say.
     #[n(16)]
     pub ranges_in_too_few_zones: Option<u64>,
+    /// Unavailable ranges whose size is unknown, and that all counts of keys and bytes leave out. Absent if there are none.
+    #[n(17)]
+    pub ranges_uncounted: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
@@ -202,6 +205,9 @@ pub struct NodeStatus {
     /// Why placement keeps work away from it, if it does.
     #[cbor(n(14), decode_with = "format::strict")]
     pub slow: Option<Slowness>,
+    /// Copies that were on their way to it when it went down. `replicas` leaves them out. Absent if there are none.
+    #[n(15)]
+    pub copies_cut_short: Option<u64>,
 }
 
 /// One node's own figures. Totals count from the start of its process.
@@ -320,6 +326,16 @@ pub struct DiskMetrics {
     pub batches_total: u64,
     #[n(17)]
     pub checkpoints_total: u64,
+    /// Set if its file system can hardly make another file, whatever its free space.
+    #[n(18)]
+    pub lacks_inodes: Option<bool>,
+}
+
+impl NodeStatus {
+    /// Whether any range still names it.
+    pub fn is_member(&self) -> bool {
+        self.replicas > 0 || self.copies_cut_short.is_some()
+    }
 }
 
 impl DiskMetrics {

@@ -203,6 +203,10 @@ fn damaged(NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding {
 
 fn short_of_space(NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding {
     let (disk, refused) = (&metrics.disk, metrics.front_ends.requests.out_of_space);
+    if disk.lacks_inodes == Some(true) {
+        let step = format!("remove other programs' files from the file system of {name}, or enlarge it");
+        return Some((format!("{name}'s file system has run out of inodes, so it can make no file"), Some(step)));
+    }
     let problem = if disk.full {
         format!("{name} is full, and refuses puts")
     } else if (disk.available_bytes as f64) < LOW_SPACE * disk.capacity_bytes as f64 {

@@ -97,7 +97,7 @@ async fn follow_drain(cluster: &Cluster, name: &str) -> Result<()> {
             let node = find(&status, name)?;
             ensure!(node.draining || !seen_draining, "the drain of {name} was called off");
             seen_draining = node.draining;
-            if node.draining && node.replicas == 0 && node.safe_to_stop {
+            if node.draining && !node.is_member() && node.safe_to_stop {
                 break;
             }
             let most = bar.length().unwrap_or(0).max(node.replicas);

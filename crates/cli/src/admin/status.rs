@@ -101,7 +101,7 @@ fn verdict(status: &ClusterStatus) -> String {
     }
 }
 
-fn row(node: &NodeStatus) -> [String; 10] {
+fn row(status: &ClusterStatus, node: &NodeStatus) -> [String; 10] {
     let disk = &node.metrics.disk;
     let saved = node.metrics.client_bytes_total.map(|put| put + node.metrics.catch_up_bytes_total);
     let ratio = saved.filter(|&saved| saved >= TELLING_BYTES).map(|it| disk.written_bytes_total as f64 / it as f64);
@@ -112,8 +112,9 @@ fn row(node: &NodeStatus) -> [String; 10] {
         (true, false) if node.slow.is_some() => "slow",
         (true, false) => "up",
     };
-    let [live, stored, used, capacity] =
-        [node.live_bytes, node.stored_bytes, node.used_bytes, disk.capacity_bytes].map(bytes);
+    let if_known = |amount| if status.ranges_uncounted.is_some() { "-".into() } else { bytes(amount) };
+    let [live, stored] = [node.live_bytes, node.stored_bytes].map(if_known);
+    let [used, capacity] = [node.used_bytes, disk.capacity_bytes].map(bytes);
     [
         node.name.clone(),
         state.into(),
@@ -128,6 +129,15 @@ fn row(node: &NodeStatus) -> [String; 10] {
     ]
 }
 
+fn totals(status: &ClusterStatus) -> String {
+    let (keys, live, stored) = (counted(status.keys, "key"), bytes(status.live_bytes), bytes(status.stored_bytes));
+    match status.ranges_uncounted.map(|ranges| counted(ranges, "unavailable range")) {
+        None => format!("{keys}, {live}, stored in {stored}"),
+        Some(ranges) if status.keys == 0 => format!("Keys and bytes are unknown, as {ranges} can't be counted"),
+        Some(ranges) => format!("At least {keys} and {live}; {ranges} can't be counted"),
+    }
+}
+
 fn render(status: &ClusterStatus) -> String {
     let Findings { problems, steps } = Findings::of(status);
     let mut lines =
@@ -137,11 +147,10 @@ fn render(status: &ClusterStatus) -> String {
     } else {
         "".into()
     };
-    let (keys, live, stored) = (counted(status.keys, "key"), bytes(status.live_bytes), bytes(status.stored_bytes));
-    lines.push(format!("\n{keys}, {live}, stored in {stored}{moving}\n"));
+    lines.push(format!("\n{}{moving}\n", totals(status)));
     let header =
         ["NODE", "STATE", "RELEASE", "REPLICAS", "LEADERS", "LIVE", "STORED", "USED", "CAPACITY", "WRITTEN/SAVED"];
-    lines.push(table(header, 3, status.nodes.iter().map(row)));
+    lines.push(table(header, 3, status.nodes.iter().map(|node| row(status, node))));
     lines.join("\n")
 }
 
@@ -218,9 +227,9 @@ mod tests {
     fn a_restart_does_not_inflate_the_bytes_written_for_each_saved() {
         let mut node = healthy().nodes.remove(0);
         node.metrics.client_bytes_total = Some(10_000);
-        assert_eq!(row(&node)[9], "-");
+        assert_eq!(row(&healthy(), &node)[9], "-");
         node.metrics.catch_up_bytes_total = 100_000_000;
-        assert_eq!(row(&node)[9], "1.03");
+        assert_eq!(row(&healthy(), &node)[9], "1.03");
     }
 
     #[test]
@@ -243,6 +252,23 @@ mod tests {
         assert!(is_waited_for(NodeStatus::default()));
         assert!(!is_waited_for(NodeStatus { silent_seconds: SETTLING_TIME.as_secs(), ..Default::default() }));
         assert!(!is_waited_for(NodeStatus { up: false, ..healthy().nodes.remove(1) }));
+    }
+
+    #[test]
+    fn ranges_that_cannot_be_counted_are_not_called_empty() {
+        let mut status = ClusterStatus { ranges_uncounted: Some(3), ..healthy() };
+        assert_eq!(totals(&status), "At least 10,000 keys and 1.5 GB; 3 unavailable ranges can't be counted");
+        status.keys = 0;
+        assert_eq!(totals(&status), "Keys and bytes are unknown, as 3 unavailable ranges can't be counted");
+        assert_eq!(row(&status, &status.nodes[0])[5..7], ["-", "-"]);
+    }
+
+    #[test]
+    fn a_lack_of_inodes_is_no_reason_to_delete_keys() {
+        let mut status = ClusterStatus { health: Health::Degraded, ranges_refusing_puts: 12, ..healthy() };
+        (status.nodes[0].metrics.disk.full, status.nodes[0].metrics.disk.lacks_inodes) = (true, Some(true));
+        let text = render(&status);
+        assert!(text.contains("n1's file system has run out of inodes") && !text.contains("delete keys"), "{text}");
     }
 
     #[test]

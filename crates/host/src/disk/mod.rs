@@ -261,6 +261,7 @@ impl Disk for RealDisk {
         let held_bytes = self.ballast.held_bytes();
         Usage {
             free_bytes: free_bytes(&self.folder).unwrap_or(0).saturating_sub(BALLAST_BYTES - held_bytes),
+            lacks_inodes: lacks_inodes(&self.folder),
             index_bytes: self.index.size_bytes() + held_bytes,
             index_replaced_bytes: self.index.unlisted_bytes(),
             index_written_bytes: self.index.written_bytes(),
@@ -300,6 +301,13 @@ pub(crate) fn offered_bytes(folder: &Path, earlier_bytes: u64) -> io::Result<u64
     }
     let space = rustix::fs::statvfs(folder)?;
     Ok(bytes.max(earlier_bytes.min(space.f_blocks * space.f_frsize)))
+}
+
+/// Whether its file system can hardly make another file. One with no fixed number of inodes says that it has none at all.
+fn lacks_inodes(folder: &Path) -> bool {
+    /// A checkpoint and a merge make some files before they remove any.
+    const LEAST_INODES: u64 = 16;
+    rustix::fs::statvfs(folder).is_ok_and(|space| space.f_files > 0 && space.f_favail < LEAST_INODES)
 }
 
 fn free_bytes(folder: &Path) -> io::Result<u64> {

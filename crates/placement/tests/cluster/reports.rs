@@ -1,5 +1,5 @@
 use crate::model::{Cluster, Costs, Layout, MIB, Traffic};
-use oncekv_types::{Health, NodeId, RouteTable};
+use oncekv_types::{ClusterStatus, Health, NodeId, RouteTable};
 
 fn knows_the_truth(cluster: &Cluster) -> bool {
     let mut truth = RouteTable::default();
@@ -48,4 +48,30 @@ fn a_new_coordinator_leaves_a_balanced_cluster_alone() {
     assert_ne!(cluster.status().health, Health::Healthy);
     cluster.run(30);
     assert_eq!((cluster.costs.moves, cluster.costs.hand_overs, cluster.status().health), (0, 0, Health::Healthy));
+}
+
+#[test]
+fn ranges_that_no_leader_has_reported_are_said_to_be_uncounted() {
+    let mut cluster = Layout::new(3, 10).build();
+    cluster.settle(200);
+    let mut known = RouteTable::default();
+    cluster.ranges.values().for_each(|range| drop(known.learn(&range.route)));
+    assert_eq!(cluster.status().ranges_uncounted, None);
+    cluster.stop(|info| info.name != "n0");
+    cluster.run(10);
+    cluster.replace_coordinator(&known);
+    cluster.run(10);
+    let status = cluster.status();
+    assert!(status.live_bytes == 0 && status.ranges_uncounted >= Some(9), "{status:?}");
+}
+
+#[test]
+fn copies_on_their_way_to_a_dead_node_are_not_its_replicas() {
+    let mut cluster = Layout { range_bytes: 4096 * MIB, ..Layout::new(3, 30) }.build();
+    cluster.settle(200);
+    let new = cluster.add_nodes(1)[0];
+    let of_new = |status: ClusterStatus| status.nodes.into_iter().find(|node| node.name == "n3");
+    cluster.run_until(200, |cluster| of_new(cluster.status()).is_some_and(|node| node.replicas > 0));
+    let node = of_new(cluster.status_without(new)).unwrap();
+    assert!(node.replicas == 0 && node.live_bytes == 0 && node.is_member(), "{node:?}");
 }

@@ -443,6 +443,7 @@ impl Store {
             freed_pieces_total: self.garbage.freed().pieces,
             batches_total: self.log.batches_total(),
             checkpoints_total: self.checkpoints.total(),
+            lacks_inodes: usage.lacks_inodes.then_some(true),
         }
     }
 }

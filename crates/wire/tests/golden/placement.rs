@@ -47,6 +47,7 @@ pub fn metrics() -> NodeMetrics {
             freed_pieces_total: 14,
             batches_total: 15,
             checkpoints_total: 16,
+            lacks_inodes: None,
         },
         release: release(),
         formats: FORMATS,
@@ -57,6 +58,7 @@ pub fn metrics() -> NodeMetrics {
 pub fn status() -> ClusterStatus {
     let [name, host, zone, http_url] = ["n", "h", "z", "u"].map(String::from);
     let node = NodeStatus {
+        copies_cut_short: None,
         stored_bytes: 77,
         slow: None,
         name,
@@ -76,6 +78,7 @@ pub fn status() -> ClusterStatus {
     ClusterStatus {
         stored_bytes: 78,
         ranges_in_too_few_zones: None,
+        ranges_uncounted: None,
         health: Health::Degraded,
         complete: true,
         ranges: 1,
@@ -168,7 +171,11 @@ fn orders_and_verdicts() {
 fn broken_links_and_shared_zones() {
     let mut golden = Golden::default();
     golden.record(NodeMetrics { apart_from: Some(vec!["n2".into()]), ..NodeMetrics::default() });
-    golden.record(ClusterStatus { ranges_in_too_few_zones: Some(3), ..ClusterStatus::default() });
+    golden.record(ClusterStatus {
+        ranges_in_too_few_zones: Some(3),
+        ranges_uncounted: None,
+        ..ClusterStatus::default()
+    });
     insta::assert_snapshot!(golden);
 }
 

@@ -18,6 +18,11 @@ impl Cluster {
         self.coordinator.status(self.now, &[], &|_| None)
     }
 
+    /// As if that node had just failed to answer.
+    pub fn status_without(&self, node: NodeId) -> ClusterStatus {
+        self.coordinator.status(self.now, &[node], &|_| None)
+    }
+
     /// The furthest that a node which is up and not draining is from the mean of those, as a part of the mean.
     pub fn spread(&self, figure: impl Fn(&Node) -> f64) -> f64 {
         let serving = self.nodes.iter().filter(|(id, node)| node.up && !self.draining.contains(id));
