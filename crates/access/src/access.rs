@@ -52,6 +52,9 @@ pub struct KeySpec {
     pub role: Role,
     #[serde(default)]
     pub prefix: String,
+    /// All its requests get only what others leave. Format 5.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub bulk: bool,
 }
 
 /// All there is to know about a key, but its secret.
@@ -61,6 +64,9 @@ pub struct KeyInfo {
     pub name: String,
     pub role: Role,
     pub prefix: String,
+    /// All its requests get only what others leave. Format 5.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub bulk: bool,
     /// `None` for the key that comes from the configuration.
     pub created_unix_ms: Option<u64>,
 }
@@ -131,7 +137,7 @@ impl Access {
         }
         let Record { info, secret } = self.keys.get(id).await?.ok_or(AccessError::BadCredentials)?;
         let holder = Some(Holder { key: NameHash::of(id), keys: self.keys.clone() });
-        Ok((secret, Grant { role: info.role, prefix: info.prefix, holder }))
+        Ok((secret, Grant { role: info.role, prefix: info.prefix, is_bulk: info.bulk, holder }))
     }
 
     /// The only time that the secret is given out.
@@ -140,9 +146,15 @@ impl Access {
         self.check(&spec)?;
         let credentials = Credentials::generate();
         let now = oncekv_runtime::unix_time();
-        let KeySpec { name, role, prefix } = spec;
-        let info =
-            KeyInfo { id: credentials.id.clone(), name, role, prefix, created_unix_ms: Some(now.as_millis() as u64) };
+        let KeySpec { name, role, prefix, bulk } = spec;
+        let info = KeyInfo {
+            id: credentials.id.clone(),
+            name,
+            role,
+            prefix,
+            bulk,
+            created_unix_ms: Some(now.as_millis() as u64),
+        };
         let record = Record { info: info.clone(), secret: credentials.secret.clone() };
         let insert = |keys: &mut crate::Records<Record>| {
             if keys.len() >= MAX_ACCESS_KEYS {
@@ -164,6 +176,7 @@ impl Access {
             name: "from the configuration".into(),
             role: Role::Admin,
             prefix: String::new(),
+            bulk: false,
             created_unix_ms: None,
         };
         Ok([first].into_iter().chain(self.keys.all().await?.into_values().map(|record| record.info)).collect())

@@ -42,12 +42,14 @@ pub struct Grant {
     pub role: Role,
     /// The role applies to the keys that begin with this. Empty for all keys.
     pub prefix: String,
+    /// Its requests get only what others leave.
+    pub is_bulk: bool,
     /// `None` if it can't be revoked.
     pub(crate) holder: Option<Holder>,
 }
 
 impl Grant {
-    pub(crate) const EVERYTHING: Self = Self { role: Role::Admin, prefix: String::new(), holder: None };
+    pub(crate) const EVERYTHING: Self = Self { role: Role::Admin, prefix: String::new(), is_bulk: false, holder: None };
 
     /// What a request must make its calls through. They fail with [`Error::Revoked`] once the key is.
     pub fn guard(&self, service: &Arc<dyn Service>) -> Arc<dyn Service> {

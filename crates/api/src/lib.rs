@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 /// How the names of our own headers begin.
 pub const HEADER_PREFIX: &str = "oncekv-";
 /// Those of them that a request may have.
-pub const REQUEST_HEADERS: [&str; 4] = [ATTRIBUTES, CLUSTER, MODIFIED, RESTORE];
+pub const REQUEST_HEADERS: [&str; 6] = [ATTRIBUTES, CLUSTER, MODIFIED, PRIORITY, RESTORE, TIMEOUT];
 
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
 /// A value's attributes other than its content type, written like a query string.
@@ -27,6 +27,12 @@ pub const CLUSTER: &str = "oncekv-cluster";
 
 /// The cluster's time of day, like a `Date`. It comes with routes, and with the refusal of a write whose own is too old.
 pub const NOW: &str = "oncekv-now";
+
+/// How long the caller will wait, such as `1500ms`. Work that can't begin in that time is refused at once.
+pub const TIMEOUT: &str = "oncekv-timeout";
+/// Its one value is [`BULK`]: the request gets only what others leave.
+pub const PRIORITY: &str = "oncekv-priority";
+pub const BULK: &str = "bulk";
 
 /// On an answer that refuses for overload: what the request waited for.
 pub const OVERLOAD: &str = "oncekv-overload";

@@ -1,6 +1,7 @@
 //! Sends a phase's operations as they arrive, has each answer judged, and reports as it goes.
 
 use super::{
+    arrivals::Arrivals,
     check::{Checker, LOADED, Read, Seen, WriteId},
     probe::Probe,
     report::{Cost, Tally, round},
@@ -10,44 +11,44 @@ use super::{
 };
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use oncekv_client::{Edits, Entry, Error, Write};
+use oncekv_client::{Client, Edits, Entry, Error, Write};
 use oncekv_command::{connect::Cluster, output::warn};
 use oncekv_types::REPLICAS;
 use std::{
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 use tokio::{
     sync::Semaphore,
-    time::{Instant, interval_at, sleep, sleep_until},
+    time::{Instant, interval_at, sleep, sleep_until, timeout_at},
 };
 
-/// In an open loop, further operations wait in the driver, which counts as latency.
+/// In an open loop, further operations wait in the driver, which counts as latency. Callers with a deadline get the most.
 const OPEN_AT_ONCE: u32 = 512;
 pub const MOST_AT_ONCE: u32 = 4000;
 const WRITE_ATTEMPTS: usize = 5;
 const COMPLAINTS_SHOWN: u64 = 10;
 const SECOND: Duration = Duration::from_secs(1);
 
-/// When the next operation begins.
-#[derive(Clone, Copy)]
-pub enum Arrivals {
-    /// As soon as one of this many has ended.
-    Closed { workers: u32 },
-    /// On time, however slowly the store answers.
-    Open { per_second: u32 },
-}
-
-/// How writes are sent.
-#[derive(Clone, Copy)]
+/// How operations are sent.
 pub struct Manner {
     pub exactly_once: bool,
     pub edits: bool,
+    /// These two are for all but the load.
+    pub client: Client,
+    pub deadline: Option<Duration>,
+    /// `None` for the first.
+    pub tenant: Option<usize>,
 }
 
 enum Fault {
     Error(Error),
     Wrong(String),
+    /// Its caller has given up.
+    Missed,
 }
 
 impl From<Error> for Fault {
@@ -67,7 +68,8 @@ pub struct Driver {
     cluster: Cluster,
     pub workload: Workload,
     probe: Probe,
-    manner: Manner,
+    pub manner: Manner,
+    is_stopped: AtomicBool,
     saves: Saves,
     slots: Arc<Semaphore>,
     state: Mutex<State>,
@@ -81,6 +83,7 @@ impl Driver {
             workload,
             probe,
             manner,
+            is_stopped: AtomicBool::new(false),
             saves: Saves::default(),
             slots: Arc::new(Semaphore::new(MOST_AT_ONCE as usize)),
             state,
@@ -93,6 +96,10 @@ impl Driver {
 
     pub fn saw_wrong_answer(&self) -> bool {
         self.state().phase.wrong > 0
+    }
+
+    pub fn stop(&self) {
+        self.is_stopped.store(true, Relaxed);
     }
 
     pub async fn finish_running(&self) {
@@ -116,7 +123,7 @@ impl Driver {
             () = self.send_all(ops, arrivals, limit) => {}
             failed = self.report_seconds(name) => failed?,
         }
-        let mut figures = self.state().phase.figures(name);
+        let mut figures = self.state().phase.figures(name, self.manner.tenant);
         self.state().trace.as_mut().map_or(Ok(()), Trace::flush)?;
         let cpu_seconds = self.probe.cpu_seconds().zip(cpu_before).map(|(after, before)| after - before);
         let logged = self.logged().await;
@@ -169,7 +176,8 @@ impl Driver {
         for second in 1.. {
             ticks.tick().await;
             self.state().trace.as_mut().map_or(Ok(()), Trace::flush)?;
-            let mut figures = std::mem::replace(&mut self.state().second, Tally::new()).figures(name);
+            let mut figures =
+                std::mem::replace(&mut self.state().second, Tally::new()).figures(name, self.manner.tenant);
             let before = std::mem::replace(&mut written, self.probe.written_bytes());
             (figures.second, figures.cost.written_bytes) =
                 (Some(second), written.zip(before).map(|(now, before)| now - before));
@@ -179,25 +187,31 @@ impl Driver {
     }
 
     async fn send_all(self: &Arc<Self>, ops: impl Iterator<Item = Op>, arrivals: Arrivals, limit: Duration) {
-        let (at_once, per_second) = match arrivals {
+        let (at_once, mut times) = match arrivals {
             Arrivals::Closed { workers } => (workers, None),
-            Arrivals::Open { per_second } => (OPEN_AT_ONCE, Some(per_second)),
+            Arrivals::Open { per_second, bursts } => {
+                (self.manner.deadline.map_or(OPEN_AT_ONCE, |_| MOST_AT_ONCE), Some(bursts.times(per_second)))
+            }
         };
         let (unused, began) = (self.slots.acquire_many(MOST_AT_ONCE - at_once).await, Instant::now());
-        for (index, op) in ops.enumerate() {
-            let due = per_second.map(|rate| began + SECOND.mul_f64(index as f64 / f64::from(rate)));
+        for op in ops {
+            let due = times.as_mut().and_then(Iterator::next).map(|time| began + time);
             if let Some(due) = due.filter(|&due| due > Instant::now()) {
                 sleep_until(due).await;
             }
             let slot = self.slots.clone().acquire_owned().await;
             // The steady phase can't be judged over a load with holes.
-            if began.elapsed() >= limit || (op.loads && self.state().phase.errors > 0) {
+            if began.elapsed() >= limit || self.is_stopped.load(Relaxed) || (op.loads && self.state().phase.errors > 0)
+            {
                 break;
             }
             let driver = self.clone();
             tokio::spawn(async move {
                 let began = due.unwrap_or_else(Instant::now);
-                let outcome = driver.perform(op).await;
+                let outcome = match driver.manner.deadline.filter(|_| !op.loads) {
+                    Some(deadline) => driver.perform_by(op, began + deadline).await,
+                    None => driver.perform(op).await,
+                };
                 driver.record(op, began.elapsed(), outcome);
                 drop(slot);
             });
@@ -216,6 +230,7 @@ impl Driver {
                 Ok(bytes) => tally.answered(op.kind, time, bytes),
                 Err(Fault::Error(_)) => tally.errors += 1,
                 Err(Fault::Wrong(_)) => tally.wrong += 1,
+                Err(Fault::Missed) => tally.missed += 1,
             }
         }
         match outcome {
@@ -229,9 +244,21 @@ impl Driver {
         }
     }
 
+    /// A write that is given up stays in doubt.
+    async fn perform_by(&self, op: Op, end: Instant) -> Result<u64, Fault> {
+        match timeout_at(end, self.perform(op)).await {
+            Ok(Err(Fault::Error(_))) if Instant::now() >= end => Err(Fault::Missed),
+            outcome => outcome.unwrap_or(Err(Fault::Missed)),
+        }
+    }
+
+    fn client(&self, op: Op) -> &Client {
+        if op.loads { &self.cluster.client } else { &self.manner.client }
+    }
+
     /// Gives the bytes of the values put or read.
     async fn perform(&self, op: Op) -> Result<u64, Fault> {
-        let (client, key) = (&self.cluster.client, self.workload.key(op.document));
+        let (client, key) = (self.client(op), self.workload.key(op.document));
         match op.kind {
             Kind::Put | Kind::Delete => {
                 let mut last = if self.manner.edits { Some(self.saves.turn(op.document).await) } else { None };
@@ -264,7 +291,7 @@ impl Driver {
     }
 
     async fn put(&self, key: &str, op: Op, id: WriteId, last: Option<LastSave>) -> Result<(String, bool), Error> {
-        let (client, value) = (&self.cluster.client, Bytes::from(self.workload.value(op, id)));
+        let (client, value) = (self.client(op), Bytes::from(self.workload.value(op, id)));
         if self.workload.appends(op) {
             return self.write(|| client.append(key, &value).at_most_once()).await;
         }
@@ -301,7 +328,7 @@ impl Driver {
     async fn read_folder(&self, op: Op) -> Result<u64, Fault> {
         let (prefix, documents) = self.workload.folder(op.document);
         let reads: Vec<Read> = documents.map(|document| self.state().checker.begin_read(document)).collect();
-        let scan = self.cluster.client.scan(&prefix);
+        let scan = self.client(op).scan(&prefix);
         let mut scanner = if op.kind == Kind::Scan { scan.values() } else { scan }.await?;
         let (mut next, mut bytes) = (scanner.next().await?, 0);
         for read in &reads {

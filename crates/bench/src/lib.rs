@@ -1,27 +1,29 @@
 //! `bench`: loads a store of documents under a prefix of its own, edits them, and checks every answer.
 
+mod arrivals;
 mod check;
 mod driver;
 mod probe;
 mod report;
 mod saves;
+mod tenant;
 mod text;
 mod trace;
 mod value;
 mod versions;
 mod workload;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow};
+use arrivals::Bursts;
 use bytesize::ByteSize;
-use driver::{Arrivals, Driver, Manner};
-use oncekv_command::{connect::Cluster, output::warn, told_to_stop, transfer::finish_deletion};
-use oncekv_types::Key;
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use futures_util::future::join_all;
+use oncekv_command::{connect::Cluster, told_to_stop};
+use std::{path::PathBuf, sync::Arc};
+use tenant::Tenant;
 use tokio_util::task::AbortOnDropHandle;
-use trace::Trace;
-use workload::{Shape, Workload};
+use workload::Shape;
 
-#[derive(clap::Args)]
+#[derive(clap::Parser)]
 #[command(args_override_self = true)]
 pub struct Options {
     #[command(flatten)]
@@ -41,6 +43,17 @@ pub struct Options {
     /// Open loop: in the steady phase, start this many operations a second, and time each from when it was due
     #[arg(long, value_name = "PER_SECOND", value_parser = clap::value_parser!(u32).range(1..))]
     rate: Option<u32>,
+    #[command(flatten)]
+    bursts: Bursts,
+    /// In the steady phase, callers give up this long after an operation was due. That counts as a miss, not an error
+    #[arg(long, value_name = "TIME")]
+    deadline: Option<humantime::Duration>,
+    /// Send the steady phase as bulk work, which gets only what others leave
+    #[arg(long)]
+    bulk: bool,
+    /// Run another tenant beside the steady phase, with these options and its own keys; it may be given several times
+    #[arg(long = "tenant", value_name = "OPTIONS", allow_hyphen_values = true)]
+    tenants: Vec<String>,
     /// At the end, once cleanup has rewritten nothing for this long, scan every folder once, with its values
     #[arg(long, value_name = "TIME")]
     read_back: Option<humantime::Duration>,
@@ -69,55 +82,38 @@ pub struct Options {
 
 impl Options {
     pub async fn run(self, cluster: &Cluster) -> Result<()> {
-        let prefix = self.prefix.clone().unwrap_or_else(|| format!("bench-{:08x}/", rand::random::<u32>()));
-        let workload = Workload::new(&self.shape, self.load.0, &prefix)?;
-        Key::user(&workload.key(0))?;
-        ensure!(self.duration.is_some() || self.shape.mix.puts(), "with no puts in --mix, give a --duration");
-        ensure!(!self.edits || workload.has_saves(), "--edits needs the --workload autosave or versions");
-        let probe = probe::Probe::new(&self.disks, &self.pids)?;
-        let trace = self.trace.as_deref().map(Trace::create).transpose()?;
-        let occupied = cluster.client.scan(&prefix).await?.next().await?.is_some();
-        ensure!(!occupied, "some keys begin with {prefix:?} already; the benchmark needs a prefix of its own");
-        cluster.client.load_routes(&prefix).await?;
-
-        let driver = Arc::new(Driver::new(
-            cluster.clone(),
-            workload,
-            probe,
-            trace,
-            Manner { exactly_once: self.exactly_once, edits: self.edits },
-        ));
-        // Among the workers, beginning an operation wakes no other thread.
-        let (keep, phases) = (self.keep, AbortOnDropHandle::new(tokio::spawn(self.phases(driver.clone()))));
-        let outcome = tokio::select! {
-            outcome = phases => outcome?,
-            () = told_to_stop()? => Err(anyhow!("interrupted")),
-        };
-        driver.finish_running().await;
-        if keep || driver.saw_wrong_answer() {
-            warn(format_args!("The keys are still there; `oncekv rm --prefix {prefix}` deletes them."));
-            return outcome;
+        let others: Vec<_> = self.tenants.iter().map(|words| tenant::parse(words)).collect::<Result<_>>()?;
+        let mut tenants = Vec::new();
+        let mut outcome = async {
+            for (number, options) in [self].into_iter().chain(others).enumerate() {
+                tenants.push(Arc::new(Tenant::new(number, options, cluster).await?));
+            }
+            // Among the workers, beginning an operation wakes no other thread.
+            tokio::select! {
+                outcome = AbortOnDropHandle::new(tokio::spawn(phases(tenants.clone()))) => outcome?,
+                () = told_to_stop()? => Err(anyhow!("interrupted")),
+            }
         }
-        tokio::select! {
-            deleted = finish_deletion(cluster.client.delete_prefix(&prefix)) => outcome.and(deleted.map(drop)),
-            () = told_to_stop()? => Err(anyhow!("interrupted; `oncekv rm --prefix {prefix}` deletes the rest")),
+        .await;
+        for tenant in tenants {
+            outcome = outcome.and(tenant.clean_up(cluster).await);
         }
+        outcome
     }
+}
 
-    async fn phases(self, driver: Arc<Driver>) -> Result<()> {
-        let closed = Arrivals::Closed { workers: self.workers };
-        driver.phase("load", driver.workload.load(), closed, Duration::MAX).await?;
-        let by_default = if self.duration.is_some() { u64::MAX } else { self.load.0.saturating_mul(3) };
-        let steady_bytes = self.steady.map_or(by_default, |size| size.0);
-        if steady_bytes > 0 {
-            let arrivals = self.rate.map_or(closed, |per_second| Arrivals::Open { per_second });
-            let limit = self.duration.map_or(Duration::MAX, Into::into);
-            driver.phase("steady", driver.workload.steady(steady_bytes), arrivals, limit).await?;
-        }
-        if let Some(quiet) = self.read_back {
-            driver.until_settled(*quiet).await?;
-            driver.phase("read", driver.workload.read_back(), closed, Duration::MAX).await?;
-        }
-        Ok(())
+/// The first tenant's steady phase sets the length of all.
+async fn phases(tenants: Vec<Arc<Tenant>>) -> Result<()> {
+    for tenant in &tenants {
+        tenant.load().await?;
     }
+    let (first, others) = tenants.split_first().expect("there is always one");
+    let lead = async {
+        let outcome = first.steady().await;
+        others.iter().for_each(|other| other.stop());
+        outcome
+    };
+    let (outcome, of_others) = tokio::join!(lead, join_all(others.iter().map(|other| other.steady())));
+    of_others.into_iter().fold(outcome, Result::and)?;
+    first.read_back().await
 }

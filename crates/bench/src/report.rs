@@ -17,6 +17,7 @@ pub struct Tally {
     read_bytes: u64,
     pub errors: u64,
     pub wrong: u64,
+    pub missed: u64,
     last_put: Instant,
     longest_put_gap: Duration,
 }
@@ -26,12 +27,16 @@ struct Latency {
     ops: u64,
     p50_ms: f64,
     p99_ms: f64,
+    p999_ms: f64,
     max_ms: f64,
 }
 
 #[derive(Serialize)]
 pub struct Figures {
     phase: &'static str,
+    /// Which `--tenant` it is, from 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    tenant: Option<usize>,
     /// Which second of the phase this is. It is left out of the figures for the whole phase.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub second: Option<u64>,
@@ -45,6 +50,8 @@ pub struct Figures {
     longest_put_gap_ms: Option<f64>,
     errors: u64,
     wrong: u64,
+    /// Operations that had not ended by their deadline. They are in no other figure.
+    missed: u64,
     #[serde(flatten)]
     pub cost: Cost,
 }
@@ -78,6 +85,7 @@ impl Tally {
             read_bytes: 0,
             errors: 0,
             wrong: 0,
+            missed: 0,
             last_put: Instant::now(),
             longest_put_gap: Duration::ZERO,
         }
@@ -99,15 +107,17 @@ impl Tally {
         self.micros.get(&Kind::Put).map_or(0, Histogram::len)
     }
 
-    pub fn figures(&self, phase: &'static str) -> Figures {
+    pub fn figures(&self, phase: &'static str, tenant: Option<usize>) -> Figures {
         let seconds = self.began.elapsed().as_secs_f64();
         let latency = |micros: &Histogram<u64>| {
-            let [p50_ms, p99_ms, max_ms] = [0.5, 0.99, 1.0].map(|share| micros.value_at_quantile(share) as f64 / 1e3);
-            Latency { ops: micros.len(), p50_ms, p99_ms, max_ms }
+            let [p50_ms, p99_ms, p999_ms, max_ms] =
+                [0.5, 0.99, 0.999, 1.0].map(|share| micros.value_at_quantile(share) as f64 / 1e3);
+            Latency { ops: micros.len(), p50_ms, p99_ms, p999_ms, max_ms }
         };
         let gap = self.longest_put_gap.max(self.last_put.elapsed());
         Figures {
             phase,
+            tenant,
             second: None,
             seconds: round(seconds),
             acked_bytes: self.put_bytes,
@@ -119,6 +129,7 @@ impl Tally {
             longest_put_gap_ms: (self.put_bytes > 0).then(|| round(gap.as_secs_f64() * 1e3)),
             errors: self.errors,
             wrong: self.wrong,
+            missed: self.missed,
             cost: Cost::default(),
         }
     }
@@ -130,16 +141,20 @@ impl fmt::Display for Figures {
             phase, seconds, put_mb_per_s: put, read_mb_per_s: read, ops_per_s: ops, errors, wrong, cost, ..
         } = self;
 
+        self.tenant.map_or(Ok(()), |number| write!(f, "tenant {number} "))?;
+        let missed = if self.missed > 0 { format!(", {} missed their deadline", self.missed) } else { String::new() };
         if let Some(second) = self.second {
             write!(f, "{phase:6} {second:4} s  put {put:6.1} MB/s  read {read:6.1} MB/s  {ops:6.0} ops/s  p99 ms:")?;
             self.latency.iter().try_for_each(|(kind, it)| write!(f, " {kind} {:.1}", it.p99_ms))?;
+            f.write_str(&missed)?;
             return cost
                 .written_bytes
                 .map_or(Ok(()), |bytes| write!(f, "  disks {:.1} MB/s", bytes as f64 / 1e6 / seconds));
         }
         writeln!(f, "{phase}: put {put:.1} MB/s, read {read:.1} MB/s, {ops:.0} ops/s, over {seconds:.1} s")?;
-        for (kind, Latency { ops, p50_ms, p99_ms, max_ms }) in &self.latency {
-            writeln!(f, "  {kind:6} {ops:9} ops  p50 {p50_ms:7.2} ms  p99 {p99_ms:7.2} ms  max {max_ms:7.2} ms")?;
+        for (kind, Latency { ops, p50_ms, p99_ms, p999_ms, max_ms }) in &self.latency {
+            write!(f, "  {kind:6} {ops:9} ops  p50 {p50_ms:7.2} ms  p99 {p99_ms:7.2} ms")?;
+            writeln!(f, "  p99.9 {p999_ms:7.2} ms  max {max_ms:7.2} ms")?;
         }
         let notes = [
             (self.longest_put_gap_ms, "ms was the longest time without an acknowledged put"),
@@ -155,6 +170,6 @@ impl fmt::Display for Figures {
         for (figure, meaning) in notes {
             figure.map_or(Ok(()), |figure| writeln!(f, "  {figure:.2} {meaning}"))?;
         }
-        write!(f, "  {errors} errors, {wrong} wrong answers")
+        write!(f, "  {errors} errors, {wrong} wrong answers{missed}")
     }
 }

@@ -25,11 +25,14 @@ pub struct Builder {
     token: Option<String>,
     ca_pem: Option<Vec<u8>>,
     timeout: Duration,
+    deadline: Option<Duration>,
+    is_bulk: bool,
 }
 
 impl Builder {
     pub(crate) fn new(endpoint: &str) -> Self {
-        Self { endpoints: vec![endpoint.into()], token: None, ca_pem: None, timeout: Duration::from_secs(30) }
+        let (endpoints, timeout) = (vec![endpoint.into()], Duration::from_secs(30));
+        Self { endpoints, token: None, ca_pem: None, timeout, deadline: None, is_bulk: false }
     }
 
     /// Another node to begin with, in case the first is down.
@@ -52,6 +55,17 @@ impl Builder {
     /// attempt itself ends only for silence, however long its value takes.
     pub fn timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
+    }
+
+    /// Ends each request after this long, even during an attempt; for a scan or a download, only until it has begun. The
+    /// nodes are told, so an overloaded one refuses at once what it could not begin in time. By default there is none.
+    pub fn deadline(self, deadline: Duration) -> Self {
+        Self { deadline: Some(deadline), ..self }
+    }
+
+    /// This client's requests get only what others leave, as suits an import.
+    pub fn bulk(self) -> Self {
+        Self { is_bulk: true, ..self }
     }
 
     /// Checks the settings. It connects to nothing yet.
@@ -77,6 +91,8 @@ impl Builder {
             http,
             authorization,
             timeout: self.timeout,
+            deadline: self.deadline,
+            is_bulk: self.is_bulk,
             routes,
             cluster,
             clock,

@@ -19,9 +19,10 @@ use hyper_util::client::legacy::{
     self,
     connect::{HttpConnector, capture_connection},
 };
-use oncekv_api::CLUSTER;
+use oncekv_api::{BULK, CLUSTER, PRIORITY, TIMEOUT};
 use oncekv_types::{Key, MAX_VALUE_BYTES};
 use std::{
+    ops::RangeInclusive,
     pin::pin,
     sync::{Arc, Mutex, MutexGuard, OnceLock},
     time::{Duration, Instant},
@@ -32,18 +33,23 @@ use tokio::time::{sleep, timeout};
 pub const ANSWER_TIME: Duration = Duration::from_secs(12);
 const LOOKUP_TIME: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+/// An overloaded node refuses at once, so quick retries would only take its time.
+const BUSY_PAUSES: RangeInclusive<Duration> = Duration::from_millis(40)..=Duration::from_millis(500);
 
 /// A larger write passes no window: its time says little of the node, and small ones would wait behind it.
 const SMALL_BYTES: u64 = 1 << 20;
 
 const SILENT: &str = "the node fell silent";
 const LATE: &str = "no answer came in time";
+const PAST_DEADLINE: &str = "the deadline has passed";
 const TOO_OLD: &str = "another attempt would come too late to be known for a repeat";
 
 pub(crate) struct Transport {
     pub http: legacy::Client<HttpsConnector<HttpConnector>, Body>,
     pub authorization: Option<HeaderValue>,
     pub timeout: Duration,
+    pub deadline: Option<Duration>,
+    pub is_bulk: bool,
     pub routes: Mutex<Routes>,
     /// The id of the one cluster that we talk to, once an endpoint has told it.
     pub cluster: OnceLock<HeaderValue>,
@@ -149,6 +155,21 @@ impl Transport {
         doubt: &mut Option<Doubt>,
         finish: impl Fn(Response<Incoming>, Url) -> F,
     ) -> Result<T, Error> {
+        let trying = self.keep_trying(call, doubt, finish);
+        let answer = match self.deadline {
+            Some(deadline) => timeout(deadline, trying).await,
+            None => Ok(trying.await),
+        };
+        let fail = if doubt.is_some() { Error::OutcomeUnknown } else { Error::Unavailable };
+        answer.unwrap_or_else(|_| Err(fail(PAST_DEADLINE.into())))
+    }
+
+    async fn keep_trying<T, F: Future<Output = Result<T, Setback>>>(
+        self: &Arc<Self>,
+        call: &Call,
+        doubt: &mut Option<Doubt>,
+        finish: impl Fn(Response<Incoming>, Url) -> F,
+    ) -> Result<T, Error> {
         let (began, mut pause) = (Instant::now(), Duration::from_millis(4));
         let mut last_problem = None;
         loop {
@@ -166,7 +187,7 @@ impl Transport {
                 match &answer {
                     Ok(_) => pass.answered(),
                     Err(Setback::Busy(_)) => pass.refused(),
-                    Err(_) => {}
+                    Err(_) => pass.failed(),
                 }
             }
             let setback = match answer {
@@ -180,6 +201,10 @@ impl Transport {
                 self.routes().shun(&choice.url);
                 self.refresh_route(call, Some(&choice.url));
             }
+            pause = match setback {
+                Setback::Busy(_) => pause.clamp(*BUSY_PAUSES.start(), *BUSY_PAUSES.end()),
+                _ => pause.min(LONGEST_PAUSE),
+            };
             // A wrong certificate should not take the whole timeout to show.
             let hopeless = matches!(setback, Setback::Untrusted(_)) && self.routes().never_reached();
             let fail = if doubt.is_some() { Error::OutcomeUnknown } else { Error::Unavailable };
@@ -202,7 +227,7 @@ impl Transport {
             }
             last_problem = Some(problem);
             sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
-            pause = LONGEST_PAUSE.min(pause * 2);
+            pause *= 2;
         }
     }
 
@@ -253,6 +278,10 @@ impl Transport {
         let checks = vet().await?;
         let (mut request, progress) = self.request(url, call)?;
         request.headers_mut().extend(self.clock.date_for(call, doubt).map(|date| (header::DATE, date)));
+        if let Some(deadline) = self.deadline {
+            let left = format!("{}ms", deadline.saturating_sub(began.elapsed()).as_millis().max(1));
+            request.headers_mut().insert(TIMEOUT, left.try_into().expect("it is plain text"));
+        }
         let connection = capture_connection(&mut request);
         let size = call.body.size().unwrap_or(u64::MAX);
         let deposed = async {
@@ -326,6 +355,9 @@ impl Transport {
         headers.extend(call.body.stated_size().map(|size| (header::CONTENT_LENGTH, size.into())));
         headers.extend(self.authorization.clone().map(|token| (header::AUTHORIZATION, token)));
         headers.extend(self.cluster.get().map(|id| (const { HeaderName::from_static(CLUSTER) }, id.clone())));
+        if self.is_bulk {
+            headers.insert(PRIORITY, HeaderValue::from_static(BULK));
+        }
         Ok((request, progress))
     }
 

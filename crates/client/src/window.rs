@@ -2,6 +2,9 @@
 //!
 //! There it costs the node nothing, and a write that is still in it goes straight to its range's next leader. The window
 //! doubles with each round of prompt answers, and halves with each round of late ones. See `journal/first-load.md`.
+//!
+//! The oldest write goes first, which is fair. But under a lasting overload that makes every write as late as the line is
+//! long, and callers that give up then get nothing done. So while they do, or the line is long, the newest goes first.
 
 use std::{
     collections::BTreeMap,
@@ -19,6 +22,8 @@ const WAITING_PER_OPEN: usize = 3;
 const LATE_BY: Duration = Duration::from_millis(250);
 /// A window that has had no answer for this long may be full of writes to one range, which is stuck.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
+/// The line is long if its oldest write has waited for this long. It is also how long a caller that gave up is remembered.
+const LONG_WAIT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Window(Mutex<State>);
 
@@ -27,6 +32,7 @@ struct State {
     open: usize,
     quickest: Duration,
     answered: Option<Instant>,
+    gave_up: Option<Instant>,
     /// The oldest write first, wherever it has waited before.
     line: BTreeMap<Place, oneshot::Sender<Pass>>,
     last_ticket: u64,
@@ -40,6 +46,8 @@ struct InLine<'a>(&'a Window, Place);
 pub(crate) struct Pass {
     window: Arc<Window>,
     since: Instant,
+    /// Its write has begun, and has not ended.
+    is_in_use: bool,
 }
 
 impl Default for Window {
@@ -50,6 +58,7 @@ impl Default for Window {
             open: 0,
             quickest: Duration::MAX,
             answered: None,
+            gave_up: None,
             line,
             last_ticket: 0,
         }))
@@ -77,7 +86,7 @@ impl Window {
             let mut state = self.state();
             if state.line.is_empty() && state.has_room() {
                 state.open += 1;
-                return Pass { window: self.clone(), since: Instant::now() };
+                return Pass { window: self.clone(), since: Instant::now(), is_in_use: true };
             }
             let (sender, turn) = oneshot::channel();
             state.last_ticket += 1;
@@ -87,14 +96,16 @@ impl Window {
         };
         let _in_line = InLine(&self, place);
         self.admit();
-        turn.await.expect("only its write gives up a place in line")
+        let mut pass = turn.await.expect("only its write gives up a place in line");
+        pass.is_in_use = true;
+        pass
     }
 
     fn admit(self: &Arc<Self>) {
         // A pass that comes too late is dropped, so the lock must be free by then.
         let admit_next = || self.state().admit_next();
         while let Some(next) = admit_next() {
-            next.send(Pass { window: self.clone(), since: Instant::now() }).ok();
+            next.send(Pass { window: self.clone(), since: Instant::now(), is_in_use: false }).ok();
         }
     }
 }
@@ -118,26 +129,37 @@ impl State {
     }
 
     fn admit_next(&mut self) -> Option<oneshot::Sender<Pass>> {
-        let (_, next) = self.has_room().then(|| self.line.pop_first())??;
+        let (&(oldest, _), _) = self.line.first_key_value().filter(|_| self.has_room())?;
+        let is_overloaded = oldest.elapsed() > LONG_WAIT || self.gave_up.is_some_and(|at| at.elapsed() < LONG_WAIT);
+        let (_, next) = if is_overloaded { self.line.pop_last() } else { self.line.pop_first() }?;
         self.open += 1;
         Some(next)
     }
 }
 
 impl Pass {
-    pub fn answered(self) {
+    pub fn answered(mut self) {
+        self.is_in_use = false;
         self.window.state().on_answer(self.since.elapsed());
     }
 
     /// The node said that it is overloaded.
-    pub fn refused(self) {
+    pub fn refused(mut self) {
+        self.is_in_use = false;
         self.window.state().narrow();
+    }
+
+    pub fn failed(mut self) {
+        self.is_in_use = false;
     }
 }
 
 impl Drop for Pass {
     fn drop(&mut self) {
-        self.window.state().open -= 1;
+        let mut state = self.window.state();
+        state.open -= 1;
+        state.gave_up = self.is_in_use.then(Instant::now).or(state.gave_up);
+        drop(state);
         self.window.admit();
     }
 }
@@ -190,10 +212,24 @@ mod tests {
         let mut open: Vec<_> = (0..FIRST_WIDTH as usize).map(|_| enter(0).now_or_never().unwrap()).collect();
         let [mut young, mut gone, mut old] = [3, 1, 2].map(enter);
         assert!([&mut young, &mut gone, &mut old].into_iter().all(|write| write.now_or_never().is_none()));
-        drop((gone, open.pop()));
+        drop(gone);
+        open.pop().unwrap().failed();
         let pass = old.now_or_never().unwrap();
         assert!((&mut young).now_or_never().is_none());
         drop(pass);
         assert!(young.now_or_never().is_some());
+    }
+
+    #[test]
+    fn the_newest_goes_next_once_a_caller_has_given_up_or_the_line_is_long() {
+        for (oldest_waited, end) in [(Duration::ZERO, drop as fn(Pass)), (2 * LONG_WAIT, Pass::failed)] {
+            let window = Arc::new(Window::default());
+            let enter = |began| Box::pin(window.clone().enter(began));
+            let mut open: Vec<_> = (0..FIRST_WIDTH as usize).map(|_| enter(Instant::now()).now_or_never()).collect();
+            let [mut old, mut young] = [Instant::now() - oldest_waited, Instant::now()].map(enter);
+            assert!([&mut old, &mut young].into_iter().all(|write| write.now_or_never().is_none()));
+            end(open.pop().flatten().unwrap());
+            assert!((&mut old).now_or_never().is_none() && young.now_or_never().is_some());
+        }
     }
 }

@@ -3,7 +3,7 @@
 use crate::output;
 use anyhow::{Context, Result, ensure};
 use oncekv_access::Credentials;
-use oncekv_client::{Client, Error, Method};
+use oncekv_client::{Builder, Client, Error, Method};
 use oncekv_types::{ClusterStatus, Format, Request, Response};
 use serde::Serialize;
 use std::{fmt::Display, fs, path::PathBuf, time::Duration};
@@ -27,6 +27,8 @@ pub struct Options {
     /// Print JSON, one value a line
     #[arg(long, global = true)]
     pub json: bool,
+    #[arg(skip)]
+    is_bulk: bool,
 }
 
 /// A cluster, and how to print what it says.
@@ -41,6 +43,15 @@ pub struct Cluster {
 
 impl Options {
     pub fn connect(&self) -> Result<Cluster> {
+        Ok(Cluster { client: self.builder()?.build()?, ca: self.ca.clone(), json: self.json, options: self.clone() })
+    }
+
+    /// For a command whose requests should get only what others leave.
+    pub fn connect_as_bulk(&self) -> Result<Cluster> {
+        Self { is_bulk: true, ..self.clone() }.connect()
+    }
+
+    fn builder(&self) -> Result<Builder> {
         let first = Client::builder(&self.endpoint[0]).timeout(*self.timeout);
         let mut builder = self.endpoint[1..].iter().fold(first, |builder, url| builder.endpoint(url));
         if let Some(path) = &self.token_file {
@@ -51,7 +62,7 @@ impl Options {
         if let Some(path) = &self.ca {
             builder = builder.ca_pem(fs::read(path).context(path.display().to_string())?);
         }
-        Ok(Cluster { client: builder.build()?, ca: self.ca.clone(), json: self.json, options: self.clone() })
+        Ok(if self.is_bulk { builder.bulk() } else { builder })
     }
 }
 
@@ -59,6 +70,11 @@ impl Cluster {
     /// Whatever answers at that URL, with the same credentials.
     pub fn at(&self, url: &str, timeout: Duration) -> Result<Self> {
         Options { endpoint: vec![url.into()], timeout: timeout.into(), ..self.options.clone() }.connect()
+    }
+
+    /// For another client with the same settings.
+    pub fn builder(&self) -> Result<Builder> {
+        self.options.builder()
     }
 
     /// As they were given.

@@ -7,7 +7,7 @@ use crate::{
 };
 use bytes::Bytes;
 use http::StatusCode;
-use oncekv_access::Role;
+use oncekv_access::{KeySpec, Role};
 use oncekv_gate::Upload;
 use oncekv_types::{
     Change, ClusterStatus, Condition, Error, ForgottenFolders, Format, Key, NodeStatus, Request, Response, Span, Value,
@@ -33,7 +33,13 @@ impl Api {
 
     pub(crate) async fn create_key(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
         call.grant.require(Role::Admin)?;
-        let (key, credentials) = self.access.create_key(&call.grant, self.read_json(call, upload).await?).await?;
+        let spec: KeySpec = self.read_json(call, upload).await?;
+        // A node of release 0.4.0 would drop the mark when it next wrote the keys.
+        if spec.bulk && self.gate.format() < Format::FIFTH {
+            let message = "a bulk key needs format 5; run `oncekv finish-upgrade`";
+            return Err(Failure::new(StatusCode::CONFLICT, "old_format", message));
+        }
+        let (key, credentials) = self.access.create_key(&call.grant, spec).await?;
         Ok(body::json(&json!({ "key": key, "secret": credentials.secret, "token": credentials.expose_token() })))
     }
 

@@ -24,6 +24,9 @@ pub enum Command {
         /// Allow only the keys that begin with this [default: all keys]
         #[arg(long)]
         prefix: Option<String>,
+        /// Give its requests only what others leave, as suits an import
+        #[arg(long)]
+        bulk: bool,
     },
     /// List the access keys, without their secrets
     List,
@@ -46,10 +49,10 @@ struct Listed {
 impl Command {
     pub async fn run(self, cluster: &Cluster) -> Result<()> {
         match self {
-            Self::Create { name, role, prefix } => {
+            Self::Create { name, role, prefix, bulk } => {
                 // As when a script's variable is not set.
                 ensure!(prefix.as_deref() != Some(""), "the prefix is empty; to allow all keys, leave --prefix out");
-                let spec = KeySpec { name, role, prefix: prefix.unwrap_or_default() };
+                let spec = KeySpec { name, role, prefix: prefix.unwrap_or_default(), bulk };
                 let created: Created = cluster.client.call_json(Method::POST, "/v1/keys", Some(&spec)).await?;
                 let Created { key: KeyInfo { id, .. }, secret, token } = &created;
                 let text = format!(
@@ -74,5 +77,6 @@ impl Command {
 fn row(key: &KeyInfo) -> [String; 5] {
     let date = |ms| humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(ms)).to_string();
     let created = key.created_unix_ms.map(date).unwrap_or_default();
-    [key.id.clone(), key.role.to_string(), printable(&key.prefix).into(), created, printable(&key.name).into()]
+    let role = format!("{}{}", key.role, if key.bulk { ", bulk" } else { "" });
+    [key.id.clone(), role, printable(&key.prefix).into(), created, printable(&key.name).into()]
 }

@@ -39,7 +39,7 @@ pub struct Options {
     to: String,
     /// Copy a folder, with its subfolders
     #[arg(short, long)]
-    recursive: bool,
+    pub recursive: bool,
 }
 
 impl Options {
