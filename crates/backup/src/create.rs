@@ -11,7 +11,8 @@ use crate::{
     repository::Repository,
     save::Job,
     source::{Backup, Settings, Use},
-    threads::{retrying, run_blocking, wait},
+    space::{retrying_scan, scans_ended},
+    threads::{run_blocking, wait},
 };
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
@@ -31,6 +32,8 @@ use std::{
 const SYNC_EVERY: Duration = Duration::from_millis(100);
 /// By default one part is read from each node at a time, up to this many for a machine.
 const MOST_JOBS: usize = 16;
+
+const USE_PARTS: &str = "Back up in parts, to `FOLDER/` or `s3://BUCKET/PATH`, since each part is a short scan";
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -79,8 +82,7 @@ impl Options {
     }
 
     fn job(&self, cluster: &Cluster) -> Result<Job> {
-        // A node of release 0.2.0 would leave the sizes of an object's parts out.
-        wait(cluster.status())?;
+        let scans_ended_before = scans_ended(&wait(cluster.status())?);
         let client = &cluster.client;
         let settings = Settings { ca: cluster.ca.as_deref(), ..Settings::default() };
         let earlier =
@@ -96,18 +98,25 @@ impl Options {
         let (id, since) = (format!("{:032x}", rand::random::<u128>()), before.map(|header| header.id.clone()));
         let header = Header { format: FORMAT, id, since, prefix: self.prefix.clone(), registries: None };
         wait(client.load_routes(&self.prefix))?;
-        Ok(Job { client: client.clone(), header, earlier, began: SystemTime::now(), meter: Meter::new() })
+        Ok(Job {
+            client: client.clone(),
+            header,
+            earlier,
+            began: SystemTime::now(),
+            scans_ended_before,
+            meter: Meter::new(),
+        })
     }
 
     fn fill_stream(&self, cluster: &Cluster, out: File) -> Result<Summary> {
         let (job, mut pipe) = (self.job(cluster)?, Pipe::new(out));
-        retrying(|| pipe.attempt(|out| write_archive(&job, out)))
+        retrying_scan(&job, USE_PARTS, || pipe.attempt(|out| write_archive(&job, out)))
     }
 
     /// An archive is one scan, so it is begun again if a purge or a node's failure ends that.
     fn fill_file(&self, cluster: &Cluster, mut out: File) -> Result<Summary> {
         let job = self.job(cluster)?;
-        retrying(|| {
+        retrying_scan(&job, USE_PARTS, || {
             out.set_len(0)?;
             out.rewind()?;
             write_archive(&job, &out)

@@ -23,6 +23,7 @@ mod repository;
 pub mod restore;
 mod save;
 mod source;
+mod space;
 mod span;
 mod spool;
 mod threads;

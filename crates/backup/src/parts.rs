@@ -23,7 +23,8 @@ use crate::{
     queues::Queues,
     repository::Repository,
     save::Job,
-    threads::{for_each, in_parallel, retrying},
+    space::retrying_scan,
+    threads::{for_each, in_parallel},
 };
 use anyhow::{Context, Result, bail, ensure};
 use oncekv_api::Registries;
@@ -177,7 +178,8 @@ impl Worker<'_> {
             self.repository.delete_unfinished(&start);
         }
         let save = || self.save(number, format!("{start}{:08x}", rand::random::<u32>()), node);
-        match self.holding(&claim, || retrying(save)) {
+        let advice = "Begin another backup with a smaller --part-size";
+        match self.holding(&claim, || retrying_scan(self.job, advice, save)) {
             // Whoever has taken over has deleted what we were writing.
             Err(_) if self.repository.has(&self.claim_name(number, generation + 1)).unwrap_or(false) => Ok(()),
             // So that nobody has to wait for it to lapse.

@@ -33,6 +33,8 @@ pub struct Job {
     pub earlier: Option<Backup>,
     /// The time of the archives' own files. Two attempts that find the same keys write the same bytes, up to the summary.
     pub began: SystemTime,
+    /// How often the nodes had ended scans for their space by then.
+    pub scans_ended_before: u64,
     pub meter: Meter,
 }
 

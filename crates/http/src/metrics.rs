@@ -80,6 +80,8 @@ impl Page {
         self.figure("freed_pieces_total", disk.freed_pieces_total, "Pieces that they were given back in");
         self.figure("log_batches_total", disk.batches_total, "Batches synced to the log");
         self.figure("checkpoints_total", disk.checkpoints_total, "Checkpoints of the index");
+        let ended = disk.scans_ended_for_space_total.unwrap_or(0);
+        self.figure("scans_ended_for_space_total", ended, "Times that scans were ended to get space back");
     }
 }
 

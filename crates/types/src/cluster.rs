@@ -329,6 +329,9 @@ pub struct DiskMetrics {
     /// Set if its file system can hardly make another file, whatever its free space.
     #[n(18)]
     pub lacks_inodes: Option<bool>,
+    /// How often it has ended scans, to get the space of overwritten values back. Absent if never.
+    #[n(21)]
+    pub scans_ended_for_space_total: Option<u64>,
 }
 
 impl NodeStatus {

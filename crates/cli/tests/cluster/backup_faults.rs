@@ -9,7 +9,8 @@ use oncekv_types::MAX_VALUE_BYTES;
 use serde_json::{Value, json};
 use std::{
     fs,
-    process::{Child, Command},
+    io::Read,
+    process::{Child, Command, Stdio},
     sync::{
         Arc, Mutex, Once,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -343,4 +344,22 @@ fn an_object_in_a_backup_in_parts_keeps_a_bucket_that_is_deleted_meanwhile() {
     assert_eq!(node.get(&kv("photos/cat")).status, 404);
     cluster.run("restore all").text();
     assert_eq!(node.s3(Node::OPEN, "GET", "/photos/cat", &[], b"").text(), "meow");
+}
+
+#[test]
+fn a_backup_whose_scan_is_ended_for_its_space_says_so() {
+    let cluster = Cluster::start("--nodes 1 --set storage.capacity=128MiB");
+    let overwrite_all = || {
+        for number in 0..80 {
+            let value = Vec::from_iter((0..1 << 20).map(|_| rand::random::<u8>()));
+            until("a put", || cluster.node(1).send("PUT", &kv(&format!("k{number:02}")), &[], &value).status == 200);
+        }
+    };
+    overwrite_all();
+    let mut backup = cluster.command("backup ''").stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    // Its scan has begun, and waits for us.
+    backup.stdout.as_mut().unwrap().read_exact(&mut vec![0; 2 << 20]).unwrap();
+    overwrite_all();
+    let said = String::from_utf8(backup.wait_with_output().unwrap().stderr).unwrap();
+    assert!(said.contains("for lack of that space. Back up in parts"), "{said}");
 }

@@ -83,6 +83,26 @@ fn bench_checks_its_answers_and_verify_agrees() {
 }
 
 #[test]
+fn bench_runs_tenants_under_keys_of_their_own_and_counts_missed_deadlines() {
+    let secrets = Cluster::unstarted();
+    secrets.run("secrets . localhost").text();
+    let admin = secrets.path("admin.key").display().to_string();
+    let cluster = Cluster::start(&format!("--nodes 1 --set auth.admin_key={admin}"));
+    let line = format!("bench --size 1KB --load 20KB --rate 20 --burst 3 --duration 2s --json --token-file {admin}");
+    let tenants =
+        ["--size 1KB --load 9KB --workers 2 --bulk", "--size 1KB --load 9KB --rate 20 --mix put=1 --deadline 1us"];
+    let ran = cluster.command(&line).args(tenants.map(|options| format!("--tenant={options}"))).output().unwrap();
+    assert!(ran.status.success() && ran.stderr.is_empty(), "{}", String::from_utf8_lossy(&ran.stderr));
+    let lines = serde_json::Deserializer::from_slice(&ran.stdout).into_iter::<serde_json::Value>().map(Result::unwrap);
+    let steady = Vec::from_iter(lines.filter(|line| line["phase"] == "steady" && line["second"].is_null()));
+    let of = |tenant| steady.iter().find(|line| line["tenant"].as_u64() == tenant).unwrap();
+    assert!(of(None)["latency"]["put"]["p999_ms"].as_f64() > Some(0.0) && of(None)["missed"] == 0, "{steady:?}");
+    assert!(of(Some(1))["ops_per_s"].as_f64() > Some(0.0) && of(Some(2))["missed"].as_u64() > Some(0), "{steady:?}");
+    let left = cluster.run(&format!("key list --json --token-file {admin}")).json();
+    assert_eq!(left["keys"].as_array().unwrap().len(), 1);
+}
+
+#[test]
 fn bench_saves_drafts_of_the_users_text() {
     let (cluster, line) =
         (Cluster::start("--nodes 1"), "bench --workload autosave --load 2MB --max 100KB --sessions 9");

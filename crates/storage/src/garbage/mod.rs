@@ -31,6 +31,7 @@ pub struct Freed {
 pub struct Garbage {
     pins: Pins,
     most_pinned_bytes: u64,
+    pins_broken_total: u64,
     sifted_at: Moment,
     /// For the next checkpoint.
     buried: Vec<Extent>,
@@ -111,11 +112,17 @@ impl Garbage {
         self.pins.memory_bytes() > settings.snapshot_bytes / 16
     }
 
+    /// How often pins have been broken for the disk space that they held.
+    pub fn pins_broken_total(&self) -> u64 {
+        self.pins_broken_total
+    }
+
     /// Breaks pins until they hold no more than `most_bytes` of the disk, and no more memory than is allowed.
     pub fn limit_pins(&mut self, most_bytes: u64, settings: &Settings) {
         self.most_pinned_bytes = most_bytes;
         while self.pins.held_bytes() > most_bytes {
             let extents = self.pins.break_costly();
+            self.pins_broken_total += 1;
             self.bury(&extents);
         }
         while self.pins.memory_bytes() > settings.snapshot_bytes {

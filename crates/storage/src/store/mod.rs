@@ -444,6 +444,7 @@ impl Store {
             batches_total: self.log.batches_total(),
             checkpoints_total: self.checkpoints.total(),
             lacks_inodes: usage.lacks_inodes.then_some(true),
+            scans_ended_for_space_total: Some(self.garbage.pins_broken_total()).filter(|&count| count > 0),
         }
     }
 }

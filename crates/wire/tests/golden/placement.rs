@@ -48,6 +48,7 @@ pub fn metrics() -> NodeMetrics {
             batches_total: 15,
             checkpoints_total: 16,
             lacks_inodes: None,
+            scans_ended_for_space_total: None,
         },
         release: release(),
         formats: FORMATS,
