@@ -86,7 +86,7 @@ impl Builder {
             .build(tls.wrap_connector(tcp));
         let authorization = self.token.as_deref().map(bearer).transpose()?;
         let routes = Mutex::new(Routes::new(endpoints, secure));
-        let (cluster, clock, slow_uploads) = Default::default();
+        let (cluster, clock, hot, slow_uploads) = Default::default();
         Ok(Client(Arc::new(Transport {
             http,
             authorization,
@@ -96,6 +96,7 @@ impl Builder {
             routes,
             cluster,
             clock,
+            hot,
             slow_uploads,
         })))
     }

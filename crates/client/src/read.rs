@@ -5,9 +5,13 @@ use crate::{
     transport::{Arriving, Call, version},
 };
 use bytes::Bytes;
-use http::{Method, Response};
+use http::{Method, Response, header};
 use oncekv_api::{ATTRIBUTES, CONTENT_TYPE};
-use std::time::SystemTime;
+use oncekv_types::{HotValues, Key};
+use std::{
+    sync::{Mutex, MutexGuard},
+    time::{Instant, SystemTime},
+};
 
 /// A key's value, and what is known about it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,12 +48,46 @@ impl Download {
     }
 }
 
+/// The objects that this client reads again and again.
+pub(crate) struct Hot {
+    values: Mutex<HotValues<String, Object>>,
+    began: Instant,
+}
+
+impl Default for Hot {
+    fn default() -> Self {
+        Self { values: Mutex::default(), began: Instant::now() }
+    }
+}
+
+impl Hot {
+    fn values(&self) -> MutexGuard<'_, HotValues<String, Object>> {
+        let mut values = self.values.lock().expect("nothing panics under this lock");
+        values.age(self.began.elapsed());
+        values
+    }
+}
+
 impl Client {
-    /// The key's latest value, or `None` if it has none.
+    /// The key's latest value, or `None` if it has none. Of a value that it reads again and again, the client keeps a
+    /// copy, and asks only whether that is still the latest.
     pub async fn get(&self, key: &str) -> Result<Option<Object>, Error> {
-        let Some(response) = found(self.0.fetch(&Call::for_key(Method::GET, key)?).await)? else { return Ok(None) };
+        let (mut call, name) = (Call::for_key(Method::GET, key)?, Key::user(key).map_err(Error::invalid)?);
+        let kept = self.0.hot.values().get(&name);
+        let etag = kept.as_ref().and_then(|object| format!("\"{}\"", object.version).try_into().ok());
+        call.headers.extend(etag.map(|etag| (header::IF_NONE_MATCH, etag)));
+        let response = match self.0.fetch(&call).await {
+            Err(Error::Refused { status: 304, .. }) if kept.is_some() => return Ok(kept),
+            answer => found(answer)?,
+        };
+        let Some(response) = response else {
+            self.0.hot.values().forget(&name);
+            return Ok(None);
+        };
         let (version, modified, attributes) = about(&response).ok_or_else(no_headers)?;
-        Ok(Some(Object { version, modified, attributes, value: response.into_body() }))
+        let object = Object { version, modified, attributes, value: response.into_body() };
+        self.0.hot.values().note_read(&name, object.version.clone(), object.value.len() as u64, || object.clone());
+        Ok(Some(object))
     }
 
     /// Like [`Client::get`], for a value that may be too large to hold in memory.

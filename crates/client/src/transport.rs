@@ -5,6 +5,7 @@ use crate::{
     clock::Clock,
     error::{is_tls_failure, root_cause},
     payload::{Body, Payload, Progress, Stage},
+    read::Hot,
     routes::{Choice, Routes, Url},
     setback::{Doubt, Setback, is_verdict},
     watch::LOOK_EVERY,
@@ -54,6 +55,7 @@ pub(crate) struct Transport {
     /// The id of the one cluster that we talk to, once an endpoint has told it.
     pub cluster: OnceLock<HeaderValue>,
     pub clock: Clock,
+    pub hot: Hot,
     /// Each upload that is taking long holds a clone.
     pub slow_uploads: Arc<()>,
 }

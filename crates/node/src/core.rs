@@ -104,7 +104,10 @@ impl Core {
             Event::Computed(id) => self.cx.env(|env| env.waiters.on_computed(id)),
             Event::FormatsStored(formats) => self.cx.env(|env| env.formats.on_stored(formats)),
             Event::RoomForBases { bytes } => self.services.leader.make_room_for_bases(bytes),
-            Event::MemoryIsShort => self.cx.env(|env| self.services.parts.free_memory(env)),
+            Event::MemoryIsShort => {
+                self.services.hot.clear();
+                self.cx.env(|env| self.services.parts.free_memory(env));
+            }
             Event::Tick => {
                 self.cx.with(|replicas, env| self.on_tick(replicas, env))?;
                 let has_requests = !self.requests.is_idle();
@@ -204,6 +207,7 @@ impl Core {
         services.parts.on_tick(env);
         services.memory.on_tick(env);
         services.router.on_tick();
+        services.hot.on_tick(now);
         services.leader.on_tick(now);
         services.forwarder.on_tick(now);
         services.snapshots.on_tick(env);

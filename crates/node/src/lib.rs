@@ -19,6 +19,7 @@
 //! | `scans`, `checks` | Open scans; runs of `verify` |
 //! | `writes`, `reads` | Writes that wait or are under way |
 //! | `recovery`, `upkeep` | Catch-up, repair and forced recovery; background walks over keys |
+//! | `hot` | Much read values of ranges that are elsewhere |
 //! | `excerpts` | Nothing: it reads a part of a value |
 //! | `routing`, `shipping` | The search for a leader; entries on their way to and from peers |
 //! | `memory` | What reads and forwarded puts hold, and who waits for it |
@@ -35,6 +36,7 @@ mod env;
 mod excerpts;
 mod footing;
 mod format4;
+mod hot;
 mod io;
 mod memory;
 mod node;

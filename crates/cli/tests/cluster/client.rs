@@ -28,3 +28,18 @@ async fn batch_deletes_spare_what_was_written_since_the_listing() {
     assert_eq!(Vec::from_iter(left.iter().map(|record| &record.key)), ["c"]);
     assert!(client.delete_listed(&left).await.unwrap().is_empty() && list(&client).await.is_empty());
 }
+
+#[tokio::test]
+async fn a_hot_value_is_not_sent_again_until_it_changes() {
+    let cluster = Cluster::start("--nodes 1");
+    let client = Client::builder(&format!("http://127.0.0.1:{}", cluster.port)).build().unwrap();
+    let get = async || client.get("k").await.unwrap();
+    for byte in [1, 2] {
+        let version = client.put("k", vec![byte; 100_000]).await.unwrap();
+        let [first, second, third] = [get().await, get().await, get().await].map(Option::unwrap);
+        assert_eq!((&first.version, &first.value[..], &first), (&version, &[byte; 100_000][..], &third));
+        assert_eq!(second.value.as_ptr(), third.value.as_ptr());
+    }
+    client.delete("k").await.unwrap();
+    assert_eq!(get().await, None);
+}

@@ -5,6 +5,7 @@ use crate::{
     cluster::{Coordination, Metrics, Reports},
     cx::Cx,
     env::Taken,
+    hot::Hot,
     memory::Memory,
     purge::{self, Purges},
     reads,
@@ -27,6 +28,7 @@ pub struct Services {
     pub cx: Cx,
     pub router: Arc<Router>,
     pub memory: Arc<Memory>,
+    pub hot: Hot,
     pub inbox: Arc<Shared<Inbox>>,
     pub feeds: Shared<Feeds>,
     pub repair: Arc<ValueRepair>,
@@ -58,6 +60,7 @@ impl Services {
         let checks = Arc::new(Checks::new(cx.clone()));
         Self {
             feeds: Shared::default(),
+            hot: Hot::default(),
             forcing: Forcing::new(cx.clone(), repair.clone()),
             snapshots: Snapshots::new(cx.clone()),
             scans: Scans::new(cx.clone(), router.clone(), parts.clone(), memory.clone()),
@@ -91,6 +94,13 @@ impl Services {
         let (key, who) = match request {
             Request::Write(_) => unreachable!("a write finds its own way"),
             Request::Status => return self.coordination.status().await,
+            Request::Get { ref key, value: true } | Request::GetWithin { ref key, receipt: None, .. }
+                if !self.has_replica(key) =>
+            {
+                let key = key.clone();
+                let ask = |request| self.call_replica(&key, Who::Reader, request);
+                return Box::pin(self.hot.get(key.clone(), request, ask)).await;
+            }
             Request::Get { ref key, .. } | Request::GetWithin { ref key, .. } => (key.clone(), Who::Reader),
             Request::Scan { ref scan, .. } | Request::List { ref scan, .. } if scan.span.is_empty() => {
                 return Ok(Response::Page(Default::default()));
@@ -114,7 +124,15 @@ impl Services {
                 return Box::pin(self.serve_client(self.cx.env(|env| env.id), request)).await;
             }
         };
-        response(self.router.call(&key, who, self.cx.now() + FIND_WITHIN, Op::Client(request)).await?.1)
+        self.call_replica(&key, who, request).await
+    }
+
+    async fn call_replica(&self, key: &Key, who: Who, request: Request) -> Served<Response> {
+        response(self.router.call(key, who, self.cx.now() + FIND_WITHIN, Op::Client(request)).await?.1)
+    }
+
+    fn has_replica(&self, key: &Key) -> bool {
+        self.cx.with(|replicas, _| replicas.serving(key).is_some())
     }
 
     async fn at_node(&self, node: NodeId, request: Request) -> Served<Response> {
@@ -214,7 +232,10 @@ impl Services {
             Request::DropBases(span) => {
                 Box::pin(purge::step(&self.cx, &self.repair, &self.leader, span)).await.map(Response::Step)
             }
-            Request::Purge { purge, .. } => Ok(Response::Purge(self.purges.poll(purge).await)),
+            Request::Purge { purge, .. } => {
+                self.hot.clear();
+                Ok(Response::Purge(self.purges.poll(purge).await))
+            }
             Request::Replicas { .. } => Ok(self.cx.with(|replicas, env| recovery::replica_states(replicas, env))),
             Request::RequireFormat(required) => {
                 self.cx.env(|env| env.learn_formats(Formats { required, ..Formats::default() }));

@@ -16,6 +16,7 @@ mod failover;
 mod forced;
 mod former_nodes;
 mod gaps;
+mod hot_values;
 mod index_loss;
 mod later_formats;
 mod long_absences;
