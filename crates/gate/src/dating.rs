@@ -7,8 +7,8 @@
 //!
 //! A node that has no file handle left is not away, but leaves connections in the kernel all the same. It closes those unread.
 
-use crate::Gate;
-use oncekv_types::{Answer, Error, Moment, Request, Service, timeouts::LONGEST_PAUSE};
+use crate::{Gate, Urgency};
+use oncekv_types::{Answer, Arrival, Error, Moment, Request, Service, timeouts::LONGEST_PAUSE};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use std::{
     io,
@@ -61,14 +61,24 @@ impl Service for Dated {
     }
 
     fn call(&self, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
-        let Ok(opened_after) = OPENED_AFTER.try_get() else { return self.node.call(request) };
+        let (opened_after, urgency) = (OPENED_AFTER.try_get().ok(), Urgency::current());
+        if opened_after.is_none() && urgency.is_none() {
+            return self.node.call(request);
+        }
+        let mut arrival =
+            Arrival { sent_after: opened_after.unwrap_or_else(|| *self.back_at.borrow()), ..Arrival::default() };
         if request.may_change() {
             self.pulse();
-            if opened_after < *self.back_at.borrow() {
+            if arrival.sent_after < *self.back_at.borrow() {
                 return Box::pin(std::future::ready(Err(Error::Unavailable)));
             }
         }
-        self.node.call_sent_after(opened_after, request)
+        if let Some(Urgency { deadline, is_bulk, .. }) = urgency {
+            arrival.deadline = deadline.map(|at| self.node.now() + at.saturating_duration_since(Instant::now()));
+            arrival.is_bulk = is_bulk;
+        }
+        let departure = urgency.filter(|_| matches!(request, Request::Write(_))).map(Urgency::departure);
+        self.node.call_for(arrival, departure, request)
     }
 }
 

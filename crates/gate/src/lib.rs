@@ -26,6 +26,7 @@ mod stall;
 mod stream;
 mod transfers;
 mod upload;
+mod urgency;
 
 pub use budget::Reservation;
 pub use connection::Caller;
@@ -36,6 +37,7 @@ pub use head::{BadHead, check_head};
 pub use listen::NO_SEAT;
 pub use pages::{Batch, Pages, Share, Start};
 pub use upload::{STALLED, Upload};
+pub use urgency::{Urgency, with_urgency};
 
 use budget::Budget;
 use ledger::Line;

@@ -165,7 +165,7 @@ impl Writers {
             let write = Write { key, change, condition: Condition::default(), idempotency_key: None, permit: None };
             let request = Event::Request {
                 id: RequestId(self.sent),
-                sent_after: cluster.now.moment,
+                arrival: oncekv_types::Arrival { sent_after: cluster.now.moment, ..Default::default() },
                 request: Request::Write(write),
             };
             cluster.members[at.unwrap_or(self.sent as usize % 3)].events.push(request);

@@ -1,10 +1,16 @@
 //! The one queue into the node's loop. What peers put in it is bounded in bytes, lane by lane.
 
-use oncekv_node::Event;
-use oncekv_types::{Answer, Moment, NodeId, Request};
+use oncekv_node::{Event, RequestId};
+use oncekv_types::{Answer, Arrival, NodeId, Request};
 use oncekv_wire::{Lane, Message};
 use parking_lot::{Condvar, Mutex};
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Instant,
+};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
 const LANE_BYTES: u64 = 16 << 20;
@@ -13,7 +19,8 @@ pub enum Input {
     /// A peer's message holds its share of the queue until the node has taken it.
     Event(Event, Option<OwnedSemaphorePermit>),
     Call {
-        sent_after: Moment,
+        id: RequestId,
+        arrival: Arrival,
         request: Request,
         reply: oneshot::Sender<Answer>,
     },
@@ -29,13 +36,14 @@ struct Shared {
     input_came: Condvar,
     room: [Arc<Semaphore>; 3],
     wants_log: watch::Sender<bool>,
+    calls: AtomicU64,
 }
 
 impl Default for Inbox {
     fn default() -> Self {
         let room = Lane::ALL.map(|_| Arc::new(Semaphore::new(LANE_BYTES as usize)));
         let (inputs, wants_log) = (Mutex::new(Some(Vec::new())), watch::Sender::new(true));
-        Self(Arc::new(Shared { inputs, input_came: Condvar::new(), room, wants_log }))
+        Self(Arc::new(Shared { inputs, input_came: Condvar::new(), room, wants_log, calls: AtomicU64::new(0) }))
     }
 }
 
@@ -61,10 +69,10 @@ impl Inbox {
         self.push(Input::Event(event, None));
     }
 
-    pub fn call(&self, sent_after: Moment, request: Request) -> oneshot::Receiver<Answer> {
-        let (reply, answer) = oneshot::channel();
-        self.push(Input::Call { sent_after, request, reply });
-        answer
+    pub fn call(&self, arrival: Arrival, request: Request) -> (RequestId, oneshot::Receiver<Answer>) {
+        let (id, (reply, answer)) = (RequestId(self.0.calls.fetch_add(1, Relaxed)), oneshot::channel());
+        self.push(Input::Call { id, arrival, request, reply });
+        (id, answer)
     }
 
     /// Waits for room, which holds back the connection that the message came from.

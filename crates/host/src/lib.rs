@@ -119,7 +119,7 @@ impl Host {
         self.door.memory_is_short.subscribe()
     }
 
-    /// When the node's last absence ended, for [`Service::call_sent_after`].
+    /// When the node's last absence ended, for [`Service::call_for`].
     pub fn back_at(&self) -> watch::Receiver<Moment> {
         self.door.back_at.subscribe()
     }

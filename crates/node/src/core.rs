@@ -87,7 +87,8 @@ impl Core {
         self.cx.with(|replicas, env| recovery::notice_pause(replicas, env, now));
         self.cx.env(|env| env.set_now(now));
         match event {
-            Event::Request { id, sent_after, request } => self.requests.on_request(id, sent_after, request),
+            Event::Request { id, arrival, request } => self.requests.on_request(id, arrival, request),
+            Event::Left(id) => self.requests.on_left(id),
             Event::Message { from, message } => self.on_message(from, message)?,
             Event::Drained { peer, lane: Lane::Log, bytes } => {
                 self.services.feeds.with(|feeds| feeds.on_drained(peer, bytes))
@@ -208,8 +209,8 @@ impl Core {
         services.memory.on_tick(env);
         services.router.on_tick();
         services.hot.on_tick(now);
-        services.leader.on_tick(now);
-        services.forwarder.on_tick(now);
+        services.leader.on_tick(replicas, env);
+        services.forwarder.on_tick(env);
         services.snapshots.on_tick(env);
         services.repair.on_tick(replicas, env, services.reports.is_hurried(now));
         services.coordination.on_tick(replicas, env)?;

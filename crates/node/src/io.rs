@@ -3,7 +3,7 @@
 use crate::Footing;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_storage::disk::{Done, Job, JobId, Work};
-use oncekv_types::{Answer, BootId, Formats, Moment, NodeId, NodeInfo, Request};
+use oncekv_types::{Answer, Arrival, BootId, Formats, Moment, NodeId, NodeInfo, Request};
 use oncekv_wire::{Lane, Message};
 use std::time::Duration;
 
@@ -45,10 +45,12 @@ pub struct WorkId(pub u64);
 pub enum Event {
     Request {
         id: RequestId,
-        /// What [`Node::back_at`](crate::Node::back_at) gave at some time before the client sent it.
-        sent_after: Moment,
+        /// Its `sent_after` is what [`Node::back_at`](crate::Node::back_at) gave at some time before the client sent it.
+        arrival: Arrival,
         request: Request,
     },
+    /// The request's caller no longer waits. It is answered all the same.
+    Left(RequestId),
     Message {
         from: NodeId,
         message: Message,

@@ -24,6 +24,7 @@
 //! | `routing`, `shipping` | The search for a leader; entries on their way to and from peers |
 //! | `memory` | What reads and forwarded puts hold, and who waits for it |
 //! | `format4` | The dates that a leader of format 4 has to remember |
+//! | `scheduler` | Writes that wait for a leader or its disk: their order, and which are refused |
 //! | `cx` | Nothing: it is a task's handle on what follows |
 //! | `replicas` | Each replica's life, its Raft group and its applied state |
 //! | `env` | The store, the cluster's time, the peers, the routes, and what tasks wait for |
@@ -48,6 +49,7 @@ mod replicas;
 mod requests;
 mod routing;
 mod scans;
+mod scheduler;
 mod settings;
 mod shipping;
 mod stop;

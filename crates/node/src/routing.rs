@@ -32,6 +32,15 @@ impl Lead {
     fn of(route: &Route) -> Option<Self> {
         Some(Self { range: route.range.id, generation: route.range.generation, term: route.term, node: route.leader? })
     }
+
+    /// Whether this node is up, is not about to end, and still leads the key by the current route.
+    pub fn stands(self, env: &Env, key: &Key) -> bool {
+        env.routes.find(key).and_then(Self::of) == Some(self) && self.stays(env)
+    }
+
+    fn stays(self, env: &Env) -> bool {
+        env.peers.vitals(self.node).is_some_and(|vitals| !vitals.leaving || self.node == env.id)
+    }
 }
 
 pub struct Router {
@@ -146,8 +155,7 @@ fn known_leader(replicas: &Replicas, env: &mut Env, key: &Key) -> Option<Lead> {
     let lead = Lead::of(env.routes.find(key)?)?;
     env.peers.watch(lead.node);
     let deposed = lead.node == env.id && !replicas.get(lead.range).is_some_and(|own| own.group().is_leader());
-    let stays = env.peers.vitals(lead.node).is_some_and(|vitals| !vitals.leaving || lead.node == env.id);
-    (stays && !deposed).then_some(lead)
+    (lead.stays(env) && !deposed).then_some(lead)
 }
 
 /// Whom to ask for the key's route: usually a member, and now and then any node, in case all the members have changed.

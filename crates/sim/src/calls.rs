@@ -3,13 +3,21 @@
 use crate::{Cluster, cluster::Life, ms, secs};
 use oncekv_node::{Event, RequestId};
 use oncekv_types::{
-    Answer, Attributes, Change, ClusterStatus, Condition, Error, Key, Moment, NodeId, NodeMetrics, Request, Response,
-    Route, Space, Span, Value, Write, drain_key, forgotten_key, node_key,
+    Answer, Arrival, Attributes, Change, ClusterStatus, Condition, Error, Key, Moment, NodeId, NodeMetrics, Request,
+    Response, Route, Space, Span, Value, Write, drain_key, forgotten_key, node_key,
 };
 use std::{collections::BTreeMap, time::Duration};
 
 /// [`oncekv_types::Service`] promises this.
 const ANSWER_WITHIN: Duration = secs(9);
+
+/// What a caller says of itself, and what it does without saying.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Urgency {
+    pub timeout: Option<Duration>,
+    pub is_bulk: bool,
+    pub leaves_after: Option<Duration>,
+}
 
 pub(crate) struct Call {
     life: Life,
@@ -30,6 +38,16 @@ pub(crate) struct Calls {
 
 impl Cluster {
     pub(crate) fn submit_as(&mut self, client: Option<u32>, node: usize, request: Request) -> RequestId {
+        self.submit_for(client, node, request, Urgency::default())
+    }
+
+    pub(crate) fn submit_for(
+        &mut self,
+        client: Option<u32>,
+        node: usize,
+        request: Request,
+        urgency: Urgency,
+    ) -> RequestId {
         self.calls.made += 1;
         let id = self.calls.made;
         tracing::debug!("request {id} to n{node}: {request:?}");
@@ -40,7 +58,12 @@ impl Cluster {
                 let (paused_for, sent_after) = (process.paused_by(now), process.node.back_at());
                 let wakes_in = process.paused_by(Duration::MAX) - paused_for;
                 self.calls.open.insert(id, Call { life, request: request.clone(), sent: self.now, paused_for, client });
-                let event = Event::Request { id: RequestId(id), sent_after, request };
+                let deadline = urgency.timeout.map(|timeout| self.clocks_of(node).moment + timeout);
+                let arrival = Arrival { sent_after, deadline, is_bulk: urgency.is_bulk };
+                if let Some(time) = urgency.leaves_after {
+                    self.after(time, move |cluster| cluster.tell(life, Event::Left(RequestId(id))));
+                }
+                let event = Event::Request { id: RequestId(id), arrival, request };
                 if wakes_in > ANSWER_WITHIN && self.dice.chance(70) {
                     // It lies in a socket, which may be read after the node has heard from its peers.
                     let delay = wakes_in + self.dice.spread(ms(1)..ms(500));
@@ -61,13 +84,21 @@ impl Cluster {
         tracing::debug!("request {id} of a front end: {request:?}");
         let paused_for = self.process(life).expect("it is alive").paused_by(sent);
         self.calls.open.insert(id, Call { life, request: request.clone(), sent, paused_for, client: None });
-        self.tell(life, Event::Request { id: RequestId(id), sent_after, request });
+        self.tell(
+            life,
+            Event::Request { id: RequestId(id), arrival: Arrival { sent_after, ..Arrival::default() }, request },
+        );
         RequestId(id)
     }
 
     /// A node that is down gives `Unavailable`, and one that ends before it answers gives `OutcomeUnknown`.
     pub fn submit(&mut self, node: usize, request: Request) -> RequestId {
         self.submit_as(None, node, request)
+    }
+
+    /// The node's answer is kept even if the caller has left, so that the checks can hold it to that.
+    pub fn submit_with(&mut self, node: usize, request: Request, urgency: Urgency) -> RequestId {
+        self.submit_for(None, node, request, urgency)
     }
 
     pub fn answer(&self, id: RequestId) -> Option<&Answer> {

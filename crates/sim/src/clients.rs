@@ -1,6 +1,6 @@
 //! The load. Clients arrive at random, whether or not earlier ones have been answered, and some go on from an answer.
 
-use crate::{Cluster, Dice, ms, secs, us};
+use crate::{Cluster, Dice, Urgency, ms, secs, us};
 use bytes::Bytes;
 use oncekv_history::{Body, appendix};
 use oncekv_types::{
@@ -121,7 +121,13 @@ impl Cluster {
 
     fn ask(&mut self, client: u32, request: Request) {
         let node = self.any_node();
-        self.submit_as(Some(client), node, request);
+        let mut urgency = Urgency::default();
+        if matches!(request, Request::Write(_)) && self.dice.chance(15) {
+            urgency.is_bulk = self.dice.chance(40);
+            urgency.timeout = self.dice.chance(40).then(|| self.dice.spread(ms(1)..secs(2)));
+            urgency.leaves_after = self.dice.chance(40).then(|| self.dice.spread(us(10)..secs(1)));
+        }
+        self.submit_for(Some(client), node, request, urgency);
     }
 
     fn act(&mut self, client: u32, key: Option<Key>) {

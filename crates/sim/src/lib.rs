@@ -34,6 +34,7 @@ mod succession;
 mod takeover;
 mod torn;
 
+pub use calls::Urgency;
 pub use clients::Load;
 pub use cluster::Cluster;
 pub use coverage::Coverage;

@@ -134,7 +134,7 @@ impl Cluster {
     pub(crate) fn clocks_of(&self, node: usize) -> Now {
         let process = self.machines[node].process.as_ref().expect("it is up");
         self.machines[node]
-            .clocks(self.now, (self.now - process.started) * process.pace_permille / 1000 + process.leapt)
+            .clocks(self.now, self.now.saturating_sub(process.started) * process.pace_permille / 1000 + process.leapt)
     }
 
     fn turn(&mut self, life: Life) -> Result<Vec<Effect>, DiskError> {

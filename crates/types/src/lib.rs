@@ -3,6 +3,7 @@
 //! Everything here means the same on every node. Disk locations don't, so they live in the storage crate.
 //! The numbers on fields and variants are what is stored and sent: see [`format`].
 
+mod arrival;
 mod buffer;
 mod cluster;
 mod dates;
@@ -33,6 +34,7 @@ mod tables;
 mod time;
 pub mod timeouts;
 
+pub use arrival::*;
 pub use buffer::*;
 pub use cluster::*;
 pub use dates::*;

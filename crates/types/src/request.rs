@@ -531,11 +531,12 @@ pub trait Service: Send + Sync + 'static {
         crate::Moment::default()
     }
 
-    /// For a request of which it is known only that it was sent after this moment. If the node has been away since, it
-    /// may be of any age, and so a change is refused.
-    fn call_sent_after(
+    /// For a client's request. A write that still waits is refused once its caller has departed, or has dropped the call
+    /// after naming a departure. One that has begun goes on.
+    fn call_for(
         &self,
-        _: crate::Moment,
+        _: crate::Arrival,
+        _: Option<crate::Departure>,
         request: Request,
     ) -> std::pin::Pin<Box<dyn Future<Output = Answer> + Send>> {
         self.call(request)

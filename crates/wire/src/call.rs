@@ -39,6 +39,12 @@ pub enum Op {
         /// It is not proposed later.
         #[n(7)]
         expiry: Option<oncekv_types::ClusterTime>,
+        /// How much longer its caller will wait. Format 5.
+        #[n(8)]
+        patience_ms: Option<u32>,
+        /// Format 5.
+        #[n(9)]
+        is_bulk: Option<bool>,
     },
     /// Always refused, with the routes that the callee knows.
     #[n(2)]
@@ -171,6 +177,9 @@ pub enum Op {
     /// `Verdict`. Format 5.
     #[n(70)]
     Fate(#[n(0)] Sought),
+    /// Not answered. The caller of this `Write` has left, so it should be refused unless it has begun. Format 5.
+    #[n(71)]
+    Withdraw(#[n(0)] Version),
 }
 
 /// An attempt at a write, whose leader has not said how it ended.

@@ -1,11 +1,13 @@
 //! The [`Service`] that front ends call. It outlives each boot of the node, and answers in time whatever that does.
 
 use crate::{inbox::Inbox, uptime::Uptime};
-use oncekv_node::Event;
-use oncekv_types::{Answer, Error, Moment, Outlook, Request, Service, timeouts::HOST_ANSWERS_WITHIN};
+use oncekv_node::{Event, RequestId};
+use oncekv_types::{
+    Answer, Arrival, Departure, Error, Moment, Outlook, Request, Service, timeouts::HOST_ANSWERS_WITHIN,
+};
 use std::{pin::Pin, time::Duration};
 use tokio::{
-    sync::watch,
+    sync::{oneshot, watch},
     time::{Instant, timeout, timeout_at},
 };
 
@@ -48,8 +50,8 @@ impl Door {
 
 impl Service for Door {
     fn call(&self, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
-        let back_at = *self.back_at.borrow();
-        self.call_sent_after(back_at, request)
+        let sent_after = *self.back_at.borrow();
+        self.call_for(Arrival { sent_after, ..Arrival::default() }, None, request)
     }
 
     fn cluster_id(&self) -> Option<u128> {
@@ -60,27 +62,68 @@ impl Service for Door {
         Moment(self.began.elapsed())
     }
 
-    fn call_sent_after(&self, sent_after: Moment, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
+    fn call_for(
+        &self,
+        arrival: Arrival,
+        departure: Option<Departure>,
+        request: Request,
+    ) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
         let unanswered = request.if_unanswered();
         let deadline = Instant::now() + HOST_ANSWERS_WITHIN;
         let posted = match self.inbox.borrow().as_ref() {
-            Some(inbox) => Ok(inbox.call(sent_after, request)),
-            None => Err((self.inbox.subscribe(), request)),
+            Some(inbox) => Ok(Call::post(inbox, arrival, departure, request)),
+            None => Err((self.inbox.subscribe(), departure, request)),
         };
         Box::pin(async move {
-            let answer = match posted {
-                Ok(answer) => answer,
-                Err((_, Request::Metrics)) => return Err(Error::Unavailable),
-                Err((mut door, request)) => {
+            let call = match posted {
+                Ok(call) => call,
+                Err((.., Request::Metrics)) => return Err(Error::Unavailable),
+                Err((mut door, departure, request)) => {
                     let opened = timeout(OPEN_WITHIN, door.wait_for(Option::is_some)).await;
-                    opened
-                        .ok()
-                        .and_then(|inbox| inbox.ok()?.clone())
-                        .ok_or(Error::Unavailable)?
-                        .call(sent_after, request)
+                    let inbox = opened.ok().and_then(|inbox| inbox.ok()?.clone()).ok_or(Error::Unavailable)?;
+                    Call::post(&inbox, arrival, departure, request)
                 }
             };
-            timeout_at(deadline, answer).await.ok().and_then(Result::ok).unwrap_or(Err(unanswered))
+            timeout_at(deadline, call.answer()).await.ok().flatten().unwrap_or(Err(unanswered))
         })
+    }
+}
+
+/// A request that the node has been given.
+struct Call {
+    id: RequestId,
+    answer: oneshot::Receiver<Answer>,
+    /// While the node should be told if the caller leaves.
+    watched: Option<(Departure, Inbox)>,
+}
+
+impl Call {
+    fn post(inbox: &Inbox, arrival: Arrival, departure: Option<Departure>, request: Request) -> Self {
+        let (id, answer) = inbox.call(arrival, request);
+        Self { id, answer, watched: departure.map(|departure| (departure, inbox.clone())) }
+    }
+
+    async fn answer(mut self) -> Option<Answer> {
+        if let Some((departure, _)) = &mut self.watched {
+            tokio::select! {
+                biased;
+                answer = &mut self.answer => {
+                    self.watched = None;
+                    return answer.ok();
+                }
+                () = departure => self.leave(),
+            }
+        }
+        (&mut self.answer).await.ok()
+    }
+
+    fn leave(&mut self) {
+        self.watched.take().into_iter().for_each(|(_, inbox)| inbox.post(Event::Left(self.id)));
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        self.leave();
     }
 }

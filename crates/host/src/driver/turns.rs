@@ -25,24 +25,13 @@ pub struct Loop {
     outbox: UnboundedSender<Bag>,
     began: Uptime,
     callers: FxHashMap<RequestId, oneshot::Sender<Answer>>,
-    last_request: RequestId,
     stop_began: Option<Moment>,
     stopped: bool,
 }
 
 impl Loop {
     pub fn new(node: Node, disk: Arc<RealDisk>, inbox: Inbox, outbox: UnboundedSender<Bag>, began: Uptime) -> Self {
-        Self {
-            node,
-            disk,
-            inbox,
-            outbox,
-            began,
-            callers: FxHashMap::default(),
-            last_request: RequestId(0),
-            stop_began: None,
-            stopped: false,
-        }
+        Self { node, disk, inbox, outbox, began, callers: FxHashMap::default(), stop_began: None, stopped: false }
     }
 
     /// Returns once the node has stopped or failed, or the inbox has been closed.
@@ -77,10 +66,9 @@ impl Loop {
     fn feed(&mut self, now: Now, input: Input) -> Result<(), DiskError> {
         match input {
             Input::Event(event, _room) => self.node.handle(now, event),
-            Input::Call { sent_after, request, reply } => {
-                self.last_request.0 += 1;
-                self.callers.insert(self.last_request, reply);
-                self.node.handle(now, Event::Request { id: self.last_request, sent_after, request })
+            Input::Call { id, arrival, request, reply } => {
+                self.callers.insert(id, reply);
+                self.node.handle(now, Event::Request { id, arrival, request })
             }
         }
     }

@@ -8,7 +8,9 @@ pub struct Waits(BTreeMap<Limit, Duration>);
 
 impl Waits {
     pub fn add(&mut self, limit: Limit, waited: Duration) {
-        *self.0.entry(limit).or_default() += waited;
+        if !waited.is_zero() {
+            *self.0.entry(limit).or_default() += waited;
+        }
     }
 
     pub fn microseconds_by_name(&self) -> BTreeMap<String, u64> {

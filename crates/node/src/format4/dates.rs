@@ -10,7 +10,7 @@ use crate::{
 };
 use oncekv_replication::Command;
 use oncekv_storage::Result;
-use oncekv_types::{Error, Format, Item, Key, MOST_AHEAD_S, Moment, Outcome, SHARED_MS, Version, checksum};
+use oncekv_types::{Error, Format, Item, Key, MOST_AHEAD_S, Outcome, SHARED_MS, Version, checksum};
 use oncekv_wire::Refusal;
 use rustc_hash::FxHashMap;
 
@@ -49,14 +49,14 @@ pub fn date_edit(env: &Env, item: &Item) -> Option<u64> {
 }
 
 /// The same for a put.
-pub async fn date_put(cx: &Cx, dates: &Shared<Dates>, key: &Key, since: Moment) -> Served<Option<Dated>> {
+pub async fn date_put(cx: &Cx, dates: &Shared<Dates>, key: &Key) -> Served<Option<Dated>> {
     if cx.env(|env| env.formats.active() >= Format::FIFTH) {
         return Ok(None);
     }
     if cx.env(|env| env.past_dates.may_be_ahead_on_disk(Today::of(env))) {
         Box::pin(cx.unless_stalled(cx.warm([key]))).await.map_err(|_| cx.elsewhere(key))??;
     }
-    Ok(Some(cx.with(|replicas, env| dates.with(|dates| dates.begin(replicas, env, key, since)))?))
+    Ok(Some(cx.with(|replicas, env| dates.with(|dates| dates.begin(replicas, env, key)))?))
 }
 
 /// The key and the date of the value that it would store.
@@ -86,7 +86,6 @@ pub struct Dates {
 struct Recent {
     under_way: u32,
     unix_ms: u64,
-    since: Moment,
 }
 
 /// A put that has its date. Hand it back once it is decided.
@@ -94,12 +93,10 @@ pub struct Dated {
     name: u64,
     last_unix_ms: u64,
     pub unix_ms: u64,
-    /// Its place in line, which is not before that of a put that was dated earlier.
-    pub since: Moment,
 }
 
 impl Dates {
-    fn begin(&mut self, replicas: &Replicas, env: &mut Env, key: &Key, since: Moment) -> Result<Dated> {
+    fn begin(&mut self, replicas: &Replicas, env: &mut Env, key: &Key) -> Result<Dated> {
         let (today, name) = (Today::of(env), checksum(key.raw()));
         let second = today.unix_ms / 1000;
         if std::mem::replace(&mut self.tidied_at_unix_s, second) != second {
@@ -116,10 +113,9 @@ impl Dates {
         let inherited = inherited.map(|unix_ms| Replaced::Dated { unix_ms });
         let recent = self.recent.entry(name).or_default();
         let last = if recent.unix_ms > 0 { Replaced::Dated { unix_ms: recent.unix_ms } } else { Replaced::Nothing };
-        let since = if recent.under_way > 0 { since.max(recent.since) } else { since };
         let unix_ms = inherited.fold(stored.max(deleted).max(last), Replaced::max).next_unix_ms(earliest_unix_ms);
-        let before = std::mem::replace(recent, Recent { under_way: recent.under_way + 1, unix_ms, since });
-        Ok(Dated { name, last_unix_ms: before.unix_ms, unix_ms, since })
+        let before = std::mem::replace(recent, Recent { under_way: recent.under_way + 1, unix_ms });
+        Ok(Dated { name, last_unix_ms: before.unix_ms, unix_ms })
     }
 
     /// A put that changed nothing gives its date back.

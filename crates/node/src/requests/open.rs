@@ -3,10 +3,11 @@
 use super::services::Services;
 use crate::{
     Effect, RequestId, reads,
+    scheduler::Caller,
     task::{ANSWER_WITHIN, Fail, Served, Shared},
     writes::Repeats,
 };
-use oncekv_types::{Error, Moment, NodeId, Request, Unique};
+use oncekv_types::{Arrival, Error, Moment, NodeId, Request, Unique, Version};
 use oncekv_wire::{Op, Refusal, Reply};
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
@@ -20,6 +21,10 @@ pub struct Requests {
 struct State {
     /// Clients', each with what it is told if it runs out of time.
     open: FxHashMap<RequestId, (Moment, Error)>,
+    /// The callers of those that are writes.
+    callers: FxHashMap<RequestId, Caller>,
+    /// The same for writes that peers have forwarded, with when each was first heard of. A withdrawal may come first.
+    forwarded: FxHashMap<Version, (Caller, Moment)>,
     /// How many calls are being served.
     calls: usize,
     repeats: Repeats,
@@ -35,8 +40,8 @@ impl Requests {
         self.state.with(|state| state.open.is_empty() && state.calls == 0)
     }
 
-    pub fn on_request(self: &Arc<Self>, id: RequestId, sent_after: Moment, request: Request) {
-        let cx = &self.services.cx;
+    pub fn on_request(self: &Arc<Self>, id: RequestId, arrival: Arrival, request: Request) {
+        let (cx, Arrival { sent_after, deadline, is_bulk }) = (&self.services.cx, arrival);
         if request.may_change() && sent_after < cx.env(|env| env.clock.back_at()) {
             return self.state.with(|state| state.replies.push(Effect::Reply { id, answer: Err(Error::Unavailable) }));
         }
@@ -44,12 +49,14 @@ impl Requests {
         let (taken, is_settled) = cx.env(|env| (env.clock.take(sent_after), env.clock.is_settled()));
         let late = request.if_unanswered();
         self.state.with(|state| state.open.insert(id, (cx.now() + ANSWER_WITHIN, late)));
+        let caller = matches!(request, Request::Write(_)).then(|| Caller::default().with_terms(deadline, is_bulk));
+        self.state.with(|state| state.callers.extend(caller.clone().map(|caller| (id, caller))));
         let this = self.clone();
         cx.spawn(async move {
             let must_refuse = !is_settled && request.may_change() && !this.keeps_its_time(sent_after).await;
             let served = match must_refuse {
                 true => Err(Error::Unavailable.into()),
-                false => this.services.route(request, taken).await,
+                false => this.services.route(request, taken, caller).await,
             };
             let answer = match served {
                 Ok(response) => Ok(response),
@@ -58,9 +65,23 @@ impl Requests {
                 Err(Fail::Lost) => Err(late),
                 Err(fatal @ Fail::Disk(_)) => return Err(fatal),
             };
-            this.state.with(|state| state.replies.extend(state.open.remove(&id).map(|_| Effect::Reply { id, answer })));
+            this.state.with(|state| {
+                state.callers.remove(&id);
+                state.replies.extend(state.open.remove(&id).map(|_| Effect::Reply { id, answer }));
+            });
             Ok(())
         });
+    }
+
+    pub fn on_left(&self, id: RequestId) {
+        if let Some((leader, attempt)) = self.state.with(|state| state.callers.get(&id)?.leave()) {
+            self.services.cx.env(|env| env.call(leader, Op::Withdraw(attempt)));
+        }
+    }
+
+    fn caller_of(&self, attempt: Version) -> Caller {
+        let now = self.services.cx.now();
+        self.state.with(|state| state.forwarded.entry(attempt).or_insert_with(|| (Caller::default(), now)).0.clone())
     }
 
     /// Waits for the clock of a node that has just started to settle, and says whether it did so without a jump.
@@ -78,6 +99,7 @@ impl Requests {
         match op {
             // It needs no task, and reads wait for it.
             Op::ReadState(range) => cx.with(|replicas, env| env.answer(from, id, reads::answer_state(replicas, range))),
+            Op::Withdraw(attempt) => _ = self.caller_of(attempt).leave(),
             Op::Write { callee, .. } if !self.is_first_arrival(from, id, callee) => {}
             op => {
                 self.state.with(|state| state.calls += 1);
@@ -93,13 +115,17 @@ impl Requests {
     }
 
     async fn serve(self: Arc<Self>, from: NodeId, id: Unique, op: Op) -> Served<()> {
-        let result = match self.services.serve(from, op).await {
+        let attempt = if let Op::Write { version, .. } = op { Some(version) } else { None };
+        let result = match self.services.serve(from, op, attempt.map(|attempt| self.caller_of(attempt))).await {
             Ok(reply) => Ok(reply),
             Err(Fail::Refused(refusal)) => Err(refusal),
             Err(Fail::Lost) => Err(Refusal::Elsewhere(None)),
             Err(fatal @ Fail::Disk(_)) => return Err(fatal),
         };
-        self.state.with(|state| state.calls -= 1);
+        self.state.with(|state| {
+            state.calls -= 1;
+            attempt.iter().for_each(|attempt| _ = state.forwarded.remove(attempt));
+        });
         self.services.cx.env(|env| {
             if let Some(bytes) = result.as_ref().ok().and_then(Reply::bulk_bytes) {
                 self.services.memory.on_answer(env, from, bytes);
@@ -110,7 +136,8 @@ impl Requests {
     }
 
     pub fn on_tick(&self, now: Moment) {
-        self.state.with(|State { open, replies, .. }| {
+        self.state.with(|State { open, forwarded, replies, .. }| {
+            forwarded.retain(|_, (_, heard_at)| now - *heard_at < ANSWER_WITHIN);
             let late = open.extract_if(|_, (deadline, _)| now >= *deadline);
             replies.extend(late.map(|(id, (_, error))| Effect::Reply { id, answer: Err(error) }));
         });

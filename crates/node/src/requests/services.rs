@@ -13,6 +13,7 @@ use crate::{
     replicas::{fates, steer},
     routing::{Router, Who, response},
     scans::{self, PartRead, Parts, Scans},
+    scheduler::Caller,
     shipping::{Feeds, Inbox},
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared},
     writes::{Attempt, Forwarder, Leader, spans},
@@ -82,10 +83,19 @@ impl Services {
     }
 
     /// Takes a client's request to whichever node can serve it.
-    pub(super) fn route(&self, request: Request, taken: Taken) -> BoxFuture<'_, Served<Response>> {
+    pub(super) fn route(
+        &self,
+        request: Request,
+        taken: Taken,
+        caller: Option<Caller>,
+    ) -> BoxFuture<'_, Served<Response>> {
         match request {
             // Apart, since a future is as large as its largest branch, and is copied as it is made.
-            Request::Write(write) => self.forwarder.write_taken(write, taken).map_ok(Response::Written).boxed(),
+            Request::Write(write) => self
+                .forwarder
+                .write_taken(write, taken, caller.expect("a write has one"))
+                .map_ok(Response::Written)
+                .boxed(),
             other => self.route_other(other, taken).boxed(),
         }
     }
@@ -143,17 +153,21 @@ impl Services {
     }
 
     /// Serves a call on this node, or refuses it.
-    pub(super) async fn serve(&self, from: NodeId, op: Op) -> Served<Reply> {
+    pub(super) async fn serve(&self, from: NodeId, op: Op, caller: Option<Caller>) -> Served<Reply> {
         match op {
             Op::Client(request) => self.serve_client(from, request).await.map(Reply::Client),
-            Op::Write { range, term, version, write, kept, waited_ms, expiry, .. } => {
+            Op::Write { range, term, version, write, kept, waited_ms, expiry, patience_ms, is_bulk, .. } => {
+                let deadline = patience_ms.map(|ms| self.cx.now() + Duration::from_millis(ms.into()));
+                let caller = caller.expect("a write has one").with_terms(deadline, is_bulk == Some(true));
                 if kept {
                     self.feeds.with(|feeds| feeds.note_kept(from, version));
                 }
                 let (write, _reservation) = self.memory.take_for_write(from, write).await?;
-                let outcome = self.leader.lead(Attempt { range, term, version, write, waited_ms, expiry }).await?;
+                let outcome =
+                    self.leader.lead(Attempt { range, term, version, write, waited_ms, expiry, caller }).await?;
                 Ok(Reply::Client(Response::Written(outcome)))
             }
+            Op::Withdraw(_) => unreachable!("it needs no task"),
             Op::Fate(sought) => Ok(Reply::Verdict(self.cx.with(|replicas, _| fates::verdict(replicas, sought)))),
             Op::LaterRoutes(ranges) => Ok(recovery::later_routes(&self.cx, &ranges).await),
             Op::Locate(key) => Err(self.cx.elsewhere(&key)),

@@ -1,10 +1,9 @@
-//! Decides when a leader proposes a write. Until then it waits in one bounded queue, and can still be refused.
+//! Decides when a leader proposes a write. Until then it waits in the [scheduler](crate::scheduler), and can still be refused.
 //!
 //! Every wait has a [`Limit`] as its reason, which a refusal names and the metrics count.
 
 use super::{
-    backlog::Backlog,
-    flight::Flight,
+    pace::Pace,
     permits::Permits,
     preconditions::{Unflushed, has_expired},
 };
@@ -14,6 +13,7 @@ use crate::{
         Fate, Replica, Replicas, lost_receipts,
         settle::{self, Admitted},
     },
+    scheduler::{self, Bounds, Exit, OVERHEAD_BYTES, Scheduled, Scheduler, Served, Ticket, Waiter},
     task::ANSWER_WITHIN,
 };
 use futures_channel::oneshot::{self, Receiver, Sender};
@@ -23,14 +23,7 @@ use oncekv_types::{
     BLOCK_BYTES, ClusterTime, Condition, Error, KEEP_ALIVES, Key, Limit, Moment, RangeId, Space, Term, Value, Version,
 };
 use oncekv_wire::ShortIndex;
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
-
-pub const WAIT_AT_MOST: Duration = Duration::from_secs(3);
-/// What a waiting write takes in memory, beyond its value.
-pub const OVERHEAD_BYTES: u64 = 2048;
+use std::collections::BTreeMap;
 
 /// A write in its stored form, which only the leader of this range in this term may propose.
 pub struct Ready {
@@ -39,8 +32,7 @@ pub struct Ready {
     pub version: Version,
     pub command: WriteCommand,
     pub blob: Option<Value>,
-    /// When it began to wait, which gives its place in line.
-    pub since: Moment,
+    pub waiter: Waiter,
     pub expiry: Option<ClusterTime>,
     pub guarded_at: Option<Unflushed>,
 }
@@ -48,61 +40,61 @@ pub struct Ready {
 struct Waiting {
     write: Ready,
     fate: Sender<Fate>,
-    queued_at: Moment,
-    /// What it was last found to wait for itself, and not just behind others.
-    waits_for: Option<Limit>,
-    judged_in_tick: u64,
+    /// The tick in which it was last found to wait for room in an index.
+    short_in_tick: Option<u64>,
+    /// What it counts for in the [`Pace`], once it has begun.
+    paced_bytes: u64,
 }
 
-impl Waiting {
-    fn weight(&self) -> u64 {
-        self.write.command.stored_bytes().unwrap_or(0) + OVERHEAD_BYTES
+impl Scheduled for Waiting {
+    fn ticket(&self) -> Ticket<'_> {
+        let Ready { range, version, command, waiter, .. } = &self.write;
+        Ticket {
+            id: *version,
+            key: &command.key,
+            range: *range,
+            value_bytes: command.stored_bytes().unwrap_or(0),
+            waiter,
+        }
     }
-
-    fn admit(self) -> Admitted {
-        let Ready { version, command, blob, .. } = self.write;
-        Admitted { version, command, value: blob, fate: self.fate }
-    }
 }
 
-enum Verdict {
-    Propose { disk_bytes: u64 },
-    Wait(Limit),
-    End(Fate),
-}
+type Verdict = scheduler::Verdict<Fate>;
 
-/// One pass over the queue.
+/// One pass over the line.
 #[derive(Default)]
 struct Round {
     flushes: u64,
     admitted_bytes: u64,
+    paced_bytes: u64,
     /// Once a put waits for room, later puts wait behind it, or small ones would starve the large.
     waits_for_room: bool,
     /// What holds up the puts of each range that has been looked at.
     ranges: BTreeMap<RangeId, Option<Limit>>,
-    /// What holds up a put of each key. The key's puts must commit in the order of their dates.
+    /// What holds up a put of each key. In format 4, the key's puts must commit in the order of their dates.
     keys: BTreeMap<Key, Limit>,
 }
 
 pub struct Admission {
-    queue: VecDeque<Waiting>,
-    backlog: Backlog,
-    flight: Flight,
-    /// What a write last had to wait for.
-    limit: Limit,
+    scheduler: Scheduler<Waiting>,
+    pace: Pace,
     /// How many flushes it has taken, of any key.
     flushes: u64,
 }
 
 impl Default for Admission {
     fn default() -> Self {
-        Self {
-            queue: VecDeque::new(),
-            backlog: Backlog::default(),
-            flight: Flight::default(),
-            limit: Limit::Disk,
-            flushes: 0,
-        }
+        Self { scheduler: Scheduler::new(Limit::Disk), pace: Pace::default(), flushes: 0 }
+    }
+}
+
+fn bounds(env: &Env) -> Bounds {
+    Bounds {
+        waiting_bytes: env.settings.waiting_bytes,
+        least_open_bytes: env.settings.message_bytes..=env.settings.message_bytes,
+        // A range that can't commit must not hold up the others for long.
+        counts_for: ANSWER_WITHIN / 4,
+        limit: Limit::Followers,
     }
 }
 
@@ -114,96 +106,76 @@ impl Admission {
     pub fn queue(&mut self, env: &Env, write: Ready) -> Receiver<Fate> {
         self.flushes += u64::from(write.command.condition == Condition::never());
         let (fate, receiver) = oneshot::channel();
-        let waiting = Waiting { write, fate, queued_at: env.now.moment, waits_for: None, judged_in_tick: 0 };
-        if self.backlog.turns_away(waiting.weight(), env.settings.waiting_bytes) {
-            waiting.fate.send(Fate::Refused(Error::Overloaded(self.limit))).ok();
-        } else {
-            self.backlog.add(waiting.weight());
-            let place = self.queue.partition_point(|other| other.write.since <= waiting.write.since);
-            self.queue.insert(place, waiting);
+        let waiting = Waiting { write, fate, short_in_tick: None, paced_bytes: 0 };
+        if let Err((refused, limit)) = self.scheduler.offer(waiting, &bounds(env), env.now.moment) {
+            refused.fate.send(Fate::Refused(Error::Overloaded(limit))).ok();
         }
         receiver
     }
 
-    pub fn on_answered(&mut self, version: Version) {
-        self.flight.end(version);
+    pub fn on_answered(&mut self, version: Version, now: Moment) {
+        self.scheduler.on_answer(version, now);
     }
 
-    pub fn on_tick(&mut self, now: Moment) {
-        // A range that can't commit must not hold up the others for long.
-        self.flight.tick(now, ANSWER_WITHIN / 4);
+    pub fn on_tick(&mut self, replicas: &Replicas, env: &mut Env) {
+        self.pace.on_tick();
+        // Behind a stalled disk its turn would never come.
+        let ends = |waiting: &Waiting| leading(replicas, env, &waiting.write).is_none().then_some(Fate::Void);
+        for served in self.scheduler.on_tick(&bounds(env), env.now.moment, ends) {
+            assert!(dismiss(env, served).is_none(), "a write has begun outside of a round");
+        }
     }
 
     pub fn admit(&mut self, replicas: &mut Replicas, env: &mut Env, permits: &Permits) {
         env.publish_index_room();
-        let now = env.now.moment;
-        let mut batches = BTreeMap::<RangeId, Vec<_>>::new();
-        let mut round = Round { flushes: self.flushes, ..Round::default() };
-        let mut passed_over = Vec::new();
-        while let Some(mut waiting) = self.queue.pop_front() {
-            let is_overdue = now - waiting.write.since > WAIT_AT_MOST;
-            if let Some(limit) = self.limit_on_all(env, &round) {
-                self.limit = limit;
-                if !is_overdue {
-                    self.queue.push_front(waiting);
-                    break;
-                }
-            }
-            // Judging it takes a lookup, and the room in an index changes only from tick to tick.
-            let awaits_tick = waiting.waits_for == Some(Limit::Space)
-                && waiting.write.command.stored_bytes().is_none()
-                && waiting.judged_in_tick == env.peers.tick();
-            waiting.judged_in_tick = env.peers.tick();
-            let verdict = match awaits_tick {
-                _ if permits.has_lapsed(waiting.write.version, now) => Verdict::End(Fate::Refused(Error::Unavailable)),
-                true => Verdict::Wait(Limit::Space),
-                false => round.judge(replicas, env, &waiting),
-            };
-            if let Verdict::Wait(limit) = verdict {
-                self.limit = limit;
-                waiting.waits_for = Some(limit);
-                if !is_overdue {
-                    if waiting.write.command.put.is_some() {
-                        round.keys.insert(waiting.write.command.key.clone(), limit);
-                    }
-                    passed_over.push(waiting);
-                    continue;
-                }
-            }
-            let limit = waiting.waits_for.unwrap_or(self.limit);
-            if now > waiting.queued_at {
-                env.waits.add(limit, now - waiting.queued_at);
-            }
-            self.backlog.remove(waiting.weight());
-            match verdict {
-                Verdict::End(fate) => drop(waiting.fate.send(fate)),
-                Verdict::Propose { disk_bytes } if !is_overdue => {
-                    round.admitted_bytes += disk_bytes;
-                    self.flight.begin(waiting.write.version, disk_bytes, now);
-                    batches.entry(waiting.write.range).or_default().push(waiting.admit());
-                }
-                Verdict::Propose { .. } | Verdict::Wait(_) => {
-                    waiting.fate.send(Fate::Refused(Error::Overloaded(limit))).ok();
-                }
-            }
+        self.pace.update(replicas, env);
+        if !self.scheduler.has_waiting() {
+            return;
         }
-        for waiting in passed_over.into_iter().rev() {
-            self.queue.push_front(waiting);
+        let (now, mut round) = (env.now.moment, Round { flushes: self.flushes, ..Round::default() });
+        let served = self.scheduler.round(&bounds(env), now, |waiting, gives_way| match gives_way {
+            _ if env.store.is_backlogged(round.admitted_bytes) => Verdict::Stop(Limit::Disk),
+            true if self.pace.is_full(round.paced_bytes, now) => Verdict::GiveWay(Limit::Disk),
+            _ if permits.has_lapsed(waiting.write.version, now) => Verdict::End(Fate::Refused(Error::Unavailable)),
+            _ => round.take_turn(replicas, env, waiting, gives_way),
+        });
+        let mut batches = BTreeMap::<RangeId, (Vec<_>, u64)>::new();
+        for Waiting { write, fate, paced_bytes, .. } in served.into_iter().filter_map(|served| dismiss(env, served)) {
+            let batch = batches.entry(write.range).or_default();
+            batch.0.push(Admitted { version: write.version, command: write.command, value: write.blob, fate });
+            batch.1 += paced_bytes;
         }
-        let bytes = self.backlog.bytes();
-        assert!(bytes == 0 || !self.queue.is_empty(), "an empty queue is counted as {bytes} bytes");
-        for (range, writes) in batches {
+        for (range, (writes, paced_bytes)) in batches {
             settle::propose_writes(replicas, env, range, writes);
+            if paced_bytes > 0 {
+                let last = replicas.get(range).expect("it has just proposed").group().last().index;
+                self.pace.on_proposed(range, last, paced_bytes, now);
+            }
         }
     }
+}
 
-    /// What keeps this node from proposing any write at all.
-    fn limit_on_all(&self, env: &Env, round: &Round) -> Option<Limit> {
-        if env.store.is_backlogged(round.admitted_bytes) {
-            return Some(Limit::Disk);
-        }
-        self.flight.is_full(env.settings.message_bytes).then_some(Limit::Followers)
-    }
+/// Counts the wait, and tells the write its fate unless it has begun.
+fn dismiss(env: &mut Env, Served { write, exit, waited: (limit, waited) }: Served<Waiting, Fate>) -> Option<Waiting> {
+    env.waits.add(limit, waited);
+    let fate = match exit {
+        Exit::Begun => return Some(write),
+        Exit::Refused(limit) => Fate::Refused(Error::Overloaded(limit)),
+        Exit::Ended(fate) => fate,
+    };
+    write.fate.send(fate).ok();
+    None
+}
+
+/// The replica that may propose the write.
+fn leading<'a>(replicas: &'a Replicas, env: &Env, write: &Ready) -> Option<&'a Replica> {
+    replicas.serving(&write.command.key).filter(|replica| {
+        let group = replica.group();
+        group.range().id == write.range
+            && group.is_leader()
+            && group.term() == write.term
+            && group.has_working_quorum(&env.peers)
+    })
 }
 
 /// As a proposal, a put could then time out with its outcome unknown. While it waits, it can still be refused.
@@ -232,20 +204,33 @@ fn fits_short_index(env: &mut Env, command: &WriteCommand, short: ShortIndex) ->
 }
 
 impl Round {
-    fn judge(&mut self, replicas: &Replicas, env: &mut Env, waiting: &Waiting) -> Verdict {
-        let Ready { range, term, command, blob, expiry, guarded_at, .. } = &waiting.write;
+    fn take_turn(&mut self, replicas: &Replicas, env: &mut Env, waiting: &mut Waiting, gives_way: bool) -> Verdict {
+        let (command, tick) = (&waiting.write.command, Some(env.peers.tick()));
+        // Judging it takes a lookup, and the room in an index changes only from tick to tick.
+        if waiting.short_in_tick == tick {
+            return Verdict::Wait(Limit::Space);
+        }
+        let verdict = self.judge(replicas, env, &waiting.write);
+        match verdict {
+            Verdict::Begin { bytes } => {
+                waiting.paced_bytes = if gives_way { bytes + OVERHEAD_BYTES } else { 0 };
+                self.paced_bytes += waiting.paced_bytes;
+                self.admitted_bytes += bytes;
+            }
+            Verdict::Wait(limit) if command.put.is_some() => _ = self.keys.insert(command.key.clone(), limit),
+            Verdict::Wait(Limit::Space) if command.stored_bytes().is_none() => waiting.short_in_tick = tick,
+            _ => {}
+        }
+        verdict
+    }
+
+    fn judge(&mut self, replicas: &Replicas, env: &mut Env, write: &Ready) -> Verdict {
+        let Ready { range, command, blob, expiry, guarded_at, .. } = write;
         let WriteCommand { key, condition, .. } = command;
         if has_expired(env, *expiry) {
             return Verdict::End(Fate::Refused(Error::Unavailable));
         }
-        let leading = replicas.serving(key).filter(|replica| {
-            let group = replica.group();
-            group.range().id == *range
-                && group.is_leader()
-                && group.term() == *term
-                && group.has_working_quorum(&env.peers)
-        });
-        let Some(replica) = leading else {
+        let Some(replica) = leading(replicas, env, write) else {
             return Verdict::End(Fate::Void);
         };
         let unflushed = Unflushed { generation: replica.range().generation, flushes: self.flushes };
@@ -268,7 +253,7 @@ impl Round {
                 return Verdict::Wait(Limit::Followers);
             }
             return match short_index.is_none_or(|short| fits_short_index(env, command, short)) {
-                true => Verdict::Propose { disk_bytes: 0 },
+                true => Verdict::Begin { bytes: 0 },
                 false => Verdict::Wait(Limit::Space),
             };
         };
@@ -299,7 +284,7 @@ impl Round {
             return Verdict::Wait(Limit::Space);
         }
         match env.store.room(self.admitted_bytes + disk_bytes) {
-            Room::Now => Verdict::Propose { disk_bytes },
+            Room::Now => Verdict::Begin { bytes: disk_bytes },
             Room::Never => Verdict::End(Fate::Refused(Error::NoSpace)),
             Room::Soon => {
                 self.waits_for_room = true;

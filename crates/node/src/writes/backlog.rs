@@ -9,10 +9,6 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    pub fn bytes(&self) -> u64 {
-        self.bytes
-    }
-
     pub fn add(&mut self, bytes: u64) {
         self.writes += 1;
         self.bytes += bytes;
@@ -25,7 +21,7 @@ impl Backlog {
 
     /// Whether a write is so much smaller than their average that holding it back would gain nothing. Each one that is
     /// let in lowers the average, so together they add only a little.
-    pub fn dwarfs(&self, bytes: u64) -> bool {
+    fn dwarfs(&self, bytes: u64) -> bool {
         bytes * self.writes * DWARFED_BY < self.bytes
     }
 
@@ -44,10 +40,10 @@ mod tests {
         while !backlog.turns_away(16 << 20, most_bytes) {
             backlog.add(16 << 20);
         }
-        let full_bytes = backlog.bytes();
+        let full_bytes = backlog.bytes;
         while !backlog.turns_away(8000, most_bytes) {
             backlog.add(8000);
         }
-        assert!((100 * 8000..full_bytes / 60).contains(&(backlog.bytes() - full_bytes)));
+        assert!((100 * 8000..full_bytes / 60).contains(&(backlog.bytes - full_bytes)));
     }
 }

@@ -7,24 +7,22 @@
 //! is stored as a put's would be. As with a delta, a tail is begun only on a blob that all members hold.
 //! `journal/edits.md` has the costs.
 
-use super::{
-    admission::{OVERHEAD_BYTES, Ready},
-    encoder::Encoder,
-};
+use super::{admission::Ready, encoder::Encoder};
 use crate::{
     cx::Cx,
     format4::dates::date_edit,
     memory::{Line, Memory, Need},
     recovery::ValueRepair,
     replicas::{Fate, receipts},
+    scheduler::{OVERHEAD_BYTES, Waiter},
     task::Served,
 };
 use futures_channel::oneshot::Sender;
 use oncekv_codec::{Digests, Encoded};
 use oncekv_replication::{EditCommand, Effect, Put, WriteCommand};
 use oncekv_types::{
-    Claim, ClusterTime, Condition, Error, Form, Item, Key, Misfit, Moment, Patch, RangeId, Term, Value, Version,
-    Versions, is_derived,
+    Claim, ClusterTime, Condition, Error, Form, Item, Key, Misfit, Patch, RangeId, Term, Value, Version, Versions,
+    is_derived,
 };
 use std::sync::Arc;
 
@@ -45,7 +43,7 @@ pub struct Asked {
     pub condition: Condition,
     pub idempotency_key: Option<String>,
     pub digest: Option<u64>,
-    pub since: Moment,
+    pub waiter: Waiter,
     pub expiry: Option<ClusterTime>,
     pub fate: Sender<Fate>,
 }
@@ -77,11 +75,11 @@ pub struct Plan {
 impl Plan {
     /// The write to propose, and who waits to hear of it.
     pub fn into_write(self, key: &Key, asked: Asked) -> (Ready, Sender<Fate>) {
-        let Asked { range, term, version, patch, condition, idempotency_key, digest, since, expiry, fate } = asked;
+        let Asked { range, term, version, patch, condition, idempotency_key, digest, waiter, expiry, fate } = asked;
         let edit = EditCommand { body: patch.edits.fingerprint(), from: self.from, effect: self.effect };
         let (put, blob) = self.folded.unzip();
         let command = WriteCommand { key: key.clone(), put, condition, idempotency_key, edit: Some(edit), digest };
-        (Ready { range, term, version, command, blob, since, expiry, guarded_at: None }, fate)
+        (Ready { range, term, version, command, blob, waiter, expiry, guarded_at: None }, fate)
     }
 }
 

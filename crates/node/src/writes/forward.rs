@@ -1,16 +1,16 @@
 //! The part of the node that a client gave the write to: it finds the leader, and tries until the outcome is settled.
 
 use super::{
-    admission::WAIT_AT_MOST,
-    flight::Flight,
     lead::{Attempt, Leader},
+    uplinks::Uplinks,
     verdicts,
 };
 use crate::{
     cx::Cx,
-    env::Taken,
+    env::{Env, Taken},
     replicas::Fate,
     routing::{Lead, Router, Who, response},
+    scheduler::{Caller, WAIT_AT_MOST, Waiter},
     shipping::Inbox,
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared},
 };
@@ -19,37 +19,30 @@ use futures_util::{
     future::{Either, select},
 };
 use oncekv_replication::Surroundings;
-use oncekv_types::{Change, Condition, Error, Key, Limit, Moment, NodeId, Outcome, Request, Response, Write};
+use oncekv_types::{Change, Condition, Error, Format, Key, Limit, Moment, NodeId, Outcome, Request, Response, Write};
 use oncekv_wire::{Op, Refusal, Sought};
-use std::{collections::BTreeMap, pin::pin, sync::Arc};
-
-/// How many messages' worth of puts may be on their way to one leader, however little it has answered. Behind a slow
-/// link they would take seconds, so there it is as few as one.
-const FORWARDED_MESSAGES: u64 = 6;
-/// But all nodes together get no more than this many. What waits here follows its range, and costs a busy leader nothing.
-const FORWARDED_BY_ALL: u64 = 32;
+use std::{pin::pin, sync::Arc};
 
 pub struct Forwarder {
     cx: Cx,
     router: Arc<Router>,
     leader: Arc<Leader>,
     inbox: Arc<Shared<Inbox>>,
-    /// Puts under way, by the leader that they went to.
-    flights: Shared<BTreeMap<NodeId, Flight>>,
+    uplinks: Uplinks,
 }
 
 impl Forwarder {
     pub fn new(cx: Cx, router: Arc<Router>, leader: Arc<Leader>, inbox: Arc<Shared<Inbox>>) -> Self {
-        Self { cx, router, leader, inbox, flights: Shared::default() }
+        Self { uplinks: Uplinks::new(cx.clone()), cx, router, leader, inbox }
     }
 
-    pub fn on_tick(&self, now: Moment) {
-        self.flights.with(|flights| flights.values_mut().for_each(|flight| flight.tick(now, ANSWER_WITHIN)));
+    pub fn on_tick(&self, env: &mut Env) {
+        self.uplinks.on_tick(env);
     }
 
     /// For a write of the node's own.
     pub async fn write(self: &Arc<Self>, write: Write) -> Served<Outcome> {
-        self.write_taken(write, self.cx.env(|env| env.clock.take(env.clock.back_at()))).await
+        self.write_taken(write, self.cx.env(|env| env.clock.take(env.clock.back_at())), Caller::default()).await
     }
 
     pub async fn flush(self: &Arc<Self>, key: Key) -> Served<Response> {
@@ -58,8 +51,9 @@ impl Forwarder {
         Ok(Response::Done)
     }
 
-    pub async fn write_taken(self: &Arc<Self>, write: Write, taken: Taken) -> Served<Outcome> {
-        let began = self.cx.now();
+    pub async fn write_taken(self: &Arc<Self>, write: Write, taken: Taken, caller: Caller) -> Served<Outcome> {
+        let (own_id, began) = self.cx.env(|env| (env.id, env.now.moment));
+        let waiter = Waiter { caller, tenant: write.permit.map(|permit| permit.record), since: began };
         let mut find_by = began + FIND_WITHIN;
         let mut refused_by = None;
         loop {
@@ -72,21 +66,25 @@ impl Forwarder {
                 self.router.await_other_route(&write.key, lead, find_by).await?;
                 continue;
             }
-            let expiry = self.cx.env(|env| env.clock.expiry_of(taken)).ok_or(Error::Unavailable)?;
-            if write.change.body().is_some_and(|body| self.must_wait(leader, body.size_bytes())) {
-                if self.cx.now() >= began + WAIT_AT_MOST {
-                    return Err(Error::Overloaded(Limit::Leader).into());
-                }
-                let waiting_since = self.cx.now();
-                self.cx.news().await;
-                self.cx.env(|env| env.waits.add(Limit::Leader, env.now.moment - waiting_since));
-                continue;
-            }
             let version = self.cx.env(|env| env.unique());
-            let waited = self.cx.now() - began;
+            // It is kept until the leader has answered.
+            let turn = match write.change.body().filter(|_| leader != own_id) {
+                Some(body) => match self.uplinks.await_turn(lead, &write.key, version, body, &waiter).await? {
+                    Some(turn) => Some(turn),
+                    None => continue,
+                },
+                None => None,
+            };
+            let expiry = self.cx.env(|env| env.clock.expiry_of(taken)).ok_or(Error::Unavailable)?;
+            if waiter.caller.is_gone(self.cx.now()) {
+                return Err(Error::Overloaded(refused_by.map_or(Limit::Leader, |_| Limit::RangeChange)).into());
+            }
+            let (waited, caller) = (self.cx.now() - began, waiter.caller.clone());
             let waited_ms = waited.as_millis() as u32;
-            let attempt = Attempt { range, term, version, write: write.clone(), waited_ms, expiry: Some(expiry) };
+            let attempt =
+                Attempt { range, term, version, write: write.clone(), waited_ms, expiry: Some(expiry), caller };
             let result = self.settle(lead, attempt, began + ANSWER_WITHIN).await;
+            drop(turn);
             match result {
                 Err(Fail::Refused(Refusal::Elsewhere(_))) => {
                     refused_by = Some(lead);
@@ -114,20 +112,6 @@ impl Forwarder {
             Response::Receipt(first) => Ok(first.answer_to(&change)),
             _ => Err(Error::NoSpace.into()),
         }
-    }
-
-    fn must_wait(&self, leader: NodeId, bytes: u64) -> bool {
-        self.is_jammed(leader) && !self.flights.with(|flights| flights[&leader].dwarfs(bytes))
-    }
-
-    fn is_jammed(&self, leader: NodeId) -> bool {
-        let (message_bytes, peers) =
-            self.cx.env(|env| (env.settings.message_bytes, env.peers.iter().size_hint().0 as u64));
-        let least_bytes = (FORWARDED_MESSAGES * message_bytes).min(FORWARDED_BY_ALL * message_bytes / peers.max(1));
-        let is_full = |flight: &Flight| {
-            flight.is_full(flight.prompt_bytes().map_or(least_bytes, |bytes| bytes.max(message_bytes).min(least_bytes)))
-        };
-        self.flights.with(|flights| flights.get(&leader).is_some_and(is_full))
     }
 
     /// Takes the leader's word on the attempt, or else another member's. It fails with `Elsewhere` only if the attempt
@@ -162,7 +146,7 @@ impl Forwarder {
 
     /// It fails with `Elsewhere` only if the attempt will never apply.
     async fn forward(&self, leader: NodeId, attempt: Attempt, deadline: Moment) -> Served<Outcome> {
-        let Attempt { range, term, version, write, waited_ms, expiry } = attempt;
+        let Attempt { range, term, version, write, waited_ms, expiry, caller } = attempt;
         let (callee, seen_here, kept) = self.cx.with(|replicas, env| {
             // If the leader's answer is lost, a replica here still sees what became of the write.
             let (seen_here, now) = (replicas.watch(range, version, term, deadline), env.now.moment);
@@ -172,18 +156,17 @@ impl Forwarder {
                 let stays_plain = !env.settings.compression.suits(&write.key, value);
                 kept = seen_here.is_some() && stays_plain && self.inbox.with(|inbox| inbox.keep(version, value, now));
             }
-            if let Some(body) = write.change.body() {
-                self.flights.with(|flights| flights.entry(leader).or_default().begin(version, body.size_bytes(), now));
-            }
             (env.peers.vitals(leader).expect("it was just found up").boot, seen_here, kept)
         });
-        let op = Op::Write { callee, range, term, version, write, kept, waited_ms, expiry };
-        let result = self.cx.call(leader, op, deadline).await;
-        if self.is_jammed(leader) {
-            self.cx.env(|env| env.waiters.on_news());
+        let (mut patience_ms, mut is_bulk) = (None, None);
+        if self.cx.env(|env| env.formats.active() >= Format::FIFTH) {
+            patience_ms =
+                caller.deadline.map(|deadline| (deadline - self.cx.now()).min(ANSWER_WITHIN).as_millis() as u32);
+            is_bulk = caller.is_bulk.then_some(true);
+            caller.note_forwarded(leader, version);
         }
-        let now = self.cx.now();
-        self.flights.with(|flights| flights.get_mut(&leader).map(|flight| flight.end_timed(version, now)));
+        let op = Op::Write { callee, range, term, version, write, kept, waited_ms, expiry, patience_ms, is_bulk };
+        let result = self.cx.call(leader, op, deadline).await;
         let fate = match (result.and_then(response), seen_here) {
             (Err(Fail::Lost | Fail::Refused(Refusal::Failed(Error::OutcomeUnknown))), Some(fate)) => fate.await.ok(),
             (result, _) => {

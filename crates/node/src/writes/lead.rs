@@ -1,7 +1,7 @@
 //! The leader's part in a write.
 
 use super::{
-    admission::{Admission, Ready, WAIT_AT_MOST},
+    admission::{Admission, Ready},
     editor::{Asked, Editor},
     encoder::Encoder,
     permits::Permits,
@@ -17,6 +17,7 @@ use crate::{
     recovery::ValueRepair,
     replicas::{Fate, Replicas},
     routing::Router,
+    scheduler::{Caller, WAIT_AT_MOST, Waiter},
     task::{Fail, Served, Shared},
 };
 use futures_channel::oneshot;
@@ -41,6 +42,7 @@ pub struct Attempt {
     /// How long earlier tries took, which a split or a hand-over made void.
     pub waited_ms: u32,
     pub expiry: Option<ClusterTime>,
+    pub caller: Caller,
 }
 
 pub struct Leader {
@@ -82,15 +84,16 @@ impl Leader {
     }
 
     async fn propose(self: &Arc<Self>, attempt: Attempt) -> Served<Outcome> {
-        let Attempt { range, term, version, write, waited_ms, expiry } = attempt;
-        let Write { key, change, condition, idempotency_key, .. } = write;
-        // A write keeps its place in line from one try to the next, but still gets some time here.
+        let Attempt { range, term, version, write, waited_ms, expiry, caller } = attempt;
+        let Write { key, change, condition, idempotency_key, permit } = write;
+        // Earlier tries count towards a write's wait, but it still gets some time here.
         let waited = Duration::from_millis(waited_ms.into()).min(WAIT_AT_MOST / 2);
         let since = Moment(self.cx.now().0.saturating_sub(waited));
+        let waiter = Waiter { caller, tenant: permit.map(|permit| permit.record), since };
         let digest = idempotency_key.as_ref().and_then(|_| change.digest());
         if let Change::Patch(patch) = change {
             let (fate, told) = oneshot::channel();
-            let edit = Asked { range, term, version, patch, condition, idempotency_key, digest, since, expiry, fate };
+            let edit = Asked { range, term, version, patch, condition, idempotency_key, digest, waiter, expiry, fate };
             if self.turns.turns_away(&edit, self.cx.env(|env| env.settings.waiting_bytes) / 2) {
                 return Err(Error::Overloaded(Limit::Contention).into());
             }
@@ -111,7 +114,7 @@ impl Leader {
                 let fingerprint = value.fingerprint();
                 let Encoded { blob, form } = self.encoder.encode_if_suited(range, &key, version, value).await?;
                 if modified_unix_ms.is_none() {
-                    dated = date_put(&self.cx, &self.dates, &key, since).await?;
+                    dated = date_put(&self.cx, &self.dates, &key).await?;
                 }
                 let unix_ms = modified_unix_ms.or(dated.as_ref().map(|dated| dated.unix_ms));
                 (Some(Put { fingerprint, unix_ms, attributes, form }), Some(blob))
@@ -119,8 +122,7 @@ impl Leader {
             Change::Delete | Change::Patch(_) => (None, None),
         };
         let command = WriteCommand { key, put, condition, idempotency_key, edit: None, digest };
-        let since = dated.as_ref().map_or(since, |dated| dated.since);
-        let outcome = self.submit(Ready { range, term, version, command, blob, since, expiry, guarded_at }).await;
+        let outcome = self.submit(Ready { range, term, version, command, blob, waiter, expiry, guarded_at }).await;
         if let Some(dated) = dated {
             self.dates.with(|dates| dates.end(dated, version, &outcome));
         }
@@ -144,7 +146,7 @@ impl Leader {
             && writes.len() < ROUND_EDITS
             && let Some((asked, has_more)) = self.turns.next(key)
         {
-            let fate = match self.cx.now() - asked.since > WAIT_AT_MOST {
+            let fate = match self.cx.now() - asked.waiter.since > WAIT_AT_MOST {
                 true => Fate::Refused(Error::Overloaded(Limit::Contention)),
                 false => match self.editor.plan(&mut draft, &asked, has_more).await {
                     Ok(plan) => {
@@ -158,14 +160,12 @@ impl Leader {
             };
             asked.fate.send(fate).ok();
         }
-        // With one place in line, they keep their order.
-        let since = writes.iter().map(|(write, _)| write.since).max().unwrap_or_default();
-        let queue = |(write, tell): (Ready, _)| (write.version, self.queue(Ready { since, ..write }), tell);
+        let queue = |(write, tell): (Ready, _)| (write.version, self.queue(write), tell);
         for (version, fate, tell) in Vec::from_iter(writes.into_iter().map(queue)) {
             if let Ok(fate) = fate.await {
                 oneshot::Sender::send(tell, fate).ok();
             }
-            self.admission.with(|admission| admission.on_answered(version));
+            self.on_answered(version);
         }
         Ok(self.turns.end_round(key))
     }
@@ -192,9 +192,9 @@ impl Leader {
             edit: None,
             digest: None,
         };
-        let since = self.cx.now();
+        let waiter = Waiter { caller: Caller::default().with_terms(None, true), tenant: None, since: self.cx.now() };
         let expiry = Some(self.cx.env(|env| env.clock.expiry()));
-        self.submit(Ready { range, term, version, command, blob: Some(blob), since, expiry, guarded_at: None }).await
+        self.submit(Ready { range, term, version, command, blob: Some(blob), waiter, expiry, guarded_at: None }).await
     }
 
     async fn submit(&self, write: Ready) -> Served<Outcome> {
@@ -204,7 +204,7 @@ impl Leader {
             self.encoder.begin_replacing(&key);
         }
         let fate = self.queue(write).await;
-        self.admission.with(|admission| admission.on_answered(version));
+        self.on_answered(version);
         if !is_delta {
             self.encoder.end_replacing(&key);
         }
@@ -213,6 +213,10 @@ impl Leader {
 
     fn queue(&self, write: Ready) -> oneshot::Receiver<Fate> {
         self.cx.env(|env| self.admission.with(|admission| admission.queue(env, write)))
+    }
+
+    fn on_answered(&self, version: Version) {
+        self.admission.with(|admission| admission.on_answered(version, self.cx.now()));
     }
 
     async fn outcome(&self, key: &Key, version: Version, fate: Option<Fate>) -> Served<Outcome> {
@@ -263,7 +267,7 @@ impl Leader {
         self.permits.with(|permits| self.admission.with(|admission| admission.admit(replicas, env, permits)));
     }
 
-    pub fn on_tick(&self, now: Moment) {
-        self.admission.with(|admission| admission.on_tick(now));
+    pub fn on_tick(&self, replicas: &Replicas, env: &mut Env) {
+        self.admission.with(|admission| admission.on_tick(replicas, env));
     }
 }

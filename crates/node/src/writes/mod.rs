@@ -8,14 +8,15 @@ mod backlog;
 mod bases;
 mod editor;
 mod encoder;
-mod flight;
 mod forward;
 mod lead;
+mod pace;
 mod permits;
 mod preconditions;
 mod repeats;
 pub mod spans;
 mod turns;
+mod uplinks;
 mod verdicts;
 
 pub use forward::Forwarder;

@@ -65,17 +65,22 @@ struct Door {
 
 impl Service for Door {
     fn call(&self, request: Request) -> Pin<Box<dyn Future<Output = types::Answer> + Send>> {
-        let back_at = *self.back_at.borrow();
-        self.call_sent_after(back_at, request)
+        let sent_after = *self.back_at.borrow();
+        self.call_for(types::Arrival { sent_after, ..Default::default() }, None, request)
     }
 
     fn now(&self) -> Moment {
         Moment(self.zero.elapsed())
     }
 
-    fn call_sent_after(&self, after: Moment, request: Request) -> Pin<Box<dyn Future<Output = types::Answer> + Send>> {
+    fn call_for(
+        &self,
+        arrival: types::Arrival,
+        _: Option<types::Departure>,
+        request: Request,
+    ) -> Pin<Box<dyn Future<Output = types::Answer> + Send>> {
         let (caller, answer) = oneshot::channel();
-        self.calls.lock().expect("one thread has it").push((after, request, caller));
+        self.calls.lock().expect("one thread has it").push((arrival.sent_after, request, caller));
         Box::pin(answer.map(|answer| answer.expect("every call is answered")))
     }
 }

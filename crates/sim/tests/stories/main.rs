@@ -21,6 +21,7 @@ mod index_loss;
 mod later_formats;
 mod long_absences;
 mod lost_disks;
+mod overload;
 mod placement;
 mod purge;
 mod reboots;

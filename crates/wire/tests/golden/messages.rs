@@ -84,6 +84,8 @@ fn calls() {
             kept: true,
             waited_ms: 5,
             expiry: None,
+            patience_ms: None,
+            is_bulk: None,
         },
         Op::Locate(key()),
         Op::ReadState(range),
@@ -112,6 +114,7 @@ fn calls() {
         Op::ListRemains(span()),
         Op::ListRemainingRows { span: span(), from: "from".into(), kind: None },
         Op::Fate(Sought { range, term: Term(4), version: id, after: Some(LogIndex(5)) }),
+        Op::Withdraw(id),
     ]);
     insta::assert_snapshot!(golden);
 }
@@ -207,6 +210,8 @@ fn expiries_and_guards() {
         kept: true,
         waited_ms: 5,
         expiry: time,
+        patience_ms: None,
+        is_bulk: None,
     });
     insta::assert_snapshot!(golden);
 }
@@ -309,4 +314,23 @@ fn digests_and_the_time_of_day() {
 fn verdicts() {
     let verdicts = [Verdict::Written(Outcome::Deleted), Verdict::Void, Verdict::Open, Verdict::Unknown];
     insta::assert_snapshot!(Golden::default().variants(verdicts).to_string());
+}
+
+#[test]
+fn a_write_with_its_caller_s_terms() {
+    let (callee, range, term, version) = (BootId(3), RangeId(2), Term(4), UNIQUE);
+    let (write, patience_ms, is_bulk) = (write(), Some(1500), Some(true));
+    let op = Op::Write {
+        callee,
+        range,
+        term,
+        version,
+        write,
+        kept: false,
+        waited_ms: 5,
+        expiry: None,
+        patience_ms,
+        is_bulk,
+    };
+    insta::assert_snapshot!(Golden::default().record(op).to_string());
 }

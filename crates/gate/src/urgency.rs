@@ -1,0 +1,43 @@
+//! How long a request's caller will wait, and whether it still does. The node is told with each call.
+
+use oncekv_types::Departure;
+use std::time::Duration;
+use tokio::time::{Instant, sleep_until};
+use tokio_util::sync::CancellationToken;
+
+/// A client that closes its half of the connection after the request looks like one that has left. It is still served
+/// if its write need not wait.
+const GRACE: Duration = Duration::from_millis(100);
+
+tokio::task_local! {
+    static URGENCY: Urgency;
+}
+
+#[derive(Clone, Default)]
+pub struct Urgency {
+    pub deadline: Option<Instant>,
+    pub is_bulk: bool,
+    /// Cancelled once the caller's connection has ended.
+    pub left: CancellationToken,
+}
+
+impl Urgency {
+    /// That of the request which this task serves.
+    pub fn current() -> Option<Self> {
+        URGENCY.try_get().ok()
+    }
+
+    /// For a call that is made now.
+    pub(crate) fn departure(self) -> Departure {
+        let graced_until = Instant::now() + GRACE;
+        Box::pin(async move {
+            self.left.cancelled().await;
+            sleep_until(graced_until).await;
+        })
+    }
+}
+
+/// Each call to the store that `serve` makes has this urgency.
+pub fn with_urgency<F: Future>(urgency: Urgency, serve: F) -> impl Future<Output = F::Output> {
+    URGENCY.scope(urgency, serve)
+}

@@ -1,0 +1,50 @@
+//! Who waits for a write.
+
+use oncekv_types::{Moment, NodeId, Version};
+use std::sync::{
+    Arc, Mutex, MutexGuard,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+/// Its clones share what becomes of the caller. The default is the node itself, which never leaves.
+#[derive(Clone, Default)]
+pub struct Caller {
+    pub deadline: Option<Moment>,
+    pub is_bulk: bool,
+    presence: Arc<Presence>,
+}
+
+#[derive(Default)]
+struct Presence {
+    has_left: AtomicBool,
+    forwarded: Mutex<Option<(NodeId, Version)>>,
+}
+
+impl Caller {
+    pub fn with_terms(self, deadline: Option<Moment>, is_bulk: bool) -> Self {
+        Self { deadline, is_bulk, ..self }
+    }
+
+    /// Returns the attempt that another node has to be told of.
+    pub fn leave(&self) -> Option<(NodeId, Version)> {
+        self.presence.has_left.store(true, Relaxed);
+        self.forwarded().take()
+    }
+
+    pub fn note_forwarded(&self, leader: NodeId, attempt: Version) {
+        *self.forwarded() = Some((leader, attempt));
+    }
+
+    pub fn has_left(&self) -> bool {
+        self.presence.has_left.load(Relaxed)
+    }
+
+    /// Whether it has left, or has said that it would by now.
+    pub fn is_gone(&self, now: Moment) -> bool {
+        self.has_left() || self.deadline.is_some_and(|deadline| now >= deadline)
+    }
+
+    fn forwarded(&self) -> MutexGuard<'_, Option<(NodeId, Version)>> {
+        self.presence.forwarded.try_lock().expect("a node runs one thing at a time")
+    }
+}

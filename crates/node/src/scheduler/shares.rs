@@ -1,0 +1,132 @@
+//! Shares a line among tenants, and each tenant's part among its flows, by start-time fair queueing.
+//!
+//! A write starts, in a virtual time that counts bytes, where its flow's last one finished. So a flow that has sent
+//! little lately goes first, and a large write is paid for by those that follow it in its flow.
+
+use oncekv_types::{NameHash, RangeId};
+use rustc_hash::FxHashMap;
+
+/// A flow with nothing open is forgotten after this many ticks.
+const REMEMBERED_TICKS: u8 = 20;
+/// A flow or a tenant is greedy if it has this many writes open, and this many times as many as the median.
+const GREEDY_FROM: u64 = 8;
+
+/// An access key. `None` if none is asked for, and for the cluster's own writes.
+pub type Tenant = Option<NameHash>;
+
+/// One tenant's writes to one range, of about one size.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Flow {
+    tenant: Tenant,
+    range: RangeId,
+    size_class: u32,
+}
+
+impl Flow {
+    pub fn new(tenant: Tenant, range: RangeId, bytes: u64) -> Self {
+        // The classes end at 16 KiB, 256 KiB and 4 MiB.
+        Self { tenant, range, size_class: (bytes >> 10).max(1).ilog(16) }
+    }
+}
+
+/// What waits or is under way.
+#[derive(Clone, Copy, Default)]
+struct Open {
+    writes: u64,
+    bytes: u64,
+}
+
+#[derive(Default)]
+struct FlowState {
+    open: Open,
+    finish: u64,
+    idle_ticks: u8,
+}
+
+#[derive(Default)]
+struct TenantState {
+    open: Open,
+    flows: u64,
+}
+
+#[derive(Default)]
+pub struct Shares {
+    flows: FxHashMap<Flow, FlowState>,
+    tenants: FxHashMap<Tenant, TenantState>,
+    time: u64,
+    last_finish: u64,
+    /// How many open writes make a flow greedy, and a tenant. `None` while there is no other to make way for.
+    greedy_from: [Option<u64>; 2],
+}
+
+impl Shares {
+    /// Returns the write's start.
+    pub fn open(&mut self, flow: Flow, bytes: u64) -> u64 {
+        let tenant = self.tenants.entry(flow.tenant).or_default();
+        let state = self.flows.entry(flow).or_insert_with(|| {
+            tenant.flows += 1;
+            FlowState::default()
+        });
+        let start = state.finish.max(self.time);
+        (state.finish, state.idle_ticks) = (start + bytes * tenant.flows, 0);
+        self.last_finish = self.last_finish.max(state.finish);
+        for open in [&mut state.open, &mut tenant.open] {
+            *open = Open { writes: open.writes + 1, bytes: open.bytes + bytes };
+        }
+        start
+    }
+
+    pub fn close(&mut self, flow: Flow, bytes: u64) {
+        let state = self.flows.get_mut(&flow).expect("a flow with an open write is remembered");
+        let tenant = self.tenants.get_mut(&flow.tenant).expect("a tenant with a flow is remembered");
+        for open in [&mut state.open, &mut tenant.open] {
+            *open = Open { writes: open.writes - 1, bytes: open.bytes - bytes };
+        }
+    }
+
+    pub fn on_begun(&mut self, start: u64) {
+        self.time = self.time.max(start);
+    }
+
+    /// Every write that could begin has, so no flow owes anything.
+    pub fn on_idle(&mut self) {
+        self.time = self.last_finish;
+    }
+
+    /// Whether the tenant, or else the flow, would stay within its part of `all_bytes`.
+    pub fn is_within_share(&self, flow: Flow, bytes: u64, all_bytes: u64) -> bool {
+        let (tenant, state) = (self.tenants.get(&flow.tenant), self.flows.get(&flow));
+        let tenants_bytes = all_bytes / (self.tenants.len() as u64 + u64::from(tenant.is_none()));
+        let flows = tenant.map_or(0, |tenant| tenant.flows) + u64::from(state.is_none());
+        tenant.map_or(0, |tenant| tenant.open.bytes) + bytes <= tenants_bytes
+            || state.map_or(0, |state| state.open.bytes) + bytes <= tenants_bytes / flows
+    }
+
+    /// Whether it has far more writes open than most flows have, or its tenant than most tenants.
+    pub fn is_greedy(&self, flow: Flow) -> bool {
+        let [by_flow, by_tenant] = self.greedy_from;
+        by_flow.is_some_and(|writes| self.flows[&flow].open.writes >= writes)
+            || by_tenant.is_some_and(|writes| self.tenants[&flow.tenant].open.writes >= writes)
+    }
+
+    pub fn on_tick(&mut self) {
+        let is_over = |_: &Flow, state: &mut FlowState| {
+            state.idle_ticks += u8::from(state.open.writes == 0);
+            state.idle_ticks > REMEMBERED_TICKS
+        };
+        for (flow, _) in self.flows.extract_if(is_over) {
+            self.tenants.get_mut(&flow.tenant).expect("a tenant with a flow is remembered").flows -= 1;
+        }
+        self.tenants.retain(|_, tenant| tenant.flows > 0);
+        // The cluster's own records are few, and nobody is held back for their sake.
+        let flows = self.flows.iter().filter(|(flow, _)| flow.range != RangeId::SYSTEM).map(|(_, it)| it.open);
+        let tenants = self.tenants.iter().filter(|(tenant, _)| tenant.is_some()).map(|(_, it)| it.open);
+        self.greedy_from = [greedy_from(flows), greedy_from(tenants)];
+    }
+}
+
+fn greedy_from(all: impl Iterator<Item = Open>) -> Option<u64> {
+    let mut writes = Vec::from_iter(all.map(|open| open.writes));
+    let middle = writes.len().checked_sub(2)?.div_ceil(2);
+    Some(GREEDY_FROM * (*writes.select_nth_unstable(middle).1).max(1))
+}

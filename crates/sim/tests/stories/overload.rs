@@ -1,0 +1,207 @@
+//! More writes than the disks take, callers that give up, and neighbours that want it all.
+
+use crate::{members, tell, version};
+use oncekv_node::RequestId;
+use oncekv_sim::{Cluster, Cut, Load, Shape, Urgency, ms, secs};
+use oncekv_types::{Answer, Error, Request, Response};
+use std::time::Duration;
+
+const VALUE_BYTES: usize = 40_000;
+/// Puts a second. Each takes ten blocks, and a little for its batch's header.
+const CAPACITY: u32 = 100;
+const DISK_BYTES_PER_S: u64 = CAPACITY as u64 * 41_500;
+
+/// Callers that send puts through all nodes at a steady rate, whatever the answers.
+#[derive(Default)]
+struct Crowd {
+    prefix: &'static str,
+    rate: u32,
+    urgency: Urgency,
+    /// How often a caller tries again after a refusal or after leaving.
+    retries: u32,
+    due: Duration,
+    sent: usize,
+    open: Vec<(RequestId, Duration, u32)>,
+    ended: Vec<Attempt>,
+}
+
+struct Attempt {
+    sent: Duration,
+    took: Duration,
+    answer: Answer,
+    had_left: bool,
+}
+
+impl Attempt {
+    fn succeeded(&self) -> bool {
+        self.answer.is_ok() && !self.had_left
+    }
+}
+
+impl Crowd {
+    fn send(&mut self, cluster: &mut Cluster, retries: u32) {
+        self.sent += 1;
+        let write = cluster.write(&format!("{}{}", self.prefix, Load::key(self.sent % 500)), Some(VALUE_BYTES));
+        let id = cluster.submit_with(self.sent % cluster.machines.len(), Request::Write(write), self.urgency);
+        self.open.push((id, cluster.now, retries));
+    }
+
+    fn step(&mut self, cluster: &mut Cluster) {
+        self.due = self.due.max(cluster.now - ms(2));
+        while self.rate > 0 && self.due <= cluster.now {
+            self.due += secs(1) / self.rate;
+            self.send(cluster, self.retries);
+        }
+        for (id, sent, retries) in Vec::from_iter(self.open.extract_if(.., |it| cluster.answer(it.0).is_some())) {
+            let (answer, took) = (cluster.wait(id), cluster.now - sent);
+            let patience = self.urgency.leaves_after.or(self.urgency.timeout);
+            let attempt = Attempt { sent, took, answer, had_left: patience.is_some_and(|time| took > time) };
+            if !attempt.succeeded() && retries > 0 {
+                self.send(cluster, retries - 1);
+            }
+            self.ended.push(attempt);
+        }
+    }
+
+    fn sent_since(&self, start: Duration) -> impl Iterator<Item = &Attempt> {
+        self.ended.iter().filter(move |attempt| attempt.sent >= start)
+    }
+
+    /// A second, of those that have ended since `start`.
+    fn successes(&self, cluster: &Cluster, start: Duration) -> f64 {
+        let successes = self.ended.iter().filter(|it| it.succeeded() && it.sent + it.took >= start);
+        successes.count() as f64 / (cluster.now - start).as_secs_f64()
+    }
+
+    #[track_caller]
+    fn assert_served_since(&self, start: Duration, within: Duration) {
+        assert!(self.sent_since(start).count() > 0 && self.open.len() < 10, "{} still wait", self.open.len());
+        for Attempt { sent, took, answer, .. } in self.sent_since(start) {
+            assert!(answer.is_ok() && *took < within, "a put of {sent:?} got {answer:?} after {took:?}");
+        }
+    }
+}
+
+fn run(cluster: &mut Cluster, time: Duration, crowds: &mut [&mut Crowd]) {
+    let end = cluster.now + time;
+    while cluster.now < end {
+        crowds.iter_mut().for_each(|crowd| crowd.step(cluster));
+        cluster.sleep(ms(1));
+    }
+}
+
+/// The disks are capped while it is told.
+fn tell_on_slow_disks(story: impl Fn(&mut Cluster)) {
+    let mut shape = Shape::default();
+    shape.settings.storage.capacity_bytes = 2 << 30;
+    tell(shape, |cluster| {
+        cluster.machines.iter_mut().for_each(|machine| machine.cap_disk(Some(DISK_BYTES_PER_S)));
+        story(cluster);
+        cluster.machines.iter_mut().for_each(|machine| machine.cap_disk(None));
+    });
+}
+
+fn surge(times: u32, urgency: Urgency, retries: u32) {
+    tell_on_slow_disks(|cluster| {
+        let crowd = &mut Crowd { rate: times * CAPACITY, urgency, retries, ..Crowd::default() };
+        run(cluster, secs(5), &mut [crowd]);
+        let settled = cluster.now;
+        run(cluster, secs(5), &mut [crowd]);
+        let successes = crowd.successes(cluster, settled);
+        assert!(successes >= 0.9 * f64::from(CAPACITY), "{successes} puts a second succeeded");
+        let failed = Vec::from_iter(crowd.sent_since(settled).filter(|it| !it.succeeded()));
+        let is_prompt = |it: &&&Attempt| matches!(it.answer, Err(Error::Overloaded(_))) && it.took < ms(100);
+        let prompt = failed.iter().filter(is_prompt).count();
+        // After a hand-over, the new leader takes half a second to see that it is overloaded.
+        assert!(prompt * 100 >= failed.len() * 95, "only {prompt} of {} failures were prompt refusals", failed.len());
+
+        crowd.rate = CAPACITY * 6 / 10;
+        run(cluster, secs(5), &mut [crowd]);
+        let recovered = cluster.now;
+        run(cluster, secs(2), &mut [crowd]);
+        crowd.assert_served_since(recovered, ms(200));
+    });
+}
+
+#[test]
+fn in_a_surge_the_disks_stay_busy_and_the_rest_is_refused_at_once() {
+    [2, 5].into_iter().for_each(|times| surge(times, Urgency::default(), 0));
+}
+
+#[test]
+fn a_surge_ends_though_callers_give_up_without_warning_and_try_again() {
+    for patience in [secs(2), ms(800)] {
+        surge(2, Urgency { leaves_after: Some(patience), ..Urgency::default() }, 2);
+    }
+}
+
+#[test]
+fn in_a_surge_callers_that_name_a_short_timeout_are_served_within_it() {
+    surge(5, Urgency { timeout: Some(ms(500)), ..Urgency::default() }, 0);
+}
+
+#[test]
+fn the_backlog_of_a_cut_is_soon_gone() {
+    tell_on_slow_disks(|cluster| {
+        let urgency = Urgency { leaves_after: Some(secs(2)), ..Urgency::default() };
+        let crowd = &mut Crowd { rate: CAPACITY * 6 / 10, urgency, retries: 2, ..Crowd::default() };
+        cluster.nodes().for_each(|node| cluster.isolate(node, Cut::Hold));
+        run(cluster, secs(4), &mut [crowd]);
+        cluster.heal_network();
+        run(cluster, secs(5), &mut [crowd]);
+        let recovered = cluster.now;
+        run(cluster, secs(2), &mut [crowd]);
+        crowd.assert_served_since(recovered, ms(200));
+    });
+}
+
+#[test]
+fn a_stall_of_a_second_is_no_overload_and_has_no_put_refused() {
+    tell_on_slow_disks(|cluster| {
+        let (crowd, began) = (&mut Crowd { rate: CAPACITY * 6 / 10, ..Crowd::default() }, cluster.now);
+        run(cluster, secs(1), &mut [crowd]);
+        cluster.machines.iter_mut().for_each(|machine| machine.stalled_until = cluster.now + ms(1200));
+        run(cluster, secs(6), &mut [crowd]);
+        crowd.assert_served_since(began, secs(2));
+    });
+}
+
+#[test]
+fn no_write_is_begun_for_a_caller_that_has_left_or_whose_timeout_has_passed() {
+    let leaves = Urgency { leaves_after: Some(ms(300)), ..Urgency::default() };
+    for urgency in [leaves, Urgency { timeout: Some(ms(300)), ..Urgency::default() }] {
+        tell(Shape::default(), |cluster| {
+            let nodes @ [leader, ..] = members(cluster, "k");
+            cluster.machines.iter_mut().for_each(|machine| machine.stalled_until = cluster.now + secs(1));
+            let ahead = Request::Write(cluster.write("ahead", Some(2_000_000)));
+            let ahead = cluster.submit(leader, ahead);
+            cluster.sleep(ms(10));
+            let abandoned = nodes.map(|node| {
+                let write = cluster.write("k", Some(VALUE_BYTES));
+                cluster.submit_with(node, Request::Write(write), urgency)
+            });
+            cluster.sleep(ms(500));
+            for id in abandoned {
+                assert!(matches!(cluster.answer(id), Some(Err(Error::Overloaded(_)))), "{:?}", cluster.answer(id));
+            }
+            version(cluster.wait(ahead));
+            assert_eq!(cluster.get(leader, "k"), Ok(Response::Absent));
+        });
+    }
+}
+
+#[test]
+fn bulk_work_gets_what_others_leave_and_does_not_slow_them() {
+    tell_on_slow_disks(|cluster| {
+        let urgency = Urgency { is_bulk: true, ..Urgency::default() };
+        let import = &mut Crowd { prefix: "import/", rate: 3 * CAPACITY, urgency, ..Crowd::default() };
+        let others = &mut Crowd { rate: CAPACITY / 2, ..Crowd::default() };
+        let began = cluster.now;
+        run(cluster, secs(10), &mut [import, others]);
+        let imported = import.successes(cluster, began);
+        others.assert_served_since(began, ms(200));
+        let slow = others.ended.iter().filter(|it| it.took >= ms(100)).count();
+        assert!(slow * 100 <= others.ended.len(), "{slow} of the others' puts took over 100 ms");
+        assert!(imported >= 0.8 * f64::from(CAPACITY / 2), "the import got {imported} puts a second");
+    });
+}
