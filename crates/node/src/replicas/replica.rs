@@ -279,9 +279,11 @@ impl Replica {
         self.stuck_for(now) > PATIENCE
     }
 
-    /// Whether it leads, and knows every member but the learners to hold the entry of this applied write.
+    /// Whether it leads, and knows every member to hold the entry of this applied write. Learners and suspended members
+    /// don't count: they will copy each value along with its base.
     pub fn has_spread(&self, version: Version) -> bool {
-        let members = self.range().members.iter().filter(|member| !matches!(member.role, Role::Learner { .. }));
+        let members =
+            self.range().members.iter().filter(|member| !matches!(member.role, Role::Learner { .. } | Role::Suspended));
         let applied = self.group.applied().index;
         let held = members.map(|member| self.group.matched(member.node)).fold(applied, LogIndex::min);
         self.group.is_leader() && self.recent.excludes(version, held, applied)

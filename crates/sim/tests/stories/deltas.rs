@@ -75,6 +75,24 @@ fn edits_of_a_photo_are_deltas_even_under_a_leader_that_has_just_started() {
 }
 
 #[test]
+fn deltas_go_on_once_a_dead_member_has_lost_its_vote_and_it_gets_their_bases_when_it_returns() {
+    tell(uncached(), |cluster| {
+        let [leader, _, dead] = members(cluster, "k");
+        cluster.kill(dead);
+        cluster.sleep(secs(60));
+        save(cluster, leader, "k", Some(100_000));
+        cluster.sleep(secs(1));
+        let text = save(cluster, leader, "k", None);
+        assert_eq!(read(cluster, leader, "k").0.blobs().count(), 2, "it is no delta");
+        cluster.start(dead);
+        cluster.wait_until_healthy();
+        cluster.kill(leader);
+        time_to_write(cluster, dead, "other");
+        assert_eq!(read(cluster, dead, "k").1, text);
+    });
+}
+
+#[test]
 fn a_new_photo_does_not_read_the_one_that_it_replaces() {
     tell(uncached(), |cluster| {
         let leader = members(cluster, PHOTO)[0];
