@@ -65,6 +65,10 @@ impl Site {
                 RealDisk::salvage(&self.folder.path, || self.folder.is_within_reach())
             }
             Some(DiskError::Full) => Err(DiskError::Full),
+            Some(DiskError::WentBack) => {
+                tracing::error!(%error, "starting afresh, as on an old disk");
+                Ok(())
+            }
             _ => return Err(error),
         };
         if salvaged == Err(DiskError::Full) {

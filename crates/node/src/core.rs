@@ -126,23 +126,25 @@ impl Core {
             Message::Ping { id, time, missed, is_empty, progress } => self.cx.env(|env| {
                 env.peers.set_empty(from, is_empty == Some(true));
                 if env.hear_ping_time(from, time) {
-                    let is_old = progress.and_then(|progress| env.heard_progress.on_ping(from, progress));
-                    env.peers.on_ping(from, id, env.clock.leapt_to(), missed.unwrap_or_default(), is_old);
+                    let judgement = progress.and_then(|progress| env.heard_progress.on_ping(from, progress));
+                    env.peers.on_ping(from, id, env.clock.leapt_to(), missed.unwrap_or_default(), judgement);
                 }
             }),
-            Message::Pong { id, vitals, time, leapt_to, reached, absences, is_old } => self.cx.with(|replicas, env| {
-                if let Some(is_old) = is_old {
-                    replicas.on_judgement(env, from, id, is_old);
-                }
-                if !env.hear_pong_time(from, id, time, leapt_to) {
-                    return;
-                }
-                env.peers.on_pong(from, id, vitals);
-                env.peers.on_reached_by_peer(reached.unwrap_or_default());
-                env.peers.hear_absences(&absences.unwrap_or_default());
-                self.services.metrics.time(|watch| watch.on_pong(env.now.moment, from, id.serial));
-                self.spread_peer_news(replicas, env);
-            }),
+            Message::Pong { id, vitals, time, leapt_to, reached, absences, judgement } => {
+                self.cx.with(|replicas, env| {
+                    if let Some(judgement) = judgement {
+                        replicas.on_judgement(env, from, id, judgement);
+                    }
+                    if !env.hear_pong_time(from, id, time, leapt_to) {
+                        return;
+                    }
+                    env.peers.on_pong(from, id, vitals);
+                    env.peers.on_reached_by_peer(reached.unwrap_or_default());
+                    env.peers.hear_absences(&absences.unwrap_or_default());
+                    self.services.metrics.time(|watch| watch.on_pong(env.now.moment, from, id.serial));
+                    self.spread_peer_news(replicas, env);
+                })
+            }
             Message::Group(message) if message.body.is_ordered() => {
                 self.services.inbox.with(|inbox| inbox.push(from, message));
             }

@@ -136,6 +136,9 @@ pub enum DiskError {
     /// A read found its file missing or short, or the device could not give the bytes.
     #[error("{0}")]
     Unreadable(String),
+    /// The witness went back along with the disk. It is gone now, so the node can open again as after a reboot.
+    #[error("a peer has heard this node further on, so its machine has gone back to a snapshot")]
+    WentBack,
     /// A failed write or sync, or a failure that says nothing of the data, such as too many open files. Names the
     /// file and the cause.
     #[error("{0}")]

@@ -78,6 +78,18 @@ pub struct Progress {
     pub parent: Option<Epoch>,
 }
 
+/// What a node has heard of a peer's disk, beyond the [`Progress`] that this has just told of.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct Judgement {
+    #[n(0)]
+    pub epoch: Epoch,
+    /// The last batch of that epoch, if it is a later one.
+    #[n(1)]
+    pub later_batch: Option<u64>,
+    #[n(2)]
+    pub has_later_epoch: bool,
+}
+
 /// A node's index has so little room left that nothing lasting may be added to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct ShortIndex {
@@ -122,9 +134,9 @@ pub enum Message {
         /// The peers that the sender has found silent or stalled, each with the ticks for which it has been.
         #[n(5)]
         absences: Option<Vec<(NodeId, u64)>>,
-        /// If the ping's [`Progress`] was a question: whether the sender has heard that disk further on.
+        /// For a ping with [`Progress`], if that is a question or lags what the sender has heard.
         #[n(6)]
-        is_old: Option<bool>,
+        judgement: Option<Judgement>,
     },
     #[n(2)]
     Group(#[n(0)] GroupMessage),

@@ -7,7 +7,7 @@ use super::{links::Links, progress::OwnProgress};
 use crate::{Effect, TICK};
 use oncekv_replication::Surroundings;
 use oncekv_types::{BootId, ClusterTime, Epoch, LossyLinks, NodeId, NodeInfo, Unique};
-use oncekv_wire::{Message, ShortIndex, Vitals};
+use oncekv_wire::{Judgement, Message, ShortIndex, Vitals};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -428,14 +428,17 @@ impl Peers {
         id: Unique,
         leapt_to: Option<ClusterTime>,
         missed: Vec<NodeId>,
-        is_old: Option<bool>,
+        judgement: Option<Judgement>,
     ) {
         self.all.entry(from).and_modify(|peer| peer.calls_until = self.tick + DOWN_AFTER_TICKS);
         missed.iter().for_each(|&node| self.probe(node));
         self.links.note_missed(from, missed, self.tick);
         let reached = if_any(self.links.apart_from(from).filter(|&node| node != self.me && self.is_up(node)));
         let absences = if_any(self.absences());
-        self.send(from, Message::Pong { id, vitals: self.own, time: self.time, leapt_to, reached, absences, is_old });
+        self.send(
+            from,
+            Message::Pong { id, vitals: self.own, time: self.time, leapt_to, reached, absences, judgement },
+        );
     }
 
     /// A peer's word that these answer it. One that is silent here stays watched, until the link is mended.

@@ -4,11 +4,14 @@
 //! that. Its peers remember. In a later epoch it first asks each of them about the last settled one on its disk. The disk is
 //! old if a peer has heard a later batch of that epoch, or of an epoch that followed it. A disk that is current
 //! has had both, so it is never taken for old.
+//!
+//! A machine that goes back to a snapshot with its memory stays in its epoch, and asks nothing. But its pings then lag what
+//! a peer has heard, and the pong says so.
 
 use crate::records::{self, SettledEpoch};
 use oncekv_storage::{Result, Store};
 use oncekv_types::{Epoch, NodeId};
-use oncekv_wire::Progress;
+use oncekv_wire::{Judgement, Progress};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Of each peer. A copy from before so many reboots goes unnoticed.
@@ -26,11 +29,17 @@ pub struct OwnProgress {
     reached: Option<Progress>,
 }
 
+fn reached(SettledEpoch { epoch, parent }: SettledEpoch, store: &Store) -> Progress {
+    Progress { epoch, batch: store.synced_batch(), parent: Some(parent) }
+}
+
 impl OwnProgress {
     pub fn load(store: &Store) -> Result<Self> {
         Ok(match records::load_settled_epoch(store.view())? {
             None => Self::default(),
-            Some(settled) if settled.epoch == store.epoch() => Self { settled: Some((settled, 0)), ..Self::default() },
+            Some(settled) if settled.epoch == store.epoch() => {
+                Self { settled: Some((settled, 0)), reached: Some(reached(settled, store)), ..Self::default() }
+            }
             Some(SettledEpoch { epoch, .. }) => Self {
                 question: Some(Progress { epoch, batch: store.synced_batch(), parent: None }),
                 ..Self::default()
@@ -47,17 +56,16 @@ impl OwnProgress {
         self.question.is_some() && !self.judges.contains(&node)
     }
 
-    /// Returns whether the answer was awaited.
-    pub fn on_answer(&mut self, from: NodeId) -> bool {
-        self.question.is_some() && self.judges.insert(from)
+    pub fn on_answer(&mut self, from: NodeId) {
+        self.judges.insert(from);
     }
 
     /// `may_settle` is asked only until it holds.
     pub(super) fn tick(&mut self, store: &mut Store, may_settle: impl FnOnce() -> bool) {
         match self.settled {
             // Peers must hear of no epoch that a power cut could make this disk forget.
-            Some((SettledEpoch { epoch, parent }, checkpoint)) if store.checkpointed() >= checkpoint => {
-                self.reached = Some(Progress { epoch, batch: store.synced_batch(), parent: Some(parent) });
+            Some((settled, checkpoint)) if store.checkpointed() >= checkpoint => {
+                self.reached = Some(reached(settled, store));
             }
             None if !store.has_lost_batches() && may_settle() => {
                 let parent = self.question.map_or_else(Epoch::default, |question| question.epoch);
@@ -82,17 +90,17 @@ impl HeardProgress {
         Ok(Self { by_node: records::load_heard_progress(store.view())?, unsaved: BTreeSet::new() })
     }
 
-    /// For a question, returns whether that disk is old.
-    pub fn on_ping(&mut self, from: NodeId, said: Progress) -> Option<bool> {
+    pub fn on_ping(&mut self, from: NodeId, said: Progress) -> Option<Judgement> {
         let heard = self.by_node.entry(from).or_default();
-        if said.parent.is_none() {
-            let is_later =
-                |it: &Progress| it.parent == Some(said.epoch) || (it.epoch == said.epoch && it.batch > said.batch);
-            return Some(heard.iter().any(is_later));
+        let known = heard.iter().position(|it| it.epoch == said.epoch);
+        let later_batch = known.map(|at| heard[at].batch).filter(|&batch| batch > said.batch);
+        if said.parent.is_none() || later_batch.is_some() {
+            let has_later_epoch = heard.iter().any(|it| it.parent == Some(said.epoch));
+            return Some(Judgement { epoch: said.epoch, later_batch, has_later_epoch });
         }
-        match heard.iter_mut().find(|it| it.epoch == said.epoch) {
-            Some(known) if known.batch >= said.batch => return None,
-            Some(known) => *known = said,
+        match known {
+            Some(at) if heard[at] == said => return None,
+            Some(at) => heard[at] = said,
             None => heard.push(said),
         }
         heard.drain(..heard.len().saturating_sub(MOST_EPOCHS));

@@ -5,15 +5,24 @@ use super::table::Replicas;
 use crate::env::Env;
 use oncekv_replication::Surroundings;
 use oncekv_types::{NodeId, Unique};
+use oncekv_wire::Judgement;
 
 /// A minute. The first comes sooner, once the members have had time to answer.
 const COMPLAIN_EVERY_TICKS: u64 = 600;
 const COMPLAIN_FIRST_AT_TICK: u64 = 30;
 
 impl Replicas {
-    /// A peer's answer to the `ping` that asked whether this disk is old.
-    pub fn on_judgement(&mut self, env: &mut Env, from: NodeId, ping: Unique, is_old: bool) {
-        if ping.boot != env.peers.boot() || !env.peers.progress.on_answer(from) || !is_old {
+    /// What a peer has heard of this disk, in answer to `ping`.
+    pub fn on_judgement(&mut self, env: &mut Env, from: NodeId, ping: Unique, judgement: Judgement) {
+        let Judgement { epoch, later_batch, has_later_epoch } = judgement;
+        if epoch == env.store.epoch() {
+            return env.store.writable(self.custody).check_heard_batch(later_batch.unwrap_or(0));
+        }
+        if ping.boot != env.peers.boot() || !env.peers.progress.awaits(from) {
+            return;
+        }
+        env.peers.progress.on_answer(from);
+        if later_batch.is_none() && !has_later_epoch {
             return;
         }
         if !env.store.has_lost_batches() {

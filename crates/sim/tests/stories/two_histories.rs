@@ -87,3 +87,27 @@ fn a_replica_whose_commits_its_leader_lacks_stops_with_them() {
         });
     }
 }
+
+/// As above, but C has heard B since the snapshot.
+#[test]
+fn a_machine_that_a_peer_has_heard_since_its_snapshot_starts_afresh_and_elects_nobody() {
+    tell_unchecked(|cluster| {
+        let [a, b, c] = members(cluster, "k");
+        cluster.sleep(secs(2));
+        let go_back = cluster.snapshot(b);
+        version(cluster.put(a, "k", 9000));
+        cluster.sleep(secs(2));
+        cluster.isolate(c, Cut::Drop);
+        let written = version(cluster.put(a, "k", 9000));
+        go_back(cluster);
+        cluster.isolate(a, Cut::Drop);
+        cluster.set_cut(b, c, None);
+        cluster.set_cut(c, b, None);
+        cluster.start(b);
+        cluster.sleep(secs(10));
+        assert!(cluster.get(b, "k").is_err() && cluster.get(c, "k").is_err(), "they serve without A");
+        cluster.heal_network();
+        cluster.wait_until_healthy();
+        assert_eq!(version(cluster.get(b, "k")), written);
+    });
+}

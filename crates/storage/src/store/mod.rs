@@ -77,6 +77,7 @@ pub struct Store {
     lost_batches: bool,
     /// How far the witness had seen this disk, or another copy of it, get before this start.
     furthest_batch: u64,
+    has_gone_back: bool,
     is_sealed: bool,
 }
 
@@ -107,6 +108,9 @@ impl Store {
     /// Starts whatever can be started, and returns the new jobs.
     pub fn flush(&mut self, now: Moment) -> Result<Vec<(JobId, Job)>> {
         self.now = now;
+        if self.has_gone_back {
+            return self.disk.set_witness(None).and(Err(DiskError::WentBack));
+        }
         let (is_behind, index_bytes) =
             (self.is_behind() || self.erasure.has_the_journal(), self.space.usage().index_bytes);
         let look_ahead =

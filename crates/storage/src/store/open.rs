@@ -140,6 +140,7 @@ impl Store {
             cleanup: Cleanup::new(last.scrub_from.clone()),
             lost_batches: last.lost_batches || replayed.damaged || is_old,
             furthest_batch,
+            has_gone_back: false,
             is_sealed: last.is_sealed && !has_broken_seal && last.journal_bytes == settings.journal_bytes,
             checkpoints: Checkpoints::new(last),
             uncovered_since: None,
@@ -181,6 +182,11 @@ impl Store {
     pub fn note_lost_batches(&mut self) {
         self.lost_batches = true;
         self.checkpoints.request();
+    }
+
+    /// A peer's word that this epoch has synced that batch. If it hasn't, the next flush fails.
+    pub fn check_heard_batch(&mut self, batch: u64) {
+        self.has_gone_back |= batch > self.synced_batch();
     }
 
     /// Durable with the next checkpoint.

@@ -26,7 +26,7 @@ fn envelopes() {
     let vitals = Vitals { boot, epoch, spare_bytes: 3, stalled: true, stopping: true, ..Vitals::default() };
     golden.variants([
         Message::Ping { id, time: None, missed: None, is_empty: None, progress: None },
-        Message::Pong { id, vitals, time: None, leapt_to: None, reached: None, absences: None, is_old: None },
+        Message::Pong { id, vitals, time: None, leapt_to: None, reached: None, absences: None, judgement: None },
         Message::Group(GroupMessage {
             range: RangeId(1),
             from: ReplicaId(2),
@@ -179,7 +179,7 @@ fn replies() {
 fn absences() {
     let (id, vitals, absences) = (Default::default(), Vitals::default(), Some(vec![(oncekv_types::NodeId(2), 30)]));
     let mut golden = Golden::default();
-    golden.record(Message::Pong { id, vitals, time: None, leapt_to: None, reached: None, absences, is_old: None });
+    golden.record(Message::Pong { id, vitals, time: None, leapt_to: None, reached: None, absences, judgement: None });
     insta::assert_snapshot!(golden);
 }
 
@@ -196,7 +196,7 @@ fn expiries_and_guards() {
         leapt_to: time,
         reached: None,
         absences: None,
-        is_old: None,
+        judgement: None,
     });
     golden.record(Change::Put { value: value(), attributes: attributes(), modified_unix_ms: None, guard });
     golden.record(DeleteSpan { span: span(), idempotency_key: "i".into(), permit: None, expiry: time });
@@ -228,7 +228,7 @@ fn broken_links() {
         leapt_to: None,
         reached: nodes,
         absences: None,
-        is_old: None,
+        judgement: None,
     });
     insta::assert_snapshot!(golden);
 }
@@ -239,8 +239,8 @@ fn a_disks_progress() {
     let (id, vitals, mut golden) = (oncekv_types::Unique::default(), Vitals::default(), Golden::default());
     let progress = Some(Progress { epoch: Epoch(7), batch: 8, parent: Some(Epoch(6)) });
     golden.record(Message::Ping { id, time: None, missed: None, is_empty: None, progress });
-    let is_old = Some(true);
-    golden.record(Message::Pong { id, vitals, time: None, leapt_to: None, reached: None, absences: None, is_old });
+    let judgement = Some(Judgement { epoch: Epoch(7), later_batch: Some(9), has_later_epoch: true });
+    golden.record(Message::Pong { id, vitals, time: None, leapt_to: None, reached: None, absences: None, judgement });
     insta::assert_snapshot!(golden);
 }
 

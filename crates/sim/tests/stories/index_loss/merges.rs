@@ -288,8 +288,8 @@ fn a_merge_keeps_its_own_edits_until_it_has_seen_every_copy() {
             // Nothing may prove them old, or the range would wait for that reason.
             [oldest, unedited].into_iter().for_each(|node| cluster.cut_power(node));
             cluster.script.alter = Some(Box::new(|_, message| {
-                if let Message::Pong { is_old: Some(is_old), .. } = message {
-                    *is_old = false;
+                if let Message::Pong { judgement: Some(judgement), .. } = message {
+                    (judgement.later_batch, judgement.has_later_epoch) = (None, false);
                 }
             }));
             cluster.script.censor = None;
