@@ -16,16 +16,13 @@ from lib.harness import BROKEN, product
 
 HERE = Path(__file__).resolve().parent
 ALONE = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec timeout 1800 "$@"', "-"]
-# These take over five minutes.
-LONG = {"undated-attempt-held-past-its-receipt"}
 
 parser = argparse.ArgumentParser(description=__doc__)
-parser.add_argument("names", nargs="*", help="all but the long ones, by default")
-parser.add_argument("--all", action="store_true", help="the long ones too")
+parser.add_argument("names", nargs="*", help="all, by default")
 parser.add_argument("--control", action="store_true", help="leave each trigger out")
 options = parser.parse_args()
 known = {path.stem for path in HERE.glob("*.py")} - {"run"}
-names = options.names or sorted(known if options.all else known - LONG)
+names = options.names or sorted(known)
 env = os.environ | {"ONCEKV_BIN": str(product())}
 
 

@@ -54,6 +54,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [The loop](loop.md) | Why a node still has one, and what a put or an edit costs it |
 | [Back-pressure](back-pressure.md) | One rule for slow followers, and a reason for every wait |
 | [Proving a disk old](old-disks.md) | A witness that is ahead, or a peer that has heard more, opens a gap |
+| [Limits that are no bugs](limits.md) | Which known issues no system could fix, and the two that could be narrowed |
 
 ## Placement
 

@@ -25,6 +25,10 @@ second reboot of the copy still asks about the same epoch.
 - That the witness could just go on with the copy. The copy's own ballots took it past the real disk, which was then called old when it returned, and the wait
   did not end. The witness now keeps the number that proved the loss.
 
+**A snapshot with memory** brings the witness back too, so the node stays in its epoch and asks nothing. But its pings then lag what a peer has heard of that same
+epoch. The pong says so, and the node compares that with its own log, so a late ping raises no alarm. It then drops its witness and opens again, as after a reboot, and
+the rules above find it old. That is a race with its first vote, which it wins in practice: the pong comes over the same ordered link, a round trip before the vote is asked for.
+
 **What is left.** If nobody who is up has heard either disk since its copy, and both machines have rebooted, every bit is as after a power cut. A peer stores what it heard with
 its checkpoints, so its crash forgets up to 30 s. A peer that missed a whole epoch can't link the next to the copy's.
 

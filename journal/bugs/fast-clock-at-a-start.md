@@ -41,3 +41,5 @@ one may be the only node with the right time:
 No clock was wrong there, and today n2's time of day prevents it. To n0 and n2 that history is the same as the one with a fast clock, so the 503 stays.
 
 **Tests.** `a_write_that_waited_in_a_frozen_node_stays_expired_when_the_others_start_in_turn`, `a_node_that_starts_with_a_fast_clock_fails_no_other_node_s_writes`, `a_start_goes_back_only_if_every_peer_is_far_behind_and_only_to_the_latest`.
+
+**Since then** what stays open here has been [checked, and is a limit](../limits.md) in the manual. Its test is gone.

@@ -25,3 +25,5 @@ So in the third the three take the key and the others revoke it. Only the operat
 | No revocation until the forgotten nodes have answered | After a real loss of half of the nodes, no key could ever be revoked |
 
 **Test.** The case `forgotten-half-serves-revoked-key`, which is expected to fail.
+
+**Since then** this has been [checked, and is a limit](../limits.md) in the manual. Its case is gone.

@@ -18,3 +18,5 @@
 - Keep receipts for ten minutes. That doubles their room in the index, and every wait that depends on them. It too fails for an SDK that retries for over five minutes.
 
 **Test.** `a_retry_has_the_date_of_the_attempt_that_may_have_been_applied` in `crates/client/tests/dates.rs`.
+
+**Since then** what stays open here has been [checked, and is a limit](../limits.md) in the manual. Its test is gone.

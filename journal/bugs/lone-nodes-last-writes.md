@@ -30,3 +30,5 @@ file has no marks until its next start.
 **Tests.** `nor_is_the_last_put_of_a_lone_node` in the stories' `gaps.rs`, and `a_torn_mark_leaves_the_one_before` in the store's `seal.rs`. They replace the case
 `zeroed-end-of-journal-goes-unseen`, which now passes unchanged. `so_it_does_after_power_cuts_under_load` in `sole_voters.rs` looks for false alarms, since random seeds begin with
 three nodes or more.
+
+**Since then** what stays open here has been [checked, and is a limit](../limits.md) in the manual. Its test is gone.

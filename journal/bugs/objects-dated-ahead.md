@@ -27,3 +27,5 @@ Those changes were needed. If both writes of a second are to have a date that ho
 it waits, and a key takes one write a second. The tests still want 200 or 412 for each date that was read before.
 
 The cap on dates in listings [has since been undone](slow-node-lists-new-objects-as-old.md).
+
+**Since then** what stays open here has been [checked, and is a limit](../limits.md) in the manual. Its test is gone.

@@ -32,3 +32,5 @@ if n3 had stayed dead and n2 had rebooted. There parking must let them serve, an
 **Tests.** The transcript `release`, `nor_when_its_trustee_releases_it` in the model, and the story
 `once_the_crashed_node_is_back_a_cleanly_stopped_one_needs_no_trustee_and_a_copy_of_it_has_none`. The story
 `two_serve_though_the_trustee_died_before_the_crashed_node_was_back` is expected to fail.
+
+**Since then** what stays open here has been [checked, and is a limit](../limits.md) in the manual. Its test is gone.

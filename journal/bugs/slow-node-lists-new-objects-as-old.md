@@ -22,3 +22,5 @@ nodes of 0.3.0. A listing shows each date as it is stored, as 0.3.0 did. So s5cm
 **Other caps that were weighed.** The later of the node's clock and the request's signed date would show nothing as old to that client. But s5cmd goes by the time of its
 first page, so later pages would still lose objects, and so would any listing through the fast node. The test would pass and the bug stay. Overruling a leader that is a few
 seconds fast would only narrow it: a lone node, clocks that are wrong together and restored dates remain. No node can tell which clock is right.
+
+**Since then** what stays open here has been [checked, and is a limit](../limits.md) in the manual. Its test is gone.

@@ -3,7 +3,6 @@
 use crate::client::Server;
 use oncekv_types::{Change, Condition, Key, Outcome, Request, Response, Service, Space, Value, Write};
 use std::time::{Duration, SystemTime};
-use time::{OffsetDateTime, format_description::well_known::Iso8601};
 
 #[tokio::test]
 async fn a_header_that_would_change_a_write_is_never_ignored() {
@@ -180,20 +179,6 @@ async fn a_copy_may_name_its_source_in_plain_utf_8() {
     server.put("/docs/caf%C3%A9", "text").await;
     let copy = server.request("PUT", "/docs/b").header("x-amz-copy-source", "docs/café").send().await;
     assert_eq!((&*copy.outcome(), &*server.get("/docs/b").await.body), ("200", "text"));
-}
-
-/// A known issue: s5cmd passes over such an object.
-#[tokio::test]
-#[should_panic = "listed.unwrap() <= SystemTime::now()"]
-async fn a_listing_shows_no_date_that_is_ahead() {
-    let server = Server::open().await;
-    let modified_unix_ms = Some(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 50_000);
-    let change = Change::Put { value: Value::default(), attributes: Default::default(), modified_unix_ms, guard: None };
-    let (key, condition) = (Key::user("docs/a").unwrap(), Condition::default());
-    let write = Write { key, change, condition, idempotency_key: None, permit: None };
-    server.store.call(Request::Write(write)).await.unwrap();
-    let listed = OffsetDateTime::parse(server.get("/docs").await.element("LastModified").unwrap(), &Iso8601::DEFAULT);
-    assert!(listed.unwrap() <= SystemTime::now());
 }
 
 #[tokio::test]

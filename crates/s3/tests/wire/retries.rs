@@ -190,19 +190,6 @@ async fn an_attempt_that_was_held_for_longer_than_a_receipt_lasts_is_refused() {
     assert_eq!(presigned.send_as_it_is().await.outcome(), "200");
 }
 
-/// A known issue. The first attempt was made 225 s before this one, which a proxy has then held for 290 s.
-#[tokio::test]
-#[should_panic = "it applied twice"]
-async fn so_is_a_held_retry_that_was_signed_anew() {
-    let server = Server::open().await;
-    let put = server.request("PUT", "/docs/a").body("first").call("held");
-    assert_eq!(outcome(&put.clone().header("amz-sdk-request", "attempt=1")).await, "200");
-    server.put("/docs/a", "later").await;
-    server.store.forget_receipts();
-    outcome(&put.header("amz-sdk-request", "attempt=2").signed_ago(290)).await;
-    assert_eq!(server.get("/docs/a").await.body, "later", "it applied twice");
-}
-
 #[tokio::test]
 async fn a_first_attempt_that_its_retry_has_overtaken_undoes_no_later_write() {
     let server = Server::open().await;

@@ -139,15 +139,3 @@ async fn libcurl_s_resend_through_a_proxy_is_a_retry_on_any_connection() {
         assert_eq!((&*outcome(&delete).await, &*server.get("/docs/a").await.body), ("504 InternalError", "later"));
     }
 }
-
-/// A known issue. The second sending has the same bytes as a forked worker's call, which must apply.
-#[tokio::test]
-#[should_panic = "it applied twice"]
-async fn a_first_attempt_that_a_proxy_sends_twice_undoes_no_later_write() {
-    let server = Server::open().await;
-    let put = attempt(&server, "PUT", 1).body("first");
-    assert_eq!(outcome(&put).await, "200");
-    server.put("/docs/a", "later").await;
-    outcome(&put).await;
-    assert_eq!(server.get("/docs/a").await.body, "later", "it applied twice");
-}

@@ -25,21 +25,6 @@ fn a_node_that_starts_with_a_fast_clock_fails_no_other_node_s_writes() {
     });
 }
 
-/// An open bug: see `journal/bugs/fast-clock-at-a-start.md`.
-#[test]
-#[should_panic(expected = "it refuses what was sent before")]
-fn nor_does_it_while_a_third_is_down() {
-    tell(Shape::default(), |cluster| {
-        cluster.kill(1);
-        cluster.kill(2);
-        cluster.machines[2].wall_skew_ms = HOUR_MS;
-        let before = cluster.back_at(0);
-        cluster.start(2);
-        time_to_write(cluster, 0, "k");
-        assert_eq!(cluster.back_at(0), before, "it refuses what was sent before");
-    });
-}
-
 #[test]
 fn nor_does_one_that_restarts_at_once_with_a_slow_clock() {
     tell(Shape::default(), |cluster| {

@@ -215,19 +215,6 @@ fn a_replica_that_parks_beside_a_broken_link_keeps_its_trustee() {
     });
 }
 
-/// An open bug: see `journal/bugs/parked-waits-for-trustee.md`.
-#[test]
-#[should_panic(expected = "no put succeeded")]
-fn two_serve_though_the_trustee_died_before_the_crashed_node_was_back() {
-    tell(Shape::default(), |cluster| {
-        let [a, b, c] = members(cluster, "k");
-        park(cluster, [a, b, c]);
-        cluster.kill(a);
-        [b, c].into_iter().for_each(|node| cluster.start(node));
-        time_to_write(cluster, b, "k");
-    });
-}
-
 #[test]
 fn any_two_of_three_serve_after_all_have_stopped_cleanly_in_turn() {
     for absent in 0..3 {

@@ -109,20 +109,6 @@ fn a_store_with_no_room_for_the_mark_does_without_until_its_next_start() {
     }
 }
 
-/// A known issue. It takes damage to two files, and leaves just what a power cut during the last write could have left.
-#[test]
-#[should_panic(expected = "it went unseen")]
-fn the_loss_of_the_last_header_shows_though_its_mark_is_lost_too() {
-    let mut rig = with_puts();
-    rig.tick();
-    let before = rig.disk.image().files.clone();
-    assert!(rig.put([20], 5000));
-    rig.store.hurry_mark();
-    rig.settle();
-    rig.disk.image().files.extend([FileId::Journal, FileId::Mark].map(|file| (file, before[&file].clone())));
-    assert!(reboot(&mut rig), "it went unseen");
-}
-
 #[test]
 fn a_torn_mark_leaves_the_one_before() {
     for torn in [0, 4096] {

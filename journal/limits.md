@@ -1,0 +1,25 @@
+# Limits that are no bugs
+
+Fifteen known issues were said to be beyond any system. A list of bugs that can never shrink hides those that can, so we checked each argument. The test: are there two
+histories in which every node that must act has seen the same, and which need different answers? Where there are, the limit is stated once in the manual, with what to do, and
+its expected failure is gone.
+
+| Issue | The two histories | Verdict |
+|---|---|---|
+| Two old disks, after reboots | Copies; or a power cut | **Held only if nobody who is up has heard either disk since.** Usually the third replica has. [Fixed](old-disks.md) for that |
+| A snapshot with memory | The node went back; or it hung, and the third died | **The same.** The old case had the third replica down from before the snapshot, which hid that. [Fixed](old-disks.md) where a peer has heard it. A hypervisor's signal comes after the process has resumed, or needs a kernel that few have |
+| An old copy of a lone node, with settings that name nobody | A copy behind a cut; or a single node that rebooted | Holds. With others named, it waits |
+| `recover` gives up a pair that runs, out of everyone's reach | The pair sees one dead node and must serve. The third sees two, and `recover` must work | Holds. A lease from the third would stop the pair whenever it dies |
+| `recover` on a forgotten folder | The folder never heard of that; or the others are really gone | Holds |
+| A sole replica loses its last entry and that entry's mark | That; or a power cut tore the write before it was acknowledged | Holds. A third place would cost a sync and move the line. With the witness, or a peer that heard the batch, it is seen |
+| Objects dated by a fast clock | The leader is fast; or the client is slow | Holds. Showing an earlier date made `mc rm --older-than` delete new objects |
+| A retry with no id | A retry; or a second run of the program, which must apply | Holds |
+| A first attempt that a proxy sends twice | That; or a forked worker's call, with the same bytes | Holds |
+| An attempt with no date that is held for over five minutes | That; or a new call that uses its key again | Holds, for receipts of any finite life |
+| An SDK's retry that is signed late and then held | That; or a retry whose first attempt never arrived | Holds. It says nothing of its first attempt's time. Longer receipts only move the line, and refusing old retries fails clients whose clocks are slow |
+| A forgotten half shows metrics to a revoked key | [They are cut off; or the others died](bugs/forgotten-half-serves-revoked-key.md) | Holds. No value is at stake |
+| A parked node waits for its trustee | [The trustee is dead; or it is cut off, and will vouch for a copy](bugs/parked-waits-for-trustee.md) | Holds, as the price of parking. It loses nothing |
+| Two that reboot together wait for a dead third | It is dead; or `recover` ran on it meanwhile, and the clocks are wrong | Holds while no clock may decide. It loses nothing |
+| A start with a fast clock costs others one 503 | [That; or the running node was frozen](bugs/fast-clock-at-a-start.md) | Holds. It loses nothing |
+
+So two of the arguments were too wide. Both said that *the node* can't tell, and forgot to ask who else could.
