@@ -65,6 +65,9 @@ enum Command {
     /// Drain, forget or check a node
     #[command(subcommand)]
     Node(admin::node::Command),
+    /// Pause or resume the rebuilding of dead nodes' replicas
+    #[command(subcommand)]
+    Repair(admin::repair::Command),
     /// Once every node runs the new release, start using its format. After that, none can be rolled back
     FinishUpgrade(admin::upgrade::Options),
     /// After losing most of a range's disks for good, go on with what is left. This may lose data
@@ -100,6 +103,7 @@ async fn run(Arguments { command, client }: Arguments) -> Result<()> {
         Command::Verify(options) => options.run(&client.connect_as_bulk()?).await,
         Command::Purge(options) => admin::purge::run(options, &client.connect_as_bulk()?).await,
         Command::Node(command) => command.run(&client.connect()?).await,
+        Command::Repair(command) => command.run(&client.connect()?).await,
         Command::FinishUpgrade(options) => options.run(&client.connect()?).await,
         Command::Recover(options) => options.run(&client.connect()?).await,
         Command::Rescue(options) => options.run(client.json),

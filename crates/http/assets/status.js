@@ -114,6 +114,10 @@ function* problems(status) {
     const rest = others.length > MOST_NAMES ? ` and ${others.length - MOST_NAMES} more` : "";
     if (first) yield `${first.name} ${trouble(first)}${names && `; likewise ${names}${rest}`}.`;
   }
+  const { paused, lost_zones = [], no_room } = status.repair_holds ?? {};
+  if (paused) yield "Repair is paused.";
+  for (const zone of lost_zones) yield `Zone ${zone} is lost, and its repair waits for oncekv repair resume.`;
+  if (no_room) yield "Repair finds no disk with room.";
   if (status.repair_starts_in_seconds !== null) yield `Repair starts in ${time(status.repair_starts_in_seconds)}.`;
   if (status.repair_seconds_left !== null) yield `Repair needs about ${time(status.repair_seconds_left)} more.`;
 }

@@ -1,4 +1,4 @@
-//! What only an admin may do: access keys, drains, forgetting nodes, checks and forced recovery.
+//! What only an admin may do: access keys, drains, repair, forgetting nodes, checks and forced recovery.
 
 use crate::{
     Api, Call,
@@ -11,7 +11,7 @@ use oncekv_access::{KeySpec, Role};
 use oncekv_gate::Upload;
 use oncekv_types::{
     Change, ClusterStatus, Condition, Error, ForgottenFolders, Format, Key, NodeStatus, Request, Response, Span, Value,
-    Write, drain_key, forgotten_folders_key, forgotten_key, format, node_key,
+    Write, drain_key, forgotten_folders_key, forgotten_key, format, node_key, repair_paused_key, zone_repair_key,
 };
 use serde::de::DeserializeOwned;
 use serde_json::json;
@@ -56,6 +56,31 @@ impl Api {
         }
         tracing::info!(node = node.name, draining, "an admin is changing whether a node is drained");
         self.change(call, drain_key(&node.name), if draining { mark() } else { Change::Delete }).await
+    }
+
+    pub(crate) async fn pause_repair(&self, call: &Call) -> Result<Reply, Failure> {
+        self.require_format_5(call)?;
+        tracing::info!("an admin is pausing repair");
+        self.change(call, repair_paused_key(), mark()).await
+    }
+
+    pub(crate) async fn resume_repair(&self, call: &Call) -> Result<Reply, Failure> {
+        self.require_format_5(call)?;
+        let lost_zones = self.full_status(call).await?.repair_holds.lost_zones;
+        tracing::info!(?lost_zones, "an admin is resuming repair");
+        for zone in lost_zones {
+            self.change(call, zone_repair_key(&zone), mark()).await?;
+        }
+        self.change(call, repair_paused_key(), Change::Delete).await
+    }
+
+    fn require_format_5(&self, call: &Call) -> Result<(), Failure> {
+        call.grant.require(Role::Admin)?;
+        if self.gate.format() < Format::FIFTH {
+            let message = "this needs format 5; upgrade every node, and run `oncekv finish-upgrade`";
+            return Err(Failure::new(StatusCode::CONFLICT, "not_upgraded", message));
+        }
+        Ok(())
     }
 
     pub(crate) async fn forget_node(&self, call: &Call, name: &str) -> Result<Reply, Failure> {

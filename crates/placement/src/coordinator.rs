@@ -10,6 +10,7 @@ use crate::{
     estimate::RepairClock,
     events, formats,
     history::History,
+    holds::{Holds, RepairMarks},
     node::{Contact, Node, Slot},
     pace::{Norm, Pace},
     plan::{self, Agenda, Planner},
@@ -17,8 +18,8 @@ use crate::{
     status::{self, Hearsay},
 };
 use oncekv_types::{
-    ClusterStatus, ForgottenFolders, Formats, Health, Moment, NodeId, NodeInfo, Order, REPLICAS, RangeId, Report,
-    Route, RouteTable, Unique, Update,
+    ClusterStatus, ForgottenFolders, Format, Formats, Health, Moment, NodeId, NodeInfo, Order, REPLICAS, RangeId,
+    RepairHolds, Report, Route, RouteTable, Unique, Update,
 };
 use std::{collections::BTreeSet, time::Duration};
 
@@ -47,6 +48,7 @@ pub struct Coordinator {
     /// See [`Update`].
     slow: Vec<NodeId>,
     outpaced: Vec<NodeId>,
+    holds: Holds,
     repair_clock: RepairClock,
     history: History,
 }
@@ -70,6 +72,7 @@ impl Coordinator {
             norm: None,
             slow: Vec::new(),
             outpaced: Vec::new(),
+            holds: Holds::default(),
             repair_clock: RepairClock::default(),
             history: History::default(),
         };
@@ -104,6 +107,20 @@ impl Coordinator {
                 self.atlas.forget(slot);
             }
         }
+    }
+
+    /// Call it with [`Self::set_roster`].
+    pub fn set_repair_marks(&mut self, marks: RepairMarks) {
+        self.holds.marks = marks;
+    }
+
+    /// The zones whose marks should be deleted.
+    pub fn spent_approvals(&self) -> Vec<String> {
+        self.holds.spent_approvals().filter(|_| self.informed && self.knows_who_is_down()).cloned().collect()
+    }
+
+    fn knows_who_is_down(&self) -> bool {
+        self.ticked - self.started >= self.settings.patience.max(self.settings.down_after)
     }
 
     /// For those that reported, and were forgotten before they had a record. Call it after [`Self::set_roster`].
@@ -147,7 +164,7 @@ impl Coordinator {
             nodes,
             forgotten,
             orders,
-            hurry: self.agenda.precedence.is_hurried(now),
+            hurry: self.agenda.precedence.is_hurried(now) || now < self.atlas.nodes.all[slot].hurried_until,
             answers,
             accepted,
             cursor,
@@ -176,8 +193,12 @@ impl Coordinator {
         let elapsed = now - std::mem::replace(&mut self.ticked, now);
         self.take_seeds(now);
         self.agenda.expire_orders(&mut self.atlas, now);
-        self.outlook = shares::refresh(&mut self.atlas, now, elapsed, &self.settings);
         self.formats = formats::of_cluster(&self.atlas.nodes.all);
+        // Before that, `oncekv repair resume` is refused, since placement may move to a node that wouldn't heed it.
+        if self.formats.active >= Format::FIFTH {
+            self.holds.apply(&mut self.atlas.nodes.all, now, &self.settings);
+        }
+        self.outlook = shares::refresh(&mut self.atlas, now, elapsed, &self.settings);
         let (nodes, settings) = (&self.atlas.nodes.all, &self.settings);
         let heard_all = || nodes.iter().all(|node| node.is_synced());
         self.informed |= self.seeds.is_empty() && (now - self.started >= settings.patience || heard_all());
@@ -224,11 +245,17 @@ impl Coordinator {
         let mut status = status::of_atlas(&self.atlas, now, &self.settings, unanswered, hearsay);
         let takers = status.nodes.iter().filter(|node| node.up && !node.draining);
         let has_hosts_enough = takers.map(|node| &node.host).collect::<BTreeSet<_>>().len() >= REPLICAS;
-        match self.awaited(now, unanswered).map(|node| now - node.heard).max() {
+        let no_room = now < self.agenda.no_room_until;
+        status.repair_holds =
+            RepairHolds { paused: self.holds.marks.is_paused, lost_zones: self.holds.waiting_zones(), no_room };
+        let timed = self.awaited(now, unanswered).filter(|node| !node.is_held);
+        match timed.map(|node| now - node.heard.max(node.zone_lost_at)).max() {
             Some(silent) if has_hosts_enough => {
                 status.repair_starts_in_seconds = Some(self.settings.repair_after.saturating_sub(silent).as_secs());
             }
-            None if status.repair_bytes > 0 => status.repair_seconds_left = self.repair_clock.seconds_left(now),
+            None if status.repair_bytes > 0 && !no_room => {
+                status.repair_seconds_left = self.repair_clock.seconds_left(now)
+            }
             _ => {}
         }
         status.history = self.history.samples(now);
@@ -290,8 +317,8 @@ impl Coordinator {
         if !self.informed || !self.atlas.nodes.all[leader].is_synced() {
             return Vec::new();
         }
-        let Self { atlas, settings, outlook, agenda, .. } = self;
-        Planner { atlas, settings, outlook, agenda, now, leader, orders: Vec::new() }.run(changed)
+        let (is_paused, Self { atlas, settings, outlook, agenda, .. }) = (self.holds.marks.is_paused, self);
+        Planner { atlas, settings, outlook, agenda, is_paused, now, leader, orders: Vec::new() }.run(changed)
     }
 }
 

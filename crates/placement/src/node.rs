@@ -52,6 +52,12 @@ pub struct Node {
     pub draining: bool,
     /// When it last reported, or else when we first heard of it.
     pub heard: Moment,
+    /// Whether its replicas may not be rebuilt, however long it is silent. See [`crate::holds`].
+    pub is_held: bool,
+    /// When that was last so for its zone. The last nodes of a zone that is coming back get the usual time to follow.
+    pub zone_lost_at: Moment,
+    /// Until then the copies that it receives go unpaced, as one of them relieves an overloaded node.
+    pub hurried_until: Moment,
     pub contact: Option<Contact>,
     pub metrics: NodeMetrics,
     /// Whether it has looked whole since it last started or was down. Its counts trail every move and split, so the
@@ -103,8 +109,10 @@ impl Node {
 
     /// Whether its replicas should be rebuilt elsewhere.
     pub fn is_dead(&self, now: Moment, settings: &Settings) -> bool {
-        let grace = if self.draining { settings.down_after } else { settings.repair_after.max(settings.down_after) };
-        now - self.heard >= grace
+        if self.draining {
+            return now - self.heard >= settings.down_after;
+        }
+        !self.is_held && now - self.heard.max(self.zone_lost_at) >= settings.repair_after.max(settings.down_after)
     }
 
     /// Whether it is meant to hold a share of the data, though it may be down for a moment.
@@ -139,10 +147,10 @@ impl Node {
         self.metrics.replicas + self.receiving.count < self.holds.count
     }
 
-    /// Whether it can take `bytes` more, and keep one part in `spare_parts` of its disk free.
-    pub fn has_room(&self, bytes: u64, spare_parts: u64) -> bool {
+    /// Whether it can take `bytes` more, and keep `spare_bytes` free.
+    pub fn has_room(&self, bytes: u64, spare_bytes: u64) -> bool {
         let disk = &self.metrics.disk;
-        !disk.full && disk.available_bytes >= self.receiving.bytes + bytes + disk.capacity_bytes / spare_parts
+        !disk.full && disk.available_bytes >= self.receiving.bytes + bytes + spare_bytes
     }
 
     /// How many nodes it can't reach, though others can.

@@ -166,6 +166,9 @@ pub struct ClusterStatus {
     /// Unavailable ranges whose size is unknown, and that all counts of keys and bytes leave out. Absent if there are none.
     #[n(17)]
     pub ranges_uncounted: Option<u64>,
+    #[serde(default)]
+    #[cbor(n(40), default, skip_if = "crate::RepairHolds::is_empty")]
+    pub repair_holds: crate::RepairHolds,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]

@@ -4,8 +4,7 @@ use crate::{ClusterStatus, NodeStatus, REPLICAS};
 use bytesize::ByteSize;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// A repair leaves one part in this many of its target's disk free, and any other move one in [`MOVE_SPARE_PARTS`].
-pub const REPAIR_SPARE_PARTS: u64 = 32;
+/// A move that is no repair leaves one part in this many of its target's disk free.
 pub const MOVE_SPARE_PARTS: u64 = 10;
 
 /// Where a node's replicas would go.
@@ -45,12 +44,18 @@ impl ClusterStatus {
         if hosts < REPLICAS {
             return Err(NoRoomToDrain::Hosts { node: node.name.clone(), hosts });
         }
-        let spare_parts = if node.up { MOVE_SPARE_PARTS } else { REPAIR_SPARE_PARTS };
+        let spare_bytes = |taker: &NodeStatus| match node.up {
+            true => taker.metrics.disk.capacity_bytes / MOVE_SPARE_PARTS,
+            false => {
+                let others = self.takers(node).filter(|other| other.name != taker.name);
+                taker.metrics.disk.repair_spare_bytes(others.map(|other| &other.metrics.disk))
+            }
+        };
         let mut by_host = BTreeMap::<_, (u64, u64)>::new();
         for other in self.stayers(node) {
             let ((held, free), disk) = (by_host.entry(&other.host).or_default(), &other.metrics.disk);
             *held += other.stored_bytes;
-            *free += if other.up { disk.available_bytes.saturating_sub(disk.capacity_bytes / spare_parts) } else { 0 };
+            *free += if other.up { disk.available_bytes.saturating_sub(spare_bytes(other)) } else { 0 };
         }
         // A host takes no more than one copy of everything, however much it has free.
         let (mut needed, mut room) = (self.stored_bytes * REPLICAS as u64, 0);

@@ -2,7 +2,8 @@
 
 use crate::output::{bytes, counted, time};
 use oncekv_types::{
-    Affected, CERTIFICATE_WARNING, ClusterStatus, Formats, Health, NodeStatus, NotUpgraded, Outage, REPLICAS, Slowness,
+    Affected, CERTIFICATE_WARNING, ClusterStatus, Formats, Health, NodeStatus, NotUpgraded, Outage,
+    REPAIR_FILLS_PERCENT, REPLICAS, RepairHolds, Slowness,
 };
 use std::collections::BTreeSet;
 
@@ -101,11 +102,27 @@ impl Findings {
             let problem = format!("Only {} for a range's {REPLICAS} replicas", counted(hosts as u64, "host"));
             self.add(problem, Some("add nodes on other hosts".into()));
         }
+        self.repair_holds(status);
         let amount = bytes(status.repair_bytes);
         if let Some(seconds) = status.repair_starts_in_seconds {
             self.add(format!("Repair of {amount} starts in {}, unless the nodes return", time(seconds)), None);
         } else if let Some(seconds) = status.repair_seconds_left {
             self.add(format!("Repair has {amount} to copy, in about {}", time(seconds)), None);
+        }
+    }
+
+    fn repair_holds(&mut self, status: &ClusterStatus) {
+        let RepairHolds { paused, lost_zones, no_room } = &status.repair_holds;
+        if *paused {
+            self.add("Repair is paused".into(), Some("`oncekv repair resume`".into()));
+        }
+        for zone in lost_zones {
+            let step = "bring the zone back; or `oncekv repair resume`, to rebuild its replicas in the others";
+            self.add(format!("Zone {zone:?} is lost, so its repair waits for you"), Some(step.into()));
+        }
+        if *no_room {
+            let problem = format!("Repair finds no room: it fills no disk past {REPAIR_FILLS_PERCENT}%");
+            self.add(problem, Some("delete keys, or add nodes".into()));
         }
     }
 
@@ -262,9 +279,19 @@ fn catching_up(node @ NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding 
     Some((problem, None))
 }
 
+/// Whether a repair has nowhere to go but to a node that is drained.
+fn is_missed(status: &ClusterStatus) -> bool {
+    let takers = status.nodes.iter().filter(|node| node.up && !node.draining);
+    let has_too_few = takers.map(|node| &node.host).collect::<BTreeSet<_>>().len() < REPLICAS;
+    status.ranges_at_risk > 0 && (has_too_few || status.repair_holds.no_room)
+}
+
 fn draining(status: &ClusterStatus, node: &NodeStatus) -> Finding {
     let (name, left) = (&node.name, counted(node.replicas, "replica"));
     node.draining.then(|| match (node.replicas, status.check_room_without(node)) {
+        (0, _) if is_missed(status) => {
+            (format!("{name} is drained, so the repair can't use it"), Some(format!("`oncekv node undrain {name}`")))
+        }
         (0, _) => (format!("{name} is drained"), Some(format!("stop {name}, then `oncekv node forget {name}`"))),
         (_, Ok(())) => (format!("{name} is draining, with {left} left"), None),
         (_, Err(why)) => (

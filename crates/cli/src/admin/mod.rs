@@ -7,6 +7,7 @@ pub mod keys;
 pub mod node;
 pub mod purge;
 pub mod recover;
+pub mod repair;
 pub mod status;
 pub mod upgrade;
 pub mod verify;

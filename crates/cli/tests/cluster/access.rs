@@ -22,6 +22,8 @@ fn access_keys_limit_what_a_client_may_do() {
         ("GET", "/v1/scan"),
         ("GET", "/v1/keys"),
         ("PUT", "/v1/drains/n1"),
+        ("POST", "/v1/repair/pause"),
+        ("POST", "/v1/repair/resume"),
         ("POST", "/v1/maintenance"),
         ("POST", "/v1/maintenance/pieces"),
         ("POST", "/v1/maintenance/audit"),

@@ -94,6 +94,21 @@ fn a_repair_is_announced_and_logged() {
 }
 
 #[test]
+fn a_paused_repair_waits_until_it_is_resumed() {
+    let cluster = Cluster::start("--nodes 4 --set repair.after=1s");
+    cluster.node(1).put("k", "v");
+    cluster.run("repair pause").text();
+    let nodes = status(&cluster, 1)["nodes"].clone();
+    let victim = (1..4).find(|&node| nodes[node]["replicas"].as_u64() > Some(0)).unwrap();
+    cluster.kill(victim as u16 + 1);
+    cluster.until_status("it is long dead", |status| status["nodes"][victim]["silent_seconds"].as_u64() > Some(7));
+    assert!(status(&cluster, 1)["nodes"][victim]["replicas"].as_u64() > Some(0));
+    assert!(cluster.run("status").text().contains("Repair is paused"));
+    cluster.run("repair resume").text();
+    cluster.until_status("it is rebuilt", |status| status["nodes"][victim]["replicas"] == 0);
+}
+
+#[test]
 fn a_certificate_near_its_end_is_told_until_it_is_renewed() {
     let mut cluster = Cluster::start("--secure --nodes 1");
     cluster.scheme = "https";

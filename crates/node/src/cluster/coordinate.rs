@@ -12,12 +12,13 @@ use crate::{
 };
 use bytes::Bytes;
 use futures_util::future::join_all;
-use oncekv_placement::{Coordinator, keepers::Quarters, status_from_reports};
+use oncekv_placement::{Coordinator, RepairMarks, keepers::Quarters, status_from_reports};
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Reading, Result};
 use oncekv_types::{
     Attributes, Change, ClusterStatus, Condition, Error, Key, Moment, NodeId, NodeInfo, Position, RangeId, Report,
-    Request, Response, Span, Term, Value, Write, drain_key, forgotten_folders_key, format, node_key,
+    Request, Response, Span, Term, Value, Write, drain_key, forgotten_folders_key, format, node_key, repair_paused_key,
+    zone_repair_key,
 };
 use oncekv_wire::{Op, Reply};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -110,6 +111,7 @@ impl Coordination {
                     .for_each(|it| env.add_forgotten(it));
                 running.roster = nodes.iter().map(|info| (info.id(), info.clone())).collect();
                 running.coordinator.set_roster(env.now.moment, nodes, draining);
+                running.coordinator.set_repair_marks(read_repair_marks(&env.store)?);
                 running.coordinator.drop_forgotten(env.roll.forgotten());
             }
             if env.peers.tick().is_multiple_of(RECORDS_EVERY_TICKS)
@@ -118,6 +120,10 @@ impl Coordination {
                 self.cx.spawn(self.clone().store_quarters(quarters));
             }
             running.coordinator.tick(env.now.moment);
+            if env.peers.tick().is_multiple_of(RECORDS_EVERY_TICKS) {
+                let spent = running.coordinator.spent_approvals();
+                spent.iter().for_each(|zone| self.cx.spawn(self.clone().delete(zone_repair_key(zone))));
+            }
             running.coordinator.log_events(env.now.moment, &|node| env.peers.info(node).cloned());
             Ok(())
         })
@@ -205,6 +211,11 @@ impl Coordination {
         self.writes.write(Write { key, change, condition, idempotency_key: None, permit: None }).await.map(drop)
     }
 
+    async fn delete(self: Arc<Self>, key: Key) -> Served<()> {
+        let (change, condition) = (Change::Delete, Condition::default());
+        self.writes.write(Write { key, change, condition, idempotency_key: None, permit: None }).await.map(drop)
+    }
+
     /// From placement if it can be reached, or else straight from the nodes that can.
     pub async fn status(&self) -> Served<Response> {
         let (op, deadline) = (Op::Client(Request::Status), self.cx.now() + STATUS_WITHIN);
@@ -269,11 +280,18 @@ fn read_roster(store: &mut StoreHandle) -> Result<(Vec<NodeInfo>, Vec<NodeId>)> 
     let decode =
         |value: &Value| format::decode(value.bytes()).ok().or_else(|| oncekv_format1::node_info(value.bytes()));
     let nodes = read_values(store, node_key(""))?.iter().filter_map(decode).collect();
-    let view = store.view();
-    let prefix = drain_key("");
-    let draining =
-        view.items(&Span::prefix(prefix.clone())).map(|row| Ok(NodeId::of(&row?.0.name()[prefix.name().len()..])));
-    Ok((nodes, draining.collect::<Result<_>>()?))
+    Ok((nodes, read_names(store, drain_key(""))?.iter().map(|name| NodeId::of(name)).collect()))
+}
+
+fn read_repair_marks(store: &StoreHandle) -> Result<RepairMarks> {
+    let is_paused = !read_names(store, repair_paused_key())?.is_empty();
+    Ok(RepairMarks { is_paused, approved_zones: read_names(store, zone_repair_key(""))?.into_iter().collect() })
+}
+
+/// What follows the prefix, in each key that has it.
+fn read_names(store: &StoreHandle, prefix: Key) -> Result<Vec<String>> {
+    let span = Span::prefix(prefix.clone());
+    store.view().items(&span).map(|row| Ok(row?.0.name()[prefix.name().len()..].into())).collect()
 }
 
 /// Those that can be read at once.

@@ -39,7 +39,21 @@ impl Planner<'_> {
     pub(super) fn may_balance(&self) -> bool {
         let well_known = self.atlas.unmeasured <= self.atlas.nodes.total.count / 8;
         let stuck = self.now < self.node(self.leader).stuck_until;
-        self.outlook.has_choice() && well_known && !stuck && self.agenda.precedence.allows_balance(self.now)
+        self.outlook.has_choice() && well_known && !stuck
+    }
+
+    /// A repair or a drain may take hours, and an overloaded node's clients can't wait for that.
+    fn has_right_of_way(&self, from: Slot) -> bool {
+        self.agenda.precedence.allows_balance(self.now) || self.is_overloaded_for_long(from)
+    }
+
+    pub(super) fn overloads_a_member(&self, range: &Range) -> bool {
+        let is_overloaded = |&slot: &Slot| self.node(slot).fair_load > 0.0 && self.is_overloaded_for_long(slot);
+        !self.is_cold(range) && range.footprint.homes.iter().any(is_overloaded)
+    }
+
+    fn is_overloaded_for_long(&self, slot: Slot) -> bool {
+        self.haste(slot) == Haste::Brisk && self.excess(self.node(slot)).load > 1.0
     }
 
     pub(super) fn bytes_tolerance(&self, node: &Node) -> f64 {
@@ -108,6 +122,7 @@ impl Planner<'_> {
         let leader_stays = range.footprint.homes.len() > 1 && range.footprint.homes.iter().all(is_swamped);
         let movable = move |&&from: &&Slot| {
             range.pairing(self.now).is_none()
+                && self.has_right_of_way(from)
                 && (settled || self.haste(from) == Haste::Brisk)
                 && !(leader_stays && from == self.leader)
         };
@@ -143,7 +158,7 @@ impl Planner<'_> {
     }
 
     pub(super) fn balance(&mut self, mut candidates: Vec<Candidate>) {
-        candidates.retain(|candidate| self.range(candidate.range).is_free());
+        candidates.retain(|candidate| self.range(candidate.range).is_free() && self.has_right_of_way(candidate.from));
         candidates.retain(|candidate| self.can_send(self.range(candidate.range), self.haste(candidate.from)));
         if candidates.is_empty() || !self.may_balance() {
             return;
@@ -174,9 +189,9 @@ impl Planner<'_> {
             // Each order changes what is best for the next.
             let to =
                 self.better_home(range, from).filter(|&to| self.can_receive(self.node(to), range, self.haste(from)));
-            if to.is_some() {
+            if let Some(target) = to {
                 if self.haste(from) == Haste::Brisk {
-                    self.agenda.precedence.on_overload(self.now);
+                    self.atlas.nodes.all[target].hurried_until = self.agenda.precedence.on_overload(self.now);
                 }
                 self.order_move(id, to, Some(from));
                 self.atlas.ranges.get_mut(&id).expect("just ordered").moves_for_balance = true;

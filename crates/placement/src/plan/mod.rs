@@ -38,6 +38,8 @@ pub struct Agenda {
     /// Orders in the order in which they expire.
     deadlines: BTreeSet<(Moment, RangeId)>,
     pub precedence: Precedence,
+    /// Until then, some repair is known to find no disk with room.
+    pub no_room_until: Moment,
 }
 
 impl Agenda {
@@ -53,6 +55,8 @@ pub struct Planner<'a> {
     pub settings: &'a Settings,
     pub outlook: &'a Outlook,
     pub agenda: &'a mut Agenda,
+    /// Whether the operator has paused repair.
+    pub is_paused: bool,
     pub now: Moment,
     pub leader: Slot,
     pub orders: Vec<Order>,

@@ -1,4 +1,4 @@
-//! Which copies go first: repair, then evacuation, then balance.
+//! Which copies go first: repair, then evacuation, then balance. Relief for a slow or overloaded node waits for none.
 
 use oncekv_types::Moment;
 use std::time::Duration;
@@ -27,12 +27,13 @@ impl Precedence {
         self.evacuation = now + RIGHT_OF_WAY;
     }
 
-    /// A range is leaving an overloaded node.
-    pub fn on_overload(&mut self, now: Moment) {
+    /// A range is leaving an overloaded node. Returns until when its copy is in a hurry.
+    pub fn on_overload(&mut self, now: Moment) -> Moment {
         self.overload = now + HURRY;
+        self.overload
     }
 
-    /// While it is, all other copying waits.
+    /// While it is, copying that is in no haste waits.
     pub fn is_repairing(&self, now: Moment) -> bool {
         now < self.repair
     }
@@ -42,7 +43,7 @@ impl Precedence {
         !self.is_repairing(now) && now >= self.evacuation
     }
 
-    /// Whether copies should go unpaced. A repair's never do, as they are many and would crowd clients out.
+    /// Whether all nodes' copies should go unpaced. A repair's never do, as they are many and would crowd clients out.
     pub fn is_hurried(&self, now: Moment) -> bool {
         !self.is_repairing(now) && now < self.overload
     }

@@ -8,10 +8,12 @@ use crate::{
     range::Range,
 };
 use oncekv_types::{REPLICAS, RangeId};
-use std::cmp::Reverse;
+use std::{cmp::Reverse, time::Duration};
 
 /// The most searches that come to nothing, for one report.
 const VAIN_SEARCHES: usize = 4;
+/// A leader's next report, which would show it again, comes well within this time.
+const NO_ROOM_LASTS: Duration = Duration::from_secs(3);
 
 /// The most pressing first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,7 +52,7 @@ impl Planner<'_> {
         let (kind, remove) = if homes.len() > REPLICAS {
             let worst = dead.or(draining).or(find(&lags)).or(sharing(|node| node.host));
             (Kind::Surplus, worst.or(sharing(|node| node.zone)).or(homes.last().copied()))
-        } else if dead.is_some() || (homes.len() < REPLICAS && self.has_spare_host(homes)) {
+        } else if dead.is_some() || (homes.len() < REPLICAS && self.has_spare_host(homes) && !self.is_paused) {
             (Kind::Short, dead)
         } else if let Some(slot) = sharing(|node| node.host) {
             (Kind::SharedHost, Some(slot))
@@ -78,11 +80,11 @@ impl Planner<'_> {
         (trails || burdens) && node.is_up(self.now, self.settings) && !self.node(self.leader).pace.is_slow()
     }
 
-    /// A draining host counts too, whether it is the spare one or holds one of the copies.
+    /// One of the copies may be on a draining host, which the outlook leaves out.
     fn has_spare_host(&self, homes: &[Slot]) -> bool {
         let spare = |node: &Node| homes.iter().all(|&slot| self.node(slot).host != node.host);
         homes.len() < self.outlook.hosts
-            || self.atlas.nodes.all.iter().any(|node| spare(node) && node.is_working(self.now, self.settings))
+            || self.atlas.nodes.all.iter().any(|node| spare(node) && self.could_repair_to(node))
     }
 
     fn zones_of(&self, homes: &[Slot]) -> usize {
@@ -94,8 +96,11 @@ impl Planner<'_> {
         flawed.sort_by_key(|&(flaw, id)| {
             // A slow node is relieved soonest by losing the most load for the bytes copied.
             let Sum { load, bytes, .. } = self.range(id).size();
-            let relief = if flaw.kind == Kind::Outpaced { (load << 20) / bytes.max(1) } else { 0 };
-            (flaw.kind != Kind::Short, Reverse(relief), flaw.sound, flaw.kind, Reverse(id == RangeId::SYSTEM))
+            let heat = (load << 20) / bytes.max(1);
+            let relief = if flaw.kind == Kind::Outpaced { heat } else { 0 };
+            // A hot range can't move off an overloaded node until it is repaired.
+            let urgency = (id == RangeId::SYSTEM, if flaw.kind == Kind::Short { heat } else { 0 });
+            (flaw.kind != Kind::Short, Reverse(relief), flaw.sound, flaw.kind, Reverse(urgency))
         });
         let mut vain = 0;
         for (Flaw { kind, remove, .. }, id) in flawed {
@@ -113,8 +118,11 @@ impl Planner<'_> {
                 Kind::Outpaced => Haste::Brisk,
                 _ => Haste::Patient,
             };
-            if vain == VAIN_SEARCHES || (haste != Haste::Urgent && self.agenda.precedence.is_repairing(self.now)) {
+            if vain == VAIN_SEARCHES {
                 return;
+            }
+            if haste == Haste::Patient && self.agenda.precedence.is_repairing(self.now) {
+                continue;
             }
             let stayers = self.stayers(range, remove);
             let clashes = |node: &Node| stayers.iter().filter(|other| other.zone == node.zone).count();
@@ -124,6 +132,11 @@ impl Planner<'_> {
                 _ => true,
             };
             let Some(to) = self.best_target(range, remove, haste, helps) else {
+                let is_spare = |node: &Node| stayers.iter().all(|stayer| stayer.host != node.host);
+                if kind == Kind::Short && self.atlas.nodes.all.iter().any(|it| is_spare(it) && self.could_repair_to(it))
+                {
+                    self.agenda.no_room_until = self.now + NO_ROOM_LASTS;
+                }
                 vain += 1;
                 continue;
             };

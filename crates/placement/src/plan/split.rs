@@ -77,6 +77,7 @@ impl Planner<'_> {
             && range.tally.stored_bytes > self.settings.trifle_bytes() * 8
             && self.now - range.resized >= self.settings.load_settles_after
             && self.may_balance()
+            && self.agenda.precedence.allows_balance(self.now)
             && !self.agenda.precedence.is_hurried(self.now)
             && range.footprint.homes.iter().any(|&slot| too_large_for(self.node(slot)))
     }

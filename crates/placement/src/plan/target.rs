@@ -7,7 +7,7 @@ use crate::{
     node::{Node, Slot, Sum},
     range::Range,
 };
-use oncekv_types::{BLOCK_BYTES, MOVE_SPARE_PARTS, REPAIR_SPARE_PARTS};
+use oncekv_types::{BLOCK_BYTES, MOVE_SPARE_PARTS, RangeId};
 
 /// A search looks at the peers of the members that stay, and at this many other nodes.
 const STRANGERS: usize = 128;
@@ -17,7 +17,7 @@ const SMALL_COPIES: u64 = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Haste {
-    /// The range is short of a replica. It takes any node that is free, and nearly all of that node's room.
+    /// The range is short of a replica. It takes any node that is free, and has room.
     Urgent,
     /// The range is leaving a node whose load holds up the whole cluster, and grows until it has left.
     Brisk,
@@ -28,8 +28,6 @@ pub enum Haste {
 /// Less is better, field by field.
 #[derive(PartialEq, PartialOrd)]
 struct Rank {
-    /// Only a repair with nowhere else to go uses a node that is being emptied.
-    draining: bool,
     /// It can't reach a member that stays.
     apart: bool,
     zone_clashes: usize,
@@ -49,6 +47,8 @@ impl Planner<'_> {
     /// Whether a node with these copies under way may start another.
     fn has_slot(&self, copies: Sum, range: &Range, haste: Haste) -> bool {
         let limit = match haste {
+            // Cold ranges keep every node's slots taken for as long as the repair lasts.
+            Haste::Urgent if self.overloads_a_member(range) => self.settings.repair_copies + BRISK_COPIES,
             Haste::Urgent => self.settings.repair_copies,
             Haste::Brisk => BRISK_COPIES,
             Haste::Patient => 1,
@@ -67,17 +67,31 @@ impl Planner<'_> {
     }
 
     pub(super) fn could_hold(&self, node: &Node, range: &Range, haste: Haste) -> bool {
-        let (spare_parts, able) = if haste == Haste::Urgent {
-            (REPAIR_SPARE_PARTS, !node.is_apart_from(self.node(self.leader)))
+        let disk = &node.metrics.disk;
+        let (spare_bytes, able) = if haste == Haste::Urgent {
+            let members = range.footprint.homes.iter().map(|&home| self.node(home));
+            let fellows = members.filter(|member| member.is_up(self.now, self.settings));
+            let spare_bytes = match range.id() {
+                RangeId::SYSTEM => disk.least_spare_bytes(),
+                _ => disk.repair_spare_bytes(fellows.map(|fellow| &fellow.metrics.disk)),
+            };
+            (spare_bytes, self.could_repair_to(node))
         } else {
             let is_apart = range.footprint.homes.iter().any(|&home| node.is_apart_from(self.node(home)));
-            (MOVE_SPARE_PARTS, node.recovered && node.is_fit(self.now, self.settings) && !is_apart)
+            (
+                disk.capacity_bytes / MOVE_SPARE_PARTS,
+                node.recovered && node.is_fit(self.now, self.settings) && !is_apart,
+            )
         };
         // Values are padded to whole blocks. A node that this would fill would only have to shed the range again.
         let padding_bytes =
             if haste == Haste::Urgent { 0 } else { (range.tally.keys * BLOCK_BYTES).min(range.tally.stored_bytes) };
-        able && node.has_room(range.tally.stored_bytes + padding_bytes, spare_parts)
-            && node.is_working(self.now, self.settings)
+        able && node.has_room(range.tally.stored_bytes + padding_bytes, spare_bytes)
+    }
+
+    /// Room apart. A node that is being drained takes nothing, since its operator may stop it at any moment.
+    pub(super) fn could_repair_to(&self, node: &Node) -> bool {
+        node.is_working(self.now, self.settings) && !node.draining && !node.is_apart_from(self.node(self.leader))
     }
 
     /// The range's homes, but for `from`.
@@ -104,6 +118,7 @@ impl Planner<'_> {
     ) -> Option<Slot> {
         let stayers = self.stayers(range, from);
         let (patient, urgent) = (haste == Haste::Patient, haste == Haste::Urgent);
+        let is_repairing = self.agenda.precedence.is_repairing(self.now);
         let mut best: Option<(Rank, Slot)> = None;
         let count = self.atlas.nodes.all.len();
         let peers = stayers.iter().filter(|_| count > STRANGERS).flat_map(|stayer| stayer.peers.keys().copied());
@@ -119,14 +134,13 @@ impl Planner<'_> {
             }
             let surplus_peers = self.surplus_peers(&stayers, slot);
             let rank = Rank {
-                draining: node.draining,
                 apart: stayers.iter().any(|stayer| stayer.is_apart_from(node)),
                 zone_clashes: stayers.iter().filter(|stayer| stayer.zone == node.zone).count(),
                 slow: !patient && node.pace.is_slow(),
                 overfills: patient && node.excess_bytes() > 0.0,
                 awaited_peers: if patient { surplus_peers } else { 0 },
-                busy: !self.can_receive(node, range, haste),
-                rivals: if urgent { node.receiving.count } else { 0 },
+                busy: !self.can_receive(node, range, haste) || (urgent && self.now < node.hurried_until),
+                rivals: if urgent || (is_repairing && !patient) { node.receiving.count } else { 0 },
                 loaded: urgent && self.outlook.heavy && node.excess_load() > 0.0,
                 surplus_peers,
                 strain: self.strain(node, range),

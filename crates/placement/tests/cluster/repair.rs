@@ -1,5 +1,6 @@
-use crate::model::{Costs, Layout, MIB};
-use oncekv_types::{Health, NodeId};
+use crate::model::{Cluster, Costs, Layout, MIB, Traffic};
+use oncekv_placement::RepairMarks;
+use oncekv_types::{Health, NodeId, RepairHolds};
 
 #[test]
 fn a_dead_node_is_rebuilt_ten_times_faster_than_one_peer_could() {
@@ -23,17 +24,125 @@ fn a_dead_node_is_rebuilt_ten_times_faster_than_one_peer_could() {
 }
 
 #[test]
-fn a_lost_zone_is_rebuilt_in_the_others_and_refilled_when_it_returns() {
+fn a_lost_zone_is_rebuilt_in_the_others_once_that_is_approved_and_refilled_when_it_returns() {
     let mut cluster = Layout { zones: 3, ..Layout::new(90, 3000) }.build();
     cluster.settle(300);
     cluster.stop(|info| info.zone == "z1");
+    approve(&mut cluster, "z1");
+    cluster.run(4);
+    assert!(cluster.coordinator.spent_approvals().is_empty());
     cluster.run_until(300, |cluster| cluster.is_protected(2));
     cluster.settle(300);
+    assert_eq!(cluster.coordinator.spent_approvals(), ["z1"]);
     assert!(cluster.bytes_spread() <= 0.1);
 
     cluster.nodes.values_mut().for_each(|node| node.up = true);
     cluster.settle(900);
     assert!(cluster.is_protected(3) && cluster.bytes_spread() <= 0.1);
+}
+
+fn approve(cluster: &mut Cluster, zone: &str) {
+    cluster.coordinator.set_repair_marks(RepairMarks { is_paused: false, approved_zones: [zone.into()].into() });
+}
+
+/// At rest, with disks that are about this full.
+fn filled(layout: Layout, percent: u64) -> Cluster {
+    let mut cluster = layout.build();
+    cluster.settle(300);
+    let mean_bytes = cluster.nodes.values().map(|node| node.bytes).sum::<u64>() / cluster.nodes.len() as u64;
+    cluster.nodes.values_mut().for_each(|node| node.capacity_bytes = mean_bytes * 100 / percent);
+    cluster.settle(300);
+    cluster.costs = Costs::default();
+    cluster
+}
+
+fn fullest_percent(cluster: &Cluster) -> u64 {
+    cluster.nodes.values().filter(|node| node.up).map(|node| node.bytes * 100 / node.capacity_bytes).max().unwrap()
+}
+
+#[test]
+fn a_lost_zone_waits_and_nothing_moves_though_its_nodes_return_one_by_one() {
+    let mut cluster = filled(Layout { zones: 3, ..Layout::new(15, 600) }, 30);
+    cluster.stop(|info| info.zone == "z1");
+    cluster.run(100);
+    let status = cluster.status();
+    assert_eq!(status.repair_holds, RepairHolds { lost_zones: vec!["z1".into()], ..RepairHolds::default() });
+    assert_eq!((status.repair_starts_in_seconds, status.repair_seconds_left), (None, None));
+    while let Some(node) = cluster.nodes.values_mut().find(|node| !node.up) {
+        node.up = true;
+        cluster.run(2);
+    }
+    cluster.run_until(60, |cluster| cluster.status().health == Health::Healthy);
+    assert_eq!(cluster.costs.moves, 0);
+}
+
+#[test]
+fn a_node_that_does_not_return_with_its_zone_is_rebuilt() {
+    let mut cluster = filled(Layout { zones: 3, ..Layout::new(15, 600) }, 30);
+    cluster.stop(|info| info.zone == "z1");
+    cluster.run(30);
+    cluster.nodes.values_mut().filter(|node| !node.up).skip(1).for_each(|node| node.up = true);
+    cluster.run_until(200, |cluster| cluster.is_protected(3));
+}
+
+#[test]
+fn a_repair_stops_where_it_would_fill_a_disk_past_85_percent() {
+    let mut cluster = filled(Layout { zones: 3, ..Layout::new(9, 600) }, 73);
+    cluster.stop(|info| info.zone == "z1");
+    approve(&mut cluster, "z1");
+    cluster.run(400);
+    let status = cluster.status();
+    assert!((83..=85).contains(&fullest_percent(&cluster)), "{}%", fullest_percent(&cluster));
+    assert!(status.repair_holds.no_room && status.repair_seconds_left.is_none(), "{:?}", status.repair_holds);
+}
+
+#[test]
+fn a_cluster_of_three_that_is_past_that_limit_can_replace_a_machine() {
+    let mut cluster = filled(Layout::new(3, 100), 88);
+    let capacity_bytes = cluster.nodes[&NodeId::of("n0")].capacity_bytes;
+    cluster.stop(|info| info.name == "n1");
+    let new = cluster.add_nodes(1)[0];
+    cluster.node(new).capacity_bytes = capacity_bytes;
+    cluster.run_until(400, |cluster| cluster.is_protected(1));
+}
+
+#[test]
+fn a_paused_repair_begins_as_it_is_resumed() {
+    let mut cluster = filled(Layout::new(6, 100), 30);
+    cluster.coordinator.set_repair_marks(RepairMarks { is_paused: true, ..RepairMarks::default() });
+    cluster.stop(|info| info.name == "n1");
+    cluster.run(100);
+    assert!(cluster.costs.moves == 0 && cluster.status().repair_holds.paused);
+    cluster.coordinator.set_repair_marks(RepairMarks::default());
+    cluster.run_until(3, |cluster| cluster.costs.moves > 0);
+}
+
+#[test]
+fn a_repair_leaves_a_drained_node_alone_until_the_drain_is_called_off() {
+    let (mut cluster, drained) = (Layout::new(4, 50).build(), NodeId::of("n3"));
+    cluster.draining.push(drained);
+    cluster.add_nodes(0);
+    cluster.settle(100);
+    cluster.stop(|info| info.name == "n1");
+    cluster.run(60);
+    assert_eq!(cluster.nodes[&drained].replicas, 0);
+    cluster.draining.clear();
+    cluster.add_nodes(0);
+    cluster.run_until(100, |cluster| cluster.is_protected(1));
+}
+
+#[test]
+fn hot_ranges_move_while_a_long_repair_goes_on() {
+    let layout = Layout { range_bytes: 256 * MIB, range_max_bytes: 256 * MIB, ..Layout::new(12, 4000) };
+    let mut cluster = Layout { capacity_bytes: 1 << 40, ..layout }.build();
+    cluster.settle(3000);
+    cluster.stop(|info| info.name == "n1");
+    cluster.run(15);
+    cluster.traffic = Some(Traffic::hot_folder(100 * MIB, 0.5));
+    cluster.run(90);
+    let efficiency = cluster.traffic.as_ref().unwrap().efficiency;
+    // Relief ends once no node is 35% above its share.
+    assert!(!cluster.is_protected(1) && efficiency >= 0.6, "{}", cluster.summary());
 }
 
 #[test]

@@ -136,7 +136,7 @@ fn a_resignation_that_overtakes_the_leader_s_last_entries_still_counts() {
 }
 
 #[test]
-fn a_draining_node_takes_a_repair_that_no_other_can() {
+fn a_drained_node_takes_a_repair_only_once_its_drain_is_called_off() {
     tell(Shape { nodes: 4, ..Shape::tiny() }, |cluster| {
         fill(cluster, 0, 0..32, 12_000);
         cluster.set_draining(3, true);
@@ -144,7 +144,9 @@ fn a_draining_node_takes_a_repair_that_no_other_can() {
         assert_eq!(cluster.metrics(3).replicas, 0);
         cluster.cut_power(0);
         cluster.machines[0].destroyed = true;
-        cluster.sleep(secs(5));
+        cluster.sleep(cluster.shape.settings.repair_after + secs(60));
+        assert_eq!(cluster.metrics(3).replicas, 0);
+        cluster.set_draining(3, false);
         let status = cluster.wait_until_healthy();
         assert_eq!(cluster.metrics(3).replicas, status.ranges);
     });

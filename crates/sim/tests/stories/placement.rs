@@ -1,6 +1,7 @@
 //! Nodes that join, leave and die, and placement itself going down.
 
 mod broken_links;
+mod lost_zones;
 
 use crate::{fill, members, members_of, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};

@@ -80,6 +80,7 @@ pub fn status() -> ClusterStatus {
         stored_bytes: 78,
         ranges_in_too_few_zones: None,
         ranges_uncounted: None,
+        repair_holds: Default::default(),
         health: Health::Degraded,
         complete: true,
         ranges: 1,

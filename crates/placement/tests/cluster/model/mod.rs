@@ -206,6 +206,7 @@ impl Cluster {
             leaders: node.led.len() as u64,
             catch_up_bytes_total: node.copied_bytes,
             disk,
+            formats: Formats::at(Format::NEWEST),
             ..NodeMetrics::default()
         })
     }

@@ -33,6 +33,14 @@ impl Traffic {
         Self::zipf(disk_bytes_per_s, KEYS)
     }
 
+    /// Uniform, but for one folder among the first keys that gets this `share` of all writes.
+    pub fn hot_folder(disk_bytes_per_s: u64, share: f64) -> Self {
+        const FOLDER: Keys<u64> = 1000..1500;
+        let in_folder = |key: u64| (key.clamp(FOLDER.start, FOLDER.end) - FOLDER.start) as f64 / FOLDER.count() as f64;
+        let below = (0..=KEYS).map(|key| (1.0 - share) * key as f64 / KEYS as f64 + share * in_folder(key)).collect();
+        Self { below, disk_bytes_per_s, grows: false, efficiency: 0.0 }
+    }
+
     fn part(&self, keys: &Keys<u64>) -> f64 {
         self.below[keys.end as usize] - self.below[keys.start as usize]
     }
