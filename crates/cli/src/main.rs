@@ -62,7 +62,7 @@ enum Command {
     Verify(admin::verify::Options),
     /// Erase every deleted or overwritten value from the files of all nodes
     Purge(admin::purge::Options),
-    /// Drain, forget or check a node
+    /// Drain, forget or check a node, or go on without one
     #[command(subcommand)]
     Node(admin::node::Command),
     /// Pause or resume the rebuilding of dead nodes' replicas

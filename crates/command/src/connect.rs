@@ -99,7 +99,7 @@ impl Cluster {
     pub async fn status(&self) -> Result<ClusterStatus> {
         let status = self.client.status().await?;
         ensure!(
-            status.formats().active >= Format::OLDEST,
+            status.nodes.iter().all(|node| !node.up || node.metrics.formats.active >= Format::OLDEST),
             "the cluster is in a format before 4, so use the `oncekv` command of its own release; see docs/upgrades.md"
         );
         Ok(status)

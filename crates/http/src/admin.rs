@@ -133,7 +133,7 @@ impl Api {
         Ok(body::empty(StatusCode::NO_CONTENT))
     }
 
-    /// Passes on the requests that `verify`, `purge` and `recover` are made of, in the form that this release gives them.
+    /// Passes on the requests that `verify`, `purge`, `node vouch` and `recover` are made of, in the form that this release gives them.
     pub(crate) async fn maintain(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
         use Request::*;
         call.grant.require(Role::Admin)?;
@@ -141,6 +141,7 @@ impl Api {
         match &request {
             Routes(span) | StartCheck(span) | DropBases(span) if !span.is_empty() => {}
             PollCheck { .. } | Purge { .. } | Replicas { .. } => {}
+            Vouch { .. } => self.require_format_5(call)?,
             ForceRange { node, range, .. } if !range.span.is_empty() => {
                 tracing::warn!(%node, range = %range.id, "an admin is forcing a range back into service");
             }

@@ -101,6 +101,15 @@ impl Inquiry {
         self.unheard().filter(|member| member.role.votes() || may_be_promoted(member.replica)).collect()
     }
 
+    /// Whether it waits only for members that are excused, and makes a majority with those that have replied with no gap.
+    /// Ask only if this replica has none.
+    pub fn is_excused(&self, around: &impl Surroundings) -> bool {
+        let is_sound =
+            |it: &Member| it.replica == self.me || (self.has_heard(it.replica) && !self.reports_gap(it.replica));
+        self.awaited().iter().all(|member| around.is_excused(member.node))
+            && self.range.has_quorum(|node| self.range.member(node).is_some_and(is_sound))
+    }
+
     /// Whether this replica and the members that report a gap could have committed an entry among themselves.
     pub fn has_majority_of_gaps(&self) -> bool {
         let lost = |member: &Member| member.replica == self.me || self.reports_gap(member.replica);

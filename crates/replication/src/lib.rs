@@ -62,6 +62,10 @@ pub trait Surroundings {
     fn is_up(&self, node: NodeId) -> bool;
     /// Whether it is up, and its disk has not stalled.
     fn is_able(&self, node: NodeId) -> bool;
+    /// Whether it is down, and an operator has just vouched that the nodes which are up have their current disks.
+    fn is_excused(&self, _: NodeId) -> bool {
+        false
+    }
     /// Whether placement moves the replicas that it can't keep up with, so that writes need not wait for it.
     fn is_outpaced(&self, _: NodeId) -> bool {
         false

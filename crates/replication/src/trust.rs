@@ -18,6 +18,9 @@
 //! may be in no log, and none of them takes a floor. The range then waits for an operator. A replica that begins empty
 //! in another folder's place has a gap too.
 //!
+//! An operator may *excuse* a voter that is down, by vouching that the other disks are current. A majority of replicas with
+//! no gaps then goes on from its own logs, as in plain Raft.
+//!
 //! A replica that alone is a majority has no voter to ask, and the range may have gained voters since its disk was
 //! copied. It stays in doubt until its node has found that no other node knows of that.
 
@@ -26,6 +29,9 @@ use oncekv_types::{Descriptor, Epoch, Position, Term};
 
 /// Long enough for whoever has the best log to be elected.
 const REVIEW_AFTER_TICKS: u64 = 20;
+/// Should the operator be wrong, an excused voter may have won a term of which no other knows. Two leaders of one term
+/// would leave different entries at one position, which nothing notices. So the others leap over so many terms.
+const EXCUSED_TERMS: u64 = 1 << 20;
 
 enum State {
     Clear,
@@ -186,6 +192,7 @@ impl Trust {
             let may_lack_commits = self.may_have_gap(around) && inquiry.has_majority_of_gaps();
             inquiry.awaited().is_empty() && !may_lack_commits && !self.awaits_all_nodes()
         };
+        let mut skipped_terms = 0;
         let floor = match &self.state {
             State::InDoubt(inquiry) | State::Reviewing(inquiry) if is_answered(inquiry) => {
                 self.proven = inquiry.replies().map(|(_, log)| log.commit).fold(self.proven, Position::max);
@@ -198,13 +205,24 @@ impl Trust {
             {
                 None
             }
+            // Its floor doesn't sink, as the voter that showed it may be the one that is excused.
+            State::InDoubt(inquiry)
+                if !self.may_have_gap(around) && !self.awaits_all_nodes() && inquiry.is_excused(around) =>
+            {
+                self.proven = inquiry.replies().map(|(_, log)| log.commit).fold(self.proven, Position::max);
+                self.floor =
+                    inquiry.replies().map(|(_, log)| log.last).fold(self.floor.max(self.proven), Position::max);
+                skipped_terms = EXCUSED_TERMS;
+                Some(self.floor)
+            }
             _ => {
                 self.inquiry_mut()?.ask(raft, around);
                 return None;
             }
         };
         if let State::InDoubt(inquiry) = std::mem::replace(&mut self.state, State::Clear) {
-            raft.abstain(inquiry.replies().map(|(term, _)| *term).max().unwrap_or(Term(0)));
+            let latest = inquiry.replies().map(|(term, _)| *term).fold(raft.term(), Term::max);
+            raft.abstain(Term(latest.0 + skipped_terms));
             self.cleared = around.epoch();
             self.parked = None;
         }

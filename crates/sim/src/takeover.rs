@@ -1,9 +1,10 @@
-//! The cases in which a range waits for a dead member by design, and an operator starts an empty node under its name.
+//! The cases in which a range waits for a dead member by design, and an operator vouches for the other disks, or starts an empty
+//! node under its name.
 //!
 //! In any other case, the cluster has to get over a death unaided.
 
 use crate::{Cluster, ms, secs};
-use oncekv_types::NodeId;
+use oncekv_types::{ClusterStatus, Format, NodeId, Request};
 
 impl Cluster {
     pub fn replace_the_awaited(&mut self) {
@@ -18,11 +19,41 @@ impl Cluster {
             }
             self.sleep(ms(300));
         }
+        self.undrain_for_a_repair();
+        let awaited = Vec::from_iter(
+            self.nodes().filter(|&it| self.machines[it].destroyed && self.why_awaited(self.id(it)).is_some()),
+        );
+        if !awaited.is_empty()
+            && self.machines[awaited[0]].media().formats.active >= Format::FIFTH
+            && self.dice.chance(50)
+        {
+            self.coverage.hit("operator: vouched");
+            self.vouch(&awaited);
+            self.sleep(secs(10));
+        }
         for node in self.nodes() {
             if let Some(reason) = self.machines[node].destroyed.then(|| self.why_awaited(self.id(node))).flatten() {
                 self.coverage.hit(reason);
                 self.take_over(node);
             }
+        }
+    }
+
+    /// The status advises that if a repair has no other host to go to.
+    fn undrain_for_a_repair(&mut self) {
+        let via = self.any_node();
+        let Some(status) = self.status(via).filter(ClusterStatus::repair_needs_drained_nodes) else { return };
+        for node in status.nodes.iter().filter(|node| node.up && node.draining) {
+            self.coverage.hit("operator: a drain called off for a repair");
+            self.set_draining(self.number(NodeId::of(&node.name)), false);
+        }
+    }
+
+    /// As `oncekv node vouch` does.
+    pub fn vouch(&mut self, absent: &[usize]) {
+        let absent = Vec::from_iter(absent.iter().map(|&node| self.id(node)));
+        for node in Vec::from_iter(self.nodes().filter(|&node| self.machines[node].is_up())) {
+            self.submit(node, Request::Vouch { node: self.id(node), absent: absent.clone() });
         }
     }
 

@@ -1,8 +1,9 @@
 //! When a repair waits, and how full it may make a disk.
 
-use crate::{DiskMetrics, Key, Space};
+use crate::{ClusterStatus, DiskMetrics, Key, REPLICAS, Space};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// A repair fills no disk past this, so that cleanup keeps room to work, and clients to write.
 pub const REPAIR_FILLS_PERCENT: u64 = 85;
@@ -37,6 +38,15 @@ pub struct RepairHolds {
 impl RepairHolds {
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
+    }
+}
+
+impl ClusterStatus {
+    /// Whether a repair has nowhere to go, unless a drain is called off.
+    pub fn repair_needs_drained_nodes(&self) -> bool {
+        let takers = self.nodes.iter().filter(|node| node.up && !node.draining);
+        let has_too_few = takers.map(|node| &node.host).collect::<BTreeSet<_>>().len() < REPLICAS;
+        self.ranges_at_risk > 0 && (has_too_few || self.repair_holds.no_room)
     }
 }
 

@@ -316,6 +316,15 @@ pub enum Request {
     /// `Done`. **Can't be undone.** Has the cluster move to this format, which every node's release must have.
     #[n(20)]
     RequireFormat(#[n(0)] Format),
+    /// Format 5. `Done`. An operator vouches that this node's disk is current, and that `recover` has not gone on with the
+    /// `absent` nodes. So for a short while its replicas don't wait for those that are down.
+    #[n(60)]
+    Vouch {
+        #[n(0)]
+        node: NodeId,
+        #[n(1)]
+        absent: Vec<NodeId>,
+    },
     /// `Done`. Replaces this node's copy of the table, which it keeps in memory only. It may judge permits by that copy
     /// until this moment of [`Service::now`]. It is never sent to another node.
     #[n(30)]
@@ -386,6 +395,7 @@ impl Request {
             | Self::Table { .. }
             | Self::DropBases(_)
             | Self::Purge { .. }
+            | Self::Vouch { .. }
             | Self::Flush(_) => false,
         }
     }

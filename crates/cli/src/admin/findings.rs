@@ -2,7 +2,7 @@
 
 use crate::output::{bytes, counted, time};
 use oncekv_types::{
-    Affected, CERTIFICATE_WARNING, ClusterStatus, Formats, Health, NodeStatus, NotUpgraded, Outage,
+    Affected, CERTIFICATE_WARNING, ClusterStatus, Format, Formats, Health, NodeStatus, NotUpgraded, Outage,
     REPAIR_FILLS_PERCENT, REPLICAS, RepairHolds, Slowness,
 };
 use std::collections::BTreeSet;
@@ -48,6 +48,7 @@ impl Findings {
             findings.add(problem, Some("wait; such writes are taken again about six minutes after `recover`".into()));
         }
         if status.ranges_unavailable > 0 {
+            findings.steps.extend(vouch(status));
             let step = if status.nodes.iter().all(|node| node.up && has_lost_keys(node)) {
                 "preview `oncekv recover`; no index is intact, so keys that all of them lack won't return by themselves"
             } else {
@@ -140,6 +141,19 @@ impl Findings {
             self.add(format!("An upgrade is under way: format {active} is active, so nodes can be rolled back"), step);
         }
     }
+}
+
+/// The step for ranges that lack only one member, or none, and so wait for another reason than a lost majority.
+fn vouch(status: &ClusterStatus) -> Option<String> {
+    let down = Vec::from_iter(status.nodes.iter().filter(|node| !node.up));
+    let may_help = status.unavailable.iter().any(|outage| outage.waits_for.len() <= 1);
+    let first = down.first().filter(|_| may_help && status.formats().active >= Format::FIFTH)?;
+    let absent = match down.len() > MOST_NODES && !first.zone.is_empty() && down.iter().all(|it| it.zone == first.zone)
+    {
+        true => format!("--zone {}", first.zone),
+        false => Vec::from_iter(down.iter().map(|node| &*node.name)).join(" "),
+    };
+    Some(format!("if that takes too long, preview `oncekv node vouch {absent}`"))
 }
 
 fn describe(outage: &Outage) -> String {
@@ -279,17 +293,10 @@ fn catching_up(node @ NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding 
     Some((problem, None))
 }
 
-/// Whether a repair has nowhere to go but to a node that is drained.
-fn is_missed(status: &ClusterStatus) -> bool {
-    let takers = status.nodes.iter().filter(|node| node.up && !node.draining);
-    let has_too_few = takers.map(|node| &node.host).collect::<BTreeSet<_>>().len() < REPLICAS;
-    status.ranges_at_risk > 0 && (has_too_few || status.repair_holds.no_room)
-}
-
 fn draining(status: &ClusterStatus, node: &NodeStatus) -> Finding {
     let (name, left) = (&node.name, counted(node.replicas, "replica"));
     node.draining.then(|| match (node.replicas, status.check_room_without(node)) {
-        (0, _) if is_missed(status) => {
+        (0, _) if status.repair_needs_drained_nodes() => {
             (format!("{name} is drained, so the repair can't use it"), Some(format!("`oncekv node undrain {name}`")))
         }
         (0, _) => (format!("{name} is drained"), Some(format!("stop {name}, then `oncekv node forget {name}`"))),

@@ -11,6 +11,7 @@ pub mod repair;
 pub mod status;
 pub mod upgrade;
 pub mod verify;
+mod vouch;
 
 use crate::connect::Cluster;
 use anyhow::{Result, bail};

@@ -30,6 +30,8 @@ pub enum Command {
     Undrain { name: String },
     /// Drop a node that is drained and stopped from the list of nodes
     Forget { name: String },
+    /// After a power cut, have ranges go on without nodes that don't come back. Says what you vouch for first
+    Vouch(super::vouch::Options),
     /// Succeed if every range would go on serving without this node
     CanStop {
         name: String,
@@ -60,6 +62,7 @@ impl Command {
                     format_args!("{name} is forgotten\nNext: erase its folder"),
                 )
             }
+            Self::Vouch(options) => options.run(cluster).await,
             Self::CanStop { name, wait } => can_stop(cluster, &name, *wait).await,
         }
     }

@@ -45,6 +45,23 @@ fn a_reboot_beside_a_dead_node_is_told_with_its_keys_though_placement_is_gone() 
 }
 
 #[test]
+fn a_reboot_beside_a_dead_node_serves_once_the_operator_has_vouched_as_the_status_advises() {
+    let cluster = Cluster::start("");
+    cluster.node(1).put("k", "v");
+    cluster.kill(3);
+    let _rebooted = reboot(&cluster, 2);
+    cluster.until_status("n2 is back", |it| it["nodes"][1]["up"] == true && it["health"] == "unavailable");
+    assert!(String::from_utf8(cluster.run("status").out).unwrap().contains("preview `oncekv node vouch n3`"));
+    cluster.run("node vouch n2 --yes").fails_with("is up");
+    cluster.run("node vouch n9 --yes").fails_with("no node");
+    cluster.run("node vouch --zone far --yes").fails_with("no node of a zone");
+    assert!(cluster.run("node vouch n3").text().contains("writes may be lost"));
+    assert_eq!(cluster.node(1).get(&kv("k")).status, 503);
+    assert!(cluster.run("node vouch n3 --yes").text().contains("Every range serves"));
+    assert_eq!(cluster.node(2).get(&kv("k")).body, b"v");
+}
+
+#[test]
 fn a_full_cluster_is_not_healthy_until_it_has_room() {
     let cluster = Cluster::start("--set storage.capacity=128MiB");
     let put = |number: u32| {

@@ -17,6 +17,8 @@ const PING_TICKS: u64 = 3;
 const DOWN_AFTER_TICKS: u64 = 16;
 /// How long a peer is still pinged after it was last needed.
 const WATCH_TICKS: u64 = 100;
+/// Enough for a round of questions about every range, and short enough to cover only the wait that the operator has seen.
+const EXCUSE_TICKS: u64 = 200;
 /// How long a silent peer is pinged at one of two addresses before the other is tried.
 const ADDRESS_TICKS: u64 = 50;
 
@@ -77,6 +79,8 @@ pub struct Peers {
     pub progress: OwnProgress,
     /// Dead nodes that an operator is draining, as placement last said.
     given_up: Vec<NodeId>,
+    /// Until which tick each is excused, while it is down. Only in memory, since the next start may be on another disk.
+    excused: BTreeMap<NodeId, u64>,
     /// Likewise: see [`oncekv_types::Update`].
     slow: Vec<NodeId>,
     outpaced: Vec<NodeId>,
@@ -106,12 +110,16 @@ impl Surroundings for Peers {
         self.vitals(node).is_some_and(|vitals| !vitals.stalled)
     }
 
+    fn is_excused(&self, node: NodeId) -> bool {
+        self.excused.get(&node).is_some_and(|&until| self.tick < until) && !self.is_up(node)
+    }
+
     fn is_outpaced(&self, node: NodeId) -> bool {
         self.outpaced.contains(&node)
     }
 
     fn may_yet_prove_old(&self, node: NodeId) -> bool {
-        node != self.me && self.progress.awaits(node)
+        node != self.me && self.progress.awaits(node) && !self.is_excused(node)
     }
 }
 
@@ -134,6 +142,7 @@ impl Peers {
             links: Links::default(),
             progress: OwnProgress::default(),
             given_up: Vec::new(),
+            excused: BTreeMap::new(),
             slow: Vec::new(),
             outpaced: Vec::new(),
             unsaved: BTreeSet::new(),
@@ -188,6 +197,13 @@ impl Peers {
     /// For how many ticks it has been pinged in vain.
     pub fn silent_ticks(&self, node: NodeId) -> u64 {
         self.all.get(&node).filter(|peer| !peer.up).map_or(0, |peer| self.tick - peer.answered)
+    }
+
+    /// See [`oncekv_types::Request::Vouch`].
+    pub fn excuse(&mut self, nodes: &[NodeId]) {
+        self.excused = nodes.iter().map(|&node| (node, self.tick + EXCUSE_TICKS)).collect();
+        let nodes = Vec::from_iter(nodes.iter().filter_map(|&node| Some(&self.info(node)?.name)));
+        tracing::warn!(?nodes, "an admin vouches for this node's disk, so its ranges don't wait for these nodes");
     }
 
     pub fn set_given_up(&mut self, nodes: Vec<NodeId>) {

@@ -8,6 +8,8 @@
 //!   keep, so have enough of the nodes which any of them knows that `recover` would have told one (`env/roll.rs`).
 //! - A member answers whose own replica is not silent.
 //!
+//! A node that an operator has excused counts as having answered.
+//!
 //! Later it asks the same about any range that has no leader. See `journal/given-up-nodes.md`.
 
 use crate::{
@@ -135,9 +137,12 @@ async fn still_exists(cx: &Cx, range: RangeId, answers: &Answers) -> Served<bool
         return Ok(false);
     };
     let was_asked = |node| informants.contains(&node) || others.iter().any(|member| member.node == node);
-    if others.iter().all(|member| introduced.contains(&member.node))
-        && cx.env(|env| env.roll.is_heard(&env.peers, |node| was_asked(node) && answered.contains(&node)))
-    {
+    let has_heard_all = |env: &mut Env| {
+        let is_excused = |node| env.peers.is_excused(node);
+        others.iter().all(|member| introduced.contains(&member.node) || is_excused(member.node))
+            && env.roll.is_heard(&env.peers, |node| (was_asked(node) && answered.contains(&node)) || is_excused(node))
+    };
+    if cx.env(has_heard_all) {
         return Ok(true);
     }
     others.retain(|member| answered.contains(&member.node));
@@ -184,9 +189,10 @@ pub fn awaited(replicas: &Replicas, env: &Env) -> Vec<Member> {
     members.filter(|member| !env.peers.is_up(member.node)).collect()
 }
 
-/// Whether a silent replica here has all its fellow members up.
+/// Whether a silent replica here has all its fellow members up, or excused.
 fn needs_strangers(replicas: &Replicas, env: &Env) -> bool {
-    replicas.unconfirmed().any(|replica| other_members(replica, env).iter().all(|it| env.peers.is_up(it.node)))
+    let is_there = |member: &Member| env.peers.is_up(member.node) || env.peers.is_excused(member.node);
+    replicas.unconfirmed().any(|replica| other_members(replica, env).iter().all(is_there))
 }
 
 /// The nodes that are down, if silent replicas here wait for some of them, or still would once the [`awaited`] members
@@ -211,7 +217,7 @@ fn warn_of_wait(replicas: &Replicas, env: &Env) {
     tracing::warn!(
         ?nodes,
         "this node was away for long, and some of its ranges wait to hear from these nodes that `recover` has not given \
-         them up. Start them; if one is gone for good, start an empty node under its name"
+         them up. Start them; if one can't be started, preview `oncekv node vouch`"
     );
 }
 

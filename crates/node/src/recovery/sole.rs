@@ -70,7 +70,7 @@ async fn run_round(cx: &Cx) -> Served<Outcome> {
     let answered = BTreeSet::from_iter(answers.iter().map(|(node, _)| *node));
     cx.with(|replicas, env| {
         // It may have met more of them meanwhile.
-        let all_answered = env.roll.all_nodes(&env.peers).is_subset(&answered);
+        let all_answered = env.roll.all_nodes(&env.peers).difference(&answered).all(|&it| env.peers.is_excused(it));
         let known = Vec::from_iter(answers.iter().flat_map(|(_, routes)| routes).map(|route| &route.range));
         let mut outcome = if all_answered { Outcome::Settled } else { Outcome::Unanswered };
         for own in ranges.iter().filter(|_| all_answered) {
@@ -106,6 +106,6 @@ fn warn(replicas: &Replicas, env: &Env, outcome: Outcome) {
     tracing::warn!(
         ?nodes,
         "this node has the only replica of some ranges, and can't prove that its disk is current without these nodes. \
-         Start them; if one is gone for good, start an empty node under its name, or preview `oncekv recover`"
+         Start them; if one can't be started, preview `oncekv node vouch`"
     );
 }

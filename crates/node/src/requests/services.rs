@@ -127,6 +127,7 @@ impl Services {
             | Request::Purge { node, .. }
             | Request::Table { node, .. }
             | Request::Replicas { node }
+            | Request::Vouch { node, .. }
             | Request::ForceRange { node, .. } => {
                 return self.at_node(node, request).await;
             }
@@ -251,6 +252,10 @@ impl Services {
                 Ok(Response::Purge(self.purges.poll(purge).await))
             }
             Request::Replicas { .. } => Ok(self.cx.with(|replicas, env| recovery::replica_states(replicas, env))),
+            Request::Vouch { absent, .. } => {
+                self.cx.env(|env| env.peers.excuse(&absent));
+                Ok(Response::Done)
+            }
             Request::RequireFormat(required) => {
                 self.cx.env(|env| env.learn_formats(Formats { required, ..Formats::default() }));
                 Ok(Response::Done)

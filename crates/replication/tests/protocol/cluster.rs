@@ -19,6 +19,7 @@ pub struct Cluster {
     nodes: BTreeMap<NodeId, Node>,
     tick: u64,
     epochs: u64,
+    excused: Vec<NodeId>,
     rng: StdRng,
     shows_messages: bool,
     output: Vec<String>,
@@ -30,6 +31,7 @@ struct View {
     boot: BootId,
     epoch: Epoch,
     up: Vec<NodeId>,
+    excused: Vec<NodeId>,
 }
 
 impl Surroundings for View {
@@ -51,6 +53,10 @@ impl Surroundings for View {
 
     fn is_able(&self, node: NodeId) -> bool {
         self.is_up(node)
+    }
+
+    fn is_excused(&self, node: NodeId) -> bool {
+        self.excused.contains(&node)
     }
 }
 
@@ -77,7 +83,8 @@ impl Cluster {
             node.start(id);
         }
         let rng = StdRng::seed_from_u64(0);
-        let mut cluster = Self { nodes, tick: 1, epochs: 1, rng, shows_messages: false, output: Vec::new() };
+        let mut cluster =
+            Self { nodes, tick: 1, epochs: 1, excused: Vec::new(), rng, shows_messages: false, output: Vec::new() };
         cluster.run(&["tick", "0"]);
         cluster.run(&["stand", "n1"]);
         cluster.run(&["tick", "5"]);
@@ -94,6 +101,8 @@ impl Cluster {
                     node.jammed_to = None;
                 }
             }
+            ["excuse", node] => self.excused.push(id(node)),
+            ["excuse-nobody"] => self.excused.clear(),
             ["status"] => self.output.extend(self.nodes.iter().filter_map(|(&id, node)| show::status(id, node))),
             [verb, node, rest @ ..] => self.act(verb, id(node), &Vec::from_iter(rest.iter().copied().map(id))),
             other => panic!("no such command: {other:?}"),
@@ -152,7 +161,7 @@ impl Cluster {
 
     fn view(&self, id: NodeId) -> View {
         let (node, up) = (&self.nodes[&id], self.nodes.keys().copied().filter(|&to| self.reaches(id, to)).collect());
-        View { tick: self.tick, boot: BootId(node.boot), epoch: node.epoch, up }
+        View { tick: self.tick, boot: BootId(node.boot), epoch: node.epoch, up, excused: self.excused.clone() }
     }
 
     fn read(&mut self, id: NodeId) {

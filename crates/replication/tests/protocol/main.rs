@@ -19,6 +19,7 @@
 //! | `save N` | Keeps an image of its disk |
 //! | `wipe N`, `roll-back N` | Starts it empty; on that image |
 //! | `put-back N` | Swaps its disk with that image, and starts it with the witness of that time |
+//! | `excuse N`, `excuse-nobody` | An operator vouches for the disks of the others; that lapses |
 //! | `status` | Shows each replica |
 //! | `quietly COMMAND` | Leaves out the messages |
 
@@ -65,6 +66,8 @@ transcripts![
     yielding,
     yielding_ends,
     suspension,
+    excuse,
+    excuse_refused,
     parking,
     release,
     relay,

@@ -36,6 +36,7 @@ mod tombstones;
 mod two_histories;
 #[cfg(feature = "next-format")]
 mod upgrades;
+mod vouching;
 
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_types::{Answer, Key, Outcome, Response, Route, Space, Version};

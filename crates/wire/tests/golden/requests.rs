@@ -113,6 +113,7 @@ fn requests() {
         Request::Flush(key()),
         Request::DropBases(span()),
         Request::Purge { node, purge: 1 },
+        Request::Vouch { node, absent: vec![node] },
     ]);
     insta::assert_snapshot!(golden);
 }
