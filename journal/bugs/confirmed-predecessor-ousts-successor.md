@@ -31,3 +31,5 @@ This fix brought [two new bugs](slow-clock-successor-written-off.md). The rule f
 which the upgrade is then finished, keeps the name. It looks just like a successor that joined under 0.3.0.
 
 **Tests.** Those in `crates/host/src/peers/succession.rs`, where the one with a slow clock is expected to fail.
+
+**Since format 5,** no rank or date decides this, and the tests of ranks that are named here are gone: see [retirement](../retirement.md).

@@ -33,7 +33,9 @@ is finished before it has looked. The price is that nobody asks after a founder 
 **What is left.** A node that was forgotten before it ever ran this release has named no folder, and is let in again on its old one. A later check of the operator's tools found that `forget` said
 otherwise, which it no longer does. To refuse every folder without a rank under that name would also refuse a new node that joined under 0.3.0.
 Once format 4 is active, a node could turn away a folder with no rank and no confirmation whose name it doesn't know. We left that out. A member's disk from before the upgrade is such a folder for good,
-and a node that has lost its index knows no names, so it could shut out the only copy. The node rejoins as it did in 0.3.0, and can be forgotten again. The case `forgotten-old-folder-rejoins` is expected to fail.
+and a node that has lost its index knows no names, so it could shut out the only copy. The node rejoins as it did in 0.3.0, and can be forgotten again.
 
 **Tests.** The stories `an_old_disk_does_not_make_the_others_wait_for_a_folder_that_was_forgotten` and
 `a_forget_that_left_no_mark_reaches_a_node_that_missed_it`, `so_does_that_of_a_founder`, `a_drained_node_can_be_stopped_and_forgotten`, and `crates/placement/tests/forgetting.rs`.
+
+**Since format 5,** a folder that was forgotten under an earlier release is turned away too: see [retirement](../retirement.md).

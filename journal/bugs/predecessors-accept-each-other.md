@@ -27,3 +27,5 @@ as after a power cut, and neither folder has a rank, the one that started first 
 
 **Tests.** `two_predecessors_that_let_each_other_in_oust_no_working_successor_of_their_rank` in `crates/host/tests/cluster/names.rs`, and
 `a_rank_does_not_oust_a_working_successor_that_an_earlier_release_has_left_without_one` in `crates/host/src/peers/hello.rs`. The test of ranks beside it now runs in format 4.
+
+**Since format 5,** no rank or date decides this, and the tests of ranks that are named here are gone: see [retirement](../retirement.md).

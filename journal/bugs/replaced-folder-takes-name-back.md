@@ -31,3 +31,5 @@ before it runs again. Two copies of one folder, or two folders from before 0.4.0
 once are beyond the fault model.
 
 **Tests.** `crates/host/tests/cluster/names.rs`, and `the_later_folder_keeps_a_name_whichever_process_is_younger_or_was_accepted`.
+
+**Since format 5,** no rank or date decides this, and the tests of ranks that are named here are gone: see [retirement](../retirement.md).

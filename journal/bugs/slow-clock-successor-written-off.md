@@ -36,3 +36,5 @@ require it once that folder has linked. Until then, a successor that joined thro
 **Tests.** In `crates/host/src/peers/succession.rs`: `a_folder_that_missed_the_end_of_an_upgrade_ousts_no_member_whatever_their_clocks`,
 `the_process_at_work_stays_if_one_seems_to_have_joined_while_the_other_had_the_name` and `a_predecessor_that_cannot_be_called_bars_no_successor_for_having_run_longer`.
 `so_it_does_before_the_upgrade_is_finished` and `nor_does_one_with_too_high_a_rank_that_has_been_let_in_since` are expected to fail.
+
+**Since format 5,** no rank or date decides this, and the tests of ranks that are named here are gone: see [retirement](../retirement.md).

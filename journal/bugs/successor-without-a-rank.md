@@ -18,3 +18,5 @@ still failed then: the rule for [a holder that can't be called](unreachable-succ
 **The cost.** One byte in the identity and in the greeting.
 
 **Tests.** `nor_once_the_predecessor_has_been_let_in_and_has_learnt_of_format_4` and `a_folder_is_confirmed_only_if_the_end_of_the_upgrade_waited_for_it`.
+
+**Since format 5,** no rank or date decides this, and the tests of ranks that are named here are gone: see [retirement](../retirement.md).

@@ -20,3 +20,5 @@ restarts behind a slow link could lose to its own last messages.
 **The cost.** The successor keeps the name though it can't work, and the status shows it as down until it is put right.
 
 **Test.** `a_predecessor_ends_though_nobody_can_call_its_successor`, and `with_mutual_tls_only_the_clusters_own_certificates_get_in`.
+
+**Since format 5,** no rank or date decides this, and the tests of ranks that are named here are gone: see [retirement](../retirement.md).

@@ -14,3 +14,5 @@ which is the known issue of two old disks.
 
 **Tests.** Two are expected to fail. `nor_one_that_was_down_while_it_returned_and_ended_that_upgrade` passed before that rule, which had wrongly replaced it with a weaker one.
 `a_successor_keeps_its_name_though_the_upgrade_was_finished_with_its_predecessor` is for a successor that has since linked.
+
+**Since format 5,** no rank or date decides this, and the tests of ranks that are named here are gone: see [retirement](../retirement.md).

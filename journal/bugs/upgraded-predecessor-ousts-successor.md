@@ -20,3 +20,5 @@ in while its successor restarted for the upgrade would gain one too.
 
 **Tests.** `an_upgrade_gives_a_folder_no_claim_to_a_name` and `a_folder_that_has_missed_the_end_of_an_upgrade_gives_way_to_one_of_its_rank_that_has_not` in
 `crates/host/src/peers/hello.rs`. The test of ranks beside them had required the wrong order, and no longer compares those two.
+
+**Since format 5,** no rank or date decides this, and the tests of ranks that are named here are gone: see [retirement](../retirement.md).

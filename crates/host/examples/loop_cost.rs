@@ -60,6 +60,7 @@ impl Cluster {
             fs::create_dir_all(&path)?;
             let disk = RealDisk::open(&path, DiskId(rand::random()), 32 << 20)?;
             let start = Start {
+                forgotten: Default::default(),
                 boot,
                 known: founders.iter().map(|(info, _)| info.clone()).collect(),
                 genesis: Some(Genesis { founders: founders.clone() }),
@@ -115,7 +116,12 @@ impl Cluster {
                 member.events.push(Event::Computed(id));
             }
             Effect::StoreFormats(formats) => member.events.push(Event::FormatsStored(formats)),
-            Effect::Meet(_) | Effect::Forget(_) | Effect::Footing(_) | Effect::Forked(_) | Effect::Stopped => {}
+            Effect::Meet(_)
+            | Effect::Forget(_)
+            | Effect::StoreForgotten(_)
+            | Effect::Footing(_)
+            | Effect::Forked(_)
+            | Effect::Stopped => {}
         }
         Ok(())
     }

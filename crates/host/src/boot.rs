@@ -11,7 +11,7 @@ use crate::{
     folder::Folder,
     founding::{self, Membership},
     memory,
-    peers::{Ousting, Peers},
+    peers::{Ousting, Peers, Refusal, rank_of_joiner},
     tls::Certificates,
     uptime::Uptime,
     write_off::{self, StaysOut},
@@ -19,7 +19,7 @@ use crate::{
 use anyhow::{Result, anyhow};
 use oncekv_node::{Event, Node, Settings, Start};
 use oncekv_storage::disk::DiskError;
-use oncekv_types::{FolderTag, Format, NodeInfo, Rank};
+use oncekv_types::Format;
 use std::{io, sync::Arc, time::Duration};
 use tokio::{net::TcpListener, runtime::Handle, task::spawn_blocking, time::sleep};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
@@ -82,13 +82,11 @@ impl Site {
     fn give_way(&self, ousting: Ousting) -> anyhow::Error {
         match ousting {
             Ousting::Refused(refusal) => refusal.into(),
-            Ousting::WrittenOff(reason) if self.folder.charter().is_some() => {
-                write_off::mark(&self.folder.path, &reason).into()
+            Ousting::WrittenOff(reason) => write_off::mark(&self.folder.path, &reason).into(),
+            Ousting::TurnedAway(refusal @ Refusal::NameTaken(_)) => {
+                StaysOut(format!("{refusal}; give this one another name, or stop that one first to replace it")).into()
             }
-            // Were it started over and over, it would replace that node at its next restart.
-            Ousting::WrittenOff(reason) => {
-                StaysOut(format!("{reason}; give this one another name, or stop that one first to replace it")).into()
-            }
+            Ousting::TurnedAway(refusal) => StaysOut(refusal.to_string()).into(),
         }
     }
 
@@ -141,8 +139,7 @@ impl Site {
         let (mut settings, mut tag) = (self.settings(capacity_bytes), self.folder.tag());
         if let Some(membership) = &membership {
             let predecessor = membership.known.iter().find(|info| info.name == self.config.name);
-            let rank = Rank::after(predecessor.map(NodeInfo::rank).unwrap_or_default(), self.began.now().unix_ms);
-            tag = FolderTag { rank, ..tag };
+            tag.rank = rank_of_joiner(formats, predecessor, self.began.now().unix_ms);
         }
         settings.info.folder = Some(tag);
         settings.follows_unmarked_forgets = self.folder.formats().active == Format(2);
@@ -151,7 +148,7 @@ impl Site {
         settings.founders = charter.map(|charter| charter.genesis.founders.iter().map(|(info, _)| info.id()).collect());
         let known = membership.as_ref().map(|membership| membership.known.clone()).unwrap_or_default();
         let genesis = membership.as_ref().map(|membership| membership.charter.genesis.clone());
-        let start = Start { boot: peers.boot, known, genesis, formats };
+        let start = Start { boot: peers.boot, known, genesis, formats, forgotten: self.folder.forgotten() };
         let mut node = Node::open(settings, disk.clone(), start, self.began.now()).inspect_err(|_| disk.close())?;
         let has_run = membership.is_none();
         membership.map(|it| self.folder.enrol(it.charter, formats, tag.rank, it.lineage)).transpose()?;

@@ -11,7 +11,7 @@ use crate::{
 use anyhow::{Context, Result, bail, ensure};
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_node::Genesis;
-use oncekv_types::{Epoch, FolderId, FolderTag, Format, Formats, Rank, Release, format};
+use oncekv_types::{Epoch, FolderId, FolderTag, ForgottenFolders, Format, Formats, Rank, Release, format};
 use parking_lot::Mutex;
 use std::{
     fs::{self, DirBuilder, File, TryLockError},
@@ -86,13 +86,16 @@ pub struct Identity {
     /// When it had its name as release 0.4.0 finished an upgrade to format 4. The highest rank if it joined after that.
     #[n(9)]
     pub confirmed: Option<Rank>,
+    /// The index has them too, but an index can be lost.
+    #[cbor(n(10), default, skip_if = "ForgottenFolders::is_empty")]
+    pub forgotten: ForgottenFolders,
 }
 
 impl Identity {
     /// Of a folder that has never run.
     pub fn new(cluster: String, name: String, disk: DiskId) -> Self {
-        let (charter, offered_bytes, formats, rank, lineage, confirmed) = Default::default();
-        Self { cluster, name, disk, charter, offered_bytes, formats, rank, lineage, confirmed }
+        let (charter, offered_bytes, formats, rank, lineage, confirmed, forgotten) = Default::default();
+        Self { cluster, name, disk, charter, offered_bytes, formats, rank, lineage, confirmed, forgotten }
     }
 
     pub fn ensure_fits(&self, config: &Config) -> Result<()> {
@@ -247,6 +250,17 @@ impl Folder {
 
     pub fn confirmed(&self) -> Option<Rank> {
         self.stored.lock().confirmed
+    }
+
+    pub fn forgotten(&self) -> ForgottenFolders {
+        self.stored.lock().forgotten.clone()
+    }
+
+    pub fn add_forgotten(&self, folders: &ForgottenFolders) -> Result<()> {
+        self.change(|identity| {
+            let forgotten = &identity.forgotten | folders;
+            (forgotten != identity.forgotten).then(|| Identity { forgotten, ..identity.clone() })
+        })
     }
 
     pub fn lineage(&self) -> Lineage {

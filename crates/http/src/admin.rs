@@ -10,8 +10,9 @@ use http::StatusCode;
 use oncekv_access::{KeySpec, Role};
 use oncekv_gate::Upload;
 use oncekv_types::{
-    Change, ClusterStatus, Condition, Error, ForgottenFolders, Format, Key, NodeStatus, Request, Response, Span, Value,
-    Write, drain_key, forgotten_folders_key, forgotten_key, format, node_key, repair_paused_key, zone_repair_key,
+    Change, ClusterStatus, Condition, Error, ForgottenFolders, Format, Key, NodeInfo, NodeStatus, PageSize, Request,
+    Response, Scan, ScanEntry, Span, Value, Write, drain_key, forgotten_folders_key, forgotten_key, format,
+    former_folder_of, former_folders, node_key, repair_paused_key, zone_repair_key,
 };
 use serde::de::DeserializeOwned;
 use serde_json::json;
@@ -92,27 +93,27 @@ impl Api {
             return Err(Failure::new(StatusCode::CONFLICT, "node_in_use", message));
         }
         tracing::info!(node = node.name, "an admin is forgetting a node");
-        self.bar_folder(call, &node.name).await?;
+        self.bar_folders(call, &node.name).await?;
         self.change(call, forgotten_key(&node.name), mark()).await?;
         self.change(call, node_key(&node.name), Change::Delete).await?;
         // Placement takes a node for up a moment after it has stopped, and would move replicas to it without this mark.
         self.change(call, drain_key(&node.name), Change::Delete).await
     }
 
-    /// Adds the node's folder to the [`ForgottenFolders`], unless its release has named none.
-    async fn bar_folder(&self, call: &Call, name: &str) -> Result<(), Failure> {
+    /// Adds the node's folder to the [`ForgottenFolders`], and any that have had its name before.
+    async fn bar_folders(&self, call: &Call, name: &str) -> Result<(), Failure> {
         // Not from its record, which a node that died soon after it joined may lack.
         let Response::Routes { nodes, .. } = call.service.call(Request::Routes(Span::system())).await? else {
             return Err(Error::Unavailable.into());
         };
-        let Some(folder) = nodes.iter().find(|info| info.name == name).and_then(|info| info.folder) else {
-            return Ok(());
-        };
+        let mut barred = former_folders_of(call, name).await?;
+        barred.extend(nodes.iter().find(|info| info.name == name).and_then(NodeInfo::folder_id));
         loop {
             let (condition, mut folders) = read_forgotten(call).await?;
-            if !folders.insert(folder.id) {
+            if barred.is_subset(&folders) {
                 return Ok(());
             }
+            folders.extend(&barred);
             let (key, change) = (forgotten_folders_key(), put(format::encode(&folders)));
             call.service
                 .call(Request::Write(Write { key, change, condition, idempotency_key: None, permit: None }))
@@ -163,6 +164,23 @@ impl Api {
         let write = Write { key, change, condition: Default::default(), idempotency_key: None, permit: None };
         crate::kv::commit(&self.large(call), write).await?;
         Ok(body::empty(StatusCode::NO_CONTENT))
+    }
+}
+
+async fn former_folders_of(call: &Call, name: &str) -> Result<ForgottenFolders, Failure> {
+    let (mut span, mut folders) = (former_folders(Some(name)), ForgottenFolders::new());
+    loop {
+        let scan = Scan { span: span.clone(), folders: None };
+        let request = Request::List { scan, entries: PageSize::MAX_ENTRIES, room_bytes: None };
+        let Response::Page(page) = call.service.call(request).await? else { return Err(Error::Unavailable.into()) };
+        if page.entries.is_empty() {
+            return Ok(folders);
+        }
+        for entry in page.entries {
+            let ScanEntry::Item { key, .. } = entry else { unreachable!("no subfolders were asked for") };
+            folders.extend(former_folder_of(&key).map(|(_, folder)| folder));
+            span = span.from(&key.successor());
+        }
     }
 }
 

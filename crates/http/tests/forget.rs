@@ -39,16 +39,42 @@ impl Service for Cluster {
     }
 }
 
-/// Without the notes, a missing record would be written again. Without the mark, a listed node would get replicas.
-#[tokio::test]
-async fn a_node_s_record_goes_after_the_notes_that_it_is_forgotten_and_before_the_mark_of_its_drain() {
-    let cluster = Arc::new(Cluster { store: Embedded::new(), written: Mutex::default() });
+async fn forget(cluster: &Arc<Cluster>) {
     let gate = Gate::new(Limits::default(), env!("CARGO_TARGET_TMPDIR").into());
     let address = serve(cluster.clone(), &gate, Access::open(cluster.clone(), Vec::new())).await;
     let mut socket = TcpStream::connect(address).await.unwrap();
     socket.write_all(b"DELETE /v1/nodes/n4 HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").await.unwrap();
     let answer = answer(socket).await;
     assert!(answer.starts_with("HTTP/1.1 204"), "{answer}");
+}
+
+/// Without the notes, a missing record would be written again. Without the mark, a listed node would get replicas.
+#[tokio::test]
+async fn a_node_s_record_goes_after_the_notes_that_it_is_forgotten_and_before_the_mark_of_its_drain() {
+    let cluster = Arc::new(Cluster { store: Embedded::new(), written: Mutex::default() });
+    forget(&cluster).await;
     let expected = [forgotten_folders_key(), forgotten_key("n4"), node_key("n4"), drain_key("n4")];
     assert_eq!(*cluster.written.lock().unwrap(), expected);
+}
+
+#[tokio::test]
+async fn the_folders_that_had_its_name_before_are_forgotten_with_it() {
+    let cluster = Arc::new(Cluster { store: Embedded::new(), written: Mutex::default() });
+    for (name, id) in [("n4", 5), ("n44", 6)] {
+        let change = Change::Put {
+            value: Value::new(Default::default()),
+            attributes: Attributes::new(),
+            modified_unix_ms: None,
+            guard: None,
+        };
+        let (key, condition) = (former_folder_key(name, FolderId(id)), Condition::default());
+        cluster
+            .call(Request::Write(Write { key, change, condition, idempotency_key: None, permit: None }))
+            .await
+            .unwrap();
+    }
+    forget(&cluster).await;
+    let found = cluster.call(Request::Get { key: forgotten_folders_key(), value: true }).await;
+    let Ok(Response::Found { value: Some(value), .. }) = found else { panic!("{found:?}") };
+    assert_eq!(format::decode::<ForgottenFolders>(value.bytes()).unwrap(), [FolderId(5), FolderId(7)].into());
 }

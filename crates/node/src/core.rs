@@ -104,6 +104,11 @@ impl Core {
             Event::Disk { id, done } => self.cx.with(|replicas, env| self.on_disk(replicas, env, id, done))?,
             Event::Computed(id) => self.cx.env(|env| env.waiters.on_computed(id)),
             Event::FormatsStored(formats) => self.cx.env(|env| env.formats.on_stored(formats)),
+            Event::ForgottenStored(folders) => self.cx.with(|replicas, env| {
+                if env.on_forgotten_stored(&folders) {
+                    receive::on_folders_barred(replicas);
+                }
+            }),
             Event::RoomForBases { bytes } => self.services.leader.make_room_for_bases(bytes),
             Event::MemoryIsShort => {
                 self.services.hot.clear();

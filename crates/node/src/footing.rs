@@ -1,8 +1,15 @@
-//! What a node tells its host, which decides who may link to it.
+//! What a node tells its host, and the rules by which the host then decides who may link to it.
+//!
+//! A name is a seat, and a folder's random id says who is in it. Any folder may take a free seat, since the fence makes
+//! that safe, and a range may be waiting for it. A folder is kept out for good only once a committed entry has forgotten
+//! it (`cluster/retirement.rs`). No date decides anything.
 
 use crate::{env::Env, replicas::Replicas};
-use oncekv_types::{ForgottenFolders, NodeId, RangeId};
-use std::collections::BTreeSet;
+use oncekv_types::{ForgottenFolders, Format, Formats, NodeId, NodeInfo, RangeId};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Footing {
@@ -14,6 +21,31 @@ pub struct Footing {
     pub is_accepted: bool,
     /// Peers that are known only by their calls. The host must not name them to others, who would then wait for them.
     pub visitors: BTreeSet<NodeId>,
+    /// Each name's folder and address, as placement last said.
+    pub on_record: Arc<BTreeMap<NodeId, NodeInfo>>,
+    /// Otherwise no process is ended on their word, or two judges could end both of two namesakes.
+    pub is_record_current: bool,
+}
+
+/// What a process of this cluster, and of this history, says of itself in a greeting.
+#[derive(Clone, Copy, Debug)]
+pub struct Claim<'a> {
+    pub info: &'a NodeInfo,
+    pub formats: Formats,
+    pub forgotten: &'a ForgottenFolders,
+}
+
+/// Why the other process may not link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Objection {
+    /// It must write its folder off.
+    Forgotten,
+    /// It must end, since it was replaced or forgotten before format 5. That is no proof, so it leaves no mark.
+    NotOnRecord,
+    /// It must end, and leave no mark, since the process on record runs.
+    NameInUse,
+    /// It may call again.
+    Undecided,
 }
 
 impl Footing {
@@ -21,7 +53,104 @@ impl Footing {
         let is_alone = env.peers.iter().next().is_none()
             && replicas.get(RangeId::SYSTEM).is_some()
             && replicas.iter().flat_map(|replica| replica.range().nodes()).all(|node| node == env.id);
-        let visitors = env.peers.iter().map(|(node, _)| node).filter(|&node| env.peers.is_visitor(node)).collect();
-        Self { forgotten: env.roll.forgotten().clone(), is_alone, is_accepted, visitors }
+        Self {
+            forgotten: env.folders.forgotten().clone(),
+            is_alone,
+            is_accepted,
+            visitors: env.peers.iter().map(|(node, _)| node).filter(|&node| env.peers.is_visitor(node)).collect(),
+            on_record: env.folders.on_record().clone(),
+            is_record_current: env.folders.is_record_current(env.now.moment),
+        }
+    }
+
+    /// Only if there is no objection may the host take the other's forgotten folders. It must then store them before it
+    /// passes on any message, and write its own folder off if that is among them.
+    pub fn judge(&self, own: Claim, other: Claim) -> Result<(), Objection> {
+        if other.info.is_among(own.forgotten) {
+            // Retired folders that met only each other may have retired the real ones in turn.
+            return Err(if own.info.is_among(other.forgotten) { Objection::Undecided } else { Objection::Forgotten });
+        }
+        // Format 5 became active only once every member had stored it, and nothing was retired before.
+        let has_missed_upgrade = own.formats.active >= Format::FIFTH && other.formats.required < Format::FIFTH;
+        let record = self.on_record.get(&other.info.id());
+        if has_missed_upgrade && record.is_none_or(|record| record.folder_id() != other.info.folder_id()) {
+            return Err(self.if_current(Objection::NotOnRecord));
+        }
+        Ok(())
+    }
+
+    /// For a `caller` and a `rival` that both run under one name, and have both passed [`Self::judge`].
+    pub fn judge_namesake(&self, caller: &NodeInfo, rival: &NodeInfo, is_rival_linked: bool) -> Result<(), Objection> {
+        // A copy of a folder has its id too.
+        let is_on_record = |info: &NodeInfo| {
+            let record = self.on_record.get(&info.id());
+            record.is_some_and(|it| it.folder_id() == info.folder_id() && it.peer_address == info.peer_address)
+        };
+        if is_on_record(rival) {
+            Err(self.if_current(Objection::NameInUse))
+        } else if is_rival_linked && !is_on_record(caller) {
+            Err(Objection::Undecided)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn if_current(&self, objection: Objection) -> Objection {
+        if self.is_record_current { objection } else { Objection::Undecided }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use oncekv_types::{FolderId, FolderTag};
+
+    fn info(name: &str, folder: u64, address: &str) -> NodeInfo {
+        let folder = Some(FolderTag { id: FolderId(folder), rank: Default::default() });
+        NodeInfo { name: name.into(), peer_address: address.into(), folder, ..NodeInfo::default() }
+    }
+
+    /// n2 is on record with folder 2, at `b`.
+    fn footing(is_record_current: bool) -> Footing {
+        let on_record = Arc::new([(NodeId::of("n2"), info("n2", 2, "b"))].into());
+        Footing { on_record, is_record_current, ..Footing::default() }
+    }
+
+    /// By n1, on folder 1 and in format 5.
+    fn judge(footing: &Footing, own: &[u64], other: &NodeInfo, format: Format, its: &[u64]) -> Result<(), Objection> {
+        let [own, its] = [own, its].map(|ids| ids.iter().copied().map(FolderId).collect());
+        footing.judge(
+            Claim { info: &info("n1", 1, "a"), formats: Formats::at(Format::FIFTH), forgotten: &own },
+            Claim { info: other, formats: Formats::at(format), forgotten: &its },
+        )
+    }
+
+    #[test]
+    fn a_forgotten_folder_is_written_off_unless_it_has_forgotten_its_judge_too() {
+        let old = info("n2", 9, "b");
+        assert_eq!(judge(&footing(false), &[9], &old, Format::FIFTH, &[]), Err(Objection::Forgotten));
+        assert_eq!(judge(&footing(true), &[9], &old, Format::FIFTH, &[1]), Err(Objection::Undecided));
+        assert_eq!(judge(&footing(true), &[], &old, Format::FIFTH, &[]), Ok(()));
+    }
+
+    #[test]
+    fn a_folder_that_has_missed_format_5_links_only_if_it_is_on_record() {
+        assert_eq!(judge(&footing(true), &[], &info("n2", 2, "moved"), Format::FOURTH, &[]), Ok(()));
+        for old in [info("n2", 9, "b"), info("n4", 4, "d")] {
+            assert_eq!(judge(&footing(true), &[], &old, Format::FOURTH, &[]), Err(Objection::NotOnRecord));
+            assert_eq!(judge(&footing(false), &[], &old, Format::FOURTH, &[]), Err(Objection::Undecided));
+        }
+    }
+
+    #[test]
+    fn of_two_namesakes_the_one_on_record_stays_or_else_the_one_that_is_linked() {
+        let (on_record, copy, other) = (info("n2", 2, "b"), info("n2", 2, "c"), info("n2", 9, "d"));
+        for stranger in [&copy, &other] {
+            assert_eq!(footing(true).judge_namesake(&on_record, stranger, true), Ok(()));
+            assert_eq!(footing(true).judge_namesake(stranger, &on_record, false), Err(Objection::NameInUse));
+            assert_eq!(footing(false).judge_namesake(stranger, &on_record, false), Err(Objection::Undecided));
+        }
+        assert_eq!(footing(true).judge_namesake(&copy, &other, true), Err(Objection::Undecided));
+        assert_eq!(footing(true).judge_namesake(&copy, &other, false), Ok(()));
     }
 }

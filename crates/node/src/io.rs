@@ -3,7 +3,7 @@
 use crate::Footing;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_storage::disk::{Done, Job, JobId, Work};
-use oncekv_types::{Answer, Arrival, BootId, Formats, Moment, NodeId, NodeInfo, Request};
+use oncekv_types::{Answer, Arrival, BootId, ForgottenFolders, Formats, Moment, NodeId, NodeInfo, Request};
 use oncekv_wire::{Lane, Message};
 use std::time::Duration;
 
@@ -33,6 +33,8 @@ pub struct Start {
     pub genesis: Option<Genesis>,
     /// As last stored, or as the member that admitted the node had them.
     pub formats: Formats,
+    /// As last stored.
+    pub forgotten: ForgottenFolders,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -78,6 +80,9 @@ pub enum Event {
     },
     /// Answers [`Effect::StoreFormats`].
     FormatsStored(Formats),
+    /// The host has stored these, and passes on nothing more from them. It answers [`Effect::StoreForgotten`], or comes
+    /// before any message of a peer whose greeting named them.
+    ForgottenStored(ForgottenFolders),
     /// The work of an [`Effect::Compute`] has run.
     Computed(WorkId),
     /// What the bases of deltas may take from now on.
@@ -119,6 +124,8 @@ pub enum Effect {
     Footing(Footing),
     /// To be made durable, for the next [`Start`]. If the release lacks the required format, the node must end.
     StoreFormats(Formats),
+    /// To be added to those that are durable, for the next [`Start`].
+    StoreForgotten(ForgottenFolders),
     /// The node has met another history of one of its ranges. It must end, and not start again by itself. The text says why.
     Forked(String),
     /// The clean stop is finished.

@@ -57,7 +57,7 @@ mod task;
 mod upkeep;
 mod writes;
 
-pub use footing::Footing;
+pub use footing::{Claim, Footing, Objection};
 pub use io::*;
 pub use node::Node;
 pub use records::{Imported, SavedReplica, load_peers};

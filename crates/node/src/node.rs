@@ -119,11 +119,6 @@ impl Node {
         self.footing.clone()
     }
 
-    /// As it has stored them, until it hears otherwise.
-    pub fn peers(&self) -> Vec<oncekv_types::NodeInfo> {
-        self.core.cx().env(|env| env.peers.iter().map(|(_, info)| info.clone()).collect())
-    }
-
     pub fn metrics(&self) -> oncekv_types::NodeMetrics {
         self.core.metrics()
     }

@@ -74,6 +74,12 @@ impl Followers {
         around.is_able(node) && (node == raft.node() || self.get(raft, node).is_some_and(sound))
     }
 
+    /// Whether the member's process has said that it takes entries.
+    pub fn is_following(&self, raft: &Consensus, node: NodeId) -> bool {
+        let state = self.get(raft, node).and_then(|follower| follower.state);
+        node == raft.node() || matches!(state, Some(FollowerState::Sound | FollowerState::Repairing))
+    }
+
     /// Whether it is sound, and [near](Lag::is_near).
     pub fn is_near(&self, raft: &Consensus, node: NodeId, around: &impl Surroundings) -> bool {
         let near = |follower: &Follower| follower.lag.is_near(raft.matched(node), around.tick());

@@ -77,6 +77,13 @@ impl Inquiry {
         self.replies.remove(&member);
     }
 
+    /// No answer so far counts, nor one that is on its way.
+    pub fn begin_new_round(&mut self) {
+        (self.replies, self.gone, self.is_unopposed) = Default::default();
+        // Beyond any tick, so that no other inquiry has this round.
+        self.began += 1 << 48;
+    }
+
     pub fn has_heard(&self, member: ReplicaId) -> bool {
         self.replies.contains_key(&member)
     }

@@ -5,6 +5,7 @@ use crate::{
     calls::Calls,
     clients::Clients,
     front::FrontEnds,
+    greetings::Card,
     network::{Network, Packet},
     record::Record,
 };
@@ -49,6 +50,8 @@ pub struct Cluster {
     /// The random faults have been ended.
     pub(crate) calm: bool,
     pub(crate) genesis: Genesis,
+    /// Of the processes that have ended, whose messages may still arrive.
+    pub(crate) last_cards: BTreeMap<BootId, Card>,
     pub(crate) network: Network,
     pub(crate) calls: Calls,
     pub(crate) clients: Clients,
@@ -73,6 +76,7 @@ impl Cluster {
             meddling_until: Duration::ZERO,
             calm: false,
             genesis: Genesis { founders: Vec::new() },
+            last_cards: BTreeMap::new(),
             network: Network::default(),
             calls: Calls::default(),
             clients: Clients::default(),

@@ -15,6 +15,7 @@ mod disk;
 mod embedded;
 mod faults;
 mod front;
+mod greetings;
 mod hidden_damage;
 mod losses;
 mod machine;

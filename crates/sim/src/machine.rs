@@ -10,7 +10,7 @@ use crate::{
 };
 use oncekv_node::{Event, Node, Now, Settings, Start};
 use oncekv_storage::disk::{Disk, DiskError, Job};
-use oncekv_types::{BootId, Formats, Moment, NodeId};
+use oncekv_types::{BootId, FolderId, FolderTag, Formats, Moment, NodeId};
 use std::{ops::Range, sync::Arc, time::Duration};
 
 /// Where the wall clocks start.
@@ -80,6 +80,11 @@ impl Machine {
         self.disk_busy_until - now
     }
 
+    fn name_folder(&mut self) {
+        let id = FolderId(self.media().id);
+        self.settings.info.folder = Some(FolderTag { id, rank: Default::default() });
+    }
+
     pub fn restore_room(&self) {
         self.media().room_bytes = self.settings.storage.capacity_bytes;
     }
@@ -125,6 +130,8 @@ impl Cluster {
             process: None,
             settings,
         });
+        self.machines[node].media().id = node as u64;
+        self.machines[node].name_folder();
         self.network.add_node(&self.shape.conditions);
         node
     }
@@ -149,8 +156,9 @@ impl Cluster {
 
     /// Does nothing if it is up.
     pub fn start(&mut self, node: usize) {
-        self.machines[node].held_down = false;
-        if !self.machines[node].is_up() {
+        let may_start = self.erase_if_written_off(node);
+        self.machines[node].held_down = !may_start;
+        if may_start && !self.machines[node].is_up() {
             let boot = self.draw_boot();
             self.launch(node, boot);
         }
@@ -176,13 +184,19 @@ impl Cluster {
         let genesis = is_empty.then(|| self.genesis.clone());
         let Some(formats) = self.formats_at_start(node) else { return };
         let machine = &mut self.machines[node];
+        machine.name_folder();
         machine.forget_past_faults();
         let fuse = machine.fuse.take();
         (machine.powered, machine.forgotten) = (true, false);
         machine.disk.set_fuse(fuse);
         let now = machine.clocks(self.now, Duration::ZERO);
-        let opened =
-            Node::open(machine.settings.clone(), machine.disk.clone(), Start { boot, known, genesis, formats }, now);
+        let forgotten = machine.media().forgotten.clone();
+        let opened = Node::open(
+            machine.settings.clone(),
+            machine.disk.clone(),
+            Start { boot, known, genesis, formats, forgotten },
+            now,
+        );
         machine.disk.set_fuse(None);
         if fuse.is_some() || opened.is_err() {
             machine.media().end_process();
@@ -247,6 +261,7 @@ impl Cluster {
 
     pub(crate) fn end_process(&mut self, node: usize) {
         self.count_figures(node);
+        self.last_cards.extend(self.life(node).map(|life| life.boot).zip(self.card(node)));
         let machine = &mut self.machines[node];
         let Some(process) = machine.process.take() else { return };
         for job in process.jobs.into_values() {

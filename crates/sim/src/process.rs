@@ -6,12 +6,12 @@ use crate::{
     network::Packet,
     secs, us,
 };
-use oncekv_node::{Effect, Event, Node, Now, TICK};
+use oncekv_node::{Effect, Event, Footing, Node, Now, TICK};
 use oncekv_storage::disk::{DiskError, Done, Job, JobId};
-use oncekv_types::{BootId, Moment, NodeId};
+use oncekv_types::{BootId, Moment, NodeId, NodeInfo};
 use oncekv_wire::Lane;
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     time::Duration,
 };
 
@@ -36,12 +36,15 @@ pub(crate) struct Process {
     pub jobs: BTreeMap<JobId, Job>,
     /// The machine that it takes each node to be on.
     addresses: BTreeMap<NodeId, usize>,
-    callers: BTreeSet<BootId>,
+    /// The processes that it has let in.
+    pub callers: BTreeMap<BootId, NodeInfo>,
+    pub footing: Footing,
 }
 
 impl Process {
-    pub fn new(node: Node, boot: BootId, started: Duration, pace_permille: u32) -> Self {
+    pub fn new(mut node: Node, boot: BootId, started: Duration, pace_permille: u32) -> Self {
         Self {
+            footing: node.footing(),
             node,
             boot,
             started,
@@ -56,8 +59,12 @@ impl Process {
             alarm: Moment::default(),
             jobs: BTreeMap::new(),
             addresses: BTreeMap::new(),
-            callers: BTreeSet::new(),
+            callers: BTreeMap::new(),
         }
+    }
+
+    pub fn is_linked_to(&self, node: NodeId, machine: usize) -> bool {
+        self.addresses.get(&node) == Some(&machine)
     }
 
     /// How long it has been paused for, in all.
@@ -153,18 +160,25 @@ impl Cluster {
                 continue;
             }
             let packet = process.unread.remove(next).expect("it was just looked at");
-            let (is_new, sender) = (process.callers.insert(packet.from.boot), packet.from.node);
+            let (is_new, caller) = (!process.callers.contains_key(&packet.from.boot), packet.from);
             self.drain(&packet);
-            let from = self.id(sender);
-            // The host would end one of two processes with one name. Here both stay, and take the address in turns.
-            let has_moved = self.process(life).expect("it was just woken").addresses.get(&from) != Some(&sender);
-            let info = (is_new || has_moved).then(|| self.machines[sender].settings.info.clone());
+            let (sender, from) = (caller.node, self.id(caller.node));
+            if is_new || !self.process(life).expect("it was just woken").is_linked_to(from, sender) {
+                let events = self.greet(caller, life);
+                let Some(process) = self.process(life) else { return Ok(Vec::new()) };
+                let Some(events) = events else { continue };
+                for event in events {
+                    if let Event::Met(info) = &event {
+                        process.callers.insert(caller.boot, info.clone());
+                    }
+                    process.node.handle(now, event)?;
+                }
+            }
             let mut message = packet.open();
             self.dictate(life.node, &mut message);
             self.meddle(life.node, &mut message);
             tracing::trace!("from n{sender}: {message:?}");
             let node = &mut self.process(life).expect("it was just woken").node;
-            info.map_or(Ok(()), |info| node.handle(now, Event::Met(info)))?;
             node.handle(now, Event::Message { from, message })?;
         }
         let process = self.process(life).expect("it was just woken");
@@ -208,7 +222,8 @@ impl Cluster {
                 let time = self.dice.spread(self.machines[life.node].disk_time.clone()) * slowness + drag;
                 self.plan(self.now + time, Happening::Perform(life, id));
             }
-            Effect::Footing(_) => {}
+            Effect::Footing(footing) => process.footing = footing,
+            Effect::StoreForgotten(folders) => self.store_forgotten(life, folders),
             Effect::StoreFormats(formats) => self.store_formats(life, formats),
             Effect::Compute { id, work } => {
                 work.run();

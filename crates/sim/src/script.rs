@@ -22,6 +22,8 @@ pub struct Script {
     pub orders: Option<Vec<Order>>,
     /// While this is set, a node may stop for good because it has met another history. It then counts as destroyed.
     pub has_two_histories: bool,
+    /// While this is set, a node that has been turned away stays down, and no folder is erased for being written off.
+    pub keeps_written_off: bool,
 }
 
 impl Cluster {

@@ -79,6 +79,7 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
             shape.settings.scan_life = Shape::default().settings.scan_life;
             shape.settings.storage.capacity_bytes = 8 << 20;
         }
+        shape.finds_namesakes = seed.is_multiple_of(2);
         tracing::info!("{shape:?}");
         let mut cluster = Cluster::new(seed, shape);
         match kind {
@@ -86,6 +87,7 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
             2 if loses_indexes => cluster.suffer_index_losses(),
             2 => cluster.suffer_disaster(),
             3 | 4 => Nemesis::with_decay().rampage(&mut cluster),
+            5 if dice.chance(50) => cluster.suffer_replacements_in_turn(),
             5 => cluster.suffer_successions(),
             _ if has_front_ends(seed) => cluster.rampage_with_front_ends(),
             7 => cluster.suffer_hidden_damage(),

@@ -15,6 +15,8 @@ pub struct Shape {
     pub founders: usize,
     /// Nodes take them in turn. Zero for none.
     pub zones: usize,
+    /// Whether a node can tell that two processes run under one name. Otherwise they take the address in turns.
+    pub finds_namesakes: bool,
     /// Every node's, but for its name.
     pub settings: Settings,
     pub conditions: Conditions,
@@ -37,6 +39,7 @@ impl Default for Shape {
             nodes: 3,
             founders: 3,
             zones: 0,
+            finds_namesakes: false,
             settings,
             conditions: Conditions::default(),
             disk_time: us(200)..ms(4),
@@ -123,6 +126,7 @@ impl Shape {
             nodes,
             founders: dice.within(3..=nodes),
             zones: 0,
+            finds_namesakes: false,
             settings,
             conditions: Conditions { delay: us(50)..dice.pick(&[us(400), ms(4), ms(25)]), ..Conditions::default() },
             disk_time: us(100)..dice.pick(&[ms(1), ms(12), ms(50)]),

@@ -2,7 +2,7 @@
 
 use crate::{
     Delays, Formats, FrontEndMetrics, Key, MAX_VALUE_BYTES, NodeId, Outage, Release, RequestSample, Slowness, Space,
-    format,
+    Span, format,
 };
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -45,28 +45,20 @@ pub struct FolderTag {
 #[cbor(transparent)]
 pub struct FolderId(#[n(0)] pub u64);
 
-/// Higher for a folder that joined later. Zero until it has joined, and if it did so in a release before 0.4.0.
+/// Higher for a folder that joined later, if both joined in format 4. Only that format heeds it.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode, CborLen,
 )]
 #[cbor(transparent)]
 pub struct Rank(#[n(0)] pub u64);
 
-impl Rank {
-    /// For a folder that joins now. The time of day decides only among folders that the admitting member never knew.
-    pub fn after(predecessor: Self, unix_ms: u64) -> Self {
-        Self(unix_ms.max(predecessor.0.saturating_add(1)))
-    }
-}
-
 impl NodeInfo {
+    pub fn folder_id(&self) -> Option<FolderId> {
+        self.folder.map(|tag| tag.id)
+    }
+
     pub fn is_among(&self, forgotten: &ForgottenFolders) -> bool {
         self.folder.is_some_and(|folder| forgotten.contains(&folder.id))
-    }
-
-    /// The lowest for a folder that joined before 0.4.0, whichever release runs on it now.
-    pub fn rank(&self) -> Rank {
-        self.folder.map(|folder| folder.rank).unwrap_or_default()
     }
 
     pub fn id(&self) -> NodeId {
@@ -85,12 +77,34 @@ pub fn forgotten_key(name: &str) -> Key {
     Key::new(Space::System, &format!("forgotten/{name}"))
 }
 
-/// The folders that nodes had when they were forgotten. None of them may come back, though its name may.
+/// The folders that nodes had when they were forgotten, and those that placement has retired since others have taken
+/// their places. None of them may come back, though its name may.
 pub type ForgottenFolders = BTreeSet<FolderId>;
 
 /// Has the [`ForgottenFolders`]. Every node keeps a copy, since it needs them while no range serves.
 pub fn forgotten_folders_key() -> Key {
     Key::new(Space::System, "forgotten-folders")
+}
+
+/// Followed by the node's name, it begins the keys of [`former_folder_key`].
+const FORMER_FOLDERS: &str = "folder/";
+
+/// Placement leaves this key before it takes the folder out of that node's record.
+pub fn former_folder_key(name: &str, folder: FolderId) -> Key {
+    Key::new(Space::System, &format!("{FORMER_FOLDERS}{name}/{:x}", folder.0))
+}
+
+/// Has every [`former_folder_key`] of this name, or of all.
+pub fn former_folders(name: Option<&str>) -> Span {
+    let name = name.map(|name| format!("{name}/")).unwrap_or_default();
+    Span::prefix(Key::new(Space::System, &format!("{FORMER_FOLDERS}{name}")))
+}
+
+/// The reverse of [`former_folder_key`].
+pub fn former_folder_of(key: &Key) -> Option<(NodeId, FolderId)> {
+    let text = key.name();
+    let (name, id) = text.strip_prefix(FORMER_FOLDERS)?.rsplit_once('/')?;
+    Some((NodeId::of(name), FolderId(u64::from_str_radix(id, 16).ok()?)))
 }
 
 /// While this key exists, placement moves every replica off the node.
@@ -166,6 +180,10 @@ pub struct ClusterStatus {
     /// Unavailable ranges whose size is unknown, and that all counts of keys and bytes leave out. Absent if there are none.
     #[n(17)]
     pub ranges_uncounted: Option<u64>,
+    /// The nodes that are up, and whose earlier folders could still come back. Absent if there are none.
+    #[n(30)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub retiring: Option<Vec<String>>,
     #[serde(default)]
     #[cbor(n(40), default, skip_if = "crate::RepairHolds::is_empty")]
     pub repair_holds: crate::RepairHolds,

@@ -177,6 +177,9 @@ pub enum Op {
     /// `Verdict`. Format 5.
     #[n(70)]
     Fate(#[n(0)] Sought),
+    /// `Client(Done)`, once the callee has stored that these folders may never come back. Needs format 5.
+    #[n(60)]
+    StoreForgotten(#[n(0)] oncekv_types::ForgottenFolders),
     /// Not answered. The caller of this `Write` has left, so it should be refused unless it has begun. Format 5.
     #[n(71)]
     Withdraw(#[n(0)] Version),

@@ -84,6 +84,7 @@ impl Findings {
         // In a healthy cluster these are the copies of planned moves.
         if status.health != Health::Healthy {
             self.each(&up, catching_up);
+            self.each(&up, |node| retiring(status, node));
         }
     }
 
@@ -278,6 +279,12 @@ fn names_no_peer(node: &NodeStatus) -> Finding {
         format!("The settings of {name} name no other node, so an old copy of its disk could serve by itself");
     let step = format!("in the settings of {name}, replace `founders` with `join` and the other nodes' peer addresses");
     node.metrics.names_no_peer.map(|_| (problem, Some(step + ", and restart it")))
+}
+
+fn retiring(status: &ClusterStatus, node: &NodeStatus) -> Finding {
+    let problem = format!("The folder that {} had before is let back in until the new one is whole", node.name);
+    let step = "replace no other node until the cluster is healthy".to_string();
+    status.retiring.as_ref()?.contains(&node.name).then_some((problem, Some(step)))
 }
 
 fn catching_up(node @ NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding {

@@ -55,6 +55,8 @@ struct Node {
     disk: Option<Disk>,
     /// With 1 if its disk has failed, or with 3 if another process has its name. Nothing else excuses an exit.
     may_exit: Option<i32>,
+    /// Another folder has run under its name, so it may be written off. It is then erased, as the manual says.
+    may_be_retired: bool,
 }
 
 pub struct Cluster {
@@ -129,6 +131,7 @@ impl Cluster {
             witnesses: BTreeSet::new(),
             disk,
             may_exit: None,
+            may_be_retired: false,
         });
         let config = format!(
             "name = \"{name}\"\ncluster = \"faults\"\ndir = {:?}\n{entry} = {:?}\n\
@@ -308,6 +311,11 @@ impl Cluster {
             if let Some(exit) = self.nodes[node].process.as_mut().map(Child::try_wait).transpose()?.flatten() {
                 self.nodes[node].process = None;
                 if self.nodes[node].may_exit.is_some_and(|code| exit.code() == Some(code)) {
+                    continue;
+                }
+                if self.nodes[node].may_be_retired && exit.code() == Some(3) && self.is_written_off(node) {
+                    self.erase(node)?;
+                    self.start(node)?;
                     continue;
                 }
                 let log = self.log(node)?;

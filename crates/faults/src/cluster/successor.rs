@@ -28,6 +28,42 @@ impl Cluster {
         witnesses.into_iter().try_for_each(|(path, bytes)| Ok(fs::write(path, bytes)?))
     }
 
+    /// The node must be stopped. An old copy of its folder goes too, as that is retired with it.
+    pub fn erase(&mut self, node: usize) -> Result<()> {
+        self.nodes[node].may_be_retired = false;
+        if self.old_data(node).exists() {
+            fs::remove_dir_all(self.old_data(node))?;
+        }
+        files::empty(&self.data(node))?;
+        self.sync_disk(node)
+    }
+
+    pub fn allow_retirement(&mut self, node: usize) {
+        self.nodes[node].may_be_retired = true;
+    }
+
+    /// For a healthy cluster, in which no folder has a rival left.
+    pub fn forbid_retirements(&mut self) {
+        self.nodes.iter_mut().for_each(|node| node.may_be_retired = false);
+    }
+
+    pub fn is_written_off(&self, node: usize) -> bool {
+        self.data(node).join("written-off").exists()
+    }
+
+    /// Waits until the node has ended for that reason, and said so.
+    pub fn await_retirement(&mut self, node: usize) -> Result<()> {
+        let may_exit = self.nodes[node].may_exit.replace(3);
+        crate::eventually(crate::DEADLINE, || {
+            ensure!(!self.is_running(node)?, "the node that was replaced still runs");
+            Ok(())
+        })?;
+        self.nodes[node].may_exit = may_exit;
+        ensure!(self.is_written_off(node), "it has left no mark");
+        ensure!(self.log(node)?.contains("another folder has replaced it"), "it did not say why it ended");
+        Ok(())
+    }
+
     /// Starts an empty node under this one's name, at another address. Clients don't know of it, and it counts as
     /// the last node until [`Cluster::end_namesake`]. Either may exit meanwhile, as the other has the name.
     pub fn start_namesake(&mut self, node: usize) -> Result<usize> {
@@ -52,20 +88,12 @@ impl Cluster {
         self.reap(node)
     }
 
-    /// Ends both, and leaves the name to `node` again, as an operator would if it has been written off.
+    /// Ends both, and leaves the name to `node` again.
     pub fn end_namesake(&mut self, node: usize) -> Result<()> {
         let namesake = self.all().last().context("the cluster has no nodes")?;
         [node, namesake].into_iter().try_for_each(|node| self.end(node))?;
-        let mark = self.data(node).join("written-off");
-        ensure!(!self.data(namesake).join("written-off").exists(), "the later of two folders was written off");
-        if mark.exists() {
-            // A kill may have come between the file and its text.
-            let reason = fs::read_to_string(&mark)?;
-            let is_due = self.log(namesake)?.contains("the node is running")
-                && (reason.is_empty() || reason.contains("is running already"));
-            ensure!(is_due, "{} was written off, and not for a successor that had joined: {reason}", name(node));
-            fs::remove_file(mark)?;
-        }
+        ensure!(!(self.is_written_off(node) && self.is_written_off(namesake)), "both folders were written off");
+        self.nodes[node].may_be_retired = self.log(namesake)?.contains("the node is running");
         self.lose_witness(namesake);
         self.network.stop_serving(namesake);
         self.nodes.pop();

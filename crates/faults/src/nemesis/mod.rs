@@ -329,7 +329,7 @@ impl Nemesis {
             trial.crash(&[node], reboot)?;
         }
         match fault {
-            Fault::EmptyDisk => files::empty(&data)?,
+            Fault::EmptyDisk => trial.cluster.erase(node)?,
             Fault::OldDisk => files::copy(&old, &data)?,
             _ => {
                 let part = *Part::ALL.choose(&mut trial.rng).expect("there are some");
@@ -346,7 +346,7 @@ impl Nemesis {
     pub fn cure(&mut self, trial: &mut Trial) -> Result<()> {
         match self.wound.take() {
             None => Ok(()),
-            Some(Wound::Loss) => trial.settle().map(drop),
+            Some(Wound::Loss) => trial.settle().map(|_| trial.cluster.forbid_retirements()),
             Some(Wound::Damage) => trial.mend(),
         }
     }

@@ -49,6 +49,11 @@ pub fn replaced_disk(bench: &Bench, empty: bool) -> Result<()> {
         trial.cluster.go_back(left)?;
         trial.say("n1 is dead, n2 has its first disk back, and n3 missed the last writes");
         [B, C].into_iter().try_for_each(|node| trial.cluster.start(node))?;
+        if empty {
+            trial.cluster.await_retirement(B)?;
+            trial.cluster.erase(B)?;
+            trial.cluster.start(B)?;
+        }
         trial.refuse_until_a_returns()
     })
 }
@@ -124,16 +129,15 @@ pub fn hung_node(bench: &Bench, successor_lives: bool) -> Result<()> {
         trial.say("n1 is dead, n2 wakes, and n3 missed the last writes");
         trial.cluster.thaw(B)?;
         trial.cluster.start(C)?;
+        trial.cluster.await_retirement(B)?;
         if successor_lives {
             trial.client.at(C).must_scan("doc/")?;
-            crate::eventually(crate::DEADLINE, || {
-                ensure!(!trial.cluster.is_running(B)?, "the node that was replaced still runs");
-                Ok(())
-            })?;
-            ensure!(trial.cluster.log(B)?.contains("is running already"), "it did not say why it ended");
             ensure!(trial.cluster.is_running(successor)?, "the successor was told to exit");
         } else {
-            trial.refuse_until_a_returns()?;
+            trial.until(|client| client.at(C).call("GET", "/healthz").map(drop))?;
+            all_refuse(&trial.client, &[C])?;
+            trial.cluster.start(A)?;
+            [A, C].into_iter().try_for_each(|node| trial.client.at(node).must_scan("doc/").map(drop))?;
         }
         trial.cluster.end_namesake(B)
     })

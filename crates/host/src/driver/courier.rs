@@ -64,6 +64,11 @@ impl Courier {
                 Effect::Forget(node) => self.peers.forget(node),
                 Effect::Footing(footing) => self.peers.set_footing(footing),
                 Effect::StoreFormats(formats) => self.peers.learn_formats(formats),
+                Effect::StoreForgotten(folders) => {
+                    let peers = self.peers.clone();
+                    // The node asks again if this fails.
+                    tokio::spawn(async move { peers.store_forgotten(folders).await });
+                }
                 Effect::Disk { id, job } => jobs.push((id, job)),
                 Effect::Compute { id, work: next } => {
                     let inbox = self.inbox.clone();

@@ -35,7 +35,6 @@ impl Driver {
     ) -> Result<Self> {
         let (inbox, (outbox, deliveries), (end, ended)) = (Inbox::default(), unbounded_channel(), oneshot::channel());
         peers.set_footing(node.footing());
-        peers.recall(node.peers());
         let courier = Courier::new(peers, disk.clone(), inbox.clone(), deliveries)?;
         door.outlook.send_replace(node.outlook());
         let turns = Loop::new(node, disk, inbox.clone(), outbox, began);

@@ -1,32 +1,31 @@
-//! Decides who may come in: a node of this cluster and this history that is not forgotten, and of two with one name, the later.
+//! Decides who may come in: a node of this cluster and this history, to which the node's [`Footing`] has no objection.
 
 use super::{
-    PROBE_TIMEOUT, Peers,
+    Peers,
     hello::{Card, Hello, Purpose, Refusal},
 };
 use crate::write_off;
 use futures_util::future::join_all;
-use oncekv_node::Footing;
-use std::{
-    collections::BTreeSet,
-    sync::{
-        Weak,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
-};
-use tokio::time::sleep;
+use oncekv_node::{Claim, Event, Footing, Objection};
+use oncekv_types::{ForgottenFolders, Format, Formats};
+use std::collections::BTreeSet;
+use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
 
-/// For what a process sent before it ended to arrive. With two probes, it fits into the time for a greeting.
-const LAST_WORDS_TIME: Duration = Duration::from_secs(2);
+impl Card {
+    fn claim(&self) -> Claim<'_> {
+        Claim { info: &self.info, formats: self.formats, forgotten: &self.forgotten }
+    }
 
-/// The process that was last let in under a name.
-#[derive(Clone)]
-pub struct Holder {
-    pub card: Card,
-    /// Counts those on its control lane, while that is open.
-    pub messages: Weak<AtomicU64>,
+    /// What it is told.
+    fn refusal(&self, objection: Objection) -> Refusal {
+        match objection {
+            Objection::Forgotten => Refusal::Forgotten,
+            Objection::NotOnRecord => Refusal::NotOnRecord(self.info.name.clone()),
+            Objection::NameInUse => Refusal::NameInUse(self.info.name.clone()),
+            Objection::Undecided => Refusal::Undecided,
+        }
+    }
 }
 
 impl Peers {
@@ -56,69 +55,114 @@ impl Peers {
         caller.ensure_upgraded()?;
         if ids.is_some() {
             self.ensure_one_history(caller)?;
+            self.judge_folder(caller)?;
         }
-        if caller.info.is_among(&self.state.lock().footing.forgotten) {
-            return Err(Refusal::Forgotten);
-        }
-        let mut holder = self.namesakes(caller).await.into_iter().find(|other| other.outranks(caller));
-        if holder.is_none() && hello.cluster_id.is_some() {
-            holder = self.successor_that_calls(caller).await;
-        }
-        if let Some(holder) = holder {
-            return Err(Refusal::NameTaken(holder.info.into()));
-        }
-        self.card().agree(caller)
+        self.card().agree(caller)?;
+        self.namesakes(caller).await.iter().try_for_each(|rival| self.judge_namesake(caller, rival))
     }
 
-    /// A forgotten folder may be running, this node's own too, if it came back before the others had heard of the `forget`.
+    /// For a process of this cluster and this history.
+    fn judge_folder(&self, other: &Card) -> Result<(), Refusal> {
+        let own = self.card();
+        let verdict = self.state.lock().footing.judge(own.claim(), other.claim());
+        // Release 0.4.0 can read none of the other refusals, and it is turned away for its formats wherever they apply.
+        if verdict != Err(Objection::Forgotten) {
+            own.agree(other)?;
+        }
+        verdict.map_err(|objection| other.refusal(objection))
+    }
+
+    fn judge_namesake(&self, caller: &Card, rival: &Card) -> Result<(), Refusal> {
+        let formats = self.formats.borrow().merge(caller.formats).merge(rival.formats);
+        let is_taken = if caller.formats == Formats::default() {
+            true
+        } else if formats.active < Format::FIFTH {
+            rival.outranks(caller)
+        } else {
+            let state = self.state.lock();
+            let holder = state.holders.get(&caller.info.id());
+            let is_linked = rival.boot == self.boot || holder.is_some_and(|holder| holder.boot == rival.boot);
+            let verdict = state.footing.judge_namesake(&caller.info, &rival.info, is_linked);
+            return verdict.map_err(|objection| caller.refusal(objection));
+        };
+        if is_taken { Err(Refusal::NameTaken(rival.info.clone().into())) } else { Ok(()) }
+    }
+
+    /// Call it before the running node hears of a caller, or of one that has let it in.
+    pub(super) async fn prepare_for_member(&self, other: &Card) -> Result<(), Refusal> {
+        self.ensure_one_history(other)?;
+        self.judge_folder(other)?;
+        self.take_lineage(other).await?;
+        self.store_forgotten(other.forgotten.clone()).await
+    }
+
+    /// Ends the links from these folders, makes that durable, and then tells the node.
+    pub async fn store_forgotten(&self, folders: ForgottenFolders) -> Result<(), Refusal> {
+        self.bar(&folders)?;
+        if !folders.is_subset(&self.folder.forgotten()) {
+            let (folder, folders) = (self.folder.clone(), folders.clone());
+            let stored = async { spawn_blocking(move || folder.add_forgotten(&folders)).await? };
+            stored.await.map_err(|error| {
+                tracing::warn!(
+                    error = format!("{error:#}"),
+                    "cannot store which folders are forgotten, so peers have to wait"
+                );
+                Refusal::NotReady
+            })?;
+        }
+        // Even if they were stored already: the greeting that did so may have yet to say it.
+        if let Some(inbox) = self.state.lock().inbox.as_ref().filter(|_| !folders.is_empty()) {
+            inbox.post(Event::ForgottenStored(folders));
+        }
+        Ok(())
+    }
+
+    /// A forgotten folder may be running, this node's own too, if it came back before its peers had heard of that.
+    fn bar(&self, folders: &ForgottenFolders) -> Result<(), Refusal> {
+        if folders.contains(&self.folder.tag().id) {
+            self.write_off(Refusal::Forgotten.to_string());
+            return Err(Refusal::NotReady);
+        }
+        let mut state = self.state.lock();
+        state.forgotten.extend(folders);
+        let barred = state.holders.iter().filter(|(_, holder)| holder.info.is_among(folders));
+        barred.filter_map(|(node, _)| state.sessions.get(node)).for_each(CancellationToken::cancel);
+        Ok(())
+    }
+
     pub fn set_footing(&self, footing: Footing) {
+        self.bar(&footing.forgotten).ok();
         let mut state = self.state.lock();
         if footing.is_accepted && !state.footing.is_accepted {
             write_off::remove_past_mark(&self.folder.path);
         }
-        if footing.forgotten.contains(&self.folder.tag().id) {
-            self.write_off(Refusal::Forgotten.to_string());
-        }
-        let barred = state.holders.iter().filter(|(_, holder)| holder.card.info.is_among(&footing.forgotten));
-        barred.filter_map(|(node, _)| state.sessions.get(node)).for_each(CancellationToken::cancel);
         state.footing = footing;
     }
 
-    /// Other live processes with the caller's name. A node that has only moved leaves none at its old address.
+    /// Other live processes that have a claim to the caller's name. A node that has only moved leaves none at its old address.
     async fn namesakes(&self, caller: &Card) -> Vec<Card> {
         let probe = async |address: String| self.probe(&address.parse().ok()?).await;
         let found = match caller.info.name == self.info.name {
             true => vec![Some(self.card())],
             false => join_all(self.rival_addresses(caller).into_iter().map(probe)).await,
         };
-        found
-            .into_iter()
-            .flatten()
-            .filter(|other| other.info.name == caller.info.name && other.boot != caller.boot)
-            .filter(|other| other.ensure_upgraded().is_ok() && self.is_kin(other))
-            .collect()
-    }
-
-    /// A later folder with the caller's name that answers no probe, as behind a firewall, but whose messages keep coming.
-    async fn successor_that_calls(&self, caller: &Card) -> Option<Card> {
-        let Holder { card, messages } = self.state.lock().holders.get(&caller.info.id())?.clone();
-        let card = Some(card).filter(|card| card.is_later_folder_than(caller))?;
-        let heard = || Some(messages.upgrade()?.load(Relaxed));
-        heard()?;
-        sleep(LAST_WORDS_TIME).await;
-        let before = heard()?;
-        sleep(PROBE_TIMEOUT).await;
-        (heard()? > before).then_some(card)
+        let has_claim = |other: &Card| {
+            other.formats != Formats::default()
+                && other.ensure_upgraded().is_ok()
+                && self.is_kin(other)
+                && (other.boot == self.boot || self.judge_folder(other).is_ok())
+        };
+        let is_namesake = |other: &Card| other.info.name == caller.info.name && other.boot != caller.boot;
+        found.into_iter().flatten().filter(is_namesake).filter(has_claim).collect()
     }
 
     /// The caller's own is among them until it has been let in, as that address may have been given to its successor.
     fn rival_addresses(&self, caller: &Card) -> BTreeSet<String> {
-        let state = self.state.lock();
-        let (member, holder) = (state.members.get(&caller.info.id()), state.holders.get(&caller.info.id()));
-        let earlier = holder.map(|holder| &holder.card.info).or(state.recalled.get(&caller.info.id()));
-        let known = member.into_iter().chain(earlier);
-        let mut addresses: BTreeSet<_> = known.map(|info| info.peer_address.clone()).collect();
-        if holder.is_some_and(|holder| holder.card.boot == caller.boot) {
+        let (state, node) = (self.state.lock(), caller.info.id());
+        let holder = state.holders.get(&node);
+        let known = [state.members.get(&node), state.footing.on_record.get(&node), holder.map(|holder| &holder.info)];
+        let mut addresses: BTreeSet<_> = known.into_iter().flatten().map(|info| info.peer_address.clone()).collect();
+        if holder.is_some_and(|holder| holder.boot == caller.boot) {
             addresses.remove(&caller.info.peer_address);
         }
         addresses

@@ -19,7 +19,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{
-    BootId, Format, Formats, NodeId, NodeInfo, Rank, Release, Unsupported,
+    BootId, ForgottenFolders, Format, Formats, NodeId, NodeInfo, Rank, Release, Unsupported,
     format::{self, Encoded},
 };
 use oncekv_wire::Lane;
@@ -41,6 +41,7 @@ pub struct Card {
     pub info: NodeInfo,
     #[n(1)]
     pub boot: BootId,
+    /// Only [ranks](super::ranks) heed this, `accepted` and `confirmed`.
     #[n(2)]
     pub uptime: Duration,
     #[n(3)]
@@ -56,6 +57,8 @@ pub struct Card {
     /// As in its [identity](crate::folder::Identity).
     #[n(8)]
     pub confirmed: Option<Rank>,
+    #[cbor(n(9), default, skip_if = "ForgottenFolders::is_empty")]
+    pub forgotten: ForgottenFolders,
 }
 
 impl Card {
@@ -176,7 +179,7 @@ pub enum Refusal {
         #[n(1)]
         reason: String,
     },
-    #[error("an operator has run `oncekv node forget` on its node")]
+    #[error("another folder has replaced it, or an operator has run `oncekv node forget` on its node")]
     #[n(5)]
     Forgotten,
     #[error(
@@ -186,6 +189,19 @@ pub enum Refusal {
     )]
     #[n(6)]
     Outgrown(#[n(0)] Box<NodeInfo>),
+    /// This and the rest need format 5.
+    #[error("another process runs as {0:?}, and the cluster has that one on record; stop it first to take its place")]
+    #[n(7)]
+    NameInUse(#[n(0)] String),
+    #[error(
+        "this folder has missed the cluster's upgrade, and is not on record as {0:?}, so it was replaced or forgotten; \
+         erase it, or run `oncekv rescue` to get at its data"
+    )]
+    #[n(8)]
+    NotOnRecord(#[n(0)] String),
+    #[error("another folder may have replaced one of the two, and placement has yet to say which")]
+    #[n(9)]
+    Undecided,
 }
 
 /// Why a node must end.
@@ -193,16 +209,23 @@ pub enum Refusal {
 pub enum Ousting {
     /// Its folder must not run again.
     WrittenOff(String),
+    /// It must not be started again as things are, but its folder gets no mark.
+    TurnedAway(Refusal),
     /// What is wrong may be put right.
     Refused(Refusal),
 }
 
 impl Refusal {
-    /// What it means for the caller, which has this name.
-    pub fn ousting(&self, name: &str) -> Option<Ousting> {
+    /// What it means for the caller.
+    pub fn ousting(&self, caller: &Card) -> Option<Ousting> {
         match self {
+            // Were it started over and over, it would replace that node at its next restart.
+            Self::NameTaken(_) if caller.formats == Formats::default() => Some(Ousting::TurnedAway(self.clone())),
+            // A replaced folder that still runs release 0.4.0 has gone by ranks.
+            Self::NameTaken(_) if caller.formats.active >= Format::FIFTH => None,
             Self::NameTaken(_) | Self::Forgotten | Self::Outgrown(_) => Some(Ousting::WrittenOff(self.to_string())),
-            Self::Release { node, .. } if node == name => Some(Ousting::Refused(self.clone())),
+            Self::NameInUse(_) | Self::NotOnRecord(_) => Some(Ousting::TurnedAway(self.clone())),
+            Self::Release { node, .. } if *node == caller.info.name => Some(Ousting::Refused(self.clone())),
             _ => None,
         }
     }
@@ -258,9 +281,18 @@ pub async fn may_run_format_1(address: &str, cluster: &str, tls: Option<&Certifi
 pub async fn may_run_format_2_or_3(address: &str, config: &Config, id: ClusterId, tls: Option<&Certificates>) -> bool {
     let Ok(address) = address.parse() else { return false };
     let Ok(candidates) = Names::default().resolve(&address).await else { return false };
-    let (boot, uptime, formats, accepted, lineage, confirmed) = Default::default();
-    let from =
-        Card { info: config.info(), boot, uptime, release: Release::this(), formats, accepted, lineage, confirmed };
+    let (boot, uptime, formats, accepted, lineage, confirmed, forgotten) = Default::default();
+    let from = Card {
+        info: config.info(),
+        boot,
+        uptime,
+        release: Release::this(),
+        formats,
+        accepted,
+        lineage,
+        confirmed,
+        forgotten,
+    };
     let hello = Hello { cluster: config.cluster.clone(), cluster_id: Some(id), from, purpose: Purpose::Probe };
     let probe =
         async { exchange(&mut socket::connect(&address, &candidates, Lane::Control, tls).await?, &hello).await };
@@ -301,10 +333,11 @@ pub(super) mod tests {
             accepted: true,
             lineage,
             confirmed: None,
+            forgotten: ForgottenFolders::new(),
         }
     }
 
-    pub fn ranked(rank: u64) -> Card {
+    fn ranked(rank: u64) -> Card {
         let folder = Some(FolderTag { id: FolderId(7), rank: Rank(rank) });
         Card { info: NodeInfo { folder, ..node_info() }, ..card() }
     }
@@ -318,6 +351,15 @@ pub(super) mod tests {
         insta::assert_snapshot!(
             golden.record(Identity { rank: Some(Rank(9)), lineage, confirmed: Some(Rank(10)), ..identity }).to_string()
         );
+    }
+
+    #[test]
+    fn the_forgotten_folders_keep_their_bytes() {
+        let (mut golden, forgotten) = (Golden::default(), ForgottenFolders::from([FolderId(7)]));
+        let lineage = Lineage::default().sealed();
+        golden.record(Card { lineage: lineage.clone(), forgotten: forgotten.clone(), ..card() });
+        let identity = Identity { lineage, forgotten, ..Identity::new("c".into(), "n".into(), DiskId(1)) };
+        insta::assert_snapshot!(golden.record(identity).to_string());
     }
 
     #[test]
@@ -340,6 +382,9 @@ pub(super) mod tests {
             Refusal::Release { node: "n".into(), reason: "r".into() },
             Refusal::Forgotten,
             Refusal::Outgrown(node_info().into()),
+            Refusal::NameInUse("n".into()),
+            Refusal::NotOnRecord("n".into()),
+            Refusal::Undecided,
         ]);
         let empty = Identity::new("c".into(), "n".into(), DiskId(1 << 101));
         let identity = Identity { charter: Some(charter), offered_bytes: 6, formats: FORMATS, ..empty };
@@ -358,7 +403,7 @@ pub(super) mod tests {
         assert!(card().agree(&with(2, 3)).is_ok() && with(2, 2).agree(&with(3, 3)).is_ok());
         for unfit in [with(2, 2), with(3, 4)] {
             for refusal in [card().agree(&unfit), unfit.agree(&card())].map(Result::unwrap_err) {
-                assert!(refusal.ousting("other").is_some() && refusal.ousting("n").is_none(), "{refusal}");
+                assert!(refusal.ousting(&unfit).is_some() && refusal.ousting(&card()).is_none(), "{refusal}");
             }
         }
     }

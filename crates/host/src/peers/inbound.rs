@@ -1,9 +1,7 @@
 //! Takes connections from peers: greets them, and hands their messages to the node.
 
 use super::{
-    HELLO_TIMEOUT, Peers,
-    admission::Holder,
-    frame,
+    HELLO_TIMEOUT, Peers, frame,
     hello::{self, Card, Purpose, Refusal, Reply, Standing, Welcome},
     progress::{self, Tally},
     socket,
@@ -13,16 +11,7 @@ use anyhow::{Context, Result};
 use oncekv_node::Event;
 use oncekv_types::{NodeId, NodeInfo};
 use oncekv_wire::Lane;
-use std::{
-    convert::Infallible,
-    io,
-    pin::pin,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{convert::Infallible, io, pin::pin, sync::Arc, time::Duration};
 use tokio::{
     io::{AsyncBufRead, AsyncRead, AsyncWrite, BufReader},
     net::{TcpListener, TcpStream},
@@ -76,7 +65,6 @@ impl Peers {
         };
         let (hello, mut stream) = timeout(HELLO_TIMEOUT, greeting).await.context("it did not greet us in time")??;
         let Some(hello) = hello else { return Ok(()) };
-        let messages = Arc::default();
         let judged = self.judge(&hello).await;
         let standing = matches!(hello.purpose, Purpose::Ask).then(|| self.standing());
         let verdict = async {
@@ -85,7 +73,7 @@ impl Peers {
                 (Purpose::Link { lane, .. }, _) => {
                     let inbox = self.note_caller(&hello.from.info)?;
                     self.prepare_for_member(&hello.from).await?;
-                    return Ok(Some((lane, self.open_lane(&hello.from, lane, &messages, &inbox), inbox)));
+                    return Ok(Some((lane, self.open_lane(&hello.from, lane, &inbox)?, inbox)));
                 }
                 (_, Some(Standing::Running { .. })) if hello.cluster_id.is_some() => {
                     self.prepare_for_member(&hello.from).await?;
@@ -103,7 +91,7 @@ impl Peers {
 
         let Ok(Some((lane, session, inbox))) = verdict else { return Ok(()) };
         let (peer, arriving) = (hello.from.info, &self.arriving[lane as usize]);
-        let receiver = Receiver { from: peer.id(), lane, inbox: &inbox, arriving, messages: &messages };
+        let receiver = Receiver { from: peer.id(), lane, inbox: &inbox, arriving };
         let received = receiver.run(stream, progress::is_known_to(&hello.from.release));
         let Some(Err(error)) = session.run_until_cancelled(received).await else {
             return Ok(());
@@ -127,16 +115,19 @@ impl Peers {
         state.inbox.clone().ok_or(Refusal::NotReady)
     }
 
-    fn open_lane(&self, card: &Card, lane: Lane, messages: &Arc<AtomicU64>, inbox: &Inbox) -> CancellationToken {
+    fn open_lane(&self, card: &Card, lane: Lane, inbox: &Inbox) -> Result<CancellationToken, Refusal> {
         let (mut state, caller) = (self.state.lock(), &card.info);
+        // The news may have come while it was being judged.
+        if caller.is_among(&state.forgotten) {
+            return Err(Refusal::NotReady);
+        }
         if lane == Lane::Control {
             // The peer has given up its earlier connections, though we may never have heard them close.
             state.sessions.remove(&caller.id()).inspect(CancellationToken::cancel);
-            let holder = Holder { card: card.clone(), messages: Arc::downgrade(messages) };
-            state.holders.insert(caller.id(), holder);
+            state.holders.insert(caller.id(), card.clone());
             inbox.post(Event::Met(caller.clone()));
         }
-        state.sessions.entry(caller.id()).or_default().clone()
+        Ok(state.sessions.entry(caller.id()).or_default().clone())
     }
 }
 
@@ -147,7 +138,6 @@ pub struct Receiver<'a> {
     pub inbox: &'a Inbox,
     /// Room for large messages.
     pub arriving: &'a Semaphore,
-    pub messages: &'a AtomicU64,
 }
 
 impl Receiver<'_> {
@@ -168,7 +158,6 @@ impl Receiver<'_> {
                 tally.report_at_once();
                 continue;
             };
-            self.messages.fetch_add(1, Relaxed);
             let weight_bytes = head.weight_bytes();
             let value_bytes: usize = head.value_sizes().iter().sum();
             let mut values = pin!(frame::read_values(&mut stream, head));

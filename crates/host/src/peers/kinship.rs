@@ -5,7 +5,6 @@ use super::{
     hello::{Card, Refusal},
 };
 use crate::lineage::{Kinship, Lineage};
-use oncekv_types::Formats;
 use std::time::Duration;
 use tokio::{task::spawn_blocking, time::Instant};
 
@@ -13,9 +12,8 @@ use tokio::{task::spawn_blocking, time::Instant};
 const DOUBT_IS_LOGGED_AFTER: Duration = Duration::from_secs(2);
 
 impl Peers {
-    /// Whether this process, which may have no cluster yet, has a claim to its name here.
     pub(super) fn is_kin(&self, other: &Card) -> bool {
-        other.formats == Formats::default() || self.folder.lineage().kinship(&other.lineage) == Kinship::OneHistory
+        self.folder.lineage().kinship(&other.lineage) == Kinship::OneHistory
     }
 
     /// For a node with this cluster's id. Ask it first: nothing that one history says of another's nodes counts.
@@ -56,9 +54,8 @@ impl Peers {
         self.change_lineage(move |own| own.before_a_join(number).filter(|_| is_alone)).await.map(drop)
     }
 
-    /// Call it before the running node hears of a caller, or of one that has let it in.
-    pub(super) async fn prepare_for_member(&self, other: &Card) -> Result<(), Refusal> {
-        self.ensure_one_history(other)?;
+    /// From a node that has passed [`Self::ensure_one_history`].
+    pub(super) async fn take_lineage(&self, other: &Card) -> Result<(), Refusal> {
         let (theirs, is_alone, number) = (other.lineage.clone(), self.state.lock().footing.is_alone, rand::random());
         let change = move |own: &Lineage| {
             own.before_a_link(&theirs, is_alone, number).filter(|_| own.kinship(&theirs) == Kinship::OneHistory)

@@ -11,11 +11,12 @@ mod loss;
 mod names;
 mod outbound;
 mod progress;
+mod ranks;
 mod socket;
-mod succession;
 
 pub use hello::{Card, Ousting, Refusal, Standing, may_run_format_1, may_run_format_2_or_3};
 pub use outbound::Link;
+pub use ranks::rank_of_joiner;
 
 use crate::{
     Config,
@@ -29,7 +30,7 @@ use anyhow::{Context, Result};
 use hello::{Hello, Purpose, Welcome};
 use names::Names;
 use oncekv_node::{Event, Footing};
-use oncekv_types::{BootId, Formats, NodeId, NodeInfo, Release};
+use oncekv_types::{BootId, ForgottenFolders, Formats, NodeId, NodeInfo, Release};
 use oncekv_wire::Lane;
 use parking_lot::Mutex;
 use socket::Stream;
@@ -84,9 +85,10 @@ struct State {
     askers: BTreeSet<BootId>,
     /// Processes that were turned away in doubt, and since when, until that has been logged.
     doubted: BTreeMap<BootId, Option<Instant>>,
-    /// The members as the node had stored them. Hearsay may replace one in `members` before it has called.
-    recalled: BTreeMap<NodeId, NodeInfo>,
-    holders: HashMap<NodeId, admission::Holder>,
+    /// All that this process has heard of, stored or not.
+    forgotten: ForgottenFolders,
+    /// The process that was last let in under each name.
+    holders: HashMap<NodeId, Card>,
     /// Ends the connections that a peer has made since its last control connection began.
     sessions: HashMap<NodeId, CancellationToken>,
 }
@@ -110,7 +112,7 @@ impl Peers {
             began,
             tls,
             names: Names::default(),
-            state: Mutex::new(State { charter: folder.charter(), ..State::default() }),
+            state: Mutex::new(State { charter: folder.charter(), forgotten: folder.forgotten(), ..State::default() }),
             formats: watch::Sender::new(folder.formats_in_use()),
             folder,
             ousted: SetOnce::new(),
@@ -120,7 +122,7 @@ impl Peers {
     }
 
     pub fn card(&self) -> Card {
-        let formats = *self.formats.borrow();
+        let (formats, state) = (*self.formats.borrow(), self.state.lock());
         Card {
             info: NodeInfo { folder: Some(self.folder.tag()), ..self.info.clone() },
             lineage: self.folder.lineage(),
@@ -128,7 +130,8 @@ impl Peers {
             boot: self.boot,
             uptime: self.began.elapsed(),
             release: Release::this(),
-            accepted: self.state.lock().footing.is_accepted,
+            accepted: state.footing.is_accepted,
+            forgotten: state.forgotten.clone(),
             formats,
         }
     }
@@ -159,11 +162,6 @@ impl Peers {
         self.state.lock().inbox.is_some()
     }
 
-    /// Call it before [`Peers::admit`].
-    pub fn recall(&self, members: Vec<NodeInfo>) {
-        self.state.lock().recalled = members.into_iter().map(|member| (member.id(), member)).collect();
-    }
-
     pub fn meet(&self, member: NodeInfo) {
         self.state.lock().members.insert(member.id(), member);
     }
@@ -173,7 +171,6 @@ impl Peers {
         let mut state = self.state.lock();
         state.sessions.remove(&member).inspect(CancellationToken::cancel);
         state.members.remove(&member);
-        state.recalled.remove(&member);
     }
 
     /// Whether this node has another address for the member, and no open link to it.
@@ -198,7 +195,7 @@ impl Peers {
 
     pub fn callers(&self) -> Vec<NodeInfo> {
         let state = self.state.lock();
-        state.callers.values().filter(|caller| !caller.is_among(&state.footing.forgotten)).cloned().collect()
+        state.callers.values().filter(|caller| !caller.is_among(&state.forgotten)).cloned().collect()
     }
 
     pub fn has_been_asked_by(&self, process: &Card) -> bool {
@@ -234,7 +231,7 @@ impl Peers {
             let cluster_id = self.state.lock().cluster_id();
             let greeting = Hello { cluster: self.cluster.clone(), cluster_id, from: self.card(), purpose };
             let reply = hello::exchange(&mut stream, &greeting).await?;
-            if let Some(ousting) = reply.as_ref().err().and_then(|refusal| refusal.ousting(&self.info.name)) {
+            if let Some(ousting) = reply.as_ref().err().and_then(|refusal| refusal.ousting(&greeting.from)) {
                 let _ = self.ousted.set(ousting);
             }
             let welcome = reply?;

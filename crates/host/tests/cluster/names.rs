@@ -18,35 +18,66 @@ async fn replace_third(plan: &Plan, successor: &Config) -> Vec<Host> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_replaced_folder_that_has_met_its_successor_stays_out_until_its_mark_is_deleted() {
+async fn a_retired_folder_stays_out_though_its_successor_is_down_and_its_mark_is_deleted() {
     let plan = Plan::new(3);
-    let (mut hosts, old) = (replace_third(&plan, &plan.joiner("n3")).await, &plan.nodes[2]);
+    let (successor, old) = (plan.joiner("n3"), &plan.nodes[2]);
+    let mut hosts = replace_third(&plan, &successor).await;
+    hosts[2].stop().await;
     let error = last_words(&start(old).await.unwrap()).await;
     assert!(error.is::<StaysOut>(), "{error}");
-
-    hosts[2].stop().await;
     let error = start(old).await.err().expect("it has taken its name back");
     assert!(error.is::<StaysOut>(), "{error}");
-    assert_says(&error.to_string(), "written off: a node named \"n3\" is running already");
+    assert_says(&error.to_string(), "written off: another folder has replaced it");
     assert_eq!(inspect(&old.dir, drop).unwrap().found.faults, 0);
 
     fs::remove_file(old.dir.join("written-off")).unwrap();
-    hosts[2] = start(old).await.unwrap();
+    assert_says(&failure(old).await, "written off");
+    hosts[2] = start(&successor).await.unwrap();
     assert_saved(&hosts[2]).await;
     stop_all(&hosts).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_successor_gets_its_name_back_from_a_predecessor_that_was_let_in_meanwhile() {
+async fn a_node_that_has_lost_its_index_still_keeps_a_retired_folder_out() {
     let plan = Plan::new(3);
-    let successor = plan.joiner("n3");
-    let mut hosts = replace_third(&plan, &successor).await;
-    hosts[2].stop().await;
-    let predecessor = start(&plan.nodes[2]).await.unwrap();
-    assert_saved(&predecessor).await;
+    stop_all(&replace_third(&plan, &plan.joiner("n3")).await).await;
+    tables(&plan.nodes[0]).iter().for_each(|table| fs::write(table, "damaged").unwrap());
+    let judge = start(&plan.nodes[0]).await.unwrap();
+    assert_says(&failure(&plan.nodes[2]).await, "written off");
+    judge.stop().await;
+}
 
-    hosts[2] = start(&successor).await.unwrap();
-    assert_says(&last_words(&predecessor).await.to_string(), "written off");
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_node_learns_from_a_greeting_which_folders_are_retired() {
+    let plan = Plan::new(3);
+    stop_all(&replace_third(&plan, &plan.joiner("n3")).await).await;
+    fs::remove_dir_all(&plan.nodes[0].dir).unwrap();
+    // No range serves, so it can't read the entry.
+    let [empty, member] = [start(&plan.nodes[0]).await.unwrap(), start(&plan.nodes[1]).await.unwrap()];
+    let has_replicas = |answer| matches!(answer, Response::Replicas(it) if !it.is_empty()).then_some(());
+    until(&empty, Request::Replicas { node: NodeId::of("n2") }, has_replicas).await;
+    member.stop().await;
+    assert_says(&failure(&plan.nodes[2]).await, "written off");
+    empty.stop().await;
+}
+
+/// Two empty nodes at once are never whole, as after starts on bare mount points.
+#[tokio::test(flavor = "multi_thread")]
+async fn real_folders_that_are_not_retired_may_take_their_names_back() {
+    let plan = Plan::new(3);
+    let mut hosts = plan.start().await;
+    save(&hosts[0]).await;
+    stop_all(&hosts[1..]).await;
+    let empty = |name| Config { join: vec![plan.nodes[0].peer_address()], ..plan.config(name) };
+    let (second, third) = (empty("n2"), empty("n3"));
+    (hosts[1], hosts[2]) = (start(&second).await.unwrap(), start(&third).await.unwrap());
+    for name in ["n2", "n3"] {
+        let has_replicas = |answer| matches!(answer, Response::Replicas(it) if !it.is_empty()).then_some(());
+        until(&hosts[0], Request::Replicas { node: NodeId::of(name) }, has_replicas).await;
+    }
+    stop_all(&hosts[1..]).await;
+    (hosts[1], hosts[2]) = (start(&plan.nodes[1]).await.unwrap(), start(&plan.nodes[2]).await.unwrap());
+    healthy(&hosts[0], 3).await;
     assert_saved(&hosts[2]).await;
     stop_all(&hosts).await;
 }
@@ -79,9 +110,9 @@ async fn a_predecessor_ends_though_nobody_can_call_its_successor() {
     stop_all(&hosts).await;
 }
 
-/// Copies have their originals' ranks, as all folders from before 0.4.0 have one rank.
+/// A copy has its original's id, so neither is ever retired.
 #[tokio::test(flavor = "multi_thread")]
-async fn two_predecessors_that_let_each_other_in_oust_no_working_successor_of_their_rank() {
+async fn two_originals_that_let_each_other_in_oust_no_copy_that_is_on_record() {
     let mut plan = Plan::new(3);
     stop_all(&plan.start().await).await;
     let old = plan.nodes[1..].to_vec();
@@ -97,8 +128,11 @@ async fn two_predecessors_that_let_each_other_in_oust_no_working_successor_of_th
 
     hosts[0] = start(&plan.nodes[0]).await.unwrap();
     for predecessor in &predecessors {
-        assert_says(&last_words(predecessor).await.to_string(), "written off");
+        let error = last_words(predecessor).await;
+        assert!(error.is::<StaysOut>(), "{error}");
+        assert_says(&error.to_string(), "has that one on record");
     }
+    assert!(old.iter().all(|config| !config.dir.join("written-off").exists()));
     healthy(&hosts[0], 3).await;
     assert_saved(&hosts[0]).await;
     stop_all(&hosts).await;
@@ -129,10 +163,14 @@ async fn write_off_third(plan: &Plan) -> Descriptor {
     healthy(&hosts[0], 3).await;
     assert_says(&failure(&plan.nodes[2]).await, "written off");
     fs::remove_file(plan.nodes[2].dir.join("written-off")).unwrap();
-    let last = |answer| if let Response::Routes { mut routes, .. } = answer { routes.pop() } else { None };
-    let route = until(&hosts[0], Request::Routes(Span::prefix(Key::user("doc").unwrap())), last).await;
+    let range = users_range(&hosts[0]).await;
     stop_all(&hosts).await;
-    route.range
+    range
+}
+
+async fn users_range(host: &Host) -> Descriptor {
+    let last = |answer| if let Response::Routes { mut routes, .. } = answer { routes.pop() } else { None };
+    until(host, Request::Routes(Span::prefix(Key::user("doc").unwrap())), last).await.range
 }
 
 fn force_on_third(range: Descriptor, survivors: &[&str]) -> Request {
@@ -199,8 +237,10 @@ async fn a_folder_that_release_0_4_0_has_set_apart_starts_only_once_it_is_rescue
 #[tokio::test(flavor = "multi_thread")]
 async fn a_written_off_folder_that_has_been_a_member_again_is_recovered_like_any_other() {
     let plan = Plan::new(3);
-    let range = write_off_third(&plan).await;
+    stop_all(&plan.start().await).await;
+    fs::write(plan.nodes[2].dir.join("was-written-off"), "").unwrap();
     let hosts = plan.start().await;
+    let range = users_range(&hosts[0]).await;
     let has_ended = |_| (!plan.nodes[2].dir.join("was-written-off").exists()).then_some(());
     until(&hosts[2], Request::Status, has_ended).await;
     stop_all(&hosts).await;

@@ -1,6 +1,9 @@
 //! Runs placement while this node leads the system range, which holds the list of nodes and those to be drained.
 
-use super::forgotten::{self, Record, quarters_key};
+use super::{
+    forgotten::{self, Record, quarters_key},
+    retirement::{Retirement, Retirements},
+};
 use crate::{
     Settings,
     cx::Cx,
@@ -16,9 +19,9 @@ use oncekv_placement::{Coordinator, RepairMarks, keepers::Quarters, status_from_
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Reading, Result};
 use oncekv_types::{
-    Attributes, Change, ClusterStatus, Condition, Error, Key, Moment, NodeId, NodeInfo, Position, RangeId, Report,
-    Request, Response, Span, Term, Value, Write, drain_key, forgotten_folders_key, format, node_key, repair_paused_key,
-    zone_repair_key,
+    Attributes, Change, ClusterStatus, Condition, Error, ForgottenFolders, Format, Health, Key, Moment, NodeId,
+    NodeInfo, Outcome, Position, RangeId, Report, Request, Response, Span, Term, Value, Write, drain_key,
+    forgotten_folders_key, format, former_folder_key, node_key, repair_paused_key, zone_repair_key,
 };
 use oncekv_wire::{Op, Reply};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -29,6 +32,7 @@ const HEARD_WITHIN: Duration = Duration::from_secs(3);
 const RECORDS_EVERY_TICKS: u64 = 10;
 const STRANGERS_EVERY_TICKS: u64 = 100;
 const SETTLE_WITHIN: Duration = Duration::from_millis(400);
+const STORE_WITHIN: Duration = Duration::from_millis(500);
 const STATUS_WITHIN: Duration = Duration::from_millis(2500);
 
 pub struct Coordination {
@@ -52,6 +56,8 @@ struct Running {
     /// What it has stored of them.
     stored_quarters: Quarters,
     is_storing: bool,
+    retirements: Retirements,
+    is_retiring: bool,
 }
 
 fn settings(env: &Env) -> oncekv_placement::Settings {
@@ -63,8 +69,20 @@ impl Running {
     fn new(env: &mut Env, term: Term) -> Self {
         let mut coordinator = Coordinator::new(env.now.moment, env.unique(), settings(env), &env.routes);
         coordinator.inherit_slow(env.now.moment, env.peers.slow());
-        let (roster, read_at, heard, quarters, stored_quarters, is_storing) = Default::default();
-        Self { coordinator, term, roster, read_at, heard, quarters, stored_quarters, is_storing }
+        let (roster, read_at, heard, quarters, stored_quarters, is_storing, retirements, is_retiring) =
+            Default::default();
+        Self {
+            coordinator,
+            term,
+            roster,
+            read_at,
+            heard,
+            quarters,
+            stored_quarters,
+            is_storing,
+            retirements,
+            is_retiring,
+        }
     }
 
     /// No node joins while a range has no member up. It would get replicas, and count as a survivor for `recover`, though
@@ -75,6 +93,17 @@ impl Running {
         self.roster.contains_key(&node)
             || keepers.nodes.contains(&node)
             || (keepers.complete && env.routes.iter().all(|route| route.range.nodes().any(is_up)))
+    }
+
+    /// By the reports so far, since a refill may take hours, and a poll has every node report.
+    fn begins_retiring(&mut self, env: &Env) -> bool {
+        let status = || self.coordinator.status(env.now.moment, &[], &|node| env.peers.info(node).cloned());
+        let is_due = env.formats.active() >= Format::FIFTH
+            && !self.is_retiring
+            && self.retirements.has_any(env)
+            && !self.retirements.due(&status(), env).is_empty();
+        self.is_retiring |= is_due;
+        is_due
     }
 
     /// If they are due to be stored.
@@ -108,16 +137,20 @@ impl Coordination {
                 forgotten
                     .iter()
                     .filter_map(|value| format::decode(value.bytes()).ok())
-                    .for_each(|it| env.add_forgotten(it));
+                    .for_each(|it| env.add_forgotten(&it));
+                running.retirements.read(&env.store, &nodes)?;
                 running.roster = nodes.iter().map(|info| (info.id(), info.clone())).collect();
                 running.coordinator.set_roster(env.now.moment, nodes, draining);
                 running.coordinator.set_repair_marks(read_repair_marks(&env.store)?);
-                running.coordinator.drop_forgotten(env.roll.forgotten());
+                running.coordinator.drop_forgotten(env.folders.forgotten());
             }
             if env.peers.tick().is_multiple_of(RECORDS_EVERY_TICKS)
                 && let Some(quarters) = running.take_quarters()
             {
                 self.cx.spawn(self.clone().store_quarters(quarters));
+            }
+            if env.peers.tick().is_multiple_of(RECORDS_EVERY_TICKS) && running.begins_retiring(env) {
+                self.cx.spawn(self.clone().retire_replaced());
             }
             running.coordinator.tick(env.now.moment);
             if env.peers.tick().is_multiple_of(RECORDS_EVERY_TICKS) {
@@ -134,9 +167,13 @@ impl Coordination {
         self.running.with(|running| running.as_mut().map(step)).ok_or_else(|| self.cx.elsewhere(&Key::default()))
     }
 
+    fn with_env<T>(&self, step: impl FnOnce(&mut Running, &Env) -> T) -> Served<T> {
+        self.with_running(|running| self.cx.env(|env| step(running, env)))
+    }
+
     pub fn on_report(self: &Arc<Self>, from: NodeId, report: Report) -> Served<Reply> {
-        let (info, now) = (report.info.clone(), self.cx.now());
-        if self.cx.env(|env| info.is_among(env.roll.forgotten())) {
+        let (info, boot, now) = (report.info.clone(), report.boot, self.cx.now());
+        if self.cx.env(|env| info.is_among(env.folders.forgotten())) {
             return Err(Error::Unavailable.into());
         }
         let (update, is_new, is_admitted) = self.with_running(|running| {
@@ -148,6 +185,7 @@ impl Coordination {
                     running.quarters.insert(from, env.roll.keepers().quarter());
                 }
                 let (is_new, is_admitted) = (running.roster.get(&from) != Some(&info), running.admits(from, env));
+                running.retirements.on_report(&info, boot, running.roster.get(&from));
                 if is_new && is_admitted {
                     running.roster.insert(from, info.clone());
                 }
@@ -164,11 +202,62 @@ impl Coordination {
     }
 
     async fn register(self: Arc<Self>, info: NodeInfo) -> Served<()> {
-        let written = self.put(node_key(&info.name), format::encode(&info), Condition::default()).await;
+        let written = self.write_record(&info).await;
         if written.is_err() {
             self.with_running(|running| running.roster.remove(&info.id())).ok();
         }
         written
+    }
+
+    /// The folder that it names so far must not be lost sight of.
+    async fn write_record(&self, info: &NodeInfo) -> Served<()> {
+        // No node can go back to release 0.4.0 by then, and a folder that has stored this format could come back unhindered.
+        if self.cx.env(|env| env.formats.stored().required) >= Format::FIFTH {
+            for folder in self.with_env(|running, env| running.retirements.replaced(info.id(), env))? {
+                self.put(former_folder_key(&info.name, folder), Bytes::new(), Condition::default()).await?;
+            }
+        }
+        self.put(node_key(&info.name), format::encode(info), Condition::default()).await
+    }
+
+    async fn retire_replaced(self: Arc<Self>) -> Served<()> {
+        let retired = async {
+            let status = self.poll().await?;
+            for retirement in self.with_env(|running, env| running.retirements.due(&status, env))? {
+                self.retire(retirement).await?;
+            }
+            self.spread_forgotten(&status).await
+        };
+        let retired = retired.await;
+        self.with_running(|running| running.is_retiring = false)?;
+        retired
+    }
+
+    /// Two folders of one name may each have been seen whole. The condition lets only one retire the other.
+    async fn retire(&self, Retirement { heir, replaced }: Retirement) -> Served<()> {
+        let record = forgotten::read(&self.cx, &self.router, forgotten_folders_key()).await?;
+        let (version, committed): (_, Option<ForgottenFolders>) = record.unzip();
+        let known = self.cx.env(|env| &committed.unwrap_or_default() | env.folders.forgotten());
+        let (folders, condition) = (&known | &replaced, version.map_or(Condition::absent(), Condition::version));
+        if !known.contains(&heir) && self.try_put(forgotten_folders_key(), format::encode(&folders), condition).await? {
+            tracing::info!(?replaced, "replaced folders are retired, since their successor is whole");
+            self.cx.env(|env| env.add_forgotten(&folders));
+        }
+        Ok(())
+    }
+
+    /// Has every node that is up store the forgotten folders, unless it is known to have.
+    async fn spread_forgotten(&self, status: &ClusterStatus) -> Served<()> {
+        let (folders, deadline) = (self.cx.env(|env| env.folders.forgotten().clone()), self.cx.now() + STORE_WITHIN);
+        let untold = self.with_env(|running, env| running.retirements.untold(status, env))?;
+        let calls = untold.iter().map(|&(node, _)| self.ask(node, Op::StoreForgotten(folders.clone()), deadline));
+        let replies = join_all(calls).await;
+        for ((node, process), reply) in untold.into_iter().zip(replies) {
+            if survive(reply)?.is_some() {
+                self.with_running(|running| running.retirements.on_told(node, process, &folders))?;
+            }
+        }
+        Ok(())
     }
 
     /// This node still counts that one, so the status must show it, for an operator to forget.
@@ -206,9 +295,15 @@ impl Coordination {
     }
 
     async fn put(&self, key: Key, bytes: Bytes, condition: Condition) -> Served<()> {
+        self.try_put(key, bytes, condition).await.map(drop)
+    }
+
+    /// Returns whether the condition held.
+    async fn try_put(&self, key: Key, bytes: Bytes, condition: Condition) -> Served<bool> {
         let value = Value::new(bytes);
         let change = Change::Put { value, attributes: Attributes::new(), modified_unix_ms: None, guard: None };
-        self.writes.write(Write { key, change, condition, idempotency_key: None, permit: None }).await.map(drop)
+        let write = Write { key, change, condition, idempotency_key: None, permit: None };
+        Ok(matches!(self.writes.write(write).await?, Outcome::Stored { .. }))
     }
 
     async fn delete(self: Arc<Self>, key: Key) -> Served<()> {
@@ -235,13 +330,22 @@ impl Coordination {
         Ok(Response::Status(Box::new(status)))
     }
 
-    /// In the middle of a split, the keys of one half are not counted yet. That is soon over, so it is worth a wait.
+    /// In the middle of a split, the keys of one half are not counted yet, and a node that has just joined has no record.
+    /// That is soon over, so it is worth a wait.
     pub async fn survey(&self) -> Served<Response> {
         let patience = self.cx.now() + SETTLE_WITHIN;
         loop {
-            let status = self.poll().await?;
+            let mut status = self.poll().await?;
             let unled = status.ranges - status.nodes.iter().map(|node| node.leaders).sum::<u64>();
-            if status.ranges_at_risk + status.ranges_unavailable > 0 || unled == 0 || self.cx.now() >= patience {
+            let is_settled =
+                unled == 0 && self.with_running(|running| running.retirements.are_all_recorded(&status))?;
+            if status.ranges_at_risk + status.ranges_unavailable > 0 || is_settled || self.cx.now() >= patience {
+                if self.cx.env(|env| env.formats.active()) >= Format::FIFTH {
+                    if status.health == Health::Healthy {
+                        self.spread_forgotten(&status).await?;
+                    }
+                    self.with_env(|running, env| running.retirements.qualify(&mut status, env))?;
+                }
                 return Ok(Response::Status(Box::new(status)));
             }
             self.cx.tick().await;

@@ -41,7 +41,7 @@ pub async fn look_for_forgotten_forever(cx: Cx, router: Arc<Router>) -> Served<(
             cx.env(|env| env.set_quarters(quarters));
         }
         if let Some(Some(folders)) = survive(follow(&cx, &router, forgotten_folders_key(), &mut folders_seen).await)? {
-            cx.env(|env| env.add_forgotten(folders));
+            cx.env(|env| env.add_forgotten(&folders));
         }
         for info in cx.env(|env| gone(env)) {
             let record = survive(look_up(&cx, &router, &info.name).await)?;
@@ -102,7 +102,7 @@ pub(super) async fn read_quarters(cx: &Cx, router: &Router) -> Served<Option<(Ve
     read(cx, router, quarters_key()).await
 }
 
-async fn read<T: Encoded>(cx: &Cx, router: &Router, key: Key) -> Served<Option<(Version, T)>> {
+pub(super) async fn read<T: Encoded>(cx: &Cx, router: &Router, key: Key) -> Served<Option<(Version, T)>> {
     Ok(match get(cx, router, key, true).await? {
         Response::Found { item, value: Some(value) } => format::decode(value.bytes()).ok().map(|it| (item.version, it)),
         _ => None,

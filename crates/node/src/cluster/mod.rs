@@ -5,8 +5,10 @@ mod delays;
 mod forgotten;
 mod metrics;
 mod report;
+mod retirement;
 
 pub use coordinate::Coordination;
 pub use forgotten::look_for_forgotten_forever;
 pub use metrics::Metrics;
 pub use report::Reports;
+pub use retirement::store_forgotten;

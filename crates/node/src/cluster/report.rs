@@ -107,6 +107,7 @@ impl Reports {
                 state.hurry_until = if update.hurry { env.now.moment + HURRY_FOR } else { Moment::default() };
             });
             env.settings.was_written_off = false;
+            env.folders.note_records(env.now.moment, &update);
             env.learn_formats(update.formats);
             env.peers.set_given_up(update.given_up);
             env.peers.set_slow(update.slow, update.outpaced);

@@ -1,6 +1,7 @@
 //! What every part of a node stands on. Each field guards its own state.
 
 mod clock;
+mod folders;
 mod index_room;
 mod lasting_routes;
 mod links;
@@ -17,6 +18,7 @@ mod waits;
 use crate::{Effect, Now, Settings, Start, format4::past_dates::PastDates, task::Fail};
 use clock::Clock;
 pub use clock::Taken;
+use folders::Folders;
 pub use index_room::RECEIPT_BYTES;
 use lasting_routes::LastingRoutes;
 use oncekv_placement::{FormatKeeper, keepers::Quarters};
@@ -46,6 +48,7 @@ pub struct Env {
     pub routes: Routes,
     pub lasting_routes: LastingRoutes,
     pub roll: Roll,
+    pub folders: Folders,
     pub waiters: Waiters,
     pub waits: Waits,
     pub past_dates: PastDates,
@@ -73,6 +76,7 @@ impl Env {
         let (routes, waiters, unstored_formats, calls_to_self) = Default::default();
         let (lasting_routes, roll) = (LastingRoutes::load(store.view())?, Roll::load(store.view(), &settings)?);
         let past_dates = PastDates::load(store.view(), now.moment)?;
+        let folders = Folders::load(store.view(), start.forgotten.clone(), peers.iter().map(|(_, info)| info))?;
         let (store, custody) = StoreHandle::new(store);
         let env = Self {
             id,
@@ -86,6 +90,7 @@ impl Env {
             routes,
             lasting_routes,
             roll,
+            folders,
             waiters,
             waits: Waits::default(),
             past_dates,
@@ -220,7 +225,8 @@ impl Env {
     /// Those of the disk apart.
     pub fn drain_effects(&mut self) -> impl Iterator<Item = Effect> {
         let formats = self.unstored_formats.take().map(Effect::StoreFormats);
-        self.peers.drain_effects().chain(self.waiters.drain_effects()).chain(formats)
+        let forgotten = self.folders.take_effect(self.now.moment);
+        self.peers.drain_effects().chain(self.waiters.drain_effects()).chain(formats).chain(forgotten)
     }
 
     /// A refusal that says where the key may be.

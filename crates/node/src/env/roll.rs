@@ -1,18 +1,17 @@
 //! Which of its peers a node must hear from after a long absence: see `placement/keepers.rs`.
 
-use super::{Env, Peers, routes::Routes};
+use super::{Peers, routes::Routes};
 use crate::{Settings, records};
 use oncekv_placement::keepers::{Keepers, Quarters, are_too_few};
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Result, Store, View};
-use oncekv_types::{Epoch, ForgottenFolders, NodeId, NodeInfo};
+use oncekv_types::{Epoch, NodeId};
 use std::collections::BTreeSet;
 
 pub struct Roll {
     quarters: Quarters,
     /// Nodes that a recovery here went on without. Were they counted, a restart would have the survivors wait for them.
     given_up: BTreeSet<NodeId>,
-    forgotten: ForgottenFolders,
     /// Nodes that fellow members named in the latest round of questions. They count, even if they are hearsay here.
     introduced: BTreeSet<NodeId>,
     /// By the routes, as of `route_changes_seen`.
@@ -25,11 +24,9 @@ impl Roll {
     pub(super) fn load(view: &View, settings: &Settings) -> Result<Self> {
         let (quarters, given_up) = (records::load_quarters(view)?, records::load_given_up(view)?);
         let (introduced, keepers) = Default::default();
-        let forgotten = records::load_forgotten(view)?;
         Ok(Self {
             quarters,
             given_up,
-            forgotten,
             introduced,
             keepers,
             route_changes_seen: 0,
@@ -51,10 +48,6 @@ impl Roll {
     pub fn is_hearsay(&self, node: NodeId, peers: &Peers) -> bool {
         let is_unheard = peers.last_epoch(node) == Epoch::default() && !self.quarters.contains_key(&node);
         peers.is_visitor(node) || (self.follows_unmarked_forgets && is_unheard)
-    }
-
-    pub fn forgotten(&self) -> &ForgottenFolders {
-        &self.forgotten
     }
 
     pub fn set_introduced(&mut self, nodes: BTreeSet<NodeId>) {
@@ -105,31 +98,6 @@ impl Roll {
         let is_idle = |node: &NodeId| self.keepers.complete && !self.keepers.nodes.contains(node);
         for node in Vec::from_iter(peers.iter().map(|(node, _)| node).filter(is_idle)) {
             peers.watch(node);
-        }
-    }
-}
-
-impl Env {
-    /// Passes over a forgotten folder, as a fellow's disk may be from before the `forget`.
-    pub fn hear_of(&mut self, info: NodeInfo) {
-        if !info.is_among(&self.roll.forgotten) {
-            self.peers.meet(info, false);
-        }
-    }
-
-    /// Likewise, as the host may have called that folder.
-    pub fn on_call(&mut self, info: NodeInfo) {
-        if !info.is_among(&self.roll.forgotten) {
-            self.peers.on_call(info);
-        }
-    }
-
-    /// None is ever taken back, not even if `recover` has set the system range back.
-    pub fn add_forgotten(&mut self, folders: ForgottenFolders) {
-        if !folders.is_subset(&self.roll.forgotten) {
-            self.roll.forgotten.extend(folders);
-            records::save_forgotten(&mut self.store.0, &self.roll.forgotten);
-            self.store.request_checkpoint();
         }
     }
 }

@@ -135,3 +135,8 @@ pub fn on_peer_news(replicas: &mut Replicas, node: NodeId, news: PeerNews) {
         PeerNews::Up | PeerNews::Lost { was_up: false } => {}
     }
 }
+
+/// An empty node may have asked a replaced folder how far the log goes, before any peer told it not to.
+pub fn on_folders_barred(replicas: &mut Replicas) {
+    replicas.iter_mut().for_each(|replica| replica.group.drop_answers());
+}

@@ -223,7 +223,8 @@ pub fn propose_splits(replicas: &mut Replicas, env: &mut Env, range: RangeId, cu
     // A member that is stopping may reboot before it hears of the split, and would then doubt the new range. So would
     // one that has parked beside a stalled disk, and is away.
     let is_stopping = |node| env.peers.vitals(node).is_some_and(|vitals| vitals.stopping);
-    if replica.range().nodes().any(is_stopping) || !replica.majority_takes_entries(&env.peers) {
+    // Two nodes may have just started on bare mount points. Were their epochs named, both real disks would have gaps.
+    if replica.range().nodes().any(is_stopping) || !replica.group.is_followed(&env.peers) {
         return;
     }
     if receipts::affordable_copies(env.store.view(), &replica.range().span.start) < cuts.len() {

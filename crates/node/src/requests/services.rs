@@ -2,7 +2,7 @@
 
 use crate::{
     checks::Checks,
-    cluster::{Coordination, Metrics, Reports},
+    cluster::{self, Coordination, Metrics, Reports},
     cx::Cx,
     env::Taken,
     hot::Hot,
@@ -209,6 +209,7 @@ impl Services {
                 self.repair.confirm_values(from, &span, generation).map(|()| DONE)
             }
             Op::Report(report) => self.coordination.on_report(from, *report),
+            Op::StoreForgotten(folders) => Ok(cluster::store_forgotten(&self.cx, folders).await),
             Op::Describe => Ok(Reply::Report(Box::new(self.reports.full_report()))),
             Op::ReportNow => self.reports.report_to(from).await.map(|()| DONE),
         }

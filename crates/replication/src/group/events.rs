@@ -143,6 +143,11 @@ impl Group {
 
     // Doubt and the fence.
 
+    /// Some answer to its inquiry may have come from a folder that must not count. It asks every member again.
+    pub fn drop_answers(&mut self) {
+        self.trust.inquiry_mut().into_iter().for_each(|inquiry| inquiry.begin_new_round());
+    }
+
     /// A replica that takes part, and hears of its successor, goes into doubt. To take a new incarnation would fence that
     /// one, which may be serving. So while its inquiry could not end anyway, it keeps the old one, and ignores the message.
     ///

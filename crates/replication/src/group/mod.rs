@@ -455,6 +455,11 @@ impl Group {
         self.followers.is_catching_up(&self.raft, node)
     }
 
+    /// Whether a majority is able, and has said since it last started that it takes entries.
+    pub fn is_followed(&self, around: &impl Surroundings) -> bool {
+        self.range().has_quorum(|node| around.is_able(node) && self.followers.is_following(&self.raft, node))
+    }
+
     /// Whether enough members are up, and not in doubt, for an entry to commit sooner or later.
     pub fn has_working_quorum(&self, around: &impl Surroundings) -> bool {
         self.followers.has_working_quorum(&self.raft, around)

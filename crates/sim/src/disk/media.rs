@@ -49,7 +49,7 @@ pub(super) struct Held {
 
 #[derive(Clone, Default)]
 pub struct Media {
-    /// Names its witness. An image has the same id, and an empty disk gets a new one.
+    /// Names its folder and its witness. An image has the same id, and an empty disk gets a new one.
     pub id: u64,
     pub(super) files: BTreeMap<FileId, File>,
     /// Removed since the folder was last synced.
@@ -68,6 +68,8 @@ pub struct Media {
     pub replaced_bytes: u64,
     /// As the folder's identity has them.
     pub formats: oncekv_types::Formats,
+    pub forgotten: oncekv_types::ForgottenFolders,
+    pub is_written_off: bool,
 }
 
 pub(super) fn blocks_of(region: &Region) -> Range<usize> {

@@ -28,6 +28,7 @@ mod reboots;
 mod replaced_disks;
 mod requests;
 mod reshaping;
+mod retirement;
 mod scans;
 mod slow_nodes;
 mod sole_voters;

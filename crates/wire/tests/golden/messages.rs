@@ -114,6 +114,7 @@ fn calls() {
         Op::ListRemains(span()),
         Op::ListRemainingRows { span: span(), from: "from".into(), kind: None },
         Op::Fate(Sought { range, term: Term(4), version: id, after: Some(LogIndex(5)) }),
+        Op::StoreForgotten([oncekv_types::FolderId(7)].into()),
         Op::Withdraw(id),
     ]);
     insta::assert_snapshot!(golden);

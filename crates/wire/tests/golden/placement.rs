@@ -77,6 +77,7 @@ pub fn status() -> ClusterStatus {
         metrics: metrics(),
     };
     ClusterStatus {
+        retiring: None,
         stored_bytes: 78,
         ranges_in_too_few_zones: None,
         ranges_uncounted: None,

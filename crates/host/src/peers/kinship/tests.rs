@@ -9,7 +9,7 @@ use crate::{
     uptime::Uptime,
 };
 use oncekv_node::Genesis;
-use oncekv_types::{Epoch, Format, Rank};
+use oncekv_types::{Epoch, Format, Formats, Rank};
 use oncekv_wire::Lane;
 use std::sync::Arc;
 use tempfile::TempDir;
@@ -100,7 +100,7 @@ async fn a_node_that_has_not_finished_format_4_gets_no_link_whoever_calls() {
         assert!(node.is_let_in_by(&old).await && node.reply_to(old.peers.card()).await.is_ok());
         old.peers.formats.send_replace(Formats { required: Format(required), active: Format(active) });
         let refusal = node.reply_to(old.peers.card()).await.unwrap_err();
-        assert!(matches!(refusal.ousting("n2"), Some(Ousting::Refused(_))), "{refusal}");
+        assert!(matches!(refusal.ousting(&old.peers.card()), Some(Ousting::Refused(_))), "{refusal}");
         assert!(!node.is_let_in_by(&old).await && !node.peers.ousted.initialized());
     }
 }

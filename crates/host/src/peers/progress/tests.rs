@@ -8,7 +8,7 @@ use crate::{
 use bytes::Bytes;
 use oncekv_types::{NodeId, Unique, Value};
 use oncekv_wire::{Message, Reply};
-use std::{cell::Cell, sync::atomic::AtomicU64};
+use std::cell::Cell;
 use tokio::{
     io::{AsyncReadExt, DuplexStream, ReadHalf, WriteHalf, duplex, split},
     sync::Semaphore,
@@ -46,8 +46,8 @@ impl Trial {
                 sleep(REPORT_EVERY).await;
             }
         };
-        let (arriving, messages) = (&Semaphore::new(1 << 30), &AtomicU64::new(0));
-        let end = Receiver { from: NodeId::of("n1"), lane: Lane::Log, inbox: &self.inbox, arriving, messages };
+        let arriving = &Semaphore::new(1 << 30);
+        let end = Receiver { from: NodeId::of("n1"), lane: Lane::Log, inbox: &self.inbox, arriving };
         let drain_inbox = async {
             loop {
                 self.inbox.take(&mut Vec::new(), std::time::Instant::now());

@@ -4,8 +4,8 @@ use crate::{fill, tell, version};
 use oncekv_placement::rescue;
 use oncekv_sim::{Cluster, Cut, Shape, ms, secs};
 use oncekv_types::{
-    Change, FolderId, FolderTag, ForgottenFolders, Key, NodeId, Rank, Request, Response, Span, Value, Write,
-    forgotten_folders_key, forgotten_key, format, node_key,
+    Change, FolderId, ForgottenFolders, Key, NodeId, Request, Response, Span, Value, Write, forgotten_folders_key,
+    forgotten_key, format, node_key,
 };
 
 fn change(cluster: &mut Cluster, key: Key, size_bytes: Option<usize>) {
@@ -13,12 +13,9 @@ fn change(cluster: &mut Cluster, key: Key, size_bytes: Option<usize>) {
     cluster.call(1, Request::Write(write)).unwrap();
 }
 
-/// Node 3 joins on a folder with this id.
-fn join(cluster: &mut Cluster, id: FolderId) {
-    let node = cluster.join();
-    cluster.kill(node);
-    cluster.machines[node].settings.info.folder = Some(FolderTag { id, rank: Rank(1) });
-    cluster.start(node);
+/// Node 3 joins.
+fn join(cluster: &mut Cluster) {
+    cluster.join();
     cluster.sleep(secs(20));
 }
 
@@ -29,7 +26,8 @@ fn drain_and_destroy(cluster: &mut Cluster) {
     cluster.sleep(secs(5));
 }
 
-fn forget_folder(cluster: &mut Cluster, id: FolderId) {
+fn forget_folder(cluster: &mut Cluster) {
+    let id = FolderId(cluster.machines[3].media().id);
     let mut write = Write { key: forgotten_folders_key(), ..cluster.write("", Some(8)) };
     let Change::Put { value, .. } = &mut write.change else { unreachable!() };
     *value = Value::new(format::encode(&ForgottenFolders::from([id])));
@@ -68,10 +66,10 @@ fn a_move_to_a_node_that_is_then_forgotten_is_given_up() {
 #[test]
 fn an_old_disk_does_not_make_the_others_wait_for_a_folder_that_was_forgotten() {
     tell(Shape::tiny(), |cluster| {
-        join(cluster, FolderId(7));
+        join(cluster);
         drain_and_destroy(cluster);
         let image = cluster.image(0);
-        forget_folder(cluster, FolderId(7));
+        forget_folder(cluster);
         let written = version(cluster.put(0, "k", 9000));
         cluster.sleep(secs(10));
 
@@ -83,12 +81,12 @@ fn an_old_disk_does_not_make_the_others_wait_for_a_folder_that_was_forgotten() {
 #[test]
 fn nor_does_that_folder_itself_if_it_calls_while_they_start() {
     tell(Shape::tiny(), |cluster| {
-        join(cluster, FolderId(7));
+        join(cluster);
         cluster.set_draining(3, true);
         cluster.sleep(secs(20));
         cluster.cut_power(3);
         cluster.sleep(secs(5));
-        forget_folder(cluster, FolderId(7));
+        forget_folder(cluster);
         cluster.sleep(secs(10));
         cold_start(cluster, |cluster| {
             cut_calls_to(cluster, 3);
@@ -117,7 +115,7 @@ fn forget_without_a_mark(founders: &[&str], is_from_format_2: bool) {
     shape.settings.follows_unmarked_forgets = is_from_format_2;
     shape.settings.founders = Some(founders.iter().map(|name| NodeId::of(name)).collect());
     tell(shape, |cluster| {
-        join(cluster, FolderId(7));
+        join(cluster);
         drain_and_destroy(cluster);
         let written = version(cluster.put(0, "k", 9000));
         cluster.kill(0);
@@ -185,7 +183,7 @@ fn nor_is_it_waited_for_whether_or_not_it_goes_on_calling() {
 fn nor_is_a_forgotten_node_that_goes_on_calling() {
     tell(with_known_founders(), |cluster| {
         let written = version(cluster.put(0, "k", 9000));
-        join(cluster, FolderId(7));
+        join(cluster);
         cluster.set_draining(3, true);
         cluster.sleep(secs(20));
         cut_calls_to(cluster, 3);

@@ -1,0 +1,130 @@
+//! The host's part in deciding who may link. The rules are the node's own, in [`oncekv_node::Footing`].
+//!
+//! A process greets another with the first message that it gets through. Lineages are left out: there is one history.
+
+use crate::{Cluster, cluster::Life};
+use oncekv_node::{Claim, Event, Objection};
+use oncekv_types::{ForgottenFolders, Format, Formats, NodeInfo};
+
+/// What a process says of itself.
+#[derive(Clone)]
+pub(crate) struct Card {
+    pub info: NodeInfo,
+    formats: Formats,
+    forgotten: ForgottenFolders,
+}
+
+impl Card {
+    fn claim(&self) -> Claim<'_> {
+        Claim { info: &self.info, formats: self.formats, forgotten: &self.forgotten }
+    }
+}
+
+impl Cluster {
+    /// Of the process that runs on the machine.
+    pub(crate) fn card(&self, node: usize) -> Option<Card> {
+        let machine = &self.machines[node];
+        let (process, media) = (machine.process.as_ref()?, machine.media());
+        let forgotten = &media.forgotten | &process.footing.forgotten;
+        Some(Card { info: machine.settings.info.clone(), formats: media.formats, forgotten })
+    }
+
+    /// If the caller is let in, returns the events that come before its message. The callee may have ended by then.
+    pub(crate) fn greet(&mut self, caller: Life, callee: Life) -> Option<[Event; 2]> {
+        let is_alive = self.process(caller).is_some();
+        let theirs = if is_alive { self.card(caller.node)? } else { self.last_cards[&caller.boot].clone() };
+        let (own, hears_reply) = (self.card(callee.node)?, is_alive && !self.is_cut(callee.node, caller.node));
+        if let Err(objection) = self.judge(callee.node, &own, caller.node, &theirs) {
+            if hears_reply {
+                self.turn_away(caller.node, objection);
+            }
+            return None;
+        }
+        let process = self.machines[caller.node].process.as_ref().filter(|_| hears_reply);
+        if process.is_some_and(|process| process.footing.judge(theirs.claim(), own.claim()).is_ok())
+            && self.keep_forgotten(caller.node, &own.forgotten)
+        {
+            self.tell(caller, Event::ForgottenStored(own.forgotten));
+        }
+        let is_running = self.keep_forgotten(callee.node, &theirs.forgotten);
+        is_running.then_some([Event::ForgottenStored(theirs.forgotten), Event::Met(theirs.info)])
+    }
+
+    fn judge(&self, judge: usize, own: &Card, caller: usize, theirs: &Card) -> Result<(), Objection> {
+        let process = self.machines[judge].process.as_ref().expect("it has a card");
+        process.footing.judge(own.claim(), theirs.claim())?;
+        let can_probe = |&rival: &usize| !self.is_cut(judge, rival) && !self.is_cut(rival, judge);
+        let probes = self.shape.finds_namesakes && own.formats.active >= Format::FIFTH;
+        let mut rivals =
+            self.nodes().filter(|&it| probes && it != caller && self.id(it) == self.id(caller)).filter(can_probe);
+        rivals.try_for_each(|rival| match self.card(rival) {
+            Some(card) if process.footing.judge(own.claim(), card.claim()).is_ok() => {
+                process.footing.judge_namesake(&theirs.info, &card.info, process.is_linked_to(card.info.id(), rival))
+            }
+            _ => Ok(()),
+        })
+    }
+
+    fn turn_away(&mut self, node: usize, objection: Objection) {
+        match objection {
+            Objection::Undecided => {}
+            Objection::Forgotten => self.write_off(node),
+            Objection::NotOnRecord => {
+                self.coverage.hit("node: not on record");
+                self.write_off(node);
+            }
+            Objection::NameInUse => {
+                tracing::info!("n{node} ends, as another process has its name");
+                self.coverage.hit("node: name in use");
+                self.end_for_operator(node);
+            }
+        }
+    }
+
+    pub(crate) fn write_off(&mut self, node: usize) {
+        tracing::info!("n{node} is written off");
+        self.coverage.hit("node: written off");
+        self.machines[node].media().is_written_off = true;
+        self.end_for_operator(node);
+    }
+
+    /// Who starts it again, if it should have its name.
+    fn end_for_operator(&mut self, node: usize) {
+        self.end_process(node);
+        self.machines[node].held_down |= !self.machines[node].is_in_service() || self.script.keeps_written_off;
+        self.restart_soon(node);
+    }
+
+    /// Returns false if the machine must stay down. One that should have its name has its folder erased instead.
+    pub(crate) fn erase_if_written_off(&mut self, node: usize) -> bool {
+        if !self.machines[node].media().is_written_off {
+            return true;
+        }
+        let erases = self.machines[node].is_in_service() && !self.script.keeps_written_off;
+        if erases {
+            self.swap_disk(node, None);
+        }
+        erases
+    }
+
+    pub(crate) fn store_forgotten(&mut self, life: Life, folders: ForgottenFolders) {
+        let time = self.dice.spread(self.machines[life.node].disk_time.clone());
+        self.after(time, move |cluster| {
+            if cluster.process(life).is_some() && cluster.keep_forgotten(life.node, &folders) {
+                cluster.tell(life, Event::ForgottenStored(folders));
+            }
+        });
+    }
+
+    /// Ends the links from these folders too. Returns false if that has ended the node itself.
+    fn keep_forgotten(&mut self, node: usize, folders: &ForgottenFolders) -> bool {
+        let machine = &mut self.machines[node];
+        if machine.settings.info.is_among(folders) {
+            self.write_off(node);
+            return false;
+        }
+        machine.media().forgotten.extend(folders);
+        machine.process.iter_mut().for_each(|process| process.callers.retain(|_, info| !info.is_among(folders)));
+        true
+    }
+}

@@ -1,0 +1,247 @@
+//! A replaced folder is retired once its successor is whole, and never sooner.
+
+use crate::{fill, in_format_4, members, tell, time_to_write, version};
+use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
+use oncekv_storage::disk::Job;
+use oncekv_types::{Error, Format, Health, Release, Request};
+use oncekv_wire::{Body, GroupMessage, Message, Op};
+
+/// Kills the node, and starts an empty one under its name on another machine. Returns that machine.
+fn start_successor(cluster: &mut Cluster, node: usize) -> usize {
+    cluster.kill(node);
+    let successor = cluster.displace(node);
+    cluster.start(successor);
+    successor
+}
+
+fn replace(cluster: &mut Cluster, node: usize) -> usize {
+    let successor = start_successor(cluster, node);
+    cluster.sleep(secs(1));
+    cluster.wait_until_healthy();
+    successor
+}
+
+fn written_off(cluster: &Cluster) -> Vec<usize> {
+    cluster.nodes().filter(|&node| cluster.machines[node].media().is_written_off).collect()
+}
+
+fn finish_upgrade(cluster: &mut Cluster) {
+    for node in cluster.nodes() {
+        cluster.machines[node].settings.release = Release::this();
+        if cluster.machines[node].is_up() {
+            cluster.kill(node);
+            cluster.start(node);
+        }
+    }
+    cluster.call(0, Request::RequireFormat(Format::FIFTH)).unwrap();
+    cluster.sleep(secs(10));
+    assert_eq!(cluster.machines[0].media().formats.active, Format::FIFTH);
+}
+
+/// The successors take a put that n0 misses, and crash. Nobody else who runs has it.
+fn return_beside_crashed_successors(cluster: &mut Cluster, successors: [usize; 2]) {
+    cluster.script.keeps_written_off = true;
+    cluster.kill(0);
+    time_to_write(cluster, successors[0], "other");
+    let written = version(cluster.put(successors[0], "k", 9000));
+    successors.into_iter().for_each(|node| cluster.kill(node));
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.sleep(secs(10));
+    assert_eq!(cluster.get(0, "k"), Err(Error::Unavailable));
+    successors.into_iter().for_each(|node| cluster.start(node));
+    cluster.wait_until_healthy();
+    assert_eq!(version(cluster.get(0, "k")), written);
+}
+
+#[test]
+fn two_machines_that_were_replaced_in_turn_serve_nothing_beside_their_crashed_successors() {
+    tell(Shape::default(), |cluster| {
+        version(cluster.put(0, "k", 9000));
+        let successors = [1, 2].map(|node| replace(cluster, node));
+        return_beside_crashed_successors(cluster, successors);
+        assert_eq!(written_off(cluster), [1, 2]);
+    });
+}
+
+#[test]
+fn two_machines_that_were_replaced_in_format_4_serve_nothing_after_the_upgrade() {
+    tell(in_format_4(Shape::default()), |cluster| {
+        version(cluster.put(0, "k", 9000));
+        let successors = [1, 2].map(|node| replace(cluster, node));
+        assert!(cluster.machines[0].media().forgotten.is_empty(), "release 0.4.0 would heed that after a rollback");
+        finish_upgrade(cluster);
+        return_beside_crashed_successors(cluster, successors);
+    });
+}
+
+#[test]
+fn a_member_s_disk_from_before_the_upgrade_catches_up() {
+    tell(in_format_4(Shape::default()), |cluster| {
+        let image = cluster.image(1);
+        finish_upgrade(cluster);
+        let written = version(cluster.put(0, "k", 9000));
+        cluster.script.keeps_written_off = true;
+        cluster.swap_disk(1, Some(image));
+        cluster.start(1);
+        cluster.sleep(secs(5));
+        assert_eq!(version(cluster.get(1, "k")), written);
+    });
+}
+
+#[test]
+fn three_machines_that_were_replaced_in_turn_serve_nothing_among_themselves() {
+    tell(Shape::default(), |cluster| {
+        version(cluster.put(0, "k", 9000));
+        let successors = [0, 1, 2].map(|node| replace(cluster, node));
+        let written = version(cluster.put(successors[0], "k", 9000));
+        successors.into_iter().for_each(|node| cluster.kill(node));
+        // As if their addresses led to each other.
+        successors.into_iter().for_each(|node| _ = cluster.displace(node));
+        cluster.script.keeps_written_off = true;
+        (0..3).for_each(|node| cluster.start(node));
+        cluster.sleep(secs(10));
+        assert_eq!(cluster.get(2, "k"), Err(Error::Unavailable));
+        (0..3).for_each(|node| _ = cluster.displace(node));
+        cluster.end_faults();
+        cluster.wait_until_healthy();
+        assert_eq!(version(cluster.get(successors[2], "k")), written);
+    });
+}
+
+/// The first predecessor has an old log. Were its answer to count, the second successor would take a floor below the put.
+#[test]
+fn an_empty_node_drops_a_retired_folder_s_answer_once_it_hears_of_the_retirement() {
+    tell(Shape::default(), |cluster| {
+        version(cluster.put(0, "k", 9000));
+        let first = replace(cluster, 1);
+        cluster.kill(0);
+        time_to_write(cluster, first, "other");
+        let written = version(cluster.put(first, "k", 9000));
+        cluster.kill(first);
+        cluster.kill(2);
+
+        let second = cluster.displace(2);
+        cluster.displace(first);
+        cluster.script.keeps_written_off = true;
+        [(0, 1), (1, 0)].into_iter().for_each(|(from, to)| cluster.set_cut(from, to, Some(Cut::Drop)));
+        // The predecessor's reboot has it ask, which gives the empty node its replicas. It then answers, and dies.
+        cluster.cut_power(1);
+        [1, second].into_iter().for_each(|node| cluster.start(node));
+        let answered = std::rc::Rc::new(std::cell::Cell::new(false));
+        let noted = answered.clone();
+        cluster.script.censor = Some(Box::new(move |from, to, message| {
+            let is_answer = matches!(message, Message::Group(GroupMessage { body: Body::InquireReply { .. }, .. }));
+            noted.set(noted.get() || (is_answer && (from, to) == (1, second)));
+            false
+        }));
+        cluster.sleep(secs(5));
+        assert!(answered.get());
+        cluster.cut_power(1);
+        cluster.start(0);
+        cluster.sleep(secs(10));
+        assert_eq!(cluster.get(0, "k"), Err(Error::Unavailable));
+        cluster.displace(1);
+        cluster.end_faults();
+        cluster.wait_until_healthy();
+        assert_eq!(version(cluster.get(0, "k")), written);
+    });
+}
+
+#[test]
+fn the_status_is_not_healthy_until_every_node_has_stored_the_retirement() {
+    tell(Shape { nodes: 4, ..Shape::default() }, |cluster| {
+        let is_news = |message: &Message| match message {
+            Message::Call { op: Op::StoreForgotten(_), .. } => true,
+            // It would read the entry by itself.
+            Message::Call { op: Op::Client(Request::Get { .. }), .. } => true,
+            _ => false,
+        };
+        cluster.script.censor = Some(Box::new(move |_, _, message| is_news(message)));
+        let successor = start_successor(cluster, 1);
+        cluster.sleep(secs(15));
+        let in_service = Vec::from_iter(cluster.nodes().filter(|&node| cluster.machines[node].is_up()));
+        let told = in_service.iter().filter(|&&node| !cluster.machines[node].media().forgotten.is_empty()).count();
+        assert!((1..4).contains(&told), "{told} nodes know");
+        assert_eq!(cluster.status(successor).unwrap().health, Health::Degraded);
+        cluster.script.censor = None;
+        cluster.wait_until_healthy();
+        assert!(in_service.iter().all(|&node| !cluster.machines[node].media().forgotten.is_empty()));
+    });
+}
+
+#[test]
+fn real_disks_are_let_back_in_after_two_starts_on_bare_mount_points() {
+    tell(Shape::default(), |cluster| {
+        cluster.script.keeps_written_off = true;
+        let written = version(cluster.put(0, "k", 9000));
+        let real = [1, 2].map(|node| (node, cluster.swap_disk(node, None)));
+        [1, 2].into_iter().for_each(|node| cluster.start(node));
+        cluster.sleep(secs(20));
+        for (node, disk) in real {
+            cluster.swap_disk(node, Some(disk));
+            cluster.start(node);
+        }
+        cluster.wait_until_healthy();
+        assert_eq!(version(cluster.get(1, "k")), written);
+    });
+}
+
+/// A split names each member's folder. Were those the empty ones, both real disks would have gaps in the new range.
+#[test]
+fn a_range_that_was_to_split_during_two_starts_on_bare_mount_points_serves_with_the_real_disks() {
+    let mut shape = Shape::default();
+    shape.settings.range_max_keys = 8;
+    tell(shape, |cluster| {
+        fill(cluster, 0, 0..8, 9000);
+        let [leader, others @ ..] = members(cluster, &Load::key(8));
+        // The walk that finds the middle ends only once the empty nodes are up. Their leader hears no replica of theirs.
+        cluster.script.drag = Some(Box::new(|_, job| if matches!(job, Job::Work(_)) { secs(2) } else { secs(0) }));
+        fill(cluster, leader, 8..9, 9000);
+        cluster.sleep(ms(200));
+        cluster.script.censor = Some(Box::new(|_, _, message| matches!(message, Message::Group(_))));
+        let real = others.map(|node| (node, cluster.swap_disk(node, None)));
+        others.into_iter().for_each(|node| cluster.start(node));
+        cluster.sleep(secs(3));
+        cluster.script = Default::default();
+        for (node, disk) in real {
+            cluster.swap_disk(node, Some(disk));
+            cluster.start(node);
+        }
+        cluster.sleep(secs(5));
+    });
+}
+
+#[test]
+fn a_predecessor_that_returns_before_its_successor_is_whole_may_retire_that_in_turn() {
+    tell(Shape::default(), |cluster| {
+        fill(cluster, 0, 0..8, 200_000);
+        cluster.script.keeps_written_off = true;
+        let successor = start_successor(cluster, 1);
+        [0, 2].into_iter().for_each(|node| cluster.conditions(node, successor).bytes_per_s = 100_000);
+        cluster.sleep(secs(6));
+        assert_eq!(cluster.status(0).unwrap().retiring, Some(vec!["n1".into()]));
+        cluster.kill(successor);
+        cluster.displace(successor);
+        cluster.start(1);
+        cluster.sleep(secs(1));
+        cluster.wait_until_healthy();
+        cluster.start(successor);
+        cluster.sleep(secs(2));
+        assert_eq!(written_off(cluster), [successor]);
+        version(cluster.get(1, &Load::key(0)));
+    });
+}
+
+#[test]
+fn a_predecessor_that_is_not_yet_retired_ends_with_no_mark_beside_the_successor_on_record() {
+    tell(Shape { finds_namesakes: true, ..Shape::default() }, |cluster| {
+        fill(cluster, 0, 0..8, 200_000);
+        let successor = start_successor(cluster, 1);
+        [0, 2].into_iter().for_each(|node| cluster.conditions(node, successor).bytes_per_s = 100_000);
+        cluster.sleep(secs(6));
+        cluster.start(1);
+        cluster.sleep(ms(2000));
+        assert!(!cluster.machines[1].is_up() && cluster.machines[successor].is_up());
+        assert!(written_off(cluster).is_empty());
+    });
+}
