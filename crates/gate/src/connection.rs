@@ -5,13 +5,15 @@
 //! The others' buffers also stay small: see [`Sips`].
 
 use crate::{
-    Gate, MAX_HEAD_BYTES, Upload,
+    Gate, MAX_HEAD_BYTES, Upload, Urgency,
     alarm::Alarm,
     deadline::Clock,
     echo::Echoes,
+    head,
     listen::last_call,
     sips::{self, Sips},
     socket::{Link, Socket},
+    with_urgency,
 };
 use http::{HeaderValue, Request, Response, Version, header};
 use hyper::{
@@ -31,7 +33,10 @@ use std::{
     task::Poll,
     time::Duration,
 };
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    time::Instant,
+};
 use tokio_util::sync::CancellationToken;
 
 /// This many connections may keep their buffers between requests.
@@ -162,11 +167,16 @@ impl Gate {
         link.begin_request();
         link.end_idle();
         let (mut head, body) = request.into_parts();
-        let caller = Caller { link: link.clone(), clock: Clock::after(link.take_wait()) };
+        let waited = link.take_wait();
+        let caller = Caller { link: link.clone(), clock: Clock::after(waited) };
+        // The handler refuses a request for which this fails.
+        let (timeout, is_bulk) = head::load(&head.headers).unwrap_or_default();
+        let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout.saturating_sub(waited)));
+        let urgency = Urgency { deadline, is_bulk, left: link.left.clone() };
         let upload = Upload::new(body, self.limits.idle, caller.clone());
         let (is_old, reads) = (head.version == Version::HTTP_10, head.method.is_safe());
         head.extensions.insert(caller);
-        let answer = Box::pin(handler(Request::from_parts(head, upload)));
+        let answer = Box::pin(with_urgency(urgency, handler(Request::from_parts(head, upload))));
         async move {
             // hyper comes here only once it has sent the body of the answer before.
             link.set_grant(None);

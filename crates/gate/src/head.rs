@@ -1,7 +1,8 @@
 //! Refuses a request whose head leaves open what its body is, or what it asks for.
 
-use http::{HeaderMap, HeaderName, Method, Version, header};
-use oncekv_api::{HEADER_PREFIX, REQUEST_HEADERS};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, Version, header};
+use oncekv_api::{BULK, HEADER_PREFIX, PRIORITY, REQUEST_HEADERS, TIMEOUT};
+use std::time::Duration;
 
 /// Each of these takes one value, and a second line would be ignored. So would that of any `oncekv-` header.
 const SINGLE: [&str; 13] = [
@@ -32,6 +33,8 @@ pub enum BadHead {
     MethodOverride(HeaderName),
     #[error("{0} is no header of a request to this release; check its spelling")]
     Unknown(HeaderName),
+    #[error("{TIMEOUT} must be a time, such as `1500ms`")]
+    Timeout,
     #[error("in HTTP/1.0, a request with a body needs a Content-Length")]
     NoLength,
 }
@@ -53,12 +56,25 @@ pub fn check_head<B>(request: &http::Request<B>) -> Result<(), BadHead> {
             return Err(BadHead::Unsupported(name, only));
         }
     }
+    load(headers)?;
     // In HTTP/1.1 no length means no body. In 1.0 the client may mean all that follows, which hyper would not read.
     let has_body = [Method::PUT, Method::PATCH, Method::POST].contains(request.method());
     if request.version() == Version::HTTP_10 && has_body && !headers.contains_key(header::CONTENT_LENGTH) {
         return Err(BadHead::NoLength);
     }
     Ok(())
+}
+
+/// How long the caller will wait, and whether the request is bulk work.
+pub(crate) fn load(headers: &HeaderMap) -> Result<(Option<Duration>, bool), BadHead> {
+    let parse = |text: &HeaderValue| humantime::parse_duration(text.to_str().ok()?).ok();
+    let timeout = headers.get(TIMEOUT).map(|text| parse(text).ok_or(BadHead::Timeout)).transpose()?;
+    match headers.get(PRIORITY) {
+        Some(text) if !text.as_bytes().eq_ignore_ascii_case(BULK.as_bytes()) => {
+            Err(BadHead::Unsupported(HeaderName::from_static(PRIORITY), BULK))
+        }
+        priority => Ok((timeout, priority.is_some())),
+    }
 }
 
 /// A slip in typing, or a header of a later release, must not be taken for honoured.

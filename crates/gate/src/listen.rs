@@ -14,6 +14,7 @@ use http::{Request, Response};
 use hyper::body::Body;
 use std::{
     error::Error,
+    future::pending,
     pin::pin,
     sync::{Arc, atomic::Ordering},
     time::Duration,
@@ -108,6 +109,12 @@ impl Gate {
         let patience = |full: Duration| if is_seated { full } else { Duration::from_secs(1) };
         let _already_closed = socket.set_nodelay(true);
         let socket = Watched::new(socket, self.limits.idle);
+        let closed = socket.closed();
+        let note_leaving = async {
+            closed.await;
+            link.left.cancel();
+            pending().await
+        };
         let mut stream = match tls {
             None => Either::Left(socket),
             Some(tls) => match timeout(patience(HANDSHAKE_TIME), Box::pin(TlsAcceptor::from(tls).accept(socket))).await
@@ -117,7 +124,13 @@ impl Gate {
                 Err(_) => return,
             },
         };
-        if !is_seated || self.converse(&mut stream, link, handler).await == Ending::NoSeat {
+        let ending = tokio::select! {
+            biased;
+            () = async {}, if !is_seated => Ending::NoSeat,
+            ending = note_leaving => ending,
+            ending = self.converse(&mut stream, link, handler) => ending,
+        };
+        if ending == Ending::NoSeat {
             self.turned_away.fetch_add(1, Ordering::Relaxed);
             let head = "HTTP/1.1 429 Too Many Requests\r\nconnection: close\r\nretry-after: 1";
             let (head, length) = (format!("{head}\r\noncekv-overload: {NO_SEAT}"), TOO_MANY.len());

@@ -39,6 +39,8 @@ const SPARING_READ_BYTES: usize = 64;
 #[derive(Default)]
 pub(crate) struct Link {
     pub hang_up: CancellationToken,
+    /// The client has closed its half.
+    pub left: CancellationToken,
     /// For a request whose body has stopped arriving.
     pub silence: Alarm,
     /// For a request whose answer is due.

@@ -1,18 +1,23 @@
-//! Fails a write once the client has taken nothing for too long.
+//! Fails a write once the client has taken nothing for too long, and tells when the client has left.
 //!
 //! The kernel calls a socket writable only when a third of its megabytes of buffer is free, which a slow reader may
 //! take minutes to bring about. So a write that has waited is tried unasked, and succeeds if the client has taken any.
 
 use crate::alarm::Alarm;
+use rustix::net::Shutdown;
 use std::{
     io::{self, ErrorKind, IoSlice},
     pin::Pin,
+    sync::Arc,
     task::{Context, Poll, ready},
     time::Duration,
 };
 use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
-    net::TcpStream,
+    io::{AsyncRead, AsyncWrite, Interest, ReadBuf},
+    net::{
+        TcpStream,
+        tcp::{OwnedReadHalf, OwnedWriteHalf},
+    },
     time::Instant,
 };
 
@@ -20,7 +25,8 @@ use tokio::{
 const TRIES: u32 = 4;
 
 pub(crate) struct Watched {
-    socket: TcpStream,
+    reader: OwnedReadHalf,
+    writer: Arc<OwnedWriteHalf>,
     idle: Duration,
     alarm: Alarm,
     /// `None` while the kernel calls it writable.
@@ -30,7 +36,29 @@ pub(crate) struct Watched {
 
 impl Watched {
     pub fn new(socket: TcpStream, idle: Duration) -> Self {
-        Self { socket, idle, alarm: Alarm::default(), next_try: None, failed_tries: 0 }
+        let (reader, writer) = socket.into_split();
+        Self { reader, writer: writer.into(), idle, alarm: Alarm::default(), next_try: None, failed_tries: 0 }
+    }
+
+    /// Ends once the client has closed its half of the connection, however much of what it sent is unread.
+    pub fn closed(&self) -> impl Future<Output = ()> + use<> {
+        let writer = self.writer.clone();
+        // The socket was not registered for urgent data, so only a close makes it ready for that.
+        async move { _ = writer.ready(Interest::PRIORITY).await }
+    }
+
+    fn socket(&self) -> &TcpStream {
+        self.reader.as_ref()
+    }
+
+    fn poll_write_once(&self, cx: &mut Context<'_>, slices: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
+        loop {
+            ready!(self.socket().poll_write_ready(cx))?;
+            match self.socket().try_write_vectored(slices) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                written => return Poll::Ready(written),
+            }
+        }
     }
 }
 
@@ -40,7 +68,7 @@ impl AsyncWrite for Watched {
         cx: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        if let Poll::Ready(written) = Pin::new(&mut self.socket).poll_write_vectored(cx, slices) {
+        if let Poll::Ready(written) = self.poll_write_once(cx, slices) {
             (self.next_try, self.failed_tries) = (None, 0);
             return Poll::Ready(written);
         }
@@ -48,7 +76,7 @@ impl AsyncWrite for Watched {
         loop {
             let next_try = *self.next_try.get_or_insert_with(|| Instant::now() + pause);
             ready!(self.alarm.poll_until(cx, next_try));
-            match rustix::io::writev(&self.socket, slices).map_err(io::Error::from) {
+            match rustix::io::writev(self.socket(), slices).map_err(io::Error::from) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
                 // The next is tried at once too, so that the buffer fills again.
                 written => {
@@ -71,17 +99,17 @@ impl AsyncWrite for Watched {
         true
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(cx)
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(cx)
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(rustix::net::shutdown(self.socket(), Shutdown::Write)?))
     }
 }
 
 impl AsyncRead for Watched {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_read(cx, buffer)
+        Pin::new(&mut self.reader).poll_read(cx, buffer)
     }
 }

@@ -1,7 +1,7 @@
 //! How long a request's caller will wait, and whether it still does. The node is told with each call.
 
 use oncekv_types::Departure;
-use std::time::Duration;
+use std::{cell::RefCell, time::Duration};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
@@ -10,7 +10,7 @@ use tokio_util::sync::CancellationToken;
 const GRACE: Duration = Duration::from_millis(100);
 
 tokio::task_local! {
-    static URGENCY: Urgency;
+    static URGENCY: RefCell<Urgency>;
 }
 
 #[derive(Clone, Default)]
@@ -24,7 +24,12 @@ pub struct Urgency {
 impl Urgency {
     /// That of the request which this task serves.
     pub fn current() -> Option<Self> {
-        URGENCY.try_get().ok()
+        URGENCY.try_with(|urgency| urgency.borrow().clone()).ok()
+    }
+
+    /// For when the request's access key has turned out to be a bulk one.
+    pub fn make_current_bulk() {
+        let _is_no_request = URGENCY.try_with(|urgency| urgency.borrow_mut().is_bulk = true);
     }
 
     /// For a call that is made now.
@@ -39,5 +44,5 @@ impl Urgency {
 
 /// Each call to the store that `serve` makes has this urgency.
 pub fn with_urgency<F: Future>(urgency: Urgency, serve: F) -> impl Future<Output = F::Output> {
-    URGENCY.scope(urgency, serve)
+    URGENCY.scope(urgency.into(), serve)
 }

@@ -28,7 +28,7 @@ use body::Reply;
 use failure::Failure;
 use http::{Method, StatusCode, request::Parts};
 use oncekv_access::{Access, Exported, Grant};
-use oncekv_gate::{Caller, Gate, PartlyFailed, Upload};
+use oncekv_gate::{Caller, Gate, PartlyFailed, Upload, Urgency};
 use oncekv_large::ScanKeepAlives;
 use oncekv_types::{ClusterStatus, Error, NodeMetrics, RecentRequests, Request, Response, Service};
 use query::Query;
@@ -130,6 +130,7 @@ impl Api {
             return Ok(file);
         }
         let grant = self.access.authenticate(&head.headers).await?;
+        grant.is_bulk.then(Urgency::make_current_bulk);
         receive::check_headers(&head)?;
         let (service, arrived) = (grant.guard(&self.service), self.gate.time_of_day());
         let call = Call {

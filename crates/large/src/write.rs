@@ -8,7 +8,7 @@ use crate::{
 };
 use bytes::Bytes;
 use futures_util::Stream;
-use oncekv_gate::{Reservation, UploadError};
+use oncekv_gate::{Reservation, UploadError, Urgency, with_urgency};
 use oncekv_types::{Attributes, Change, Condition, Error, Format, Key, MAX_VALUE_BYTES, Value, format};
 use std::{sync::Arc, time::Duration};
 use tokio::task::JoinSet;
@@ -73,12 +73,12 @@ impl<'a> RunWriter<'a> {
                 self.under_way_bytes += weight_bytes;
                 let attributes = self.attributes.clone();
                 let put = Change::Put { value: piece, attributes, modified_unix_ms: None, guard: None };
-                self.under_way.spawn(async move {
+                self.under_way.spawn(with_urgency(Urgency::current().unwrap_or_default(), async move {
                     let _reservation = reservation;
                     patiently(PATIENCE, || store.write(&key, put.clone(), Condition::default()))
                         .await
                         .map(|_| weight_bytes)
-                });
+                }));
             }
             self.wait_for_all_but(BYTES_AT_ONCE - PIECE_BYTES).await?;
             self.large.caller.renew_time();

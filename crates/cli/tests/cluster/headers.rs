@@ -32,6 +32,8 @@ fn a_body_is_stored_only_as_its_headers_describe_it() {
         "Oncekv-Attributes: a=1&a=2",
         "Oncekv-Restore: perhaps",
         "Oncekv-Attribute: a=1",
+        "Oncekv-Timeout: 1500",
+        "Oncekv-Priority: high",
         "Content-Type: a/b\r\nContent-Type: c/d",
         "Idempotency-Key: a\r\nIdempotency-Key: b",
         "Idempotency-Key: held\r\nDate: Sun, 06 Nov 1994 08:49:37 GMT",

@@ -12,7 +12,7 @@ use crate::{
 };
 use http::{HeaderMap, HeaderName, HeaderValue, Request, Uri};
 use oncekv_access::{Access, Role};
-use oncekv_gate::Caller;
+use oncekv_gate::{Caller, Urgency};
 use percent_encoding::{CONTROLS, utf8_percent_encode};
 use s3s::{
     Body, S3Result,
@@ -80,6 +80,7 @@ impl S3Access for Admission {
         let extensions = request.extensions_mut();
         let signed: &Signed = extensions.get().expect("its signature was checked");
         let (_, grant) = self.access.look_up(&signed.key_id).await.map_err(denied)?;
+        grant.is_bulk.then(Urgency::make_current_bulk);
         let Sent { uri, headers, .. } = extensions.get().expect("it was prepared for the library");
         support::check(&operation, uri, headers)?;
 

@@ -1,0 +1,90 @@
+//! What the node is told of a write's caller.
+
+mod common;
+
+use futures_util::future::BoxFuture;
+use oncekv_access::{Access, Credentials, KeySpec, Role};
+use oncekv_gate::{Gate, Limits};
+use oncekv_sim::Embedded;
+use oncekv_types::{Answer, Arrival, Departure, Request, Service, Space};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+use tokio::{
+    io::AsyncWriteExt,
+    net::TcpStream,
+    sync::{mpsc, watch},
+    time::timeout,
+};
+
+/// Keeps each write to a user's key waiting, and hands the test what came with it.
+struct Spy {
+    node: Arc<Embedded>,
+    writes: mpsc::UnboundedSender<(Arrival, Option<Departure>)>,
+}
+
+impl Service for Spy {
+    fn call(&self, request: Request) -> BoxFuture<'static, Answer> {
+        self.node.call(request)
+    }
+
+    fn call_for(&self, arrival: Arrival, departure: Option<Departure>, request: Request) -> BoxFuture<'static, Answer> {
+        if !matches!(&request, Request::Write(write) if write.key.is_in(Space::User)) {
+            return self.call(request);
+        }
+        self.writes.send((arrival, departure)).unwrap();
+        Box::pin(std::future::pending())
+    }
+}
+
+struct Server {
+    address: SocketAddr,
+    writes: mpsc::UnboundedReceiver<(Arrival, Option<Departure>)>,
+    admin: Credentials,
+    bulk: Credentials,
+}
+
+impl Server {
+    async fn start() -> Self {
+        let (gate, (sender, writes)) =
+            (Gate::new(Limits::default(), env!("CARGO_TARGET_TMPDIR").into()), mpsc::unbounded_channel());
+        let node = gate
+            .date_calls(Arc::new(Spy { node: Embedded::new(), writes: sender }), watch::channel(Default::default()).1);
+        let admin = Credentials::generate();
+        let access = Access::required(node.clone(), admin.clone());
+        let spec = KeySpec { name: "import".into(), role: Role::ReadWrite, prefix: String::new(), bulk: true };
+        let (_, bulk) = access.create_key(&access.look_up(&admin.id).await.unwrap().1, spec).await.unwrap();
+        Self { address: common::serve(node, &gate, access).await, writes, admin, bulk }
+    }
+
+    async fn put(&mut self, token: String, headers: &str) -> (TcpStream, Arrival, Departure) {
+        let mut socket = TcpStream::connect(self.address).await.unwrap();
+        let head = format!("PUT /v1/kv/k HTTP/1.1\r\nhost: localhost\r\nauthorization: Bearer {token}\r\n{headers}");
+        socket.write_all(format!("{head}content-length: 1\r\n\r\nx").as_bytes()).await.unwrap();
+        tokio::select! {
+            Some((arrival, departure)) = self.writes.recv() => (socket, arrival, departure.unwrap()),
+            _ = socket.readable() => panic!("it was refused: {}", common::answer(socket).await),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_write_is_bulk_by_its_header_or_by_its_key() {
+    let mut server = Server::start().await;
+    let [admin, bulk] = [&server.admin, &server.bulk].map(Credentials::expose_token);
+    for (token, headers, is_bulk) in
+        [(&admin, "", false), (&admin, "oncekv-priority: bulk\r\n", true), (&bulk, "", true)]
+    {
+        let (_, arrival, _) = server.put(token.clone(), headers).await;
+        assert_eq!((arrival.is_bulk, arrival.deadline), (is_bulk, None), "{headers}");
+    }
+}
+
+#[tokio::test]
+async fn the_node_knows_how_long_a_caller_will_wait_and_when_it_leaves() {
+    let mut server = Server::start().await;
+    let (socket, arrival, mut departure) = server.put(server.admin.expose_token(), "oncekv-timeout: 1h\r\n").await;
+    // The spy's clock stands at zero.
+    assert!((3500..=3600).contains(&arrival.deadline.unwrap().0.as_secs()), "{arrival:?}");
+    assert!(timeout(Duration::from_millis(300), &mut departure).await.is_err());
+    drop(socket);
+    timeout(Duration::from_secs(8), departure).await.expect("its leaving went unnoticed");
+}
