@@ -1,13 +1,14 @@
 //! Deletes the pieces that no manifest names, whatever replaced the manifest and whatever crashed.
 //!
-//! Each node walks the ranges that it leads, a bounded stretch in each round. It adds no key, so it works on a full
-//! disk. Two nodes may meet the same bundle, and any step may be repeated or cut short.
+//! Each node looks at the bundles on its [`Agenda`], a bounded number in each round. It adds no key, so it works on a full
+//! disk. Several nodes may look at the same bundle, and any step may be repeated or cut short.
 //!
 //! It trusts no clock: it counts [`Rounds`], each for the seconds since the last but at most five, so a clock's jump brings
 //! forward one. They are short while it has something to wait for, so that a node which lives for only seconds gets on too.
 
 use crate::{
     BundleId, Rounds, Wait,
+    agenda::{Agenda, BUNDLES_IN_A_ROUND, Due},
     bundle::Found,
     calls::Store,
     cover::Cover,
@@ -19,7 +20,7 @@ use crate::{
 use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
 use oncekv_types::{Condition, Error, Item, Key, NodeId, ScanEntry, Service, Value, Version};
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -27,11 +28,8 @@ use tokio::{sync::OnceCell, time::timeout};
 
 const LEAST_PAUSE_S: u32 = 1;
 const MOST_PAUSE_S: u32 = 5;
-const PAGES_IN_A_ROUND: usize = 64;
-const ENTRIES_IN_A_ROUND: usize = 2000;
+const SEARCH_STEPS_IN_A_ROUND: usize = 64;
 pub(crate) const BUNDLES_AT_ONCE: usize = 16;
-/// A manifest is compared with its bundle's runs in one walk of this many, as that takes a read from disk.
-const WALKS_BETWEEN_PRUNINGS: u128 = 8;
 const ASK_SCANS_WITHIN: Duration = Duration::from_millis(500);
 /// Whoever is alive writes its keep-alive more often than this. So one that has a stored count was not renewed in time.
 const RENEWED_WITHIN_S: u32 = 7;
@@ -76,9 +74,7 @@ pub fn start_collecting(service: Arc<dyn Service>, node: NodeId) {
 
 #[derive(Default)]
 struct Collector {
-    /// Where the walk goes on.
-    next: Key,
-    walks: u128,
+    agenda: Agenda,
     /// These are looked at in every round.
     suspects: BTreeMap<BundleId, Suspect>,
     leftovers: BTreeMap<BundleId, Leftover>,
@@ -96,55 +92,51 @@ struct Suspect {
     shown_by: BTreeMap<u64, bool>,
 }
 
-/// What the walk met of one bundle.
-#[derive(Default)]
-pub(crate) struct Met {
-    record: bool,
-    pub runs: Vec<u64>,
-}
-
-impl Met {
-    pub fn note(met: &mut BTreeMap<BundleId, Self>, page: &[ScanEntry]) {
-        for ScanEntry::Item { key, .. } | ScanEntry::Folder(key) in page {
-            match BundleId::of_entry(key) {
-                Some((bundle, Some(run))) => met.entry(bundle).or_default().runs.push(run),
-                Some((bundle, None)) => met.entry(bundle).or_default().record = true,
-                None => {}
-            }
-        }
-    }
+/// What a look at a bundle has shown.
+enum Finding {
+    /// It is a value with no piece to spare, or it is gone.
+    Finished,
+    /// It is being written, or some of its pieces have yet to go.
+    Unfinished,
+    Suspect(Suspect),
 }
 
 impl Collector {
     /// Returns the pause before the next.
     async fn round(&mut self, store: &Store, node: NodeId) -> u32 {
-        let mut met = BTreeMap::<BundleId, Met>::new();
-        let walks = self.walks;
-        let walked = note(self.walk(store, node, &mut met).await);
-        for bundle in self.suspects.keys() {
-            met.entry(*bundle).or_default().record = true;
-        }
-        // However short the rounds, they meet no more in a second than the longest may.
-        let entries: usize = met.values().map(|met| met.runs.len() + usize::from(met.record)).sum();
-        let earned_s = (entries * MOST_PAUSE_S as usize).div_ceil(ENTRIES_IN_A_ROUND) as u32;
+        let mut due = Due::default();
+        let listed = note(self.agenda.begin_round(store, node, &mut due).await);
+        let bundles = BTreeSet::from_iter(due.bundles().chain(self.suspects.keys().copied()));
+        // However short the rounds, they look at no more in a second than the longest may.
+        let earned_s = (bundles.len() * MOST_PAUSE_S as usize).div_ceil(BUNDLES_IN_A_ROUND) as u32;
         let (leftovers, unnamed) = Default::default();
-        let round = &Round { store, keep_alives: OnceCell::new(), leftovers, unnamed, walks };
+        let round = &Round { store, keep_alives: OnceCell::new(), leftovers, unnamed };
         note(self.prune(round).await);
         let suspects = &self.suspects;
-        let visit = |(bundle, met)| async move {
+        let visit = |bundle| async move {
             let before = suspects.get(&bundle).cloned();
+            let found = note(round.visit(bundle, before.clone()).await);
             // A round in which we could not look does not count.
-            Some((bundle, note(round.visit(bundle, met, before.clone()).await).unwrap_or(before)?))
+            (bundle, found.unwrap_or(before.map_or(Finding::Unfinished, Finding::Suspect)))
         };
-        let visited: Vec<_> = stream::iter(met).map(visit).buffer_unordered(BUNDLES_AT_ONCE).collect().await;
-        self.suspects = visited.into_iter().flatten().collect();
+        let findings: Vec<_> = stream::iter(bundles).map(visit).buffer_unordered(BUNDLES_AT_ONCE).collect().await;
+        let mut finished = BTreeSet::new();
+        self.suspects.clear();
+        for (bundle, finding) in findings {
+            match finding {
+                Finding::Finished => _ = finished.insert(bundle),
+                Finding::Unfinished => {}
+                Finding::Suspect(suspect) => _ = self.suspects.insert(bundle, suspect),
+            }
+        }
+        note(self.agenda.end_round(store, due, &finished).await);
         for (bundle, leftover) in round.leftovers.lock().expect("no holder panics").drain(..) {
             self.leftovers.entry(bundle).or_insert(leftover);
         }
         note(self.expire_keep_alives(round, node).await);
         let unnamed = std::mem::take(&mut *round.unnamed.lock().expect("no holder panics"));
         note(self.search(store, unnamed).await);
-        match walked.is_some() && self.suspects.is_empty() && self.leftovers.is_empty() && self.keep_alives.is_empty() {
+        match listed.is_some() && self.suspects.is_empty() && self.leftovers.is_empty() && self.keep_alives.is_empty() {
             true => MOST_PAUSE_S,
             false => earned_s.clamp(LEAST_PAUSE_S, MOST_PAUSE_S),
         }
@@ -159,7 +151,7 @@ impl Collector {
             None => self.search.insert(Search::begin(store, unnamed).await?),
         };
         search.drop_deleted(store).await?;
-        for _ in 0..PAGES_IN_A_ROUND {
+        for _ in 0..SEARCH_STEPS_IN_A_ROUND {
             if !search.is_over() {
                 search.step(store).await?;
             }
@@ -180,29 +172,6 @@ impl Collector {
             }
         }
         stream::iter(deletions).buffer_unordered(BUNDLES_AT_ONCE).try_collect().await
-    }
-
-    async fn walk(&mut self, store: &Store, node: NodeId, met: &mut BTreeMap<BundleId, Met>) -> Result<(), Error> {
-        let ahead = layout::all_bundles().from(&self.next);
-        let routes = if ahead.is_empty() { Vec::new() } else { store.routes(&ahead).await? };
-        let (mut pages, mut entries) = (0, 0);
-        for route in routes.iter().filter(|route| route.leader == Some(node)) {
-            let mut rest = Some(route.range.span.intersection(&ahead));
-            while let Some(span) = rest.take() {
-                if pages >= PAGES_IN_A_ROUND || entries >= ENTRIES_IN_A_ROUND {
-                    self.next = span.start;
-                    return Ok(());
-                }
-                // A range that fails is left for the next walk.
-                self.next = span.end.clone();
-                let page;
-                (page, rest) = store.page(span, Some(layout::by_run()), false).await?;
-                (pages, entries) = (pages + 1, entries + page.len());
-                Met::note(met, &page);
-            }
-        }
-        (self.next, self.walks) = (Key::default(), self.walks + 1);
-        Ok(())
     }
 
     async fn expire_keep_alives(&mut self, round: &Round<'_>, node: NodeId) -> Result<(), Error> {
@@ -247,37 +216,50 @@ struct Round<'a> {
     /// Those that this round has found.
     leftovers: Mutex<Vec<(BundleId, Leftover)>>,
     unnamed: Mutex<Unnamed>,
-    walks: u128,
 }
 
 impl Round<'_> {
-    /// Returns what to remember, if the bundle is a suspect.
-    async fn visit(&self, bundle: BundleId, met: Met, before: Option<Suspect>) -> Result<Option<Suspect>, Error> {
+    async fn visit(&self, bundle: BundleId, before: Option<Suspect>) -> Result<Finding, Error> {
         let Some(Found { record, item }) = self.store.record(bundle).await? else {
-            let unnamed = self.store.collect_strays(bundle, met.runs).await?;
-            self.unnamed.lock().expect("no holder panics").extend(unnamed);
-            return Ok(None);
-        };
-        let is_due = bundle.0.wrapping_add(self.walks).is_multiple_of(WALKS_BETWEEN_PRUNINGS);
-        if record.phase == Phase::Settled && is_due {
-            let leftover = self.store.leftover(bundle, &record, met.runs).await?;
-            self.leftovers.lock().expect("no holder panics").extend(leftover.map(|leftover| (bundle, leftover)));
-        }
-        if !met.record {
-            return Ok(None);
-        }
-        // The record was read before this, so a settled bundle's manifest can't be written after the look at its key.
-        let is_wanted = match record.phase {
-            Phase::Settled => self.store.is_current(bundle, &record).await?,
-            Phase::Open | Phase::Sealed => !record.is_broken && self.store.head(&record.keeper).await?.is_some(),
-        };
-        if is_wanted {
-            // A forced recovery has brought its manifest back, and it may get new readers.
-            if record.phase == Phase::Settled && (record.last_readers.is_some() || layout::rounds(&item) > 0) {
-                self.store.restart_wait(bundle, &record, item.version).await?;
+            let runs = self.store.runs(bundle).await?;
+            if runs.is_empty() {
+                return Ok(Finding::Finished);
             }
-            return Ok(None);
+            let unnamed = self.store.collect_strays(bundle, runs).await?;
+            self.unnamed.lock().expect("no holder panics").extend(unnamed);
+            return Ok(Finding::Unfinished);
+        };
+        // The record was read before this, so a settled bundle's manifest can't be written after the look at its key.
+        match record.phase {
+            Phase::Settled if self.store.is_current(bundle, &record).await? => self.tidy(bundle, &record, &item).await,
+            Phase::Open | Phase::Sealed if !record.is_broken && self.store.head(&record.keeper).await?.is_some() => {
+                Ok(Finding::Unfinished)
+            }
+            _ => Ok(self.pursue(bundle, record, item, before).await?.map_or(Finding::Unfinished, Finding::Suspect)),
         }
+    }
+
+    /// For a bundle that is a value.
+    async fn tidy(&self, bundle: BundleId, record: &Record, item: &Item) -> Result<Finding, Error> {
+        // A forced recovery has brought its manifest back, and it may get new readers.
+        if record.last_readers.is_some() || layout::rounds(item) > 0 {
+            self.store.restart_wait(bundle, record, item.version).await?;
+        }
+        let Some(leftover) = self.store.leftover(bundle, record, self.store.runs(bundle).await?).await? else {
+            return Ok(Finding::Finished);
+        };
+        self.leftovers.lock().expect("no holder panics").push((bundle, leftover));
+        Ok(Finding::Unfinished)
+    }
+
+    /// For one that is unwanted. Returns what to remember, if it is still a suspect.
+    async fn pursue(
+        &self,
+        bundle: BundleId,
+        record: Record,
+        item: Item,
+        before: Option<Suspect>,
+    ) -> Result<Option<Suspect>, Error> {
         let shown_by = before.as_ref().map(|before| before.shown_by.clone()).unwrap_or_default();
         let before = before.filter(|before| before.rounds.version == item.version);
         let (key, value) = (bundle.record(), record.in_phase(record.phase));

@@ -13,7 +13,10 @@
 use crate::Cohort;
 use crc_fast::CrcAlgorithm::Crc64Nvme;
 use minicbor::{CborLen, Decode, Encode};
-use oncekv_types::{Attributes, Cursor, Error, Folders, Item, KEEP_ALIVES, Key, NodeId, Space, Span, Unique, format};
+use oncekv_types::{
+    Attributes, BUNDLES, BundleName, Cursor, Error, Folders, Item, KEEP_ALIVES, Key, NodeId, Space, Span, Unique,
+    format,
+};
 use std::{fmt, num::ParseIntError, ops::Range, str::FromStr};
 
 /// A short range that straddles two pieces reads both, so this is what bounds its cost.
@@ -25,7 +28,6 @@ const SUMMARY: &str = oncekv_types::PIECES;
 pub(crate) const ROUNDS: &str = "rounds";
 const OBJECT: &str = "object";
 const CURSOR: &str = "cursor";
-const BUNDLES: &str = "large/";
 const SCAN_KEEP_ALIVES: &str = "large-hold/scan/";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -226,6 +228,12 @@ impl BundleId {
     }
 }
 
+impl From<BundleName> for BundleId {
+    fn from(BundleName(bytes): BundleName) -> Self {
+        Self(u128::from_be_bytes(bytes))
+    }
+}
+
 impl fmt::Display for BundleId {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{:032x}", self.0)
@@ -251,6 +259,11 @@ pub(crate) fn object_of(piece: &Item) -> Option<Key> {
 
 pub(crate) fn all_bundles() -> Span {
     Span::prefix(internal(BUNDLES))
+}
+
+/// Makes a scan give one entry for a bundle's record, and one for its pieces.
+pub(crate) fn by_bundle() -> Folders {
+    Folders { delimiter: "/".into(), ..by_run() }
 }
 
 /// Makes a scan give one entry for each run.

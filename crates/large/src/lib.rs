@@ -15,6 +15,7 @@
 //! | A scan begins no value that a collector may still take | `scans.rs` |
 //! | A repeat meets its receipt, however long its body takes | `attempts.rs` |
 
+mod agenda;
 mod attempts;
 mod audit;
 mod body;

@@ -5,12 +5,12 @@ use crate::{
     BundleId,
     bundle::{Found, SEAL_LASTS},
     calls::Store,
-    collect::{BUNDLES_AT_ONCE, Met},
+    collect::BUNDLES_AT_ONCE,
     layout::{self, Phase},
     strays::{Search, Unnamed},
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
-use oncekv_types::{Condition, Error, Item, Key, Service, Span, Version};
+use oncekv_types::{Condition, Error, Item, Key, ScanEntry, Service, Span, Version};
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex},
@@ -49,9 +49,13 @@ impl Store {
             while let Some(span) = rest {
                 let page;
                 (page, rest) = self.page(span, Some(layout::by_run()), false).await?;
-                let mut met = BTreeMap::new();
-                Met::note(&mut met, &page);
-                let visits = stream::iter(met).map(|(bundle, met)| self.collect(bundle, met.runs, &unnamed));
+                let mut met = BTreeMap::<BundleId, Vec<u64>>::new();
+                for ScanEntry::Item { key, .. } | ScanEntry::Folder(key) in &page {
+                    BundleId::of_entry(key)
+                        .into_iter()
+                        .for_each(|(bundle, run)| met.entry(bundle).or_default().extend(run));
+                }
+                let visits = stream::iter(met).map(|(bundle, runs)| self.collect(bundle, runs, &unnamed));
                 let found: Vec<_> = visits.buffer_unordered(BUNDLES_AT_ONCE).try_collect().await?;
                 doubts.extend(found.into_iter().flatten().map(|doubt| (doubt.bundle, doubt)));
             }

@@ -60,7 +60,7 @@ impl Command {
             Self::DeleteSpan(deletion) => range.span.covers(&deletion.step),
             Self::Anonymize(names) => names.iter().all(|name| range.span.contains(&name.key)),
             Self::EraseTombstones { keys, .. } => keys.iter().all(|key| range.span.contains(key)),
-            Self::Barrier | Self::Check(_) => true,
+            Self::Barrier | Self::Check(_) | Self::CleanBundles(_) => true,
             Self::Age { generation, .. }
             | Self::Reconfigure { generation, .. }
             | Self::Split { generation, .. }
@@ -84,6 +84,8 @@ impl Command {
             Self::Age { .. } => Footprint { sweeps_receipts: true, is_step: true, ..nothing },
             Self::Anonymize(_) => Footprint { sweeps_receipts: true, is_step: true, grows_index: true, ..nothing },
             Self::EraseTombstones { keys, .. } => Footprint { keys: keys.iter().collect(), is_step: true, ..nothing },
+            // Catch-up always compares all marks.
+            Self::CleanBundles(_) => Footprint { is_step: true, ..nothing },
             Self::Barrier | Self::Check(_) => nothing,
             Self::Reconfigure { .. } | Self::Intend { .. } | Self::Freeze { .. } | Self::Abandon { .. } => {
                 Footprint { reshapes: Some(Reshape::KeepsKeys), ..nothing }

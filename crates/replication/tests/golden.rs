@@ -36,6 +36,7 @@ fn commands() {
         Command::DeleteSpan(SpanDeletion { step: span(), found: span(), idempotency_key: "i".into() }),
         Command::Anonymize(vec![ReceiptName { key: key(), idempotency_key: "i".into() }]),
         Command::EraseTombstones { keys: vec![key()], up_to: Stamp(7) },
+        Command::CleanBundles(vec![(oncekv_types::BundleName([1; 16]), Stamp(2))]),
     ]);
     golden.record(Proposal { command: Command::Barrier, id: UNIQUE, time: None });
     insta::assert_snapshot!(golden);

@@ -5,6 +5,7 @@
 
 mod arrival;
 mod buffer;
+mod bundles;
 mod cluster;
 mod dates;
 mod drain;
@@ -37,6 +38,7 @@ pub mod timeouts;
 
 pub use arrival::*;
 pub use buffer::*;
+pub use bundles::*;
 pub use cluster::*;
 pub use dates::*;
 pub use drain::*;

@@ -362,6 +362,12 @@ pub enum Request {
     /// earlier still counts. Before format 3 a leader may ignore guards, and the answer is `Absent`.
     #[n(53)]
     Flush(#[n(0)] Key),
+    /// `DirtyBundles`, from where the last page ended. It is never sent to another node.
+    #[n(70)]
+    DirtyBundles(#[cbor(n(0), with = "minicbor::bytes")] Vec<u8>),
+    /// `Done`, at once. Tries to erase these marks, unless they have been renewed. It is never sent to another node.
+    #[n(71)]
+    CleanBundles(#[n(0)] Vec<crate::DirtyBundle>),
 }
 
 impl Request {
@@ -396,6 +402,8 @@ impl Request {
             | Self::DropBases(_)
             | Self::Purge { .. }
             | Self::Vouch { .. }
+            | Self::DirtyBundles(_)
+            | Self::CleanBundles(_)
             | Self::Flush(_) => false,
         }
     }
@@ -455,6 +463,8 @@ pub enum Response {
     Step(#[n(0)] Step),
     #[n(51)]
     Purge(#[n(0)] PurgeProgress),
+    #[n(70)]
+    DirtyBundles(#[n(0)] crate::DirtyBundles),
     /// Only for a request that asks for one, which release 0.3.0 never does.
     #[n(60)]
     Receipt(#[n(0)] FirstWrite),

@@ -5,9 +5,12 @@
 
 use crate::{ClusterTime, Past, format::is_default};
 use minicbor::{CborLen, Decode, Encode};
+use serde::{Deserialize, Serialize};
 
 /// Zero is that of everything from before format 5.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode, CborLen)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode, CborLen,
+)]
 #[cbor(transparent)]
 pub struct Stamp(#[n(0)] pub u64);
 

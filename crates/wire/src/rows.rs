@@ -14,6 +14,9 @@ pub enum RowKind {
     /// Format 5.
     #[n(1)]
     Tombstone,
+    /// Format 5.
+    #[n(2)]
+    DirtyBundle,
     #[default]
     #[n(0)]
     Receipt,
@@ -21,7 +24,7 @@ pub enum RowKind {
 
 impl RowKind {
     /// In the order in which they are copied. The last page of receipts ends a copy.
-    pub const ALL: &[Self] = &[Self::Tombstone, Self::Receipt];
+    pub const ALL: &[Self] = &[Self::Tombstone, Self::DirtyBundle, Self::Receipt];
 
     /// As a message names it. Format 4 has only receipts, and no field for that.
     pub fn named(self) -> Option<Self> {

@@ -55,6 +55,8 @@ pub struct Link {
     /// Calls past this many wait until it is raised.
     pub calls_left: Arc<AtomicI64>,
     pub is_full: AtomicBool,
+    /// It tells of a forced recovery.
+    pub has_recovered: AtomicBool,
     /// False before format 3.
     pub has_guards: AtomicBool,
 }
@@ -63,6 +65,7 @@ impl Service for Link {
     fn call(&self, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
         let (store, calls_left, is_full) = (self.store.clone(), self.calls_left.clone(), self.is_full.load(SeqCst));
         let has_guards = self.has_guards.load(SeqCst);
+        let recoveries = self.has_recovered.load(SeqCst).into();
         Box::pin(async move {
             while calls_left.load(SeqCst) <= 0 {
                 pass(1).await;
@@ -72,7 +75,10 @@ impl Service for Link {
                 Request::Routes(span) => Ok(Response::Routes { routes: routes(&store, &span), nodes: Vec::new() }),
                 Request::Write(Write { change: Change::Put { .. }, .. }) if is_full => Err(Error::NoSpace),
                 Request::Flush(_) if !has_guards => Ok(Response::Absent),
-                request => store.call(request).await,
+                request => store.call(request).await.map(|response| match response {
+                    Response::DirtyBundles(page) => Response::DirtyBundles(DirtyBundles { recoveries, ..page }),
+                    other => other,
+                }),
             }
         })
     }
@@ -105,7 +111,11 @@ pub struct Process {
 impl Process {
     /// A new store, and the process that collects in it.
     pub fn start() -> Self {
-        let process = Self::on(Embedded::new());
+        Self::start_on(Embedded::new())
+    }
+
+    pub fn start_on(store: Arc<Embedded>) -> Self {
+        let process = Self::on(store);
         start_collecting(process.link.clone(), NODE);
         process
     }
@@ -147,6 +157,7 @@ impl Process {
             store,
             calls_left: Arc::new(i64::MAX.into()),
             is_full: false.into(),
+            has_recovered: false.into(),
             has_guards: true.into(),
         });
         let gate = Gate::new(Limits::default(), std::env::temp_dir());

@@ -18,6 +18,8 @@ pub async fn step(cx: &Cx, repair: &ValueRepair, leader: &Leader, span: Span) ->
         let part = Span { start: part.start.clone(), end };
         end = match kind {
             RowKind::Tombstone => erase_tombstones(cx, part, |_| true).await?,
+            // It names only its range's bound.
+            RowKind::DirtyBundle => part.end,
             RowKind::Receipt => names::drop_names(cx, part).await?,
         };
         if end == span.start {

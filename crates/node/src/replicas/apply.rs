@@ -1,7 +1,7 @@
 //! Applies committed entries, each as its command says.
 
 use super::{
-    Replica, merge, receipts, split,
+    Replica, dirty, merge, receipts, split,
     table::{Notice, Replicas, ToCheck},
     tombstones,
     watchers::Fate,
@@ -75,6 +75,10 @@ pub(super) fn apply(
                 let erased = tombstones::take(env.store.writable(custody), key, |it| it.stamp <= up_to)?;
                 erased.iter().for_each(|tombstone| replica.stamps.erase(tombstone));
             }
+        }
+        Command::CleanBundles(marks) => {
+            let (store, start) = (env.store.writable(custody), &replica.range().span.start);
+            marks.into_iter().try_for_each(|(bundle, stamp)| dirty::clean(store, start, bundle, stamp))?;
         }
         Command::Anonymize(names) => {
             let (store, start) = (env.store.writable(custody), &replica.range().span.start);

@@ -63,8 +63,8 @@ impl Target {
                 RowKind::Tombstone => {
                     changed.iter().try_for_each(|(key, _)| tombstones::take(store, key, |_| true).map(drop))?
                 }
-                // The source offers only the new ones if no other has changed.
-                RowKind::Receipt => {}
+                // These are compared in full, unless none has changed or gone.
+                RowKind::DirtyBundle | RowKind::Receipt => {}
             }
         }
         Ok(())

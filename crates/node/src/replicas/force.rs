@@ -3,6 +3,7 @@
 use super::{
     apply,
     count::Count,
+    dirty,
     remains::{Remains, precedes},
     replica::Phase,
     settle, spares,
@@ -83,6 +84,7 @@ pub fn refound(
         merge: Merge::None,
         stamps: stamps_after_loss(env, remains.stamps),
     };
+    dirty::take_over(env.store.writable(replicas.custody), &lost.span, state.stamps.last)?;
     tracing::warn!(range = %lost.id, span = ?lost.span, "an operator has forced this node to stand for a lost range");
     let phase = Phase::AwaitingCheckpoint { number: env.store.request_checkpoint(), forced: true };
     replicas.create(env, replica, state, phase, Count { estimated: true, ..Count::default() });
@@ -126,7 +128,7 @@ fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, rem
             Command::Freeze { .. } => break,
             // No client was told of these, and the new range starts afresh.
             Command::Age { .. } | Command::Anonymize(_) | Command::EraseTombstones { .. } => false,
-            Command::Barrier | Command::Check(_) => false,
+            Command::Barrier | Command::Check(_) | Command::CleanBundles(_) => false,
             Command::Reconfigure { .. }
             | Command::Split { .. }
             | Command::Intend { .. }

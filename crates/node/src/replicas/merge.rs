@@ -2,7 +2,7 @@
 //! it, and the lower one's then absorbs it.
 
 use super::{
-    receipts,
+    dirty, receipts,
     table::{NEVER_AGAIN, Replicas},
 };
 use crate::{env::Env, records};
@@ -90,9 +90,10 @@ pub(super) fn absorb(
     }
     let (span, generation) =
         (Span { end: right.span.end.clone(), ..old.span }, old.generation.max(right.generation).next());
+    lower.stamps = lower.stamps.and(upper_stamps);
+    dirty::take_over(store, &span, lower.stamps.last)?;
     lower.group.set_range(Descriptor { span, generation, ..old });
     lower.reshape(env.unique(), lower.count() + upper_count);
-    lower.stamps = lower.stamps.and(upper_stamps);
     lower.set_merge(Merge::None, env.now.moment);
     lower.note_aged(upper_aged_at.max(lower.aged_at()));
     replicas.remove(env, right.id, NEVER_AGAIN);

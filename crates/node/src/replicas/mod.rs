@@ -12,6 +12,7 @@ pub mod copies;
 mod count;
 mod decide;
 mod decoded;
+pub mod dirty;
 pub mod disowned;
 pub mod fates;
 pub mod force;

@@ -28,7 +28,7 @@ fn escape(key: &Key) -> Vec<u8> {
     key.raw().iter().flat_map(|&byte| [byte, 1].into_iter().take(if byte == 0 { 2 } else { 1 })).collect()
 }
 
-fn filed_under(key: &Key, rest: &[u8]) -> Vec<u8> {
+pub(super) fn filed_under(key: &Key, rest: &[u8]) -> Vec<u8> {
     [&escape(key)[..], &[0, 0], rest].concat()
 }
 

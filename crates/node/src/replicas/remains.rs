@@ -107,6 +107,8 @@ impl Remains {
         for (name, row) in rows {
             match kind {
                 RowKind::Receipt => self.set_receipts_aside(vec![(name, row.read()?)]),
+                // Collectors walk all bundles after a recovery.
+                RowKind::DirtyBundle => {}
                 // It may be a guess too, and so takes no value away. No reader of changes gets past a recovery anyway.
                 RowKind::Tombstone => {
                     let tombstone: Tombstone = row.read()?;

@@ -15,6 +15,7 @@ pub type NamedRow = (Bytes, RawRow);
 fn table(kind: RowKind) -> Shelf {
     match kind {
         RowKind::Tombstone => Shelf::Tombstones,
+        RowKind::DirtyBundle => Shelf::DirtyBundles,
         RowKind::Receipt => Shelf::Receipts,
     }
 }
@@ -23,14 +24,14 @@ fn table(kind: RowKind) -> Shelf {
 fn bounds(kind: RowKind, span: &Span) -> (Vec<u8>, Vec<u8>) {
     match kind {
         RowKind::Tombstone => (span.start.raw().into(), span.end.raw().into()),
-        RowKind::Receipt => receipts::bounds(span),
+        RowKind::DirtyBundle | RowKind::Receipt => receipts::bounds(span),
     }
 }
 
 fn owner(kind: RowKind, name: &[u8]) -> Key {
     match kind {
         RowKind::Tombstone => Key::from_raw(name),
-        RowKind::Receipt => receipts::owner(name),
+        RowKind::DirtyBundle | RowKind::Receipt => receipts::owner(name),
     }
 }
 

@@ -1,7 +1,7 @@
 //! What a leader does about its range's bounds, members and leadership, by itself or on placement's orders.
 
 use super::{
-    lost_receipts, merge, receipts,
+    dirty, lost_receipts, merge, receipts,
     replica::Replica,
     split,
     table::{Notice, Replicas},
@@ -306,6 +306,7 @@ fn carry_out(replicas: &mut Replicas, env: &mut Env, order: Order) {
             if fits
                 && !lost_receipts::has_caveat(env, descriptor)
                 && receipts::affordable_copies(env.store.view(), &right.span.start) > 0
+                && dirty::are_few(env.store.view(), &right.span)
             {
                 take_step(replicas, env, range, Step::Propose(Command::Intend { generation, right }));
             }

@@ -16,6 +16,7 @@ use crate::{
     scheduler::Caller,
     shipping::{Feeds, Inbox},
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared},
+    upkeep::bundles,
     writes::{Attempt, Forwarder, Leader, spans},
 };
 use futures_util::{FutureExt, TryFutureExt, future::BoxFuture};
@@ -131,7 +132,12 @@ impl Services {
             | Request::ForceRange { node, .. } => {
                 return self.at_node(node, request).await;
             }
-            Request::Routes(_) | Request::ShareTable(..) | Request::Metrics | Request::RequireFormat(_) => {
+            Request::DirtyBundles(_)
+            | Request::CleanBundles(_)
+            | Request::Routes(_)
+            | Request::ShareTable(..)
+            | Request::Metrics
+            | Request::RequireFormat(_) => {
                 return Box::pin(self.serve_client(self.cx.env(|env| env.id), request)).await;
             }
         };
@@ -251,6 +257,13 @@ impl Services {
             Request::Purge { purge, .. } => {
                 self.hot.clear();
                 Ok(Response::Purge(self.purges.poll(purge).await))
+            }
+            Request::DirtyBundles(from) => {
+                Box::pin(bundles::list_dirty(&self.cx, from)).await.map(Response::DirtyBundles)
+            }
+            Request::CleanBundles(marks) => {
+                bundles::clean(&self.cx, marks);
+                Ok(Response::Done)
             }
             Request::Replicas { .. } => Ok(self.cx.with(|replicas, env| recovery::replica_states(replicas, env))),
             Request::Vouch { absent, .. } => {

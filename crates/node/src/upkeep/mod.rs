@@ -1,6 +1,7 @@
 //! Background work on the replicas' keys.
 
 mod ageing;
+pub mod bundles;
 mod orphans;
 mod survey;
 mod tombstones;

@@ -10,6 +10,7 @@
 //! | `k` | key | its item, and where its blobs are |
 //! | `m` | key | nothing: one of its blobs waits for repair |
 //! | `n` | any | the node's own state |
+//! | `p` | any | the node's marks on bundles of pieces |
 //! | `q` | key | the node's tombstone for it |
 //! | `r` | any | the node's receipts for idempotent writes |
 //! | `s` | segment | its size, and how much of it is live |
@@ -43,7 +44,8 @@ pub enum Table {
     Items = b'k' as isize,
     Damaged = b'm' as isize,
     Node = b'n' as isize,
-    /// While it is empty, damage that spans it also takes the node's state, and so costs no more than before it existed.
+    /// These two follow the node's state. So while they are empty, damage that spans them costs no more for that.
+    DirtyBundles = b'p' as isize,
     Tombstones = b'q' as isize,
     Receipts = b'r' as isize,
     Segments = b's' as isize,
@@ -57,6 +59,7 @@ pub enum Table {
 #[derive(Clone, Copy, Debug)]
 pub enum Shelf {
     Node,
+    DirtyBundles,
     Tombstones,
     Receipts,
 }
@@ -65,6 +68,7 @@ impl From<Shelf> for Table {
     fn from(shelf: Shelf) -> Self {
         match shelf {
             Shelf::Node => Self::Node,
+            Shelf::DirtyBundles => Self::DirtyBundles,
             Shelf::Tombstones => Self::Tombstones,
             Shelf::Receipts => Self::Receipts,
         }

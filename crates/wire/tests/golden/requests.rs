@@ -11,6 +11,10 @@ pub fn value() -> Value {
     Value::new("v".into())
 }
 
+use oncekv_types::{BundleName, DirtyBundle, Stamp};
+
+const DIRTY: DirtyBundle = DirtyBundle { range: RangeId(1), bundle: BundleName([2; 16]), stamp: Stamp(3) };
+
 pub fn item() -> Item {
     Item {
         version: UNIQUE,
@@ -111,6 +115,8 @@ fn requests() {
             expiry: None,
         }),
         Request::Flush(key()),
+        Request::DirtyBundles(vec![1]),
+        Request::CleanBundles(vec![DIRTY]),
         Request::DropBases(span()),
         Request::Purge { node, purge: 1 },
         Request::Vouch { node, absent: vec![node] },
@@ -151,6 +157,12 @@ fn answers() {
         Response::Table(TableReport { serial: 2, finishing: true, copy: Some(table()) }),
         Response::Step(Step { keys: 1, next: key() }),
         Response::Purge(PurgeProgress::Finished),
+        Response::DirtyBundles(oncekv_types::DirtyBundles {
+            marks: vec![DIRTY],
+            next: vec![4],
+            recoveries: 5,
+            format: oncekv_types::Format(6),
+        }),
         Response::Setbacks(oncekv_types::Setbacks { keys: vec![(key(), oncekv_types::Setback::Older)], more: 2 }),
         Response::Receipt(oncekv_types::FirstWrite {
             body: Some(FINGERPRINT),

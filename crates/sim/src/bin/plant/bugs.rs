@@ -6,7 +6,15 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 43] = [
+pub const BUGS: [Bug; 44] = [
+    Bug {
+        name: "replace-manifest-without-mark",
+        edit: (
+            "crates/node/src/replicas/dirty.rs",
+            "None => BundleName::of_item(old?),",
+            "None => BundleName::of_item(old?).filter(|_| new.is_none()),",
+        ),
+    },
     Bug {
         name: "put-passes-over-tombstone",
         edit: (

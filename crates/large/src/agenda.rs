@@ -1,0 +1,157 @@
+//! Chooses the bundles that a collector looks at: those that the ranges which its node leads have [marked](DirtyBundle).
+//!
+//! Format 4 leaves no marks, and a forced recovery may lose them. So a collector also *walks* each stretch of bundles that it
+//! comes to lead: again and again in format 4, and otherwise once after it has started or heard of a recovery. A bundle that it
+//! meets so is looked at until it is finished, as a marked one is.
+
+use crate::{BundleId, calls::Store, layout};
+use oncekv_types::{
+    BundleName, DirtyBundle, DirtyBundles, Error, Format, Key, NodeId, Request, Response, ScanEntry, Span,
+};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
+use tokio::time::Instant;
+
+const PAGES_IN_A_ROUND: usize = 64;
+/// Of those that the walk meets.
+pub(crate) const BUNDLES_IN_A_ROUND: usize = 1000;
+/// Other leaders have heard of format 5 by this long after this node. Until then they may replace a manifest and leave no mark.
+const FORMAT_SPREADS_WITHIN: Duration = Duration::from_secs(600);
+
+pub(crate) struct Agenda {
+    /// Where the next page of marks begins.
+    next_mark: Vec<u8>,
+    /// These two are as of the last round.
+    recoveries: u64,
+    format: Format,
+    /// In order. They include all that this node doesn't lead.
+    unwalked: Vec<Span>,
+    /// Where the walk goes on.
+    next_key: Key,
+    /// When all is to be walked once more.
+    again_at: Option<Instant>,
+    /// The walk has met these, and they may have no mark.
+    unfinished: VecDeque<BundleId>,
+}
+
+/// What one round looks at.
+#[derive(Default)]
+pub(crate) struct Due {
+    marks: Vec<DirtyBundle>,
+    met: BTreeSet<BundleId>,
+}
+
+impl Due {
+    pub fn bundles(&self) -> impl Iterator<Item = BundleId> {
+        self.marks.iter().map(|mark| mark.bundle.into()).chain(self.met.iter().copied())
+    }
+}
+
+impl Default for Agenda {
+    fn default() -> Self {
+        let (next_mark, next_key, unfinished) = Default::default();
+        let again_at = Some(Instant::now() + FORMAT_SPREADS_WITHIN);
+        Self {
+            next_mark,
+            recoveries: 0,
+            format: Format::FIFTH,
+            unwalked: vec![layout::all_bundles()],
+            next_key,
+            again_at,
+            unfinished,
+        }
+    }
+}
+
+impl Agenda {
+    /// What it has added to `due` counts even if it fails.
+    pub async fn begin_round(&mut self, store: &Store, node: NodeId, due: &mut Due) -> Result<(), Error> {
+        due.met.extend(self.unfinished.drain(..self.unfinished.len().min(BUNDLES_IN_A_ROUND / 2)));
+        let DirtyBundles { marks, next, recoveries, format } = store.dirty_bundles(self.next_mark.clone()).await?;
+        (due.marks, self.next_mark) = (marks, next);
+        let has_no_marks = std::mem::replace(&mut self.format, format).min(format) < Format::FIFTH;
+        let has_recovered = std::mem::replace(&mut self.recoveries, recoveries) != recoveries;
+        if has_no_marks {
+            self.again_at = Some(Instant::now() + FORMAT_SPREADS_WITHIN);
+        }
+        if has_no_marks || has_recovered || self.again_at.take_if(|at| *at <= Instant::now()).is_some() {
+            self.unwalked = vec![layout::all_bundles()];
+        }
+        self.walk(store, node, &mut due.met).await
+    }
+
+    /// `finished` have no piece that is unwanted, and can get none but by an entry that marks them anew.
+    pub async fn end_round(&mut self, store: &Store, due: Due, finished: &BTreeSet<BundleId>) -> Result<(), Error> {
+        let waiting = BTreeSet::from_iter(self.unfinished.iter().copied());
+        self.unfinished.extend(due.met.difference(finished).filter(|bundle| !waiting.contains(bundle)));
+        let clean = Vec::from_iter(due.marks.into_iter().filter(|mark| finished.contains(&mark.bundle.into())));
+        if !clean.is_empty() {
+            store.service().call(Request::CleanBundles(clean)).await?;
+        }
+        Ok(())
+    }
+
+    async fn walk(&mut self, store: &Store, node: NodeId, met: &mut BTreeSet<BundleId>) -> Result<(), Error> {
+        let ahead = layout::all_bundles().from(&self.next_key);
+        let routes =
+            if ahead.is_empty() || self.unwalked.is_empty() { Vec::new() } else { store.routes(&ahead).await? };
+        let led = routes.iter().filter(|route| route.leader == Some(node)).map(|it| it.range.span.intersection(&ahead));
+        let parts = led.flat_map(|led| self.unwalked.iter().map(move |span| span.intersection(&led)));
+        let mut pages = 0;
+        for part in Vec::from_iter(parts.filter(|part| !part.is_empty())) {
+            let mut rest = Some(part);
+            while let Some(span) = rest.take() {
+                if pages >= PAGES_IN_A_ROUND || met.len() >= BUNDLES_IN_A_ROUND {
+                    self.next_key = span.start;
+                    return Ok(());
+                }
+                // A range that fails is left for the next pass.
+                self.next_key = span.end.clone();
+                let page;
+                (page, rest) = store.page(span.clone(), Some(layout::by_bundle()), false).await?;
+                pages += 1;
+                let bundle =
+                    |(ScanEntry::Item { key, .. } | ScanEntry::Folder(key)): &ScanEntry| BundleName::of_key(key);
+                met.extend(page.iter().filter_map(bundle).map(BundleId::from));
+                self.note_walked(&Span { end: rest.as_ref().map_or(span.end, |rest| rest.start.clone()), ..span });
+            }
+        }
+        self.next_key = Key::default();
+        Ok(())
+    }
+
+    fn note_walked(&mut self, walked: &Span) {
+        let around = |span: &Span| {
+            [span.intersection(&Span { end: walked.start.clone(), ..Span::all() }), span.from(&walked.end)]
+        };
+        self.unwalked = self.unwalked.iter().flat_map(around).filter(|span| !span.is_empty()).collect();
+    }
+}
+
+impl Store {
+    async fn dirty_bundles(&self, from: Vec<u8>) -> Result<DirtyBundles, Error> {
+        match self.service().call(Request::DirtyBundles(from)).await? {
+            Response::DirtyBundles(page) => Ok(page),
+            other => panic!("a request for marks was answered with {other:?}"),
+        }
+    }
+
+    /// The ids of all the bundle's runs that have pieces.
+    pub(crate) async fn runs(&self, bundle: BundleId) -> Result<Vec<u64>, Error> {
+        let mut runs = Vec::new();
+        for span in self.by_range(bundle.pieces()).await? {
+            let mut rest = Some(span);
+            while let Some(span) = rest {
+                let page;
+                (page, rest) = self.page(span, Some(layout::by_run()), false).await?;
+                let run =
+                    |(ScanEntry::Item { key, .. } | ScanEntry::Folder(key)): &ScanEntry| BundleId::of_entry(key)?.1;
+                runs.extend(page.iter().filter_map(run));
+            }
+        }
+        runs.dedup();
+        Ok(runs)
+    }
+}

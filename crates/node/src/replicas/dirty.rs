@@ -1,0 +1,54 @@
+//! The table of [marks on bundles](oncekv_types::DirtyBundle).
+//!
+//! A mark may lie in any range, and must name no key that a purge has to erase. So it is filed under its range's first key.
+
+use super::receipts::{bounds, filed_under, owner};
+use oncekv_storage::{Result, Shelf, Store, View};
+use oncekv_types::{BundleName, Item, Key, Span, Stamp};
+
+/// A merge files this many anew at most, as it does so on the loop.
+const MOST_TO_MERGE: usize = 4096;
+
+/// The bundle of which pieces may be unwanted once an entry has changed the key from `old` to `new`.
+pub(super) fn touched_by(key: &Key, old: Option<&Item>, new: Option<&Item>) -> Option<BundleName> {
+    match BundleName::of_key(key) {
+        // Whoever deletes a piece has had its bundle's mark to go by.
+        Some(_) if new.is_none() && key.raw().contains(&b'.') => None,
+        Some(bundle) => Some(bundle),
+        None => BundleName::of_item(old?),
+    }
+}
+
+/// `start` is the range's first key.
+pub(super) fn mark(store: &mut Store, start: &Key, bundle: BundleName, stamp: Stamp) {
+    store.shelve(Shelf::DirtyBundles, &filed_under(start, &bundle.0), &stamp);
+}
+
+pub(super) fn clean(store: &mut Store, start: &Key, bundle: BundleName, stamp: Stamp) -> Result<()> {
+    let name = filed_under(start, &bundle.0);
+    if store.view().shelved(Shelf::DirtyBundles, &name)? == Some(stamp) {
+        store.unshelve(Shelf::DirtyBundles, &name);
+    }
+    Ok(())
+}
+
+/// From a mark's name: the first key of its range, and its bundle.
+pub fn parse(name: &[u8]) -> (Key, BundleName) {
+    (owner(name), BundleName(*name.last_chunk().expect("it ends with its bundle")))
+}
+
+/// For a range that has taken in the keys of others. Gives it their marks, with a stamp that no collector has seen.
+pub(super) fn take_over(store: &mut Store, span: &Span, stamp: Stamp) -> Result<()> {
+    let (view, (first, end)) = (store.view().clone(), bounds(&span.from(&span.start.successor())));
+    for row in view.shelf::<Stamp>(Shelf::DirtyBundles, &first, &end) {
+        let (name, _) = row?;
+        store.unshelve(Shelf::DirtyBundles, &name);
+        mark(store, &span.start, parse(&name).1, stamp);
+    }
+    Ok(())
+}
+
+pub(super) fn are_few(view: &View, span: &Span) -> bool {
+    let (first, end) = bounds(span);
+    view.shelf::<Stamp>(Shelf::DirtyBundles, &first, &end).nth(MOST_TO_MERGE).is_none()
+}
