@@ -12,7 +12,7 @@ use crate::{
 };
 use oncekv_types::{
     Change, Condition, Error, Key, Limit, NameHash, Outcome, Permit, Request, Response, Service, Space, TableCopy,
-    Value, Vouchers, Write,
+    Terms, Value, Vouchers, Write,
 };
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
@@ -114,20 +114,22 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         through: &dyn Service,
         edit: impl Fn(&mut Records<T>) -> Result<(), E>,
     ) -> Result<(), E> {
-        self.change_once(through, None, edit).await
+        self.change_once(through, None, None, edit).await
     }
 
-    /// The same, but it does nothing if a change with this idempotency key has been applied.
+    /// The same, but it does nothing if a change with this idempotency key has been applied. `terms` are those of its
+    /// write, and make that tentative, so that a lost race leaves no receipt. Format 4 has none.
     pub async fn change_once<E: From<Error>>(
         &self,
         through: &dyn Service,
         idempotency_key: Option<&str>,
+        terms: Option<Terms>,
         edit: impl Fn(&mut Records<T>) -> Result<(), E>,
     ) -> Result<(), E> {
         let deadline = Instant::now() + PATIENCE;
         let _turn =
             timeout_at(deadline, self.changing.lock()).await.map_err(|_| Error::Overloaded(Limit::Contention))?;
-        let (mut number, mut unused) = (0, 0);
+        let mut number = 0;
         loop {
             let table = self.fresh().await?;
             // Another attempt that is applied after this look changes the table, so the write below can't follow it.
@@ -140,11 +142,10 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
                 None => vouchers::first(&*self.service).await?,
                 kept => kept,
             };
-            // A replica of release 0.3.0 shows no receipts.
-            number = number.max(unused);
-            unused = number + 1;
-            let numbered = idempotency_key.map(|text| numbered(text, number));
-            if self.replace(through, &table.raw, &records, vouchers, numbered).await? {
+            let idempotency_key = idempotency_key.map(|text| numbered(text, number));
+            let terms = idempotency_key.as_ref().and(terms.clone().map(Box::new));
+            let write = Write { idempotency_key, terms, ..self.replacement(&table.raw, &records, vouchers) };
+            if is_stored(through, write).await? {
                 // The change stands even if this read fails. The background refresh then picks it up.
                 let _ = self.refresh().await;
                 return Ok(());
@@ -159,11 +160,13 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         self.find_applied(idempotency_key, &mut 0).await
     }
 
-    /// Each write that lost a race has left a receipt too. This moves `number` past those.
+    /// In format 4, each write that lost a race has left a receipt too. This moves `number` past those.
     async fn find_applied(&self, idempotency_key: Option<&str>, number: &mut u32) -> Result<bool, Error> {
         while let Some(text) = idempotency_key
-            && let Response::Receipt(first) =
-                self.service.call(Request::receipt(self.key.clone(), numbered(text, *number))).await?
+            && let Response::Receipt(first) = self
+                .service
+                .call(Request::Receipt { key: self.key.clone(), idempotency_key: numbered(text, *number) })
+                .await?
         {
             if matches!(first.outcome, Outcome::Stored { .. }) {
                 return Ok(true);
@@ -249,7 +252,8 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
             let nodes = table.as_ref().and_then(|table| table.raw.vouchers.as_ref()).map_or(0, |it| it.current.len());
             if let Some(table) = table
                 && let Ok(Some(next)) = vouchers::next(&*registry.service, &table.raw).await
-                && registry.replace(&*registry.service, &table.raw, &table.records, Some(next), None).await == Ok(true)
+                && is_stored(&*registry.service, registry.replacement(&table.raw, &table.records, Some(next))).await
+                    == Ok(true)
             {
                 tracing::debug!(table = %registry.key.name(), "its vouchers have changed");
             }
@@ -302,34 +306,18 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         })
     }
 
-    /// False if the table is no longer `old`.
-    async fn replace(
-        &self,
-        through: &dyn Service,
-        old: &TableCopy,
-        records: &Records<T>,
-        vouchers: Option<Vouchers>,
-        idempotency_key: Option<String>,
-    ) -> Result<bool, Error> {
+    /// It fails if the table is no longer `old`.
+    fn replacement(&self, old: &TableCopy, records: &Records<T>, vouchers: Option<Vouchers>) -> Write {
         let value = Value::new(serde_json::to_vec(records).expect("records have text keys").into());
         let vouchers = vouchers.map(|it| (VOUCHERS.into(), serde_json::to_string(&it).expect("they are only lists")));
-        let write = Write {
-            key: self.key.clone(),
-            change: Change::Put {
-                value,
-                attributes: [(SERIAL.into(), serial_after(old.serial).to_string())]
-                    .into_iter()
-                    .chain(vouchers)
-                    .collect(),
-                modified_unix_ms: None,
-                guard: None,
-            },
-            condition: old.version.map_or_else(Condition::absent, Condition::version),
-            idempotency_key,
-            permit: None,
-        };
-        Ok(matches!(through.call(Request::Write(write)).await?, Response::Written(Outcome::Stored { .. })))
+        let attributes = [(SERIAL.into(), serial_after(old.serial).to_string())].into_iter().chain(vouchers).collect();
+        let put = Change::Put { value, attributes, modified_unix_ms: None, guard: None };
+        Write::new(self.key.clone(), put, old.version.map_or_else(Condition::absent, Condition::version))
     }
+}
+
+async fn is_stored(through: &dyn Service, write: Write) -> Result<bool, Error> {
+    Ok(matches!(through.call(Request::Write(write)).await?, Response::Written(Outcome::Stored { .. })))
 }
 
 fn numbered(idempotency_key: &str, number: u32) -> String {

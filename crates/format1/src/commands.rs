@@ -73,6 +73,8 @@ impl From<Command> for today::Command {
                 condition: condition.into(),
                 idempotency_key,
                 digest: None,
+                terms: None,
+                changes_nothing: false,
             }),
             Command::Barrier => Self::Barrier,
             Command::Split { generation, at, right, epochs } => Self::Split {
@@ -116,7 +118,7 @@ struct Condition {
 
 impl From<Condition> for oncekv_types::Condition {
     fn from(Condition { if_match, if_none_match }: Condition) -> Self {
-        Self { if_match: if_match.map(Into::into), if_none_match: if_none_match.map(Into::into) }
+        Self { if_match: if_match.map(Into::into), if_none_match: if_none_match.map(Into::into), ..Self::default() }
     }
 }
 

@@ -156,6 +156,6 @@ impl From<Receipt> for oncekv_wire::Receipt {
             }
             Outcome::IdempotencyMismatch => today::Outcome::IdempotencyMismatch,
         };
-        Self { body: body.map(Into::into), outcome, aged, step: None, origin: None, digest: None }
+        Self { body: body.map(Into::into), aged, ..Self::new(outcome) }
     }
 }

@@ -47,7 +47,14 @@ async fn a_slow_but_steady_reader_is_not_taken_for_silent() {
 fn put(name: &str, size_bytes: usize) -> Request {
     let (key, value) = (Key::user(name).unwrap(), Value::new(vec![0; size_bytes].into()));
     let change = Change::Put { value, attributes: Default::default(), modified_unix_ms: None, guard: None };
-    Request::Write(Write { key, change, condition: Default::default(), idempotency_key: None, permit: None })
+    Request::Write(Write {
+        key,
+        change,
+        condition: Default::default(),
+        idempotency_key: None,
+        permit: None,
+        terms: None,
+    })
 }
 
 /// Its one value is longer at each read.

@@ -22,7 +22,11 @@ pub fn attributes() -> Attributes {
 }
 
 pub fn condition() -> Condition {
-    Condition { if_match: Some(Versions::OneOf(UNIQUE.into())), if_none_match: Some(Versions::Any) }
+    Condition {
+        if_match: Some(Versions::OneOf(UNIQUE.into())),
+        if_none_match: Some(Versions::Any),
+        unmodified_since_unix_s: None,
+    }
 }
 
 pub fn descriptor() -> Descriptor {

@@ -168,7 +168,14 @@ impl Writers {
                     guard: None,
                 },
             };
-            let write = Write { key, change, condition: Condition::default(), idempotency_key: None, permit: None };
+            let write = Write {
+                key,
+                change,
+                condition: Condition::default(),
+                idempotency_key: None,
+                permit: None,
+                terms: None,
+            };
             let request = Event::Request {
                 id: RequestId(self.sent),
                 arrival: oncekv_types::Arrival { sent_after: cluster.now.moment, ..Default::default() },

@@ -116,7 +116,14 @@ impl Api {
             folders.extend(&barred);
             let (key, change) = (forgotten_folders_key(), put(format::encode(&folders)));
             call.service
-                .call(Request::Write(Write { key, change, condition, idempotency_key: None, permit: None }))
+                .call(Request::Write(Write {
+                    key,
+                    change,
+                    condition,
+                    idempotency_key: None,
+                    permit: None,
+                    terms: None,
+                }))
                 .await?;
         }
     }
@@ -161,7 +168,8 @@ impl Api {
     }
 
     async fn change(&self, call: &Call, key: Key, change: Change) -> Result<Reply, Failure> {
-        let write = Write { key, change, condition: Default::default(), idempotency_key: None, permit: None };
+        let write =
+            Write { key, change, condition: Default::default(), idempotency_key: None, permit: None, terms: None };
         crate::kv::commit(&self.large(call), write).await?;
         Ok(body::empty(StatusCode::NO_CONTENT))
     }

@@ -24,6 +24,7 @@ pub fn condition(headers: &HeaderMap) -> Result<Condition, Failure> {
     Ok(Condition {
         if_match: versions(headers, header::IF_MATCH)?,
         if_none_match: versions(headers, header::IF_NONE_MATCH)?,
+        unmodified_since_unix_s: None,
     })
 }
 
@@ -61,10 +62,10 @@ impl ReadCondition {
     pub fn judge(&self, item: &Item) -> Result<StatusCode, Failure> {
         let current = Some(item.version);
         let is_wanted = match &self.tags.if_match {
-            Some(wanted) => wanted.matches(current),
+            Some(wanted) => wanted.matches(Some(item)),
             None => self.unmodified_since.is_none_or(|since| item.is_unmodified_since(since)),
         };
-        match (is_wanted, self.tags.holds(current)) {
+        match (is_wanted, self.tags.holds(Some(item))) {
             (false, _) => Err(failed(current)),
             (true, true) => Ok(StatusCode::OK),
             (true, false) => Ok(StatusCode::NOT_MODIFIED),

@@ -37,9 +37,10 @@ impl Api {
             Ok(Request::Write(Write {
                 key,
                 change: Change::Delete,
-                condition: Condition { if_match, if_none_match: None },
+                condition: Condition { if_match, if_none_match: None, unmodified_since_unix_s: None },
                 idempotency_key: idempotency_key.clone(),
                 permit: None,
+                terms: None,
             }))
         };
         let deletes: Vec<_> = keys.iter().enumerate().map(delete).collect::<Result<_, Failure>>()?;

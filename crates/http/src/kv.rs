@@ -81,6 +81,7 @@ pub fn answer(outcome: Outcome) -> Result<Reply, Failure> {
         Outcome::ConditionFailed { current } => Err(conditions::failed(current)),
         Outcome::IdempotencyMismatch => Err(Failure::idempotency_mismatch()),
         Outcome::Misfit(misfit) => Err(misfit.into()),
+        Outcome::Unchanged => unreachable!("every write here asks for a change"),
     }
 }
 
@@ -99,7 +100,14 @@ fn key(call: &Call, path: &str, role: Role) -> Result<Key, Failure> {
 pub fn deletion(call: &Call, path: &str) -> Result<Write, Failure> {
     let (key, headers) = (key(call, path, Role::ReadWrite)?, &call.head.headers);
     let idempotency_key = idempotency_key(call)?;
-    Ok(Write { key, change: Change::Delete, condition: conditions::condition(headers)?, idempotency_key, permit: None })
+    Ok(Write {
+        key,
+        change: Change::Delete,
+        condition: conditions::condition(headers)?,
+        idempotency_key,
+        permit: None,
+        terms: None,
+    })
 }
 
 fn given_time(headers: &HeaderMap) -> Result<Option<u64>, Failure> {

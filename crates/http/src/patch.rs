@@ -52,7 +52,7 @@ impl From<Misfit> for Failure {
             Misfit::OutOfRange => (StatusCode::BAD_REQUEST, "bad_edits"),
             Misfit::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
             Misfit::WrongDigest => (StatusCode::BAD_REQUEST, "bad_digest"),
-            Misfit::OldFormat => (StatusCode::CONFLICT, "old_format"),
+            Misfit::InPieces => unreachable!("a front end edits such a value itself"),
         };
         Self::new(status, code, misfit)
     }

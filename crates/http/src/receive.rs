@@ -126,7 +126,7 @@ impl Api {
 
     /// For a write whose body is yet to come.
     pub(crate) fn large_for(&self, call: &Call, write: &Write) -> Large {
-        self.large(call).keyed(&write.key, Vec::from_iter(write.idempotency_key.clone()))
+        self.large(call).keyed(&write.key, write.idempotency_key.clone())
     }
 }
 

@@ -68,10 +68,7 @@ async fn the_folders_that_had_its_name_before_are_forgotten_with_it() {
             guard: None,
         };
         let (key, condition) = (former_folder_key(name, FolderId(id)), Condition::default());
-        cluster
-            .call(Request::Write(Write { key, change, condition, idempotency_key: None, permit: None }))
-            .await
-            .unwrap();
+        cluster.call(Request::Write(Write::new(key, change, condition))).await.unwrap();
     }
     forget(&cluster).await;
     let found = cluster.call(Request::Get { key: forgotten_folders_key(), value: true }).await;

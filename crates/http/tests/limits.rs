@@ -44,7 +44,8 @@ impl Server {
             modified_unix_ms: None,
             guard: None,
         };
-        let write = Write { key, change, condition: Default::default(), idempotency_key: None, permit: None };
+        let write =
+            Write { key, change, condition: Default::default(), idempotency_key: None, permit: None, terms: None };
         self.store.call(Request::Write(write)).await.unwrap();
     }
 

@@ -5,8 +5,8 @@
 //!
 //! Invariant: no receipt that stood while a body was arriving has come and gone unseen.
 
-use crate::{Large, ReceiveError, calls::Store};
-use oncekv_types::{Change, Error, FirstWrite, Key, Misfit, Outcome, Request, Response, Write};
+use crate::{Large, ReceiveError, calls::Store, format4::Rounds};
+use oncekv_types::{Change, Condition, Error, FirstWrite, Key, Outcome, Request, Response, Terms, Write};
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex, MutexGuard, OnceLock},
@@ -21,13 +21,11 @@ const LOOK_EVERY: Duration = Duration::from_secs(10);
 /// can't look for theirs, so that body must be whole by then.
 pub const FIRST_LOOK_WITHIN: Duration = oncekv_types::timeouts::REPEAT_TAKES;
 
-type Rounds = dyn Fn(usize) -> Option<String> + Send + Sync;
-
 pub(crate) struct Attempts {
     key: Key,
-    /// Gives each round's idempotency key.
-    rounds: Box<Rounds>,
-    /// By idempotency key. One that says only that a round went on may still be what a refusal is known by.
+    pub idempotency_key: String,
+    pub rounds: Option<Rounds>,
+    /// By idempotency key.
     seen: Mutex<BTreeMap<String, FirstWrite>>,
     decided: OnceLock<FirstWrite>,
     /// Of a body that is in pieces.
@@ -39,57 +37,52 @@ impl Attempts {
         self.seen.lock().expect("no holder panics")
     }
 
-    async fn receipt(&self, store: &Store, text: &str) -> Result<Option<FirstWrite>, Error> {
+    pub async fn receipt(&self, store: &Store, text: &str) -> Result<Option<FirstWrite>, Error> {
         if let Some(first) = self.seen().get(text) {
-            return Ok(Some(*first));
+            return Ok(Some(first.clone()));
         }
-        let read = Request::receipt(self.key.clone(), text.into());
+        let read = Request::Receipt { key: self.key.clone(), idempotency_key: text.into() };
         let Response::Receipt(first) = store.service().call(read).await? else { return Ok(None) };
-        Ok(Some(*self.seen().entry(text.into()).or_insert(first)))
-    }
-
-    async fn look(&self, store: &Store) -> Result<Option<FirstWrite>, Error> {
-        for round in 0.. {
-            let Some(text) = (self.rounds)(round) else { break };
-            let Some(first) = self.receipt(store, &text).await? else { break };
-            let goes_on = matches!(first.outcome, Outcome::ConditionFailed { .. } | Outcome::Misfit(Misfit::TooLarge));
-            if !goes_on || (self.rounds)(round + 1).is_none() {
-                return Ok(Some(*self.decided.get_or_init(|| first)));
-            }
-        }
-        Ok(None)
+        Ok(Some(self.seen().entry(text.into()).or_insert(first).clone()))
     }
 }
 
 impl Large {
-    /// For a request that writes `key` under the first of these idempotency keys, and goes on to the next whenever its
-    /// condition fails.
-    pub fn keyed(self, key: &Key, idempotency_keys: Vec<String>) -> Self {
-        match idempotency_keys.is_empty() {
-            true => Self { attempts: None, ..self },
-            false => self.in_rounds(key, Box::new(move |round| idempotency_keys.get(round).cloned())),
-        }
+    /// For a request that writes `key` under this idempotency key, if it has one.
+    pub fn keyed(self, key: &Key, idempotency_key: Option<String>) -> Self {
+        let attempts = |idempotency_key| {
+            let (rounds, seen, decided, digest) = Default::default();
+            Arc::new(Attempts { key: key.clone(), idempotency_key, rounds, seen, decided, digest })
+        };
+        Self { attempts: idempotency_key.map(attempts), ..self }
     }
 
-    pub(crate) fn in_rounds(self, key: &Key, rounds: Box<Rounds>) -> Self {
-        let (seen, decided, digest) = Default::default();
-        Self { attempts: Some(Arc::new(Attempts { key: key.clone(), rounds, seen, decided, digest })), ..self }
+    pub fn idempotency_key(&self) -> Option<String> {
+        Some(self.attempts.as_ref()?.idempotency_key.clone())
     }
 
-    pub fn idempotency_key(&self, round: usize) -> Option<String> {
-        (self.attempts.as_ref()?.rounds)(round)
+    /// The one under the request's idempotency key, if there is one by now.
+    pub async fn receipt(&self) -> Result<Option<FirstWrite>, Error> {
+        let Some(attempts) = &self.attempts else { return Ok(None) };
+        attempts.receipt(&self.store, &attempts.idempotency_key).await
     }
 
     /// The write of another attempt that has decided this request, if there is one by now.
     pub async fn first_write(&self) -> Result<Option<FirstWrite>, Error> {
         let Some(attempts) = &self.attempts else { return Ok(None) };
-        attempts.look(&self.store).await
+        let first = match (self.receipt().await?, &attempts.rounds) {
+            (own, Some(rounds)) => rounds.decided(attempts, &self.store, own).await?,
+            (own, None) => own,
+        };
+        Ok(first.map(|first| attempts.decided.get_or_init(|| first).clone()))
     }
 
-    /// The receipt of one round, if it has one by now.
-    pub async fn receipt(&self, round: usize) -> Result<Option<FirstWrite>, Error> {
-        let Some((attempts, text)) = self.attempts.as_ref().zip(self.idempotency_key(round)) else { return Ok(None) };
-        attempts.receipt(&self.store, &text).await
+    /// Format 5. Decides the request with no change, unless another attempt has decided it. Gives the receipt either way.
+    pub async fn settle(&self, terms: Terms) -> Result<FirstWrite, Error> {
+        let attempts = self.attempts.as_ref().expect("only a request with an idempotency key is settled");
+        let nothing = Write::new(attempts.key.clone(), Change::Nothing, Condition::default());
+        self.write(Write { idempotency_key: self.idempotency_key(), terms: Some(terms.into()), ..nothing }).await?;
+        self.receipt().await?.ok_or(Error::Unavailable)
     }
 
     /// The request's own write must go this way. A body that turned out to be a repeat has not been stored.
@@ -98,9 +91,10 @@ impl Large {
         if let Change::Put { guard: Some(guard), .. } = &mut write.change {
             guard.digest = digest;
         }
-        let seen = || self.attempts.as_ref()?.seen().get(write.idempotency_key.as_ref()?).copied();
-        if let Some(first) = seen().or(self.decided().copied()) {
-            return Ok(first.answer_for(write.change.fingerprint(), digest.or_else(|| write.change.digest())));
+        let seen = || self.attempts.as_ref()?.seen().get(write.idempotency_key.as_ref()?).cloned();
+        if let Some(first) = seen().as_ref().or(self.decided()) {
+            let digest = write.change.body().and(digest).or_else(|| write.change.digest());
+            return Ok(first.answer_for(write.change.fingerprint(), digest, write.terms.as_deref()));
         }
         match self.store.service().call(Request::Write(write)).await? {
             Response::Written(outcome) => Ok(outcome),

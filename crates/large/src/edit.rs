@@ -2,95 +2,74 @@
 //!
 //! The edited value is put whole, on the condition of the version that was read. Later edits are then like any other.
 //!
-//! A request goes in rounds, each with one write under an idempotency key of its own. Invariant: a round's receipt alone
-//! says whether it decided the request, and how. So all attempts pass the same rounds, and get the same answer.
+//! Invariant: only the write that decides the request leaves a receipt. So every attempt first asks the leader, and meets that.
 
 use crate::{Large, is_large, is_reserved, size_bytes};
 use futures_util::TryStreamExt;
 use oncekv_codec::Digests;
 use oncekv_gate::{Download, Reservation};
 use oncekv_types::{
-    Change, Condition, Error, Fingerprint, Format, Item, Key, Limit, MAX_VALUE_BYTES, Misfit, Outcome, Patch, Value,
-    Versions, Write, is_derived,
+    Change, Condition, Error, FirstWrite, Item, Key, Limit, MAX_VALUE_BYTES, Misfit, Outcome, Patch, Terms, Value,
+    Write, is_derived,
 };
 
 /// Each try that fails has met another write. Once the value is whole, other edits fail none.
-const TRIES: usize = 8;
+pub(crate) const TRIES: usize = 8;
 
-type Plan = (Result<Write, Misfit>, Option<Reservation>);
+/// The put of an edited value, with the memory that it takes.
+type Edited = (Result<Change, Misfit>, Option<Reservation>);
 
 impl Large {
-    /// For a patch whose body is yet to come. Its first round is its leader's, under the client's own idempotency key.
+    /// For a patch whose body is yet to come.
     pub fn for_edit(self, write: &Write) -> Self {
-        let Some(text) = write.idempotency_key.clone() else { return self };
-        // No header can have the others.
-        let rounds = move |round: usize| Some(round.checked_sub(1).map_or(text.clone(), |it| format!("{it}\n{text}")));
-        self.in_rounds(&write.key, Box::new(rounds))
+        self.keyed(&write.key, write.idempotency_key.clone()).or_as_edit_in_rounds()
     }
 
     /// As [`Large::write`], for a patch. Call it on what [`Large::for_edit`] gave.
     pub async fn edit(&self, write: Write, patch: Patch) -> Result<Outcome, Error> {
-        match self.write(Write { change: Change::Patch(patch.clone()), ..write.clone() }).await? {
-            Outcome::Misfit(Misfit::TooLarge) if self.has_further_rounds().await? => {
-                Box::pin(self.edit_pieces(write, patch)).await
-            }
-            outcome => Ok(outcome),
-        }
-    }
-
-    /// Before format 4 the leader's refusal is the answer, since a node of release 0.3.0 knows no rounds. It stays the
-    /// answer for a repeat, which tells it by its receipt: those have a digest only from that format on.
-    async fn has_further_rounds(&self) -> Result<bool, Error> {
-        Ok(self.receipt(0).await?.map_or(self.gate.format() >= Format::FOURTH, |first| first.digest.is_some()))
-    }
-
-    async fn edit_pieces(&self, write: Write, patch: Patch) -> Result<Outcome, Error> {
-        let write = Write { change: Change::Patch(patch.clone()), permit: None, ..write };
-        let (mut round, mut tries) = (1, 0);
-        while tries < TRIES {
-            let write = Write { idempotency_key: self.idempotency_key(round), ..write.clone() };
-            let (body, outcome) = match self.receipt(round).await? {
-                Some(first) => (first.body, first.outcome),
-                None => {
-                    tries += 1;
-                    let Some((planned, _reservation)) = self.plan(&write, &patch).await? else { continue };
-                    let planned = match planned {
-                        Ok(planned) => planned,
-                        Err(misfit) if write.idempotency_key.is_none() => return Ok(Outcome::Misfit(misfit)),
-                        Err(misfit) => refusal(&write, misfit),
-                    };
-                    match (planned.change.fingerprint(), self.write(planned).await?) {
-                        // Another attempt has had this round, and its receipt says what came of that.
-                        (_, Outcome::IdempotencyMismatch) => continue,
-                        written => written,
-                    }
-                }
+        let write = Write { change: Change::Patch(patch.clone()), ..write };
+        for _ in 0..TRIES {
+            let decided = match self.write(write.clone()).await? {
+                Outcome::Misfit(Misfit::InPieces) => Box::pin(self.edit_pieces(&write, &patch)).await?,
+                Outcome::Misfit(Misfit::TooLarge) => Some(Box::pin(self.edit_in_rounds(&write, &patch)).await?),
+                Outcome::IdempotencyMismatch => Box::pin(self.receipt()).await?.map(|first| answer(&first, &write)),
+                outcome => Some(outcome),
             };
-            match verdict(&write, body, outcome) {
-                Some(outcome) => return Ok(outcome),
-                None => round += 1,
+            if let Some(outcome) = decided {
+                return Ok(outcome);
             }
         }
         Err(Error::Overloaded(Limit::Contention))
     }
 
-    /// The write for the key as it is now, with the memory that it takes. `None` if the key changed meanwhile.
-    async fn plan(&self, write: &Write, patch: &Patch) -> Result<Option<Plan>, Error> {
+    /// `None` if the key has changed meanwhile, or a receipt now has the answer.
+    async fn edit_pieces(&self, write: &Write, patch: &Patch) -> Result<Option<Outcome>, Error> {
         let head = self.store.head(&write.key).await?;
-        let Some(item) = head.filter(|item| write.condition.holds(Some(item.version))) else {
-            return Ok(Some((Ok(write.clone()), None)));
+        let Some(item) = head.filter(|item| is_large(item) && write.condition.holds(Some(item))) else {
+            return Ok(None);
         };
-        if !is_large(&item) {
-            return Ok(Some((patch.reach.size_after(&item).map(|_| write.clone()), None)));
+        let Some((edited, _reservation)) = self.edit_whole(&write.key, &item, patch).await? else { return Ok(None) };
+        let terms = Terms { request: write.change.digest(), ..Terms::default() };
+        match edited {
+            Ok(change) => {
+                let terms = write.idempotency_key.is_some().then(|| Box::new(Terms { is_tentative: true, ..terms }));
+                let put = Write { change, condition: Condition::version(item.version), terms, ..write.clone() };
+                Ok(Some(self.write(put).await?).filter(Outcome::took_effect))
+            }
+            Err(misfit) if write.idempotency_key.is_none() => Ok(Some(Outcome::Misfit(misfit))),
+            Err(misfit) => self.settle(Terms { answer: Some(format!("{misfit:?}")), ..terms }).await.map(|_| None),
         }
-        if size_bytes(&item) > MAX_VALUE_BYTES as u64 {
+    }
+
+    /// For the item of a value in pieces. `None` if the key no longer has it.
+    pub(crate) async fn edit_whole(&self, key: &Key, item: &Item, patch: &Patch) -> Result<Option<Edited>, Error> {
+        if size_bytes(item) > MAX_VALUE_BYTES as u64 {
             return Ok(Some((Err(Misfit::TooLarge), None)));
         }
-        let reservation = self.gate.reserve(2 * size_bytes(&item) as usize + patch.edits.bytes().len()).await?;
-        let found = self.find(&write.key, None, |_| true).await?.filter(|found| found.item.version == item.version);
+        let reservation = self.gate.reserve(2 * size_bytes(item) as usize + patch.edits.bytes().len()).await?;
+        let found = self.find(key, None, |_| true).await?.filter(|found| found.item.version == item.version);
         let Some(found) = found else { return Ok(None) };
-        let put = |change| Write { change, condition: Condition::version(item.version), ..write.clone() };
-        Ok(Some((self.edited(&write.key, found, patch.clone()).await?.map(put), Some(reservation))))
+        Ok(Some((self.edited(key, found, patch.clone()).await?, Some(reservation))))
     }
 
     async fn edited(&self, key: &Key, found: Download, patch: Patch) -> Result<Result<Change, Misfit>, Error> {
@@ -115,24 +94,14 @@ impl Large {
     }
 }
 
-/// A write that never applies. Its receipt tells other attempts why the patch of `write` was refused.
-fn refusal(write: &Write, misfit: Misfit) -> Write {
-    let value = Value::new(format!("{:?}\n{misfit:?}", write.idempotency_key).into());
-    let change = Change::Put { value, attributes: Default::default(), modified_unix_ms: None, guard: None };
-    let condition = Condition { if_match: Some(Versions::Any), if_none_match: Some(Versions::Any) };
-    Write { change, condition, ..write.clone() }
-}
-
-/// The client's answer, if a round that wrote `body` has decided the patch of `write`.
-fn verdict(write: &Write, body: Option<Fingerprint>, outcome: Outcome) -> Option<Outcome> {
-    match outcome {
-        // The value has changed since it was looked at, and may be in pieces again.
-        Outcome::Misfit(Misfit::TooLarge) => None,
-        // The condition was not the client's.
-        Outcome::ConditionFailed { .. } if body != write.change.fingerprint() => {
-            let misfits = [Misfit::OutOfRange, Misfit::TooLarge, Misfit::WrongDigest];
-            misfits.into_iter().find(|&it| refusal(write, it).change.fingerprint() == body).map(Outcome::Misfit)
-        }
-        outcome => Some(outcome),
+/// For a patch whose receipt has another body. It is still that patch's if a front end has made the edit.
+fn answer(first: &FirstWrite, patch: &Write) -> Outcome {
+    let misfits = [Misfit::OutOfRange, Misfit::TooLarge, Misfit::WrongDigest];
+    match first.request == patch.change.digest() {
+        true => misfits
+            .into_iter()
+            .find(|it| first.answer == Some(format!("{it:?}")))
+            .map_or(first.outcome, Outcome::Misfit),
+        false => Outcome::IdempotencyMismatch,
     }
 }

@@ -26,6 +26,7 @@ mod cohorts;
 mod collect;
 mod cover;
 mod edit;
+mod format4;
 mod keep_alive;
 mod layout;
 mod prune;

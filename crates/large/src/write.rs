@@ -9,7 +9,7 @@ use crate::{
 use bytes::Bytes;
 use futures_util::Stream;
 use oncekv_gate::{Reservation, UploadError, Urgency, with_urgency};
-use oncekv_types::{Attributes, Change, Condition, Error, Format, Key, MAX_VALUE_BYTES, Value, format};
+use oncekv_types::{Attributes, Change, Condition, Error, Key, MAX_VALUE_BYTES, Value, format};
 use std::{sync::Arc, time::Duration};
 use tokio::task::JoinSet;
 use xxhash_rust::xxh3::Xxh3Default;
@@ -42,12 +42,10 @@ struct RunWriter<'a> {
 impl<'a> RunWriter<'a> {
     fn new(large: &'a Large, object: &Key, bundle: Option<BundleId>, id: u64) -> Self {
         let checksum = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc64Nvme);
-        // An audit relies on the name, which a collector of release 0.3.0 would not heed.
-        let is_named = large.gate.format() >= Format::FOURTH;
         Self {
             large,
             bundle,
-            attributes: if is_named { layout::piece_attributes(object) } else { Attributes::new() },
+            attributes: layout::piece_attributes(object),
             id,
             size_bytes: 0,
             checksum,

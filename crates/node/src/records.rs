@@ -298,7 +298,6 @@ pub fn remove_receipt(store: &mut Store, key: &[u8]) {
 }
 
 /// A record from a folder in an earlier format.
-#[expect(clippy::large_enum_variant, reason = "each is used at once")]
 pub enum Imported {
     Peer(NodeInfo, Epoch),
     Replica(SavedReplica),

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{
     Attributes, BundleName, Condition, Descriptor, EntryTime, Epoch, Extension, Fingerprint, Form, Format, Key, Member,
-    Misfit, NodeId, Position, RangeId, Span, Stamp, Unique, Version,
+    Misfit, NodeId, Position, RangeId, Span, Stamp, Terms, Unique, Version,
 };
 use oncekv_types::{Generation, format};
 
@@ -120,7 +120,7 @@ pub struct SpanDeletion {
 pub struct WriteCommand {
     #[n(0)]
     pub key: Key,
-    /// `None` deletes, unless it is an edit.
+    /// `None` deletes, unless it is an edit or changes nothing.
     #[cbor(n(1), decode_with = "format::strict")]
     pub put: Option<Put>,
     #[n(2)]
@@ -132,9 +132,26 @@ pub struct WriteCommand {
     /// Format 4. Of its client's body, for its receipt.
     #[n(5)]
     pub digest: Option<u64>,
+    /// Format 5.
+    #[n(6)]
+    pub terms: Option<Box<Terms>>,
+    /// Format 5. It has neither a put nor an edit, and yet deletes nothing.
+    #[cbor(n(7), default, skip_if = "std::ops::Not::not")]
+    pub changes_nothing: bool,
 }
 
 impl WriteCommand {
+    /// With no condition and no idempotency key.
+    pub fn deletion(key: Key) -> Self {
+        let (put, condition, idempotency_key, edit, digest, terms) = Default::default();
+        Self { key, put, condition, idempotency_key, edit, digest, terms, changes_nothing: false }
+    }
+
+    /// Whether it deletes its key if its condition holds.
+    pub fn is_deletion(&self) -> bool {
+        self.put.is_none() && self.edit.is_none() && !self.changes_nothing
+    }
+
     /// The patch that it adds to its key's tail.
     pub fn extension(&self) -> Option<&Extension> {
         match &self.edit.as_ref()?.effect {

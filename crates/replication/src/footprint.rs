@@ -107,7 +107,7 @@ impl WriteCommand {
             _ => self.extension().map(|_| Bases::All),
         };
         Footprint {
-            keys: key.into(),
+            keys: if self.changes_nothing { Few::default() } else { key.into() },
             deletes: None,
             blob: self.put.as_ref().map(|put| (key, put)),
             bases: bases.map(|bases| (key, bases)),

@@ -54,5 +54,14 @@ pub fn decode(bytes: &[u8]) -> Option<Proposal> {
 }
 
 fn plain_delete(key: Key) -> WriteCommand {
-    WriteCommand { key, put: None, condition: Condition::default(), idempotency_key: None, edit: None, digest: None }
+    WriteCommand {
+        key,
+        put: None,
+        condition: Condition::default(),
+        idempotency_key: None,
+        edit: None,
+        digest: None,
+        terms: None,
+        changes_nothing: false,
+    }
 }

@@ -18,7 +18,16 @@ fn put(form: Form) -> Option<Put> {
 fn commands() {
     let (mut golden, generation) = (Golden::default(), Generation(1));
     let write = |put, condition, idempotency_key| {
-        Command::Write(WriteCommand { key: key(), put, condition, idempotency_key, edit: None, digest: None })
+        Command::Write(WriteCommand {
+            key: key(),
+            put,
+            condition,
+            idempotency_key,
+            edit: None,
+            digest: None,
+            terms: None,
+            changes_nothing: false,
+        })
     };
     golden.variants([
         Command::Reconfigure { generation, members: vec![MEMBER] },
@@ -112,6 +121,8 @@ fn edits() {
         idempotency_key: None,
         edit: Some(edit),
         digest: None,
+        terms: None,
+        changes_nothing: false,
     });
     golden.variants([
         Effect::Nothing,
@@ -127,6 +138,23 @@ fn edits() {
 fn a_write_with_a_digest() {
     let (condition, idempotency_key) = (Condition::default(), Some("i".into()));
     let mut golden = Golden::default();
-    golden.record(WriteCommand { key: key(), put: None, condition, idempotency_key, edit: None, digest: Some(7) });
+    golden.record(WriteCommand {
+        key: key(),
+        put: None,
+        condition,
+        idempotency_key,
+        edit: None,
+        digest: Some(7),
+        terms: None,
+        changes_nothing: false,
+    });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn a_write_that_only_leaves_a_receipt() {
+    let terms = Some(oncekv_types::Terms { request: Some(7), ..Default::default() }.into());
+    let mut golden = Golden::default();
+    golden.record(WriteCommand { terms, changes_nothing: true, ..WriteCommand::deletion(key()) });
     insta::assert_snapshot!(golden);
 }

@@ -2,7 +2,7 @@
 
 use crate::multipart::MAX_PART_NUMBER;
 use http::{HeaderMap, HeaderName, HeaderValue};
-use oncekv_types::{Attributes, Format, Item, MAX_ATTRIBUTE_BYTES};
+use oncekv_types::{Attributes, Item, MAX_ATTRIBUTE_BYTES};
 use s3s::{
     S3Result,
     dto::{ETag, Timestamp},
@@ -10,7 +10,7 @@ use s3s::{
 };
 use std::time::{Duration, SystemTime};
 
-pub const ETAG: &str = "s3-etag";
+pub const ETAG: &str = oncekv_types::S3_ETAG;
 /// The id of the multipart upload that made the object.
 pub const UPLOAD: &str = "s3-upload";
 /// The sizes of its parts, joined by commas. `SIZE*COUNT` stands for several alike.
@@ -87,22 +87,8 @@ pub fn to_headers(attributes: &Attributes, wanted: impl Fn(&str) -> bool) -> Hea
     attributes.iter().filter(|(name, _)| wanted(name)).filter_map(header).collect()
 }
 
-/// A value that did not come through S3 gets one made from its version. A dash tells clients that it is no MD5, and they
-/// take what follows for the count of parts.
-///
-/// Release 0.3.0 spelled a version with a dash for its dot, and takes no other spelling in a condition.
-pub fn etag(item: &Item, format: Format) -> ETag {
-    let plain = |tag: &&String| tag.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-');
-    let of_version = || match format < Format::FOURTH {
-        true => item.version.to_string().replace('.', "-"),
-        false => format!("{}-1", item.version),
-    };
-    ETag::Strong(item.attributes.get(ETAG).filter(plain).cloned().unwrap_or_else(of_version))
-}
-
-/// Whether `tag`, without its quotes, is the item's ETag in either spelling.
-pub fn has_etag(item: &Item, tag: &str) -> bool {
-    [Format::NEWEST, Format::THIRD].into_iter().any(|format| etag(item, format).value() == tag)
+pub fn etag(item: &Item) -> ETag {
+    ETag::Strong(item.s3_etag())
 }
 
 /// In whole seconds, so that listings and `Last-Modified` agree.

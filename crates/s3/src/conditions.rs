@@ -1,23 +1,13 @@
-//! `If-Match` and its kin. A conditional write is decided in commit order, like one through the HTTP API.
-//!
-//! The store compares versions, and S3 clients compare MD5s. So we read the item, judge it, and write on the
-//! condition that its version is still the one that we judged. If it isn't, we judge the new one.
+//! `If-Match` and its kin. A read's are judged here, and a write's by the store, as the write's entry applies.
 
-use crate::{
-    attributes,
-    call::{Call, bucket_of},
-    catalog::no_such_bucket,
-    error,
-    once::Target,
-    write::put,
-};
+use crate::error;
 use http::{HeaderMap, StatusCode};
-use oncekv_types::{Attributes, Change, Condition, Item, Outcome, Value, Version};
+use oncekv_types::{Condition, Item, Version, Versions};
 use s3s::{S3Error, S3Result, s3_error};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-/// Each failed attempt means that another write went through and left the condition true.
-pub const ATTEMPTS: usize = 16;
+/// A write's ETags go into the log with it.
+const MAX_ETAG_BYTES: usize = 4096;
 
 #[derive(Default, PartialEq)]
 pub struct Conditions {
@@ -81,11 +71,18 @@ impl Conditions {
     }
 
     pub fn for_write(headers: &HeaderMap) -> S3Result<Self> {
-        Ok(Self { modified_since: None, ..Self::strictly(headers, "")? })
+        Self { modified_since: None, ..Self::strictly(headers, "")? }.within_limit()
     }
 
-    pub fn if_match(etag: Option<&str>) -> Self {
-        Self { if_match: etag.map(String::from), ..Self::default() }
+    pub fn if_match(etag: Option<&str>) -> S3Result<Self> {
+        Self { if_match: etag.map(String::from), ..Self::default() }.within_limit()
+    }
+
+    fn within_limit(self) -> S3Result<Self> {
+        match self.if_match.iter().chain(&self.if_none_match).map(String::len).sum::<usize>() <= MAX_ETAG_BYTES {
+            true => Ok(self),
+            false => Err(s3_error!(InvalidArgument, "a write's conditions may name {MAX_ETAG_BYTES} bytes of ETags")),
+        }
     }
 
     /// Whether the client may have the bytes already.
@@ -95,16 +92,13 @@ impl Conditions {
 
     /// As in HTTP, a date counts only where no ETag was given.
     pub fn judge(&self, item: &Item) -> Verdict {
-        let is_unmodified = |since: SystemTime| {
-            item.is_unmodified_since(since.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs())
-        };
-        let is_it = |tag: &str| tag == "*" || attributes::has_etag(item, tag.trim_matches('"'));
+        let is_unmodified = |since| item.is_unmodified_since(unix_s(since));
         let wanted = match &self.if_match {
-            Some(tags) => tags.split(',').any(|tag| is_it(tag.trim())),
+            Some(list) => versions(list, false).matches(Some(item)),
             None => self.unmodified_since.is_none_or(is_unmodified),
         };
         let known = match &self.if_none_match {
-            Some(tags) => tags.split(',').any(|tag| is_it(tag.trim().trim_start_matches("W/"))),
+            Some(list) => versions(list, true).matches(Some(item)),
             None => self.modified_since.is_some_and(is_unmodified),
         };
         match (wanted, known) {
@@ -114,147 +108,61 @@ impl Conditions {
         }
     }
 
-    /// What the store must find for a write to take effect, if the key holds `current`.
-    fn pin(&self, current: Option<&Item>) -> S3Result<Condition> {
-        let Some(item) = current else {
-            return if self.if_match.is_some() { Err(error::no_such_key()) } else { Ok(Condition::absent()) };
-        };
-        if self.judge(item) != Verdict::Holds {
-            return Err(precondition_failed());
+    /// A write's, as the store takes them.
+    pub fn for_store(&self) -> Condition {
+        Condition {
+            if_match: self.if_match.as_ref().map(|list| versions(list, false)),
+            if_none_match: self.if_none_match.as_ref().map(|list| versions(list, true)),
+            unmodified_since_unix_s: self.unmodified_since.filter(|_| self.if_match.is_none()).map(unix_s),
         }
-        if self.if_match.is_none() && self.unmodified_since == Some(attributes::time(item.modified_unix_ms)) {
-            let message = "the object was written within that very second, and perhaps twice; use If-Match";
-            return Err(s3_error!(PreconditionFailed, "{message}"));
-        }
-        Ok(Condition::version(item.version))
     }
 
-    /// The same condition in the store's terms, if it has them.
-    pub fn exact(&self) -> Option<Condition> {
-        let absent = Self { if_none_match: Some("*".into()), ..Self::default() };
-        (*self == Self::default()).then(Condition::default).or((*self == absent).then(Condition::absent))
+    /// Whether a write has no condition, or only that there is no object.
+    pub fn are_plain(&self) -> bool {
+        *self == Self::default() || *self == Self { if_none_match: Some("*".into()), ..Self::default() }
+    }
+
+    /// For a write that is made from the key's `current` item, and so can only replace that one.
+    pub fn pinned_to(&self, current: Option<&Item>) -> S3Result<Condition> {
+        match self.for_store().holds(current) {
+            true => Ok(current.map_or_else(Condition::absent, |item| Condition::version(item.version))),
+            false => Err(self.refusal(current.is_some())),
+        }
+    }
+
+    /// For a write whose conditions have failed.
+    pub fn refusal(&self, was_present: bool) -> S3Error {
+        match self.for_store().unmodified_since_unix_s {
+            Some(_) if self.if_none_match.is_none() => {
+                let message =
+                    "the object was written since, or within that very second and perhaps twice; use If-Match";
+                s3_error!(PreconditionFailed, "{message}")
+            }
+            _ => failed_on(was_present),
+        }
     }
 }
 
-impl Call<'_> {
-    /// Returns the time of a put. A retry gets the first answer, although the condition no longer holds.
-    pub async fn write_if(&self, target: &Target, change: Change, conditions: &Conditions) -> S3Result<u64> {
-        self.refuse_if_renamed(target)?;
-        if let Some(condition) = conditions.exact() {
-            return applied(self.write_object(target, 0, change, condition).await?)?.ok_or_else(precondition_failed);
-        }
-        self.take_bare_name(target).await?;
-        let (mut first_refusal, mut outcomes) = (None, Vec::new());
-        for round in 0..ATTEMPTS {
-            let current = self.store.head(&target.key).await?;
-            let (condition, refusal) = match conditions.pin(current.as_ref()) {
-                Ok(condition) => (condition, None),
-                Err(refusal) if target.large.idempotency_key(round).is_none() => return Err(refusal),
-                // No write has this version. So it changes nothing, but is compared with any earlier attempt.
-                Err(refusal) => (Condition::version(Version::default()), Some(refusal)),
-            };
-            let outcome = self.write_object(target, round, change.clone(), condition).await?;
-            // The round before had this very body, so another attempt has closed the rounds.
-            if let Some(refusal) = first_refusal.filter(|_| outcome == Outcome::IdempotencyMismatch) {
-                return Err(refusal);
-            }
-            if let Some(modified_unix_ms) = applied(outcome)? {
-                return Ok(modified_unix_ms);
-            }
-            outcomes.push(outcome);
-            let was_absent = outcome == Outcome::ConditionFailed { current: None };
-            first_refusal = Some(if was_absent { error::no_such_key() } else { precondition_failed() });
-            // With another version, this may be the outcome of an earlier attempt, which then went on to the next round.
-            let current = current.map(|item| item.version);
-            let is_settled = outcome == Outcome::ConditionFailed { current };
-            if let Some(refusal) = refusal
-                && (round + 1 == ATTEMPTS || is_settled && close_rounds(target, round + 1, &change).await?)
-            {
-                return Err(refusal);
-            }
-        }
-        // No race is lost twice to one version, so those rounds were used up by a refusal.
-        Err(first_refusal
-            .filter(|_| matches!(outcomes[..], [.., before, last] if before == last))
-            .unwrap_or_else(conflict))
-    }
+/// Only `If-Match` can fail on an absent object.
+pub fn failed_on(was_present: bool) -> S3Error {
+    if was_present { precondition_failed() } else { error::no_such_key() }
+}
 
-    /// As `write_if`, but a refusal leaves no receipt, and looks for none.
-    pub async fn write_unless_refused(&self, target: &Target, change: Change, conditions: &Conditions) -> S3Result {
-        for round in 0..ATTEMPTS {
-            let condition = match *conditions == Conditions::default() {
-                true => Condition::default(),
-                false => conditions.pin(self.store.head(&target.key).await?.as_ref())?,
-            };
-            if applied(self.write_object(target, round, change.clone(), condition).await?)?.is_some() {
-                return Ok(());
-            }
-        }
-        Err(conflict())
-    }
-
-    /// One round. `None` if the key no longer holds `current`.
-    pub async fn write_over(
-        &self,
-        target: &Target,
-        round: usize,
-        current: &Item,
-        change: Change,
-        conditions: &Conditions,
-    ) -> S3Result<Option<u64>> {
-        applied(self.write_object(target, round, change, conditions.pin(Some(current))?).await?)
-    }
-
-    /// A put and the deletion of its bucket never both succeed, unless the object was deleted too.
-    pub async fn write_object(
-        &self,
-        target: &Target,
-        round: usize,
-        change: Change,
-        condition: Condition,
-    ) -> S3Result<Outcome> {
-        let bucket = bucket_of(&target.key);
-        if change != Change::Delete && !self.store.buckets.keep(&bucket).await? {
-            // A repeat only gets its first answer.
-            target.applied_despite(&no_such_bucket()).await?.ok_or_else(no_such_bucket)?;
-        }
-        let outcome = match &target.shared_id {
-            Some(own) => self.write_with_shared_id(own, round, change, condition).await?,
-            None => target.write(round, change, condition).await?,
-        };
-        if matches!(outcome, Outcome::Stored { .. })
-            && !matches!(self.store.buckets.keep(&bucket).await, Ok(true))
-            && !matches!(self.store.head(&target.key).await, Ok(None))
-        {
-            let message = "the object was written, but its bucket may have been deleted meanwhile";
-            return Err(error::custom(StatusCode::GATEWAY_TIMEOUT, "InternalError", message));
-        }
-        Ok(outcome)
+/// From a header's list. A weak ETag counts only where `is_weak_enough`.
+fn versions(list: &str, is_weak_enough: bool) -> Versions {
+    let etags = list.split(',').map(str::trim).map(|it| if is_weak_enough { it.trim_start_matches("W/") } else { it });
+    match etags.clone().any(|etag| etag == "*") {
+        true => Versions::Any,
+        false => Versions::WithS3Etag(etags.map(|etag| respelled(etag.trim_matches('"'))).collect()),
     }
 }
 
-/// A refusal's receipt looks like that of a lost race. So it also takes the next round, with another kind of change than
-/// its own. False if another attempt got there first. It is false too if a full store takes no put, and a delete then uses up
-/// its rounds one by one.
-async fn close_rounds(target: &Target, round: usize, own: &Change) -> S3Result<bool> {
-    let other = if *own == Change::Delete { put(Value::default(), Attributes::new()) } else { Change::Delete };
-    match target.write(round, other, Condition::version(Version::default())).await {
-        Err(full) if full.status_code() == Some(StatusCode::INSUFFICIENT_STORAGE) => Ok(false),
-        outcome => Ok(outcome? != Outcome::IdempotencyMismatch),
-    }
+/// A client may have kept an ETag from release 0.3.0 or earlier, which was a version with a dash for its dot.
+pub fn respelled(etag: &str) -> String {
+    let version = etag.replace('-', ".").parse::<Version>().ok().filter(|_| !etag.contains('.'));
+    version.map_or_else(|| etag.into(), |version| format!("{version}-1"))
 }
 
-/// `None` if the condition failed.
-pub fn applied(outcome: Outcome) -> S3Result<Option<u64>> {
-    match outcome {
-        Outcome::Stored { modified_unix_ms, .. } => Ok(Some(modified_unix_ms)),
-        Outcome::Deleted => Ok(Some(0)),
-        Outcome::ConditionFailed { .. } => Ok(None),
-        Outcome::IdempotencyMismatch | Outcome::Misfit(_) => Err(mismatch()),
-    }
-}
-
-pub fn mismatch() -> S3Error {
-    let message = "this idempotency key was first used with another body or condition";
-    error::custom(StatusCode::UNPROCESSABLE_ENTITY, "IdempotentParameterMismatch", message)
+fn unix_s(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
 }

@@ -62,7 +62,7 @@ impl Call<'_> {
         if last_modified_time.is_some() || size.is_some() || version_id.as_ref().is_some_and(|id| id != "null") {
             return Err(s3_error!(NotImplemented, "deleting by version, size or time is not supported"));
         }
-        self.delete(bucket, key, &Conditions::if_match(e_tag.as_ref().map(ETag::value))).await
+        self.delete(bucket, key, &Conditions::if_match(e_tag.as_ref().map(ETag::value))?).await
     }
 
     async fn delete(&self, bucket: &str, name: &str, conditions: &Conditions) -> S3Result {
@@ -71,6 +71,6 @@ impl Call<'_> {
         if let Err(refusal) = self.require_bucket(bucket).await {
             Box::pin(target.settle(refusal)).await?;
         }
-        target.keeping_no_bucket(self.write_if(&target, Change::Delete, conditions)).await.map(drop)
+        target.keeping_no_bucket(self.write_if(&target, Change::Delete, conditions, None)).await.map(drop)
     }
 }

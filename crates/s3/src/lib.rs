@@ -17,6 +17,7 @@ mod cors;
 mod delete;
 mod digests;
 mod error;
+mod format4;
 mod lengthy;
 mod list;
 mod multipart;
@@ -71,7 +72,7 @@ impl S3 {
         names: Names,
         upload_lifetime: Option<Duration>,
     ) -> Arc<Self> {
-        let buckets = catalog::Catalog::start(service.clone());
+        let buckets = catalog::Catalog::start(service.clone(), gate.clone());
         let store = Arc::new(store::Store { service, gate, buckets });
         tokio::spawn(multipart::keep_sweeping(
             Arc::downgrade(&store),

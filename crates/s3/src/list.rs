@@ -8,7 +8,6 @@ use crate::{
 };
 use base64::prelude::*;
 use oncekv_access::Role;
-use oncekv_gate::Gate;
 use oncekv_types::{Folders, Key, Space, Span};
 use s3s::{S3Result, dto::*, s3_error};
 
@@ -51,11 +50,10 @@ impl Naming {
         Some(listing.folders().map(|key| CommonPrefix { prefix: Some(self.encode(self.plain(key))) }).collect())
     }
 
-    fn objects(&self, listing: &Listing, gate: &Gate, owner: Option<Owner>) -> Option<ObjectList> {
-        let format = gate.format();
+    fn objects(&self, listing: &Listing, owner: Option<Owner>) -> Option<ObjectList> {
         let objects = listing.items().map(|(key, item)| Object {
             key: Some(self.encode(self.plain(key))),
-            e_tag: Some(etag(item, format)),
+            e_tag: Some(etag(item)),
             size: Some(oncekv_large::size_bytes(item) as i64),
             last_modified: timestamp(item.modified_unix_ms),
             storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
@@ -90,7 +88,7 @@ impl Call<'_> {
             marker: Some(naming.encode(marker)),
             max_keys: input.max_keys.or(Some(MAX_ENTRIES as i32)),
             encoding_type: input.encoding_type,
-            contents: naming.objects(&listing, &self.store.gate, owner()),
+            contents: naming.objects(&listing, owner()),
             common_prefixes: naming.folders(&listing),
             is_truncated: Some(listing.more),
             next_marker: listing.last().map(|key| naming.encode(naming.plain(key))),
@@ -114,7 +112,7 @@ impl Call<'_> {
             max_keys: input.max_keys.or(Some(MAX_ENTRIES as i32)),
             encoding_type: input.encoding_type,
             key_count: Some(listing.entries.len() as i32),
-            contents: naming.objects(&listing, &self.store.gate, owner().filter(|_| input.fetch_owner == Some(true))),
+            contents: naming.objects(&listing, owner().filter(|_| input.fetch_owner == Some(true))),
             common_prefixes: naming.folders(&listing),
             is_truncated: Some(listing.more),
             next_continuation_token: listing.last().map(|key| BASE64_URL_SAFE_NO_PAD.encode(naming.plain(key))),

@@ -16,7 +16,7 @@ use hyper::body::Frame;
 use oncekv_access::Role;
 use oncekv_gate::Download;
 use oncekv_large::{Content, Manifest, is_large, size_bytes};
-use oncekv_types::{ByteRange, Format, Item, Key};
+use oncekv_types::{ByteRange, Item, Key};
 use s3s::{Body, S3Error, S3ErrorCode, S3Response, S3Result, dto::*, s3_error};
 use std::ops;
 
@@ -32,7 +32,7 @@ impl Call<'_> {
         let key = self.object(Role::ReadOnly, &input.bucket, &input.key).await?;
         let conditions = Conditions::for_read(&self.headers);
         if conditions.revalidates() {
-            check(self.store.gate.format(), &conditions, &self.store.head(&key).await?.ok_or_else(no_such_key)?)?;
+            check(&conditions, &self.store.head(&key).await?.ok_or_else(no_such_key)?)?;
         }
         let range = input.range.map(|range| match range {
             Range::Int { first, last } => ByteRange::between(first, last),
@@ -40,7 +40,7 @@ impl Call<'_> {
         });
         let found = self.large().find(&key, range, |item| self.range_applies(item)).await;
         let found = found.map_err(failed)?.ok_or_else(no_such_key)?;
-        check(self.store.gate.format(), &conditions, &found.item)?;
+        check(&conditions, &found.item)?;
         let part = input.part_number.map(|number| (number, part_sizes(&found.item, Some(&found.bytes))));
         let Selection { bytes, content_range, headers } = self.select(&found.item, input.range, part)?;
         let body = match self.large().read(&key, found, bytes).await.map_err(failed)? {
@@ -59,7 +59,7 @@ impl Call<'_> {
             (item, stored) = (found.item, Some(found.bytes));
         }
         let part = input.part_number.map(|number| (number, part_sizes(&item, stored.as_deref())));
-        check(self.store.gate.format(), &Conditions::for_read(&self.headers), &item)?;
+        check(&Conditions::for_read(&self.headers), &item)?;
         let Selection { content_range, mut headers, .. } = self.select(&item, input.range, part)?;
         if let Some(value) = stored.filter(|_| self.rclone_lacks_md5(&item)) {
             headers.insert(rclone::MD5, rclone::md5(value).await.try_into().expect("base64 is plain text"));
@@ -82,7 +82,7 @@ impl Call<'_> {
     fn range_applies(&self, item: &Item) -> bool {
         let is_current = |tag: &HeaderValue| {
             let bare = tag.to_str().ok().and_then(|tag| tag.strip_prefix('"')?.strip_suffix('"'));
-            bare.is_some_and(|tag| attributes::has_etag(item, tag))
+            bare.is_some_and(|tag| item.s3_etag() == crate::conditions::respelled(tag))
         };
         self.headers.get(header::IF_RANGE).is_none_or(is_current)
     }
@@ -100,7 +100,7 @@ impl Call<'_> {
         }
         headers.entry(header::CONTENT_TYPE).or_insert(HeaderValue::from_static("application/octet-stream"));
         headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
-        headers.extend(validators(item, self.store.gate.format()));
+        headers.extend(validators(item));
         for name in DOWNLOAD_HEADERS {
             if let Some(text) = screen::parameter(&self.uri, &format!("response-{name}")) {
                 let value = HeaderValue::from_bytes(text.as_bytes())
@@ -130,13 +130,13 @@ impl Call<'_> {
     }
 }
 
-fn check(format: Format, conditions: &Conditions, item: &Item) -> S3Result {
+fn check(conditions: &Conditions, item: &Item) -> S3Result {
     match conditions.judge(item) {
         Verdict::Holds => Ok(()),
         Verdict::Failed => Err(precondition_failed()),
         Verdict::NotModified => {
             let mut headers = attributes::to_headers(&item.attributes, |name| name == "cache-control");
-            headers.extend(validators(item, format));
+            headers.extend(validators(item));
             let mut answer = S3Error::new(S3ErrorCode::NotModified);
             answer.set_headers(headers);
             Err(answer)
@@ -144,10 +144,10 @@ fn check(format: Format, conditions: &Conditions, item: &Item) -> S3Result {
     }
 }
 
-fn validators(item: &Item, format: Format) -> [(HeaderName, HeaderValue); 2] {
+fn validators(item: &Item) -> [(HeaderName, HeaderValue); 2] {
     let modified = httpdate::fmt_http_date(attributes::time(item.modified_unix_ms));
     [
-        (header::ETAG, attributes::etag(item, format).to_http_header().expect("an ETag is plain text")),
+        (header::ETAG, attributes::etag(item).to_http_header().expect("an ETag is plain text")),
         (header::LAST_MODIFIED, modified.try_into().expect("a date is plain text")),
     ]
 }

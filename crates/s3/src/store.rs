@@ -77,7 +77,15 @@ impl Store {
     }
 
     pub async fn change(&self, key: Key, change: Change) -> S3Result<Outcome> {
-        self.write(Write { key, change, condition: Condition::default(), idempotency_key: None, permit: None }).await
+        self.write(Write {
+            key,
+            change,
+            condition: Condition::default(),
+            idempotency_key: None,
+            permit: None,
+            terms: None,
+        })
+        .await
     }
 
     /// Sets one attribute of an empty value. False if the key no longer holds `item`.
@@ -85,7 +93,8 @@ impl Store {
         item.attributes.insert(name.into(), text);
         let (change, condition) =
             (put(Value::new(Default::default()), item.attributes), Condition::version(item.version));
-        let outcome = self.write(Write { key, change, condition, idempotency_key: None, permit: None }).await?;
+        let outcome =
+            self.write(Write { key, change, condition, idempotency_key: None, permit: None, terms: None }).await?;
         Ok(matches!(outcome, Outcome::Stored { .. }))
     }
 

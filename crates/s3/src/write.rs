@@ -3,18 +3,22 @@
 use crate::{
     attributes::{self, ETAG, timestamp},
     call::{Call, Reply, bucket_of},
-    conditions::{ATTEMPTS, Conditions, Verdict, conflict, precondition_failed},
+    conditions::{Conditions, Verdict, conflict, precondition_failed},
     digests::{Algorithm, Claims, Digests, with_checksum},
     error::{self, bad_upload, failed, no_such_key},
-    once::{Target, derived},
+    format4,
+    once::{Target, applied, derived},
     store::Store,
 };
 use oncekv_access::Role;
 use oncekv_gate::{Caller, Download};
 use oncekv_large::{Body, Content, Digest, Large, MAX_PUT_BYTES, Staged, is_large, size_bytes};
-use oncekv_types::{Attributes, Change, Error, Key, Value};
+use oncekv_types::{Attributes, Change, Key, Value};
 use s3s::{S3Response, S3Result, dto::*, s3_error, stream::ByteStream};
 use std::ops::Range;
+
+/// How often a copy onto itself is made. Each try that fails has met another write.
+pub const TRIES: usize = 16;
 
 /// An object that is being copied.
 pub struct Source {
@@ -60,7 +64,9 @@ impl Call<'_> {
         let digests = claims.verify(self, digests)?;
         attributes.extend(digests.clone());
         target
-            .keeping_no_bucket(self.commit(staged, attributes, |change| self.write_if(&target, change, &conditions)))
+            .keeping_no_bucket(
+                self.commit(staged, attributes, |change| self.write_if(&target, change, &conditions, None)),
+            )
             .await?;
         Ok(S3Response::new(with_checksum!(PutObjectOutput { e_tag: etag(&digests), ..Default::default() }, digests)))
     }
@@ -69,34 +75,15 @@ impl Call<'_> {
         let key = self.key(Role::ReadWrite, &input.bucket, &input.key)?;
         let (conditions, from) = (Conditions::for_write(&self.headers)?, self.source_key(&input.copy_source)?);
         let is_onto_itself = from == key;
-        // Release 0.3.0 names a copy by its chosen key alone. So must we during an upgrade, and for the repeats of such copies.
-        let may_be_bare = !is_onto_itself && self.header("idempotency-key").is_some();
-        let has_old_name = may_be_bare && self.is_beside_old_nodes();
-        let has_bare_key = has_old_name || (may_be_bare && self.was_put_before_upgrade(&key, &conditions).await?);
-        let idempotency_key = match has_bare_key {
-            true => self.idempotency_key()?,
-            false => self.idempotency_key_for(|| format!("{}\n{}", self.asked(), from.name()))?,
-        };
-        let mut target = self.object_target(key, idempotency_key, &conditions, is_onto_itself, None).await?;
-        target.has_old_name |= has_old_name;
+        let idempotency_key = self.idempotency_key_for(|| format!("{}\n{}", self.asked(), from.name()))?;
+        let target = self.object_target(key, idempotency_key, &conditions, is_onto_itself, None).await?;
         let (digests, modified_unix_ms) = match self.copy(&from, &target, &conditions).await {
             Ok(copied) => copied,
-            Err(refusal) => match self.first_copy(&target, refusal).await? {
-                // The write under that key may be a copy of another source.
-                _ if has_bare_key => return Err(failed(Error::OutcomeUnknown)),
-                first => first,
-            },
+            Err(refusal) => self.first_copy(&target, refusal).await?,
         };
         let (e_tag, last_modified) = (etag(&digests), timestamp(modified_unix_ms));
         let result = with_checksum!(CopyObjectResult { e_tag, last_modified, ..Default::default() }, digests);
         Ok(S3Response::new(CopyObjectOutput { copy_object_result: Some(result), ..Default::default() }))
-    }
-
-    /// Whether the bare key has a receipt that may be a copy's. From format 4 on, that of a put has a digest.
-    async fn was_put_before_upgrade(&self, key: &Key, conditions: &Conditions) -> S3Result<bool> {
-        let bare = self.object_target(key.clone(), self.idempotency_key()?, conditions, false, None).await?;
-        let first = bare.large.receipt(0).await.map_err(failed)?;
-        Ok(first.is_some_and(|first| first.body.is_some() && first.digest.is_none()))
     }
 
     /// Returns the copy's digests and time.
@@ -104,9 +91,11 @@ impl Call<'_> {
         self.require_bucket(&bucket_of(&target.key)).await?;
         let asked = Claims::of(&self.headers)?.algorithm;
         let replace = self.header("x-amz-metadata-directive").is_some_and(|it| it.eq_ignore_ascii_case("REPLACE"));
-        for round in 0..ATTEMPTS {
+        let onto_itself = *from == target.key;
+        let is_in_rounds = onto_itself && format4::decides(target).await?;
+        for round in 0..TRIES {
             let source = self.source(from).await?;
-            let (item, onto_itself) = (source.found.item.clone(), *from == target.key);
+            let item = source.found.item.clone();
             if onto_itself && !replace && asked.is_none() {
                 return Err(s3_error!(InvalidRequest, "copying an object to itself must replace its metadata"));
             }
@@ -120,11 +109,15 @@ impl Call<'_> {
             };
             attributes.extend(digests.clone());
             let write = |change| async {
-                match onto_itself {
-                    // It only changes metadata, so it must not undo a put that came in between.
-                    true => self.write_over(target, round, &item, change, conditions).await,
-                    false => self.write_if(target, change, conditions).await.map(Some),
+                if !onto_itself {
+                    return self.write_if(target, change, conditions, Some(&digests)).await.map(Some);
                 }
+                // It only changes metadata, so it must not undo a put that came in between.
+                let condition = conditions.pinned_to(Some(&item))?;
+                applied(match is_in_rounds {
+                    true => self.write_round(target, round, change, condition).await?,
+                    false => self.write_tentatively(target, change, condition, Some(&digests)).await?,
+                })
             };
             if let Some(modified_unix_ms) = self.commit(staged, attributes, write).await? {
                 return Ok((digests, modified_unix_ms));

@@ -46,6 +46,7 @@ struct State {
     /// The cluster has followed the test's clock to here.
     followed_to: Option<Instant>,
     calls: u64,
+    calls_for_users: u64,
     waiting_calls: u64,
     most_waiting_calls: u64,
     failure: Option<(Span, Error)>,
@@ -166,6 +167,11 @@ impl Embedded {
         self.state().calls
     }
 
+    /// Of those that name a user's key.
+    pub fn calls_for_users(&self) -> u64 {
+        self.state().calls_for_users
+    }
+
     /// A call that was dropped counts as waiting for good.
     pub fn most_calls_at_once(&self) -> u64 {
         self.state().most_waiting_calls
@@ -283,6 +289,7 @@ impl State {
             return Err(Error::Unavailable);
         }
         self.calls += 1;
+        self.calls_for_users += u64::from(key.is_in(Space::User));
         let is_put = matches!(request, Request::Write(Write { change: Change::Put { .. }, .. }));
         let mut failures = self.failure.iter().chain(self.failure_of_puts.iter().filter(|_| is_put));
         // A barrier stands for its whole range, which is one of two.
@@ -295,7 +302,10 @@ impl State {
 
 fn key_of(request: &Request) -> Option<&Key> {
     match request {
-        Request::Write(Write { key, .. }) | Request::Get { key, .. } | Request::GetWithin { key, .. } => Some(key),
+        Request::Write(Write { key, .. })
+        | Request::Get { key, .. }
+        | Request::GetWithin { key, .. }
+        | Request::Receipt { key, .. } => Some(key),
         Request::Scan { scan: Scan { span, .. }, .. }
         | Request::List { scan: Scan { span, .. }, .. }
         | Request::StartCheck(span) => Some(&span.start),

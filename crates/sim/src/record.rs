@@ -72,9 +72,10 @@ fn write(write: &Write, answer: &Answer, patched: &BTreeMap<u64, Body>) -> histo
                 history::Outcome::ConditionFailed { current: current.map(|version| version.to_string()) }
             }
             Outcome::IdempotencyMismatch => history::Outcome::IdempotencyMismatch,
+            Outcome::Unchanged => history::Outcome::Refused,
             Outcome::Misfit(Misfit::Absent) => history::Outcome::NotFound,
             Outcome::Misfit(Misfit::OutOfRange) => history::Outcome::OutOfRange,
-            Outcome::Misfit(Misfit::TooLarge | Misfit::WrongDigest | Misfit::OldFormat) => history::Outcome::Refused,
+            Outcome::Misfit(Misfit::TooLarge | Misfit::WrongDigest | Misfit::InPieces) => history::Outcome::Refused,
         },
         Err(Error::Overloaded(_) | Error::Unavailable | Error::NoSpace | Error::Revoked) => history::Outcome::Refused,
         Err(Error::Unreadable) if matches!(write.change, Change::Patch(_)) => history::Outcome::Refused,
@@ -100,7 +101,7 @@ fn write(write: &Write, answer: &Answer, patched: &BTreeMap<u64, Body>) -> histo
             assert!(made.is_none() || outcome != history::Outcome::OutOfRange, "wrong answer: {write:?} does fit");
             Some(made.copied().unwrap_or_else(|| Body::of(patch.edits.bytes())))
         }
-        Change::Delete => None,
+        Change::Delete | Change::Nothing => None,
     };
     history::Write { key: name(&write.key), body, condition, idempotency_key: write.idempotency_key.clone(), outcome }
 }
@@ -114,7 +115,8 @@ fn span_deletion(delete: &DeleteSpan, answer: &Answer) -> (Span, history::Write)
     let start = delete.span.start.clone();
     let idempotency_key = Some(format!("{} from {}", delete.idempotency_key, name(&start)));
     let condition = Condition::default();
-    let first = Write { key: start.clone(), change: Change::Delete, condition, idempotency_key, permit: None };
+    let first =
+        Write { key: start.clone(), change: Change::Delete, condition, idempotency_key, permit: None, terms: None };
     (Span { start, end }, write(&first, &answer, &BTreeMap::new()))
 }
 

@@ -23,9 +23,12 @@ impl Cluster {
         });
     }
 
+    /// Whether every node that runs writes the newest format, and every other will once it starts.
     pub(crate) fn is_upgraded(&self) -> bool {
-        let mut running = self.machines.iter().filter_map(|machine| machine.process.as_ref());
-        running.all(|process| process.node.outlook().format == Format::NEWEST)
+        self.machines.iter().all(|machine| match &machine.process {
+            Some(process) => process.node.outlook().format == Format::NEWEST,
+            None => !machine.is_in_service() || machine.media().formats.active == Format::NEWEST,
+        })
     }
 
     /// What a node starts with. An empty one takes them from the members. `None` if its release is refused.

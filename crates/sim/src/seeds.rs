@@ -74,6 +74,9 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
             (shape.settings.suspend_after, shape.settings.repair_after) = (secs(50), secs(600));
         }
         if has_front_ends(seed) {
+            if dice.chance(25) {
+                shape.settings.release.newest_format = oncekv_types::Format::OLDEST;
+            }
             // The front ends count on a receipt's whole life.
             shape.settings.receipt_life = Shape::default().settings.receipt_life;
             shape.settings.scan_life = Shape::default().settings.scan_life;

@@ -145,10 +145,10 @@ pub enum Misfit {
     #[n(3)]
     #[error("the new value would not match its digest")]
     WrongDigest,
-    /// The node that a client asks says this at once. It is never in a log.
-    #[n(4)]
-    #[error("edits need format 3; upgrade every node, and run `oncekv finish-upgrade`")]
-    OldFormat,
+    /// Format 5. Only a front end can read the value, so this leaves no receipt.
+    #[n(5)]
+    #[error("the value is in pieces")]
+    InPieces,
 }
 
 /// What a client says that some bytes' digest is.
@@ -178,7 +178,7 @@ pub const PART_SIZES: &str = "s3-part-sizes";
 
 /// Whether the S3 API worked this attribute out from a value's bytes, so that it is wrong for any others.
 pub fn is_derived(attribute: &str) -> bool {
-    matches!(attribute, "s3-etag" | "s3-upload" | PART_SIZES) || attribute.starts_with("x-amz-checksum-")
+    matches!(attribute, crate::S3_ETAG | "s3-upload" | PART_SIZES) || attribute.starts_with("x-amz-checksum-")
 }
 
 /// The patches that a value has had since it last got a blob. They are kept in its item.

@@ -18,7 +18,6 @@ pub struct Format(#[n(0)] pub u16);
 impl Format {
     /// The earliest that a running node can be in. A folder from before is raised to it as its node starts.
     pub const OLDEST: Self = Self::FOURTH;
-    pub const THIRD: Self = Self(3);
     pub const FOURTH: Self = Self(4);
     pub const FIFTH: Self = Self(5);
     pub const NEWEST: Self = if cfg!(feature = "next-format") { Self(6) } else { Self::FIFTH };

@@ -5,7 +5,7 @@ use crate::{
     NodeMetrics, Page, PageSize, Permit, Position, PurgeProgress, Route, Scan, Span, Step, TableCopy, TableReport,
     Tally, Unique, Value, Version,
 };
-use crate::{Few, LogIndex, format};
+use crate::{Condition, FirstWrite, LogIndex, Misfit, Terms};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,9 @@ pub enum Change {
     Delete,
     #[n(2)]
     Patch(#[n(0)] crate::Patch),
+    /// Format 5. It only leaves a receipt, and so settles a call that was refused before it came to write.
+    #[n(3)]
+    Nothing,
 }
 
 impl Change {
@@ -36,7 +39,7 @@ impl Change {
         match self {
             Self::Put { value, .. } => Some(value),
             Self::Patch(patch) => Some(&patch.edits),
-            Self::Delete => None,
+            Self::Delete | Self::Nothing => None,
         }
     }
 
@@ -68,54 +71,6 @@ pub struct Guard {
     pub digest: Option<u64>,
 }
 
-/// What must be true of the key, in commit order, for a write to take effect. The default is nothing.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
-pub struct Condition {
-    #[cbor(n(0), decode_with = "format::strict")]
-    pub if_match: Option<Versions>,
-    #[cbor(n(1), decode_with = "format::strict")]
-    pub if_none_match: Option<Versions>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
-#[cbor(flat)]
-pub enum Versions {
-    #[n(0)]
-    Any,
-    #[n(1)]
-    OneOf(#[n(0)] Few<Version>),
-}
-
-impl Versions {
-    /// An absent key matches nothing.
-    pub fn matches(&self, current: Option<Version>) -> bool {
-        current.is_some_and(|current| match self {
-            Self::Any => true,
-            Self::OneOf(versions) => versions.contains(&current),
-        })
-    }
-}
-
-impl Condition {
-    pub fn absent() -> Self {
-        Self { if_match: None, if_none_match: Some(Versions::Any) }
-    }
-
-    pub fn version(version: Version) -> Self {
-        Self { if_match: Some(Versions::OneOf(version.into())), if_none_match: None }
-    }
-
-    /// A write on this condition changes nothing.
-    pub fn never() -> Self {
-        Self { if_match: Some(Versions::OneOf(Few::default())), if_none_match: None }
-    }
-
-    pub fn holds(&self, current: Option<Version>) -> bool {
-        self.if_match.as_ref().is_none_or(|wanted| wanted.matches(current))
-            && self.if_none_match.as_ref().is_none_or(|unwanted| !unwanted.matches(current))
-    }
-}
-
 pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 255;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
@@ -132,6 +87,21 @@ pub struct Write {
     /// The leader refuses the write if its own copy of the table voids this, or if it has no copy.
     #[n(4)]
     pub permit: Option<Permit>,
+    #[n(5)]
+    pub terms: Option<Box<Terms>>,
+}
+
+impl Write {
+    /// With no idempotency key.
+    pub fn new(key: Key, change: Change, condition: Condition) -> Self {
+        Self { key, change, condition, idempotency_key: None, permit: None, terms: None }
+    }
+
+    /// The oldest format that has all of it.
+    pub fn format(&self) -> Format {
+        let is_new = self.terms.is_some() || matches!(self.change, Change::Nothing) || self.condition.is_of_format_5();
+        if is_new { Format::FIFTH } else { Format::FOURTH }
+    }
 }
 
 /// How a committed write ended.
@@ -152,36 +122,20 @@ pub enum Outcome {
         #[n(0)]
         current: Option<Version>,
     },
-    /// The idempotency key was first used with another body. Nothing changed.
+    /// The idempotency key was first used for another body or request. Nothing changed.
     #[n(3)]
     IdempotencyMismatch,
     /// Only for a patch. Nothing changed.
     #[n(4)]
-    Misfit(#[n(0)] crate::Misfit),
+    Misfit(#[n(0)] Misfit),
+    /// Only for [`Change::Nothing`].
+    #[n(5)]
+    Unchanged,
 }
 
-/// What a receipt says of the first write under its idempotency key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
-pub struct FirstWrite {
-    /// As [`Change::fingerprint`] gives it.
-    #[n(0)]
-    pub body: Option<crate::Fingerprint>,
-    #[n(1)]
-    pub outcome: Outcome,
-    /// As [`Change::digest`] gives it. There is none before format 4.
-    #[n(2)]
-    pub digest: Option<u64>,
-}
-
-impl FirstWrite {
-    /// What a later write under that key gets.
-    pub fn answer_to(&self, change: &Change) -> Outcome {
-        self.answer_for(change.fingerprint(), change.digest())
-    }
-
-    pub fn answer_for(&self, body: Option<crate::Fingerprint>, digest: Option<u64>) -> Outcome {
-        let is_same = self.body == body && self.digest.zip(digest).is_none_or(|(first, later)| first == later);
-        if is_same { self.outcome } else { Outcome::IdempotencyMismatch }
+impl Outcome {
+    pub fn took_effect(&self) -> bool {
+        matches!(self, Self::Stored { .. } | Self::Deleted)
     }
 }
 
@@ -309,7 +263,7 @@ pub enum Request {
         /// A node may then give just these bytes. It has, if the value that it gives is shorter than the item's.
         #[n(2)]
         range: Option<ByteRange>,
-        /// Asks for the `Receipt` of this idempotency key instead. A node of release 0.3.0 ignores it.
+        /// How nodes pass on a [`Request::Receipt`] in format 4. Front ends leave it out.
         #[n(3)]
         receipt: Option<String>,
     },
@@ -359,7 +313,7 @@ pub enum Request {
         purge: u64,
     },
     /// `Done`, once every write to the key that its leader had proposed is decided, and no [`Guard`] that was read
-    /// earlier still counts. Before format 3 a leader may ignore guards, and the answer is `Absent`.
+    /// earlier still counts.
     #[n(53)]
     Flush(#[n(0)] Key),
     /// `DirtyBundles`, from where the last page ended. It is never sent to another node.
@@ -368,14 +322,17 @@ pub enum Request {
     /// `Done`, at once. Tries to erase these marks, unless they have been renewed. It is never sent to another node.
     #[n(71)]
     CleanBundles(#[n(0)] Vec<crate::DirtyBundle>),
+    /// `Receipt`, as of now, or `Done` if there is none.
+    #[n(54)]
+    Receipt {
+        #[n(0)]
+        key: Key,
+        #[n(1)]
+        idempotency_key: String,
+    },
 }
 
 impl Request {
-    /// Reads a receipt, as of now. The answer is `Receipt`, or `Done` if there is none. Any other is from a node that can't tell.
-    pub fn receipt(key: Key, idempotency_key: String) -> Self {
-        Self::GetWithin { key, room_bytes: 0, range: None, receipt: Some(idempotency_key) }
-    }
-
     /// A check of no keys. `CheckStarted` then says that all is decided that the key's range had proposed before the call.
     pub fn barrier(key: Key) -> Self {
         Self::StartCheck(Span { start: key.clone(), end: key })
@@ -404,6 +361,7 @@ impl Request {
             | Self::Vouch { .. }
             | Self::DirtyBundles(_)
             | Self::CleanBundles(_)
+            | Self::Receipt { .. }
             | Self::Flush(_) => false,
         }
     }
@@ -465,7 +423,6 @@ pub enum Response {
     Purge(#[n(0)] PurgeProgress),
     #[n(70)]
     DirtyBundles(#[n(0)] crate::DirtyBundles),
-    /// Only for a request that asks for one, which release 0.3.0 never does.
     #[n(60)]
     Receipt(#[n(0)] FirstWrite),
 }

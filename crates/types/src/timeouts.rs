@@ -42,3 +42,6 @@ pub const REPEATS_WITHIN: Duration = Duration::from_secs(300);
 pub const REPEAT_TAKES: Duration = sum(sum(LONGEST_PAUSE, ANSWER_BEGINS_WITHIN), ANY_CHANGE_LASTS);
 /// An idempotency key is remembered for at least this long.
 pub const RECEIPT_LASTS: Duration = sum(REPEATS_WITHIN, REPEAT_TAKES);
+/// How many times as long a receipt lasts if its write asks for that.
+pub const LONG_RECEIPT_LIVES: u8 = 3;
+pub const LONG_RECEIPT_LASTS: Duration = RECEIPT_LASTS.saturating_mul(LONG_RECEIPT_LIVES as u32);

@@ -371,11 +371,26 @@ pub struct Receipt {
     /// Format 4.
     #[n(5)]
     pub digest: Option<u64>,
+    /// Format 5, as are those below. From the write's terms.
+    #[n(6)]
+    pub request: Option<u64>,
+    #[n(7)]
+    pub answer: Option<String>,
+    /// So many rounds of ageing pass over it before one marks it.
+    #[n(8)]
+    pub spare_lives: Option<u8>,
 }
 
 impl Receipt {
+    /// Of a write with no body.
+    pub fn new(outcome: Outcome) -> Self {
+        let (body, step, origin, digest, request, answer, spare_lives) = Default::default();
+        Self { body, outcome, aged: false, step, origin, digest, request, answer, spare_lives }
+    }
+
     pub fn first_write(&self) -> oncekv_types::FirstWrite {
-        oncekv_types::FirstWrite { body: self.body, outcome: self.outcome, digest: self.digest }
+        let Self { body, outcome, digest, request, .. } = *self;
+        oncekv_types::FirstWrite { body, outcome, digest, request, answer: self.answer.clone() }
     }
 }
 

@@ -253,13 +253,14 @@ fn a_refused_edit_of_a_value_that_came_in_parts_stays_refused() {
 }
 
 #[test]
-fn so_does_one_that_was_refused_before_the_upgrade_was_finished() {
-    let cluster = start_on_sample(include_bytes!("../formats/3.tar.gz"));
+fn an_edit_of_pieces_from_before_an_upgrade_is_not_applied_again_after_it() {
+    let cluster = start_on_sample(include_bytes!("../formats/4.tar.gz"));
     let node = cluster.node(1);
     let append = |name| patch(node, "k", &[("idempotency-key", name)], &appending(name)).status;
     put_in_parts(node);
-    assert_eq!(append("?"), 413);
+    assert_eq!(append("?"), 200);
+    put_in_parts(node);
     cluster.run("finish-upgrade").text();
-    assert_eq!([append("?"), append("!"), append("?")], [413, 200, 413]);
+    assert_eq!([append("?"), append("!"), append("?"), append("!")], [200; 4]);
     assert_eq!(node.get(&kv("k")).text(), "hello there!");
 }

@@ -11,7 +11,7 @@ use std::{convert::Infallible, sync::atomic::Ordering::SeqCst};
 /// Puts as a front end does, with one idempotency key, and a body that takes this long.
 async fn put(node: &Process, value: &Bytes, seconds: u64) -> Result<Outcome, Error> {
     let caller = Caller::default();
-    let large = node.request(caller.clone()).keyed(&key(), vec!["once".into()]);
+    let large = node.request(caller.clone()).keyed(&key(), Some("once".into()));
     let chunks = stream::iter(value.chunks(value.len().div_ceil(500))).then(async |chunk| {
         pass(seconds / 500).await;
         caller.renew_time();
@@ -25,8 +25,15 @@ async fn put(node: &Process, value: &Bytes, seconds: u64) -> Result<Outcome, Err
     };
     let write = |value, attributes, guard| {
         let (change, idempotency_key) =
-            (Change::Put { value, attributes, modified_unix_ms: None, guard }, large.idempotency_key(0));
-        large.write(Write { key: key(), change, condition: Condition::default(), idempotency_key, permit: None })
+            (Change::Put { value, attributes, modified_unix_ms: None, guard }, large.idempotency_key());
+        large.write(Write {
+            key: key(),
+            change,
+            condition: Condition::default(),
+            idempotency_key,
+            permit: None,
+            terms: None,
+        })
     };
     staged.commit(Attributes::new(), write, |_| false).await.unwrap()
 }
@@ -102,7 +109,8 @@ async fn an_edit_of_pieces_whose_body_outlasts_its_receipts_is_not_applied_again
     };
     let append = async |seconds| {
         let (change, idempotency_key) = (Change::Delete, Some("once".into()));
-        let write = Write { key: key(), change, condition: Condition::default(), idempotency_key, permit: None };
+        let write =
+            Write { key: key(), change, condition: Condition::default(), idempotency_key, permit: None, terms: None };
         let large = node.request(Caller::default()).for_edit(&write);
         let body = async {
             pass(seconds).await;

@@ -145,6 +145,7 @@ impl Process {
             condition: Condition::default(),
             idempotency_key: None,
             permit: None,
+            terms: None,
         })
     }
 
@@ -209,7 +210,8 @@ impl Process {
     }
 
     pub async fn write(&self, key: Key, change: Change, condition: Condition, once: Option<&str>) -> Outcome {
-        let write = Write { key, change, condition, idempotency_key: once.map(String::from), permit: None };
+        let write =
+            Write { key, change, condition, idempotency_key: once.map(String::from), permit: None, terms: None };
         let Ok(Response::Written(outcome)) = self.link.call(Request::Write(write)).await else { panic!("it failed") };
         outcome
     }

@@ -302,13 +302,13 @@ impl Coordination {
     async fn try_put(&self, key: Key, bytes: Bytes, condition: Condition) -> Served<bool> {
         let value = Value::new(bytes);
         let change = Change::Put { value, attributes: Attributes::new(), modified_unix_ms: None, guard: None };
-        let write = Write { key, change, condition, idempotency_key: None, permit: None };
+        let write = Write::new(key, change, condition);
         Ok(matches!(self.writes.write(write).await?, Outcome::Stored { .. }))
     }
 
     async fn delete(self: Arc<Self>, key: Key) -> Served<()> {
         let (change, condition) = (Change::Delete, Condition::default());
-        self.writes.write(Write { key, change, condition, idempotency_key: None, permit: None }).await.map(drop)
+        self.writes.write(Write::new(key, change, condition)).await.map(drop)
     }
 
     /// From placement if it can be reached, or else straight from the nodes that can.

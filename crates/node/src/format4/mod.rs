@@ -3,3 +3,4 @@
 
 pub mod dates;
 pub mod past_dates;
+pub mod receipts;

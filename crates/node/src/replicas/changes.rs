@@ -309,6 +309,8 @@ mod tests {
                 condition: Condition::default(),
                 idempotency_key: None,
                 digest: None,
+                terms: None,
+                changes_nothing: false,
             }),
         };
         let entry = |(index, name)| {

@@ -18,10 +18,15 @@ pub(super) fn decide(
     condition: &Condition,
     put: Option<Put>,
     edit: Option<EditCommand>,
+    changes_nothing: bool,
 ) -> Decision {
     let current = old_item.map(|item| item.version);
-    if !condition.holds(current) {
+    if !condition.holds(old_item) {
         return Decision::Refuse(Outcome::ConditionFailed { current });
+    }
+    if changes_nothing {
+        assert!(put.is_none() && edit.is_none(), "a write that changes nothing has {put:?} and {edit:?}");
+        return Decision::Refuse(Outcome::Unchanged);
     }
     if let Some(edit) = edit {
         match (edit.effect, old_item) {

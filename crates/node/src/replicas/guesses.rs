@@ -43,6 +43,6 @@ impl Certainty {
     /// For its receipt, if it gets one. A guess that took effect must not do so again. One that was refused can be judged anew.
     pub fn origin(&self, outcome: &Outcome) -> Option<Origin> {
         let origin = Origin { as_of: self.as_of, is_guess: self.is_guess || self.may_be_repeat };
-        (!self.is_guess || receipts::took_effect(outcome)).then_some(origin)
+        (!self.is_guess || outcome.took_effect()).then_some(origin)
     }
 }

@@ -37,7 +37,7 @@ pub(super) fn expire_note(replicas: &Replicas, env: &mut Env) -> Result<()> {
 pub fn caveat(env: &Env, span: &Span) -> Result<Option<(Bytes, Receipt)>> {
     Ok(records::has_lost_receipts(env.store.view())?.then(|| {
         let outcome = Outcome::Stored { version: Version::default(), modified_unix_ms: env.clock.time().0 };
-        let receipt = Receipt { body: None, outcome, aged: false, step: None, origin: None, digest: None };
+        let receipt = Receipt::new(outcome);
         (receipts::before_anonymous(&span.start).into(), receipt)
     }))
 }

@@ -1,7 +1,7 @@
 //! Receipts: the first outcome under each idempotency key, filed under the user's key so that they follow its range.
 //!
 //! They expire without any wall clock. A leader that has seen no ageing for a whole lifetime, of the time in which
-//! it ran, proposes a round. It removes the receipts that the last round marked, and marks the rest.
+//! it ran, proposes a round. It removes the receipts that the last round marked, and marks the rest, but for those with lives to spare.
 //!
 //! A purge makes those that name deleted keys *anonymous*. Such a receipt is filed under its range's first key, by a digest
 //! that only a repeat of its request can give. Nobody knows which key it is for, so a split gives it to both halves.
@@ -11,7 +11,7 @@ use bytes::Bytes;
 use oncekv_codec::sha256;
 use oncekv_replication::ReceiptName;
 use oncekv_storage::{Result, Store, View};
-use oncekv_types::{Key, Outcome, Span};
+use oncekv_types::{Fingerprint, Key, Misfit, Outcome, Span, Terms, timeouts::LONG_RECEIPT_LIVES};
 use oncekv_wire::Receipt;
 use std::sync::Arc;
 
@@ -36,8 +36,17 @@ pub(super) fn key(key: &Key, idempotency_key: &str) -> Vec<u8> {
     filed_under(key, idempotency_key.as_bytes())
 }
 
-pub(super) fn took_effect(outcome: &Outcome) -> bool {
-    matches!(outcome, Outcome::Stored { .. } | Outcome::Deleted)
+/// The receipt that a write leaves, if its outcome decides its call.
+pub(super) fn of_write(
+    body: Option<Fingerprint>,
+    digest: Option<u64>,
+    terms: Terms,
+    outcome: Outcome,
+) -> Option<Receipt> {
+    let Terms { request, answer, is_tentative, lasts_long } = terms;
+    let decides = if is_tentative { outcome.took_effect() } else { outcome != Outcome::Misfit(Misfit::InPieces) };
+    let spare_lives = lasts_long.then_some(LONG_RECEIPT_LIVES - 1);
+    decides.then(|| Receipt { body, digest, request, answer, spare_lives, ..Receipt::new(outcome) })
 }
 
 /// `None` if it is anonymous.
@@ -81,7 +90,8 @@ pub(super) fn anonymize(store: &mut Store, start: &Key, name: &ReceiptName) -> R
     if let Some(receipt) = records::receipt(store.view(), &receipt_key)? {
         records::remove_receipt(store, &receipt_key);
         // Or a round that has just marked it could meet it again.
-        let receipt = Receipt { aged: false, ..mask(receipt, &receipt_key) };
+        let spare_lives = receipt.spare_lives.map(|_| LONG_RECEIPT_LIVES - 1);
+        let receipt = Receipt { aged: false, spare_lives, ..mask(receipt, &receipt_key) };
         records::save_receipt(store, &anonymous_key(start, &receipt_key), &receipt);
     }
     Ok(())
@@ -155,9 +165,12 @@ impl NewReceipts {
 pub(super) fn age(store: &mut Store, span: &Span, from: &[u8]) -> Result<Option<Bytes>> {
     let (receipts, next) = page(within(store.view(), span, from), PER_ENTRY)?;
     for (key, receipt) in receipts {
-        match receipt.aged {
-            true => records::remove_receipt(store, &key),
-            false => records::save_receipt(store, &key, &Receipt { aged: true, ..receipt }),
+        match (receipt.aged, receipt.spare_lives) {
+            (true, _) => records::remove_receipt(store, &key),
+            (false, Some(lives @ 1..)) => {
+                records::save_receipt(store, &key, &Receipt { spare_lives: Some(lives - 1), ..receipt });
+            }
+            (false, _) => records::save_receipt(store, &key, &Receipt { aged: true, ..receipt }),
         }
     }
     Ok(next)
@@ -179,7 +192,7 @@ mod tests {
     fn an_anonymous_receipt_keeps_its_bytes_and_has_no_name() {
         let (start, named) = (Key::user("a").unwrap(), key(&Key::user("ada").unwrap(), "once"));
         let step = Some(oncekv_types::Step { keys: 1, next: Key::user("b").unwrap() });
-        let receipt = Receipt { body: None, outcome: Outcome::Deleted, aged: false, step, origin: None, digest: None };
+        let receipt = Receipt { step, ..Receipt::new(Outcome::Deleted) };
         let (anonymous, masked) = (anonymous_key(&start, &named), mask(receipt.clone(), &named));
         assert_eq!((name(&anonymous), mask(masked.clone(), &named)), (None, receipt));
         insta::assert_snapshot!(format!("{anonymous:02x?}\n{:02x?}", masked.step.unwrap().next.raw()));

@@ -125,7 +125,7 @@ impl Remains {
             if is_guess(&receipt) {
                 self.guesses.entry(receipts::owner(&name)).or_default().insert(name, receipt);
             // A refusal from a release before 0.4.0 may be a guess.
-            } else if (receipt.origin.is_some() || receipts::took_effect(&receipt.outcome))
+            } else if (receipt.origin.is_some() || receipt.outcome.took_effect())
                 && self.receipts.get(&name).is_none_or(|other| outranks(&receipt, other))
             {
                 self.receipts.insert(name, receipt);
@@ -186,7 +186,7 @@ impl Remains {
         let Some((_, receipt)) = self.receipt_for(write) else { return false };
         let is_repeat = match (made_at(receipt), receipt.outcome) {
             (Some(made_at), outcome) if !precedes(made_at, entry) => {
-                return made_at.index == entry.index && !receipts::took_effect(&outcome);
+                return made_at.index == entry.index && !outcome.took_effect();
             }
             (Some(_), _) => true,
             (None, outcome) => matches!(outcome, Outcome::Stored { version: first, .. } if first != version),
@@ -337,7 +337,16 @@ mod tests {
             Put { fingerprint, unix_ms: None, attributes: Default::default(), form: Default::default() }
         });
         let (key, idempotency_key) = (Key::new(Space::User, "k"), Some("once".into()));
-        WriteCommand { key, put, condition: Default::default(), idempotency_key, edit: None, digest: None }
+        WriteCommand {
+            key,
+            put,
+            condition: Default::default(),
+            idempotency_key,
+            edit: None,
+            digest: None,
+            terms: None,
+            changes_nothing: false,
+        }
     }
 
     fn at(index: u64) -> AsOf {
@@ -346,7 +355,17 @@ mod tests {
 
     fn with_receipt(write: &WriteCommand, outcome: Outcome, as_of: Option<AsOf>) -> Remains {
         let origin = as_of.map(|as_of| Origin { as_of, is_guess: false });
-        let receipt = Receipt { body: write.body(), outcome, aged: false, step: None, origin, digest: None };
+        let receipt = Receipt {
+            body: write.body(),
+            outcome,
+            aged: false,
+            step: None,
+            origin,
+            digest: None,
+            request: None,
+            answer: None,
+            spare_lives: None,
+        };
         let mut remains = Remains::default();
         remains.set_receipts_aside(vec![(receipts::key(&write.key, "once").into(), receipt)]);
         remains

@@ -34,14 +34,14 @@ impl Applying<'_> {
             && let Some(first) = receipts::find(store.view(), &replica.range().span.start, &write.key, text)?
         {
             store.discard(place);
-            return Ok(Fate::Written(first.first_write().answer_for(body, write.digest)));
+            return Ok(Fate::Written(first.first_write().answer_for(body, write.digest, write.terms.as_deref())));
         }
         replica.meter.note_write(&write.key, write.stored_bytes().unwrap_or(0));
         let (old, certainty) = (store.replaced_by_entry(&write.key)?, Certainty::of(store, &write, self.as_of));
         let old = old.as_deref();
         let is_date_given = write.edit.is_none() && write.put.as_ref().is_some_and(|put| put.unix_ms.is_some());
-        let WriteCommand { key, put, condition, idempotency_key, edit, digest } = write;
-        let outcome = match decide(old.map(|old| &old.item), version, &condition, put, edit) {
+        let WriteCommand { key, put, condition, idempotency_key, edit, digest, terms, changes_nothing } = write;
+        let outcome = match decide(old.map(|old| &old.item), version, &condition, put, edit, changes_nothing) {
             Decision::Void => {
                 store.discard(place);
                 return Ok(Fate::Void);
@@ -66,8 +66,10 @@ impl Applying<'_> {
                 Outcome::Deleted
             }
         };
-        if let Some((text, origin)) = idempotency_key.zip(certainty.origin(&outcome)) {
-            let receipt = Receipt { body, outcome, aged: false, step: None, origin: Some(origin), digest };
+        if let Some((text, origin)) = idempotency_key.zip(certainty.origin(&outcome))
+            && let Some(receipt) = receipts::of_write(body, digest, terms.map(|it| *it).unwrap_or_default(), outcome)
+        {
+            let receipt = Receipt { origin: Some(origin), ..receipt };
             records::save_receipt(
                 self.env.store.writable(self.replicas.custody),
                 &receipts::key(&key, &text),
@@ -89,7 +91,7 @@ impl Applying<'_> {
             done.keys += 1;
         }
         let (origin, outcome) = (Some(Origin { as_of: self.as_of, is_guess: false }), Outcome::Deleted);
-        let receipt = Receipt { body: None, outcome, aged: false, step: Some(done.clone()), origin, digest: None };
+        let receipt = Receipt { step: Some(done.clone()), origin, ..Receipt::new(outcome) };
         let store = self.env.store.writable(self.replicas.custody);
         records::save_receipt(store, &receipts::key(&step.start, &idempotency_key), &receipt);
         Ok(done)

@@ -5,6 +5,7 @@ use crate::{
     cluster::{self, Coordination, Metrics, Reports},
     cx::Cx,
     env::Taken,
+    format4,
     hot::Hot,
     memory::Memory,
     purge::{self, Purges},
@@ -113,6 +114,10 @@ impl Services {
                 return Box::pin(self.hot.get(key.clone(), request, ask)).await;
             }
             Request::Get { ref key, .. } | Request::GetWithin { ref key, .. } => (key.clone(), Who::Reader),
+            Request::Receipt { key, idempotency_key } => {
+                let read = Op::Client(self.cx.env(|env| format4::receipts::read(env, key.clone(), idempotency_key)));
+                return response(self.router.call(&key, Who::Reader, self.cx.now() + FIND_WITHIN, read).await?.1);
+            }
             Request::Scan { ref scan, .. } | Request::List { ref scan, .. } if scan.span.is_empty() => {
                 return Ok(Response::Page(Default::default()));
             }
@@ -227,7 +232,9 @@ impl Services {
             Request::Get { key, value } => {
                 reads::get(&self.cx, &self.repair, &self.memory, caller, key, value.then_some(u32::MAX), None).await
             }
-            Request::GetWithin { key, receipt: Some(text), .. } => Box::pin(reads::receipt(&self.cx, key, text)).await,
+            Request::Receipt { key, idempotency_key: text } | Request::GetWithin { key, receipt: Some(text), .. } => {
+                Box::pin(reads::receipt(&self.cx, key, text)).await
+            }
             Request::GetWithin { key, room_bytes, range, receipt: None } => {
                 reads::get(&self.cx, &self.repair, &self.memory, caller, key, Some(room_bytes), range).await
             }

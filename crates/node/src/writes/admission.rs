@@ -189,10 +189,10 @@ fn limit_on_puts(replica: &Replica, env: &Env) -> Option<Limit> {
 fn fits_short_index(env: &mut Env, command: &WriteCommand, short: ShortIndex) -> bool {
     /// A row of an item is longer than a receipt by at least this, but for the value and the idempotency key.
     const ITEM_BYTES: u64 = 40;
-    let WriteCommand { key, condition, idempotency_key, edit, .. } = command;
+    let WriteCommand { key, condition, idempotency_key, .. } = command;
     // An error here is met again when the entry is applied.
     let old = env.store.look_up_to_replace(key).ok().flatten();
-    let deleted = old.as_ref().map(|old| &old.item).filter(|old| edit.is_none() && condition.holds(Some(old.version)));
+    let deleted = old.as_ref().map(|old| &old.item).filter(|old| command.is_deletion() && condition.holds(Some(old)));
     let freed_bytes = deleted.map_or(0, |old| ITEM_BYTES + old.stored_bytes());
     match idempotency_key {
         // Its blocks go back to the file system, and the merge may need them.

@@ -21,8 +21,8 @@ use futures_channel::oneshot::Sender;
 use oncekv_codec::{Digests, Encoded};
 use oncekv_replication::{EditCommand, Effect, Put, WriteCommand};
 use oncekv_types::{
-    Claim, ClusterTime, Condition, Error, Form, Item, Key, Misfit, Patch, RangeId, Term, Value, Version, Versions,
-    is_derived,
+    Claim, ClusterTime, Condition, Error, Form, Format, Item, Key, Misfit, PIECES, Patch, RangeId, Term, Terms, Value,
+    Version, Versions, is_derived,
 };
 use std::sync::Arc;
 
@@ -43,6 +43,7 @@ pub struct Asked {
     pub condition: Condition,
     pub idempotency_key: Option<String>,
     pub digest: Option<u64>,
+    pub terms: Option<Box<Terms>>,
     pub waiter: Waiter,
     pub expiry: Option<ClusterTime>,
     pub fate: Sender<Fate>,
@@ -75,10 +76,13 @@ pub struct Plan {
 impl Plan {
     /// The write to propose, and who waits to hear of it.
     pub fn into_write(self, key: &Key, asked: Asked) -> (Ready, Sender<Fate>) {
-        let Asked { range, term, version, patch, condition, idempotency_key, digest, waiter, expiry, fate } = asked;
+        let Asked { range, term, version, patch, condition, idempotency_key, digest, terms, waiter, expiry, fate } =
+            asked;
         let edit = EditCommand { body: patch.edits.fingerprint(), from: self.from, effect: self.effect };
         let (put, blob) = self.folded.unzip();
-        let command = WriteCommand { key: key.clone(), put, condition, idempotency_key, edit: Some(edit), digest };
+        let (key, edit) = (key.clone(), Some(edit));
+        let command =
+            WriteCommand { key, put, condition, idempotency_key, edit, digest, terms, changes_nothing: false };
         (Ready { range, term, version, command, blob, waiter, expiry, guarded_at: None }, fate)
     }
 }
@@ -112,12 +116,15 @@ impl Editor {
     pub async fn plan(&self, draft: &mut Draft, asked: &Asked, has_more: bool) -> Served<Plan> {
         let from = draft.item.as_ref().map(|item| item.version);
         let plain = |effect| Ok(Plan { from, effect, folded: None });
-        let does_nothing = !asked.condition.holds(from) || self.is_repeat(draft, asked)?;
+        let does_nothing = !asked.condition.holds(draft.item.as_ref()) || self.is_repeat(draft, asked)?;
         draft.idempotency_keys.extend(asked.idempotency_key.clone());
         if does_nothing {
             return plain(Effect::Nothing);
         }
         let Some(item) = &draft.item else { return plain(Effect::Refuse(Misfit::Absent)) };
+        if item.attributes.contains_key(PIECES) && self.cx.env(|env| env.formats.active() >= Format::FIFTH) {
+            return plain(Effect::Refuse(Misfit::InPieces));
+        }
         let size_bytes = match asked.patch.reach.size_after(item) {
             Ok(size_bytes) => size_bytes,
             Err(misfit) => return plain(Effect::Refuse(misfit)),

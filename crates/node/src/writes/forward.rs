@@ -8,6 +8,7 @@ use super::{
 use crate::{
     cx::Cx,
     env::{Env, Taken},
+    format4,
     replicas::Fate,
     routing::{Lead, Router, Who, response},
     scheduler::{Caller, WAIT_AT_MOST, Waiter},
@@ -19,7 +20,7 @@ use futures_util::{
     future::{Either, select},
 };
 use oncekv_replication::Surroundings;
-use oncekv_types::{Change, Condition, Error, Format, Key, Limit, Moment, NodeId, Outcome, Request, Response, Write};
+use oncekv_types::{Change, Condition, Error, Format, Key, Limit, Moment, NodeId, Outcome, Response, Write};
 use oncekv_wire::{Op, Refusal, Sought};
 use std::{pin::pin, sync::Arc};
 
@@ -47,12 +48,17 @@ impl Forwarder {
 
     pub async fn flush(self: &Arc<Self>, key: Key) -> Served<Response> {
         let condition = Condition::never();
-        self.write(Write { key, change: Change::Delete, condition, idempotency_key: None, permit: None }).await?;
+        self.write(Write { key, change: Change::Delete, condition, idempotency_key: None, permit: None, terms: None })
+            .await?;
         Ok(Response::Done)
     }
 
     pub async fn write_taken(self: &Arc<Self>, write: Write, taken: Taken, caller: Caller) -> Served<Outcome> {
         let (own_id, began) = self.cx.env(|env| (env.id, env.now.moment));
+        // A front end may hear of a new format from a leader before its own node does.
+        if write.format() > self.cx.env(|env| env.formats.active()) {
+            return Err(Error::Unavailable.into());
+        }
         let waiter = Waiter { caller, tenant: write.permit.map(|permit| permit.record), since: began };
         let mut find_by = began + FIND_WITHIN;
         let mut refused_by = None;
@@ -106,10 +112,11 @@ impl Forwarder {
     }
 
     /// A repeat needs no room, so a full disk doesn't keep it from its first answer.
-    async fn without_room(&self, Write { key, change, idempotency_key, .. }: Write) -> Served<Outcome> {
-        let read = Op::Client(Request::receipt(key.clone(), idempotency_key.ok_or(Error::NoSpace)?));
-        match response(self.router.call(&key, Who::Reader, self.cx.now() + FIND_WITHIN / 2, read).await?.1)? {
-            Response::Receipt(first) => Ok(first.answer_to(&change)),
+    async fn without_room(&self, write: Write) -> Served<Outcome> {
+        let (key, text) = (&write.key, write.idempotency_key.clone().ok_or(Error::NoSpace)?);
+        let read = Op::Client(self.cx.env(|env| format4::receipts::read(env, key.clone(), text)));
+        match response(self.router.call(key, Who::Reader, self.cx.now() + FIND_WITHIN / 2, read).await?.1)? {
+            Response::Receipt(first) => Ok(first.answer_to(&write)),
             _ => Err(Error::NoSpace.into()),
         }
     }

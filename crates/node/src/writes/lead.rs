@@ -85,7 +85,7 @@ impl Leader {
 
     async fn propose(self: &Arc<Self>, attempt: Attempt) -> Served<Outcome> {
         let Attempt { range, term, version, write, waited_ms, expiry, caller } = attempt;
-        let Write { key, change, condition, idempotency_key, permit } = write;
+        let Write { key, change, condition, idempotency_key, permit, terms } = write;
         // Earlier tries count towards a write's wait, but it still gets some time here.
         let waited = Duration::from_millis(waited_ms.into()).min(WAIT_AT_MOST / 2);
         let since = Moment(self.cx.now().0.saturating_sub(waited));
@@ -93,7 +93,8 @@ impl Leader {
         let digest = idempotency_key.as_ref().and_then(|_| change.digest());
         if let Change::Patch(patch) = change {
             let (fate, told) = oneshot::channel();
-            let edit = Asked { range, term, version, patch, condition, idempotency_key, digest, waiter, expiry, fate };
+            let edit =
+                Asked { range, term, version, patch, condition, idempotency_key, digest, terms, waiter, expiry, fate };
             if self.turns.turns_away(&edit, self.cx.env(|env| env.settings.waiting_bytes) / 2) {
                 return Err(Error::Overloaded(Limit::Contention).into());
             }
@@ -109,6 +110,7 @@ impl Leader {
         };
         let _turn = self.turns.share(&key).await;
         let mut dated = None;
+        let changes_nothing = matches!(change, Change::Nothing);
         let (put, blob) = match change {
             Change::Put { value, attributes, modified_unix_ms, .. } => {
                 let fingerprint = value.fingerprint();
@@ -119,9 +121,9 @@ impl Leader {
                 let unix_ms = modified_unix_ms.or(dated.as_ref().map(|dated| dated.unix_ms));
                 (Some(Put { fingerprint, unix_ms, attributes, form }), Some(blob))
             }
-            Change::Delete | Change::Patch(_) => (None, None),
+            Change::Delete | Change::Nothing | Change::Patch(_) => (None, None),
         };
-        let command = WriteCommand { key, put, condition, idempotency_key, edit: None, digest };
+        let command = WriteCommand { key, put, condition, idempotency_key, edit: None, digest, terms, changes_nothing };
         let outcome = self.submit(Ready { range, term, version, command, blob, waiter, expiry, guarded_at }).await;
         if let Some(dated) = dated {
             self.dates.with(|dates| dates.end(dated, version, &outcome));
@@ -184,14 +186,7 @@ impl Leader {
             Form::Rewritten { blob: Blob { version, fingerprint: blob.fingerprint() }, compressed: !form.is_plain() };
         let put = Put { fingerprint, unix_ms: Some(item.modified_unix_ms), attributes: item.attributes, form };
         let condition = Condition::version(item.version);
-        let command = WriteCommand {
-            key: key.clone(),
-            put: Some(put),
-            condition,
-            idempotency_key: None,
-            edit: None,
-            digest: None,
-        };
+        let command = WriteCommand { put: Some(put), condition, ..WriteCommand::deletion(key.clone()) };
         let waiter = Waiter { caller: Caller::default().with_terms(None, true), tenant: None, since: self.cx.now() };
         let expiry = Some(self.cx.env(|env| env.clock.expiry()));
         self.submit(Ready { range, term, version, command, blob: Some(blob), waiter, expiry, guarded_at: None }).await
@@ -241,7 +236,7 @@ impl Leader {
         let passed = barrier.ok_or_else(|| self.cx.elsewhere(key))?;
         passed.await.map_err(|_| Error::OutcomeUnknown)?;
         match reads::receipt(&self.cx, key.clone(), write.idempotency_key.unwrap_or_default()).await? {
-            Response::Receipt(first) => Ok(first.answer_for(body, write.digest)),
+            Response::Receipt(first) => Ok(first.answer_for(body, write.digest, write.terms.as_deref())),
             _ => Err(self.cx.elsewhere(key)),
         }
     }

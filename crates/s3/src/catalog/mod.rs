@@ -11,9 +11,11 @@ use crate::{
     attributes::now_unix_ms,
     cors::{self, Rule},
     error::failed,
+    format4,
 };
 use oncekv_access::{Records, Registry};
-use oncekv_types::{MAX_VALUE_BYTES, Service};
+use oncekv_gate::Gate;
+use oncekv_types::{MAX_VALUE_BYTES, Service, Terms};
 use s3s::{S3Error, S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -83,13 +85,19 @@ fn not_empty() -> S3Error {
 pub struct Catalog {
     registry: Arc<Registry<BucketRecord>>,
     writer: Arc<dyn Service>,
+    gate: Arc<Gate>,
     /// Held while a backup's records are parsed, which can take ten times their text.
     parsing: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Catalog {
-    pub fn start(service: Arc<dyn Service>) -> Self {
-        Self { registry: Registry::start(service.clone(), "s3-buckets"), writer: service, parsing: Arc::default() }
+    pub fn start(service: Arc<dyn Service>, gate: Arc<Gate>) -> Self {
+        Self {
+            registry: Registry::start(service.clone(), "s3-buckets"),
+            writer: service,
+            gate,
+            parsing: Arc::default(),
+        }
     }
 
     /// The same list, which makes its changes through `writer`.
@@ -207,6 +215,7 @@ impl Catalog {
             mend(buckets);
             edit(buckets)
         };
-        self.registry.change_once(&*self.writer, once, mend_and_edit).await
+        let terms = format4::is_over(&self.gate).then(|| Terms { is_tentative: true, ..Terms::default() });
+        self.registry.change_once(&*self.writer, once, terms, mend_and_edit).await
     }
 }

@@ -7,14 +7,15 @@ use crate::{
     conditions::Conditions,
     digests::{self, Algorithm, CHECKSUM_TYPE, COMPOSITE, Digests, checksum_fields, with_checksum},
     error::{failed, is_unknown, too_large},
-    once::{Target, is_passing},
+    format4,
+    once::{Target, Try, applied, is_passing, mismatch},
 };
 use base64::prelude::*;
 use futures_util::{StreamExt, TryStreamExt, future::ready, stream};
 use oncekv_access::Role;
 use oncekv_gate::{Caller, Download};
 use oncekv_large::{CommitError, Content, Digest, MAX_LARGE_BYTES, Manifest, Run, Staged, size_bytes};
-use oncekv_types::{Attributes, Change, Condition, Error, Item, Key, Value};
+use oncekv_types::{Attributes, Change, Condition, Error, Item, Key, Outcome, Value};
 use s3s::{
     S3Error, S3Response, S3Result,
     crypto::{Checksum, Md5},
@@ -40,7 +41,7 @@ impl Call<'_> {
         let upload = Upload::new(&object, &input.upload_id)?;
         let named = input.multipart_upload.take().and_then(|list| list.parts).unwrap_or_default();
         let name = self.name_of_completion(&input, &named);
-        let target = self.target_in_rounds(object.clone(), Some(name.clone()));
+        let target = self.target_of_rounds(object.clone(), Some(name.clone()), false);
         let etag = composite_etag(named.iter().map(|part| part.e_tag.as_ref().map_or("", ETag::value)));
         // A separate call with the same parts is judged anew, so a refusal is kept under the call's own key.
         let call = self.target(object.clone(), self.idempotency_key_for(|| format!("{}\n{name}", self.asked()))?);
@@ -48,10 +49,9 @@ impl Call<'_> {
             Ok(attributes) => attributes,
             Err(error) if is_passing(&error) => return Err(error),
             // An earlier attempt may be why the parts are gone, why the bundle has ended, or why the condition fails.
-            Err(refusal) => match self.first_completion(&target, &input, etag.clone(), refusal).await {
+            Err(refusal) => match self.first_completion(&target, &input, etag, refusal).await {
                 Ok(attributes) => attributes,
-                // A node of release 0.3.0 completes under the call's own key.
-                Err(refusal) => call.settle(refusal).await.map(|_| self.as_claimed(etag))?,
+                Err(refusal) => return call.settle(refusal).await.and(Err(mismatch())),
             },
         };
         if !matches!(tokio::time::timeout(TIME_TO_TIDY, self.store.drop_upload(&upload)).await, Ok(Ok(()))) {
@@ -101,13 +101,13 @@ impl Call<'_> {
             return Ok(item.attributes);
         }
         target.applied_despite(&refusal).await?.ok_or(refusal)?;
-        Ok(self.as_claimed(Some(etag)))
+        Ok(self.as_claimed(etag))
     }
 
     /// What is known of an object that has been replaced since.
-    fn as_claimed(&self, etag: Option<String>) -> Attributes {
+    fn as_claimed(&self, etag: String) -> Attributes {
         let claimed = self.claimed_checksums().map(|(algorithm, sum)| (algorithm.header().into(), sum.into()));
-        claimed.chain(etag.map(|etag| (ETAG.into(), etag))).collect()
+        claimed.chain([(ETAG.into(), etag)]).collect()
     }
 
     fn claimed_checksums(&self) -> impl Iterator<Item = (Algorithm, &str)> {
@@ -170,7 +170,7 @@ impl Call<'_> {
         let target = &self.count_completion(upload, name, &attributes[ETAG]).await?;
         let write = |value, attributes, guard| {
             let change = Change::Put { value, attributes, modified_unix_ms: None, guard };
-            self.write_unless_refused(target, change, &conditions)
+            self.write_completion(target, change, &conditions)
         };
         let error = match staged.commit(attributes.clone(), write, is_unknown).await {
             Ok(Ok(())) => return Ok(attributes),
@@ -186,13 +186,24 @@ impl Call<'_> {
         Err(error)
     }
 
+    /// Its refusal leaves no receipt, as a separate call with the same parts is judged anew.
+    async fn write_completion(&self, target: &Target, change: Change, conditions: &Conditions) -> S3Result {
+        if format4::decides(target).await? {
+            return self.complete_in_rounds(target, change, conditions).await;
+        }
+        match self.write_tentatively(target, change, conditions.for_store(), None).await? {
+            Outcome::ConditionFailed { current } => Err(conditions.refusal(current.is_some())),
+            outcome => applied(outcome).map(drop),
+        }
+    }
+
     /// A client that resumes an upload sends only the parts that are not listed.
     async fn drop_lost_parts(&self, parts: &Parts, lost: &[Run]) -> S3Result {
         let lost: BTreeSet<String> = lost.iter().map(Run::to_string).collect();
         let is_lost = |(_, part): &&(Key, Item)| part.attributes.get(RUN).is_some_and(|run| lost.contains(run));
         let lost = Vec::from_iter(parts.iter().filter(is_lost).map(|(key, part)| (key.clone(), part.version)));
         let drops = stream::iter(lost).map(|(key, version)| async move {
-            self.target(key, None).write(0, Change::Delete, Condition::version(version)).await.map(drop)
+            self.target(key, None).write(Try::new(Change::Delete, Condition::version(version))).await.map(drop)
         });
         // The completion has not been tried.
         drops.buffer_unordered(DROPS_AT_ONCE).try_collect().await.map_err(|_| failed(Error::Unavailable))
@@ -215,7 +226,7 @@ impl Call<'_> {
                 from_there.try_next().await?.filter(|(key, _)| *key == wanted).ok_or_else(invalid_part)?;
             let sums_agree = checksum_fields!(claim)
                 .all(|(algorithm, sum)| sum.is_none() || sum.as_ref() == part.attributes.get(algorithm.header()));
-            if !sums_agree || claim.e_tag != Some(attributes::etag(&part, self.store.gate.format())) {
+            if !sums_agree || claim.e_tag != Some(attributes::etag(&part)) {
                 return Err(invalid_part());
             }
             if parts.last().is_some_and(|(_, before)| part_bytes(before) < MIN_PART_BYTES) {

@@ -28,18 +28,17 @@ impl Call<'_> {
             let is_first = count(&record) == Some(0);
             let counted = record.attributes.get(COMPLETION).filter(|_| !is_first).and_then(|it| it.split_once(' '));
             let (name, counted_etag) = counted.unwrap_or((own, etag));
-            let target = self.target_in_rounds(upload.object(), Some(name.into()));
+            let target = self.target_of_rounds(upload.object(), Some(name.into()), false);
             if is_first {
                 // Its receipt is in the same range as a completion's, and expires no later.
-                timer.leave_mark().await?;
+                timer.leave_receipt().await?;
             } else {
                 let is_applied = target.large.first_write().await.map_err(failed)?.is_some();
                 let is_timed = timer.large.first_write().await.map_err(failed)?.is_some();
-                // A replica of release 0.3.0 shows no receipts.
-                if is_applied || (!is_timed && !self.is_beside_old_nodes()) {
+                if is_applied || !is_timed {
                     return Err(s3_error!(NoSuchUpload, "an earlier attempt was cut short, and may have completed it"));
                 }
-                if !is_timed || counted_etag != etag {
+                if counted_etag != etag {
                     return Err(s3_error!(OperationAborted, "another completion is under way, or was cut short"));
                 }
             }
@@ -66,7 +65,8 @@ impl Call<'_> {
             let attributes: Attributes =
                 record.attributes.into_iter().filter(|(name, _)| name != COMPLETING).chain(others).collect();
             let (change, condition) = (put(Value::default(), attributes), Condition::version(record.version));
-            let write = Write { key: upload.record(), change, condition, idempotency_key: None, permit: None };
+            let write =
+                Write { key: upload.record(), change, condition, idempotency_key: None, permit: None, terms: None };
             if let Outcome::Stored { .. } = self.store.write(write).await? {
                 let Some(seal) = seal else { break };
                 return seal.lift().await.map_err(failed);

@@ -35,7 +35,7 @@ impl Call<'_> {
         let parts = listing.items().map(|(key, item)| {
             let part = Part {
                 part_number: Some(Upload::of_part(key).1),
-                e_tag: Some(etag(item, self.store.gate.format())),
+                e_tag: Some(etag(item)),
                 size: Some(part_bytes(item) as i64),
                 last_modified: timestamp(item.modified_unix_ms),
                 ..Default::default()

@@ -21,6 +21,7 @@ use crate::{
     call::{Call, Reply, bucket_of},
     catalog::BucketRecord,
     digests::{Algorithm, CHECKSUM_TYPE, COMPOSITE, FULL_OBJECT},
+    once::Try,
     write::put,
 };
 use oncekv_access::Role;
@@ -171,7 +172,7 @@ impl Call<'_> {
         let target = self.target(upload.record(), self.idempotency_key()?);
         match self.record(&upload).await {
             Ok(record) => {
-                target.write(0, Change::Delete, Condition::default()).await?;
+                target.write(Try::new(Change::Delete, Condition::default())).await?;
                 self.store.clear_away(&upload, &record).await;
             }
             Err(refusal) => _ = target.applied_despite(&refusal).await?.ok_or(refusal)?,

@@ -4,10 +4,10 @@ use super::{BUNDLE, MAX_PART_NUMBER, RUN, Upload, algorithm_of, bundle_of, no_su
 use crate::{
     attributes::{ETAG, timestamp},
     call::{Call, Reply},
-    conditions::{applied, conflict},
+    conditions::conflict,
     digests::{Algorithm, Claims, Digests, with_checksum},
     error::{bad_copy, bad_upload, failed},
-    once::Target,
+    once::{Target, Try, applied, terms},
     write::{body_of, etag, put},
 };
 use bytes::Bytes;
@@ -15,7 +15,7 @@ use futures_util::Stream;
 use oncekv_access::Role;
 use oncekv_gate::Reservation;
 use oncekv_large::{Body, BundleId, MAX_PUT_BYTES, PIECE_BYTES, ReceiveError, WrittenRun, size_bytes};
-use oncekv_types::{Attributes, Change, Condition, Item, Value};
+use oncekv_types::{Attributes, Change, Condition, Item, Terms, Value};
 use s3s::{S3Error, S3ErrorCode, S3Response, S3Result, dto::*, s3_error};
 use std::ops;
 
@@ -46,7 +46,7 @@ impl Call<'_> {
         let target = self.target(upload.part(input.part_number), self.idempotency_key()?);
         let (part, digests) = self.receive_part(&target, &upload, record, body, claims.digests(), bad_upload).await?;
         let digests = claims.verify(self, digests)?;
-        self.store_part(&target, &upload, part, digests.clone()).await?;
+        self.store_part(&target, &upload, part, digests.clone(), Terms::default()).await?;
         Ok(S3Response::new(with_checksum!(UploadPartOutput { e_tag: etag(&digests), ..Default::default() }, digests)))
     }
 
@@ -64,7 +64,9 @@ impl Call<'_> {
             let digests = Digests::new(algorithm_of(&record)?.or(Some(UNASKED)));
             let (part, digests) = self.receive_part(&target, &upload, record, body, digests, bad_copy).await?;
             let digests = digests.finish();
-            Ok((digests.clone(), self.store_part(&target, &upload, part, digests).await?))
+            let modified_unix_ms =
+                self.store_part(&target, &upload, part, digests.clone(), terms(Some(&digests))).await?;
+            Ok((digests, modified_unix_ms))
         };
         let (digests, modified_unix_ms) = match copy.await {
             Ok(copied) => copied,
@@ -121,6 +123,7 @@ impl Call<'_> {
         upload: &Upload,
         part: Part,
         mut attributes: Attributes,
+        terms: Terms,
     ) -> S3Result<u64> {
         let (value, _reservation) = match part {
             Part::Small { value, _reservation } => (value, Some(_reservation)),
@@ -130,7 +133,7 @@ impl Call<'_> {
                 (Value::new(attributes[ETAG].clone().into()), None)
             }
         };
-        let outcome = target.write(0, put(value, attributes), Condition::default()).await?;
+        let outcome = target.write(Try { terms, ..Try::new(put(value, attributes), Condition::default()) }).await?;
         // If the upload ended meanwhile, whoever ended it may have missed this part. A failure here leaves the part.
         let record =
             self.store.head(&upload.record()).await.map_err(|_| failed(oncekv_types::Error::OutcomeUnknown))?;

@@ -1,25 +1,28 @@
 //! Makes a call's retries take effect once, and never takes two calls for one.
 
+mod objects;
 mod refusals;
 mod shared_ids;
+
+pub use refusals::{KEPT, refused_before};
 
 use crate::{
     attributes,
     call::{Call, is_from},
-    conditions::{ATTEMPTS, Conditions, applied, mismatch},
+    conditions::Conditions,
     digests::md5_hex,
     error::{self, failed},
-    screen,
-    write::put,
+    format4, screen,
 };
 use http::StatusCode;
+use oncekv_gate::Gate;
 use oncekv_large::{ATTEMPTS_WITHIN, FIRST_LOOK_WITHIN, Large, ReceiveError};
 use oncekv_types::{
-    Attributes, Change, Condition, Format, Item, Key, MAX_IDEMPOTENCY_KEY_BYTES, Outcome, Value, Version, Write,
+    Attributes, Change, Condition, FirstWrite, Item, Key, MAX_IDEMPOTENCY_KEY_BYTES, Outcome, Terms, Write, checksum,
 };
 use s3s::{S3Error, S3Result, s3_error};
 use shared_ids::SharedId;
-use std::{collections::BTreeSet, time::SystemTime};
+use std::{collections::BTreeSet, sync::Arc, time::SystemTime};
 use time::{OffsetDateTime, format_description::well_known::Iso8601};
 
 /// How the user agents begin whose SDK takes each invocation id from a cryptographic source. Others, such as those for
@@ -72,19 +75,6 @@ impl Call<'_> {
         Ok(())
     }
 
-    /// Whether the client's next request may go to a node of release 0.3.0, and so must find things named as by that.
-    pub fn is_beside_old_nodes(&self) -> bool {
-        self.store.gate.format() < Format::FOURTH
-    }
-
-    /// An attempt that has begun since the upgrade ended has another name, so the store would take both.
-    pub fn refuse_if_renamed(&self, target: &Target) -> S3Result {
-        match target.has_old_name && !self.is_beside_old_nodes() {
-            true => Err(s3_error!(ServiceUnavailable, "the cluster's upgrade ended during this attempt; try again")),
-            false => Ok(()),
-        }
-    }
-
     /// All in the headers that bears on what a write leaves, or on whether it may, but for a copy's source.
     pub fn asked(&self) -> String {
         let starts =
@@ -100,21 +90,19 @@ impl Call<'_> {
         OffsetDateTime::parse(&time, &Iso8601::DEFAULT).ok().map(SystemTime::from)
     }
 
-    /// For a call that writes `key` once.
+    /// For a call that writes `key`.
     pub fn target(&self, key: Key, idempotency_key: Option<String>) -> Target {
-        self.target_under(key, Vec::from_iter(idempotency_key))
+        let (large, gate) = (self.large().keyed(&key, idempotency_key), self.store.gate.clone());
+        Target { large, gate, key, shared_id: None, is_retry: self.is_retry() }
     }
 
-    /// For one that writes again whenever it loses a race. Each round has an idempotency key of its own. A retry goes
-    /// through the same ones, and so meets the one that took effect.
-    pub fn target_in_rounds(&self, key: Key, idempotency_key: Option<String>) -> Target {
-        let of_rounds = |text| (0..ATTEMPTS).map(move |round| md5_hex(format!("{round} {text}").as_bytes()));
-        self.target_under(key, idempotency_key.into_iter().flat_map(of_rounds).collect())
+    /// Whether its SDK says that it has tried before.
+    fn is_retry(&self) -> bool {
+        self.attempt_number().is_some_and(|number| number > 1)
     }
 
-    fn target_under(&self, key: Key, idempotency_keys: Vec<String>) -> Target {
-        let large = self.large().keyed(&key, idempotency_keys);
-        Target { large, key, shared_id: None, bare_name: None, has_old_name: false }
+    fn attempt_number(&self) -> Option<u32> {
+        self.header("amz-sdk-request")?.split(';').find_map(|it| it.trim().strip_prefix("attempt="))?.parse().ok()
     }
 
     /// For a put, a copy or a delete of an object. `size_bytes` is that of its body.
@@ -126,46 +114,44 @@ impl Call<'_> {
         is_onto_itself: bool,
         size_bytes: Option<u64>,
     ) -> S3Result<Target> {
-        let is_in_rounds = is_onto_itself || conditions.exact().is_none();
         // With a condition, one call's success must never pass for another's.
         let shared_id = match idempotency_key.is_none() && *conditions == Conditions::default() {
-            true => self.shared_id(&key, if is_in_rounds { ATTEMPTS } else { 1 }, size_bytes).await?,
+            true => self.shared_id(&key, is_onto_itself, size_bytes).await?,
             false => None,
         };
-        let is_chosen = self.headers.contains_key("idempotency-key");
-        let bare_name = idempotency_key.clone().filter(|_| is_in_rounds && is_chosen);
-        let target = match is_in_rounds {
-            true => self.target_in_rounds(key, idempotency_key),
+        let target = match is_onto_itself || !conditions.are_plain() {
+            true => {
+                let is_chosen = !is_onto_itself && self.headers.contains_key("idempotency-key");
+                self.target_of_rounds(key, idempotency_key, is_chosen)
+            }
             false => self.target(key, idempotency_key),
         };
-        let has_old_name = shared_id.as_ref().is_some_and(|own| own.has_old_name);
-        Ok(Target { shared_id, bare_name, has_old_name, ..target })
+        Ok(Target { shared_id, ..target })
     }
 
-    /// Rounds have names of their own. So before them, a call takes the name that one with no rounds would write under.
-    pub async fn take_bare_name(&self, target: &Target) -> S3Result {
-        let Some(name) = target.bare_name.clone() else { return Ok(()) };
-        let mark = put(Value::new(format!("in rounds\n{name}").into()), Attributes::new());
-        match self.target(target.key.clone(), Some(name)).write(0, mark, Condition::version(Version::default())).await {
-            Ok(Outcome::ConditionFailed { .. }) => Ok(()),
-            Ok(_) => Err(mismatch()),
-            // The store refuses for room only what it has no receipt for.
-            Err(full) if full.status_code() == Some(StatusCode::INSUFFICIENT_STORAGE) => Ok(()),
-            Err(error) => Err(error),
-        }
-    }
-
-    /// The digests and the time that an applied copy was answered with. The digests go with the version that it wrote.
+    /// The digests and the time that an applied copy was answered with, now that this attempt at it has failed.
     pub async fn first_copy(&self, target: &Target, error: S3Error) -> S3Result<(Attributes, u64)> {
         if let Some(own) = target.shared_id.as_ref().filter(|own| own.may_have_applied() && !is_passing(&error)) {
             return Err(self.leave_unknown(own).await);
         }
-        let Outcome::Stored { version, modified_unix_ms } = target.settle(error).await? else {
+        let FirstWrite { outcome: Outcome::Stored { version, modified_unix_ms }, answer, .. } =
+            target.settle(error).await?
+        else {
             return Err(mismatch());
         };
-        let written = self.store.head(&target.key).await?.filter(|item| item.version == version);
-        Ok((written.as_ref().map(derived).unwrap_or_default(), modified_unix_ms))
+        let digests = match answer.and_then(|answer| oncekv_api::decode_pairs(&answer).ok()) {
+            Some(digests) => digests.into_iter().collect(),
+            None => self.digests_of_version(&target.key, version).await?,
+        };
+        Ok((digests, modified_unix_ms))
     }
+}
+
+/// The terms of a write that asks for more than its body says: its conditions, or a copy with these digests. They are
+/// what a copy is answered with.
+pub fn terms(digests: Option<&Attributes>) -> Terms {
+    let answer = digests.map(oncekv_api::encode_pairs);
+    Terms { request: Some(checksum(answer.as_deref().unwrap_or_default().as_bytes())), answer, ..Terms::default() }
 }
 
 pub fn derived(item: &Item) -> Attributes {
@@ -177,11 +163,10 @@ pub fn derived(item: &Item) -> Attributes {
 pub struct Target {
     pub key: Key,
     pub large: Large,
+    pub gate: Arc<Gate>,
     pub shared_id: Option<Box<SharedId>>,
-    /// The client's own idempotency key, if the call writes in rounds. It may have given it to another call too.
-    bare_name: Option<String>,
-    /// It is named as by release 0.3.0, since an upgrade was under way when it arrived.
-    pub has_old_name: bool,
+    /// The receipt of a retry lasts long, as its first attempt may still lie in its client's queue.
+    is_retry: bool,
 }
 
 impl Target {
@@ -194,23 +179,63 @@ impl Target {
     }
 
     /// Changes nothing, and leaves a receipt.
-    pub async fn leave_mark(&self) -> S3Result {
-        self.write(0, Change::Delete, Condition::version(Version::default())).await.map(drop)
+    pub async fn leave_receipt(&self) -> S3Result {
+        let (change, condition) = match format4::is_over(&self.gate) {
+            true => (Change::Nothing, Condition::default()),
+            false => (Change::Delete, format4::impossible()),
+        };
+        self.write(Try::new(change, condition)).await.map(drop)
     }
 
-    pub async fn write(&self, round: usize, change: Change, condition: Condition) -> S3Result<Outcome> {
-        let (key, idempotency_key) = (self.key.clone(), self.large.idempotency_key(round));
-        self.large.write(Write { key, change, condition, idempotency_key, permit: None }).await.map_err(failed)
+    pub async fn write(&self, Try { change, condition, terms, round }: Try) -> S3Result<Outcome> {
+        let idempotency_key = round.map_or(self.large.idempotency_key(), |round| self.large.key_of_round(round));
+        let terms = Terms { lasts_long: self.is_retry, ..terms };
+        let has_terms = idempotency_key.is_some() && terms != Terms::default() && format4::is_over(&self.gate);
+        let write = Write::new(self.key.clone(), change, condition);
+        self.large
+            .write(Write { idempotency_key, terms: has_terms.then(|| terms.into()), ..write })
+            .await
+            .map_err(failed)
     }
 
-    /// The outcome of another attempt that was applied. That may be the very reason why this one was refused.
-    pub async fn applied_despite(&self, refusal: &S3Error) -> S3Result<Option<Outcome>> {
+    /// The write of another attempt that was applied. That may be the very reason why this one was refused.
+    pub async fn applied_despite(&self, refusal: &S3Error) -> S3Result<Option<FirstWrite>> {
         if is_passing(refusal) {
             return Ok(None);
         }
-        let first = self.large.first_write().await.map_err(failed)?;
-        Ok(first.map(|first| first.outcome).filter(|outcome| matches!(applied(*outcome), Ok(Some(_)))))
+        Ok(self.large.first_write().await.map_err(failed)?.filter(|first| first.outcome.took_effect()))
     }
+}
+
+/// One write to a [`Target`].
+#[derive(Clone)]
+pub struct Try {
+    pub change: Change,
+    pub condition: Condition,
+    pub terms: Terms,
+    /// Only for [format 4](format4).
+    pub round: Option<usize>,
+}
+
+impl Try {
+    pub fn new(change: Change, condition: Condition) -> Self {
+        Self { change, condition, terms: Terms::default(), round: None }
+    }
+}
+
+/// `None` if the condition failed.
+pub fn applied(outcome: Outcome) -> S3Result<Option<u64>> {
+    match outcome {
+        Outcome::Stored { modified_unix_ms, .. } => Ok(Some(modified_unix_ms)),
+        Outcome::Deleted => Ok(Some(0)),
+        Outcome::ConditionFailed { .. } => Ok(None),
+        Outcome::IdempotencyMismatch | Outcome::Misfit(_) | Outcome::Unchanged => Err(mismatch()),
+    }
+}
+
+pub fn mismatch() -> S3Error {
+    let message = "this idempotency key was first used with another body or condition";
+    error::custom(StatusCode::UNPROCESSABLE_ENTITY, "IdempotentParameterMismatch", message)
 }
 
 /// Whether the client will try again, so that the answer is not its last.

@@ -1,22 +1,20 @@
 //! Keeps a call refused once it has been, though what it was refused for may change.
 //!
-//! A refusal that comes before any write makes one: a put that can't apply, whose body names the error. That takes
-//! the first of the call's rounds that is still open, and so no attempt can write after it. If a full store turns that put away, the
-//! call gets 507 instead, which decides nothing.
+//! The store keeps a failed condition by itself. A refusal that comes before any write *settles* the call: it leaves the
+//! call's receipt, with the error's code for an answer. No attempt can write after that.
 
-use super::{Target, is_passing};
+use super::{Target, is_passing, mismatch};
 use crate::{
     call::{Call, span},
-    conditions::{applied, mismatch},
-    digests::md5_hex,
+    conditions::failed_on,
     error::failed,
-    write::put,
+    format4,
 };
-use oncekv_types::{Attributes, Change, Condition, Error, FirstWrite, Outcome, Value, Version};
+use oncekv_types::{Error, FirstWrite, Outcome, Terms, checksum};
 use s3s::{S3Error, S3ErrorCode, S3Result};
 
 /// Those that depend on what is stored. Any other comes again by itself, or tells the client to try again.
-const KEPT: [S3ErrorCode; 10] = [
+pub const KEPT: [S3ErrorCode; 10] = [
     S3ErrorCode::BadDigest,
     S3ErrorCode::EntityTooLarge,
     S3ErrorCode::EntityTooSmall,
@@ -31,52 +29,66 @@ const KEPT: [S3ErrorCode; 10] = [
 
 impl Target {
     /// The call's answer, now that this attempt has failed: the write of another attempt, or the first refusal.
-    pub async fn settle(&self, error: S3Error) -> S3Result<Outcome> {
-        if is_passing(&error) {
-            return Err(error);
+    pub async fn settle(&self, error: S3Error) -> S3Result<FirstWrite> {
+        match self.decision(&error).await? {
+            Some(first) if first.outcome.took_effect() => Ok(first),
+            Some(first) => Err(self.kept_refusal(&first).or_else(|| failed_condition(&first)).unwrap_or(error)),
+            None => Err(error),
         }
-        if let Some(applied) = self.applied_despite(&error).await? {
-            return Ok(applied);
+    }
+
+    /// The receipt that decides the call. Unless there is one, a refusal that is kept makes it.
+    async fn decision(&self, error: &S3Error) -> S3Result<Option<FirstWrite>> {
+        if is_passing(error) || self.large.idempotency_key().is_none() {
+            return Ok(None);
         }
-        for (round, name) in (0..).map_while(|round| Some((round, self.large.idempotency_key(round)?))) {
-            if KEPT.contains(error.code()) {
-                let taken =
-                    self.write(round, body(&name, error.code()), Condition::version(Version::default())).await?;
-                if let Outcome::ConditionFailed { .. } = taken {
-                    break;
-                }
-            }
-            let Some(first) = self.large.receipt(round).await.map_err(failed)? else { break };
-            if applied(first.outcome)?.is_some() {
-                return Ok(first.outcome);
-            }
-            refuse_again(&name, &first)?;
+        let is_open = self.large.receipt().await.map_err(failed)?.is_none();
+        if is_open && KEPT.contains(error.code()) && !format4::may_have_begun(self).await? {
+            self.keep(error.code()).await?;
         }
-        Err(error)
+        match format4::decides(self).await? {
+            true => Box::pin(self.settle_in_rounds(error)).await,
+            false => self.large.receipt().await.map_err(failed),
+        }
+    }
+
+    async fn keep(&self, code: &S3ErrorCode) -> S3Result<FirstWrite> {
+        let (request, answer) = (Some(checksum(code.as_str().as_bytes())), Some(code.as_str().into()));
+        self.large
+            .settle(Terms { request, answer, is_tentative: false, lasts_long: self.is_retry })
+            .await
+            .map_err(failed)
+    }
+
+    fn kept_refusal(&self, first: &FirstWrite) -> Option<S3Error> {
+        let answer = first.answer.as_ref().filter(|_| first.outcome == Outcome::Unchanged);
+        let code = answer.and_then(|answer| S3ErrorCode::from_bytes(answer.as_bytes()));
+        code.or_else(|| self.refusal_in_rounds(first)).map(refused_before)
     }
 
     /// For the write of a put or a delete. Its bucket may have just gone, or an earlier attempt may have found none.
     pub async fn keeping_no_bucket<T>(&self, write: impl Future<Output = S3Result<T>>) -> S3Result<T> {
         match write.await {
-            Err(error) if [&S3ErrorCode::NoSuchBucket, mismatch().code()].contains(&error.code()) => {
-                let is_mismatch = error.code() == mismatch().code();
+            Err(error) if error.code() == mismatch().code() => {
+                let first = Box::pin(self.decision(&error)).await?;
+                Err(first.and_then(|first| self.kept_refusal(&first)).unwrap_or(error))
+            }
+            Err(error) if *error.code() == S3ErrorCode::NoSuchBucket => {
                 Box::pin(self.settle(error)).await?;
-                Err(if is_mismatch { mismatch() } else { failed(Error::OutcomeUnknown) })
+                Err(failed(Error::OutcomeUnknown))
             }
             answer => answer,
         }
     }
 
-    /// For a call that has one round, and writes under other names than its own.
+    /// For a call that writes under another idempotency key than its own.
     pub async fn unless_refused(&self) -> S3Result {
-        let Some(name) = self.large.idempotency_key(0) else { return Ok(()) };
-        self.large.receipt(0).await.map_err(failed)?.map_or(Ok(()), |first| refuse_again(&name, &first))
+        self.large.receipt().await.map_err(failed)?.and_then(|first| self.kept_refusal(&first)).map_or(Ok(()), Err)
     }
 }
 
 impl Call<'_> {
-    /// For a change of a bucket, which may be refused in these ways. Each has a mark, on the key that no object can have,
-    /// so they are kept on a full store too.
+    /// For a change of a bucket, which may be refused in these ways. The receipt is on the key that no object can have.
     pub async fn keeping_refusals(
         &self,
         bucket: &str,
@@ -85,32 +97,25 @@ impl Call<'_> {
         change: impl Future<Output = S3Result>,
     ) -> S3Result {
         let Some(once) = once else { return change.await };
-        let name = |code: &S3ErrorCode| md5_hex(format!("{}\n{once}", code.as_str()).as_bytes());
-        let mark = |code: &S3ErrorCode| self.target(span(bucket, "").start, Some(name(code)));
-        for code in kept {
-            if mark(code).large.first_write().await.map_err(failed)?.is_some() {
-                return Err(refused_before(code.clone()));
-            }
-        }
+        let key = span(bucket, "").start;
+        let target = self.target(key.clone(), Some(format!("{}\n{once}", kept[0].as_str())));
+        target.unless_refused().await?;
+        self.unless_marked_refused(&key, once, kept).await?;
         let answer = change.await;
-        if let Some(refusal) = answer.as_ref().err().filter(|refusal| kept.contains(refusal.code())) {
-            mark(refusal.code()).leave_mark().await?;
+        match answer.as_ref().err().filter(|refusal| kept.contains(refusal.code())) {
+            Some(refusal) if format4::is_over(&target.gate) => drop(target.keep(refusal.code()).await?),
+            Some(refusal) => self.mark_of_refusal(&key, once, refusal.code()).leave_receipt().await?,
+            None => {}
         }
         answer
     }
 }
 
-fn refused_before(code: S3ErrorCode) -> S3Error {
+fn failed_condition(first: &FirstWrite) -> Option<S3Error> {
+    let Outcome::ConditionFailed { current } = first.outcome else { return None };
+    Some(failed_on(current.is_some()))
+}
+
+pub fn refused_before(code: S3ErrorCode) -> S3Error {
     S3Error::with_message(code, "an earlier attempt at this call was refused so")
-}
-
-fn body(name: &str, code: &S3ErrorCode) -> Change {
-    put(Value::new(format!("{name}\n{}", code.as_str()).into()), Attributes::new())
-}
-
-fn refuse_again(name: &str, first: &FirstWrite) -> S3Result {
-    match KEPT.into_iter().find(|code| body(name, code).fingerprint() == first.body) {
-        Some(code) => Err(refused_before(code)),
-        None => Ok(()),
-    }
 }

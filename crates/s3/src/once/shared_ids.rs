@@ -9,24 +9,20 @@
 //! | First | `Written` | `Answered`, by a retry that was signed no earlier | It is another call, and writes unless it is barred |
 //! | Retry | `Answered` | `Written` | It doesn't write |
 //!
-//! A retry at a node of release 0.3.0 leaves no mark. So a first attempt is barred too by a write under that release's
-//! name that may be its own.
-//!
 //! Not every retry says that it is one: see [`Call::is_resent`]. One that doesn't write gets success only if the object is as it would leave it.
 //! Otherwise its outcome is unknown.
 
-use super::Target;
+use super::{Target, Try};
 use crate::{
     call::{Call, is_from},
     digests::md5_hex,
     error::{custom, failed},
+    write::TRIES,
 };
 use futures_util::future::try_join_all;
 use http::{StatusCode, header};
 use oncekv_large::{ATTEMPTS_WITHIN, is_reserved};
-use oncekv_types::{
-    Attributes, Change, Condition, FirstWrite, Key, MAX_IDEMPOTENCY_KEY_BYTES, Outcome, Request, Response,
-};
+use oncekv_types::{Attributes, Change, FirstWrite, Key, MAX_IDEMPOTENCY_KEY_BYTES, Outcome};
 use s3s::{S3Error, S3Result};
 use std::time::{Duration, SystemTime};
 
@@ -52,25 +48,20 @@ enum Mark {
 pub struct SharedId {
     /// Writes under the name.
     pub named: Target,
-    pub has_old_name: bool,
     name: String,
     is_retry: bool,
     /// Since 1970, by the client's clock.
     signed: Duration,
     /// A first attempt that libcurl may send twice.
     may_be_resent: bool,
-    /// The writes that have taken its name.
-    takers: Vec<FirstWrite>,
-    /// The one among them that is named as by release 0.3.0.
-    old_taker: Option<FirstWrite>,
-    /// A replica of release 0.3.0 was asked, and can't tell whether the name is taken.
-    is_blind: bool,
+    /// The write that has taken its name.
+    taker: Option<FirstWrite>,
     was_barred: bool,
 }
 
 impl SharedId {
     fn was_taken(&self) -> bool {
-        !self.takers.is_empty()
+        self.taker.is_some()
     }
 
     /// Whether a refusal of this attempt may be untrue of its call.
@@ -80,43 +71,30 @@ impl SharedId {
 }
 
 impl Call<'_> {
-    /// `None` unless the SDK numbers its attempts. The write may take this many `rounds`.
+    /// `None` unless the SDK numbers its attempts.
     pub(super) async fn shared_id(
         &self,
         key: &Key,
-        rounds: usize,
+        is_onto_itself: bool,
         size_bytes: Option<u64>,
     ) -> S3Result<Option<Box<SharedId>>> {
         let Some((id, is_retry)) = self.attempt() else { return Ok(None) };
         let body = (size_bytes, self.header("content-md5"), self.header("x-amz-content-sha256"));
         let name =
             md5_hex(format!("{id}\n{body:?}\n{:?}\n{}", self.header("x-amz-copy-source"), self.asked()).as_bytes());
-        let mut names: Vec<_> = (0..rounds).map(|round| format!("{round}\n{name}")).collect();
-        // Release 0.3.0 names a write by its id alone. A call may be retried across the end of an upgrade.
-        let has_old_name = self.is_beside_old_nodes() && rounds == 1;
-        let other_name = if has_old_name { std::mem::replace(&mut names[0], id.into()) } else { id.into() };
-        let read = |name| self.store.service.call(Request::receipt(key.clone(), name));
+        let of_round = {
+            let name = name.clone();
+            move |round| (round < TRIES).then(|| format!("{round}\n{name}"))
+        };
+        let mut named = self.target(key.clone(), of_round(0));
+        if is_onto_itself {
+            named.large = named.large.or_in_rounds(of_round);
+        }
+        let taker = named.large.receipt().await.map_err(failed)?;
         let may_be_resent = !is_retry && is_from(&self.headers, &["aws-sdk-cpp/"]) && !self.is_streamed(size_bytes);
-        let found = try_join_all([names[0].clone(), other_name].map(read)).await.map_err(failed)?;
-        let taker = |found: &Response| if let Response::Receipt(first) = found { Some(*first) } else { None };
-        let takers = Vec::from_iter(found.iter().filter_map(taker));
-        let old_taker = taker(&found[if has_old_name { 0 } else { 1 }]);
-        let is_blind = takers.is_empty() && found.iter().any(|it| !matches!(it, Response::Done));
-        let named = self.target_under(key.clone(), names);
         let signed = self.signed_at().unwrap_or_else(|| self.store.gate.time_of_day());
         let signed = signed.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        let mut own = SharedId {
-            named,
-            has_old_name,
-            name,
-            is_retry,
-            signed,
-            may_be_resent,
-            takers,
-            old_taker,
-            is_blind,
-            was_barred: false,
-        };
+        let mut own = SharedId { named, name, is_retry, signed, may_be_resent, taker, was_barred: false };
         own.is_retry = is_retry || (may_be_resent && self.is_resent(&own, own.was_taken(), None).await?);
         own.was_barred = match own.is_retry {
             true => self.is_barred(&own).await?,
@@ -127,9 +105,8 @@ impl Call<'_> {
 
     /// The invocation id, and whether the SDK has tried before.
     fn attempt(&self) -> Option<(&str, bool)> {
-        let number = self.header("amz-sdk-request")?.split(';').find_map(|it| it.trim().strip_prefix("attempt="))?;
         let id = self.header("amz-sdk-invocation-id").filter(|id| (1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&id.len()));
-        Some((id?, number.parse::<u32>().ok()? > 1))
+        Some((id?, self.attempt_number()? > 1))
     }
 
     /// The SDK for C++ can't go back in a body that it sends in chunks, so it has to make a numbered retry. A proxy that
@@ -153,20 +130,18 @@ impl Call<'_> {
         if is_taken && self.is_through_proxy() && was_sent(is_reused).await? {
             return Ok(true);
         }
-        match mark(is_reused).leave_mark().await {
+        match mark(is_reused).leave_receipt().await {
             // Deletes must go on.
             Err(full) if full.status_code() == Some(StatusCode::INSUFFICIENT_STORAGE) => {}
             left => left?,
         }
-        // A node of release 0.3.0 leaves no mark. It writes only under the name, and so no other body than that one's.
-        let may_be_unmarked = (!is_reused || self.is_through_proxy()) && self.is_beside_old_nodes() && body.is_none();
-        Ok(is_taken && (may_be_unmarked || was_sent(!is_reused).await?))
+        Ok(is_taken && was_sent(!is_reused).await?)
     }
 
     /// Headers need not tell bodies apart. So a put whose name was taken with other bytes is judged again, among those
     /// that have its own. A copy's bytes say nothing, as its source may have changed.
     async fn judged_by_body(&self, own: &SharedId, change: &Change) -> S3Result<Option<SharedId>> {
-        let is_other = own.takers.iter().all(|first| first.answer_to(change) == Outcome::IdempotencyMismatch);
+        let is_other = own.taker.as_ref().is_none_or(|first| !first.has_body(change.fingerprint(), change.digest()));
         let body = change.fingerprint().filter(|_| self.header("x-amz-copy-source").is_none());
         let Some(body) = body.filter(|_| own.may_be_resent && is_other) else { return Ok(None) };
         let is_retry = self.is_resent(own, true, Some(body.checksum)).await?;
@@ -179,42 +154,26 @@ impl Call<'_> {
         added.iter().any(|name| self.headers.contains_key(*name)) || self.header("connection") == Some("close")
     }
 
-    pub async fn write_with_shared_id(
-        &self,
-        own: &SharedId,
-        round: usize,
-        change: Change,
-        condition: Condition,
-    ) -> S3Result<Outcome> {
+    pub async fn write_with_shared_id(&self, own: &SharedId, write: Try) -> S3Result<Outcome> {
+        let change = write.change.clone();
         if !own.was_taken() {
             if own.is_retry && self.mark_and_look(own).await? {
                 return Err(self.leave_unknown(own).await);
             }
             // If another call has got in since this one arrived, this one counts as just before it.
-            match own.named.write(round, change.clone(), condition.clone()).await? {
+            match own.named.write(write.clone()).await? {
                 Outcome::IdempotencyMismatch => {}
-                Outcome::Stored { .. } | Outcome::Deleted if own.is_blind => {
-                    return self.if_so_already(&own.named.key, &change).await?.ok_or_else(unknown);
-                }
                 outcome => return Ok(outcome),
             }
         }
         let judged = Box::pin(self.judged_by_body(own, &change)).await?;
         let own = judged.as_ref().unwrap_or(own);
-        if !own.is_retry && !self.may_have_unmarked_retry(own, &change) && !self.mark_and_look(own).await? {
-            return self.target(own.named.key.clone(), None).write(round, change, condition).await;
+        if !own.is_retry && !self.mark_and_look(own).await? {
+            return self.target(own.named.key.clone(), None).write(write).await;
         }
         match self.if_so_already(&own.named.key, &change).await? {
             Some(outcome) if !own.is_retry || !self.mark_and_look(own).await? => Ok(outcome),
             _ => Err(self.leave_unknown(own).await),
-        }
-    }
-
-    /// For an attempt whose name has turned out to be taken. A copy's bytes say nothing, as its source may have changed.
-    fn may_have_unmarked_retry(&self, own: &SharedId, change: &Change) -> bool {
-        match self.header("x-amz-copy-source") {
-            Some(_) => own.has_old_name || own.old_taker.is_some(),
-            None => own.old_taker.is_some_and(|first| first.answer_to(change) != Outcome::IdempotencyMismatch),
         }
     }
 
@@ -224,7 +183,7 @@ impl Call<'_> {
             return Ok(true);
         }
         let mark = if own.is_retry { Mark::Answered } else { Mark::Written };
-        self.mark(own, mark, self.period(own, mark)).leave_mark().await?;
+        self.mark(own, mark, self.period(own, mark)).leave_receipt().await?;
         self.is_barred(own).await
     }
 
@@ -257,7 +216,8 @@ impl Call<'_> {
 
     /// The SDK will try again, and by then what stopped this attempt may have expired.
     pub(super) async fn leave_unknown(&self, own: &SharedId) -> S3Error {
-        let _or_the_receipt_must_do = self.mark(own, Mark::Written, self.period(own, Mark::Written)).leave_mark().await;
+        let _or_the_receipt_must_do =
+            self.mark(own, Mark::Written, self.period(own, Mark::Written)).leave_receipt().await;
         unknown()
     }
 

@@ -4,7 +4,7 @@ use oncekv_access::{Access, Credentials};
 use oncekv_gate::{Gate, Limits};
 use oncekv_s3::S3;
 use oncekv_sim::Embedded;
-use oncekv_types::{Key, Space, Span};
+use oncekv_types::{Format, Key, Outlook, Space, Span};
 use ring::{digest, hmac};
 use s3s::dto::{Timestamp, TimestampFormat};
 use std::{
@@ -16,6 +16,7 @@ use std::{
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
+    sync::watch,
 };
 
 pub struct Server {
@@ -24,6 +25,7 @@ pub struct Server {
     pub s3: Arc<S3>,
     pub access: Access,
     pub admin: Option<Credentials>,
+    pub outlook: watch::Sender<Outlook>,
     address: SocketAddr,
 }
 
@@ -38,15 +40,42 @@ impl Server {
     }
 
     pub async fn start_within(limits: Limits, admin: Option<Credentials>, upload_lifetime: Option<Duration>) -> Self {
-        let (store, gate) = (Embedded::new(), Gate::new(limits, env!("CARGO_TARGET_TMPDIR").into()));
+        Self::launch(Format::NEWEST, limits, admin, upload_lifetime).await
+    }
+
+    pub async fn in_format(format: Format) -> Self {
+        Self::launch(format, Limits::default(), None, None).await
+    }
+
+    pub fn finish_upgrade(&self) {
+        self.store.finish_upgrade();
+        self.outlook.send_modify(|outlook| outlook.format = Format::NEWEST);
+    }
+
+    async fn launch(
+        format: Format,
+        limits: Limits,
+        admin: Option<Credentials>,
+        upload_lifetime: Option<Duration>,
+    ) -> Self {
+        let (store, gate) = (Embedded::in_format(format), Gate::new(limits, env!("CARGO_TARGET_TMPDIR").into()));
+        let outlook = watch::Sender::new(Outlook { format, ..Outlook::default() });
+        gate.follow(outlook.subscribe());
         let access = match admin.clone() {
             Some(admin) => Access::required(store.clone(), admin),
             None => Access::open(store.clone(), Vec::new()),
         };
         let s3 = S3::start(store.clone(), gate.clone(), access.clone(), Default::default(), upload_lifetime);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let server =
-            Self { store, gate: gate.clone(), s3: s3.clone(), access, admin, address: listener.local_addr().unwrap() };
+        let server = Self {
+            store,
+            gate: gate.clone(),
+            s3: s3.clone(),
+            access,
+            admin,
+            outlook,
+            address: listener.local_addr().unwrap(),
+        };
         gate.listen(listener, None, move |request| s3.clone().handle(request));
         assert_eq!(server.request("PUT", "/docs").send().await.outcome(), "200");
         server

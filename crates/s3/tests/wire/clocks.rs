@@ -3,7 +3,6 @@
 use crate::client::Server;
 use oncekv_types::Outlook;
 use std::time::Duration;
-use tokio::sync::watch;
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -11,7 +10,7 @@ const MINUTE: Duration = Duration::from_secs(60);
 async fn with_wrong_clocks() -> [Server; 2] {
     let servers = [Server::open().await, Server::open().await];
     for (server, clock_correction_seconds) in servers.iter().zip([3600, -3600]) {
-        server.gate.follow(watch::channel(Outlook { clock_correction_seconds, ..Default::default() }).1);
+        server.outlook.send_replace(Outlook { clock_correction_seconds, ..Default::default() });
     }
     servers
 }

@@ -37,7 +37,7 @@ async fn calls_that_are_each_in_time_do_not_add_up_to_a_late_answer() {
     let server = Server::open().await;
     server.put("/docs/a", "first").await;
     server.store.delay(std::time::Duration::from_secs(6));
-    let reads_then_writes = server.request("PUT", "/docs/a").header("if-match", "\"8b04d5e3775d298e78455efc5ca404d5\"");
+    let reads_then_writes = server.request("PUT", "/docs/b").header("x-amz-copy-source", "docs/a");
     assert_eq!(reads_then_writes.send().await.outcome(), "504 InternalError");
 }
 

@@ -8,7 +8,25 @@ mod guards;
 mod meanings;
 mod memory;
 mod outlooks;
+mod receipts;
 mod refusals;
 mod retries;
 mod shared_ids;
+mod upgrades;
 mod uploads;
+
+use oncekv_types::Format;
+
+/// For the tests of retries.
+const FORMAT: Format = Format::NEWEST;
+
+/// Those tests again, before an upgrade.
+#[path = "."]
+#[expect(clippy::duplicate_mod)]
+mod format4 {
+    const FORMAT: super::Format = super::Format::FOURTH;
+
+    mod refusals;
+    mod retries;
+    mod shared_ids;
+}

@@ -18,7 +18,7 @@ mod server;
 
 use crate::{Cluster, Nemesis, ms, secs};
 use client::Clients;
-use oncekv_types::Key;
+use oncekv_types::{Change, Condition, Format, Key, Release, Request, Response, Scan, ScanEntry, Space, Span, Write};
 use server::Servers;
 
 /// Begins the names of the keys that go through front ends. The load's own record leaves those out.
@@ -53,6 +53,10 @@ impl Cluster {
         if retries {
             self.spawn_client(retries::repeat_calls);
         }
+        if self.shape.settings.release != Release::this() {
+            let delay = self.dice.within(ms(500)..self.shape.fault_time);
+            self.after(delay, Self::upgrade_amid_faults);
+        }
         Nemesis::default().rampage(self);
         self.set_load(None);
         self.calm_clients();
@@ -62,5 +66,31 @@ impl Cluster {
             self.sleep(ms(200));
         }
         self.stop_servers();
+        self.wait_for_all_calls();
+        self.eventually("no progress", Self::delete_abandoned_uploads);
+    }
+
+    /// Their parts would stay for a day, and the status counts their bytes.
+    fn delete_abandoned_uploads(&mut self) -> Result<(), String> {
+        let (node, span) = (self.any_node(), Span::prefix(Key::new(Space::Internal, "s3/")));
+        let list = Request::List { scan: Scan { span, folders: None }, entries: 1000, room_bytes: None };
+        let Ok(Response::Page(page)) = self.call(node, list) else { return Err("uploads are not listed".into()) };
+        page.entries.into_iter().try_for_each(|(ScanEntry::Item { key, .. } | ScanEntry::Folder(key))| {
+            let delete = Request::Write(Write::new(key, Change::Delete, Condition::default()));
+            self.call(node, delete).map(drop).map_err(|error| format!("a part's delete got {error:?}"))
+        })
+    }
+
+    /// Restarts every node with this release, and then asks for its format until all have that.
+    fn upgrade_amid_faults(&mut self) {
+        if self.shape.settings.release != Release::this() {
+            self.nodes().for_each(|node| self.upgrade(node));
+        }
+        if self.is_upgraded() {
+            return self.coverage.hit("front ends: an upgrade ended beside them");
+        }
+        let node = self.any_node();
+        self.submit(node, Request::RequireFormat(Format::NEWEST));
+        self.after(ms(500), Self::upgrade_amid_faults);
     }
 }

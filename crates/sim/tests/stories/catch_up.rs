@@ -361,7 +361,7 @@ fn a_follower_is_sent_only_the_receipts_that_it_missed_unless_some_have_aged() {
             // After its restart it may not know that its last entry had committed.
             assert!(matches!(listed.borrow().len(), 50 | 51), "{listed:?}");
             let mut has_receipt = |name: &str| {
-                let request = Request::receipt(Key::user("k").unwrap(), name.into());
+                let request = Request::Receipt { key: Key::user("k").unwrap(), idempotency_key: name.into() };
                 matches!(cluster.call(follower, request), Ok(Response::Receipt(_)))
             };
             assert_eq!(["a7", "b7"].map(&mut has_receipt), [!ages, true]);

@@ -132,6 +132,9 @@ fn replies() {
         step: None,
         origin: None,
         digest: None,
+        request: None,
+        answer: None,
+        spare_lives: None,
     };
     golden.record(Receipt { step: Some(oncekv_types::Step { keys: 1, next: key() }), ..receipt.clone() });
     golden.variants([
@@ -303,7 +306,17 @@ fn vitals_of_a_short_index() {
 #[test]
 fn digests_and_the_time_of_day() {
     let (outcome, digest) = (oncekv_types::Outcome::Deleted, Some(7));
-    let receipt = Receipt { body: None, outcome, aged: false, step: None, origin: None, digest };
+    let receipt = Receipt {
+        body: None,
+        outcome,
+        aged: false,
+        step: None,
+        origin: None,
+        digest,
+        request: None,
+        answer: None,
+        spare_lives: None,
+    };
     let mut golden = Golden::default();
     golden.record(receipt.first_write()).record(receipt);
     golden.record(oncekv_types::Guard { key: key(), fingerprint: FINGERPRINT, digest });

@@ -37,7 +37,14 @@ pub fn folders() -> Option<Folders> {
 
 pub fn write() -> Write {
     let permit = Some(Permit { table: NameHash::of("t"), serial: 1, record: NameHash::of("r") });
-    Write { key: key(), change: Change::Delete, condition: condition(), idempotency_key: Some("i".into()), permit }
+    Write {
+        key: key(),
+        change: Change::Delete,
+        condition: condition(),
+        idempotency_key: Some("i".into()),
+        permit,
+        terms: None,
+    }
 }
 
 fn cursor() -> Cursor {
@@ -82,13 +89,14 @@ fn items_and_ranges() {
 #[test]
 fn requests() {
     let (mut golden, node) = (Golden::default(), NodeId(3));
-    golden.variants([Versions::Any, Versions::OneOf(UNIQUE.into())]);
+    golden.variants([Versions::Any, Versions::OneOf(UNIQUE.into()), Versions::WithS3Etag(vec!["e".into()])]);
     golden.variants([
         Change::Put { value: value(), attributes: attributes(), modified_unix_ms: Some(1), guard: None },
         Change::Delete,
         Change::Patch(
             Patch::new("1 2 3\nabc".into(), vec![Claim { algorithm: Algorithm::Sha256, digest: vec![4] }]).unwrap(),
         ),
+        Change::Nothing,
     ]);
     golden.variants([
         Request::Write(write()),
@@ -120,6 +128,7 @@ fn requests() {
         Request::DropBases(span()),
         Request::Purge { node, purge: 1 },
         Request::Vouch { node, absent: vec![node] },
+        Request::Receipt { key: key(), idempotency_key: "i".into() },
     ]);
     insta::assert_snapshot!(golden);
 }
@@ -133,6 +142,7 @@ fn answers() {
         Outcome::ConditionFailed { current: Some(UNIQUE) },
         Outcome::IdempotencyMismatch,
         Outcome::Misfit(Misfit::OutOfRange),
+        Outcome::Unchanged,
     ]);
     golden.variants([ScanEntry::Item { key: key(), item: item(), value: Some(value()) }, ScanEntry::Folder(key())]);
     golden.variants([
@@ -168,6 +178,8 @@ fn answers() {
             body: Some(FINGERPRINT),
             outcome: Outcome::Deleted,
             digest: None,
+            request: None,
+            answer: None,
         }),
     ]);
     golden.variants([PurgeProgress::UnderWay("u".into()), PurgeProgress::Finished, PurgeProgress::Failed("f".into())]);
@@ -220,7 +232,7 @@ fn edits() {
     let tail = Tail { version: UNIQUE, fingerprint: FINGERPRINT, patches: b"end 0 0\n\n"[..].into() };
     let mut golden = Golden::default();
     golden.record(Item { tail: Some(tail.into()), ..item() });
-    golden.variants([Misfit::Absent, Misfit::OutOfRange, Misfit::TooLarge, Misfit::WrongDigest, Misfit::OldFormat]);
+    golden.variants([Misfit::Absent, Misfit::OutOfRange, Misfit::TooLarge, Misfit::WrongDigest, Misfit::InPieces]);
     golden.variants([Algorithm::Md5, Algorithm::Sha256, Algorithm::Sha512]);
     insta::assert_snapshot!(golden);
 }
@@ -234,6 +246,20 @@ fn a_force_that_names_the_survivors() {
 #[test]
 fn a_receipt_that_is_read() {
     let mut golden = Golden::default();
-    golden.record(Request::receipt(key(), "i".into()));
+    golden.record(Request::GetWithin { key: key(), room_bytes: 0, range: None, receipt: Some("i".into()) });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn calls_in_format_5() {
+    let terms = Terms { request: Some(1), answer: Some("a".into()), is_tentative: true, lasts_long: true };
+    let if_match = Some(Versions::WithS3Etag(vec!["e".into()]));
+    let condition = Condition { if_match, if_none_match: None, unmodified_since_unix_s: Some(2) };
+    let mut golden = Golden::default();
+    golden.record(Write { terms: Some(terms.into()), ..Write::new(key(), Change::Nothing, condition) });
+    let receipt = oncekv_wire::Receipt::new(Outcome::Unchanged);
+    let receipt = oncekv_wire::Receipt { request: Some(1), answer: Some("a".into()), spare_lives: Some(2), ..receipt };
+    golden.record(receipt.first_write());
+    golden.record(receipt);
     insta::assert_snapshot!(golden);
 }

@@ -253,6 +253,6 @@ pub const BUGS: [Bug; 44] = [
     },
     Bug {
         name: "forget-a-refusal",
-        edit: ("crates/s3/src/once/refusals.rs", "if KEPT.contains(error.code()) {", "if false {"),
+        edit: ("crates/s3/src/once/refusals.rs", "if is_open && KEPT", "if false && is_open && KEPT"),
     },
 ];

@@ -1,0 +1,73 @@
+//! The one write with which a call changes an object. The store judges its conditions, and keeps its outcome for retries.
+
+use super::{Target, Try, applied, mismatch, terms};
+use crate::{
+    call::{Call, bucket_of},
+    catalog::no_such_bucket,
+    conditions::Conditions,
+    error, format4,
+};
+use http::StatusCode;
+use oncekv_types::{Attributes, Change, Condition, Outcome, Terms};
+use s3s::S3Result;
+
+impl Call<'_> {
+    /// Returns the time of a put. A retry gets the first answer, although the condition no longer holds. `digests` are a copy's.
+    pub async fn write_if(
+        &self,
+        target: &Target,
+        change: Change,
+        conditions: &Conditions,
+        digests: Option<&Attributes>,
+    ) -> S3Result<u64> {
+        // The attempts under an id that calls may share are told apart by their bodies alone.
+        let is_plain = conditions.are_plain() && (digests.is_none() || target.shared_id.is_some());
+        let terms = if is_plain { Terms::default() } else { terms(digests) };
+        let write = Try { terms, ..Try::new(change.clone(), conditions.for_store()) };
+        let outcome = match conditions.are_plain() || !format4::may_have_begun(target).await? {
+            true => self.write_object(target, write).await?,
+            false => return Box::pin(self.write_in_rounds(target, change, conditions)).await,
+        };
+        match outcome {
+            Outcome::ConditionFailed { current } => Err(conditions.refusal(current.is_some())),
+            Outcome::IdempotencyMismatch => {
+                Box::pin(self.if_begun_in_format4(target, change, conditions, digests.is_some())).await
+            }
+            outcome => applied(outcome)?.ok_or_else(mismatch),
+        }
+    }
+
+    /// A write that leaves no receipt unless it is applied.
+    pub async fn write_tentatively(
+        &self,
+        target: &Target,
+        change: Change,
+        condition: Condition,
+        digests: Option<&Attributes>,
+    ) -> S3Result<Outcome> {
+        let terms = Terms { is_tentative: true, ..terms(digests) };
+        let outcome = self.write_object(target, Try { terms, ..Try::new(change, condition) }).await?;
+        format4::refuse_if_overtaken(target, outcome, false).await
+    }
+
+    /// A put and the deletion of its bucket never both succeed, unless the object was deleted too.
+    pub async fn write_object(&self, target: &Target, write: Try) -> S3Result<Outcome> {
+        let bucket = bucket_of(&target.key);
+        if write.change != Change::Delete && !self.store.buckets.keep(&bucket).await? {
+            // A repeat only gets its first answer.
+            target.applied_despite(&no_such_bucket()).await?.ok_or_else(no_such_bucket)?;
+        }
+        let outcome = match &target.shared_id {
+            Some(own) => self.write_with_shared_id(own, write).await?,
+            None => target.write(write).await?,
+        };
+        if matches!(outcome, Outcome::Stored { .. })
+            && !matches!(self.store.buckets.keep(&bucket).await, Ok(true))
+            && !matches!(self.store.head(&target.key).await, Ok(None))
+        {
+            let message = "the object was written, but its bucket may have been deleted meanwhile";
+            return Err(error::custom(StatusCode::GATEWAY_TIMEOUT, "InternalError", message));
+        }
+        Ok(outcome)
+    }
+}
