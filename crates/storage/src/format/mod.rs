@@ -17,7 +17,7 @@
 //! | `u` | segment, offset | a row of `x` whose item was lost, while its blocks are kept |
 //! | `v` | | spares: dropped entries whose blobs may still be wanted |
 //! | `x` | segment, offset | a live extent's length, and its key |
-//! | `y` | segment, offset, key | only during a salvage: an extent's length, and the batch since which the key has it |
+//! | `y` | segment, offset, key | only during a salvage: the length of an extent that the key's item has |
 //!
 //! Tables `m`, `s` and `x` can be worked out from `k`.
 

@@ -90,8 +90,8 @@ impl Store {
             files = disk.files()?;
         }
         if !loss.is_empty() {
-            let rebuild = Rebuild { disk: &*disk, index: &mut index, loss: &loss, step_bytes: settings.memtable_bytes };
-            let found = rebuild.run(&files, &groups.held_extents())?;
+            let rebuild = Rebuild::new(&*disk, &mut index, &loss, &files, settings.memtable_bytes);
+            let found = rebuild.run(&groups.held_extents())?;
             (last.missing_values, replayed.batch) = (found.missing_values, replayed.batch.max(found.last_batch));
             // An item from the past may point at a place that its blob has left.
             last.scrub_from = Key::default();

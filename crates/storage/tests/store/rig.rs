@@ -37,6 +37,7 @@ pub struct Image {
     pub rows: Rows,
     pub witness: Option<Witness>,
     pub is_full: bool,
+    pub committed_rows: usize,
     /// If it is counted. It has the outdated rows too, until they are merged away.
     pub index_bytes: Option<u64>,
     pub replaced_bytes: u64,
@@ -54,7 +55,7 @@ impl Memory {
 
 impl Disk for Memory {
     fn run(&self, job: Job) -> Done {
-        let Image { files, rows, index_bytes, is_full, .. } = &mut *self.image();
+        let Image { committed_rows, files, rows, index_bytes, is_full, .. } = &mut *self.image();
         match job {
             Job::Write(runs) => {
                 for run in runs {
@@ -81,6 +82,7 @@ impl Disk for Memory {
             }),
             Job::Remove(file) => _ = files.remove(&file),
             Job::Commit(changes) => changes.into_iter().for_each(|(key, row)| {
+                *committed_rows += 1;
                 *index_bytes = index_bytes.map(|bytes| bytes + (key.len() + row.as_ref().map_or(0, Bytes::len)) as u64);
                 match row {
                     Some(row) => _ = rows.0.insert((&key).into(), row),

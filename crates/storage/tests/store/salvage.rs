@@ -51,6 +51,24 @@ fn an_item_from_the_past_never_takes_the_blocks_of_a_current_one() {
 }
 
 #[test]
+fn it_writes_only_about_as_many_rows_as_were_lost_however_wide_the_span() {
+    for (start, end) in [("k", "l"), ("x", "y"), ("a", "z")] {
+        let mut rig = Rig::new(Settings::new(24 * MIB));
+        (0..KEYS).step_by(20).for_each(|first| assert!(rig.put(first..first + 20, 9000)));
+        rig.checkpoint();
+        let (span, rows) = (LostSpan { start: start.into(), end: end.into() }, rig.disk.image().rows.0.clone());
+        let lost = rows.keys().filter(|row| b"kx".contains(&row[0]) && (&span.start..&span.end).contains(row));
+        lost.step_by(100).for_each(|row| _ = rig.disk.image().rows.0.remove(row));
+        rig.disk.image().rows.0.insert(span.key(), Bytes::new());
+        let before = rig.disk.image().committed_rows;
+        rig.reopen().unwrap();
+        rig.store.audit().unwrap();
+        let written = rig.disk.image().committed_rows - before;
+        assert!(written < 40, "{written} rows for a loss from {start} to {end}");
+    }
+}
+
+#[test]
 fn a_blob_whose_item_is_lost_is_not_written_over_until_it_is_given_up() {
     let mut rig = Rig::new(Settings::new(24 * MIB));
     (0..KEYS).step_by(20).for_each(|first| assert!(rig.put(first..first + 20, 9000)));

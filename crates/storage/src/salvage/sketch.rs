@@ -1,0 +1,30 @@
+//! Finds where two large sets of extents differ, in one pass over each, in any order and in fixed memory.
+
+use crate::{format, model::Extent};
+use oncekv_types::Key;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// Each extent falls into a bucket by where it begins. A bucket's sum is zero if both sets have the same in it.
+pub struct Sketch(Vec<u64>);
+
+impl Sketch {
+    pub fn new(memory_bytes: u64) -> Self {
+        Self(vec![0; (memory_bytes as usize / size_of::<u64>()).max(1)])
+    }
+
+    /// For an extent of either set. No set has one twice.
+    pub fn toggle(&mut self, extent: Extent, key: &Key) {
+        let (bucket, place) = self.locate(extent);
+        self.0[bucket] ^= xxh3_64_with_seed(key.raw(), place ^ u64::from(extent.len_bytes));
+    }
+
+    /// If not, an extent that one set has there is in the other too.
+    pub fn may_differ_at(&self, extent: Extent) -> bool {
+        self.0[self.locate(extent).0] != 0
+    }
+
+    fn locate(&self, extent: Extent) -> (usize, u64) {
+        let place = xxh3_64(&format::extent_key(extent.segment, extent.offset_bytes));
+        ((place % self.0.len() as u64) as usize, place)
+    }
+}
