@@ -22,6 +22,8 @@ second reboot of the copy still asks about the same epoch.
 
 - That a pong could simply open a gap. n1 hears from n3 first, takes its floor from n2, which reports no gap yet, and closes its own before n2 is found out.
   So a replica in doubt counts as having a gap until every voter's node has answered. The price: an empty disk beside a rebooted node waits until that one reaches the third.
+- That a start could ask about the batch that its disk had reached. A copy that waits in doubt writes batches too, and after a restart had passed what the peer
+  had heard. A check on real processes lost 20 of 20 puts so. The first start after a settled epoch now stores where that ended.
 - That the witness could just go on with the copy. The copy's own ballots took it past the real disk, which was then called old when it returned, and the wait
   did not end. The witness now keeps the number that proved the loss.
 

@@ -102,6 +102,9 @@ pub struct SettledEpoch {
     pub epoch: Epoch,
     #[n(1)]
     pub parent: Epoch,
+    /// Set by the first start after it.
+    #[n(2)]
+    pub last_batch: Option<u64>,
 }
 
 pub fn load_settled_epoch(view: &View) -> Result<Option<SettledEpoch>> {

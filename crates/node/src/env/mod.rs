@@ -64,10 +64,10 @@ impl Env {
     pub fn open(settings: Settings, disk: Arc<dyn Disk>, start: &Start, now: Now) -> Result<(Self, Custody)> {
         let (boot, formats) = (start.boot, FormatKeeper::new(start.formats));
         let (id, mut rng) = (settings.info.id(), StdRng::seed_from_u64(boot.0));
-        let store = Store::open(settings.storage.clone(), disk, Epoch(boot.0), rng.random(), now.moment)?;
+        let mut store = Store::open(settings.storage.clone(), disk, Epoch(boot.0), rng.random(), now.moment)?;
         let own = Vitals { boot, epoch: store.epoch(), spare_bytes: store.spare_bytes(), ..Vitals::default() };
         let mut peers = Peers::new(id, own, crate::records::load_peers(store.view())?);
-        peers.progress = OwnProgress::load(&store)?;
+        peers.progress = OwnProgress::load(&mut store)?;
         let heard_progress = HeardProgress::load(&store)?;
         let lead_ms = crate::records::load_clock_lead_ms(store.view())?;
         let clock = Clock::new(now, lead_ms, crate::records::load_time(&store)?);

@@ -20,7 +20,7 @@ const MOST_EPOCHS: usize = 16;
 /// What this node says of its own disk.
 #[derive(Default)]
 pub struct OwnProgress {
-    /// The last settled epoch, if that is not the present one, and the batch at which this process began.
+    /// The last settled epoch, if that is not the present one, and its last batch on this disk.
     question: Option<Progress>,
     /// The peers that have answered it.
     judges: BTreeSet<NodeId>,
@@ -29,21 +29,24 @@ pub struct OwnProgress {
     reached: Option<Progress>,
 }
 
-fn reached(SettledEpoch { epoch, parent }: SettledEpoch, store: &Store) -> Progress {
+fn reached(SettledEpoch { epoch, parent, .. }: SettledEpoch, store: &Store) -> Progress {
     Progress { epoch, batch: store.synced_batch(), parent: Some(parent) }
 }
 
 impl OwnProgress {
-    pub fn load(store: &Store) -> Result<Self> {
+    pub fn load(store: &mut Store) -> Result<Self> {
         Ok(match records::load_settled_epoch(store.view())? {
             None => Self::default(),
             Some(settled) if settled.epoch == store.epoch() => {
                 Self { settled: Some((settled, 0)), reached: Some(reached(settled, store)), ..Self::default() }
             }
-            Some(SettledEpoch { epoch, .. }) => Self {
-                question: Some(Progress { epoch, batch: store.synced_batch(), parent: None }),
-                ..Self::default()
-            },
+            // What the node writes while it is in doubt must not count, at this start or a later one.
+            Some(settled) => {
+                let batch = settled.last_batch.unwrap_or(store.synced_batch());
+                records::save_settled_epoch(store, &SettledEpoch { last_batch: Some(batch), ..settled });
+                store.request_checkpoint();
+                Self { question: Some(Progress { epoch: settled.epoch, batch, parent: None }), ..Self::default() }
+            }
         })
     }
 
@@ -69,7 +72,7 @@ impl OwnProgress {
             }
             None if !store.has_lost_batches() && may_settle() => {
                 let parent = self.question.map_or_else(Epoch::default, |question| question.epoch);
-                let settled = SettledEpoch { epoch: store.epoch(), parent };
+                let settled = SettledEpoch { epoch: store.epoch(), parent, last_batch: None };
                 records::save_settled_epoch(store, &settled);
                 self.settled = Some((settled, store.request_checkpoint()));
             }

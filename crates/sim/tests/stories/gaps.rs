@@ -138,7 +138,7 @@ fn put_back_two_old_disks(cluster: &mut Cluster, [a, b, c]: [usize; 3], proof: P
         }
     }
     if proof != Proof::Witness {
-        (0..30).for_each(|_| _ = version(cluster.put(a, "k", 500)));
+        version(cluster.put(a, "k", 500));
         // C stores what it has heard with its next checkpoint.
         cluster.sleep(secs(35));
     }
@@ -150,7 +150,7 @@ fn put_back_two_old_disks(cluster: &mut Cluster, [a, b, c]: [usize; 3], proof: P
         for _ in 0..2 {
             [a, b].into_iter().for_each(|node| cluster.cut_power(node));
             [a, b].into_iter().for_each(|node| cluster.start(node));
-            cluster.sleep(secs(2));
+            cluster.sleep(secs(40));
         }
         // A is found out first.
         cluster.script.censor = Some(Box::new(move |from, to, _| (from, to) == (c, b)));
