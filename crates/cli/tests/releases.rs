@@ -1,8 +1,8 @@
 //! From the real earlier releases to this build, under load. `cargo xtask releases` builds them first, and runs it.
 
 use anyhow::Result;
-use oncekv_faults::Bench;
-use std::path::PathBuf;
+use oncekv_faults::{Bench, Fault, Pace, Soak};
+use std::{path::PathBuf, time::Duration};
 
 fn release(name: &str) -> PathBuf {
     format!("{}/../../target/releases/{name}/bin/oncekv", env!("CARGO_MANIFEST_DIR")).into()
@@ -23,6 +23,14 @@ fn an_upgrade_from_0_4_0_node_by_node_fails_no_request() -> Result<()> {
 #[ignore = "run by `cargo xtask releases`"]
 fn an_upgrade_from_0_4_0_zone_by_zone_fails_no_request() -> Result<()> {
     bench(1).upgrade(&release("0.4.0"), true)
+}
+
+#[test]
+#[ignore = "run by `cargo xtask releases`"]
+fn nodes_that_take_turns_in_0_4_0_and_this_release_survive_every_fault() -> Result<()> {
+    let bench = Bench { beside: Some(release("0.4.0")), ..bench(1) };
+    let (time, pace) = (Duration::from_secs(30), Pace { clients: 12, rest_ms: 10 });
+    Soak { nodes: 5, time, pace, faults: Fault::possible(&bench) }.run(&bench)
 }
 
 #[test]

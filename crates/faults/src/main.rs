@@ -20,6 +20,9 @@ struct Options {
     /// A line for each node's configuration, such as 'range.max_size = "1MiB"'
     #[arg(long = "set", global = true, value_name = "TOML")]
     settings: Vec<String>,
+    /// Run each node in this earlier release at every other start, and so in that one's format
+    #[arg(long, global = true, value_name = "BINARY")]
+    beside: Option<PathBuf>,
     /// Turn on TLS and credentials
     #[arg(long, global = true)]
     secure: bool,
@@ -115,11 +118,11 @@ fn or_all<T>(named: Vec<T>, all: Vec<T>) -> Vec<T> {
 }
 
 fn main() -> Result<()> {
-    let Options { binary, dir, seed, settings, secure, disks, faketime, command } = Options::parse();
+    let Options { binary, beside, dir, seed, settings, secure, disks, faketime, command } = Options::parse();
     let binary = binary.unwrap_or(env::current_exe()?.with_file_name("oncekv"));
     // The loader would only warn of a library that is missing.
     let faketime = faketime.map(|library| library.canonicalize()).transpose().context("--faketime")?;
-    let bench = Bench { binary, folder: dir, seed, settings, secure, disks, faketime };
+    let bench = Bench { binary, beside, folder: dir, seed, settings, secure, disks, faketime };
     match command {
         Command::Soak { nodes, time, faults, pace } => {
             Soak { nodes: nodes.into(), time: time.into(), pace, faults: or_all(faults, Fault::possible(&bench)) }

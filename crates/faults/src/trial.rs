@@ -17,6 +17,8 @@ use std::{fmt::Display, path::PathBuf, process::Command, sync::Arc, thread, time
 pub struct Bench {
     /// The `oncekv` to test.
     pub binary: PathBuf,
+    /// The release before. Each node then runs it at every other start, so the cluster stays in that one's format.
+    pub beside: Option<PathBuf>,
     /// Each trial makes its folder in this one.
     pub folder: PathBuf,
     /// Fixes the choice of faults and requests. Real processes keep their own timing, so a run is not replayed exactly.
@@ -146,6 +148,7 @@ impl Trial {
     pub fn judge(&mut self) -> Result<()> {
         self.cluster.network.heal();
         self.cluster.start_all()?;
+        self.cluster.check_understood()?;
         self.settle()?;
         self.client.record.check()?;
         let verified = self.client.verify(&self.binary)?;

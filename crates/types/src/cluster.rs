@@ -174,7 +174,7 @@ pub struct ClusterStatus {
     /// What the live bytes come to after compression.
     #[n(15)]
     pub stored_bytes: u64,
-    /// Ranges that the loss of one zone would stop, though the cluster has three. Releases before 0.4.0 don't say.
+    /// Ranges that the loss of one zone would stop, though the cluster has three.
     #[n(16)]
     pub ranges_in_too_few_zones: Option<u64>,
     /// Unavailable ranges whose size is unknown, and that all counts of keys and bytes leave out. Absent if there are none.
@@ -268,16 +268,15 @@ pub struct NodeMetrics {
     pub formats: Formats,
     #[n(12)]
     pub front_ends: FrontEndMetrics,
-    /// Absent from release 0.2.0.
     #[n(13)]
     pub delays: Option<Delays>,
-    /// Bytes of the puts that its replicas have applied, as clients sent them. Release 0.2.0 doesn't count them.
+    /// Bytes of the puts that its replicas have applied, as clients sent them.
     #[n(14)]
     pub client_bytes_total: Option<u64>,
-    /// How long requests have waited in all, by the name of the [`crate::Limit`]. Absent from release 0.2.0.
+    /// How long requests have waited in all, by the name of the [`crate::Limit`].
     #[n(15)]
     pub waited_us_total: Option<BTreeMap<String, u64>>,
-    /// Whether damage has taken keys from its index, and its ranges are not known to be whole again. Release 0.2.0 doesn't say.
+    /// Whether damage has taken keys from its index, and its ranges are not known to be whole again.
     #[n(16)]
     pub has_lost_keys: Option<bool>,
     /// The nodes that it can't reach, though others can. Absent if there are none.

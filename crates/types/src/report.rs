@@ -59,7 +59,7 @@ pub enum Order {
         range: RangeId,
         #[n(1)]
         generation: Generation,
-        /// At most so many. Absent for two, which is all that release 0.2.0 makes.
+        /// At most so many. Absent for two.
         #[n(2)]
         parts: Option<u64>,
     },

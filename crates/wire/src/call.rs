@@ -252,7 +252,7 @@ pub enum Reply {
         /// If so, it lists only the keys that were written after `since`.
         #[n(2)]
         changes_only: Option<Outline>,
-        /// It covers every value that was deleted from the range. Release 0.3.0 doesn't say.
+        /// It covers every value that was deleted from the range.
         #[n(3)]
         deleted: Option<DeletedDates>,
     },

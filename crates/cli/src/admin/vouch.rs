@@ -31,8 +31,8 @@ pub struct Options {
 impl Options {
     pub async fn run(self, cluster: &Cluster) -> Result<()> {
         let status = cluster.status().await?;
-        let active = status.formats().active;
-        ensure!(active >= Format::FIFTH, "this needs format 5; start an empty node under each missing name instead");
+        let is_too_early = status.formats().active == Format::FOURTH;
+        ensure!(!is_too_early, "this needs format 5; start an empty node under each missing name instead");
         let absent = self.absent(&status)?;
         let names = Vec::from_iter(absent.iter().map(|node| &*node.name));
         let list = names.join(", ");

@@ -1,7 +1,7 @@
 //! The client commands.
 
 use crate::{
-    harness::{Cluster, Ran},
+    harness::Cluster,
     relay::{Relay, Verdict},
 };
 use serde_json::json;
@@ -195,38 +195,4 @@ fn verify_fails_for_a_large_value_that_has_lost_pieces() {
     audit_gets(200, json!({ "broken": [b"\x02film"] }));
     let failed = verify();
     assert!(!failed.ok && String::from_utf8_lossy(&failed.out).contains("\"film\": this large value has lost pieces"));
-}
-
-fn verify_beside_an_old_node(relay: &Relay, cluster: &Cluster, unreadable: &'static str) -> Ran {
-    relay.set(move |line| match line {
-        _ if line.contains("/audit") => Verdict::Answer(404, json!({ "error": "no_such_path", "message": "" })),
-        _ if line.starts_with(&format!("GET /v1/kv/{unreadable} ")) => Verdict::CutAfter(2000),
-        _ => Verdict::Pass,
-    });
-    cluster.run(&format!("verify --timeout 5s --endpoint {}", relay.url))
-}
-
-/// A known issue. That release's listing shows it like any small value.
-#[test]
-#[should_panic = "it was not read"]
-fn verify_before_an_upgrade_reads_a_small_value_in_parts_that_has_no_etag() {
-    let (relay, cluster) = Relay::with_cluster();
-    let body = [&5000u64.to_be_bytes()[..], &[7; 5000]].concat();
-    assert_eq!(cluster.node(1).send("PUT", "/v1/kv/clip", &[("oncekv-restore", "parts=1")], &body).status, 200);
-    assert!(!verify_beside_an_old_node(&relay, &cluster, "clip").ok, "it was not read");
-}
-
-#[test]
-fn verify_reads_the_large_values_that_an_earlier_release_cannot_audit() {
-    let (relay, cluster) = Relay::with_cluster();
-    cluster.node(1).put("film", vec![7; 17 << 20]);
-    let in_parts = [("oncekv-restore", "true"), ("oncekv-attributes", "s3-etag=0123456789abcdef0123456789abcdef-1")];
-    assert_eq!(cluster.node(1).send("PUT", "/v1/kv/clip", &in_parts, &[7; 5000]).status, 200);
-    let verify_without = |piece_of| verify_beside_an_old_node(&relay, &cluster, piece_of);
-    assert!(verify_without("none").text().starts_with("OK"));
-    for key in ["film", "clip"] {
-        let failed = verify_without(key);
-        let said = String::from_utf8_lossy(&failed.out);
-        assert!(!failed.ok && said.contains("1 problem") && said.contains(&format!("{key:?}: this large")), "{said}");
-    }
 }

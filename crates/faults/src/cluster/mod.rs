@@ -48,6 +48,7 @@ pub struct Shape {
 
 struct Node {
     binary: PathBuf,
+    starts: usize,
     process: Option<Child>,
     endpoint: Endpoint,
     /// The files that it has been seen to keep on a memory file system.
@@ -126,6 +127,7 @@ impl Cluster {
         let endpoint = Endpoint { http: format!("{scheme}://{http}"), s3: Some(format!("{scheme}://{s3}")) };
         self.nodes.push(Node {
             binary: self.bench.binary.clone(),
+            starts: 0,
             process: None,
             endpoint,
             witnesses: BTreeSet::new(),
@@ -185,7 +187,9 @@ impl Cluster {
 
     pub fn start(&mut self, node: usize) -> Result<()> {
         let log = File::options().create(true).append(true).open(self.file(node, "log"))?;
-        let mut command = Command::new(&self.nodes[node].binary);
+        self.nodes[node].starts += 1;
+        let earlier = self.bench.beside.as_ref().filter(|_| !(node + self.nodes[node].starts).is_multiple_of(2));
+        let mut command = Command::new(earlier.unwrap_or(&self.nodes[node].binary));
         command.args(["serve", "--config"]).arg(self.file(node, "toml"));
         if let Some(library) = &self.bench.faketime {
             clock::follow(&mut command, library, &self.file(node, "clock"))?;
@@ -322,6 +326,20 @@ impl Cluster {
                 let lines: Vec<_> = log.lines().collect();
                 let from = lines.iter().rposition(|line| line.contains("panicked")).unwrap_or(lines.len().max(5) - 5);
                 bail!("{} ended by itself with {exit}:\n{}", name(node), lines[from..].join("\n"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if a node has been sent a message or an entry of a format that its release lacks.
+    pub fn check_understood(&self) -> Result<()> {
+        let is_baffled = |line: &&str| {
+            line.contains("entries from a later release")
+                || (line.contains("peer port") && line.contains("can't be read"))
+        };
+        for node in self.all() {
+            if let Some(line) = self.log(node)?.lines().find(is_baffled) {
+                bail!("{} was sent what it can't read: {line}", name(node));
             }
         }
         Ok(())
