@@ -25,6 +25,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Large values](large-values.md) | Pieces and a manifest above the core, and collecting them without a clock |
 | [Purge](purge.md) | How deleted values are erased, and how a prefix is deleted |
 | [Formats](formats.md) | CBOR with numbered fields, and one active format for the cluster |
+| [One earlier release](one-earlier-release.md) | Links only from format 4 on; older folders are raised at a full stop |
 
 ## Damage
 
@@ -45,6 +46,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [The fence](fence.md) | Incarnations shut out a disk that was replaced. **Partly superseded:** for disks that were given up, see [given-up nodes](given-up-nodes.md) |
 | [Reboots](reboots.md) | Suspension and parking, so that a reboot doesn't wait for a dead node |
 | [Retirement](retirement.md) | A committed entry bars a replaced folder once its successor is whole; what ranks could not do |
+| [Vouching](vouching.md) | One command ends the wait for a machine that doesn't boot after a power cut |
 | [Given-up nodes](given-up-nodes.md) | `recover` waits 65 s, and a node that was away for a minute asks before it takes part; what only the operator can vouch for |
 | [Late changes](late-changes.md) | Changes expire by the cluster's time, and manifests are guarded |
 | [Catch-up](catch-up.md) | A returning follower compares only the keys that changed |
@@ -62,6 +64,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | Entry | Decision |
 |---|---|
 | [Placement](placement.md) | Orders are decided when a range's leader reports. [Slow nodes](slow-nodes.md) adds to it. **Partly superseded** by [a first load](first-load.md) |
+| [Lost zones](lost-zones.md) | When a repair waits for the operator, how full it may make a disk, and hot ranges meanwhile |
 | [Pacing](pacing.md) | Queues and copies follow the disk's measured speed. Its figures are of release 0.1.0, and **superseded** |
 | [The peak](peak.md) | Autosaves and edits on 24 and 120 machines, beside a replicator with no logic |
 | [A first load](first-load.md) | One range splits into many at once, and queues form in clients |

@@ -29,3 +29,5 @@ but could save a key that had been revoked meanwhile.
 `an_attempt_goes_on_only_if_it_begins_with_all_that_was_sent` and `only_the_same_records_under_the_same_secret_share_a_salt`.
 The case `backup-to-a-pipe-beside-purge` and `a_backup_to_a_pipe_goes_on_though_its_keys_are_sealed_anew` show the rest, and are expected to fail.
 `a_backup_to_a_pipe_names_keys_that_are_sealed_anew_as_a_reason_to_fail` tests the error.
+
+**Since 0.5.0.** What needed a running node in a format before 4 can't happen, as [no link is made with one](../one-earlier-release.md). Its tests and cases are gone.

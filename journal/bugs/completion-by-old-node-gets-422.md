@@ -14,3 +14,5 @@
 
 **What is left.** A later check of the S3 clients repeated calls on every pair of nodes of both releases. A conditional put that a new node refused gets 422 at an old one.
 Every other difference that it found had a node of 0.3.0 on one side too, and nothing applied twice.
+
+**Since 0.5.0.** What needed a running node in a format before 4 can't happen, as [no link is made with one](../one-earlier-release.md). Its tests and cases are gone.

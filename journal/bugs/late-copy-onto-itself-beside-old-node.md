@@ -1,4 +1,4 @@
-# During an upgrade, a late copy onto itself can apply again (open)
+# During an upgrade, a late copy onto itself can apply again
 
 **Found by** a later check of the S3 front end, on a cluster of both releases. Release 0.3.0 has it too.
 
@@ -11,3 +11,5 @@ The first attempt then arrives, and replaces the new object's metadata. Its byte
 refuse them all until the upgrade has ended.
 
 **Test.** `a_late_copy_onto_itself_meets_its_retry_at_a_node_of_the_last_release`, which is expected to fail.
+
+**Since 0.5.0.** What needed a running node in a format before 4 can't happen, as [no link is made with one](../one-earlier-release.md). Its tests and cases are gone.

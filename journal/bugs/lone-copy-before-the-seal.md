@@ -31,3 +31,5 @@ member that knows it is up. If its only such member restarts before it has calle
 of that release is taken for the copy's joiner if they have one name. A lone copy goes on serving while fewer than two real nodes with this release are at work and reach it, or once a node has joined it.
 
 **Tests.** Those in `crates/host/src/peers/kinship/tests.rs`.
+
+**Since 0.5.0.** What needed a running node in a format before 4 can't happen, as [no link is made with one](../one-earlier-release.md). Its tests and cases are gone.

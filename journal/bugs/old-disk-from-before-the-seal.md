@@ -22,3 +22,5 @@ the copy's joiners. It loses nothing, and erasing it ends that. The case `old-fo
 
 **Tests.** `a_member_s_disk_from_before_the_seal_is_let_in_and_takes_the_cluster_s_lineage` and `but_not_a_folder_that_has_run_alone_on_either_side` in `crates/host/src/peers/kinship/tests.rs`.
 The seeded histories now require that every other member's old disk links, and that records never join two histories.
+
+**Since 0.5.0.** What needed a running node in a format before 4 can't happen, as [no link is made with one](../one-earlier-release.md). Its tests and cases are gone. A disk from before format 4 that the cluster's lineage doesn't cover is turned away, and has to be erased.

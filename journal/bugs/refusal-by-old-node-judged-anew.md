@@ -1,4 +1,4 @@
-# During an upgrade, a refused conditional write can be judged anew (open)
+# During an upgrade, a refused conditional write can be judged anew
 
 **Found by** a reading of [the guide to upgrades](../../docs/upgrades.md), which named it with no test. Release 0.3.0 has it too.
 
@@ -10,3 +10,5 @@ The call takes effect once, and while its condition holds, but its attempts get 
 **Why it is open.** No new node can tell that retry from one whose first attempt never arrived, which must apply.
 
 **Test.** `a_write_that_a_node_of_the_last_release_has_refused_stays_refused`, which is expected to fail. A HEAD stands in for the old node's read.
+
+**Since 0.5.0.** What needed a running node in a format before 4 can't happen, as [no link is made with one](../one-earlier-release.md). Its tests and cases are gone.

@@ -23,3 +23,5 @@ its requests for maintenance read no key. So the only fix is to download every v
 
 **Tests.** `verify_reads_the_large_values_that_an_earlier_release_cannot_audit`, and, against the real release, `verify_fails_while_a_node_of_0_3_0_cannot_be_checked`.
 The first replaces the end of `verify_fails_for_a_large_value_that_has_lost_pieces`, which required the false OK.
+
+**Since 0.5.0.** What needed a running node in a format before 4 can't happen, as [no link is made with one](../one-earlier-release.md). Its tests and cases are gone.
