@@ -4,7 +4,7 @@
 //! In any other case, the cluster has to get over a death unaided.
 
 use crate::{Cluster, ms, secs};
-use oncekv_types::{ClusterStatus, Format, NodeId, Request};
+use oncekv_types::{ClusterStatus, Format, NodeId, REPLICAS, Request};
 
 impl Cluster {
     pub fn replace_the_awaited(&mut self) {
@@ -23,10 +23,9 @@ impl Cluster {
         let awaited = Vec::from_iter(
             self.nodes().filter(|&it| self.machines[it].destroyed && self.why_awaited(self.id(it)).is_some()),
         );
-        if !awaited.is_empty()
-            && self.machines[awaited[0]].media().formats.active >= Format::FIFTH
-            && self.dice.chance(50)
-        {
+        let has_hosts_enough = self.machines.iter().filter(|machine| !machine.destroyed).count() >= REPLICAS;
+        let may_vouch = |&node: &usize| has_hosts_enough && self.machines[node].media().formats.active >= Format::FIFTH;
+        if awaited.first().is_some_and(may_vouch) && self.dice.chance(50) {
             self.coverage.hit("operator: vouched");
             self.vouch(&awaited);
             self.sleep(secs(10));

@@ -7,7 +7,7 @@ use crate::{
     node::{Node, Slot, Sum},
     range::Range,
 };
-use oncekv_types::{BLOCK_BYTES, MOVE_SPARE_PARTS, RangeId};
+use oncekv_types::{BLOCK_BYTES, MOVE_SPARE_PARTS, REPLICAS, RangeId};
 
 /// A search looks at the peers of the members that stay, and at this many other nodes.
 const STRANGERS: usize = 128;
@@ -71,9 +71,10 @@ impl Planner<'_> {
         let (spare_bytes, able) = if haste == Haste::Urgent {
             let members = range.footprint.homes.iter().map(|&home| self.node(home));
             let fellows = members.filter(|member| member.is_up(self.now, self.settings));
-            let spare_bytes = match range.id() {
-                RangeId::SYSTEM => disk.least_spare_bytes(),
-                _ => disk.repair_spare_bytes(fellows.map(|fellow| &fellow.metrics.disk)),
+            // A range that is short of members, as after `recover`, gets back what the cluster has had room for.
+            let spare_bytes = match range.id() == RangeId::SYSTEM || range.footprint.homes.len() < REPLICAS {
+                true => disk.least_spare_bytes(),
+                false => disk.repair_spare_bytes(fellows.map(|fellow| &fellow.metrics.disk)),
             };
             (spare_bytes, self.could_repair_to(node))
         } else {
