@@ -13,8 +13,7 @@
 
 **Cost.** Up to 18 KiB more in one row of the index, and in the first reply of a copy. The checksum of a deleted key's name stays there until its date has passed, even after a purge.
 
-**What stays open.** Past 1,024 such keys on a node, a further one stands for all, as before. And after a clock is set back, any key may have had a value in the time that comes
-again. New objects are then dated ahead, as are all that were written just before.
+**Since then.** Past 1,024 such keys, or after a clock was set back, new objects were still dated ahead. Format 5 ends both with [a tombstone for each key](../stamps.md).
 
 **Tests.** The stories `nor_does_one_that_was_deleted` and `nor_on_a_node_that_has_copied_its_range_since`; `a_copy_brings_every_deleted_date_though_only_some_fit_by_key`;
-and `nor_after_the_clocks_are_set_back`, which is expected to fail.
+and `no_new_key_is_dated_ahead_after_the_clocks_are_set_back`.

@@ -12,13 +12,15 @@ use serde::{Deserialize, Serialize};
 /// How the names of our own headers begin.
 pub const HEADER_PREFIX: &str = "oncekv-";
 /// Those of them that a request may have.
-pub const REQUEST_HEADERS: [&str; 6] = [ATTRIBUTES, CLUSTER, MODIFIED, PRIORITY, RESTORE, TIMEOUT];
+pub const REQUEST_HEADERS: [&str; 7] = [ATTRIBUTES, CLUSTER, MODIFIED, MODIFIED_SHARED, PRIORITY, RESTORE, TIMEOUT];
 
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
 /// A value's attributes other than its content type, written like a query string.
 pub const ATTRIBUTES: &str = "oncekv-attributes";
 /// The time that a restored value was last modified, in RFC 3339.
 pub const MODIFIED: &str = "oncekv-modified";
+/// `true` if that time was [shared](Record::modified_shared).
+pub const MODIFIED_SHARED: &str = "oncekv-modified-shared";
 /// The attribute that travels as the header of the same name.
 pub const CONTENT_TYPE: &str = "content-type";
 
@@ -90,6 +92,9 @@ pub struct Record {
     pub size: u64,
     /// RFC 3339.
     pub modified: String,
+    /// An earlier value of the key may have had the same second, so that proves nothing. It comes only with attributes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub modified_shared: bool,
     /// Only if they were asked for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub attributes: Option<Attributes>,

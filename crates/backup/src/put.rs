@@ -96,6 +96,7 @@ impl Put {
     fn options(&self, put: Write<String>, list: &[u8]) -> Write<String> {
         let modified = SystemTime::UNIX_EPOCH + Duration::from_millis(self.saved.modified_unix_ms.min(LAST_UNIX_MS));
         let put = put.attributes(&self.saved.attributes).modified(modified);
+        let put = if self.saved.is_modified_shared { put.modified_shared() } else { put };
         let put = if list.is_empty() { put.restoring() } else { put.restoring_parts(list.len() / size_of::<u64>()) };
         if self.existing == Existing::Overwrite { put.exactly_once() } else { put.if_absent() }
     }

@@ -279,6 +279,7 @@ impl Saver<'_> {
             version: record.version,
             attributes: record.attributes.unwrap_or_default(),
             modified_unix_ms: modified.as_millis() as u64,
+            is_modified_shared: record.modified_shared,
         };
         if let Some(sizes) = &parts {
             saved.add_parts(sizes);

@@ -158,6 +158,11 @@ impl Write<String> {
         self.header(HeaderName::from_static(MODIFIED), &text)
     }
 
+    /// Says that this time was [shared](oncekv_api::Record::modified_shared), so that it proves nothing here either.
+    pub fn modified_shared(self) -> Self {
+        self.header(HeaderName::from_static(oncekv_api::MODIFIED_SHARED), "true")
+    }
+
     /// Says that these are the very bytes that the attributes were read with, so that S3's ETag and checksums are kept.
     pub fn restoring(self) -> Self {
         self.header(HeaderName::from_static(RESTORE), "true")

@@ -106,7 +106,12 @@ struct Put {
 
 impl From<Put> for today::Put {
     fn from(Put { fingerprint, unix_ms, attributes }: Put) -> Self {
-        Self { fingerprint: fingerprint.into(), unix_ms: Some(unix_ms), attributes, form: oncekv_types::Form::Plain }
+        Self {
+            fingerprint: fingerprint.into(),
+            date: Some(oncekv_types::GivenDate::new(unix_ms)),
+            attributes,
+            form: oncekv_types::Form::Plain,
+        }
     }
 }
 

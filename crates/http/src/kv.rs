@@ -9,16 +9,18 @@ use crate::{
 };
 use http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use oncekv_access::Role;
-use oncekv_api::{ATTRIBUTES, CONTENT_TYPE, MODIFIED};
+use oncekv_api::{ATTRIBUTES, CONTENT_TYPE, MODIFIED, MODIFIED_SHARED};
 use oncekv_gate::Upload;
 use oncekv_large::{Large, is_reserved, size_bytes};
-use oncekv_types::{Attributes, Change, Item, Key, MAX_ATTRIBUTE_BYTES, Outcome, Request, Response, Write};
+use oncekv_types::{
+    Attributes, Change, Format, GivenDate, Item, Key, MAX_ATTRIBUTE_BYTES, Outcome, Request, Response, Write,
+};
 use std::time::{Duration, SystemTime};
 
 impl Api {
     pub(crate) async fn put(&self, call: &Call, path: &str, upload: Upload) -> Result<Reply, Failure> {
         let (write, attributes) = (deletion(call, path)?, attributes(&call.head.headers)?);
-        let modified_unix_ms = given_time(&call.head.headers)?;
+        let modified_unix_ms = given_date(&call.head.headers, self.gate.format())?;
         let large = self.large_for(call, &write);
         let staged = receive::value(&large, &call.head.headers, &write.key, upload).await?;
         let put = |value, attributes, guard| {
@@ -110,14 +112,18 @@ pub fn deletion(call: &Call, path: &str) -> Result<Write, Failure> {
     })
 }
 
-fn given_time(headers: &HeaderMap) -> Result<Option<u64>, Failure> {
+fn given_date(headers: &HeaderMap, active: Format) -> Result<Option<GivenDate>, Failure> {
     let parse = |text| {
         let time =
             humantime::parse_rfc3339(text).ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
         let bad = || Failure::bad("bad_header", format!("{MODIFIED} is a time such as 2027-01-05T14:30:00.000Z"));
         time.map(|time| time.as_millis() as u64).ok_or_else(bad)
     };
-    text(headers, MODIFIED)?.map(parse).transpose()
+    match (text(headers, MODIFIED)?.map(parse).transpose()?, text(headers, MODIFIED_SHARED)?) {
+        (unix_ms, None) => Ok(unix_ms.map(GivenDate::new)),
+        (Some(unix_ms), Some("true")) => Ok(Some(GivenDate::shared(unix_ms, active))),
+        _ => Err(Failure::bad("bad_header", format!("{MODIFIED_SHARED} is `true`, and goes with {MODIFIED}"))),
+    }
 }
 
 fn attributes(headers: &HeaderMap) -> Result<Attributes, Failure> {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{
-    Attributes, BundleName, Condition, Descriptor, EntryTime, Epoch, Extension, Fingerprint, Form, Format, Key, Member,
+    Attributes, BundleName, Condition, Descriptor, EntryTime, Epoch, Extension, Fingerprint, Form, Format, GivenDate, Key, Member,
     Misfit, NodeId, Position, RangeId, Span, Stamp, Terms, Unique, Version,
 };
 use oncekv_types::{Generation, format};
@@ -209,7 +209,7 @@ pub struct Put {
     pub fingerprint: Fingerprint,
     /// The date that its client gave, or before format 5, its leader. Otherwise it is dated as it applies.
     #[n(1)]
-    pub unix_ms: Option<u64>,
+    pub date: Option<GivenDate>,
     #[n(2)]
     pub attributes: Attributes,
     /// A delta does nothing unless the key still has its base.

@@ -5,13 +5,13 @@ use oncekv_replication::{
     Ballot, Command, EditCommand, Effect, Parked, Proposal, Put, ReceiptName, SpanDeletion, WriteCommand,
 };
 use oncekv_types::{
-    ClusterTime, Condition, EntryTime, Epoch, Extension, Form, Format, Generation, LogIndex, Misfit, NodeId, Past,
-    Position, RangeId, ReplicaId, Stamp, Term,
+    ClusterTime, Condition, EntryTime, Epoch, Extension, Form, Format, Generation, GivenDate, LogIndex, Misfit, NodeId,
+    Past, Position, RangeId, ReplicaId, Stamp, Term,
 };
 use oncekv_wire::{Incarnation, Incarnations};
 
 fn put(form: Form) -> Option<Put> {
-    Some(Put { fingerprint: FINGERPRINT, unix_ms: Some(1), attributes: attributes(), form })
+    Some(Put { fingerprint: FINGERPRINT, date: Some(GivenDate::new(1)), attributes: attributes(), form })
 }
 
 #[test]
@@ -57,7 +57,7 @@ fn an_entry_that_is_dated_as_it_applies() {
     let first = EntryTime { skips_tombstones: true, format_4: Some(Past { dated_unix_s: 3, read_unix_s: 4 }), ..time };
     let mut golden = Golden::default();
     golden.record(Proposal { command: Command::Barrier, id: UNIQUE, time: Some(time) }).record(first);
-    golden.record(Put { unix_ms: None, ..put(Form::Plain).unwrap() });
+    golden.record(Put { date: None, ..put(Form::Plain).unwrap() }).record(GivenDate::shared(5, Format::FIFTH));
     insta::assert_snapshot!(golden);
 }
 

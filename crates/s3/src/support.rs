@@ -51,6 +51,7 @@ const MEANINGFUL: Allowed = &[
     oncekv_api::ATTRIBUTES,
     oncekv_api::CLUSTER,
     oncekv_api::MODIFIED,
+    oncekv_api::MODIFIED_SHARED,
     oncekv_api::RESTORE,
     "range",
     "repr-digest",

@@ -3,8 +3,9 @@
 //! Invariant: a date with which a client may have seen an earlier value of a key never holds for the present one. A date has
 //! whole seconds, clocks go wrong, and a write commits some time after it is dated. So each item keeps its key's [`Past`].
 
-use crate::{Item, Stamp, Tombstone, format::is_default};
-use minicbor::{CborLen, Decode, Encode};
+use crate::{Format, Item, Stamp, Tombstone, format::is_default};
+use minicbor::{CborLen, Decode, Decoder, Encode, Encoder, data::Type, decode, encode};
+use serde::{Deserialize, Serialize};
 
 /// An acknowledged write has committed by this long after its date, even if its leader's clock was some seconds slow.
 pub const SETTLES_WITHIN_S: u64 = 15;
@@ -54,6 +55,49 @@ pub struct Stamped {
     /// Of the key's earlier values. A bound that the item's own date implies is zero.
     #[cbor(n(3), default, skip_if = "is_default")]
     pub past: Past,
+}
+
+/// A date that a put brings along, as in a restore.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GivenDate {
+    pub unix_ms: u64,
+    /// Format 5. Where it comes from, [an earlier value had it too](Item::shares_date).
+    pub is_shared: bool,
+}
+
+impl GivenDate {
+    pub fn new(unix_ms: u64) -> Self {
+        Self { unix_ms, is_shared: false }
+    }
+
+    pub fn shared(unix_ms: u64, active: Format) -> Self {
+        match active >= Format::FIFTH {
+            true => Self { unix_ms, is_shared: true },
+            false => Self::new(unix_ms / 1000 * 1000 + SHARED_MS),
+        }
+    }
+}
+
+/// It is a number, as in format 4, and in an array if it is shared.
+impl<C> Encode<C> for GivenDate {
+    fn encode<W: encode::Write>(&self, to: &mut Encoder<W>, _: &mut C) -> Result<(), encode::Error<W::Error>> {
+        if self.is_shared { to.array(1)? } else { to }.u64(self.unix_ms)?.ok()
+    }
+}
+
+impl<C> CborLen<C> for GivenDate {
+    fn cbor_len(&self, context: &mut C) -> usize {
+        usize::from(self.is_shared) + self.unix_ms.cbor_len(context)
+    }
+}
+
+impl<C> Decode<'_, C> for GivenDate {
+    fn decode(from: &mut Decoder<'_>, _: &mut C) -> Result<Self, decode::Error> {
+        match from.datatype()? {
+            Type::Array => from.decode().map(|[unix_ms]: [u64; 1]| Self { unix_ms, is_shared: true }),
+            _ => from.u64().map(Self::new),
+        }
+    }
 }
 
 fn is_far_ahead(unix_ms: u64, now_unix_ms: u64) -> bool {
@@ -109,11 +153,12 @@ impl Item {
 
     /// The same, but it keeps the date that its client gave. A client may have read another value elsewhere until now, as
     /// from the cluster that a backup was made of.
-    pub fn begin_as_given(&mut self, before: &Tombstone, stamp: Stamp, now_unix_ms: u64, shares_date: bool) {
-        let (given_unix_ms, past) = (self.modified_unix_ms, before.past.and(Past::of(0, now_unix_ms)));
+    pub fn begin_as_given(&mut self, before: &Tombstone, stamp: Stamp, now_unix_ms: u64, given: GivenDate) {
+        self.modified_unix_ms = given.unix_ms;
+        let (given_unix_ms, past) = (given.unix_ms, before.past.and(Past::of(0, now_unix_ms)));
         let latest_unix_s = if given_unix_ms > now_unix_ms { before.past.read_unix_s } else { past.dated_unix_s };
         let follows_one = before.past != Past::default() && latest_unix_s >= given_unix_ms / 1000;
-        let shares_date = shares_date || follows_one || given_unix_ms % 1000 == SHARED_MS;
+        let shares_date = given.is_shared || follows_one || given_unix_ms % 1000 == SHARED_MS;
         self.stamped = Some(Stamped { stamp, past, shares_date, is_date_given: true });
     }
 }
@@ -131,9 +176,9 @@ mod tests {
 
     fn put(last: Option<&Item>, now_unix_ms: u64, given_unix_ms: Option<u64>) -> Item {
         let before = last.map(|last| last.end(Stamp(1), now_unix_ms)).unwrap_or_default();
-        let mut new = item(given_unix_ms.unwrap_or_default());
+        let mut new = item(0);
         match given_unix_ms {
-            Some(_) => new.begin_as_given(&before, Stamp(1), now_unix_ms, false),
+            Some(given) => new.begin_as_given(&before, Stamp(1), now_unix_ms, GivenDate::new(given)),
             None => new.begin(&before, Stamp(1), now_unix_ms),
         }
         new

@@ -20,7 +20,7 @@ pub enum Change {
         attributes: Attributes,
         /// For a value that is being restored. Any other gets the leader's time.
         #[n(2)]
-        modified_unix_ms: Option<u64>,
+        modified_unix_ms: Option<crate::GivenDate>,
         #[n(3)]
         guard: Option<Box<Guard>>,
     },

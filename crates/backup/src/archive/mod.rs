@@ -102,6 +102,8 @@ pub struct Saved {
     pub version: String,
     pub attributes: Attributes,
     pub modified_unix_ms: u64,
+    /// The checksum leaves it out, so that release 0.4.0 can restore the rest.
+    pub is_modified_shared: bool,
 }
 
 impl Saved {
@@ -204,7 +206,13 @@ mod tests {
         let saved = |key: &str| {
             let attributes = [("note".into(), format!("&=\n{key}"))].into();
             (
-                Saved { key: key.into(), version: "v1.2".into(), attributes, modified_unix_ms: 7001 },
+                Saved {
+                    key: key.into(),
+                    version: "v1.2".into(),
+                    attributes,
+                    modified_unix_ms: 7001,
+                    is_modified_shared: false,
+                },
                 key.repeat(9).into(),
             )
         };

@@ -116,6 +116,7 @@ impl<'a> Writer<'a> {
             ("key", encode(&saved.key)),
             ("version", saved.version.clone()),
             ("modified", if is_key { saved.modified_unix_ms.to_string() } else { "".into() }),
+            ("modified_shared", if saved.is_modified_shared { "true" } else { "" }.into()),
             ("attributes", encode_pairs(&saved.attributes)),
         ];
         let fields = fields.into_iter().filter(|(_, text)| !text.is_empty());

@@ -72,6 +72,19 @@ fn a_backup_restores_keys_values_and_attributes() {
 }
 
 #[test]
+fn a_date_that_two_values_had_proves_nothing_after_a_restore_elsewhere() {
+    let (source, target) = (Cluster::start("--nodes 1"), Cluster::start("--nodes 1"));
+    for (key, time) in [("once", "00.100"), ("twice", "00.100"), ("twice", "00.700")] {
+        let headers = [("Oncekv-Modified", &*format!("2020-01-01T00:00:{time}Z"))];
+        source.node(1).send("PUT", &kv(key), &headers, time.as_bytes());
+    }
+    target.pipe(&source.run("backup ''").out, "restore").text();
+    assert_eq!(target.run("ls --json").text().matches("2020-01-01T00:00:00.700Z").count(), 1);
+    let since = [("If-Unmodified-Since", "Wed, 01 Jan 2020 00:00:00 GMT")];
+    assert_eq!(["once", "twice"].map(|key| target.node(1).send("GET", &kv(key), &since, b"").status), [200, 412]);
+}
+
+#[test]
 fn an_archive_of_the_first_release_restores() {
     let (cluster, archive) = (Cluster::start("--nodes 1"), include_bytes!("../formats/backup-1.tar.gz"));
     assert_eq!(cluster.pipe(archive, "restore --json").json()["keys"], 4);

@@ -39,7 +39,7 @@ pub(super) fn decide(
             (Effect::Nothing | Effect::Extend(_), _) => return Decision::Void,
         }
     }
-    let Some(Put { fingerprint, unix_ms, attributes, form }) = put else { return Decision::Delete };
+    let Some(Put { fingerprint, date, attributes, form }) = put else { return Decision::Delete };
     if matches!(form, Form::Delta { base, .. } if old_item.map(Item::base_version) != Some(base.blob.version)) {
         return Decision::Void;
     }
@@ -48,7 +48,7 @@ pub(super) fn decide(
     Decision::Store(Item {
         version,
         fingerprint,
-        modified_unix_ms: unix_ms.unwrap_or_default(),
+        modified_unix_ms: date.map_or(0, |date| date.unix_ms),
         attributes,
         form,
         tail: None,

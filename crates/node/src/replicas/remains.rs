@@ -334,7 +334,7 @@ mod tests {
     fn write(body: Option<&'static str>) -> WriteCommand {
         let put = body.map(|body| {
             let fingerprint = Value::new(body.into()).fingerprint();
-            Put { fingerprint, unix_ms: None, attributes: Default::default(), form: Default::default() }
+            Put { fingerprint, date: None, attributes: Default::default(), form: Default::default() }
         });
         let (key, idempotency_key) = (Key::new(Space::User, "k"), Some("once".into()));
         WriteCommand {

@@ -12,7 +12,7 @@ use super::{
 use crate::{env::Env, format4::past_dates, records};
 use oncekv_replication::{SpanDeletion, WriteCommand};
 use oncekv_storage::{Place, Record, Result};
-use oncekv_types::{AsOf, EntryTime, Item, Key, Outcome, RangeId, Space, Stamps, Step, Tombstone, Version};
+use oncekv_types::{AsOf, EntryTime, GivenDate, Item, Key, Outcome, RangeId, Space, Stamps, Step, Tombstone, Version};
 use oncekv_wire::{Origin, Receipt};
 
 /// One entry, while it is being applied.
@@ -39,7 +39,7 @@ impl Applying<'_> {
         replica.meter.note_write(&write.key, write.stored_bytes().unwrap_or(0));
         let (old, certainty) = (store.replaced_by_entry(&write.key)?, Certainty::of(store, &write, self.as_of));
         let old = old.as_deref();
-        let is_date_given = write.edit.is_none() && write.put.as_ref().is_some_and(|put| put.unix_ms.is_some());
+        let given = write.put.as_ref().and_then(|put| put.date).filter(|_| write.edit.is_none());
         let WriteCommand { key, put, condition, idempotency_key, edit, digest, terms, changes_nothing } = write;
         let outcome = match decide(old.map(|old| &old.item), version, &condition, put, edit, changes_nothing) {
             Decision::Void => {
@@ -56,7 +56,7 @@ impl Applying<'_> {
                     Some(same) => item.stamped = same.item.stamped,
                     None => {
                         self.replicas.client_bytes += body.map_or(0, |body| u64::from(body.size_bytes));
-                        self.date(&key, old, &mut item, is_date_given)?;
+                        self.date(&key, old, &mut item, given)?;
                     }
                 }
                 self.store(&key, old, item, certainty.as_of(old), place)
@@ -98,7 +98,7 @@ impl Applying<'_> {
     }
 
     /// Stamps and dates a key's next item, which takes the place of its tombstone.
-    fn date(&mut self, key: &Key, old: Option<&Record>, item: &mut Item, is_date_given: bool) -> Result<()> {
+    fn date(&mut self, key: &Key, old: Option<&Record>, item: &mut Item, given: Option<GivenDate>) -> Result<()> {
         let Some(EntryTime { unix_ms, .. }) = self.time else { return Ok(()) };
         let Stamps { last: stamp, erased, .. } = self.replicas.at(self.range).stamps;
         let before = match old {
@@ -106,9 +106,9 @@ impl Applying<'_> {
             None => tombstones::take(self.env.store.writable(self.replicas.custody), key, |_| true)?,
         };
         let before = before.unwrap_or(Tombstone { past: erased, ..Tombstone::default() });
-        match is_date_given {
-            true => item.begin_as_given(&before, stamp, unix_ms, false),
-            false => item.begin(&before, stamp, unix_ms),
+        match given {
+            Some(given) => item.begin_as_given(&before, stamp, unix_ms, given),
+            None => item.begin(&before, stamp, unix_ms),
         }
         Ok(())
     }

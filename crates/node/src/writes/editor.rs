@@ -21,7 +21,7 @@ use futures_channel::oneshot::Sender;
 use oncekv_codec::{Digests, Encoded};
 use oncekv_replication::{EditCommand, Effect, Put, WriteCommand};
 use oncekv_types::{
-    Claim, ClusterTime, Condition, Error, Form, Format, Item, Key, Misfit, PIECES, Patch, RangeId, Term, Terms, Value,
+    Claim, ClusterTime, Condition, Error, Form, Format, GivenDate, Item, Key, Misfit, PIECES, Patch, RangeId, Term, Terms, Value,
     Version, Versions, is_derived,
 };
 use std::sync::Arc;
@@ -240,7 +240,10 @@ impl Editor {
         }
         let mut attributes = item.attributes.clone();
         attributes.retain(|name, _| !is_derived(name));
-        Ok((Put { fingerprint, unix_ms: self.cx.env(|env| date_edit(env, item)), attributes, form }, blob))
+        Ok((
+            Put { fingerprint, date: self.cx.env(|env| date_edit(env, item)).map(GivenDate::new), attributes, form },
+            blob,
+        ))
     }
 }
 

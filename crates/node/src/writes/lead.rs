@@ -24,8 +24,8 @@ use futures_channel::oneshot;
 use oncekv_codec::Encoded;
 use oncekv_replication::{Command, Put, WriteCommand};
 use oncekv_types::{
-    Blob, Change, ClusterTime, Condition, Error, Form, Guard, Item, Key, Limit, Moment, Outcome, RangeId, Response,
-    Term, Value, Version, Write,
+    Blob, Change, ClusterTime, Condition, Error, Form, GivenDate, Guard, Item, Key, Limit, Moment, Outcome, RangeId,
+    Response, Term, Value, Version, Write,
 };
 use oncekv_wire::Refusal;
 use std::{sync::Arc, time::Duration};
@@ -118,8 +118,8 @@ impl Leader {
                 if modified_unix_ms.is_none() {
                     dated = date_put(&self.cx, &self.dates, &key).await?;
                 }
-                let unix_ms = modified_unix_ms.or(dated.as_ref().map(|dated| dated.unix_ms));
-                (Some(Put { fingerprint, unix_ms, attributes, form }), Some(blob))
+                let date = modified_unix_ms.or(dated.as_ref().map(|dated| GivenDate::new(dated.unix_ms)));
+                (Some(Put { fingerprint, date, attributes, form }), Some(blob))
             }
             Change::Delete | Change::Nothing | Change::Patch(_) => (None, None),
         };
@@ -184,7 +184,8 @@ impl Leader {
         let version = self.cx.env(|env| env.unique());
         let form =
             Form::Rewritten { blob: Blob { version, fingerprint: blob.fingerprint() }, compressed: !form.is_plain() };
-        let put = Put { fingerprint, unix_ms: Some(item.modified_unix_ms), attributes: item.attributes, form };
+        let put =
+            Put { fingerprint, date: Some(GivenDate::new(item.modified_unix_ms)), attributes: item.attributes, form };
         let condition = Condition::version(item.version);
         let command = WriteCommand { put: Some(put), condition, ..WriteCommand::deletion(key.clone()) };
         let waiter = Waiter { caller: Caller::default().with_terms(None, true), tenant: None, since: self.cx.now() };

@@ -16,7 +16,12 @@ async fn a_node_whose_clock_is_slow_lists_no_object_as_older_than_it_is() {
     let server = start(600).await;
     let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 602;
     let (value, modified_unix_ms) = (Value::default(), Some(seconds * 1000));
-    let change = Change::Put { value, attributes: Default::default(), modified_unix_ms, guard: None };
+    let change = Change::Put {
+        value,
+        attributes: Default::default(),
+        modified_unix_ms: modified_unix_ms.map(oncekv_types::GivenDate::new),
+        guard: None,
+    };
     let (key, condition) = (Key::user("docs/a").unwrap(), Condition::default());
     let write = Write { key, change, condition, idempotency_key: None, permit: None, terms: None };
     server.store.call(Request::Write(write)).await.unwrap();

@@ -106,7 +106,7 @@ async fn plant(server: &Server, parts: &[String]) -> (String, String) {
         let change = Change::Put {
             value: Value::new(text.to_owned().into()),
             attributes,
-            modified_unix_ms: Some(0),
+            modified_unix_ms: Some(oncekv_types::GivenDate::new(0)),
             guard: None,
         };
         let key = Key::new(Space::Internal, &name);

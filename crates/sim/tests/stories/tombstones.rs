@@ -87,7 +87,7 @@ fn a_date_that_was_read_does_not_hold_for_an_older_value_that_is_restored() {
         let seen = second(&put(cluster, "k"));
         let mut write = cluster.write("k", Some(100));
         let oncekv_types::Change::Put { modified_unix_ms, .. } = &mut write.change else { unreachable!() };
-        *modified_unix_ms = Some((seen - 3600) * 1000);
+        *modified_unix_ms = Some(oncekv_types::GivenDate::new((seen - 3600) * 1000));
         version(cluster.call(0, Request::Write(write)));
         let Ok(Response::Found { item, .. }) = cluster.get(0, "k") else { panic!("it is gone") };
         assert!(second(&item) == seen - 3600 && !item.is_unmodified_since(seen), "{seen} {item:?}");

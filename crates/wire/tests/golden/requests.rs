@@ -91,7 +91,12 @@ fn requests() {
     let (mut golden, node) = (Golden::default(), NodeId(3));
     golden.variants([Versions::Any, Versions::OneOf(UNIQUE.into()), Versions::WithS3Etag(vec!["e".into()])]);
     golden.variants([
-        Change::Put { value: value(), attributes: attributes(), modified_unix_ms: Some(1), guard: None },
+        Change::Put {
+            value: value(),
+            attributes: attributes(),
+            modified_unix_ms: Some(oncekv_types::GivenDate::new(1)),
+            guard: None,
+        },
         Change::Delete,
         Change::Patch(
             Patch::new("1 2 3\nabc".into(), vec![Claim { algorithm: Algorithm::Sha256, digest: vec![4] }]).unwrap(),
