@@ -1,8 +1,8 @@
-//! Chooses the bundles that a collector looks at: those that the ranges which its node leads have [marked](DirtyBundle).
+//! Chooses the bundles that a collector looks at: those that the ranges which its node leads have [flagged](DirtyBundle).
 //!
-//! Format 4 leaves no marks, and a forced recovery may lose them. So a collector also *walks* each stretch of bundles that it
+//! Format 4 leaves no flags, and a forced recovery may lose them. So a collector also *walks* each stretch of bundles that it
 //! comes to lead: again and again in format 4, and otherwise once after it has started or heard of a recovery. A bundle that it
-//! meets so is looked at until it is finished, as a marked one is.
+//! meets so is looked at until it is finished, as a flagged one is.
 
 use crate::{BundleId, calls::Store, layout};
 use oncekv_types::{
@@ -17,12 +17,12 @@ use tokio::time::Instant;
 const PAGES_IN_A_ROUND: usize = 64;
 /// Of those that the walk meets.
 pub(crate) const BUNDLES_IN_A_ROUND: usize = 1000;
-/// Other leaders have heard of format 5 by this long after this node. Until then they may replace a manifest and leave no mark.
+/// Other leaders have heard of format 5 by this long after this node. Until then they may replace a manifest and leave no flag.
 const FORMAT_SPREADS_WITHIN: Duration = Duration::from_secs(600);
 
 pub(crate) struct Agenda {
-    /// Where the next page of marks begins.
-    next_mark: Vec<u8>,
+    /// Where the next page of flags begins.
+    next_flag: Vec<u8>,
     /// These two are as of the last round.
     recoveries: u64,
     format: Format,
@@ -32,29 +32,29 @@ pub(crate) struct Agenda {
     next_key: Key,
     /// When all is to be walked once more.
     again_at: Option<Instant>,
-    /// The walk has met these, and they may have no mark.
+    /// The walk has met these, and they may have no flag.
     unfinished: VecDeque<BundleId>,
 }
 
 /// What one round looks at.
 #[derive(Default)]
 pub(crate) struct Due {
-    marks: Vec<DirtyBundle>,
+    flags: Vec<DirtyBundle>,
     met: BTreeSet<BundleId>,
 }
 
 impl Due {
     pub fn bundles(&self) -> impl Iterator<Item = BundleId> {
-        self.marks.iter().map(|mark| mark.bundle.into()).chain(self.met.iter().copied())
+        self.flags.iter().map(|flag| flag.bundle.into()).chain(self.met.iter().copied())
     }
 }
 
 impl Default for Agenda {
     fn default() -> Self {
-        let (next_mark, next_key, unfinished) = Default::default();
+        let (next_flag, next_key, unfinished) = Default::default();
         let again_at = Some(Instant::now() + FORMAT_SPREADS_WITHIN);
         Self {
-            next_mark,
+            next_flag,
             recoveries: 0,
             format: Format::FIFTH,
             unwalked: vec![layout::all_bundles()],
@@ -69,24 +69,24 @@ impl Agenda {
     /// What it has added to `due` counts even if it fails.
     pub async fn begin_round(&mut self, store: &Store, node: NodeId, due: &mut Due) -> Result<(), Error> {
         due.met.extend(self.unfinished.drain(..self.unfinished.len().min(BUNDLES_IN_A_ROUND / 2)));
-        let DirtyBundles { marks, next, recoveries, format } = store.dirty_bundles(self.next_mark.clone()).await?;
-        (due.marks, self.next_mark) = (marks, next);
-        let has_no_marks = std::mem::replace(&mut self.format, format).min(format) < Format::FIFTH;
+        let DirtyBundles { flags, next, recoveries, format } = store.dirty_bundles(self.next_flag.clone()).await?;
+        (due.flags, self.next_flag) = (flags, next);
+        let has_no_flags = std::mem::replace(&mut self.format, format).min(format) < Format::FIFTH;
         let has_recovered = std::mem::replace(&mut self.recoveries, recoveries) != recoveries;
-        if has_no_marks {
+        if has_no_flags {
             self.again_at = Some(Instant::now() + FORMAT_SPREADS_WITHIN);
         }
-        if has_no_marks || has_recovered || self.again_at.take_if(|at| *at <= Instant::now()).is_some() {
+        if has_no_flags || has_recovered || self.again_at.take_if(|at| *at <= Instant::now()).is_some() {
             self.unwalked = vec![layout::all_bundles()];
         }
         self.walk(store, node, &mut due.met).await
     }
 
-    /// `finished` have no piece that is unwanted, and can get none but by an entry that marks them anew.
+    /// `finished` have no piece that is unwanted, and can get none but by an entry that flags them anew.
     pub async fn end_round(&mut self, store: &Store, due: Due, finished: &BTreeSet<BundleId>) -> Result<(), Error> {
         let waiting = BTreeSet::from_iter(self.unfinished.iter().copied());
         self.unfinished.extend(due.met.difference(finished).filter(|bundle| !waiting.contains(bundle)));
-        let clean = Vec::from_iter(due.marks.into_iter().filter(|mark| finished.contains(&mark.bundle.into())));
+        let clean = Vec::from_iter(due.flags.into_iter().filter(|flag| finished.contains(&flag.bundle.into())));
         if !clean.is_empty() {
             store.service().call(Request::CleanBundles(clean)).await?;
         }
@@ -134,7 +134,7 @@ impl Store {
     async fn dirty_bundles(&self, from: Vec<u8>) -> Result<DirtyBundles, Error> {
         match self.service().call(Request::DirtyBundles(from)).await? {
             Response::DirtyBundles(page) => Ok(page),
-            other => panic!("a request for marks was answered with {other:?}"),
+            other => panic!("a request for flags was answered with {other:?}"),
         }
     }
 

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{
-    Attributes, BundleName, Condition, Descriptor, EntryTime, Epoch, Extension, Fingerprint, Form, Format, GivenDate, Key, Member,
-    Misfit, NodeId, Position, RangeId, Span, Stamp, Terms, Unique, Version,
+    Attributes, BundleName, Condition, Descriptor, EntryTime, Epoch, Extension, Fingerprint, Form, Format, GivenDate,
+    Key, Member, Misfit, NodeId, Position, RangeId, Span, Stamp, Terms, Unique, Version,
 };
 use oncekv_types::{Generation, format};
 
@@ -89,7 +89,7 @@ pub enum Command {
         #[n(1)]
         up_to: Stamp,
     },
-    /// Format 5. Erases the range's marks on these bundles, if they still have these stamps.
+    /// Format 5. Erases the range's flags on these bundles, if they still have these stamps.
     #[n(13)]
     CleanBundles(#[n(0)] Vec<(BundleName, Stamp)>),
 }

@@ -84,7 +84,7 @@ impl Command {
             Self::Age { .. } => Footprint { sweeps_receipts: true, is_step: true, ..nothing },
             Self::Anonymize(_) => Footprint { sweeps_receipts: true, is_step: true, grows_index: true, ..nothing },
             Self::EraseTombstones { keys, .. } => Footprint { keys: keys.iter().collect(), is_step: true, ..nothing },
-            // Catch-up always compares all marks.
+            // Catch-up always compares all flags on bundles.
             Self::CleanBundles(_) => Footprint { is_step: true, ..nothing },
             Self::Barrier | Self::Check(_) => nothing,
             Self::Reconfigure { .. } | Self::Intend { .. } | Self::Freeze { .. } | Self::Abandon { .. } => {

@@ -1,7 +1,7 @@
 //! What the core knows of large values: which *bundle* of pieces a key or a manifest belongs to.
 //!
-//! From format 5 on, an entry that may leave pieces unwanted marks their bundle as *dirty* in its own range. So nothing that
-//! crashes can forget them, and collectors look at no other bundles. A mark proves nothing: it only asks for that look.
+//! From format 5 on, an entry that may leave pieces unwanted flags their bundle as *dirty* in its own range. So nothing that
+//! crashes can forget them, and collectors look at no other bundles. A flag proves nothing: it only asks for that look.
 
 use crate::{Format, Item, Key, PIECES, RangeId, Space, Stamp};
 use minicbor::{CborLen, Decode, Encode};
@@ -31,30 +31,30 @@ impl BundleName {
     }
 }
 
-/// One range's mark on a bundle.
+/// One range's flag on a bundle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct DirtyBundle {
     #[n(0)]
     pub range: RangeId,
     #[n(1)]
     pub bundle: BundleName,
-    /// Of the last entry that marked it.
+    /// Of the last entry that flagged it.
     #[n(2)]
     pub stamp: Stamp,
 }
 
-/// A page of the marks in the ranges that one node leads.
+/// A page of the flags in the ranges that one node leads.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct DirtyBundles {
     #[n(0)]
-    pub marks: Vec<DirtyBundle>,
+    pub flags: Vec<DirtyBundle>,
     /// Where the next page begins. It is empty after the last, and so begins the first again.
     #[cbor(n(1), with = "minicbor::bytes")]
     pub next: Vec<u8>,
-    /// Rises when the node hears of a forced recovery, which may have lost marks, or manifests that left none.
+    /// Rises when the node hears of a forced recovery, which may have lost flags, or manifests that left none.
     #[n(2)]
     pub recoveries: u64,
-    /// If it is before the fifth, entries may leave no marks.
+    /// If it is before the fifth, entries may leave no flags.
     #[n(3)]
     pub format: Format,
 }

@@ -319,7 +319,7 @@ pub enum Request {
     /// `DirtyBundles`, from where the last page ended. It is never sent to another node.
     #[n(70)]
     DirtyBundles(#[cbor(n(0), with = "minicbor::bytes")] Vec<u8>),
-    /// `Done`, at once. Tries to erase these marks, unless they have been renewed. It is never sent to another node.
+    /// `Done`, at once. Tries to erase these flags, unless they have been renewed. It is never sent to another node.
     #[n(71)]
     CleanBundles(#[n(0)] Vec<crate::DirtyBundle>),
     /// `Receipt`, as of now, or `Done` if there is none.

@@ -1,6 +1,6 @@
 //! However a large value's life goes, it is read whole or not at all, and nothing of it stays. The clock is paused.
 
-mod marks;
+mod dirty;
 mod readers;
 mod recovery;
 mod repeats;

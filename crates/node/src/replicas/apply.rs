@@ -76,9 +76,9 @@ pub(super) fn apply(
                 erased.iter().for_each(|tombstone| replica.stamps.erase(tombstone));
             }
         }
-        Command::CleanBundles(marks) => {
+        Command::CleanBundles(flags) => {
             let (store, start) = (env.store.writable(custody), &replica.range().span.start);
-            marks.into_iter().try_for_each(|(bundle, stamp)| dirty::clean(store, start, bundle, stamp))?;
+            flags.into_iter().try_for_each(|(bundle, stamp)| dirty::clean(store, start, bundle, stamp))?;
         }
         Command::Anonymize(names) => {
             let (store, start) = (env.store.writable(custody), &replica.range().span.start);

@@ -1,6 +1,6 @@
-//! The table of [marks on bundles](oncekv_types::DirtyBundle).
+//! The table of [flags on bundles](oncekv_types::DirtyBundle).
 //!
-//! A mark may lie in any range, and must name no key that a purge has to erase. So it is filed under its range's first key.
+//! A flag may lie in any range, and must name no key that a purge has to erase. So it is filed under its range's first key.
 
 use super::receipts::{bounds, filed_under, owner};
 use oncekv_storage::{Result, Shelf, Store, View};
@@ -12,7 +12,7 @@ const MOST_TO_MERGE: usize = 4096;
 /// The bundle of which pieces may be unwanted once an entry has changed the key from `old` to `new`.
 pub(super) fn touched_by(key: &Key, old: Option<&Item>, new: Option<&Item>) -> Option<BundleName> {
     match BundleName::of_key(key) {
-        // Whoever deletes a piece has had its bundle's mark to go by.
+        // Whoever deletes a piece has had its bundle's flag to go by.
         Some(_) if new.is_none() && key.raw().contains(&b'.') => None,
         Some(bundle) => Some(bundle),
         None => BundleName::of_item(old?),
@@ -20,7 +20,7 @@ pub(super) fn touched_by(key: &Key, old: Option<&Item>, new: Option<&Item>) -> O
 }
 
 /// `start` is the range's first key.
-pub(super) fn mark(store: &mut Store, start: &Key, bundle: BundleName, stamp: Stamp) {
+pub(super) fn flag(store: &mut Store, start: &Key, bundle: BundleName, stamp: Stamp) {
     store.shelve(Shelf::DirtyBundles, &filed_under(start, &bundle.0), &stamp);
 }
 
@@ -32,18 +32,18 @@ pub(super) fn clean(store: &mut Store, start: &Key, bundle: BundleName, stamp: S
     Ok(())
 }
 
-/// From a mark's name: the first key of its range, and its bundle.
+/// From a flag's name: the first key of its range, and its bundle.
 pub fn parse(name: &[u8]) -> (Key, BundleName) {
     (owner(name), BundleName(*name.last_chunk().expect("it ends with its bundle")))
 }
 
-/// For a range that has taken in the keys of others. Gives it their marks, with a stamp that no collector has seen.
+/// For a range that has taken in the keys of others. Gives it their flags, with a stamp that no collector has seen.
 pub(super) fn take_over(store: &mut Store, span: &Span, stamp: Stamp) -> Result<()> {
     let (view, (first, end)) = (store.view().clone(), bounds(&span.from(&span.start.successor())));
     for row in view.shelf::<Stamp>(Shelf::DirtyBundles, &first, &end) {
         let (name, _) = row?;
         store.unshelve(Shelf::DirtyBundles, &name);
-        mark(store, &span.start, parse(&name).1, stamp);
+        flag(store, &span.start, parse(&name).1, stamp);
     }
     Ok(())
 }

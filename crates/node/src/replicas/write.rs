@@ -113,11 +113,11 @@ impl Applying<'_> {
         Ok(())
     }
 
-    fn mark_bundle(&mut self, key: &Key, old: Option<&Record>, new: Option<&Item>) {
+    fn flag_bundle(&mut self, key: &Key, old: Option<&Record>, new: Option<&Item>) {
         if let Some(bundle) = self.time.and_then(|_| dirty::touched_by(key, old.map(|old| &old.item), new)) {
             let store = self.env.store.writable(self.replicas.custody);
             let replica = self.replicas.at(self.range);
-            dirty::mark(store, &replica.range().span.start, bundle, replica.stamps.last);
+            dirty::flag(store, &replica.range().span.start, bundle, replica.stamps.last);
         }
     }
 
@@ -125,7 +125,7 @@ impl Applying<'_> {
     fn store(&mut self, key: &Key, old: Option<&Record>, item: Item, as_of: Option<AsOf>, place: Place) -> Outcome {
         let stored = Outcome::Stored { version: item.version, modified_unix_ms: item.modified_unix_ms };
         past_dates::note_stored(self.env, &item);
-        self.mark_bundle(key, old, Some(&item));
+        self.flag_bundle(key, old, Some(&item));
         self.replicas.at(self.range).count_mut().replace(key, old.map(|old| &old.item), Some(&item));
         self.env.store.writable(self.replicas.custody).put(key, old, item, as_of, place);
         stored
@@ -133,7 +133,7 @@ impl Applying<'_> {
 
     /// Every entry that takes a key's item away does so here.
     fn delete(&mut self, key: &Key, old: &Record) {
-        self.mark_bundle(key, Some(old), None);
+        self.flag_bundle(key, Some(old), None);
         let store = self.env.store.writable(self.replicas.custody);
         let replica = self.replicas.at(self.range);
         replica.count_mut().replace(key, Some(&old.item), None);

@@ -268,8 +268,8 @@ impl Services {
             Request::DirtyBundles(from) => {
                 Box::pin(bundles::list_dirty(&self.cx, from)).await.map(Response::DirtyBundles)
             }
-            Request::CleanBundles(marks) => {
-                bundles::clean(&self.cx, marks);
+            Request::CleanBundles(flags) => {
+                bundles::clean(&self.cx, flags);
                 Ok(Response::Done)
             }
             Request::Replicas { .. } => Ok(self.cx.with(|replicas, env| recovery::replica_states(replicas, env))),

@@ -21,8 +21,8 @@ use futures_channel::oneshot::Sender;
 use oncekv_codec::{Digests, Encoded};
 use oncekv_replication::{EditCommand, Effect, Put, WriteCommand};
 use oncekv_types::{
-    Claim, ClusterTime, Condition, Error, Form, Format, GivenDate, Item, Key, Misfit, PIECES, Patch, RangeId, Term, Terms, Value,
-    Version, Versions, is_derived,
+    Claim, ClusterTime, Condition, Error, Form, Format, GivenDate, Item, Key, Misfit, PIECES, Patch, RangeId, Term,
+    Terms, Value, Version, Versions, is_derived,
 };
 use std::sync::Arc;
 

@@ -10,7 +10,7 @@
 //! | `k` | key | its item, and where its blobs are |
 //! | `m` | key | nothing: one of its blobs waits for repair |
 //! | `n` | any | the node's own state |
-//! | `p` | any | the node's marks on bundles of pieces |
+//! | `p` | any | the node's flags on bundles of pieces |
 //! | `q` | key | the node's tombstone for it |
 //! | `r` | any | the node's receipts for idempotent writes |
 //! | `s` | segment | its size, and how much of it is live |

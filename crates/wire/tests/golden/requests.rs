@@ -173,7 +173,7 @@ fn answers() {
         Response::Step(Step { keys: 1, next: key() }),
         Response::Purge(PurgeProgress::Finished),
         Response::DirtyBundles(oncekv_types::DirtyBundles {
-            marks: vec![DIRTY],
+            flags: vec![DIRTY],
             next: vec![4],
             recoveries: 5,
             format: oncekv_types::Format(6),

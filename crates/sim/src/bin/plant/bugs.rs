@@ -8,7 +8,7 @@ pub struct Bug {
 
 pub const BUGS: [Bug; 44] = [
     Bug {
-        name: "replace-manifest-without-mark",
+        name: "replace-manifest-without-flag",
         edit: (
             "crates/node/src/replicas/dirty.rs",
             "None => BundleName::of_item(old?),",

@@ -1,4 +1,4 @@
-//! A collector looks only at the bundles that entries have marked, and still misses none.
+//! A collector looks only at the bundles that entries have flagged, and still misses none.
 
 use super::{KEYS, SIZE, world::*};
 use oncekv_large::Manifest;
@@ -6,9 +6,9 @@ use oncekv_sim::Embedded;
 use oncekv_types::{Change, Condition, DirtyBundle, Format, Key, Request, Response, Service, Space};
 use std::sync::atomic::Ordering::SeqCst;
 
-async fn marks(node: &Process) -> Vec<DirtyBundle> {
+async fn flags(node: &Process) -> Vec<DirtyBundle> {
     match node.link.call(Request::DirtyBundles(Vec::new())).await {
-        Ok(Response::DirtyBundles(page)) => page.marks,
+        Ok(Response::DirtyBundles(page)) => page.flags,
         other => panic!("{other:?}"),
     }
 }
@@ -35,7 +35,7 @@ async fn values_that_nobody_changes_cost_a_collector_nothing() {
         let before = node.store().calls();
         pass(100).await;
         calls.push(node.store().calls() - before);
-        assert_eq!((node.internal_keys(), marks(&node).await), (2 * values, Vec::new()));
+        assert_eq!((node.internal_keys(), flags(&node).await), (2 * values, Vec::new()));
     }
     assert_eq!(calls[0], calls[1]);
 }
@@ -51,7 +51,7 @@ async fn a_part_that_arrives_long_after_its_upload_has_ended_goes_though_its_wri
         }
         pass(60).await;
         let before = node.internal_keys();
-        assert_eq!((before, marks(&node).await), (2 * usize::from(is_completed), Vec::new()));
+        assert_eq!((before, flags(&node).await), (2 * usize::from(is_completed), Vec::new()));
         node.large.write_bytes(&key(), bundle, 2, "late".into()).await.unwrap();
         pass(30).await;
         assert_eq!(node.internal_keys(), before);
@@ -59,15 +59,15 @@ async fn a_part_that_arrives_long_after_its_upload_has_ended_goes_though_its_wri
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_mark_that_is_renewed_while_a_collector_looks_stays() {
+async fn a_flag_that_is_renewed_while_a_collector_looks_stays() {
     let node = Process::alone();
     node.put(&bytes(1, SIZE)).await.unwrap();
     pass(1).await;
-    let seen = marks(&node).await;
+    let seen = flags(&node).await;
     node.delete(key()).await;
     node.send(Request::CleanBundles(seen)).await;
     pass(1).await;
-    assert_eq!(marks(&node).await.len(), 1);
+    assert_eq!(flags(&node).await.len(), 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -76,7 +76,7 @@ async fn a_bundle_of_format_4_stays_while_it_is_a_value_and_goes_whenever_it_is_
         let (node, value) = (Process::start_on(Embedded::in_format(Format::FOURTH)), bytes(1, SIZE));
         node.put(&value).await.unwrap();
         pass(32).await;
-        assert_eq!(marks(&node).await, []);
+        assert_eq!(flags(&node).await, []);
         if deletes_first {
             node.delete(key()).await;
         }
@@ -109,14 +109,14 @@ async fn an_upload_that_began_in_format_4_goes_when_its_keeper_does_in_format_5(
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_bundle_whose_mark_a_recovery_has_lost_goes() {
+async fn a_bundle_whose_flag_a_recovery_has_lost_goes() {
     let node = Process::start();
     node.put(&bytes(1, SIZE)).await.unwrap();
     pass(702).await;
     node.delete(key()).await;
-    node.send(Request::CleanBundles(marks(&node).await)).await;
+    node.send(Request::CleanBundles(flags(&node).await)).await;
     pass(60).await;
-    assert_eq!(node.internal_keys(), KEYS, "nothing but a mark shows it");
+    assert_eq!(node.internal_keys(), KEYS, "nothing but a flag shows it");
     node.link.has_recovered.store(true, SeqCst);
     pass(20).await;
     assert_eq!(node.internal_keys(), 0);
