@@ -11,7 +11,7 @@ use bytes::Bytes;
 use oncekv_codec::sha256;
 use oncekv_replication::ReceiptName;
 use oncekv_storage::{Result, Store, View};
-use oncekv_types::{Fingerprint, Key, Misfit, Outcome, Span, Terms, timeouts::LONG_RECEIPT_LIVES};
+use oncekv_types::{Fingerprint, Key, Misfit, Outcome, Span, Tally, Terms, timeouts::LONG_RECEIPT_LIVES};
 use oncekv_wire::Receipt;
 use std::sync::Arc;
 
@@ -22,6 +22,10 @@ const ANONYMOUS: u8 = 0xff;
 const DIGEST_BYTES: usize = 16;
 /// A split or a merge copies about this many anonymous receipts at most, as it does so on the loop.
 const MOST_TO_COPY: usize = 1 << 16;
+/// Any split may copy so many. Each further one takes this many of the range's keys, or of its bytes.
+const ALWAYS_TO_COPY: usize = 2048;
+const KEYS_FOR_A_COPY: u64 = 4;
+const BYTES_FOR_A_COPY: u64 = 16 << 10;
 
 /// Keeps the order of keys. A zero byte becomes `0 1`, which leaves `0 0` to end the key.
 fn escape(key: &Key) -> Vec<u8> {
@@ -109,12 +113,28 @@ pub(super) fn copy_anonymous(store: &mut Store, from: &Key, to: &Key) -> Result<
     records::receipts(&view, &first, &escape(&from.successor())).map(copy).collect()
 }
 
-/// How often the range that begins at `start` may be split at once, or whether it may be absorbed, before its anonymous
-/// receipts have expired. Digests are spread evenly, so it counts only those that begin with a zero.
-pub(super) fn affordable_copies(view: &View, start: &Key) -> usize {
+/// About how many anonymous receipts the range that begins at `start` has, if that is no more than [`MOST_TO_COPY`]. Digests
+/// are spread evenly, so it counts only those that begin with a zero.
+fn count_anonymous(view: &View, start: &Key) -> usize {
     let [first, end] = [0, 1].map(|byte| filed_under(start, &[ANONYMOUS, byte]));
-    let most = MOST_TO_COPY / 256;
-    most / records::receipts(view, &first, &end).take(most + 1).count().max(1)
+    256 * records::receipts(view, &first, &end).take(MOST_TO_COPY / 256 + 1).count()
+}
+
+/// Into how many more ranges this one may be split before its anonymous receipts have expired.
+///
+/// Each new range gets all of them, and may split again. So the copies must be small beside the range's own data, which
+/// does get divided. Otherwise a range that is small and busy would fill the index with them.
+pub(super) fn affordable_splits(view: &View, start: &Key, data: Tally) -> usize {
+    let earned = data.keys / KEYS_FOR_A_COPY + data.stored_bytes / BYTES_FOR_A_COPY;
+    (earned as usize)
+        .clamp(ALWAYS_TO_COPY, MOST_TO_COPY)
+        .checked_div(count_anonymous(view, start))
+        .unwrap_or(usize::MAX)
+}
+
+/// A merge moves the anonymous receipts of the upper range, which begins at `start`.
+pub(super) fn may_be_absorbed(view: &View, start: &Key) -> bool {
+    count_anonymous(view, start) <= MOST_TO_COPY
 }
 
 /// The user's key that a receipt is filed under.

@@ -227,7 +227,8 @@ pub fn propose_splits(replicas: &mut Replicas, env: &mut Env, range: RangeId, cu
     if replica.range().nodes().any(is_stopping) || !replica.group.is_followed(&env.peers) {
         return;
     }
-    if receipts::affordable_copies(env.store.view(), &replica.range().span.start) < cuts.len() {
+    if receipts::affordable_splits(env.store.view(), &replica.range().span.start, replica.count().tally()) < cuts.len()
+    {
         return;
     }
     // With no epoch of its folder, a member would take the new range for one that an earlier folder had.
@@ -294,7 +295,7 @@ fn carry_out(replicas: &mut Replicas, env: &mut Env, order: Order) {
             step.into_iter().for_each(|step| take_step(replicas, env, range, step));
         }
         Order::Split { generation, parts, .. } if generation == descriptor.generation => {
-            let copies = receipts::affordable_copies(env.store.view(), &descriptor.span.start);
+            let copies = receipts::affordable_splits(env.store.view(), &descriptor.span.start, replica.count().tally());
             let cuts = replica.meter.cuts((parts.unwrap_or(2) as usize).min(copies.saturating_add(1)));
             propose_splits(replicas, env, range, cuts);
         }
@@ -305,7 +306,7 @@ fn carry_out(replicas: &mut Replicas, env: &mut Env, order: Order) {
             let fits = same_nodes && right.is_settled() && right.span.start == descriptor.span.end;
             if fits
                 && !lost_receipts::has_caveat(env, descriptor)
-                && receipts::affordable_copies(env.store.view(), &right.span.start) > 0
+                && receipts::may_be_absorbed(env.store.view(), &right.span.start)
                 && dirty::are_few(env.store.view(), &right.span)
             {
                 take_step(replicas, env, range, Step::Propose(Command::Intend { generation, right }));

@@ -166,6 +166,29 @@ fn a_deleted_name_goes_at_once_and_its_writes_still_take_effect_once_wherever_th
     });
 }
 
+#[test]
+fn a_small_range_with_many_anonymous_receipts_splits_only_once_they_have_expired() {
+    let mut shape = Shape::default();
+    shape.settings.range_max_keys = 50;
+    tell(shape, |cluster| {
+        for round in 0..125 {
+            let save = |number| {
+                let write = cluster.write(&format!("gone/{number}"), Some(16));
+                cluster.submit(0, Request::Write(Write { idempotency_key: Some(round.to_string()), ..write }))
+            };
+            Vec::from_iter((0..40).map(save)).into_iter().for_each(|id| _ = cluster.wait(id));
+        }
+        (0..40).for_each(|number| _ = cluster.delete(0, &format!("gone/{number}")).unwrap());
+        purge(cluster);
+        let ranges = cluster.routes(0).len();
+        (0..200).for_each(|number| _ = version(cluster.put(0, &Load::key(number), 100)));
+        cluster.sleep(secs(60));
+        assert_eq!(cluster.routes(0).len(), ranges, "each new range has a copy of all those receipts");
+        cluster.sleep(secs(700));
+        assert!(cluster.routes(0).len() > ranges + 2);
+    });
+}
+
 /// The node doesn't learn of the deletes until it has been purging for a while.
 fn purge_one_that_is_misled(drained: bool) {
     tell(Shape { nodes: 4, ..Shape::default() }, |cluster| {
