@@ -49,6 +49,7 @@ impl Footprint<'_> {
         self.reshapes.is_some()
             || self.keys.iter().any(|key| span.contains(key))
             || self.deletes.is_some_and(|deleted| deleted.overlaps(span))
+            || self.receipt.is_some_and(|(key, _)| span.contains(key))
     }
 }
 

@@ -103,7 +103,11 @@ fn write(write: &Write, answer: &Answer, patched: &BTreeMap<u64, Body>) -> histo
         }
         Change::Delete | Change::Nothing => None,
     };
-    history::Write { key: name(&write.key), body, condition, idempotency_key: write.idempotency_key.clone(), outcome }
+    // A tentative write that lost its race has not used up its idempotency key.
+    let is_tentative = write.terms.as_ref().is_some_and(|terms| terms.is_tentative);
+    let has_lost = is_tentative && matches!(outcome, history::Outcome::ConditionFailed { .. });
+    let idempotency_key = write.idempotency_key.clone().filter(|_| !has_lost);
+    history::Write { key: name(&write.key), body, condition, idempotency_key, outcome }
 }
 
 /// The keys that the step may have covered, and its delete of any one of them.
@@ -147,6 +151,7 @@ impl Record {
         };
         match (&call.request, answer) {
             (Request::List { scan, .. }, _) if scan.span.start.is_in(Space::Internal) => {}
+            (Request::Write(Write { change: Change::Nothing, .. }), _) => {}
             (Request::Write(sent), _) if sent.key.raw()[0] == Space::User as u8 => {
                 push(Action::Write(write(sent, answer, &self.patched)));
                 if let Change::Put { value, .. } = &sent.change {

@@ -25,6 +25,7 @@ mod overload;
 mod placement;
 mod purge;
 mod reboots;
+mod receipts;
 mod replaced_disks;
 mod requests;
 mod reshaping;
