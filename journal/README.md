@@ -69,6 +69,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [The peak](peak.md) | Autosaves and edits on 24 and 120 machines, beside a replicator with no logic |
 | [A first load](first-load.md) | One range splits into many at once, and queues form in clients |
 | [Hot values](hot-values.md) | Nodes and the client keep a much read value, and check only its version |
+| [Brief keys](brief-keys.md) | A plain put can be sent again, and only a resend leaves a receipt |
 | [Slow nodes](slow-nodes.md) | Each node is compared with the median, and a slow one loses work |
 | [Status](status.md) | What `healthy` means, and how a repair is estimated |
 

@@ -13,7 +13,7 @@ a failed node was avoided for only 2 s, after which requests went back to it.
 
 A node is now given up on after about 0.9 s, and avoided until it answers a probe. A write with an idempotency key goes
 elsewhere. A plain one fails at once with `OutcomeUnknown`, as only its caller knows whether a second effect would matter;
-`bench` sends it again, and allows for both.
+`bench` sends it again, and allows for both. [Brief keys](brief-keys.md) have since let a plain write be sent again.
 
 The slowest put was then 2.1 s. The rest was the cluster's: most of the dead node's ranges had a new leader only after 1.4
 to 1.9 s. Once elections had been hurried too, the slowest puts of three runs took 1.4, 1.6 and 1.9 s.

@@ -115,8 +115,15 @@ async fn revoke_after_a_recovery(undoes_the_key: bool) {
     sleep(2 * REFRESH_INTERVAL).await;
     cluster.nodes[2].set_cut_off(true);
     let change = Change::Put { value, attributes: item.attributes, modified_unix_ms: None, guard: None };
-    let set_back =
-        Write { key, change, condition: Condition::default(), idempotency_key: None, permit: None, terms: None };
+    let set_back = Write {
+        key,
+        change,
+        condition: Condition::default(),
+        idempotency_key: None,
+        permit: None,
+        terms: None,
+        brief: None,
+    };
     cluster.store.call(Request::Write(set_back)).await.unwrap();
     sleep(2 * REFRESH_INTERVAL).await;
     let answer = cluster.a.revoke_key(&cluster.admin, &revoked.id).await;
@@ -240,8 +247,15 @@ async fn the_table_of_format_1_is_read_and_its_keys_can_be_revoked() {
         Key::new(Space::System, "access-keys"),
         Change::Put { value, attributes: Default::default(), modified_unix_ms: None, guard: None },
     );
-    let write =
-        Write { key, change, condition: Condition::default(), idempotency_key: None, permit: None, terms: None };
+    let write = Write {
+        key,
+        change,
+        condition: Condition::default(),
+        idempotency_key: None,
+        permit: None,
+        terms: None,
+        brief: None,
+    };
     cluster.store.call(Request::Write(write)).await.unwrap();
 
     let old = bearer(&format!("OLD.{secret}").parse().unwrap());

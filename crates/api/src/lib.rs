@@ -12,9 +12,12 @@ use serde::{Deserialize, Serialize};
 /// How the names of our own headers begin.
 pub const HEADER_PREFIX: &str = "oncekv-";
 /// Those of them that a request may have.
-pub const REQUEST_HEADERS: [&str; 7] = [ATTRIBUTES, CLUSTER, MODIFIED, MODIFIED_SHARED, PRIORITY, RESTORE, TIMEOUT];
+pub const REQUEST_HEADERS: [&str; 8] =
+    [ATTEMPT, ATTRIBUTES, CLUSTER, MODIFIED, MODIFIED_SHARED, PRIORITY, RESTORE, TIMEOUT];
 
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
+/// Beside an idempotency key: an [`oncekv_types::Brief`].
+pub const ATTEMPT: &str = "oncekv-attempt";
 /// A value's attributes other than its content type, written like a query string.
 pub const ATTRIBUTES: &str = "oncekv-attributes";
 /// The time that a restored value was last modified, in RFC 3339.

@@ -77,8 +77,15 @@ async fn store(node: &dyn Service, number: u64) -> Result<()> {
     let value = Value::new(value(number, 0, LOADED_BYTES).into());
     let change = Change::Put { value, attributes: Attributes::new(), modified_unix_ms: None, guard: None };
     let key = Key::new(Space::User, &key(number));
-    let write =
-        Write { key, change, condition: Condition::default(), idempotency_key: None, permit: None, terms: None };
+    let write = Write {
+        key,
+        change,
+        condition: Condition::default(),
+        idempotency_key: None,
+        permit: None,
+        terms: None,
+        brief: None,
+    };
     while let Err(error) = node.call(Request::Write(write.clone())).await {
         ensure!(!matches!(error, Error::NoSpace), "the disk is full");
         sleep(Duration::from_millis(10)).await;

@@ -11,6 +11,7 @@ use crate::{
 };
 use http::{HeaderMap, HeaderValue};
 use oncekv_api::{IDEMPOTENCY_KEY, NOW};
+use oncekv_types::Brief;
 use std::{
     sync::{Mutex, MutexGuard},
     time::{Duration, SystemTime},
@@ -31,12 +32,21 @@ impl Clock {
         }
     }
 
+    pub fn now(&self) -> SystemTime {
+        let reading = *self.reading();
+        reading.map_or_else(SystemTime::now, |(theirs, ours)| theirs + ours.elapsed().unwrap_or(Duration::ZERO))
+    }
+
+    /// For an attempt before which none can have been applied.
+    pub fn first_attempt(&self) -> Brief {
+        let unix_ms = self.now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        Brief { unix_ms: unix_ms.max(1), is_again: false }
+    }
+
     /// After an attempt that may have been applied, all have its date, since its receipt is the one that they must meet.
     pub fn date_for(&self, call: &Call, doubt: Option<Doubt>) -> Option<HeaderValue> {
         call.headers.contains_key(IDEMPOTENCY_KEY).then(|| {
-            let reading = *self.reading();
-            let now = reading.map(|(theirs, ours)| theirs + ours.elapsed().unwrap_or(Duration::ZERO));
-            let date = now.unwrap_or_else(SystemTime::now) - doubt.map_or(Duration::ZERO, |doubt| doubt.age());
+            let date = self.now() - doubt.map_or(Duration::ZERO, |doubt| doubt.age());
             httpdate::fmt_http_date(date.max(SystemTime::UNIX_EPOCH)).try_into().expect("a date is plain text")
         })
     }
@@ -47,7 +57,7 @@ impl Transport {
     pub async fn set_clock_for(&self, url: &Url, call: &Call) -> Result<(), Setback> {
         if matches!(call.body, Payload::Streamed { .. }) && self.clock.reading().is_none() {
             match self.ask(url, ASK).await {
-                Err(Setback::InDoubt(why)) => return Err(Setback::Unreachable(why)),
+                Err(Setback::InDoubt(why) | Setback::Gateway(why)) => return Err(Setback::Unreachable(why)),
                 Err(Setback::Final(_)) | Ok(_) => {}
                 Err(setback) => return Err(setback),
             }

@@ -30,7 +30,7 @@ impl Client {
             Ok(answer) => Ok(answer.body() == "ok\n"),
             Err(Setback::Busy(_) | Setback::NotApplied(_)) => Ok(true),
             Err(Setback::Untrusted(why)) => Err(Error::Unavailable(why)),
-            Err(Setback::Unreachable(_) | Setback::InDoubt(_) | Setback::Final(_)) => Ok(false),
+            Err(Setback::Unreachable(_) | Setback::InDoubt(_) | Setback::Gateway(_) | Setback::Final(_)) => Ok(false),
         }
     }
 }
@@ -78,7 +78,7 @@ impl Transport {
         }
         let is_endpoint = self.routes().is_endpoint(url);
         answer.map_err(|setback| match setback {
-            Setback::InDoubt(why) => Setback::Unreachable(why),
+            Setback::InDoubt(why) | Setback::Gateway(why) => Setback::Unreachable(why),
             // Another cluster would refuse our token too.
             Setback::Final(error) if !is_endpoint => Setback::Unreachable(error.to_string()),
             setback => setback,

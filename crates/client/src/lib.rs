@@ -25,11 +25,12 @@
 //!
 //! # Retries
 //!
-//! A request that certainly had no effect is tried again, on other nodes too, until [`Builder::timeout`]. A write
-//! whose outcome is unknown is tried again only if it has an idempotency key; otherwise it fails with
-//! [`Error::OutcomeUnknown`]. Such a key costs the store a record for five minutes, so only conditional writes and
-//! edits get one unasked. [`Write::exactly_once`] asks for one. Attempts that follow one with an unknown outcome end
-//! four minutes after that began, since a later one could take effect a second time.
+//! A request that certainly had no effect is tried again, on other nodes too, until [`Builder::timeout`]. So is a put,
+//! an edit or a delete whose outcome is unknown, since each has an idempotency key. The store remembers that of a plain
+//! put or delete only briefly, which costs it almost nothing, and is enough when a node dies. If it no longer knows, the
+//! write fails with [`Error::OutcomeUnknown`]. Conditional writes, edits and those marked [`Write::exactly_once`] are
+//! remembered for five minutes. Attempts that follow one with an unknown outcome end four minutes after that began, since
+//! a later one could take effect a second time.
 //!
 //! A node that goes silent, as when its machine is destroyed, is given up on after about a second. What was waiting for
 //! it is then tried again or fails, by those same rules.

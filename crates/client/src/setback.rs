@@ -27,6 +27,8 @@ pub(crate) enum Setback {
     Busy(String),
     NotApplied(String),
     InDoubt(String),
+    /// In doubt, by the word of some gateway. That may not have passed our headers on.
+    Gateway(String),
     Final(Error),
 }
 
@@ -45,7 +47,8 @@ impl Setback {
             (StatusCode::PRECONDITION_FAILED, "condition_failed") => {
                 Self::Final(Error::ConditionFailed { current: version(&response) })
             }
-            (_, code) if status.is_server_error() && code != "no_space" => Self::InDoubt(message),
+            (StatusCode::GATEWAY_TIMEOUT, "outcome_unknown") => Self::InDoubt(message),
+            (_, code) if status.is_server_error() && code != "no_space" => Self::Gateway(message),
             _ => Self::Final(Error::Refused { status: status.as_u16(), code: error, message }),
         }
     }

@@ -20,8 +20,8 @@ use hyper_util::client::legacy::{
     self,
     connect::{HttpConnector, capture_connection},
 };
-use oncekv_api::{BULK, CLUSTER, PRIORITY, TIMEOUT};
-use oncekv_types::{Key, MAX_VALUE_BYTES};
+use oncekv_api::{ATTEMPT, BULK, CLUSTER, PRIORITY, TIMEOUT};
+use oncekv_types::{Brief, Key, MAX_VALUE_BYTES};
 use std::{
     ops::RangeInclusive,
     pin::pin,
@@ -71,6 +71,8 @@ pub(crate) struct Call {
     pub via: Option<Url>,
     /// Whether it may be sent again when an attempt may have taken effect.
     pub repeatable: bool,
+    /// Its caller did not ask for the idempotency key that it has.
+    pub is_keyed_unasked: bool,
 }
 
 impl Call {
@@ -83,12 +85,18 @@ impl Call {
             key: None,
             via: None,
             repeatable: true,
+            is_keyed_unasked: false,
         }
     }
 
     pub fn for_key(method: Method, key: &str) -> Result<Self, Error> {
         Key::user(key).map_err(Error::invalid)?;
         Ok(Self { key: Some(key.into()), ..Self::new(method, format!("/v1/kv/{}", oncekv_api::encode(key))) })
+    }
+
+    /// Whether the store need remember its idempotency key only briefly. Beside a larger value, a record costs nothing.
+    fn is_brief(&self) -> bool {
+        self.is_keyed_unasked && self.body.size().is_some_and(|size| size <= MAX_VALUE_BYTES as u64)
     }
 
     pub fn reads(&self) -> bool {
@@ -173,17 +181,21 @@ impl Transport {
         finish: impl Fn(Response<Incoming>, Url) -> F,
     ) -> Result<T, Error> {
         let (began, mut pause) = (Instant::now(), Duration::from_millis(4));
-        let mut last_problem = None;
+        let (mut last_problem, mut brief) = (None, None);
         loop {
             self.refresh_route(call, None);
             let (choice, pass) = self.take_turn(call, began).await;
             let earlier = *doubt;
             // In case this future is dropped.
             *doubt = earlier.or_else(|| (!call.reads()).then(Doubt::from_now));
+            brief = match brief.filter(|_| earlier.is_some()) {
+                Some(first) => Some(Brief { is_again: true, ..first }),
+                None => call.is_brief().then(|| self.clock.first_attempt()),
+            };
             let answer = tokio::select! {
                 biased;
                 () = until_too_old(earlier) => return Err(Error::OutcomeUnknown(TOO_OLD.into())),
-                answer = self.attempt(&choice.url, call, began, earlier, &finish) => answer,
+                answer = self.attempt(&choice.url, call, began, earlier, brief, &finish) => answer,
             };
             if let Some(pass) = pass {
                 match &answer {
@@ -196,7 +208,7 @@ impl Transport {
                 Ok(answer) => return Ok(answer),
                 Err(setback) => setback,
             };
-            if !matches!(setback, Setback::InDoubt(_)) {
+            if !matches!(setback, Setback::InDoubt(_) | Setback::Gateway(_)) {
                 *doubt = earlier;
             }
             if !matches!(setback, Setback::Busy(_) | Setback::Final(_)) {
@@ -207,8 +219,12 @@ impl Transport {
                 Setback::Busy(_) => pause.clamp(*BUSY_PAUSES.start(), *BUSY_PAUSES.end()),
                 _ => pause.min(LONGEST_PAUSE),
             };
-            // A wrong certificate should not take the whole timeout to show.
-            let hopeless = matches!(setback, Setback::Untrusted(_)) && self.routes().never_reached();
+            let hopeless = match setback {
+                // A wrong certificate should not take the whole timeout to show.
+                Setback::Untrusted(_) => self.routes().never_reached(),
+                Setback::Gateway(_) => call.is_keyed_unasked && doubt.is_some(),
+                _ => false,
+            };
             let fail = if doubt.is_some() { Error::OutcomeUnknown } else { Error::Unavailable };
             let problem = match setback {
                 // The body can't be sent again.
@@ -220,7 +236,7 @@ impl Transport {
                 }
                 Setback::Final(error) => return Err(error),
                 Setback::Unreachable(why) | Setback::Untrusted(why) => format!("can't reach {}: {why}", choice.url),
-                Setback::Busy(why) | Setback::NotApplied(why) | Setback::InDoubt(why) => {
+                Setback::Busy(why) | Setback::NotApplied(why) | Setback::InDoubt(why) | Setback::Gateway(why) => {
                     format!("{}: {why}", choice.url)
                 }
             };
@@ -264,6 +280,7 @@ impl Transport {
         call: &Call,
         began: Instant,
         doubt: Option<Doubt>,
+        brief: Option<Brief>,
         finish: impl Fn(Response<Incoming>, Url) -> F,
     ) -> Result<T, Setback> {
         let vet = async || {
@@ -280,6 +297,9 @@ impl Transport {
         let checks = vet().await?;
         let (mut request, progress) = self.request(url, call)?;
         request.headers_mut().extend(self.clock.date_for(call, doubt).map(|date| (header::DATE, date)));
+        if let Some(brief) = brief {
+            request.headers_mut().insert(ATTEMPT, brief.to_string().try_into().expect("it is plain text"));
+        }
         if let Some(deadline) = self.deadline {
             let left = format!("{}ms", deadline.saturating_sub(began.elapsed()).as_millis().max(1));
             request.headers_mut().insert(TIMEOUT, left.try_into().expect("it is plain text"));
@@ -322,7 +342,7 @@ impl Transport {
             (Err(_), Stage::SourceFailed(why)) => {
                 Err(Setback::Final(Error::Invalid(format!("the value could not be read: {why}"))))
             }
-            (Err(Setback::InDoubt(why)), Stage::Unfinished) => Err(Setback::NotApplied(why)),
+            (Err(Setback::InDoubt(why) | Setback::Gateway(why)), Stage::Unfinished) => Err(Setback::NotApplied(why)),
             (answer, _) => answer,
         }
     }

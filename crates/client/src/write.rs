@@ -25,6 +25,7 @@ pub struct Write<T> {
     client: Client,
     call: Result<Call, Error>,
     answer: fn(Response<Bytes>) -> Option<T>,
+    is_at_most_once: bool,
 }
 
 impl Client {
@@ -53,12 +54,12 @@ impl Client {
             true => Err(Error::invalid("a value may have at most 1 TiB")),
             false => Call::for_key(Method::PUT, key).map(|call| Call { body, ..call }),
         };
-        Write { client: self.clone(), call, answer: |response| version(&response) }
+        Write::new(self.clone(), call, |response| version(&response))
     }
 
     /// Deletes a key. It succeeds also if the key was absent.
     pub fn delete(&self, key: &str) -> Write<()> {
-        Write { client: self.clone(), call: Call::for_key(Method::DELETE, key), answer: |_| Some(()) }
+        Write::new(self.clone(), Call::for_key(Method::DELETE, key), |_| Some(()))
     }
 
     /// Deletes up to 1,000 keys in one request, though not at one moment. After [`Error::OutcomeUnknown`], any of them
@@ -91,7 +92,7 @@ impl Client {
 
 impl<T> Write<T> {
     pub(crate) fn new(client: Client, call: Result<Call, Error>, answer: fn(Response<Bytes>) -> Option<T>) -> Self {
-        Self { client, call, answer }
+        Self { client, call, answer, is_at_most_once: false }
     }
 
     pub(crate) fn header(mut self, name: HeaderName, text: &str) -> Self {
@@ -112,18 +113,19 @@ impl<T> Write<T> {
         self.header(header::IF_MATCH, &format!("\"{version}\"")).exactly_once()
     }
 
-    /// Gives the write a random idempotency key, so that it is tried again also when its outcome is unknown.
+    /// Has the store keep the write's outcome for five minutes, and not just briefly. So it can be tried again after
+    /// any failure, even of all its replicas. That costs the store a record.
     pub fn exactly_once(self) -> Self {
         if self.has_idempotency_key() { self } else { self.idempotency_key(&new_idempotency_key()) }
     }
 
-    /// Takes the write's idempotency key away, which saves the store a record. If its outcome is unknown, it then fails
-    /// with [`Error::OutcomeUnknown`].
+    /// Sends no idempotency key at all. If the write's outcome is unknown, it then fails with
+    /// [`Error::OutcomeUnknown`].
     pub fn at_most_once(mut self) -> Self {
         if let Ok(call) = &mut self.call {
             call.headers.remove(IDEMPOTENCY_KEY);
         }
-        self
+        Self { is_at_most_once: true, ..self }
     }
 
     /// Like [`Write::exactly_once`], with a text of yours: repeat the write within five minutes, even from another
@@ -180,9 +182,12 @@ impl<T: 'static> IntoFuture for Write<T> {
     type IntoFuture = Pin<Box<dyn Future<Output = Self::Output> + Send>>;
 
     fn into_future(self) -> Self::IntoFuture {
-        let (repeatable, Self { client, call, answer }) = (self.has_idempotency_key(), self);
+        let is_unnamed = !self.has_idempotency_key();
+        let write = if self.is_at_most_once { self } else { self.exactly_once() };
+        let (repeatable, Self { client, call, answer, .. }) = (write.has_idempotency_key(), write);
         Box::pin(async move {
-            let response = client.0.fetch(&Call { repeatable, ..call? }).await?;
+            let call = Call { repeatable, is_keyed_unasked: is_unnamed && repeatable, ..call? };
+            let response = client.0.fetch(&call).await?;
             answer(response).ok_or(Error::protocol("a put was answered without a version"))
         })
     }

@@ -220,7 +220,8 @@ async fn answered_after(seconds: u64, puts: usize, size: usize) -> Vec<Result<St
         }
     })
     .await;
-    let puts = Vec::from_iter((0..puts).map(|_| tokio::spawn(client.put("k", vec![0; size]).into_future())));
+    let puts =
+        Vec::from_iter((0..puts).map(|_| tokio::spawn(client.put("k", vec![0; size]).at_most_once().into_future())));
     while arrived.load(Relaxed) < puts.len() {
         sleep(Duration::from_millis(10)).await;
     }

@@ -22,6 +22,7 @@ struct Script {
     delay: Duration,
     /// The idempotency key of each request for a key.
     seen: Vec<Option<String>>,
+    briefs: Vec<String>,
 }
 
 struct Node {
@@ -39,9 +40,11 @@ fn respond(script: &mut Script, request: Request<Upload>) -> Response<Full<Bytes
         return Response::default();
     }
     script.seen.push(request.headers().get("idempotency-key").map(|text| text.to_str().unwrap().into()));
+    script.briefs.extend(request.headers().get("oncekv-attempt").map(|text| text.to_str().unwrap().into()));
     let status = script.statuses.pop_front().unwrap_or(200);
     let code = match status {
         503 => "unavailable",
+        504 => "outcome_unknown",
         507 => "no_space",
         _ => "scripted",
     };
@@ -80,10 +83,20 @@ impl Node {
 }
 
 #[tokio::test]
-async fn a_plain_write_is_repeated_only_while_it_surely_had_no_effect() {
+async fn a_write_with_no_key_is_repeated_only_while_it_surely_had_no_effect() {
     let node = Node::start(&[429, 503, 504]).await;
-    assert!(matches!(node.client().put("k", "").await, Err(Error::OutcomeUnknown(_))));
+    assert!(matches!(node.client().put("k", "").at_most_once().await, Err(Error::OutcomeUnknown(_))));
     assert_eq!(node.seen(), [None, None, None]);
+}
+
+#[tokio::test]
+async fn a_plain_write_says_that_it_is_a_resend_once_an_attempt_is_in_doubt() {
+    let node = Node::start(&[503, 504, 503, 504]).await;
+    assert_eq!(node.client().put("k", "").await.unwrap(), "v1");
+    let (seen, briefs) = (node.seen(), node.script.lock().unwrap().briefs.clone());
+    assert!(seen.iter().all(|key| key.is_some() && *key == seen[0]), "{seen:?}");
+    let again = briefs[1].replace("first", "again");
+    assert!(briefs[..2].iter().all(|brief| brief.starts_with("first ")) && briefs[2..] == [&*again; 3], "{briefs:?}");
 }
 
 #[tokio::test]
@@ -127,7 +140,7 @@ async fn client_with_silent_leader(node: &Node) -> (Client, TcpListener) {
 async fn a_silent_node_is_given_up_on_and_then_avoided() {
     let node = Node::start(&[]).await;
     let (client, _silent) = client_with_silent_leader(&node).await;
-    let (plain, keyed) = tokio::join!(client.put("k", ""), client.put("k", "").exactly_once());
+    let (plain, keyed) = tokio::join!(client.put("k", "").at_most_once(), client.put("k", ""));
     assert!(matches!(&plain, Err(Error::OutcomeUnknown(why)) if why.contains("fell silent")), "{plain:?}");
     assert_eq!((keyed.unwrap(), node.seen().len()), ("v1".into(), 1));
     // Longer than a node is avoided for a single failure.

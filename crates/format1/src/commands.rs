@@ -75,6 +75,7 @@ impl From<Command> for today::Command {
                 digest: None,
                 terms: None,
                 changes_nothing: false,
+                brief: None,
             }),
             Command::Barrier => Self::Barrier,
             Command::Split { generation, at, right, epochs } => Self::Split {

@@ -54,6 +54,7 @@ fn put(name: &str, size_bytes: usize) -> Request {
         idempotency_key: None,
         permit: None,
         terms: None,
+        brief: None,
     })
 }
 

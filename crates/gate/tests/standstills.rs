@@ -42,7 +42,15 @@ async fn a_connection_from_before_a_standstill_takes_no_write_and_a_new_one_does
     let address = listener.local_addr().unwrap();
     gate.listen(listener, None, move |_| {
         let (key, condition) = (Key::user("k").unwrap(), Default::default());
-        let write = Write { key, change: Change::Delete, condition, idempotency_key: None, permit: None, terms: None };
+        let write = Write {
+            key,
+            change: Change::Delete,
+            condition,
+            idempotency_key: None,
+            permit: None,
+            terms: None,
+            brief: None,
+        };
         let answer = node.call(Request::Write(write));
         async {
             let status = if answer.await.is_ok() { 200 } else { 503 };

@@ -175,6 +175,7 @@ impl Writers {
                 idempotency_key: None,
                 permit: None,
                 terms: None,
+                brief: None,
             };
             let request = Event::Request {
                 id: RequestId(self.sent),

@@ -123,6 +123,7 @@ impl Api {
                     idempotency_key: None,
                     permit: None,
                     terms: None,
+                    brief: None,
                 }))
                 .await?;
         }
@@ -168,8 +169,15 @@ impl Api {
     }
 
     async fn change(&self, call: &Call, key: Key, change: Change) -> Result<Reply, Failure> {
-        let write =
-            Write { key, change, condition: Default::default(), idempotency_key: None, permit: None, terms: None };
+        let write = Write {
+            key,
+            change,
+            condition: Default::default(),
+            idempotency_key: None,
+            permit: None,
+            terms: None,
+            brief: None,
+        };
         crate::kv::commit(&self.large(call), write).await?;
         Ok(body::empty(StatusCode::NO_CONTENT))
     }

@@ -41,6 +41,7 @@ impl Api {
                 idempotency_key: idempotency_key.clone(),
                 permit: None,
                 terms: None,
+                brief: None,
             }))
         };
         let deletes: Vec<_> = keys.iter().enumerate().map(delete).collect::<Result<_, Failure>>()?;

@@ -9,7 +9,7 @@ use crate::{
 };
 use http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use oncekv_access::Role;
-use oncekv_api::{ATTRIBUTES, CONTENT_TYPE, MODIFIED, MODIFIED_SHARED};
+use oncekv_api::{ATTEMPT, ATTRIBUTES, CONTENT_TYPE, MODIFIED, MODIFIED_SHARED};
 use oncekv_gate::Upload;
 use oncekv_large::{Large, is_reserved, size_bytes};
 use oncekv_types::{
@@ -102,6 +102,8 @@ fn key(call: &Call, path: &str, role: Role) -> Result<Key, Failure> {
 pub fn deletion(call: &Call, path: &str) -> Result<Write, Failure> {
     let (key, headers) = (key(call, path, Role::ReadWrite)?, &call.head.headers);
     let idempotency_key = idempotency_key(call)?;
+    let bad_attempt = |form| Failure::bad("bad_header", format!("{ATTEMPT} is {form}"));
+    let brief = text(headers, ATTEMPT)?.map(str::parse).transpose().map_err(bad_attempt)?;
     Ok(Write {
         key,
         change: Change::Delete,
@@ -109,6 +111,7 @@ pub fn deletion(call: &Call, path: &str) -> Result<Write, Failure> {
         idempotency_key,
         permit: None,
         terms: None,
+        brief,
     })
 }
 

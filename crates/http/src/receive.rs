@@ -6,7 +6,7 @@ use futures_util::{Stream, StreamExt};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header, request::Parts};
 use http_body_util::BodyStream;
 use hyper::body::{Body as _, Frame};
-use oncekv_api::{ATTRIBUTES, IDEMPOTENCY_KEY, MAX_PARTS, NOW, RESTORE, RESTORE_PARTS};
+use oncekv_api::{ATTEMPT, ATTRIBUTES, IDEMPOTENCY_KEY, MAX_PARTS, NOW, RESTORE, RESTORE_PARTS};
 use oncekv_gate::{Reservation, Upload};
 use oncekv_large::{
     ATTEMPTS_WITHIN, Body, ClaimError, Claims, DIGEST_HEADERS, FIRST_LOOK_WITHIN, Large, MAX_LARGE_BYTES,
@@ -34,6 +34,9 @@ pub fn check_headers(head: &Parts) -> Result<(), Failure> {
             "if-unmodified-since" if !reads => "a date can't tell two writes in one second apart, so use If-Match",
             IDEMPOTENCY_KEY if head.method == Method::POST && !matches!(path, "/v1/delete" | "/v1/delete-prefix") => {
                 "only puts, patches and deletes keep one"
+            }
+            ATTEMPT if !names_key || !head.headers.contains_key(IDEMPOTENCY_KEY) => {
+                "it goes with a write's Idempotency-Key"
             }
             ATTRIBUTES if !reads && !names_key => "only values have attributes",
             _ => continue,

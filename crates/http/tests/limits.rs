@@ -44,8 +44,15 @@ impl Server {
             modified_unix_ms: None,
             guard: None,
         };
-        let write =
-            Write { key, change, condition: Default::default(), idempotency_key: None, permit: None, terms: None };
+        let write = Write {
+            key,
+            change,
+            condition: Default::default(),
+            idempotency_key: None,
+            permit: None,
+            terms: None,
+            brief: None,
+        };
         self.store.call(Request::Write(write)).await.unwrap();
     }
 

@@ -62,7 +62,15 @@ impl Store {
     }
 
     pub async fn write(&self, key: &Key, change: Change, condition: Condition) -> Result<Outcome, Error> {
-        let write = Write { key: key.clone(), change, condition, idempotency_key: None, permit: None, terms: None };
+        let write = Write {
+            key: key.clone(),
+            change,
+            condition,
+            idempotency_key: None,
+            permit: None,
+            terms: None,
+            brief: None,
+        };
         match self.0.call(Request::Write(write)).await? {
             Response::Written(outcome) => Ok(outcome),
             other => panic!("a write was answered with {other:?}"),

@@ -60,7 +60,15 @@ impl Wait {
             attributes.insert(self.attribute.into(), count.to_string());
             let change = Change::Put { value: value.clone(), attributes, modified_unix_ms: None, guard: None };
             let condition = Condition::version(item.version);
-            let write = Write { key: key.clone(), change, condition, idempotency_key: None, permit: None, terms: None };
+            let write = Write {
+                key: key.clone(),
+                change,
+                condition,
+                idempotency_key: None,
+                permit: None,
+                terms: None,
+                brief: None,
+            };
             if let Ok(Response::Written(Outcome::Stored { version, .. })) = service.call(Request::Write(write)).await {
                 rounds.version = version;
             }

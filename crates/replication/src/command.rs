@@ -11,6 +11,7 @@ use oncekv_types::{Generation, format};
 /// A command with a `generation` does nothing unless the range's descriptor still has that one.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 #[cbor(flat)]
+#[expect(clippy::large_enum_variant, reason = "nearly every command is a write")]
 pub enum Command {
     #[n(0)]
     Reconfigure {
@@ -138,13 +139,31 @@ pub struct WriteCommand {
     /// Format 5. It has neither a put nor an edit, and yet deletes nothing.
     #[cbor(n(7), default, skip_if = "std::ops::Not::not")]
     pub changes_nothing: bool,
+    /// Format 5. In the log, only a write with no `idempotency_key` has one.
+    #[cbor(n(8), decode_with = "format::strict")]
+    pub brief: Option<Box<BriefKey>>,
+}
+
+/// An idempotency key that replicas remember only in memory.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct BriefKey {
+    #[n(0)]
+    pub text: String,
+    /// As in its [`oncekv_types::Brief`].
+    #[n(1)]
+    pub unix_ms: u64,
 }
 
 impl WriteCommand {
+    /// Its idempotency key, of either kind.
+    pub fn name(&self) -> Option<&str> {
+        self.idempotency_key.as_deref().or(self.brief.as_ref().map(|brief| &*brief.text))
+    }
+
     /// With no condition and no idempotency key.
     pub fn deletion(key: Key) -> Self {
         let (put, condition, idempotency_key, edit, digest, terms) = Default::default();
-        Self { key, put, condition, idempotency_key, edit, digest, terms, changes_nothing: false }
+        Self { key, put, condition, idempotency_key, edit, digest, terms, changes_nothing: false, brief: None }
     }
 
     /// Whether it deletes its key if its condition holds.

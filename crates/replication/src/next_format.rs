@@ -63,5 +63,6 @@ fn plain_delete(key: Key) -> WriteCommand {
         digest: None,
         terms: None,
         changes_nothing: false,
+        brief: None,
     }
 }

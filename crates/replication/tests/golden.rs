@@ -27,6 +27,7 @@ fn commands() {
             digest: None,
             terms: None,
             changes_nothing: false,
+            brief: None,
         })
     };
     golden.variants([
@@ -123,6 +124,7 @@ fn edits() {
         digest: None,
         terms: None,
         changes_nothing: false,
+        brief: None,
     });
     golden.variants([
         Effect::Nothing,
@@ -147,6 +149,7 @@ fn a_write_with_a_digest() {
         digest: Some(7),
         terms: None,
         changes_nothing: false,
+        brief: None,
     });
     insta::assert_snapshot!(golden);
 }

@@ -84,6 +84,7 @@ impl Store {
             idempotency_key: None,
             permit: None,
             terms: None,
+            brief: None,
         })
         .await
     }
@@ -93,8 +94,9 @@ impl Store {
         item.attributes.insert(name.into(), text);
         let (change, condition) =
             (put(Value::new(Default::default()), item.attributes), Condition::version(item.version));
-        let outcome =
-            self.write(Write { key, change, condition, idempotency_key: None, permit: None, terms: None }).await?;
+        let outcome = self
+            .write(Write { key, change, condition, idempotency_key: None, permit: None, terms: None, brief: None })
+            .await?;
         Ok(matches!(outcome, Outcome::Stored { .. }))
     }
 

@@ -48,6 +48,7 @@ const MEANINGFUL: Allowed = &[
     "if-match",
     "if-none-match",
     "if-unmodified-since",
+    oncekv_api::ATTEMPT,
     oncekv_api::ATTRIBUTES,
     oncekv_api::CLUSTER,
     oncekv_api::MODIFIED,

@@ -198,6 +198,7 @@ impl Cluster {
             idempotency_key: None,
             permit: None,
             terms: None,
+            brief: None,
         }
     }
 

@@ -1,10 +1,10 @@
 //! The load. Clients arrive at random, whether or not earlier ones have been answered, and some go on from an answer.
 
-use crate::{Cluster, Dice, Urgency, ms, secs, us};
+use crate::{Cluster, Dice, Urgency, machine::UNIX_MS, ms, secs, us};
 use bytes::Bytes;
 use oncekv_history::{Body, appendix};
 use oncekv_types::{
-    Answer, Change, Condition, DeleteSpan, Edit, Error, Folders, Key, Outcome, Page, PageSize, Patch, Request,
+    Answer, Brief, Change, Condition, DeleteSpan, Edit, Error, Folders, Key, Outcome, Page, PageSize, Patch, Request,
     Response, Scan, Space, Span, Version, Write,
 };
 use std::{collections::BTreeMap, ops::Range, sync::LazyLock, time::Duration};
@@ -173,7 +173,19 @@ impl Cluster {
             }
             None => self.write(&key.name(), size_bytes),
         };
-        Write { condition, idempotency_key, ..write }
+        let brief = (idempotency_key.is_some() && self.dice.chance(50)).then(|| self.first_attempt());
+        Write { condition, idempotency_key, brief, ..write }
+    }
+
+    /// The true time of day.
+    pub fn unix_ms(&self) -> u64 {
+        UNIX_MS + self.now.as_millis() as u64
+    }
+
+    /// By a client whose clock is nearly right, as a rule.
+    fn first_attempt(&mut self) -> Brief {
+        let error_ms = self.dice.pick(&[0, 0, 0, -900, -900, 400, -60_000, 60_000]);
+        Brief { unix_ms: self.unix_ms().saturating_add_signed(error_ms), is_again: false }
     }
 
     /// An append that is like no other.
@@ -330,7 +342,9 @@ impl Cluster {
         };
         let remembered = write.idempotency_key.is_some() && self.remembers_retries();
         if remembered && self.dice.chance(retry_percent) {
-            if matches!(write.change, Change::Put { .. }) && self.dice.chance(15) {
+            let may_have_applied = matches!(answer, Ok(_) | Err(Error::OutcomeUnknown));
+            write.brief.iter_mut().for_each(|brief| brief.is_again |= may_have_applied);
+            if matches!(write.change, Change::Put { .. }) && write.brief.is_none() && self.dice.chance(15) {
                 write.change = self.write("", Some(100)).change;
             }
             if matches!(&write.change, Change::Patch(patch) if patch.reach.is_append) && self.dice.chance(15) {

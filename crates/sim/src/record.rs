@@ -119,8 +119,15 @@ fn span_deletion(delete: &DeleteSpan, answer: &Answer) -> (Span, history::Write)
     let start = delete.span.start.clone();
     let idempotency_key = Some(format!("{} from {}", delete.idempotency_key, name(&start)));
     let condition = Condition::default();
-    let first =
-        Write { key: start.clone(), change: Change::Delete, condition, idempotency_key, permit: None, terms: None };
+    let first = Write {
+        key: start.clone(),
+        change: Change::Delete,
+        condition,
+        idempotency_key,
+        permit: None,
+        terms: None,
+        brief: None,
+    };
     (Span { start, end }, write(&first, &answer, &BTreeMap::new()))
 }
 

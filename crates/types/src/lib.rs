@@ -4,6 +4,7 @@
 //! The numbers on fields and variants are what is stored and sent: see [`format`].
 
 mod arrival;
+mod brief;
 mod buffer;
 mod bundles;
 mod cluster;
@@ -39,6 +40,7 @@ mod time;
 pub mod timeouts;
 
 pub use arrival::*;
+pub use brief::*;
 pub use buffer::*;
 pub use bundles::*;
 pub use cluster::*;

@@ -89,12 +89,15 @@ pub struct Write {
     pub permit: Option<Permit>,
     #[n(5)]
     pub terms: Option<Box<Terms>>,
+    /// With this, a plain put or delete need leave no receipt. Release 0.4.0 ignores it, and leaves one.
+    #[n(6)]
+    pub brief: Option<crate::Brief>,
 }
 
 impl Write {
     /// With no idempotency key.
     pub fn new(key: Key, change: Change, condition: Condition) -> Self {
-        Self { key, change, condition, idempotency_key: None, permit: None, terms: None }
+        Self { key, change, condition, idempotency_key: None, permit: None, terms: None, brief: None }
     }
 
     /// The oldest format that has all of it.

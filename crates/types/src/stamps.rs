@@ -64,6 +64,9 @@ pub struct Stamps {
     /// Whether those two allow for the deletes of format 4, which left nothing in the range.
     #[n(3)]
     pub covers_format_4: bool,
+    /// No write with a [brief key](crate::Brief) that the range has applied has a later time.
+    #[cbor(n(4), default, skip_if = "is_default")]
+    pub latest_brief_ms: u64,
 }
 
 impl Stamps {
@@ -93,6 +96,7 @@ impl Stamps {
             horizon: self.horizon.max(other.horizon),
             erased: self.erased.and(other.erased),
             covers_format_4: self.covers_format_4 && other.covers_format_4,
+            latest_brief_ms: self.latest_brief_ms.max(other.latest_brief_ms),
         }
     }
 }

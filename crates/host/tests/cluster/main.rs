@@ -102,8 +102,15 @@ const SIZES: [usize; 5] = [0, 100, 5000, 150_000, MAX_VALUE_BYTES];
 async fn save(host: &Host) {
     for (key, value) in SIZES.map(document) {
         let change = Change::Put { value, attributes: Attributes::new(), modified_unix_ms: None, guard: None };
-        let write =
-            Write { key, change, condition: Condition::default(), idempotency_key: None, permit: None, terms: None };
+        let write = Write {
+            key,
+            change,
+            condition: Condition::default(),
+            idempotency_key: None,
+            permit: None,
+            terms: None,
+            brief: None,
+        };
         until(host, Request::Write(write), Some).await;
     }
 }
@@ -249,6 +256,7 @@ async fn an_empty_node_is_not_told_of_a_founder_that_was_forgotten() {
             idempotency_key: None,
             permit: None,
             terms: None,
+            brief: None,
         })
     };
     let value = Value::new(Default::default());

@@ -33,6 +33,7 @@ async fn put(node: &Process, value: &Bytes, seconds: u64) -> Result<Outcome, Err
             idempotency_key,
             permit: None,
             terms: None,
+            brief: None,
         })
     };
     staged.commit(Attributes::new(), write, |_| false).await.unwrap()
@@ -109,8 +110,15 @@ async fn an_edit_of_pieces_whose_body_outlasts_its_receipts_is_not_applied_again
     };
     let append = async |seconds| {
         let (change, idempotency_key) = (Change::Delete, Some("once".into()));
-        let write =
-            Write { key: key(), change, condition: Condition::default(), idempotency_key, permit: None, terms: None };
+        let write = Write {
+            key: key(),
+            change,
+            condition: Condition::default(),
+            idempotency_key,
+            permit: None,
+            terms: None,
+            brief: None,
+        };
         let large = node.request(Caller::default()).for_edit(&write);
         let body = async {
             pass(seconds).await;

@@ -146,6 +146,7 @@ impl Process {
             idempotency_key: None,
             permit: None,
             terms: None,
+            brief: None,
         })
     }
 
@@ -210,8 +211,15 @@ impl Process {
     }
 
     pub async fn write(&self, key: Key, change: Change, condition: Condition, once: Option<&str>) -> Outcome {
-        let write =
-            Write { key, change, condition, idempotency_key: once.map(String::from), permit: None, terms: None };
+        let write = Write {
+            key,
+            change,
+            condition,
+            idempotency_key: once.map(String::from),
+            permit: None,
+            terms: None,
+            brief: None,
+        };
         let Ok(Response::Written(outcome)) = self.link.call(Request::Write(write)).await else { panic!("it failed") };
         outcome
     }

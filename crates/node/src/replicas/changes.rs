@@ -311,6 +311,7 @@ mod tests {
                 digest: None,
                 terms: None,
                 changes_nothing: false,
+                brief: None,
             }),
         };
         let entry = |(index, name)| {

@@ -97,7 +97,14 @@ fn stamps_after_loss(env: &Env, known: Stamps) -> Stamps {
         return known;
     }
     let (last, now_unix_ms) = (Stamp(known.last.0 + 1).max(Stamp::at(env.clock.time())), env.today_unix_ms());
-    Stamps { last, horizon: last, erased: known.erased.and(Past::of(now_unix_ms, now_unix_ms)), covers_format_4: false }
+    let erased = known.erased.and(Past::of(now_unix_ms, now_unix_ms));
+    Stamps {
+        last,
+        horizon: last,
+        erased,
+        covers_format_4: false,
+        latest_brief_ms: known.latest_brief_ms.max(now_unix_ms),
+    }
 }
 
 /// An incomplete replica applies no entries, and the last that were acknowledged may be in no member's index. This

@@ -6,6 +6,7 @@
 
 mod absent;
 mod apply;
+pub mod briefs;
 mod changes;
 pub mod contest;
 pub mod copies;

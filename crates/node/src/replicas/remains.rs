@@ -346,6 +346,7 @@ mod tests {
             digest: None,
             terms: None,
             changes_nothing: false,
+            brief: None,
         }
     }
 

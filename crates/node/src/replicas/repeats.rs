@@ -3,10 +3,10 @@
 //! A repeat in the log does nothing only thanks to its first write's receipt. If damage took that receipt, a restart or a
 //! forced recovery would apply the repeat. So a leader proposes no write whose name has a receipt, or may yet get one.
 
-use super::{Replica, receipts};
+use super::{Fate, Replica, Replicas, briefs::First, receipts};
 use crate::env::Env;
 use oncekv_replication::{Command, Group, Proposal, SpanDeletion, WriteCommand};
-use oncekv_types::{LogIndex, Term};
+use oncekv_types::{Error, LogIndex, RangeId, Term};
 use rustc_hash::{FxBuildHasher, FxHashSet};
 use std::{collections::VecDeque, hash::BuildHasher};
 
@@ -20,7 +20,7 @@ pub struct Unapplied {
 }
 
 fn name(write: &WriteCommand) -> Option<u64> {
-    Some(FxBuildHasher.hash_one((&write.key, write.idempotency_key.as_ref()?)))
+    Some(FxBuildHasher.hash_one((&write.key, write.name()?)))
 }
 
 impl Unapplied {
@@ -42,19 +42,33 @@ impl Unapplied {
     }
 }
 
-/// Whether the write is sure to be no repeat. If so, the leader must propose it at `index`.
-pub(super) fn may_propose(replica: &mut Replica, env: &Env, write: &WriteCommand, index: LogIndex) -> bool {
-    let Some((name, text)) = name(write).zip(write.idempotency_key.as_ref()) else { return true };
-    if receipts::find(env.store.view(), &replica.range().span.start, &write.key, text) != Ok(None) {
-        return false;
-    }
+/// What becomes of a write that may be a repeat. With `None`, the leader must propose it at `index`.
+pub(super) fn fate(
+    replicas: &mut Replicas,
+    env: &Env,
+    range: RangeId,
+    write: &WriteCommand,
+    index: LogIndex,
+) -> Option<Fate> {
+    let (name, text) = name(write).zip(write.name())?;
+    let resent = write.brief.as_ref().filter(|_| write.idempotency_key.is_some());
+    let first = resent.map(|brief| replicas.briefs.first(replicas.get(range).expect("it leads"), &write.key, brief));
+    let replica = replicas.at(range);
     replica.unapplied.update(&replica.group);
-    let is_first = replica.unapplied.names.insert(name);
-    replica.unapplied.entries.extend(is_first.then_some((index, name)));
-    is_first
+    let has_receipt = receipts::find(env.store.view(), &replica.range().span.start, &write.key, text) != Ok(None);
+    match first {
+        Some(First::Applied(outcome)) => Some(Fate::Written(outcome)),
+        _ if has_receipt || replica.unapplied.names.contains(&name) => Some(Fate::Repeat(Box::new(write.clone()))),
+        Some(First::Unknown) => Some(Fate::Refused(Error::OutcomeUnknown)),
+        Some(First::NotApplied) | None => {
+            replica.unapplied.names.insert(name);
+            replica.unapplied.entries.push_back((index, name));
+            None
+        }
+    }
 }
 
-/// The same for a step of a prefix delete. Those are few, so it reads the unapplied entries.
+/// Whether a step of a prefix delete is sure to be no repeat. Those are few, so it reads the unapplied entries.
 pub fn may_propose_step(replica: &Replica, env: &Env, deletion: &SpanDeletion) -> bool {
     let (group, owner, text) = (replica.group(), &deletion.step.start, &deletion.idempotency_key);
     let is_first = |proposal: Proposal| match proposal.command {

@@ -350,6 +350,7 @@ impl Replica {
     /// Its keys have changed other than by a write.
     pub(super) fn reshape(&mut self, shape: Unique, count: Count) {
         (self.shape, self.count, self.unsaved) = (shape, count, true);
+        self.watchers.unseen_briefs_ms = None;
     }
 
     pub(super) fn count_mut(&mut self) -> &mut Count {

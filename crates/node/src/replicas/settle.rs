@@ -50,19 +50,21 @@ pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, wr
     let replica = replicas.at(range);
     let (term, last) = (replica.group.term(), replica.group.last().index);
     let (mut offered, time) = (VecDeque::with_capacity(writes.len()), entry_time(replica, env));
-    for Admitted { version, command, value, fate } in writes {
-        if !repeats::may_propose(replica, env, &command, last + (offered.len() as u64 + 1)) {
-            fate.send(Fate::Repeat(Box::new(command))).ok();
+    for Admitted { version, mut command, value, fate } in writes {
+        if let Some(repeat) = repeats::fate(replicas, env, range, &command, last + (offered.len() as u64 + 1)) {
+            fate.send(repeat).ok();
             continue;
         }
-        replica.watchers.add(version, term, env.now.moment + ANSWER_WITHIN, fate);
+        // A resend has needed it only for that.
+        command.brief.take_if(|_| command.idempotency_key.is_some());
+        replicas.at(range).watchers.add(version, term, env.now.moment + ANSWER_WITHIN, fate);
         let proposal = Box::new(Proposal { command: Command::Write(command), id: version, time });
         offered.push_back(Offered { command: proposal.encode(env.formats.active()), proposal, value });
     }
     if offered.is_empty() {
         return;
     }
-    replica.group.propose(offered.iter().map(|offered| offered.command.clone()).collect());
+    replicas.at(range).group.propose(offered.iter().map(|offered| offered.command.clone()).collect());
     persist(replicas, env, range, offered);
     replicas.touch(range);
 }

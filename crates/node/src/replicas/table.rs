@@ -4,6 +4,7 @@
 
 use super::{
     absent::Absent,
+    briefs::Briefs,
     changes::Missed,
     contest::{self, Fork},
     count::Count,
@@ -76,6 +77,7 @@ pub struct Replicas {
     pub(super) leftovers: Leftovers,
     pub(super) absent: Absent,
     pub(super) fates: Fates,
+    pub(super) briefs: Briefs,
     pub(super) client_bytes: u64,
     pub(super) fork: Option<Fork>,
     by_range: BTreeMap<RangeId, Replica>,
@@ -103,6 +105,7 @@ impl Replicas {
             leftovers: Leftovers::default(),
             absent: Absent::default(),
             fates: Fates::default(),
+            briefs: Briefs::default(),
             client_bytes: 0,
             fork: None,
             by_range: BTreeMap::new(),

@@ -34,6 +34,8 @@ pub struct Watchers {
     all: FxHashMap<Unique, Watcher>,
     /// The fate of each applied entry after this one has gone to [`Fates`](super::fates::Fates).
     pub seen_after: Option<Position>,
+    /// No write to its keys with a brief key that it has not applied itself has a later time. `None` until it applies one.
+    pub unseen_briefs_ms: Option<u64>,
 }
 
 impl Watchers {

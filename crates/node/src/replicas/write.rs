@@ -1,6 +1,7 @@
 //! Applies the entries that store and delete items. A put only points its key at the blob that the log has already written.
 
 use super::{
+    briefs,
     decide::{Decision, decide},
     dirty,
     guesses::Certainty,
@@ -40,7 +41,7 @@ impl Applying<'_> {
         let (old, certainty) = (store.replaced_by_entry(&write.key)?, Certainty::of(store, &write, self.as_of));
         let old = old.as_deref();
         let given = write.put.as_ref().and_then(|put| put.date).filter(|_| write.edit.is_none());
-        let WriteCommand { key, put, condition, idempotency_key, edit, digest, terms, changes_nothing } = write;
+        let WriteCommand { key, put, condition, idempotency_key, edit, digest, terms, changes_nothing, brief } = write;
         let outcome = match decide(old.map(|old| &old.item), version, &condition, put, edit, changes_nothing) {
             Decision::Void => {
                 store.discard(place);
@@ -66,6 +67,9 @@ impl Applying<'_> {
                 Outcome::Deleted
             }
         };
+        if let Some(brief) = brief {
+            briefs::note(self.replicas, self.env, self.range, &key, &brief, outcome);
+        }
         if let Some((text, origin)) = idempotency_key.zip(certainty.origin(&outcome))
             && let Some(receipt) = receipts::of_write(body, digest, terms.map(|it| *it).unwrap_or_default(), outcome)
         {

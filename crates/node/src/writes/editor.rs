@@ -81,8 +81,17 @@ impl Plan {
         let edit = EditCommand { body: patch.edits.fingerprint(), from: self.from, effect: self.effect };
         let (put, blob) = self.folded.unzip();
         let (key, edit) = (key.clone(), Some(edit));
-        let command =
-            WriteCommand { key, put, condition, idempotency_key, edit, digest, terms, changes_nothing: false };
+        let command = WriteCommand {
+            key,
+            put,
+            condition,
+            idempotency_key,
+            edit,
+            digest,
+            terms,
+            changes_nothing: false,
+            brief: None,
+        };
         (Ready { range, term, version, command, blob, waiter, expiry, guarded_at: None }, fate)
     }
 }

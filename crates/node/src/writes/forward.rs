@@ -48,8 +48,16 @@ impl Forwarder {
 
     pub async fn flush(self: &Arc<Self>, key: Key) -> Served<Response> {
         let condition = Condition::never();
-        self.write(Write { key, change: Change::Delete, condition, idempotency_key: None, permit: None, terms: None })
-            .await?;
+        self.write(Write {
+            key,
+            change: Change::Delete,
+            condition,
+            idempotency_key: None,
+            permit: None,
+            terms: None,
+            brief: None,
+        })
+        .await?;
         Ok(Response::Done)
     }
 

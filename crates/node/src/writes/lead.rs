@@ -15,6 +15,7 @@ use crate::{
     memory::Memory,
     reads,
     recovery::ValueRepair,
+    replicas::briefs,
     replicas::{Fate, Replicas},
     routing::Router,
     scheduler::{Caller, WAIT_AT_MOST, Waiter},
@@ -85,11 +86,16 @@ impl Leader {
 
     async fn propose(self: &Arc<Self>, attempt: Attempt) -> Served<Outcome> {
         let Attempt { range, term, version, write, waited_ms, expiry, caller } = attempt;
-        let Write { key, change, condition, idempotency_key, permit, terms } = write;
+        let Write { key, change, condition, idempotency_key, permit, terms, brief } = write;
         // Earlier tries count towards a write's wait, but it still gets some time here.
         let waited = Duration::from_millis(waited_ms.into()).min(WAIT_AT_MOST / 2);
         let since = Moment(self.cx.now().0.saturating_sub(waited));
         let waiter = Waiter { caller, tenant: permit.map(|permit| permit.record), since };
+        let is_plain = matches!(change, Change::Put { .. } | Change::Delete)
+            && condition == Condition::default()
+            && terms.is_none();
+        let (idempotency_key, brief) =
+            self.cx.env(|env| briefs::sort(env, idempotency_key, brief.filter(|_| is_plain)));
         let digest = idempotency_key.as_ref().and_then(|_| change.digest());
         if let Change::Patch(patch) = change {
             let (fate, told) = oneshot::channel();
@@ -123,7 +129,8 @@ impl Leader {
             }
             Change::Delete | Change::Nothing | Change::Patch(_) => (None, None),
         };
-        let command = WriteCommand { key, put, condition, idempotency_key, edit: None, digest, terms, changes_nothing };
+        let command =
+            WriteCommand { key, put, condition, idempotency_key, edit: None, digest, terms, changes_nothing, brief };
         let outcome = self.submit(Ready { range, term, version, command, blob, waiter, expiry, guarded_at }).await;
         if let Some(dated) = dated {
             self.dates.with(|dates| dates.end(dated, version, &outcome));
@@ -236,7 +243,7 @@ impl Leader {
         });
         let passed = barrier.ok_or_else(|| self.cx.elsewhere(key))?;
         passed.await.map_err(|_| Error::OutcomeUnknown)?;
-        match reads::receipt(&self.cx, key.clone(), write.idempotency_key.unwrap_or_default()).await? {
+        match reads::receipt(&self.cx, key.clone(), write.name().unwrap_or_default().into()).await? {
             Response::Receipt(first) => Ok(first.answer_for(body, write.digest, write.terms.as_deref())),
             _ => Err(self.cx.elsewhere(key)),
         }

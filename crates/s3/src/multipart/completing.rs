@@ -65,8 +65,15 @@ impl Call<'_> {
             let attributes: Attributes =
                 record.attributes.into_iter().filter(|(name, _)| name != COMPLETING).chain(others).collect();
             let (change, condition) = (put(Value::default(), attributes), Condition::version(record.version));
-            let write =
-                Write { key: upload.record(), change, condition, idempotency_key: None, permit: None, terms: None };
+            let write = Write {
+                key: upload.record(),
+                change,
+                condition,
+                idempotency_key: None,
+                permit: None,
+                terms: None,
+                brief: None,
+            };
             if let Outcome::Stored { .. } = self.store.write(write).await? {
                 let Some(seal) = seal else { break };
                 return seal.lift().await.map_err(failed);

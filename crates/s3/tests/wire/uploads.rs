@@ -110,8 +110,15 @@ async fn plant(server: &Server, parts: &[String]) -> (String, String) {
             guard: None,
         };
         let key = Key::new(Space::Internal, &name);
-        let write =
-            Write { key, change, condition: Condition::default(), idempotency_key: None, permit: None, terms: None };
+        let write = Write {
+            key,
+            change,
+            condition: Condition::default(),
+            idempotency_key: None,
+            permit: None,
+            terms: None,
+            brief: None,
+        };
         server.store.call(Request::Write(write)).await.unwrap();
     };
     put(format!("s3/upload/docs/a\0{id}"), "", [("content-type".into(), "text/csv".into())].into()).await;
@@ -156,6 +163,7 @@ async fn parts_that_a_crash_left_without_their_record_are_swept() {
         idempotency_key: None,
         permit: None,
         terms: None,
+        brief: None,
     };
     server.store.call(Request::Write(write)).await.unwrap();
     until_swept(&server).await;
@@ -202,6 +210,7 @@ async fn a_completion_is_repeated_after_a_crash_that_left_its_record() {
             idempotency_key: None,
             permit: None,
             terms: None,
+            brief: None,
         });
     }
     assert_eq!(complete.clone().send().await.outcome(), "200");
@@ -363,7 +372,8 @@ async fn a_part_that_has_lost_a_piece_must_be_sent_again() {
     let run = |piece: &Key| piece.name().split('.').next().unwrap().to_owned();
     let is_of_second = |piece: &&Key| pieces.iter().filter(|other| run(other) == run(piece)).count() == 2;
     let (key, condition) = (pieces.iter().find(is_of_second).unwrap().clone(), Condition::default());
-    let loss = Write { key, change: Change::Delete, condition, idempotency_key: None, permit: None, terms: None };
+    let loss =
+        Write { key, change: Change::Delete, condition, idempotency_key: None, permit: None, terms: None, brief: None };
     server.store.call(Request::Write(loss)).await.unwrap();
 
     let complete = server.request("POST", &target).body(parts);

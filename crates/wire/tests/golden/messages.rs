@@ -287,7 +287,7 @@ fn stamps_and_tombstones() {
     golden.record(Item { stamped: Some(stamped), form: Default::default(), ..item() });
     golden.record(Stamped { past, shares_date: true, ..stamped }).record(Stamped { is_date_given: true, ..stamped });
     golden.record(Tombstone { stamp: Stamp(3), modified_unix_ms: 4, past });
-    let stamps = Stamps { last: Stamp(4), horizon: Stamp(3), erased: past, covers_format_4: true };
+    let stamps = Stamps { last: Stamp(4), horizon: Stamp(3), erased: past, covers_format_4: true, latest_brief_ms: 0 };
     golden.record(RangeState { range: descriptor(), applied: POSITION, merge: Merge::None, stamps });
     let kind = RowKind::Tombstone.named();
     golden.variants(RowKind::ALL.iter().copied());

@@ -44,6 +44,7 @@ pub fn write() -> Write {
         idempotency_key: Some("i".into()),
         permit,
         terms: None,
+        brief: None,
     }
 }
 
