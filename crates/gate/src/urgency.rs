@@ -27,6 +27,11 @@ impl Urgency {
         URGENCY.try_with(|urgency| urgency.borrow().clone()).ok()
     }
 
+    /// Whether the current request's caller has left, or has said that it would by now.
+    pub fn is_over() -> bool {
+        Self::current().is_some_and(|it| it.left.is_cancelled() || it.deadline.is_some_and(|end| end <= Instant::now()))
+    }
+
     /// For when the request's access key has turned out to be a bulk one.
     pub fn make_current_bulk() {
         let _is_no_request = URGENCY.try_with(|urgency| urgency.borrow_mut().is_bulk = true);

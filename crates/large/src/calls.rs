@@ -1,6 +1,7 @@
 //! The few kinds of request that this crate makes of the store.
 
 use futures_util::{StreamExt, TryStreamExt, stream};
+use oncekv_gate::Urgency;
 use oncekv_types::{
     Change, Condition, Cursor, Error, Folders, Item, Key, Outcome, PageSize, Request, Response, Route, Scan, ScanEntry,
     Service, Span, Value, Version, Write,
@@ -154,6 +155,7 @@ where
     let began = Instant::now();
     loop {
         match call().await {
+            Err(refusal @ Error::Overloaded(_)) if Urgency::is_over() => return Err(refusal),
             Err(Error::Overloaded(_) | Error::Unavailable | Error::OutcomeUnknown) if began.elapsed() < patience => {
                 sleep(Duration::from_millis(100)).await;
             }
@@ -165,4 +167,19 @@ where
 /// Whatever became of one of our own writes, the client's has not been tried.
 pub fn not_applied(error: Error) -> Error {
     if error == Error::OutcomeUnknown { Error::Unavailable } else { error }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use oncekv_gate::with_urgency;
+    use oncekv_types::Limit;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_refusal_is_not_sat_out_beyond_the_callers_deadline() {
+        let (began, refusal) = (Instant::now(), Err::<(), _>(Error::Overloaded(Limit::Disk)));
+        let urgency = Urgency { deadline: Some(began + Duration::from_millis(250)), ..Urgency::default() };
+        assert_eq!(with_urgency(urgency, patiently(Duration::from_secs(7), || async { refusal })).await, refusal);
+        assert!(began.elapsed() < Duration::from_millis(400), "{:?}", began.elapsed());
+    }
 }
