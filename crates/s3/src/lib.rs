@@ -73,7 +73,7 @@ impl S3 {
         upload_lifetime: Option<Duration>,
     ) -> Arc<Self> {
         let buckets = catalog::Catalog::start(service.clone(), gate.clone());
-        let store = Arc::new(store::Store { service, gate, buckets });
+        let store = Arc::new(store::Store { service, gate, buckets, long_receipts: Arc::default() });
         tokio::spawn(multipart::keep_sweeping(
             Arc::downgrade(&store),
             upload_lifetime.unwrap_or(DEFAULT_UPLOAD_LIFETIME),
@@ -166,6 +166,7 @@ impl S3 {
         if request.method() == Method::OPTIONS {
             return if invited { Ok(Response::default()) } else { Err(cors::refuse_preflight(request.headers())) };
         }
+        self.store.long_receipts.since(&self.store.gate);
         let request = screen::screen(request, &self.chunks)?;
         self.screen_web_pages(request.headers(), &address, invited)?;
         match self.signatures.check(request, &address, self.store.gate.time_of_day()).await? {

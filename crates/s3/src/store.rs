@@ -15,6 +15,7 @@ pub struct Store {
     pub service: Arc<dyn Service>,
     pub gate: Arc<Gate>,
     pub buckets: Catalog,
+    pub long_receipts: Arc<crate::once::LongReceipts>,
 }
 
 /// The first entries of a span, as of one point in time.

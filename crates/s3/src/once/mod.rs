@@ -1,9 +1,11 @@
 //! Makes a call's retries take effect once, and never takes two calls for one.
 
 mod objects;
+mod queued;
 mod refusals;
 mod shared_ids;
 
+pub use queued::LongReceipts;
 pub use refusals::{KEPT, refused_before};
 
 use crate::{
@@ -42,11 +44,15 @@ const UNIQUE_IDS: [&str; 9] = [
 impl Call<'_> {
     /// What all attempts at this call have in common, and no other call has.
     pub fn idempotency_key(&self) -> S3Result<Option<String>> {
+        self.idempotency_key_unless_old(|signed_at| self.may_have_queued_since(signed_at))
+    }
+
+    fn idempotency_key_unless_old(&self, is_excused: impl Fn(SystemTime) -> bool) -> S3Result<Option<String>> {
         let invocation = || self.headers.get("amz-sdk-invocation-id").filter(|_| is_from(&self.headers, &UNIQUE_IDS));
         let Some(key) = self.headers.get("idempotency-key").or_else(invocation) else { return Ok(None) };
         // A presigned URL may be sent at any time.
         let signed_at = self.signed_at().filter(|_| self.headers.contains_key("authorization"));
-        if signed_at.is_some_and(|time| time < self.store.gate.time_of_day() - ATTEMPTS_WITHIN) {
+        if signed_at.is_some_and(|time| time < self.store.gate.time_of_day() - ATTEMPTS_WITHIN && !is_excused(time)) {
             return Err(crate::signature::age::too_old_to_tell(&self.headers));
         }
         match str::from_utf8(key.as_bytes()) {
@@ -62,7 +68,7 @@ impl Call<'_> {
     pub fn idempotency_key_for(&self, asked: impl FnOnce() -> String) -> S3Result<Option<String>> {
         let is_chosen = self.headers.contains_key("idempotency-key");
         let with_asked = |key| if is_chosen { md5_hex(format!("{key}\n{}", asked()).as_bytes()) } else { key };
-        Ok(self.idempotency_key()?.map(with_asked))
+        Ok(self.idempotency_key_unless_old(|_| false)?.map(with_asked))
     }
 
     /// For a call whose body names its keys, so that nobody could look for their receipts while that arrived.

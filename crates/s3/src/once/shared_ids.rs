@@ -149,7 +149,7 @@ impl Call<'_> {
     }
 
     /// The SDK for C++ sends none of these itself. nginx adds only the last, unless it is told to.
-    fn is_through_proxy(&self) -> bool {
+    pub(super) fn is_through_proxy(&self) -> bool {
         let added = ["forwarded", "via", "x-forwarded-for", "x-forwarded-proto", "x-real-ip"];
         added.iter().any(|name| self.headers.contains_key(*name)) || self.header("connection") == Some("close")
     }

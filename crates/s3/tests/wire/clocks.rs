@@ -53,3 +53,27 @@ async fn only_a_first_attempt_that_has_waited_too_long_is_told_to_sign_anew() {
     assert_eq!(server.get("/docs/a").await.outcome(), "404 NoSuchKey");
     assert_eq!(put(2).send().await.outcome(), "200");
 }
+
+#[tokio::test]
+async fn a_first_attempt_that_queued_in_the_javascript_sdk_is_taken_unless_its_retry_was() {
+    let server = Server::open().await;
+    let put = |name: &str, attempt| {
+        let put = server.request("PUT", &format!("/docs/{name}")).call(name).body("queued");
+        let put = put.unsigned_header("user-agent", "aws-sdk-js/3.1203.0 ua/2.1 md/nodejs#22.1.0");
+        put.header("amz-sdk-request", format!("attempt={attempt}; max=3"))
+    };
+    let [waiting, overtaken, proxied] = ["waiting", "overtaken", "proxied"].map(|name| put(name, 1));
+    let from_before_the_node = put("early", 1).signed_ago(30);
+    assert_eq!(put("overtaken", 2).send().await.outcome(), "200");
+    server.put("/docs/overtaken", "later").await;
+
+    server.store.pass(14 * MINUTE);
+    server.outlook.send_replace(Outlook { clock_correction_seconds: 14 * 60, ..Default::default() });
+    for (request, name, text) in [(waiting, "waiting", "queued"), (overtaken, "overtaken", "later")] {
+        assert_eq!(request.send().await.outcome(), "200");
+        assert_eq!(server.get(&format!("/docs/{name}")).await.body, text);
+    }
+    for unsure in [proxied.unsigned_header("via", "1.1 proxy"), from_before_the_node] {
+        assert_eq!(unsure.send().await.outcome(), "503 SlowDown");
+    }
+}
