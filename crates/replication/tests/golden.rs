@@ -161,3 +161,11 @@ fn a_write_that_only_leaves_a_receipt() {
     golden.record(WriteCommand { terms, changes_nothing: true, ..WriteCommand::deletion(key()) });
     insta::assert_snapshot!(golden);
 }
+
+#[test]
+fn a_write_with_a_brief_key() {
+    let brief = Some(oncekv_replication::BriefKey { text: "a".into(), unix_ms: 1 }.into());
+    let mut golden = Golden::default();
+    golden.record(WriteCommand { brief, ..WriteCommand::deletion(key()) });
+    insta::assert_snapshot!(golden);
+}

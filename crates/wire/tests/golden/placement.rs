@@ -214,3 +214,11 @@ fn slow_nodes_and_ranges_with_no_leader() {
     golden.record(Update { slow: vec![NodeId(1)], outpaced: vec![NodeId(2)], ..*update() });
     insta::assert_snapshot!(golden);
 }
+
+#[test]
+fn lossy_links_and_a_wrong_clock() {
+    let lossy_links = Some(oncekv_types::LossyLinks { peers: vec!["n2".into()], are_most: true });
+    let mut golden = Golden::default();
+    golden.record(NodeMetrics { lossy_links, clock_error_seconds: Some(-3), ..NodeMetrics::default() });
+    insta::assert_snapshot!(golden);
+}

@@ -269,3 +269,12 @@ fn calls_in_format_5() {
     golden.record(receipt);
     insta::assert_snapshot!(golden);
 }
+
+#[test]
+fn brief_keys() {
+    let brief = Some(oncekv_types::Brief { unix_ms: 1, is_again: true });
+    let mut golden = Golden::default();
+    golden.record(Write { brief, ..Write::new(key(), Change::Delete, Condition::default()) });
+    golden.record(oncekv_types::Stamps { latest_brief_ms: 2, ..Default::default() });
+    insta::assert_snapshot!(golden);
+}
