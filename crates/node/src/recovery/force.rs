@@ -21,9 +21,7 @@ use futures_util::future::try_join_all;
 use oncekv_placement::rescue::{LEAP, era};
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Room, View};
-use oncekv_types::{
-    Descriptor, Error, Format, Generation, NodeId, Position, RangeId, ReplicaState, Response, Route, Span,
-};
+use oncekv_types::{Descriptor, Error, Format, Generation, NodeId, Position, RangeId, Response, Route, Span};
 use oncekv_wire::{Message, Op, RawRow, Refusal, Reply, RowKind};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -38,19 +36,6 @@ const ROUTE_WITHIN: Duration = Duration::from_secs(3);
 const ROOM_WITHIN: Duration = Duration::from_secs(3);
 /// The index's room is looked at again after so many, since attributes and tails make a row long.
 const ROWS_AT_ONCE: usize = 16;
-
-/// Those with a leader too, so that no old copy is forced over keys that another range still serves.
-pub fn replica_states(replicas: &Replicas, env: &Env) -> Response {
-    let states = replicas.iter().map(|replica| ReplicaState {
-        range: replica.range().clone(),
-        last: replica.group().last(),
-        applied: Some(replica.group().applied().index),
-        whole: replica.is_complete(),
-        tally: replica.count().tally(),
-        was_written_off: env.settings.was_written_off.then_some(true),
-    });
-    Response::Replicas(states.collect())
-}
 
 /// The ranges that are being forced here.
 ///

@@ -3,6 +3,7 @@
 mod catch_up;
 mod contest;
 mod force;
+mod preview;
 mod rejoin;
 mod repair;
 mod snapshots;
@@ -10,7 +11,8 @@ pub mod sole;
 
 pub use catch_up::CatchUp;
 pub use contest::decide_contest;
-pub use force::{Forcing, list_remaining_rows, list_remains, replica_states};
+pub use force::{Forcing, list_remaining_rows, list_remains};
+pub use preview::replica_states;
 pub use rejoin::{ask_about_leaderless_forever, awaited, awaited_keepers, later_routes, notice_pause, rejoin_forever};
 pub use repair::ValueRepair;
 pub use snapshots::Snapshots;

@@ -4,7 +4,7 @@ use oncekv_replication::{EditCommand, Effect, Put};
 use oncekv_types::{Condition, Form, Item, Outcome, Version};
 
 /// What a write that is no repeat does to its key.
-pub(super) enum Decision {
+pub enum Decision {
     Store(Item),
     Delete,
     Refuse(Outcome),
@@ -12,7 +12,7 @@ pub(super) enum Decision {
     Void,
 }
 
-pub(super) fn decide(
+pub fn decide(
     old_item: Option<&Item>,
     version: Version,
     condition: &Condition,

@@ -11,7 +11,7 @@ mod changes;
 pub mod contest;
 pub mod copies;
 mod count;
-mod decide;
+pub mod decide;
 mod decoded;
 pub mod dirty;
 pub mod disowned;

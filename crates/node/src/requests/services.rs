@@ -272,7 +272,7 @@ impl Services {
                 bundles::clean(&self.cx, flags);
                 Ok(Response::Done)
             }
-            Request::Replicas { .. } => Ok(self.cx.with(|replicas, env| recovery::replica_states(replicas, env))),
+            Request::Replicas { .. } => self.cx.with(|replicas, env| recovery::replica_states(replicas, env)),
             Request::Vouch { absent, .. } => {
                 self.cx.env(|env| env.peers.excuse(&absent));
                 Ok(Response::Done)

@@ -18,17 +18,14 @@ pub async fn survey_forever(cx: Cx) -> Served<()> {
         cx.tick().await;
         let ranges = |wanted: fn(&Replica, &Env) -> bool| -> Vec<_> {
             cx.with(|replicas, env| {
-                replicas
-                    .iter()
-                    .filter(|it| it.standing().takes_entries() && wanted(it, env))
-                    .map(|it| it.range().id)
-                    .collect()
+                replicas.iter().filter(|it| it.is_complete() && wanted(it, env)).map(|it| it.range().id).collect()
             })
         };
+        // Also while a replica waits for its members, since `recover` shows its count.
         for range in ranges(|replica, _| replica.count().estimated) {
             survive(recount(&cx, range).await)?;
         }
-        for range in ranges(is_oversized) {
+        for range in ranges(|replica, env| replica.standing().takes_entries() && is_oversized(replica, env)) {
             survive(split(&cx, range).await)?;
         }
     }
@@ -43,7 +40,7 @@ fn is_oversized(replica: &Replica, env: &Env) -> bool {
 
 fn snapshot(cx: &Cx, range: RangeId) -> Served<(View, Span, Count, Unique)> {
     cx.with(|replicas, env| {
-        let replica = replicas.get(range).filter(|replica| replica.standing().takes_entries()).ok_or(Fail::Lost)?;
+        let replica = replicas.get(range).filter(|replica| replica.is_complete()).ok_or(Fail::Lost)?;
         Ok((env.store.view().clone(), replica.range().span.clone(), replica.count(), replica.shape()))
     })
 }

@@ -4,8 +4,8 @@ use crate::{fill, members, route, tell, time_to_write, version};
 use oncekv_placement::rescue::{self, Rescue};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_storage::disk::Job;
-use oncekv_types::{Descriptor, Epoch, Error, Key, Order, RangeId, Request, Response, Route, Span, Term};
-use oncekv_wire::{Message, Op, Reply};
+use oncekv_types::{Descriptor, Epoch, Error, Key, LogIndex, Order, RangeId, Request, Response, Route, Span, Term};
+use oncekv_wire::{Body, GroupMessage, Message, Op, Reply};
 use std::{cell::RefCell, rc::Rc};
 
 /// Leaves node 0 with two empty companions, and returns the preview.
@@ -335,5 +335,65 @@ fn a_second_recovery_begins_a_later_era_than_the_first() {
         let eras = Vec::from_iter(cluster.routes(0).iter().map(|route| rescue::era(route.range.generation)));
         assert_eq!(eras, [2, 2]);
         (1..4).for_each(|node| cluster.take_over(node));
+    });
+}
+
+#[test]
+fn the_preview_counts_the_keys_that_a_restarted_survivor_has_only_in_its_log() {
+    for shape in [Shape::default(), Shape::tiny()] {
+        tell(shape, |cluster| {
+            fill(cluster, 0, 0..24, 9000);
+            let [leader, ..] = members(cluster, &Load::key(0));
+            // Its commits reach no follower.
+            cluster.script.alter = Some(Box::new(|_, message| {
+                if let Message::Group(GroupMessage { body: Body::Append { commit, .. }, .. }) = message {
+                    *commit = LogIndex(0);
+                }
+            }));
+            fill(cluster, leader, 20..32, 9000);
+            let deletion = cluster.write(&Load::key(1), None);
+            cluster.call(leader, Request::Write(deletion)).unwrap();
+            cluster.sleep(ms(20));
+            (0..3).for_each(|node| cluster.cut_power(node));
+            (1..3).for_each(|node| cluster.destroy(node));
+            cluster.start(0);
+            cluster.sleep(rescue::WAIT);
+
+            let rescues = cluster.preview_recovery().unwrap();
+            let users = rescues.iter().filter(|it| it.range.id != RangeId::SYSTEM);
+            let (keys, bytes) =
+                users.flat_map(|it| it.kept).fold((0, 0), |sum, it| (sum.0 + it.keys, sum.1 + it.bytes));
+            cluster.recover_and_accept();
+            let found = cluster.eventually("no scan", |cluster| cluster.scan_all(0)).len() as u64;
+            assert_eq!((keys, bytes), (found, found * 9000));
+            (1..3).for_each(|node| cluster.take_over(node));
+        });
+    }
+}
+
+#[test]
+fn the_preview_counts_the_keys_of_a_range_that_split_just_before_its_survivor_restarted() {
+    let mut shape = Shape::default();
+    shape.settings.range_max_keys = 8;
+    tell(shape, |cluster| {
+        fill(cluster, 0, 0..9, 9000);
+        cluster.eventually("no split", |cluster| {
+            cluster.run_until(secs(5), |cluster| cluster.metrics(0).replicas == 3).then_some(()).ok_or("none".into())
+        });
+        (1..3).for_each(|node| cluster.destroy(node));
+        // The split is in its log, and its halves have yet to be counted.
+        cluster.sleep(ms(10));
+        cluster.cut_power(0);
+        cluster.start(0);
+        cluster.sleep(rescue::WAIT);
+
+        let rescues = cluster.preview_recovery().unwrap();
+        let users = rescues.iter().filter(|it| it.range.id != RangeId::SYSTEM);
+        for (span, kept) in users.map(|it| (&it.range.span, it.kept.unwrap())) {
+            let keys = (0..9).filter(|&number| span.contains(&Key::user(&Load::key(number)).unwrap())).count() as u64;
+            assert_eq!((kept.keys, kept.bytes), (keys, keys * 9000));
+        }
+        cluster.recover_and_accept();
+        (1..3).for_each(|node| cluster.take_over(node));
     });
 }

@@ -1,0 +1,51 @@
+//! Tells `recover` what each replica here would leave, were it kept.
+
+use crate::{
+    env::Env,
+    replicas::{
+        Replica, Replicas,
+        decide::{Decision, decide},
+    },
+    task::Served,
+};
+use oncekv_replication::{Command, Proposal, WriteCommand};
+use oncekv_storage::{Result, View};
+use oncekv_types::{ReplicaState, Response, Tally};
+use std::collections::BTreeMap;
+
+/// Those with a leader too, so that no old copy is forced over keys that another range still serves.
+pub fn replica_states(replicas: &Replicas, env: &Env) -> Served<Response> {
+    let state = |replica: &Replica| {
+        Ok(ReplicaState {
+            range: replica.range().clone(),
+            last: replica.group().last(),
+            applied: Some(replica.group().applied().index),
+            whole: replica.is_complete(),
+            tally: tally_after_log(replica, env.store.view())?,
+            was_written_off: env.settings.was_written_off.then_some(true),
+        })
+    };
+    Ok(Response::Replicas(replicas.iter().map(state).collect::<Served<_>>()?))
+}
+
+/// A forced recovery applies the whole log, of which a replica that has restarted knows less to be committed. Only the
+/// writes of single keys there are counted.
+fn tally_after_log(replica: &Replica, view: &View) -> Result<Tally> {
+    let (group, mut count, mut latest) = (replica.group(), replica.count(), BTreeMap::new());
+    for Proposal { command, id, .. } in group.unapplied(group.last().index).filter_map(|it| Proposal::decode(it)) {
+        let is_for_range = command.is_for(replica.range());
+        let Command::Write(WriteCommand { key, put, condition, edit, changes_nothing, .. }) = command else { continue };
+        let old = match latest.get(&key) {
+            Some(item) => Option::clone(item),
+            None => view.item(&key)?.map(|record| record.item),
+        };
+        let new = match decide(old.as_ref(), id, &condition, put, edit, changes_nothing) {
+            Decision::Store(item) if is_for_range => Some(item),
+            Decision::Delete if is_for_range => None,
+            _ => continue,
+        };
+        count.replace(&key, old.as_ref(), new.as_ref());
+        latest.insert(key, new);
+    }
+    Ok(count.tally())
+}
