@@ -25,6 +25,10 @@ fn written_off(cluster: &Cluster) -> Vec<usize> {
     cluster.nodes().filter(|&node| cluster.machines[node].media().is_written_off).collect()
 }
 
+fn is_answer(message: &Message) -> bool {
+    matches!(message, Message::Group(GroupMessage { body: Body::InquireReply { .. }, .. }))
+}
+
 fn finish_upgrade(cluster: &mut Cluster) {
     for node in cluster.nodes() {
         cluster.machines[node].settings.release = Release::this();
@@ -113,7 +117,15 @@ fn three_machines_that_were_replaced_in_turn_serve_nothing_among_themselves() {
 fn an_empty_node_drops_a_retired_folder_s_answer_once_it_hears_of_the_retirement() {
     tell(Shape::default(), |cluster| {
         version(cluster.put(0, "k", 9000));
-        let first = replace(cluster, 1);
+        // The predecessor hears of its successor, and stays in doubt. Each of its starts then takes a new incarnation.
+        cluster.script.censor = Some(Box::new(|_, _, message| is_answer(message)));
+        let first = start_successor(cluster, 1);
+        cluster.sleep(secs(2));
+        cluster.start(1);
+        cluster.sleep(secs(2));
+        cluster.kill(1);
+        cluster.script.censor = None;
+        cluster.wait_until_healthy();
         cluster.kill(0);
         time_to_write(cluster, first, "other");
         let written = version(cluster.put(first, "k", 9000));
@@ -124,14 +136,17 @@ fn an_empty_node_drops_a_retired_folder_s_answer_once_it_hears_of_the_retirement
         cluster.displace(first);
         cluster.script.keeps_written_off = true;
         [(0, 1), (1, 0)].into_iter().for_each(|(from, to)| cluster.set_cut(from, to, Some(Cut::Drop)));
-        // The predecessor's reboot has it ask, which gives the empty node its replicas. It then answers, and dies.
-        cluster.cut_power(1);
-        [1, second].into_iter().for_each(|node| cluster.start(node));
+        // It gets so far past its successor that no fence voids its answer. Its own inquiry gives the empty node its replicas.
+        for _ in 0..200 {
+            cluster.kill(1);
+            cluster.start(1);
+            cluster.sleep(ms(50));
+        }
+        cluster.start(second);
         let answered = std::rc::Rc::new(std::cell::Cell::new(false));
         let noted = answered.clone();
         cluster.script.censor = Some(Box::new(move |from, to, message| {
-            let is_answer = matches!(message, Message::Group(GroupMessage { body: Body::InquireReply { .. }, .. }));
-            noted.set(noted.get() || (is_answer && (from, to) == (1, second)));
+            noted.set(noted.get() || (is_answer(message) && (from, to) == (1, second)));
             false
         }));
         cluster.sleep(secs(5));
