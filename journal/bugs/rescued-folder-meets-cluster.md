@@ -23,6 +23,7 @@ two real nodes were written off, and none of 21 keys was served.
 
 **The fix.** The table's objection to a new cluster id holds only for a running node. So `oncekv rescue` draws a new cluster id and folder id while the node is stopped, and
 empty nodes then join that id. `recover` refuses a folder that has the second file. Setting apart, and its hooks in every connection, are deleted.
-A rescued node still calls its old peers' addresses, and an empty node there might have joined it. An empty node now prefers any member at the addresses in its own settings.
+A rescued node still calls its old peers' addresses, and an empty node there might join it. At first an empty node only preferred a member at its own configured addresses.
+A later check cut it off from those: it joined the rescued cluster, and served stale values at its real address. So a rescued charter is marked, and is joined only if every configured address leads to it.
 
 **Tests.** `a_rescued_folder_never_reaches_its_old_cluster_nor_does_an_empty_node_beside_it` and `no_range_is_recovered_on_a_folder_that_was_written_off`, in `crates/host/tests/cluster/names.rs`.

@@ -58,6 +58,9 @@ pub struct Charter {
     /// Kept for the founders that have yet to hear of it.
     #[n(1)]
     pub genesis: Genesis,
+    /// Set by `oncekv rescue`. Such a cluster still has, and calls, the addresses of the one that it came from.
+    #[n(2)]
+    pub is_rescued: Option<bool>,
 }
 
 #[derive(Clone, Debug, Encode, Decode, CborLen)]

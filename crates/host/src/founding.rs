@@ -127,7 +127,7 @@ fn found_cluster(id: ClusterId, founders: Vec<Card>) -> Result<Membership> {
     let newest = founders.iter().map(|card| card.release.newest_format).min().expect("this node is one");
     let formats = Formats::at(newest);
     let genesis = Genesis { founders: founders.into_iter().map(|card| (card.info, card.boot)).collect() };
-    Ok(Membership { charter: Charter { id, genesis }, known, formats, lineage: Lineage::default() })
+    Ok(Membership { charter: Charter { is_rescued: None, id, genesis }, known, formats, lineage: Lineage::default() })
 }
 
 /// For a node that knows no peer, and whose disk may be a copy from before its cluster grew. Its settings are not on that
@@ -171,8 +171,7 @@ pub async fn find_member(config: &Config, peers: &Peers) -> Result<Membership> {
     }
 }
 
-/// Asks the configured addresses, and whoever has called us a member. A caller's cluster counts only if it `is_ours`,
-/// and no configured address has a member: a rescued folder still calls the addresses of the cluster that it came from.
+/// Asks the configured addresses, and whoever has called us a member. A caller's cluster counts only if it `is_ours`.
 async fn ask_around(
     config: &Config,
     peers: &Peers,
@@ -181,7 +180,7 @@ async fn ask_around(
     let callers = peers.callers().into_iter().filter_map(|caller| caller.peer_address.parse().ok());
     let seeds: BTreeSet<_> = config.founders.iter().chain(&config.join).collect();
     let mut addresses: BTreeSet<Address> = seeds.iter().copied().cloned().chain(callers).collect();
-    let (mut found, mut through_caller) = (Answers::default(), None);
+    let (mut found, mut rescued) = (Answers::default(), Vec::new());
     if addresses.remove(&config.peer_address()) {
         found.fresh.push(peers.card());
     }
@@ -196,12 +195,15 @@ async fn ask_around(
             Ok((card, Standing::Running { charter, members })) => {
                 let known = [card.info].into_iter().chain(members).collect();
                 let membership = Membership { charter, known, formats: card.formats, lineage: card.lineage };
-                if seeds.contains(address) {
-                    return Ok(membership);
-                }
-                if is_ours(&membership) {
-                    through_caller = Some(membership);
+                if membership.charter.is_rescued.is_some() && peers.card().formats == Formats::default() {
+                    rescued.extend(seeds.contains(address).then_some(membership));
+                    found
+                        .uninvited
+                        .push(format!("{address}: its cluster was rescued, so `join` must name only its nodes"));
                     continue;
+                }
+                if seeds.contains(address) || is_ours(&membership) {
+                    return Ok(membership);
                 }
                 found
                     .uninvited
@@ -226,5 +228,7 @@ async fn ask_around(
         }
         found.others += 1;
     }
-    through_caller.ok_or(found)
+    // An emptied node of the real cluster has the same names and addresses, and would serve the rescued folder's old values.
+    let is_meant = rescued.len() == config.other_seeds().count() && rescued.iter().map(|it| it.charter.id).all_equal();
+    rescued.pop().filter(|_| is_meant).ok_or(found)
 }

@@ -82,7 +82,7 @@ pub fn rescue(config: &Config) -> Result<()> {
     folder.identity.ensure_fits(config)?;
     let charter =
         folder.charter().with_context(|| format!("{shown} has never been in a cluster, so it has no data"))?;
-    let charter = Some(Charter { id: ClusterId(rand::random()), ..charter });
+    let charter = Some(Charter { id: ClusterId(rand::random()), is_rescued: Some(true), ..charter });
     let identity = Identity { disk: DiskId(rand::random()), charter, ..folder.identity.clone() };
     let write = || {
         identity_file(&config.dir).write(&identity.to_bytes())?;

@@ -112,6 +112,7 @@ impl Migration {
         let old::Identity { cluster, name, disk, charter, offered_bytes, .. } =
             old::decode(&bytes).with_context(failed)?;
         let charter = charter.map(|charter| Charter {
+            is_rescued: None,
             id: ClusterId(charter.id),
             genesis: Genesis { founders: charter.into_founders() },
         });

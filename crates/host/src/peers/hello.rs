@@ -365,7 +365,7 @@ pub(super) mod tests {
     #[test]
     fn the_greeting_and_the_identity_keep_their_bytes() {
         let (mut golden, id) = (Golden::default(), ClusterId(1 << 100));
-        let charter = Charter { id, genesis: Genesis { founders: vec![(node_info(), BootId(4))] } };
+        let charter = Charter { is_rescued: None, id, genesis: Genesis { founders: vec![(node_info(), BootId(4))] } };
         golden.record(Hello { cluster: "c".into(), cluster_id: Some(id), from: card(), purpose: Purpose::Ask });
         golden.variants([Purpose::Probe, Purpose::Ask, Purpose::Link { to: NodeId(5), lane: Lane::Log }]);
         golden.record(Reply::Ok(Welcome { from: card(), standing: Some(Standing::Opening), accepts: true }));

@@ -219,6 +219,24 @@ async fn a_rescued_folder_never_reaches_its_old_cluster_nor_does_an_empty_node_b
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_emptied_member_joins_no_rescued_folder_that_calls_it_or_that_its_settings_name() {
+    for has_moved in [false, true] {
+        let plan = Plan::new(3);
+        stop_all(&plan.start().await).await;
+        let mut apart = plan.nodes[2].clone();
+        apart.peer.listen = if has_moved { free_address() } else { apart.peer.listen };
+        apart.founders = vec![apart.peer_address()];
+        rescue(&apart).unwrap();
+        fs::remove_dir_all(&plan.nodes[1].dir).unwrap();
+        let hosts = [start(&apart).await.unwrap(), start(&plan.nodes[1]).await.unwrap()];
+        until(&hosts[0], Request::Metrics, Some).await;
+        sleep(Duration::from_secs(2)).await;
+        assert_stays_out(&hosts[1]).await;
+        stop_all(&hosts).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_folder_that_release_0_4_0_has_set_apart_starts_only_once_it_is_rescued() {
     let plan = Plan::new(1);
     assert_says(&rescue(&plan.nodes[0]).unwrap_err().to_string(), "never been in a cluster");

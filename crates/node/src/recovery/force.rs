@@ -7,7 +7,7 @@ use crate::{
     format4::past_dates,
     records::page,
     replicas::{
-        self, Replicas,
+        self,
         force::has_complete_copy,
         lost_receipts,
         remains::{Remains, Row},

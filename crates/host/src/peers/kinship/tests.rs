@@ -39,7 +39,7 @@ impl Node {
     }
 
     fn run(self, lineage: Lineage) -> Self {
-        let charter = Charter { id: ClusterId(1), genesis: Genesis { founders: Vec::new() } };
+        let charter = Charter { is_rescued: None, id: ClusterId(1), genesis: Genesis { founders: Vec::new() } };
         let formats = Formats::at(Format::OLDEST);
         self.peers.folder.enrol(charter.clone(), formats, Rank::default(), lineage).unwrap();
         self.peers.enrol(charter);
