@@ -7,6 +7,15 @@ pub fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
 
+/// Stops the node, and takes its witness as a reboot would. That could otherwise prove a copy of the folder old.
+async fn switch_off(host: &Host) {
+    let own = |answer| if let Response::Routes { mut nodes, .. } = answer { nodes.pop()?.folder_id() } else { None };
+    let ending = format!("{:016x}", until(host, Request::Routes(Span::system()), own).await.0);
+    host.stop().await;
+    let mut files = fs::read_dir("/dev/shm").unwrap().flatten().map(|entry| entry.path());
+    fs::remove_file(files.find(|path| path.to_string_lossy().ends_with(&ending)).unwrap()).unwrap();
+}
+
 /// A sole founder whose folder was copied, and the two nodes that joined afterwards. All are stopped.
 struct Grown {
     plan: Plan,
@@ -30,7 +39,7 @@ impl Grown {
         let is_done = |answer| matches!(answer, Response::Status(it) if has_all(&it) && it.ranges_moving == 0);
         until(&hosts[0], Request::Status, |answer| is_done(answer).then_some(())).await;
         save(&hosts[0]).await;
-        hosts[0].stop().await;
+        switch_off(&hosts[0]).await;
         stop_all(&hosts).await;
         Self { plan, image }
     }
@@ -130,7 +139,7 @@ async fn a_lone_disk_that_went_on_is_kept_from_the_cluster_that_grew_from_its_co
     copy(&original.dir, &image);
     let hosts = plan.start().await;
     save(&hosts[0]).await;
-    stop_all(&hosts).await;
+    switch_off(&hosts[0]).await;
 
     plan.nodes[0].dir = image;
     plan.nodes.extend(["n2", "n3"].map(|name| Config { join: original.founders.clone(), ..plan.config(name) }));
