@@ -22,7 +22,10 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Compression and deltas](compression.md) | The leader chooses a value's form, once. [Damaged bases](damaged-bases.md) adds to it |
 | [Files that look random](zipped-files.md) | A sketch in the item finds their deltas. Unzipping them costs too much |
 | [Edits and appends](edits.md) | The leader works out an edit, and it joins a tail in the key's item |
-| [Large values](large-values.md) | Pieces and a manifest above the core, and collecting them without a clock |
+| [Large values](large-values.md) | Pieces and a manifest above the core, and collecting them without a clock. **Partly superseded** by [dirty bundles](dirty-bundles.md) |
+| [Dirty bundles](dirty-bundles.md) | An entry flags the bundle whose pieces it may leave unused, so that collectors walk no others |
+| [Commands and rows](commands-and-rows.md) | One description of a command, and one walk over a key's rows |
+| [Stamps](stamps.md) | Stamps and tombstones, and dating a put as it applies |
 | [Purge](purge.md) | How deleted values are erased, and how a prefix is deleted |
 | [Formats](formats.md) | CBOR with numbered fields, and one active format for the cluster |
 | [One earlier release](one-earlier-release.md) | Links only from format 4 on; older folders are raised at a full stop |

@@ -5,7 +5,7 @@ use minicbor::{CborLen, Decode, Encode};
 use oncekv_placement::keepers::Quarters;
 use oncekv_replication::{Ballot, Proposal};
 use oncekv_storage::{
-    Result, Shelf, Store, View,
+    NodeTable, Result, Store, View,
     disk::{DiskError, MAX_INDEX_KEY_BYTES},
     import::Import,
     log::{GroupLog, Lsn},
@@ -62,7 +62,7 @@ impl Tag {
     }
 
     fn load<T: for<'b> Decode<'b, ()>>(self, view: &View) -> Result<Vec<T>> {
-        view.shelf(Shelf::Node, &[self as u8], &[self as u8 + 1]).map(|row| Ok(row?.1)).collect()
+        view.rows(NodeTable::State, &[self as u8], &[self as u8 + 1]).map(|row| Ok(row?.1)).collect()
     }
 }
 
@@ -108,11 +108,11 @@ pub struct SettledEpoch {
 }
 
 pub fn load_settled_epoch(view: &View) -> Result<Option<SettledEpoch>> {
-    view.shelved(Shelf::Node, &Tag::SettledEpoch.key(0))
+    view.row(NodeTable::State, &Tag::SettledEpoch.key(0))
 }
 
 pub fn save_settled_epoch(store: &mut Store, settled: &SettledEpoch) {
-    store.shelve(Shelf::Node, &Tag::SettledEpoch.key(0), settled);
+    store.put_row(NodeTable::State, &Tag::SettledEpoch.key(0), settled);
 }
 
 pub fn load_heard_progress(view: &View) -> Result<BTreeMap<NodeId, Vec<Progress>>> {
@@ -122,8 +122,8 @@ pub fn load_heard_progress(view: &View) -> Result<BTreeMap<NodeId, Vec<Progress>
 /// `None` forgets the node.
 pub fn save_heard_progress(store: &mut Store, node: NodeId, heard: Option<&Vec<Progress>>) {
     match heard {
-        Some(heard) => store.shelve(Shelf::Node, &Tag::HeardProgress.key(node.0), &(node, heard.clone())),
-        None => store.unshelve(Shelf::Node, &Tag::HeardProgress.key(node.0)),
+        Some(heard) => store.put_row(NodeTable::State, &Tag::HeardProgress.key(node.0), &(node, heard.clone())),
+        None => store.delete_row(NodeTable::State, &Tag::HeardProgress.key(node.0)),
     }
 }
 
@@ -134,8 +134,8 @@ pub fn load_peers(view: &View) -> Result<Vec<(NodeInfo, Epoch)>> {
 /// `None` forgets the node.
 pub fn save_peer(store: &mut Store, node: NodeId, known: Option<(NodeInfo, Epoch)>) {
     match known {
-        Some((info, epoch)) => store.shelve(Shelf::Node, &Tag::Peer.key(node.0), &SavedPeer { info, epoch }),
-        None => store.unshelve(Shelf::Node, &Tag::Peer.key(node.0)),
+        Some((info, epoch)) => store.put_row(NodeTable::State, &Tag::Peer.key(node.0), &SavedPeer { info, epoch }),
+        None => store.delete_row(NodeTable::State, &Tag::Peer.key(node.0)),
     }
 }
 
@@ -144,19 +144,19 @@ pub fn load_clock_lead_ms(view: &View) -> Result<i64> {
 }
 
 pub fn save_clock_lead_ms(store: &mut Store, lead_ms: i64) {
-    store.shelve(Shelf::Node, &Tag::Clock.key(0), &lead_ms);
+    store.put_row(NodeTable::State, &Tag::Clock.key(0), &lead_ms);
 }
 
 /// The latest that [`save_time`] or [`append_time`] was given.
 pub fn load_time(store: &Store) -> Result<ClusterTime> {
     // One that can't be read is left for `check_logs` to report.
     let logged = store.groups().get(&TIME_KEEPER).and_then(|log| format::decode::<Ballot>(&log.ballot).ok());
-    let saved = store.view().shelved(Shelf::Node, &Tag::Time.key(0))?;
+    let saved = store.view().row(NodeTable::State, &Tag::Time.key(0))?;
     Ok(saved.max(logged.map(|ballot| ClusterTime(ballot.term.0))).unwrap_or(ClusterTime(0)))
 }
 
 pub fn save_time(store: &mut Store, time: ClusterTime) {
-    store.shelve(Shelf::Node, &Tag::Time.key(0), &time);
+    store.put_row(NodeTable::State, &Tag::Time.key(0), &time);
 }
 
 /// It is durable no later than what is appended after it.
@@ -165,14 +165,14 @@ pub fn append_time(store: &mut Store, time: ClusterTime) {
 }
 
 pub fn load_latest_dates(view: &View) -> Result<(u64, DeletedDates)> {
-    let (stored_unix_ms, latest_unix_ms) = view.shelved(Shelf::Node, &Tag::LatestDate.key(0))?.unwrap_or_default();
-    let ahead = view.shelved(Shelf::Node, &Tag::LatestDate.key(1))?.unwrap_or_default();
+    let (stored_unix_ms, latest_unix_ms) = view.row(NodeTable::State, &Tag::LatestDate.key(0))?.unwrap_or_default();
+    let ahead = view.row(NodeTable::State, &Tag::LatestDate.key(1))?.unwrap_or_default();
     Ok((stored_unix_ms, DeletedDates { latest_unix_ms, ahead }))
 }
 
 pub fn save_latest_dates(store: &mut Store, (stored_unix_ms, deleted): &(u64, DeletedDates)) {
-    store.shelve(Shelf::Node, &Tag::LatestDate.key(0), &(stored_unix_ms, deleted.latest_unix_ms));
-    store.shelve(Shelf::Node, &Tag::LatestDate.key(1), &deleted.ahead);
+    store.put_row(NodeTable::State, &Tag::LatestDate.key(0), &(stored_unix_ms, deleted.latest_unix_ms));
+    store.put_row(NodeTable::State, &Tag::LatestDate.key(1), &deleted.ahead);
 }
 
 pub fn has_lost_receipts(view: &View) -> Result<bool> {
@@ -181,8 +181,8 @@ pub fn has_lost_receipts(view: &View) -> Result<bool> {
 
 pub fn save_has_lost_receipts(store: &mut Store, has_lost: bool) {
     match has_lost {
-        true => store.shelve(Shelf::Node, &Tag::ReceiptsLost.key(0), &0u64),
-        false => store.unshelve(Shelf::Node, &Tag::ReceiptsLost.key(0)),
+        true => store.put_row(NodeTable::State, &Tag::ReceiptsLost.key(0), &0u64),
+        false => store.delete_row(NodeTable::State, &Tag::ReceiptsLost.key(0)),
     }
 }
 
@@ -191,11 +191,11 @@ pub fn load_recovered(view: &View) -> Result<Vec<Descriptor>> {
 }
 
 pub fn save_recovered(store: &mut Store, range: &Descriptor) {
-    store.shelve(Shelf::Node, &Tag::Recovered.key(range.id.0.wrapping_add(range.generation.0)), range);
+    store.put_row(NodeTable::State, &Tag::Recovered.key(range.id.0.wrapping_add(range.generation.0)), range);
 }
 
 pub fn remove_recovered(store: &mut Store, range: &Descriptor) {
-    store.unshelve(Shelf::Node, &Tag::Recovered.key(range.id.0.wrapping_add(range.generation.0)));
+    store.delete_row(NodeTable::State, &Tag::Recovered.key(range.id.0.wrapping_add(range.generation.0)));
 }
 
 pub fn load_passed_over(view: &View) -> Result<Vec<Descriptor>> {
@@ -203,35 +203,35 @@ pub fn load_passed_over(view: &View) -> Result<Vec<Descriptor>> {
 }
 
 pub fn save_passed_over(store: &mut Store, range: &Descriptor) {
-    store.shelve(Shelf::Node, &Tag::PassedOver.key(range.id.0), range);
+    store.put_row(NodeTable::State, &Tag::PassedOver.key(range.id.0), range);
 }
 
 pub fn remove_passed_over(store: &mut Store, range: RangeId) {
-    store.unshelve(Shelf::Node, &Tag::PassedOver.key(range.0));
+    store.delete_row(NodeTable::State, &Tag::PassedOver.key(range.0));
 }
 
 pub fn load_quarters(view: &View) -> Result<Quarters> {
-    Ok(view.shelved(Shelf::Node, &Tag::Quarters.key(0))?.unwrap_or_default())
+    Ok(view.row(NodeTable::State, &Tag::Quarters.key(0))?.unwrap_or_default())
 }
 
 pub fn save_quarters(store: &mut Store, quarters: &Quarters) {
-    store.shelve(Shelf::Node, &Tag::Quarters.key(0), quarters);
+    store.put_row(NodeTable::State, &Tag::Quarters.key(0), quarters);
 }
 
 pub fn load_given_up(view: &View) -> Result<BTreeSet<NodeId>> {
-    Ok(view.shelved(Shelf::Node, &Tag::GivenUp.key(0))?.unwrap_or_default())
+    Ok(view.row(NodeTable::State, &Tag::GivenUp.key(0))?.unwrap_or_default())
 }
 
 pub fn save_given_up(store: &mut Store, nodes: &BTreeSet<NodeId>) {
-    store.shelve(Shelf::Node, &Tag::GivenUp.key(0), nodes);
+    store.put_row(NodeTable::State, &Tag::GivenUp.key(0), nodes);
 }
 
 pub fn load_forgotten(view: &View) -> Result<ForgottenFolders> {
-    Ok(view.shelved(Shelf::Node, &Tag::Forgotten.key(0))?.unwrap_or_default())
+    Ok(view.row(NodeTable::State, &Tag::Forgotten.key(0))?.unwrap_or_default())
 }
 
 pub fn save_forgotten(store: &mut Store, folders: &ForgottenFolders) {
-    store.shelve(Shelf::Node, &Tag::Forgotten.key(0), folders);
+    store.put_row(NodeTable::State, &Tag::Forgotten.key(0), folders);
 }
 
 pub fn load_replicas(view: &View) -> Result<Vec<SavedReplica>> {
@@ -239,20 +239,20 @@ pub fn load_replicas(view: &View) -> Result<Vec<SavedReplica>> {
 }
 
 pub fn save_replica(store: &mut Store, replica: &SavedReplica) {
-    store.shelve(Shelf::Node, &Tag::Replica.key(replica.state.range.id.0), replica);
+    store.put_row(NodeTable::State, &Tag::Replica.key(replica.state.range.id.0), replica);
 }
 
 pub fn remove_replica(store: &mut Store, range: RangeId) {
-    store.unshelve(Shelf::Node, &Tag::Replica.key(range.0));
+    store.delete_row(NodeTable::State, &Tag::Replica.key(range.0));
 }
 
 pub fn save_least_replica(store: &mut Store, range: RangeId, least_next: ReplicaId) {
-    store.shelve(Shelf::Node, &Tag::LeastReplica.key(range.0), &least_next);
+    store.put_row(NodeTable::State, &Tag::LeastReplica.key(range.0), &least_next);
 }
 
 /// The least id that a new replica of the range may have here.
 pub fn least_replica(store: &Store, range: RangeId) -> Result<ReplicaId> {
-    let saved = store.view().shelved(Shelf::Node, &Tag::LeastReplica.key(range.0))?;
+    let saved = store.view().row(NodeTable::State, &Tag::LeastReplica.key(range.0))?;
     Ok(saved.max(ballot(store, range).map(|ballot| ballot.replica)).unwrap_or_default())
 }
 
@@ -276,7 +276,7 @@ pub fn append_ballot(store: &mut Store, range: RangeId, ballot: &Ballot) -> Lsn 
 }
 
 pub fn receipt(view: &View, key: &[u8]) -> Result<Option<Receipt>> {
-    view.shelved(Shelf::Receipts, key)
+    view.row(NodeTable::Receipts, key)
 }
 
 /// From `start` to before `end`.
@@ -285,19 +285,19 @@ pub fn receipts<'a>(
     start: &[u8],
     end: &[u8],
 ) -> impl Iterator<Item = Result<(Bytes, Receipt)>> + use<'a> {
-    view.shelf(Shelf::Receipts, start, end)
+    view.rows(NodeTable::Receipts, start, end)
 }
 
 /// Drops one that the index can't hold beside its table's tag. Release 0.3.0 may have left such an entry in a log, or
 /// a range's bound that is so long.
 pub fn save_receipt(store: &mut Store, key: &[u8], receipt: &Receipt) {
     if key.len() < MAX_INDEX_KEY_BYTES {
-        store.shelve(Shelf::Receipts, key, receipt);
+        store.put_row(NodeTable::Receipts, key, receipt);
     }
 }
 
 pub fn remove_receipt(store: &mut Store, key: &[u8]) {
-    store.unshelve(Shelf::Receipts, key);
+    store.delete_row(NodeTable::Receipts, key);
 }
 
 /// A record from a folder in an earlier format.
@@ -314,9 +314,9 @@ impl Imported {
             Self::Peer(info, epoch) => (Tag::Peer.key(info.id().0), format::encode(&SavedPeer { info, epoch })),
             Self::Replica(replica) => (Tag::Replica.key(replica.state.range.id.0), format::encode(&replica)),
             Self::Tombstone(range, least_next) => (Tag::LeastReplica.key(range.0), format::encode(&least_next)),
-            Self::Receipt(key, receipt) => return import.shelve(Shelf::Receipts, &key, format::encode(&receipt)),
+            Self::Receipt(key, receipt) => return import.put_row(NodeTable::Receipts, &key, format::encode(&receipt)),
         };
-        import.shelve(Shelf::Node, &key, row);
+        import.put_row(NodeTable::State, &key, row);
     }
 }
 

@@ -1,7 +1,7 @@
 //! What a command may change, as far as the command itself says.
 //!
 //! Shipping, reads, catch-up and salvage go by this, and not by the command's variant. So a new command must be described
-//! here before it compiles, and they then handle it. They name each field that they pass over, so a new field stops them too.
+//! here before it compiles, and they then handle it. Catch-up names each field that it passes over, so a new field stops it too.
 
 use crate::{Command, Put, SpanDeletion, WriteCommand};
 use oncekv_types::{Descriptor, Few, Form, Key, Space, Span, Version};

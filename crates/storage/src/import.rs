@@ -4,7 +4,7 @@
 
 use crate::{
     disk::{Changes, SegmentId, Witness},
-    format::{Shelf, Table, rows},
+    format::{NodeTable, Table, rows},
     index::{Empty, Index},
     model::{Checkpoint, Entry, GroupLog, JournalPoint, Place, Record, Slot},
 };
@@ -55,8 +55,8 @@ impl Import {
     }
 
     /// `row` is encoded already.
-    pub fn shelve(&mut self, shelf: Shelf, key: &[u8], row: Bytes) {
-        self.index.insert_bytes(shelf.into(), key, row);
+    pub fn put_row(&mut self, table: NodeTable, key: &[u8], row: Bytes) {
+        self.index.insert_bytes(table.into(), key, row);
     }
 
     pub fn group(&mut self, range: RangeId, log: &GroupLog) {

@@ -48,7 +48,7 @@ mod unlisted;
 mod work;
 
 pub use budget::Duty;
-pub use format::Shelf;
+pub use format::NodeTable;
 pub use garbage::PinId;
 pub use index::View;
 pub use inspect::{Inspection, view_of};

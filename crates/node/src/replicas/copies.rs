@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{env::Env, task::Served};
 use bytes::Bytes;
-use oncekv_storage::{Located, Place};
+use oncekv_storage::{Located, Place, Store};
 use oncekv_types::{AsOf, Item, Key, RangeId, Span, Unique};
 use oncekv_wire::RowKind;
 use std::collections::BTreeMap;
@@ -71,8 +71,7 @@ impl Target {
     }
 
     pub fn add_rows(&self, replicas: &Replicas, env: &mut Env, kind: RowKind, listed: Vec<NamedRow>) -> Served<()> {
-        self.span(replicas)?;
-        listed.iter().for_each(|(name, row)| rows::save(env.store.writable(replicas.custody), kind, name, row));
+        save_all(env.store.writable(replicas.custody), kind, self.span(replicas)?, listed);
         Ok(())
     }
 
@@ -98,7 +97,15 @@ impl Target {
                 None => rows::remove(store, kind, &name),
             }
         }
-        listed.iter().for_each(|(name, row)| rows::save(store, kind, name, row));
+        save_all(store, kind, span, listed);
         Ok(())
+    }
+}
+
+fn save_all(store: &mut Store, kind: RowKind, span: &Span, listed: impl IntoIterator<Item = NamedRow>) {
+    for (name, row) in listed {
+        let key = rows::owner(kind, &name);
+        assert!(span.contains(&key), "a copy of {span:?} reached a {kind:?} of {key:?}");
+        rows::save(store, kind, &name, &row);
     }
 }

@@ -3,7 +3,7 @@
 //! A flag may lie in any range, and must name no key that a purge has to erase. So it is filed under its range's first key.
 
 use super::receipts::{bounds, filed_under, owner};
-use oncekv_storage::{Result, Shelf, Store, View};
+use oncekv_storage::{NodeTable, Result, Store, View};
 use oncekv_types::{BundleName, Item, Key, Span, Stamp};
 
 /// A merge files this many anew at most, as it does so on the loop.
@@ -21,13 +21,13 @@ pub(super) fn touched_by(key: &Key, old: Option<&Item>, new: Option<&Item>) -> O
 
 /// `start` is the range's first key.
 pub(super) fn flag(store: &mut Store, start: &Key, bundle: BundleName, stamp: Stamp) {
-    store.shelve(Shelf::DirtyBundles, &filed_under(start, &bundle.0), &stamp);
+    store.put_row(NodeTable::DirtyBundles, &filed_under(start, &bundle.0), &stamp);
 }
 
 pub(super) fn clean(store: &mut Store, start: &Key, bundle: BundleName, stamp: Stamp) -> Result<()> {
     let name = filed_under(start, &bundle.0);
-    if store.view().shelved(Shelf::DirtyBundles, &name)? == Some(stamp) {
-        store.unshelve(Shelf::DirtyBundles, &name);
+    if store.view().row(NodeTable::DirtyBundles, &name)? == Some(stamp) {
+        store.delete_row(NodeTable::DirtyBundles, &name);
     }
     Ok(())
 }
@@ -40,9 +40,9 @@ pub fn parse(name: &[u8]) -> (Key, BundleName) {
 /// For a range that has taken in the keys of others. Gives it their flags, with a stamp that no collector has seen.
 pub(super) fn take_over(store: &mut Store, span: &Span, stamp: Stamp) -> Result<()> {
     let (view, (first, end)) = (store.view().clone(), bounds(&span.from(&span.start.successor())));
-    for row in view.shelf::<Stamp>(Shelf::DirtyBundles, &first, &end) {
+    for row in view.rows::<Stamp>(NodeTable::DirtyBundles, &first, &end) {
         let (name, _) = row?;
-        store.unshelve(Shelf::DirtyBundles, &name);
+        store.delete_row(NodeTable::DirtyBundles, &name);
         flag(store, &span.start, parse(&name).1, stamp);
     }
     Ok(())
@@ -50,5 +50,5 @@ pub(super) fn take_over(store: &mut Store, span: &Span, stamp: Stamp) -> Result<
 
 pub(super) fn are_few(view: &View, span: &Span) -> bool {
     let (first, end) = bounds(span);
-    view.shelf::<Stamp>(Shelf::DirtyBundles, &first, &end).nth(MOST_TO_MERGE).is_none()
+    view.rows::<Stamp>(NodeTable::DirtyBundles, &first, &end).nth(MOST_TO_MERGE).is_none()
 }

@@ -5,7 +5,7 @@
 
 use super::receipts;
 use oncekv_replication::WriteCommand;
-use oncekv_storage::{Record, Shelf, Store};
+use oncekv_storage::{NodeTable, Record, Store};
 use oncekv_types::{AsOf, Condition, Outcome};
 use oncekv_wire::Origin;
 
@@ -27,7 +27,7 @@ impl Certainty {
         let reads_item = write.condition != Condition::default() || write.edit.is_some();
         let may_be_repeat = write.idempotency_key.as_ref().is_some_and(|text| {
             let name = receipts::key(&write.key, text);
-            loss.touches_shelf(Shelf::Receipts, &name, &[&name[..], &[0]].concat())
+            loss.touches_rows(NodeTable::Receipts, &name, &[&name[..], &[0]].concat())
         });
         Self { as_of, is_guess: reads_item && loss.touches_item(&write.key), may_be_repeat }
     }

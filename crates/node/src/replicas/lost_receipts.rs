@@ -12,14 +12,14 @@ use crate::{TICK, env::Env, records};
 use bytes::Bytes;
 use oncekv_placement::rescue::era;
 use oncekv_replication::Surroundings;
-use oncekv_storage::{Result, Shelf};
+use oncekv_storage::{NodeTable, Result};
 use oncekv_types::{Descriptor, Error, Key, Limit, Outcome, Span, Version};
 use oncekv_wire::Receipt;
 
 /// Call it as the node starts, before the store forgets its loss.
 pub(super) fn note(replicas: &Replicas, env: &mut Env) {
     let (start, end) = receipts::bounds(&Span::all());
-    if env.store.loss().touches_shelf(Shelf::Receipts, &start, &end) {
+    if env.store.loss().touches_rows(NodeTable::Receipts, &start, &end) {
         records::save_has_lost_receipts(env.store.writable(replicas.custody), true);
     }
 }

@@ -85,6 +85,7 @@ pub(super) fn absorb(
     let store = env.store.writable(replicas.custody);
     let lower = replicas.at(range);
     let old = lower.range().clone();
+    assert_eq!(old.span.end, right.span.start, "{old:?} absorbs {right:?}, which is not its neighbour");
     for old_key in receipts::copy_anonymous(store, &right.span.start, &old.span.start)? {
         records::remove_receipt(store, &old_key);
     }

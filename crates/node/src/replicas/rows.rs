@@ -6,17 +6,17 @@
 
 use super::receipts;
 use bytes::Bytes;
-use oncekv_storage::{Result, Shelf, Store, View};
+use oncekv_storage::{NodeTable, Result, Store, View};
 use oncekv_types::{Key, Span};
 use oncekv_wire::{RawRow, RowKind};
 
 pub type NamedRow = (Bytes, RawRow);
 
-fn table(kind: RowKind) -> Shelf {
+fn table(kind: RowKind) -> NodeTable {
     match kind {
-        RowKind::Tombstone => Shelf::Tombstones,
-        RowKind::DirtyBundle => Shelf::DirtyBundles,
-        RowKind::Receipt => Shelf::Receipts,
+        RowKind::Tombstone => NodeTable::Tombstones,
+        RowKind::DirtyBundle => NodeTable::DirtyBundles,
+        RowKind::Receipt => NodeTable::Receipts,
     }
 }
 
@@ -28,7 +28,7 @@ fn bounds(kind: RowKind, span: &Span) -> (Vec<u8>, Vec<u8>) {
     }
 }
 
-fn owner(kind: RowKind, name: &[u8]) -> Key {
+pub(super) fn owner(kind: RowKind, name: &[u8]) -> Key {
     match kind {
         RowKind::Tombstone => Key::from_raw(name),
         RowKind::DirtyBundle | RowKind::Receipt => receipts::owner(name),
@@ -41,7 +41,7 @@ pub fn kinds(is_stamped: bool) -> impl Iterator<Item = RowKind> {
 }
 
 pub fn get(view: &View, kind: RowKind, name: &[u8]) -> Result<Option<RawRow>> {
-    view.shelved(table(kind), name)
+    view.row(table(kind), name)
 }
 
 /// The span's rows, from the name `from` on.
@@ -52,15 +52,15 @@ pub fn within<'a>(
     from: &[u8],
 ) -> impl Iterator<Item = Result<NamedRow>> + use<'a> {
     let (start, end) = bounds(kind, span);
-    view.shelf(table(kind), from.max(&start), &end)
+    view.rows(table(kind), from.max(&start), &end)
 }
 
 pub(super) fn save(store: &mut Store, kind: RowKind, name: &[u8], row: &RawRow) {
-    store.shelve(table(kind), name, row);
+    store.put_row(table(kind), name, row);
 }
 
 pub(super) fn remove(store: &mut Store, kind: RowKind, name: &[u8]) {
-    store.unshelve(table(kind), name);
+    store.delete_row(table(kind), name);
 }
 
 /// The first key in the span that has an item, or any other row.
@@ -93,7 +93,7 @@ pub(super) fn remove_some(store: &mut Store, span: &Span, mut limit: usize) -> R
 pub(super) fn may_be_lost(store: &Store, span: &Span) -> bool {
     let is_touched = |&kind: &RowKind| {
         let (start, end) = bounds(kind, span);
-        store.loss().touches_shelf(table(kind), &start, &end)
+        store.loss().touches_rows(table(kind), &start, &end)
     };
     store.loss().touches_items(span) || RowKind::ALL.iter().any(is_touched)
 }

@@ -2,25 +2,25 @@
 
 use super::Replica;
 use oncekv_placement::rescue::era;
-use oncekv_storage::{Result, Shelf, Store, View};
+use oncekv_storage::{NodeTable, Result, Store, View};
 use oncekv_types::{Key, Span, Tombstone};
 
 pub fn get(view: &View, key: &Key) -> Result<Option<Tombstone>> {
-    view.shelved(Shelf::Tombstones, key.raw())
+    view.row(NodeTable::Tombstones, key.raw())
 }
 
 pub fn within<'a>(view: &'a View, span: &Span) -> impl Iterator<Item = Result<(Key, Tombstone)>> + use<'a> {
-    let rows = view.shelf(Shelf::Tombstones, span.start.raw(), span.end.raw());
+    let rows = view.rows(NodeTable::Tombstones, span.start.raw(), span.end.raw());
     rows.map(|row| row.map(|(name, tombstone)| (Key::from_raw(&name), tombstone)))
 }
 
 pub(super) fn save(store: &mut Store, key: &Key, tombstone: &Tombstone) {
-    store.shelve(Shelf::Tombstones, key.raw(), tombstone);
+    store.put_row(NodeTable::Tombstones, key.raw(), tombstone);
 }
 
 /// Removes the key's, if it has one that `is_meant`.
 pub(super) fn take(store: &mut Store, key: &Key, is_meant: impl Fn(&Tombstone) -> bool) -> Result<Option<Tombstone>> {
-    Ok(get(store.view(), key)?.filter(is_meant).inspect(|_| store.unshelve(Shelf::Tombstones, key.raw())))
+    Ok(get(store.view(), key)?.filter(is_meant).inspect(|_| store.delete_row(NodeTable::Tombstones, key.raw())))
 }
 
 /// Checks that no row of a complete replica is stamped later than its range, and that no key has both an item and a tombstone.

@@ -11,9 +11,12 @@ use super::{
     watchers::Fate,
 };
 use crate::{env::Env, format4::past_dates, records};
+use oncekv_placement::rescue::era;
 use oncekv_replication::{SpanDeletion, WriteCommand};
 use oncekv_storage::{Place, Record, Result};
-use oncekv_types::{AsOf, EntryTime, GivenDate, Item, Key, Outcome, RangeId, Space, Stamps, Step, Tombstone, Version};
+use oncekv_types::{
+    AsOf, EntryTime, GivenDate, Item, Key, Outcome, RangeId, Space, Stamp, Stamps, Step, Tombstone, Version,
+};
 use oncekv_wire::{Origin, Receipt};
 
 /// One entry, while it is being applied.
@@ -53,8 +56,10 @@ impl Applying<'_> {
             }
             Decision::Store(mut item) => {
                 match old.filter(|old| old.item.version == item.version) {
-                    // A purge's rewrite is no change to a client.
-                    Some(same) => item.stamped = same.item.stamped,
+                    // A purge's rewrite is no change to a client. Nor is an entry that a forced recovery applies again.
+                    Some(Record { item: same, .. }) => {
+                        (item.stamped, item.modified_unix_ms) = (same.stamped, same.modified_unix_ms);
+                    }
                     None => {
                         self.replicas.client_bytes += body.map_or(0, |body| u64::from(body.size_bytes));
                         self.date(&key, old, &mut item, given)?;
@@ -106,9 +111,10 @@ impl Applying<'_> {
         let Some(EntryTime { unix_ms, .. }) = self.time else { return Ok(()) };
         let Stamps { last: stamp, erased, .. } = self.replicas.at(self.range).stamps;
         let before = match old {
-            Some(old) => Some(old.item.end(stamp, unix_ms)),
+            Some(old) => Some(old.item.end(old.item.stamp(), unix_ms)),
             None => tombstones::take(self.env.store.writable(self.replicas.custody), key, |_| true)?,
         };
+        before.iter().for_each(|before| self.assert_follows(key, before.stamp));
         let before = before.unwrap_or(Tombstone { past: erased, ..Tombstone::default() });
         match given {
             Some(given) => item.begin_as_given(&before, stamp, unix_ms, given),
@@ -152,7 +158,15 @@ impl Applying<'_> {
                     true => replica.stamps.erase(&tombstone),
                     false => tombstones::save(store, key, &tombstone),
                 }
+                self.assert_follows(key, old.item.stamp());
             }
         }
+    }
+
+    /// Damage and a forced recovery may have left rows of other times.
+    fn assert_follows(&mut self, key: &Key, earlier: Stamp) {
+        let replica = self.replicas.at(self.range);
+        let is_sound = || replica.is_live() && era(replica.range().generation) == 0 && self.env.store.loss().is_empty();
+        assert!(earlier < replica.stamps.last || !is_sound(), "{key:?} has {earlier:?}, in {:?}", replica.stamps);
     }
 }

@@ -57,20 +57,20 @@ pub enum Table {
 
 /// The tables that storage keeps for the node, without looking inside. Their keys never begin with `0xff`.
 #[derive(Clone, Copy, Debug)]
-pub enum Shelf {
-    Node,
+pub enum NodeTable {
+    State,
     DirtyBundles,
     Tombstones,
     Receipts,
 }
 
-impl From<Shelf> for Table {
-    fn from(shelf: Shelf) -> Self {
-        match shelf {
-            Shelf::Node => Self::Node,
-            Shelf::DirtyBundles => Self::DirtyBundles,
-            Shelf::Tombstones => Self::Tombstones,
-            Shelf::Receipts => Self::Receipts,
+impl From<NodeTable> for Table {
+    fn from(table: NodeTable) -> Self {
+        match table {
+            NodeTable::State => Self::Node,
+            NodeTable::DirtyBundles => Self::DirtyBundles,
+            NodeTable::Tombstones => Self::Tombstones,
+            NodeTable::Receipts => Self::Receipts,
         }
     }
 }

@@ -8,7 +8,7 @@ mod layer;
 use crate::{
     Result,
     disk::{Changes, Pair, SegmentId, Tables},
-    format::{self, Shelf, Table, rows},
+    format::{self, NodeTable, Table, rows},
     model::{Checkpoint, Extent, Record},
 };
 use bytes::{Bytes, BytesMut};
@@ -102,18 +102,18 @@ impl View {
         found.take(limit).map(|row| Ok(Key::from_raw(&row?.0))).collect()
     }
 
-    pub fn shelved<T: for<'b> Decode<'b, ()>>(&self, shelf: Shelf, key: &[u8]) -> Result<Option<T>> {
-        self.get(shelf.into(), key, |row| format::decode(row))
+    pub fn row<T: for<'b> Decode<'b, ()>>(&self, table: NodeTable, key: &[u8]) -> Result<Option<T>> {
+        self.get(table.into(), key, |row| format::decode(row))
     }
 
     /// From `start` to before `end`.
-    pub fn shelf<'a, T: for<'b> Decode<'b, ()>>(
+    pub fn rows<'a, T: for<'b> Decode<'b, ()>>(
         &'a self,
-        shelf: Shelf,
+        table: NodeTable,
         start: &[u8],
         end: &[u8],
     ) -> impl Iterator<Item = Result<(Bytes, T)>> + use<'a, T> {
-        let found = self.range(shelf.into(), start, Some(end));
+        let found = self.range(table.into(), start, Some(end));
         found.map(|row| row.and_then(|(key, row)| Ok((key, format::decode(&row)?))))
     }
 
@@ -458,7 +458,7 @@ mod tests {
     #[test]
     fn a_snapshot_keeps_its_rows_through_later_changes_and_checkpoints() {
         let mut index = Index::new(Arc::new(Empty));
-        let rows = |view: &View| view.shelf::<u8>(Shelf::Node, b"", b"z").map(|row| row.unwrap().1).collect_vec();
+        let rows = |view: &View| view.rows::<u8>(NodeTable::State, b"", b"z").map(|row| row.unwrap().1).collect_vec();
         index.insert(Table::Node, b"a", &1u8);
         index.freeze();
         index.insert(Table::Node, b"b", &2u8);

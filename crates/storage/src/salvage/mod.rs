@@ -10,7 +10,7 @@ mod sketch;
 use crate::{
     Result,
     disk::LostSpan,
-    format::{self, Shelf, Table},
+    format::{self, NodeTable, Table},
     index::{Index, View},
 };
 use bytes::Bytes;
@@ -51,8 +51,8 @@ impl Loss {
     }
 
     /// From `start` to before `end`.
-    pub fn touches_shelf(&self, shelf: Shelf, start: &[u8], end: &[u8]) -> bool {
-        self.touches(&Table::from(shelf).key(start), &Table::from(shelf).key(end))
+    pub fn touches_rows(&self, table: NodeTable, start: &[u8], end: &[u8]) -> bool {
+        self.touches(&Table::from(table).key(start), &Table::from(table).key(end))
     }
 
     pub(crate) fn touches_table(&self, table: Table) -> bool {

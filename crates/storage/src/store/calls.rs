@@ -5,7 +5,7 @@ use crate::{
     Result,
     budget::{Duty, User},
     disk::{Job, JobId, Work},
-    format::Shelf,
+    format::NodeTable,
     garbage::PinId,
     index::View,
     jobs::Task,
@@ -151,12 +151,12 @@ impl Store {
         self.garbage.bury(place.extents());
     }
 
-    pub fn shelve(&mut self, shelf: Shelf, key: &[u8], row: &impl minicbor::Encode<()>) {
-        self.index.insert(shelf.into(), key, row);
+    pub fn put_row(&mut self, table: NodeTable, key: &[u8], row: &impl minicbor::Encode<()>) {
+        self.index.insert(table.into(), key, row);
     }
 
-    pub fn unshelve(&mut self, shelf: Shelf, key: &[u8]) {
-        self.index.remove(shelf.into(), key);
+    pub fn delete_row(&mut self, table: NodeTable, key: &[u8]) {
+        self.index.remove(table.into(), key);
     }
 
     /// Asks for a checkpoint. Every change made so far is durable once [`Store::checkpointed`] reaches the result.

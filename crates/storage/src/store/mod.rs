@@ -244,7 +244,7 @@ impl Store {
         blobs.iter().map(|(_, value)| value.size_bytes().next_multiple_of(crate::disk::BLOCK_BYTES)).sum()
     }
 
-    /// If so, the node shelves what it has applied, and calls [`Store::start_checkpoint`].
+    /// If so, the node saves what it has applied, and calls [`Store::start_checkpoint`].
     pub fn wants_checkpoint(&self) -> bool {
         let pressure = Pressure {
             journal_is_half_full: self.log.wants_checkpoint(),

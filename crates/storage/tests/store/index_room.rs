@@ -1,7 +1,7 @@
 //! An index that keeps its outdated rows until it is merged, on a disk with little room for them.
 
 use crate::rig::{MIB, Rig};
-use oncekv_storage::{Settings, Shelf};
+use oncekv_storage::{NodeTable, Settings};
 use oncekv_types::Span;
 
 const CAPACITY_BYTES: u64 = 32 * MIB;
@@ -9,7 +9,7 @@ const STEP_ROWS: u32 = 500;
 
 fn write_step(rig: &mut Rig, step: u32) {
     for row in step * STEP_ROWS..(step + 1) * STEP_ROWS {
-        rig.store.shelve(Shelf::Receipts, format!("{row:0300}").as_bytes(), &step);
+        rig.store.put_row(NodeTable::Receipts, format!("{row:0300}").as_bytes(), &step);
     }
     rig.tick();
     let used_bytes = rig.store.metrics().used_bytes;
