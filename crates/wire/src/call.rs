@@ -183,6 +183,9 @@ pub enum Op {
     /// Not answered. The caller of this `Write` has left, so it should be refused unless it has begun. Format 5.
     #[n(71)]
     Withdraw(#[n(0)] Version),
+    /// Not answered. The caller is [backlogged](crate::Vitals::backlogged), as its next pong will say. Format 5.
+    #[n(72)]
+    Backlogged,
 }
 
 /// An attempt at a write, whose leader has not said how it ended.

@@ -165,7 +165,7 @@ impl Message {
             Self::Group(message) if message.body.is_ordered() => Lane::Log,
             Self::Ping { .. } | Self::Pong { .. } | Self::Group(_) | Self::Route(_) => Lane::Control,
             Self::Call { op: Op::ReadState(_) | Op::ReadStates(_) | Op::Locate(_), .. } => Lane::Control,
-            Self::Call { op: Op::Fate(_) | Op::Withdraw(_), .. }
+            Self::Call { op: Op::Fate(_) | Op::Withdraw(_) | Op::Backlogged, .. }
             | Self::Return { result: Ok(Reply::Verdict(_)), .. } => Lane::Control,
             // Writes wait while a scan's cut is made.
             Self::Call { op: Op::Leads(_) | Op::OpenPart { .. } | Op::ConfirmPart(_) | Op::ClosePart(_), .. }

@@ -21,6 +21,7 @@ const WATCH_TICKS: u64 = 100;
 const EXCUSE_TICKS: u64 = 200;
 /// How long a silent peer is pinged at one of two addresses before the other is tried.
 const ADDRESS_TICKS: u64 = 50;
+const MOST_PRESSURE: u8 = 20;
 
 #[derive(Default)]
 struct Peer {
@@ -401,6 +402,14 @@ impl Peers {
         self.send(node, Message::Ping { id, time: self.time, missed, is_empty, progress });
     }
 
+    /// It may be this node, which then says so for over a second.
+    pub fn note_backlogged(&mut self, node: NodeId) {
+        if node == self.me {
+            (self.pressure, self.own.backlogged) = (MOST_PRESSURE, true);
+        }
+        self.all.entry(node).and_modify(|peer| peer.vitals.backlogged = true);
+    }
+
     pub fn set_short_index(&mut self, short_index: Option<ShortIndex>) {
         self.own.short_index = short_index;
     }
@@ -409,7 +418,8 @@ impl Peers {
     pub fn on_tick(&mut self, stalled: bool, spare_bytes: u64, entries_wait: bool) {
         self.tick += 1;
         // It takes several ticks either way, so one short stall of a busy disk doesn't count.
-        self.pressure = if entries_wait { (self.pressure + 4).min(20) } else { self.pressure.saturating_sub(1) };
+        self.pressure =
+            if entries_wait { (self.pressure + 4).min(MOST_PRESSURE) } else { self.pressure.saturating_sub(1) };
         self.links.on_tick(self.tick);
         let broken_links = self.links.broken().count() as u16 + u16::from(self.has_lossy_end());
         let broken_links = Some(broken_links).filter(|&count| count > 0);

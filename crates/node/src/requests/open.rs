@@ -99,6 +99,7 @@ impl Requests {
         match op {
             // It needs no task, and reads wait for it.
             Op::ReadState(range) => cx.with(|replicas, env| env.answer(from, id, reads::answer_state(replicas, range))),
+            Op::Backlogged => cx.env(|env| env.peers.note_backlogged(from)),
             Op::Withdraw(attempt) => _ = self.caller_of(attempt).leave(),
             Op::Write { callee, .. } if !self.is_first_arrival(from, id, callee) => {}
             op => {

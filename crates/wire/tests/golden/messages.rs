@@ -116,6 +116,7 @@ fn calls() {
         Op::Fate(Sought { range, term: Term(4), version: id, after: Some(LogIndex(5)) }),
         Op::StoreForgotten([oncekv_types::FolderId(7)].into()),
         Op::Withdraw(id),
+        Op::Backlogged,
     ]);
     insta::assert_snapshot!(golden);
 }
