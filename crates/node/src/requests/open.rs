@@ -49,7 +49,7 @@ impl Requests {
         let (taken, is_settled) = cx.env(|env| (env.clock.take(sent_after), env.clock.is_settled()));
         let late = request.if_unanswered();
         self.state.with(|state| state.open.insert(id, (cx.now() + ANSWER_WITHIN, late)));
-        let caller = matches!(request, Request::Write(_)).then(|| Caller::default().with_terms(deadline, is_bulk));
+        let caller = matches!(request, Request::Write(_)).then(|| Caller::default().with_urgency(deadline, is_bulk));
         self.state.with(|state| state.callers.extend(caller.clone().map(|caller| (id, caller))));
         let this = self.clone();
         cx.spawn(async move {

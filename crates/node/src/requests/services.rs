@@ -170,7 +170,7 @@ impl Services {
             Op::Client(request) => self.serve_client(from, request).await.map(Reply::Client),
             Op::Write { range, term, version, write, kept, waited_ms, expiry, patience_ms, is_bulk, .. } => {
                 let deadline = patience_ms.map(|ms| self.cx.now() + Duration::from_millis(ms.into()));
-                let caller = caller.expect("a write has one").with_terms(deadline, is_bulk == Some(true));
+                let caller = caller.expect("a write has one").with_urgency(deadline, is_bulk == Some(true));
                 if kept {
                     self.feeds.with(|feeds| feeds.note_kept(from, version));
                 }

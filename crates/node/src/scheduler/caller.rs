@@ -21,7 +21,7 @@ struct Presence {
 }
 
 impl Caller {
-    pub fn with_terms(self, deadline: Option<Moment>, is_bulk: bool) -> Self {
+    pub fn with_urgency(self, deadline: Option<Moment>, is_bulk: bool) -> Self {
         Self { deadline, is_bulk, ..self }
     }
 

@@ -232,7 +232,11 @@ impl<T: Scheduled> Scheduler<T> {
                     line.stands = true;
                     continue;
                 }
-                // The next tick takes it out.
+                if waiting.account.waiter.caller.is_gone(now) {
+                    exits.push((place, Exit::Refused(waiting.waits_for.unwrap_or(self.limit)), None));
+                    continue;
+                }
+                // The next tick takes it out, unless it ends for a better reason.
                 if line.pressure.has_outlasted(&waiting.account.waiter, now) {
                     continue;
                 }

@@ -163,7 +163,9 @@ impl Leader {
             && writes.len() < ROUND_EDITS
             && let Some((asked, has_more)) = self.turns.next(key)
         {
-            let fate = match self.cx.now() - asked.waiter.since > WAIT_AT_MOST {
+            // One that the scheduler would refuse would void all that build on it.
+            let now = self.cx.now();
+            let fate = match asked.waiter.caller.is_gone(now) || now - asked.waiter.since > WAIT_AT_MOST {
                 true => Fate::Refused(Error::Overloaded(Limit::Contention)),
                 false => match self.editor.plan(&mut draft, &asked, has_more).await {
                     Ok(plan) => {
@@ -203,7 +205,7 @@ impl Leader {
             Put { fingerprint, date: Some(GivenDate::new(item.modified_unix_ms)), attributes: item.attributes, form };
         let condition = Condition::version(item.version);
         let command = WriteCommand { put: Some(put), condition, ..WriteCommand::deletion(key.clone()) };
-        let waiter = Waiter { caller: Caller::default().with_terms(None, true), tenant: None, since: self.cx.now() };
+        let waiter = Waiter { caller: Caller::default().with_urgency(None, true), tenant: None, since: self.cx.now() };
         let expiry = Some(self.cx.env(|env| env.clock.expiry()));
         self.submit(Ready { range, term, version, command, blob: Some(blob), waiter, expiry, guarded_at: None }).await
     }

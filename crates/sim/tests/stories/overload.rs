@@ -2,7 +2,7 @@
 
 use crate::{members, tell, version};
 use oncekv_node::RequestId;
-use oncekv_sim::{Cluster, Cut, Load, Shape, Urgency, ms, secs};
+use oncekv_sim::{Cluster, Cut, Load, Shape, Urgency, ms, secs, us};
 use oncekv_types::{Answer, Error, Request, Response};
 use std::time::Duration;
 
@@ -203,5 +203,26 @@ fn bulk_work_gets_what_others_leave_and_does_not_slow_them() {
         let slow = others.ended.iter().filter(|it| it.took >= ms(100)).count();
         assert!(slow * 100 <= others.ended.len(), "{slow} of the others' puts took over 100 ms");
         assert!(imported >= 0.8 * f64::from(CAPACITY / 2), "the import got {imported} puts a second");
+    });
+}
+
+#[test]
+fn appends_whose_callers_are_gone_hold_up_no_other_append_to_the_key() {
+    tell(Shape::default(), |cluster| {
+        let [leader, ..] = members(cluster, "k");
+        version(cluster.put(leader, "k", 100));
+        cluster.sleep(secs(1));
+        let began = cluster.now;
+        for _ in 0..20 {
+            // The second is gone by the time that the first has committed.
+            let ids = [None, Some(us(120)), None].map(|timeout| {
+                let append = Request::Write(cluster.append("k", 20));
+                let id = cluster.submit_with(leader, append, Urgency { timeout, ..Urgency::default() });
+                cluster.sleep(us(150));
+                id
+            });
+            version(cluster.wait(ids[2]));
+        }
+        assert!(cluster.now - began < ms(600), "they took {:?}", cluster.now - began);
     });
 }

@@ -332,7 +332,7 @@ fn verdicts() {
 }
 
 #[test]
-fn a_write_with_its_caller_s_terms() {
+fn a_write_with_its_caller_s_urgency() {
     let (callee, range, term, version) = (BootId(3), RangeId(2), Term(4), UNIQUE);
     let (write, patience_ms, is_bulk) = (write(), Some(1500), Some(true));
     let op = Op::Write {
