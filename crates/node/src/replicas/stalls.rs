@@ -19,6 +19,8 @@ const AVERAGED_BATCHES: u32 = 8;
 #[derive(Default)]
 pub struct Stalls {
     usual: Duration,
+    /// As a surge begins, each batch is longer than the last.
+    last: Duration,
     /// When the batch began that other disks have been seen to outrun, and when it last handed over for that.
     proven: Option<(Moment, Moment)>,
 }
@@ -27,10 +29,11 @@ impl Stalls {
     pub fn on_batch(&mut self, took: Duration) {
         // One stall must not hide the next.
         self.usual = (self.usual * (AVERAGED_BATCHES - 1) + took.min(self.patience())) / AVERAGED_BATCHES;
+        self.last = took;
     }
 
     fn patience(&self) -> Duration {
-        LEAST_STALL.max(UNUSUAL_BY * self.usual)
+        LEAST_STALL.max(UNUSUAL_BY * self.usual.max(self.last))
     }
 
     /// When a batch will count as stalled, if no tick comes sooner.

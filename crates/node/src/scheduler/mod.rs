@@ -27,9 +27,6 @@ use window::{Slot, Window};
 pub const WAIT_AT_MOST: Duration = Duration::from_secs(3);
 /// What a waiting write takes in memory, beyond its value.
 pub const OVERHEAD_BYTES: u64 = 2048;
-/// An overloaded line takes what it can finish in this time, unless callers are known to wait less. At 60% load, such a
-/// backlog is gone in under four seconds.
-const PATIENCE: Duration = Duration::from_millis(1500);
 /// A write is refused for overload within this time of its arrival.
 const PROMPTLY: Duration = Duration::from_millis(100);
 /// So many writes may wait however long they would take, as when one client uploads large parts to a slow disk.
@@ -139,9 +136,8 @@ struct Line<T> {
     /// Of the writes that others passed in the last round. They are no sign of overload.
     passed_bytes: u64,
     begun_bytes: u64,
-    /// Whether the last round left writes for lack of room, and whether any was refused for that since the last tick.
+    /// Whether the last round left writes for lack of room.
     stands: bool,
-    has_refused: bool,
     shares: Shares,
     pressure: Pressure,
 }
@@ -187,7 +183,7 @@ impl<T: Scheduled> Scheduler<T> {
         let taken_bytes = if class == Class::Bulk { self.lines[0].waiting_bytes } else { 0 };
         let line = &mut self.lines[class.line()];
         if !line.takes(flow, bytes, waiter, bounds.waiting_bytes.saturating_sub(taken_bytes), now) {
-            line.has_refused = true;
+            line.pressure.on_refused();
             return Err((write, self.limit));
         }
         let mut start = line.shares.open(flow, bytes);
@@ -232,7 +228,9 @@ impl<T: Scheduled> Scheduler<T> {
                     line.stands = true;
                     continue;
                 }
-                if waiting.account.waiter.caller.is_gone(now) {
+                let caller = &waiting.account.waiter.caller;
+                let timely_bytes = caller.deadline.and_then(|deadline| line.pressure.bytes_in(deadline - now));
+                if caller.is_gone(now) || timely_bytes.is_some_and(|bytes| bytes < line.begun_bytes) {
                     exits.push((place, Exit::Refused(waiting.waits_for.unwrap_or(self.limit)), None));
                     continue;
                 }
@@ -288,8 +286,7 @@ impl<T: Scheduled> Scheduler<T> {
         }
         self.window.on_tick(now);
         for line in &mut self.lines {
-            let stands = std::mem::take(&mut line.has_refused) || (line.stands && !line.waiting.is_empty());
-            line.pressure.on_tick(stands, self.window.moves(now));
+            line.pressure.on_tick(line.stands && !line.waiting.is_empty(), self.window.moves(now));
             line.shares.on_tick();
             let bytes = line.waiting_bytes;
             assert!(bytes == 0 || !line.waiting.is_empty(), "an empty line is counted as {bytes} bytes");
@@ -337,8 +334,8 @@ impl Class {
 impl<T> Line<T> {
     fn new() -> Self {
         let (waiting, shares, pressure) = Default::default();
-        let (usual, waiting_bytes, passed_bytes, begun_bytes, stands, has_refused) = Default::default();
-        Self { waiting, usual, waiting_bytes, passed_bytes, begun_bytes, stands, has_refused, shares, pressure }
+        let (usual, waiting_bytes, passed_bytes, begun_bytes, stands) = Default::default();
+        Self { waiting, usual, waiting_bytes, passed_bytes, begun_bytes, stands, shares, pressure }
     }
 
     fn takes(&self, flow: Flow, bytes: u64, waiter: &Waiter, memory_bytes: u64, now: Moment) -> bool {
@@ -346,8 +343,9 @@ impl<T> Line<T> {
             |held_bytes, most_bytes| held_bytes <= most_bytes || self.shares.is_within_share(flow, bytes, most_bytes);
         // The rest of the caller's time is for the answer's way back, and for errors in the estimate.
         let told = waiter.caller.deadline.map(|deadline| (deadline - now) * 3 / 4);
-        let known = told.into_iter().chain(self.pressure.patience()).min().filter(|&time| time < PATIENCE);
-        let patience = known.or((self.waiting.len() >= FEW_WRITES).then_some(PATIENCE));
+        let usual = self.pressure.usual_patience();
+        let known = told.into_iter().chain(self.pressure.patience()).min().filter(|&time| time < usual);
+        let patience = known.or((self.waiting.len() >= FEW_WRITES).then_some(usual));
         let ahead_bytes = self.waiting_bytes.saturating_sub(self.passed_bytes) + self.begun_bytes;
         // One that has waited elsewhere was let in there, and has only changed its leader or come the next step.
         let timely_bytes =
