@@ -24,7 +24,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use oncekv_api::{PART_SIZES, Registries, encode, encode_pairs};
 use oncekv_command::transfer::Totals;
-use oncekv_types::{Attributes, MAX_ATTRIBUTE_BYTES, MAX_VALUE_BYTES, checksum};
+use oncekv_types::{Attributes, Format, GivenDate, MAX_ATTRIBUTE_BYTES, MAX_VALUE_BYTES, checksum};
 use serde::{Deserialize, Serialize};
 use std::{fmt, io::Read};
 
@@ -102,7 +102,6 @@ pub struct Saved {
     pub version: String,
     pub attributes: Attributes,
     pub modified_unix_ms: u64,
-    /// The checksum leaves it out, so that release 0.4.0 can restore the rest.
     pub is_modified_shared: bool,
 }
 
@@ -124,10 +123,18 @@ impl Saved {
         self.attributes.iter().map(|(name, text)| name.len() + text.len()).sum::<usize>() <= MAX_ATTRIBUTE_BYTES
     }
 
+    /// The date as release 0.4.0 reads it, and as the checksum covers it. A shared one's true time has a field of its own.
+    fn plain_unix_ms(&self) -> u64 {
+        match self.is_modified_shared {
+            true => GivenDate::shared(self.modified_unix_ms, Format::FOURTH).unix_ms,
+            false => self.modified_unix_ms,
+        }
+    }
+
     fn checksum(&self, value_checksum: u64) -> String {
         let mut about = format!("{}?{}#{value_checksum:x}", encode(&self.key), encode_pairs(&self.attributes));
         if !self.version.is_empty() {
-            about += &format!("#{}#{}", self.version, self.modified_unix_ms);
+            about += &format!("#{}#{}", self.version, self.plain_unix_ms());
         }
         format!("{:016x}", checksum(about.as_bytes()))
     }

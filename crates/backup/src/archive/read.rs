@@ -43,7 +43,8 @@ fn saved(member: &Member) -> Result<Saved> {
         key: decode_text(text("key"))?,
         version: text("version").into(),
         attributes: decode_pairs(text("attributes"))?.into_iter().collect(),
-        modified_unix_ms: field(member, "modified")
+        modified_unix_ms: field(member, "modified_shared")
+            .or(field(member, "modified"))
             .map_or(Ok(member.modified_unix_s.saturating_mul(1000)), str::parse)?,
         is_modified_shared: field(member, "modified_shared").is_some(),
     })

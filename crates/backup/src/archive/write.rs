@@ -115,8 +115,8 @@ impl<'a> Writer<'a> {
             ("checksum", sum.into()),
             ("key", encode(&saved.key)),
             ("version", saved.version.clone()),
-            ("modified", if is_key { saved.modified_unix_ms.to_string() } else { "".into() }),
-            ("modified_shared", if saved.is_modified_shared { "true" } else { "" }.into()),
+            ("modified", if is_key { saved.plain_unix_ms().to_string() } else { "".into() }),
+            ("modified_shared", if saved.is_modified_shared { saved.modified_unix_ms.to_string() } else { "".into() }),
             ("attributes", encode_pairs(&saved.attributes)),
         ];
         let fields = fields.into_iter().filter(|(_, text)| !text.is_empty());
