@@ -18,7 +18,7 @@ use bytes::Bytes;
 use oncekv_replication::Command;
 use oncekv_storage::{Located, PinId, Result, View};
 use oncekv_types::{CheckProgress, Error, Response, Space, Span, Stamps, Unique, checksum, checksum_after, format};
-use oncekv_wire::RowKind;
+use oncekv_wire::{RawRow, Receipt, RowKind};
 use std::{collections::VecDeque, sync::Arc};
 
 /// Results that are kept for whoever asked.
@@ -163,8 +163,18 @@ fn digest_rows(
     limit: usize,
 ) -> Result<(u64, Option<Bytes>)> {
     let (rows, next) = page(rows::within(view, kind, span, from), limit)?;
-    let add = |digest, (name, row): NamedRow| checksum_after(digest, &format::encode(&(kind, checksum(&name), row)));
+    let add = |digest, (name, row): NamedRow| {
+        checksum_after(digest, &format::encode(&(kind, checksum(&name), comparable(kind, row))))
+    };
     Ok((rows.into_iter().fold(digest, add), next))
+}
+
+/// A receipt has no origin on a replica that applied its entry in a release before 0.4.0, and has one on those that did so later.
+fn comparable(kind: RowKind, row: RawRow) -> RawRow {
+    match (kind == RowKind::Receipt).then(|| row.read::<Receipt>()) {
+        Some(Ok(receipt)) => RawRow::of(&Receipt { origin: None, ..receipt }),
+        _ => row,
+    }
 }
 
 /// Adds the next keys to the digest, moves the span's start past them, and returns the values to read.
