@@ -43,6 +43,8 @@ An id for each folder in every descriptor would close the same bugs. It would ch
 
 - Health did not wait for a node's *first* record. A founder that was stopped within moments of the first `HEALTHY` had none, so its successor retired nothing.
   Two tests on real sockets found that.
+- A predecessor that woke from a pause turned its successor away, which then ended. It judged before its first tick, by a flag that still called its records current,
+  and before it had looked at the successor's set. The flag became a deadline, and a rival that the caller knows to be retired has no claim. The fault test `hung-node` found it.
 - The test of two bare mount points found [an older bug in splits](bugs/split-names-empty-folders.md).
 
 ## What was deleted

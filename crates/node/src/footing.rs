@@ -5,7 +5,7 @@
 //! it (`cluster/retirement.rs`). No date decides anything.
 
 use crate::{env::Env, replicas::Replicas};
-use oncekv_types::{ForgottenFolders, Format, Formats, NodeId, NodeInfo, RangeId};
+use oncekv_types::{ForgottenFolders, Format, Formats, Moment, NodeId, NodeInfo, RangeId};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -23,8 +23,9 @@ pub struct Footing {
     pub visitors: BTreeSet<NodeId>,
     /// Each name's folder and address, as placement last said.
     pub on_record: Arc<BTreeMap<NodeId, NodeInfo>>,
-    /// Otherwise no process is ended on their word, or two judges could end both of two namesakes.
-    pub is_record_current: bool,
+    /// Afterwards no process is ended on their word, or two judges could end both of two namesakes. It is no flag, since a
+    /// process that wakes from a pause may be called before its next tick.
+    pub current_until: Moment,
 }
 
 /// What a process of this cluster, and of this history, says of itself in a greeting.
@@ -59,13 +60,13 @@ impl Footing {
             is_accepted,
             visitors: env.peers.iter().map(|(node, _)| node).filter(|&node| env.peers.is_visitor(node)).collect(),
             on_record: env.folders.on_record().clone(),
-            is_record_current: env.folders.is_record_current(env.now.moment),
+            current_until: env.folders.current_until(),
         }
     }
 
     /// Only if there is no objection may the host take the other's forgotten folders. It must then store them before it
     /// passes on any message, and write its own folder off if that is among them.
-    pub fn judge(&self, own: Claim, other: Claim) -> Result<(), Objection> {
+    pub fn judge(&self, now: Moment, own: Claim, other: Claim) -> Result<(), Objection> {
         if other.info.is_among(own.forgotten) {
             // Retired folders that met only each other may have retired the real ones in turn.
             return Err(if own.info.is_among(other.forgotten) { Objection::Undecided } else { Objection::Forgotten });
@@ -74,29 +75,38 @@ impl Footing {
         let has_missed_upgrade = own.formats.active >= Format::FIFTH && other.formats.required < Format::FIFTH;
         let record = self.on_record.get(&other.info.id());
         if has_missed_upgrade && record.is_none_or(|record| record.folder_id() != other.info.folder_id()) {
-            return Err(self.if_current(Objection::NotOnRecord));
+            return Err(self.if_current(now, Objection::NotOnRecord));
         }
         Ok(())
     }
 
     /// For a `caller` and a `rival` that both run under one name, and have both passed [`Self::judge`].
-    pub fn judge_namesake(&self, caller: &NodeInfo, rival: &NodeInfo, is_rival_linked: bool) -> Result<(), Objection> {
+    pub fn judge_namesake(
+        &self,
+        now: Moment,
+        caller: Claim,
+        rival: &NodeInfo,
+        is_rival_linked: bool,
+    ) -> Result<(), Objection> {
         // A copy of a folder has its id too.
         let is_on_record = |info: &NodeInfo| {
             let record = self.on_record.get(&info.id());
             record.is_some_and(|it| it.folder_id() == info.folder_id() && it.peer_address == info.peer_address)
         };
-        if is_on_record(rival) {
-            Err(self.if_current(Objection::NameInUse))
-        } else if is_rival_linked && !is_on_record(caller) {
+        if rival.is_among(caller.forgotten) {
+            // The judge has missed a retirement, and may be that rival itself.
+            Ok(())
+        } else if is_on_record(rival) {
+            Err(self.if_current(now, Objection::NameInUse))
+        } else if is_rival_linked && !is_on_record(caller.info) {
             Err(Objection::Undecided)
         } else {
             Ok(())
         }
     }
 
-    fn if_current(&self, objection: Objection) -> Objection {
-        if self.is_record_current { objection } else { Objection::Undecided }
+    fn if_current(&self, now: Moment, objection: Objection) -> Objection {
+        if now < self.current_until { objection } else { Objection::Undecided }
     }
 }
 
@@ -104,6 +114,9 @@ impl Footing {
 mod tests {
     use super::*;
     use oncekv_types::{FolderId, FolderTag};
+    use std::time::Duration;
+
+    const NOW: Moment = Moment(Duration::from_secs(9));
 
     fn info(name: &str, folder: u64, address: &str) -> NodeInfo {
         let folder = Some(FolderTag { id: FolderId(folder), rank: Default::default() });
@@ -113,13 +126,15 @@ mod tests {
     /// n2 is on record with folder 2, at `b`.
     fn footing(is_record_current: bool) -> Footing {
         let on_record = Arc::new([(NodeId::of("n2"), info("n2", 2, "b"))].into());
-        Footing { on_record, is_record_current, ..Footing::default() }
+        let current_until = if is_record_current { NOW + Duration::from_secs(1) } else { NOW };
+        Footing { on_record, current_until, ..Footing::default() }
     }
 
     /// By n1, on folder 1 and in format 5.
     fn judge(footing: &Footing, own: &[u64], other: &NodeInfo, format: Format, its: &[u64]) -> Result<(), Objection> {
         let [own, its] = [own, its].map(|ids| ids.iter().copied().map(FolderId).collect());
         footing.judge(
+            NOW,
             Claim { info: &info("n1", 1, "a"), formats: Formats::at(Format::FIFTH), forgotten: &own },
             Claim { info: other, formats: Formats::at(format), forgotten: &its },
         )
@@ -142,15 +157,31 @@ mod tests {
         }
     }
 
+    fn judge_namesake(
+        footing: &Footing,
+        info: &NodeInfo,
+        its: &[u64],
+        rival: &NodeInfo,
+        is_linked: bool,
+    ) -> Result<(), Objection> {
+        let forgotten = &its.iter().copied().map(FolderId).collect();
+        footing.judge_namesake(NOW, Claim { info, formats: Formats::at(Format::FIFTH), forgotten }, rival, is_linked)
+    }
+
+    #[test]
+    fn a_folder_on_record_has_no_claim_against_a_namesake_that_knows_it_to_be_retired() {
+        assert_eq!(judge_namesake(&footing(true), &info("n2", 9, "d"), &[2], &info("n2", 2, "b"), true), Ok(()));
+    }
+
     #[test]
     fn of_two_namesakes_the_one_on_record_stays_or_else_the_one_that_is_linked() {
         let (on_record, copy, other) = (info("n2", 2, "b"), info("n2", 2, "c"), info("n2", 9, "d"));
         for stranger in [&copy, &other] {
-            assert_eq!(footing(true).judge_namesake(&on_record, stranger, true), Ok(()));
-            assert_eq!(footing(true).judge_namesake(stranger, &on_record, false), Err(Objection::NameInUse));
-            assert_eq!(footing(false).judge_namesake(stranger, &on_record, false), Err(Objection::Undecided));
+            assert_eq!(judge_namesake(&footing(true), &on_record, &[], stranger, true), Ok(()));
+            assert_eq!(judge_namesake(&footing(true), stranger, &[], &on_record, false), Err(Objection::NameInUse));
+            assert_eq!(judge_namesake(&footing(false), stranger, &[], &on_record, false), Err(Objection::Undecided));
         }
-        assert_eq!(footing(true).judge_namesake(&copy, &other, true), Err(Objection::Undecided));
-        assert_eq!(footing(true).judge_namesake(&copy, &other, false), Ok(()));
+        assert_eq!(judge_namesake(&footing(true), &copy, &[], &other, true), Err(Objection::Undecided));
+        assert_eq!(judge_namesake(&footing(true), &copy, &[], &other, false), Ok(()));
     }
 }

@@ -4,7 +4,7 @@
 
 use crate::{Cluster, cluster::Life};
 use oncekv_node::{Claim, Event, Objection};
-use oncekv_types::{ForgottenFolders, Format, Formats, NodeInfo};
+use oncekv_types::{ForgottenFolders, Format, Formats, Moment, NodeInfo};
 
 /// What a process says of itself.
 #[derive(Clone)]
@@ -30,18 +30,19 @@ impl Cluster {
     }
 
     /// If the caller is let in, returns the events that come before its message. The callee may have ended by then.
-    pub(crate) fn greet(&mut self, caller: Life, callee: Life) -> Option<[Event; 2]> {
+    /// `now` is by its clock.
+    pub(crate) fn greet(&mut self, now: Moment, caller: Life, callee: Life) -> Option<[Event; 2]> {
         let is_alive = self.process(caller).is_some();
         let theirs = if is_alive { self.card(caller.node)? } else { self.last_cards[&caller.boot].clone() };
         let (own, hears_reply) = (self.card(callee.node)?, is_alive && !self.is_cut(callee.node, caller.node));
-        if let Err(objection) = self.judge(callee.node, &own, caller.node, &theirs) {
+        if let Err(objection) = self.judge(now, callee.node, &own, caller.node, &theirs) {
             if hears_reply {
                 self.turn_away(caller.node, objection);
             }
             return None;
         }
         let process = self.machines[caller.node].process.as_ref().filter(|_| hears_reply);
-        if process.is_some_and(|process| process.footing.judge(theirs.claim(), own.claim()).is_ok())
+        if process.is_some_and(|process| process.footing.judge(now, theirs.claim(), own.claim()).is_ok())
             && self.keep_forgotten(caller.node, &own.forgotten)
         {
             self.tell(caller, Event::ForgottenStored(own.forgotten));
@@ -50,17 +51,17 @@ impl Cluster {
         is_running.then_some([Event::ForgottenStored(theirs.forgotten), Event::Met(theirs.info)])
     }
 
-    fn judge(&self, judge: usize, own: &Card, caller: usize, theirs: &Card) -> Result<(), Objection> {
+    fn judge(&self, now: Moment, judge: usize, own: &Card, caller: usize, theirs: &Card) -> Result<(), Objection> {
         let process = self.machines[judge].process.as_ref().expect("it has a card");
-        process.footing.judge(own.claim(), theirs.claim())?;
+        process.footing.judge(now, own.claim(), theirs.claim())?;
         let can_probe = |&rival: &usize| !self.is_cut(judge, rival) && !self.is_cut(rival, judge);
         let probes = self.shape.finds_namesakes && own.formats.active >= Format::FIFTH;
         let mut rivals =
             self.nodes().filter(|&it| probes && it != caller && self.id(it) == self.id(caller)).filter(can_probe);
         rivals.try_for_each(|rival| match self.card(rival) {
-            Some(card) if process.footing.judge(own.claim(), card.claim()).is_ok() => {
-                process.footing.judge_namesake(&theirs.info, &card.info, process.is_linked_to(card.info.id(), rival))
-            }
+            Some(card) if process.footing.judge(now, own.claim(), card.claim()).is_ok() => process
+                .footing
+                .judge_namesake(now, theirs.claim(), &card.info, process.is_linked_to(card.info.id(), rival)),
             _ => Ok(()),
         })
     }

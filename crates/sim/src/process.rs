@@ -164,7 +164,7 @@ impl Cluster {
             self.drain(&packet);
             let (sender, from) = (caller.node, self.id(caller.node));
             if is_new || !self.process(life).expect("it was just woken").is_linked_to(from, sender) {
-                let events = self.greet(caller, life);
+                let events = self.greet(now.moment, caller, life);
                 let Some(process) = self.process(life) else { return Ok(Vec::new()) };
                 let Some(events) = events else { continue };
                 for event in events {

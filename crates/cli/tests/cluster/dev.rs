@@ -77,7 +77,10 @@ fn a_drained_node_can_be_stopped_and_forgotten() {
     let serve = || cluster.command("serve --config data/n2.toml").output().unwrap();
     for refused in [serve(), serve()] {
         assert_eq!(refused.status.code(), Some(3));
-        assert!(String::from_utf8_lossy(&refused.stderr).contains("written off: an operator has run"), "{refused:?}");
+        assert!(
+            String::from_utf8_lossy(&refused.stderr).contains("an operator has run `oncekv node forget`"),
+            "{refused:?}"
+        );
     }
     for nodes in [3, 4] {
         cluster.stop();

@@ -64,7 +64,7 @@ impl Peers {
     /// For a process of this cluster and this history.
     fn judge_folder(&self, other: &Card) -> Result<(), Refusal> {
         let own = self.card();
-        let verdict = self.state.lock().footing.judge(own.claim(), other.claim());
+        let verdict = self.state.lock().footing.judge(self.began.now().moment, own.claim(), other.claim());
         // Release 0.4.0 can read none of the other refusals, and it is turned away for its formats wherever they apply.
         if verdict != Err(Objection::Forgotten) {
             own.agree(other)?;
@@ -82,7 +82,7 @@ impl Peers {
             let state = self.state.lock();
             let holder = state.holders.get(&caller.info.id());
             let is_linked = rival.boot == self.boot || holder.is_some_and(|holder| holder.boot == rival.boot);
-            let verdict = state.footing.judge_namesake(&caller.info, &rival.info, is_linked);
+            let verdict = state.footing.judge_namesake(self.began.now().moment, caller.claim(), &rival.info, is_linked);
             return verdict.map_err(|objection| caller.refusal(objection));
         };
         if is_taken { Err(Refusal::NameTaken(rival.info.clone().into())) } else { Ok(()) }

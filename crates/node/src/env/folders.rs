@@ -47,9 +47,9 @@ impl Folders {
         &self.on_record
     }
 
-    /// Whether placement has lately had no more to tell.
-    pub fn is_record_current(&self, now: Moment) -> bool {
-        now < self.current_until
+    /// A moment after placement last had no more to tell.
+    pub fn current_until(&self) -> Moment {
+        self.current_until
     }
 
     pub fn note_records(&mut self, now: Moment, update: &Update) {
