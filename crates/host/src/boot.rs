@@ -211,6 +211,11 @@ impl Site {
         let storage = &mut settings.storage;
         // Unless a limit is set, space that others give back later is the node's to use.
         storage.capacity_bytes = self.limit_bytes();
+        #[cfg(feature = "phantom")]
+        if disk::phantom::is_enabled() {
+            // A header among the values would be lost.
+            storage.annex_above_bytes = u64::MAX;
+        }
         storage.scrub_bytes_per_s = config.storage.scrub.map_or(storage.scrub_bytes_per_s, |size| size.0);
         storage.least_scrub_bytes_per_s = config.storage.scrub.map_or(storage.least_scrub_bytes_per_s, |size| size.0);
         settings.range_max_bytes = config.range.max_size.map_or(settings.range_max_bytes, |size| size.0);

@@ -6,7 +6,7 @@ use crate::{
     disk::{Changes, SegmentId, Witness},
     format::{NodeTable, Table, rows},
     index::{Empty, Index},
-    model::{Checkpoint, Entry, GroupLog, JournalPoint, Place, Record, Slot},
+    model::{Checkpoint, Entry, Extent, GroupLog, JournalPoint, Place, Record, Site, Slot},
 };
 use bytes::Bytes;
 use oncekv_types::{Epoch, Item, Key, RangeId};
@@ -54,6 +54,14 @@ impl Import {
         self.index.set_item(key, Some(record));
     }
 
+    /// Gives the key a copy of another's record, in segments whose numbers are `shift` higher. For a benchmark.
+    pub fn shifted_item(&mut self, key: &Key, record: &Record, shift: u32) {
+        let shift =
+            |it: &Extent| Extent { segment: SegmentId { number: it.segment.number + shift, ..it.segment }, ..*it };
+        let extents = record.own.place.extents().iter().map(shift).collect();
+        self.item(key, record.item.clone(), Place(Site::Extents(extents)), false);
+    }
+
     /// `row` is encoded already.
     pub fn put_row(&mut self, table: NodeTable, key: &[u8], row: Bytes) {
         self.index.insert_bytes(table.into(), key, row);
@@ -76,12 +84,22 @@ impl Import {
         std::mem::replace(&mut self.index, Index::new(Arc::new(Empty))).freeze().into_changes()
     }
 
-    /// The last changes, and the witness that goes with them if the old data had a valid one.
-    pub fn finish(mut self) -> (Changes, Witness) {
+    /// The last changes, for an index that has its checkpoint already.
+    pub fn finish_items(mut self) -> Changes {
+        self.list_segments();
+        self.take_changes()
+    }
+
+    fn list_segments(&mut self) {
         for (&id, &(size_bytes, live_bytes)) in self.segments.iter().filter(|(_, (_, live_bytes))| *live_bytes > 0) {
             let row = rows::SegmentRow::new(id, size_bytes, live_bytes, 0);
             self.index.insert(Table::Segments, &id.number.to_be_bytes(), &row);
         }
+    }
+
+    /// The last changes, and the witness that goes with them if the old data had a valid one.
+    pub fn finish(mut self) -> (Changes, Witness) {
+        self.list_segments();
         self.index.insert(Table::Spares, &[], &rows::spare_rows(&self.spares));
         self.index.insert(Table::Checkpoint, &[], &rows::CheckpointRow::from(&self.checkpoint));
         let Checkpoint { epoch, number, replay_from, .. } = self.checkpoint;

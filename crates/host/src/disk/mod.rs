@@ -8,6 +8,8 @@ mod buffers;
 mod convoy;
 mod files;
 mod handles;
+#[cfg(feature = "phantom")]
+pub mod phantom;
 mod requirements;
 mod stopped;
 mod witness;
@@ -44,6 +46,8 @@ const WARM_KEYS_PER_THREAD: usize = 32;
 pub struct RealDisk {
     folder: PathBuf,
     files: Files,
+    #[cfg(feature = "phantom")]
+    phantom: phantom::Phantom,
     index: Index,
     identity: OnceLock<Arc<Folder>>,
     witness: WitnessFile,
@@ -68,6 +72,8 @@ impl RealDisk {
         let disk = Self {
             folder: folder.into(),
             files: Files::new(folder, true)?,
+            #[cfg(feature = "phantom")]
+            phantom: Default::default(),
             identity: OnceLock::new(),
             witness: WitnessFile::open(id),
             index: ballast.make_room_for(|| Index::open(real(), &folder.join(INDEX), cache_bytes))?,
@@ -140,6 +146,11 @@ impl RealDisk {
         let mut reads = Vec::new();
         for (id, job) in jobs {
             match job {
+                #[cfg(feature = "phantom")]
+                job if phantom::is_enabled() => {
+                    let finished = finished.clone();
+                    self.submit(job, move |done| finished(id, done));
+                }
                 Job::Read(regions) => reads.push((id, regions)),
                 job => {
                     let finished = finished.clone();
@@ -223,6 +234,11 @@ impl RealDisk {
 
 impl Disk for RealDisk {
     fn run(&self, job: Job) -> Done {
+        #[cfg(feature = "phantom")]
+        let job = match self.phantom.take(job, &self.folder, &self.files) {
+            std::ops::ControlFlow::Break(done) => return done,
+            std::ops::ControlFlow::Continue(job) => job,
+        };
         let result = match job {
             Job::Read(regions) => return Done::Read(self.files.read(&regions)),
             Job::Write(runs) => {
@@ -249,6 +265,15 @@ impl Disk for RealDisk {
     }
 
     fn files(&self) -> Result<Vec<FileInfo>, DiskError> {
+        #[cfg(feature = "phantom")]
+        if phantom::is_enabled() {
+            return Ok(self
+                .files
+                .list()?
+                .into_iter()
+                .map(|info| FileInfo { backed_bytes: info.len_bytes, ..info })
+                .collect());
+        }
         self.files.list()
     }
 
@@ -311,6 +336,10 @@ fn lacks_inodes(folder: &Path) -> bool {
 }
 
 fn free_bytes(folder: &Path) -> io::Result<u64> {
+    #[cfg(feature = "phantom")]
+    if phantom::is_enabled() {
+        return Ok(1 << 50);
+    }
     let space = rustix::fs::statvfs(folder)?;
     Ok(space.f_bavail * space.f_frsize)
 }

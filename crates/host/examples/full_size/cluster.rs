@@ -1,0 +1,98 @@
+//! Three nodes in this process, on phantom disks.
+
+use crate::load::{Keys, MEAN_BYTES};
+use anyhow::{Result, bail};
+use futures_util::future::try_join_all;
+use oncekv_host::{Config, Host, disk::phantom};
+use oncekv_types::{ClusterStatus, Health, NodeStatus, Request, Response, Service};
+use std::{
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+/// What each disk writes. Values are really sent, so a faster one needs more cores.
+pub const DISK_BYTES_PER_S: u64 = 100_000_000;
+/// About what a full node has.
+const RANGES: u64 = 400;
+const TELL_EVERY: Duration = Duration::from_secs(10);
+
+pub struct Cluster {
+    pub keys: Keys,
+    pub configs: Vec<Config>,
+    hosts: [Option<Host>; 3],
+}
+
+impl Cluster {
+    pub fn new(folder: &Path, keys: u64) -> Result<Self> {
+        phantom::enable(DISK_BYTES_PER_S);
+        let live_bytes = keys * MEAN_BYTES;
+        let mut configs = Vec::new();
+        for number in 1..=3 {
+            let mut config = Config::new(&format!("n{number}"), "full-size", folder.join(format!("n{number}")));
+            config.peer.listen = ([127, 0, 0, 1], 9400 + number).into();
+            config.set(&format!("range.max_size={}", live_bytes / RANGES))?;
+            config.set("compression.enabled=false")?;
+            configs.push(config);
+        }
+        let founders = Vec::from_iter(configs.iter().map(Config::peer_address));
+        configs.iter_mut().for_each(|config| config.founders.clone_from(&founders));
+        let mut cluster = Self { keys: Keys::new(keys), configs, hosts: Default::default() };
+        cluster.size_disks_for(keys)?;
+        Ok(cluster)
+    }
+
+    /// From their next start, so many keys make them 75% full.
+    pub fn size_disks_for(&mut self, keys: u64) -> Result<()> {
+        let setting = format!("storage.capacity={}", keys * MEAN_BYTES / 3 * 4);
+        self.configs.iter_mut().try_for_each(|config| config.set(&setting))
+    }
+
+    pub async fn start_all(&mut self) -> Result<()> {
+        let hosts = try_join_all(self.configs.iter().map(oncekv_host::start)).await?;
+        self.hosts.iter_mut().zip(hosts).for_each(|(slot, host)| *slot = Some(host));
+        self.until(|status| status.health == Health::Healthy).await.map(drop)
+    }
+
+    pub async fn start(&mut self, node: usize) -> Result<()> {
+        self.hosts[node] = Some(oncekv_host::start(&self.configs[node]).await?);
+        Ok(())
+    }
+
+    pub async fn stop(&mut self, node: usize) {
+        self.hosts[node].take().expect("it runs").stop().await;
+    }
+
+    pub async fn stop_all(&mut self) {
+        for node in 0..self.hosts.len() {
+            self.stop(node).await;
+        }
+    }
+
+    pub fn service(&self, node: usize) -> Arc<dyn Service> {
+        self.hosts[node].as_ref().expect("it runs").service()
+    }
+
+    /// The first status of which that holds.
+    pub async fn until(&self, holds: impl Fn(&ClusterStatus) -> bool) -> Result<ClusterStatus> {
+        let mut told_at = Instant::now();
+        loop {
+            match self.service(0).call(Request::Status).await {
+                Ok(Response::Status(status)) if status.complete && holds(&status) => return Ok(*status),
+                Ok(Response::Status(status)) if told_at.elapsed() > TELL_EVERY => {
+                    let ClusterStatus { health, ranges, ranges_at_risk, keys, .. } = *status;
+                    eprintln!(
+                        "  waiting: {health:?}, with {keys} keys in {ranges} ranges, and {ranges_at_risk} at risk"
+                    );
+                    told_at = Instant::now();
+                }
+                Ok(Response::Status(_)) | Err(_) => tokio::time::sleep(Duration::from_millis(200)).await,
+                Ok(other) => bail!("a status was answered with {other:?}"),
+            }
+        }
+    }
+
+    pub async fn node(&self, node: usize) -> Result<NodeStatus> {
+        Ok(self.until(|status| status.nodes.len() == 3).await?.nodes.remove(node))
+    }
+}

@@ -1,0 +1,45 @@
+//! Three aged nodes of any size on one machine. Their values have a length and a place, and are sent and checked, but
+//! are never stored. See `docs/sizing.md`.
+//!
+//! ```sh
+//! cargo run --release -p oncekv-host --features phantom --example full_size -- DIR KEYS [TRIAL]...
+//! ```
+//!
+//! It makes the nodes in `DIR` unless they are there, and then runs the trials: by default all but `mass-delete`.
+
+mod cluster;
+mod load;
+mod tiles;
+mod trials;
+
+use anyhow::{Context, Result, bail};
+use cluster::Cluster;
+use std::{env, path::Path};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    let mut words = env::args().skip(1);
+    let (folder, keys) = words.next().zip(words.next()).context("give a folder, and a number of keys")?;
+    let (is_new, trials) = (!Path::new(&folder).exists(), Vec::from_iter(words));
+    let mut cluster = Cluster::new(Path::new(&folder), keys.parse()?)?;
+    if is_new {
+        tiles::make(&mut cluster).await?;
+    }
+    cluster.start_all().await?;
+    let usual = ["overwrite", "restart", "catch-up", "salvage"].map(String::from);
+    for trial in if trials.is_empty() { usual.into() } else { trials } {
+        match &*trial {
+            "overwrite" => trials::overwrite(&cluster).await?,
+            "restart" => trials::restart(&mut cluster).await?,
+            "catch-up" => trials::catch_up(&mut cluster).await?,
+            "salvage" => trials::salvage(&mut cluster).await?,
+            "mass-delete" => trials::mass_delete(&cluster).await?,
+            _ => bail!("there is no trial {trial:?}"),
+        }
+    }
+    cluster.stop_all().await;
+    Ok(())
+}

@@ -1,0 +1,99 @@
+//! Makes large nodes out of many copies of small ones that real overwrites have aged.
+//!
+//! Each copy gets keys and files of its own, and keeps the sizes, extents and holes. Loading by puts would take hours,
+//! and leave no holes.
+
+use crate::{
+    cluster::{Cluster, DISK_BYTES_PER_S},
+    load::{self, Keys},
+};
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use oncekv_host::disk::{DiskId, RealDisk, phantom};
+use oncekv_node::SavedReplica;
+use oncekv_storage::{
+    NodeTable,
+    disk::{Disk, FileId, Job, SegmentId},
+    import::Import,
+    view_of,
+};
+use oncekv_types::{Epoch, Health, RangeId, format};
+use std::{path::Path, time::Instant};
+
+/// The layout is steady after that many.
+const TURNOVERS: u64 = 2;
+const STEP_BYTES: u64 = 256 << 20;
+
+pub async fn make(cluster: &mut Cluster) -> Result<()> {
+    let (began, keys) = (Instant::now(), cluster.keys);
+    phantom::enable(u64::MAX);
+    cluster.size_disks_for(keys.in_tile)?;
+    cluster.configs.iter().try_for_each(oncekv_host::init)?;
+    cluster.start_all().await?;
+    load::run(cluster.service(0), keys.in_tile, None, move |turn| (keys.key(turn), load::document())).await;
+    let first = Keys { tiles: 1, ..keys };
+    load::run(cluster.service(0), TURNOVERS * keys.in_tile, None, move |_| (first.any(), load::document())).await;
+    cluster.until(|status| status.health == Health::Healthy && status.keys == keys.in_tile).await?;
+    cluster.stop_all().await;
+    println!("aged {} keys in {:.0?}", keys.in_tile, began.elapsed());
+
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter(cluster.configs.iter().map(|config| scope.spawn(|| copy(&config.dir, keys))));
+        threads.into_iter().try_for_each(|thread| thread.join().expect("no copy panics"))
+    })?;
+    cluster.size_disks_for(keys.count())?;
+    cluster.start_all().await?;
+    let most_bytes = cluster.configs[0].range.max_size.context("it is set")?.0;
+    let status = cluster
+        .until(|it| it.health == Health::Healthy && it.keys == keys.count() && it.live_bytes / it.ranges < most_bytes)
+        .await?;
+    let (disk, live_gb) = (&status.nodes[0].metrics.disk, status.live_bytes / 1_000_000_000);
+    let (files, index_mb, took) = (disk.files, disk.index_bytes / 1_000_000, began.elapsed());
+    println!(
+        "made {} keys and {live_gb} GB in {files} files, with an index of {index_mb} MB, in {took:.0?}",
+        status.keys
+    );
+    cluster.stop_all().await;
+    phantom::enable(DISK_BYTES_PER_S);
+    Ok(())
+}
+
+/// Adds all tiles but the first to a stopped node.
+fn copy(folder: &Path, keys: Keys) -> Result<()> {
+    // Under another id, so that the node's witness stays as it is.
+    let disk = RealDisk::open(folder, DiskId(0), 128 << 20)?;
+    let (view, files) = (view_of(&*disk), disk.files()?);
+    let segments = Vec::from_iter(files.iter().filter_map(|info| Some((info.file.segment()?, info.len_bytes))));
+    let stride = segments.iter().map(|(id, _)| id.number).max().context("it has no values")?;
+    let records = (0..keys.in_tile).map(|number| view.item(&keys.key(number))?.context("a node is behind"));
+    let records = records.collect::<Result<Vec<_>>>()?;
+
+    let mut import = Import::new(Epoch::default(), 0, 0);
+    for tile in 1..keys.tiles {
+        let shift = tile as u32 * stride;
+        for &(id, len_bytes) in &segments {
+            let file = FileId::Segment(SegmentId { number: id.number + shift, ..id });
+            disk.run(Job::Create { file, len_bytes }).into_result()?;
+        }
+        for (record, number) in records.iter().zip(tile * keys.in_tile..) {
+            import.shifted_item(&keys.key(number), record, shift);
+        }
+        if import.pending_bytes() > STEP_BYTES {
+            disk.run(Job::Commit(import.take_changes())).into_result()?;
+        }
+    }
+    // Each replica then counts its keys afresh, and splits.
+    for row in view.rows::<SavedReplica>(NodeTable::State, b"r", b"s") {
+        let (key, replica): (Bytes, _) = row?;
+        let estimated = replica.state.range.id != RangeId::SYSTEM;
+        import.put_row(NodeTable::State, &key, format::encode(&SavedReplica { estimated, ..replica }));
+    }
+    disk.run(Job::Commit(import.finish_items())).into_result()?;
+    drop(view);
+
+    let began = Instant::now();
+    disk.run(Job::Compact).into_result()?;
+    println!("merged a whole index of {} MB in {:.1?}", disk.usage().index_bytes / 1_000_000, began.elapsed());
+    disk.close();
+    Ok(())
+}

@@ -1,0 +1,154 @@
+//! Each trial prints its figures, and leaves the cluster healthy.
+
+use crate::{
+    cluster::{Cluster, DISK_BYTES_PER_S},
+    load::{self, Keys, MEAN_BYTES},
+};
+use anyhow::{Context, Result};
+use oncekv_types::{Change, DiskMetrics, Health, Key, Request, Space};
+use std::{
+    fs::{self, File},
+    io::Read,
+    path::Path,
+    time::{Duration, Instant},
+};
+
+/// Clients write that part of what the disks can, as `docs/sizing.md` advises.
+const LOAD: f64 = 0.8;
+const PUTS_PER_S: f64 = LOAD * DISK_BYTES_PER_S as f64 / MEAN_BYTES as f64;
+const ROUND_S: f64 = 5.0;
+const OUTAGE_S: f64 = 20.0;
+/// The node that is taken down.
+const VICTIM: usize = 2;
+
+/// Returns the p99.
+fn overwrite_for(cluster: &Cluster, keys: Keys, seconds: f64) -> impl Future<Output = Duration> + use<> {
+    load::run(cluster.service(0), (seconds * PUTS_PER_S) as u64, Some(PUTS_PER_S), move |_| {
+        (keys.any(), load::document())
+    })
+}
+
+fn written_for_each_saved(before: &DiskMetrics, after: &DiskMetrics) -> f64 {
+    (after.written_bytes_total - before.written_bytes_total) as f64
+        / (after.saved_bytes_total - before.saved_bytes_total) as f64
+}
+
+async fn heal(cluster: &Cluster) -> Result<()> {
+    cluster.until(|status| status.health == Health::Healthy).await.map(drop)
+}
+
+pub async fn overwrite(cluster: &Cluster) -> Result<()> {
+    let before = cluster.node(VICTIM).await?.metrics.disk;
+    let p99 = overwrite_for(cluster, cluster.keys, 4.0 * ROUND_S).await;
+    let ratio = written_for_each_saved(&before, &cluster.node(VICTIM).await?.metrics.disk);
+    println!(
+        "overwrite: {PUTS_PER_S:.0} puts a second have a p99 of {p99:.0?}, and write {ratio:.3} bytes for each saved"
+    );
+    Ok(())
+}
+
+/// Until the node has opened, and serves a key.
+async fn start_victim(cluster: &mut Cluster) -> Result<Duration> {
+    let began = Instant::now();
+    cluster.start(VICTIM).await?;
+    while cluster.service(VICTIM).call(Request::Get { key: cluster.keys.any(), value: false }).await.is_err() {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    Ok(began.elapsed())
+}
+
+pub async fn restart(cluster: &mut Cluster) -> Result<()> {
+    cluster.stop(VICTIM).await;
+    println!("restart: it answers after {:.1?}", start_victim(cluster).await?);
+    heal(cluster).await
+}
+
+/// The node misses some writes, and tiny ones then push those out of the others' logs, as a longer outage would.
+pub async fn catch_up(cluster: &mut Cluster) -> Result<()> {
+    const TINY_PUTS: u64 = 400_000;
+    let keys = cluster.keys;
+    cluster.stop(VICTIM).await;
+    overwrite_for(cluster, keys, OUTAGE_S).await;
+    let beside =
+        move |turn| Key::new(Space::User, &format!("{}.lock", keys.key(turn % 4000 * (keys.count() / 4000)).name()));
+    load::run(cluster.service(0), TINY_PUTS, None, move |turn| (beside(turn), load::put(32))).await;
+
+    let (began, mut estimates, mut worst_p99) = (Instant::now(), Vec::new(), Duration::ZERO);
+    cluster.start(VICTIM).await?;
+    let mut round = tokio::spawn(overwrite_for(cluster, keys, ROUND_S));
+    loop {
+        let p99 = round.await?;
+        round = tokio::spawn(overwrite_for(cluster, keys, ROUND_S));
+        let status = cluster.until(|_| true).await?;
+        let (leaders, at_risk, left) =
+            (status.nodes[VICTIM].leaders, status.ranges_at_risk, status.repair_seconds_left);
+        println!(
+            "  {:.0?}: {at_risk} ranges behind, {left:?} s to go; it leads {leaders}; p99 {p99:.0?}",
+            began.elapsed()
+        );
+        worst_p99 = worst_p99.max(p99);
+        estimates.extend(left.map(|left| (began.elapsed().as_secs_f64(), left as f64)));
+        if status.health == Health::Healthy {
+            break;
+        }
+    }
+    let (took_s, least_s) = (began.elapsed().as_secs_f64(), OUTAGE_S * LOAD / (1.0 - LOAD));
+    let errors = estimates.iter().filter(|(at, _)| took_s - at > 2.0 * ROUND_S).map(|(at, left)| left / (took_s - at));
+    let (low, high) = errors.fold((1.0, 1.0), |(low, high), it: f64| (it.min(low), it.max(high)));
+    println!(
+        "catch-up: {took_s:.0} s, or {:.2} times what spare speed allows; estimates were {low:.2} to {high:.2} of the truth; worst p99 {worst_p99:.0?}",
+        took_s / least_s
+    );
+    round.await?;
+    Ok(())
+}
+
+fn folder_bytes(folder: &Path) -> u64 {
+    fs::read_dir(folder).into_iter().flatten().filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len())).sum()
+}
+
+/// The largest table of the index that begins among the items is lost.
+pub async fn salvage(cluster: &mut Cluster) -> Result<()> {
+    cluster.stop(VICTIM).await;
+    let index = cluster.configs[VICTIM].dir.join("index");
+    let mut tables = Vec::new();
+    for entry in fs::read_dir(&index)? {
+        let (path, mut head) = (entry?.path(), Vec::new());
+        File::open(&path)?.take(64).read_to_end(&mut head)?;
+        let has_items = head.windows(11).any(|bytes| bytes[0] == b'k' && bytes.ends_with(b"accounts/"));
+        tables.extend(has_items.then_some((path.metadata()?.len(), path)));
+    }
+    let (before_bytes, (lost_bytes, lost)) =
+        (folder_bytes(&index), tables.into_iter().max().context("no table has items")?);
+    fs::remove_file(lost)?;
+
+    let (mut peak_bytes, mut starting) = (0, Box::pin(start_victim(cluster)));
+    let took = loop {
+        peak_bytes = peak_bytes.max(folder_bytes(&index));
+        if let Ok(took) = tokio::time::timeout(Duration::from_millis(100), &mut starting).await {
+            break took?;
+        }
+    };
+    let [before_mb, lost_mb, peak_mb] = [before_bytes, lost_bytes, peak_bytes].map(|bytes| bytes / 1_000_000);
+    println!(
+        "salvage: with {lost_mb} of {before_mb} MB of its index lost, it answers after {took:.1?}; the index peaked at {peak_mb} MB"
+    );
+    Ok(())
+}
+
+/// A fifth of the keys go, the node is idle for a while, and the rest are then overwritten once. That takes 2 ms a key.
+pub async fn mass_delete(cluster: &Cluster) -> Result<()> {
+    const PARTS: u32 = 10;
+    let (all, kept) = (cluster.keys, Keys { tiles: cluster.keys.tiles * 4 / 5, ..cluster.keys });
+    let delete = move |turn| (all.key(kept.count() + turn), Change::Delete);
+    load::run(cluster.service(0), all.count() - kept.count(), None, delete).await;
+    tokio::time::sleep(Duration::from_secs(30)).await;
+    let mut ratios = Vec::new();
+    for _ in 0..PARTS {
+        let before = cluster.node(VICTIM).await?.metrics.disk;
+        overwrite_for(cluster, kept, kept.count() as f64 / PUTS_PER_S / f64::from(PARTS)).await;
+        ratios.push(written_for_each_saved(&before, &cluster.node(VICTIM).await?.metrics.disk));
+    }
+    println!("mass-delete: bytes written for each saved, in each tenth of a turnover: {ratios:.3?}");
+    Ok(())
+}
