@@ -193,15 +193,18 @@ impl Files {
     /// Takes back the retired segment with the most holes, if it would be roomy. That is what keeps the number of
     /// files in proportion to the data, however often space has been given back.
     pub fn revive(&mut self, wanted_bytes: u64, segments: &mut Segments, jobs: &mut Jobs) -> bool {
-        if self.is_giving_back() || self.has_more_to_give_back(segments) {
-            return false;
-        }
         let punched = |segment: &Segment| segment.size.saturating_sub(segment.backed);
         let most_bytes = 2 * self.usual_segment_bytes(segments).max(wanted_bytes) as i64;
         let most_bytes = most_bytes.min(self.growable_bytes(segments));
-        let fits = |(_, it): &(_, &Segment)| punched(it) > it.size / 4 && i64::from(punched(it)) <= most_bytes;
+        // An empty one is about to be removed.
+        let fits = |&(id, it): &(_, &Segment)| {
+            punched(it) > it.size / 4 && i64::from(punched(it)) <= most_bytes && it.live > 0 && !self.is_working_on(id)
+        };
         let best = segments.retired().filter(fits).max_by_key(|(_, segment)| punched(segment));
         let Some((id, _)) = best else { return false };
+        // Overwrites keep making holes in retired segments, so to wait until all are punched is to wait for ever.
+        self.unpunched.remove(&id);
+        self.unsurveyed.remove(&id);
         self.fill_in(id, segments, jobs);
         true
     }

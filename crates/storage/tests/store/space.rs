@@ -4,6 +4,7 @@ use crate::rig::{MIB, Rig, key};
 use oncekv_storage::Settings;
 use oncekv_types::{Form, Span};
 use rand::RngExt;
+use std::collections::BTreeSet;
 
 #[test]
 fn values_of_all_sizes_keep_turning_over_on_a_disk_that_is_three_quarters_full() {
@@ -54,4 +55,24 @@ fn one_snapshot_outlasts_any_number_of_overwrites_as_it_holds_only_the_first() {
     assert!(rig.store.is_pinned(pin));
     let blobs = view.items(&Span::all()).flatten().map(|(key, record)| record.locate(&key));
     assert!(rig.read(blobs).iter().all(Option::is_some));
+}
+
+#[test]
+fn space_that_was_given_back_is_taken_back_before_new_files_are_made() {
+    const KEYS: usize = 8000;
+    let mut rig = Rig::new(Settings { sort_below_bytes: 0, ..Settings::new(256 * MIB) });
+    (0..KEYS).step_by(50).for_each(|first| assert!(rig.put(first..first + 50, 16_384)));
+    (0..KEYS).step_by(100).for_each(|first| assert!(rig.put((first..first + 100).step_by(2), 10)));
+    rig.checkpoint();
+    let before = rig.store.metrics();
+    (0..200).for_each(|_| rig.tick());
+    assert!(rig.store.metrics().used_bytes < before.used_bytes * 3 / 4, "nothing was given back");
+
+    // Each round leaves new holes in the files that have been punched.
+    for _ in 0..40 {
+        let numbers = BTreeSet::from_iter((0..100).map(|_| rig.rng.random_range(0..KEYS / 2) * 2 + 1));
+        assert!(rig.put(numbers, 16_384));
+        rig.checkpoint();
+    }
+    assert!(rig.store.metrics().files <= before.files, "{} files became {}", before.files, rig.store.metrics().files);
 }
