@@ -210,6 +210,11 @@ impl Pace {
         }
     }
 
+    /// Whether it has been behind in no range, at some time since it was last away.
+    pub fn has_caught_up(&self) -> bool {
+        self.has_caught_up
+    }
+
     /// Call it for each of the node's reports. `is_continuous` says that it has not been away since the last.
     pub fn judge(&mut self, node: &Node, now: Moment, norm: Option<Norm>, is_continuous: bool) {
         self.output.note(now, node.metrics.disk.written_bytes_total);

@@ -628,3 +628,21 @@ fn an_outage_names_the_voter_that_died_while_another_member_was_suspended() {
     let status = status_from_reports(settings(), &routes, (0..3).map(info).collect(), reports.into());
     assert_eq!((status.health, &*status.unavailable[0].waits_for), (Health::Unavailable, &["n1".to_owned()][..]));
 }
+
+#[test]
+fn a_node_that_is_behind_in_one_range_is_given_no_other_to_lead() {
+    let mut story = Story::new(3);
+    story.metrics.iter_mut().for_each(|metrics| metrics.replicas = 6);
+    let bound = |number: u8| if number == 6 { Key::END } else { Key::from_raw(&[7; 6][..number.into()]) };
+    let part =
+        |number: u8| range(1 + u64::from(number), Span { start: bound(number), end: bound(number + 1) }, 1, &[0, 1, 2]);
+    let leads_for = |story: &mut Story, node| {
+        let orders = (0..15).flat_map(|_| story.second(&[0, 1, 2]));
+        orders.filter(|order| matches!(order, Order::Lead { to, .. } if *to == id(node))).count()
+    };
+    story.reporters[0].set_range(RangeReport { lagging: vec![id(2)], ..part(0) });
+    (1..6).for_each(|number| story.reporters[0].set_range(part(number)));
+    assert_eq!(leads_for(&mut story, 2), 0);
+    story.reporters[0].set_range(part(0));
+    assert!(leads_for(&mut story, 2) > 0);
+}

@@ -5,12 +5,12 @@
 use crate::{
     cx::Cx,
     env::Env,
-    replicas::Replicas,
+    replicas::{Replica, Replicas},
     task::{Fail, Served, Shared, survive},
 };
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Duty, Located, Room, Store};
-use oncekv_types::{Generation, Key, Moment, NodeId, RangeId, Span, Value, Version};
+use oncekv_types::{Generation, Key, Moment, NodeId, RangeId, Role, Span, Value, Version};
 use oncekv_wire::{Op, Reply};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -53,7 +53,10 @@ impl ValueRepair {
     pub fn on_tick(&self, replicas: &Replicas, env: &mut Env, hurry: bool) {
         self.state.with(|state| state.former_members.retain(|_, until| env.now.moment < *until));
         let leads = replicas.iter().any(|it| it.group().is_leader() && it.meter().per_second().write_bytes > 0.0);
-        env.store.set_duty(Duty { leads, hurry });
+        let is_learner =
+            |it: &Replica| it.range().member(env.id).is_none_or(|me| matches!(me.role, Role::Learner { .. }));
+        let is_behind = replicas.iter().any(|it| !it.is_complete() && !is_learner(it));
+        env.store.set_duty(Duty { leads, is_behind, hurry });
     }
 
     pub fn fetched_bytes(&self) -> u64 {

@@ -1,6 +1,6 @@
 //! Spreads leaders, by their number and their load together. Handing over copies nothing.
 //!
-//! Leadership goes only to a member that is caught up, on a node that is ready and has finished recovering.
+//! Leadership goes only to a member that is caught up, on a node that is ready and has caught up in all its ranges.
 
 use super::Planner;
 use crate::{
@@ -28,7 +28,9 @@ impl Planner<'_> {
 
     fn may_lead(&self, node: &Node) -> bool {
         let is_as_reachable = node.broken_links() <= self.node(self.leader).broken_links();
-        node.recovered && !node.pace.is_slow() && node.is_fit(self.now, self.settings) && is_as_reachable
+        // Its copies need all of its disk, and no client should wait for that.
+        let is_current = node.behind.count == 0 || node.pace.has_caught_up() || self.must_leave();
+        node.recovered && is_current && !node.pace.is_slow() && node.is_fit(self.now, self.settings) && is_as_reachable
     }
 
     fn must_leave(&self) -> bool {

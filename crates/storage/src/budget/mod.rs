@@ -5,7 +5,7 @@
 //! | Who | May use |
 //! |---|---|
 //! | Clients | All of it. What they may have waiting is the [`window`] |
-//! | Copies from peers | What clients leave of half the disk, and at least an eighth of what clients write |
+//! | Copies from peers | What clients leave of half the disk, or of all of it while the node is behind. At least an eighth of what clients write |
 //! | Joining holes | What clients leave of 85% of the disk, but never far from what [`thrift`] asks for |
 //! | Sorting | What clients leave of 70% of the disk, and at least a third of their traffic. Nothing beside copies, or while the disk stalls |
 //! | [`priming`] | Half as much again as the log's blobs take. Nothing while the disk stalls for lack of bytes |
@@ -35,6 +35,8 @@ use window::Window;
 
 /// No client waits for a node that leads nothing, as long as the other replicas are well.
 const FOLLOWER_HASTE: f64 = 3.0;
+/// A little more than the disk has been seen to do, so that a limit which is too low rises. Much more would starve the log.
+const WHOLE_DISK: f64 = 1.05;
 /// Now and then copies run flat out for this long, to show what the disk can do.
 const TRIAL: Duration = Duration::from_millis(500);
 /// A trial delays clients, so the next comes only once copies have been held back for this long.
@@ -58,6 +60,8 @@ pub enum User {
 pub struct Duty {
     /// It leads a range that is being written to.
     pub leads: bool,
+    /// It is copying a range in which it has, or is to get back, a vote. That range is at risk meanwhile.
+    pub is_behind: bool,
     /// Clients are held up elsewhere until the copies are done.
     pub hurry: bool,
 }
@@ -224,8 +228,13 @@ impl Budget {
         };
         match user {
             User::Copies if self.duty.hurry || self.next_trial_in.is_zero() => None,
-            User::Copies => beside(&self.saves, 0.5, 1.0 / 8.0)
-                .map(|share| share * if self.duty.leads { 1.0 } else { FOLLOWER_HASTE }),
+            User::Copies => {
+                let haste = if self.duty.leads { 1.0 } else { FOLLOWER_HASTE };
+                let usual = beside(&self.saves, 0.5, 1.0 / 8.0)? * haste;
+                // Whatever waits falls further behind, so anything less than all that is spare can take days.
+                let spare = beside(&self.saves, WHOLE_DISK, 0.0).filter(|_| self.duty.is_behind);
+                Some(usual.max(spare.unwrap_or(0.0)))
+            }
             User::Sorting if self.ticked_at < self.crowded_until && !self.is_idle() => Some(0.0),
             User::Sorting => beside(&self.traffic, 0.7, 1.0 / 3.0),
             User::Joining => {

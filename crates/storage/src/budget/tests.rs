@@ -27,10 +27,10 @@ impl Watched {
 }
 
 /// The MB/s that copies get over a minute, from a disk of 100 MB/s, after their first second.
-fn copied(saves_mb: u64, leads: bool) -> f64 {
+fn copied(saves_mb: u64, duty: Duty) -> f64 {
     const CHUNK_BYTES: u64 = 100_000;
     let (mut disk, mut chunks) = (Watched::new(), 0);
-    disk.budget.set_duty(Duty { leads, hurry: false });
+    disk.budget.set_duty(duty);
     let saves = Written { bytes: saves_mb * 100_000, index_bytes: 0, operations: 10 };
     (0..50).for_each(|_| disk.tick(saves.bytes, saves, false));
     let mut under_way = disk.budget.begin_copy(CHUNK_BYTES);
@@ -53,8 +53,16 @@ fn copies_take_what_clients_can_spare() {
     for (saves_mb, leads, least, most) in
         [(0, false, 99.0, 100.0), (10, true, 25.0, 41.0), (70, true, 8.5, 9.0), (70, false, 25.0, 27.0)]
     {
-        let got = copied(saves_mb, leads);
+        let got = copied(saves_mb, Duty { leads, ..Duty::default() });
         assert!((least..=most).contains(&got), "{got} MB/s beside {saves_mb}");
+    }
+}
+
+#[test]
+fn a_node_that_is_behind_copies_with_all_that_clients_leave() {
+    for (saves_mb, leads) in [(10, true), (60, false), (60, true), (80, true)] {
+        let got = copied(saves_mb, Duty { leads, is_behind: true, hurry: false });
+        assert!(got >= 0.9 * (100 - saves_mb) as f64, "{got} MB/s beside {saves_mb}");
     }
 }
 
