@@ -91,6 +91,14 @@ impl Embedded {
         let node = self.shared.with(|cluster| {
             let node = cluster.join();
             cluster.machines[node].wall_skew_ms = cluster.machines[0].wall_skew_ms;
+            // The cluster is healthy before it has heard of the node, too.
+            let key = node_key(&cluster.machines[node].settings.info.name);
+            cluster.eventually("not joined", |cluster| {
+                let mut found = cluster.call_as_front_end(0, Request::Get { key: key.clone(), value: false }, AT_ONCE);
+                matches!(found.try_recv(), Ok(Some(Ok(Response::Found { .. }))))
+                    .then_some(())
+                    .ok_or("it has no record".into())
+            });
             cluster.wait_until_healthy();
             node
         });
