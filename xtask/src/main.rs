@@ -1,5 +1,6 @@
 //! `cargo xtask check` runs formatting, lints and every test. It needs only Rust, a C compiler and `make`.
-//! `cargo xtask upgrade` runs only its last part: an upgrade from this code to a made-up next release.
+//! `cargo xtask quick` runs the part of that which takes seconds. Use it while you work.
+//! `cargo xtask upgrade` runs only the last part: an upgrade from this code to a made-up next release.
 //! `cargo xtask releases` upgrades from real releases to this code. It needs `git` with the whole history, and `tar`.
 
 use std::{
@@ -12,6 +13,14 @@ const CHECK: [&str; 3] = [
     "fmt --all --check",
     "clippy --workspace --all-targets --all-features --locked -- -D warnings",
     "test --workspace --locked --no-fail-fast",
+];
+
+/// Each crate's own tests, the pinned bytes, and some twenty seeds. No test here starts a cluster of processes.
+const QUICK: [&str; 4] = [
+    CHECK[0],
+    CHECK[1],
+    "test --workspace --locked --no-fail-fast --quiet --lib --test golden --test compatibility --test protocol --test store --test keys",
+    "test --workspace --locked --quiet --test seeds replay",
 ];
 
 /// This release is installed apart, since the next is built under the same name. `--workspace` keeps the libraries'
@@ -32,10 +41,11 @@ fn main() -> ExitCode {
     env::set_current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("..")).expect("the workspace is there");
     let outcome = match Vec::from_iter(env::args().skip(1)).join(" ").as_str() {
         "check" => CHECK.into_iter().chain(UPGRADE).try_for_each(cargo),
+        "quick" => QUICK.into_iter().try_for_each(cargo),
         "upgrade" => UPGRADE.into_iter().try_for_each(cargo),
         "releases" => releases(),
         _ => {
-            eprintln!("usage: cargo xtask check | upgrade | releases");
+            eprintln!("usage: cargo xtask check | quick | upgrade | releases");
             return ExitCode::from(2);
         }
     };
