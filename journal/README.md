@@ -82,6 +82,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 |---|---|
 | [The front ends' memory](front-end-memory.md) | One budget for bodies, which slow clients can't keep. [Memory for peers](memory-for-peers.md) adds to it |
 | [Memory for peers](memory-for-peers.md) | What a request makes other nodes keep is counted too; idle connections give way |
+| [One receipt for a call](one-receipt-for-a-call.md) | The store judges S3's conditions and keeps its answers, also across an upgrade |
 | [S3](s3-on-s3s.md) | How much to leave to the `s3s` crate |
 | [Access keys](access-keys.md) | One table, copied to every node under a lease |
 | [Verdicts](verdicts.md) | A node asks the members what became of a write whose leader died or stalled |
@@ -96,6 +97,7 @@ These record runs. [Performance](../docs/performance.md) and [Sizing](../docs/si
 | Entry | What it records |
 |---|---|
 | [The simulator](simulator.md) | Its design, and the bugs that it found |
+| [The front ends in the simulator](front-ends-in-the-simulator.md) | A Tokio runtime for each simulated process, and what that found |
 | [Checking the promises](promise-check.md) | Two checks of release 0.3.0 from outside, with their own clients and checkers, and what earlier checks found |
 | [CPU](cpu.md) | What each byte and each put costs, and what lowered that |
 | [An autosave's CPU](autosave-cpu.md) | Its roofline, and why no one change comes near it |
