@@ -87,6 +87,8 @@ impl Large {
 
     /// The request's own write must go this way. A body that turned out to be a repeat has not been stored.
     pub async fn write(&self, mut write: Write) -> Result<Outcome, Error> {
+        assert!(self.attempts.as_ref().is_none_or(|it| it.key == write.key), "it looked for another key's receipts");
+        assert!(write.idempotency_key.is_some() || write.terms.is_none(), "{:?} can leave no receipt", write.terms);
         let digest = self.attempts.as_ref().and_then(|attempts| attempts.digest.get().copied());
         if let Change::Put { guard: Some(guard), .. } = &mut write.change {
             guard.digest = digest;

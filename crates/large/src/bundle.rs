@@ -292,6 +292,10 @@ impl Store {
         version: Version,
         phase: Phase,
     ) -> Result<Option<Version>, Error> {
+        // Or a manifest could be written whose pieces a collector already takes for dead.
+        let may_commit = phase == Phase::Open || (phase == Phase::Sealed && !record.is_broken);
+        let has_ended = record.phase == Phase::Settled || record.is_broken;
+        assert!(!(has_ended && may_commit), "{record:?} can't become {phase:?}");
         self.put(&bundle.record(), record.in_phase(phase), Condition::version(version)).await
     }
 

@@ -78,6 +78,7 @@ impl Applying<'_> {
         if let Some((text, origin)) = idempotency_key.zip(certainty.origin(&outcome))
             && let Some(receipt) = receipts::of_write(body, digest, terms.map(|it| *it).unwrap_or_default(), outcome)
         {
+            assert_ne!(outcome, Outcome::IdempotencyMismatch, "a repeat leaves no receipt of its own");
             let receipt = Receipt { origin: Some(origin), ..receipt };
             records::save_receipt(
                 self.env.store.writable(self.replicas.custody),

@@ -4,7 +4,7 @@ use super::{Target, Try, applied, mismatch, terms};
 use crate::{
     call::{Call, bucket_of},
     catalog::no_such_bucket,
-    conditions::Conditions,
+    conditions::{Conditions, precondition_failed},
     error, format4,
 };
 use http::StatusCode;
@@ -21,11 +21,13 @@ impl Call<'_> {
         digests: Option<&Attributes>,
     ) -> S3Result<u64> {
         // The attempts under an id that calls may share are told apart by their bodies alone.
-        let is_plain = conditions.are_plain() && (digests.is_none() || target.shared_id.is_some());
-        let terms = if is_plain { Terms::default() } else { terms(digests) };
-        let write = Try { terms, ..Try::new(change.clone(), conditions.for_store()) };
+        if conditions.are_plain() && (digests.is_none() || target.shared_id.is_some()) {
+            let outcome = self.write_object(target, Try::new(change, conditions.for_store())).await?;
+            return applied(outcome)?.ok_or_else(precondition_failed);
+        }
+        let write = Try { terms: terms(digests), ..Try::new(change.clone(), conditions.for_store()) };
         let outcome = match conditions.are_plain() || !format4::may_have_begun(target).await? {
-            true => self.write_object(target, write).await?,
+            true => Box::pin(self.write_object(target, write)).await?,
             false => return Box::pin(self.write_in_rounds(target, change, conditions)).await,
         };
         match outcome {
