@@ -9,7 +9,7 @@ there is seldom one, so about 1.4 s of a dead node's saves got 504, and those of
 | Give every write an idempotency key | A receipt is a row in three indexes for over five minutes, for a case that comes once a day |
 | Search the log that is kept in memory | It has commands, not outcomes, and is trimmed by size |
 | The member watches for the attempt, and answers once it knows | A range has one watcher for each attempt, and on the old leader that is taken |
-| **Every replica remembers its latest outcomes, and is asked each tick** | Chosen. It costs one insertion into a hash table for each entry, and at most 7 MB |
+| **Every replica remembers its latest outcomes, and is asked each tick** | Chosen. A hash table cost a cache miss for each entry, so they go in a list of at most 5 MB, which is indexed only when someone asks |
 
 **Why "void" is safe.** The asker then makes another attempt, so a wrong "void" applies a write twice. A member says it only if all of these hold:
 

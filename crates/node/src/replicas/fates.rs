@@ -9,12 +9,15 @@ use oncekv_wire::{Sought, Verdict};
 use rustc_hash::FxHashMap;
 
 /// `None` for an entry that wrote nothing.
-type Generation = FxHashMap<Unique, Option<Outcome>>;
+type Ending = Option<Outcome>;
 
 #[derive(Default)]
 pub struct Fates {
-    newer: Generation,
-    older: Generation,
+    newer: Vec<(Unique, Ending)>,
+    older: Vec<(Unique, Ending)>,
+    /// Of all of `older`, and the first `indexed` of `newer`. It is made only when someone asks, which is seldom.
+    index: Option<FxHashMap<Unique, Ending>>,
+    indexed: usize,
     /// The highest serial that it has forgotten, for each run of a node that makes attempts.
     forgotten: FxHashMap<BootId, u64>,
 }
@@ -23,18 +26,20 @@ impl Fates {
     /// It remembers at least the last `count`, and at most twice as many.
     pub(super) fn note(&mut self, id: Unique, fate: &Fate, count: usize) {
         if self.newer.len() >= count {
-            for (id, _) in self.older.drain() {
+            for (id, _) in self.older.drain(..) {
                 let highest = self.forgotten.entry(id.boot).or_default();
                 *highest = id.serial.max(*highest);
             }
             std::mem::swap(&mut self.newer, &mut self.older);
+            (self.index, self.indexed) = (None, 0);
         }
-        self.newer.insert(id, if let Fate::Written(outcome) = fate { Some(*outcome) } else { None });
+        self.newer.push((id, if let Fate::Written(outcome) = fate { Some(*outcome) } else { None }));
     }
 
-    fn find(&self, id: Unique) -> Option<Verdict> {
-        let outcome = self.newer.get(&id).or_else(|| self.older.get(&id))?;
-        Some(outcome.map_or(Verdict::Void, Verdict::Written))
+    fn find(&mut self, id: Unique) -> Option<Verdict> {
+        let index = self.index.get_or_insert_with(|| self.older.iter().copied().collect());
+        index.extend(self.newer[std::mem::replace(&mut self.indexed, self.newer.len())..].iter().copied());
+        Some(index.get(&id)?.map_or(Verdict::Void, Verdict::Written))
     }
 
     fn may_have_forgotten(&self, id: Unique) -> bool {
@@ -43,7 +48,7 @@ impl Fates {
 }
 
 /// What this node can say of the attempt.
-pub fn verdict(replicas: &Replicas, Sought { range, term, version, after }: Sought) -> Verdict {
+pub fn verdict(replicas: &mut Replicas, Sought { range, term, version, after }: Sought) -> Verdict {
     if let Some(verdict) = replicas.fates.find(version) {
         return verdict;
     }
