@@ -28,7 +28,7 @@ The two tables have the tags `p` and `q`. A later tag would lie between tables t
 
 ## Cost
 
-An entry of a put has about 10 more bytes, and its row 10 to 20. A put of an absent key makes one more lookup, and no longer the leader's two in its tables of dates.
+An entry of a put has about 10 more bytes, and its row 10 to 20. A put of an absent key looks for a tombstone, unless its range has never had one. The leader's two tables of dates are no longer read.
 
 One build ran three nodes on four cores of a busy machine, in memory, for 123,000 puts of 8 KiB, a third of them new. The runs alternated.
 
@@ -37,7 +37,8 @@ One build ran three nodes on four cores of a busy machine, in memory, for 123,00
 | 4 | 227, 164, 210, 209 |
 | 5 | 210, 185, 207, 208 |
 
-That shows no difference, and could not show one of a few percent. The lookup in an index that is larger than memory was not measured. It runs on the loop, as a receipt's does.
+That shows no difference, and could not show one of a few percent. Profiles of the same load gave the look for a tombstone about 1.3% of user CPU, and the tables of dates
+about 0.9%. So ranges that have had no delete now skip that look. In a large index, the job that finds a key absent also reads ahead for its tombstone. That was not measured.
 
 ## What went wrong
 

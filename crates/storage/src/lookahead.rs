@@ -7,6 +7,7 @@
 use crate::{
     Result,
     disk::{JobId, Output},
+    format::Table,
     index::{Change, Index, View},
     jobs::{Jobs, Task},
     model::Record,
@@ -39,14 +40,18 @@ impl Lookahead {
         self.forget_stale(index);
         let is_at_hand = |key: &Key| index.has_in_memory(key) || self.records.contains_key(key);
         let keys = Vec::from_iter(keys.iter().copied().filter(|key| !is_at_hand(key)));
-        let keys_a_job = match index_bytes > COLD_ABOVE_BYTES {
+        let is_cold = index_bytes > COLD_ABOVE_BYTES;
+        let keys_a_job = match is_cold {
             true => keys.len().div_ceil(MOST_JOBS).max(WORTH_A_JOB),
             false if keys.len() >= WORTH_A_JOB => keys.len(),
             false => return 0,
         };
         for keys in keys.chunks(keys_a_job) {
             let (view, keys) = (index.view().clone(), Vec::from_iter(keys.iter().copied().cloned()));
-            let (job, output) = jobs.work(task, move || look_up(&view, keys));
+            let (job, output) = jobs.work(task, move || {
+                let found = look_up(&view, keys)?;
+                if is_cold { warm_tombstones(&view, &found).map(|()| found) } else { Ok(found) }
+            });
             self.running.insert(job, (self.generation, output));
         }
         keys.len().div_ceil(keys_a_job) as u8
@@ -114,6 +119,12 @@ fn look_up(view: &View, keys: Vec<Key>) -> Result<Found> {
         found.unwrap_or_else(|| view.item_in_tables(&key)).map(|record| (key, record.map(Arc::new)))
     };
     keys.into_iter().zip(at_hand).map(finish).collect()
+}
+
+/// A put of an absent key looks for its tombstone as it applies, and must not wait for the disk then.
+fn warm_tombstones(view: &View, found: &Found) -> Result<()> {
+    let mut absent = found.iter().filter(|(_, record)| record.is_none());
+    absent.try_for_each(|(key, _)| view.get(Table::Tombstones, key.raw(), |_| Ok(())).map(drop))
 }
 
 #[cfg(test)]

@@ -67,6 +67,9 @@ pub struct Stamps {
     /// No write with a [brief key](crate::Brief) that the range has applied has a later time.
     #[cbor(n(4), default, skip_if = "is_default")]
     pub latest_brief_ms: u64,
+    /// Until it has, a put of a new key is spared the look for one.
+    #[cbor(n(5), default, skip_if = "is_default")]
+    pub has_had_tombstones: bool,
 }
 
 impl Stamps {
@@ -95,6 +98,7 @@ impl Stamps {
             last: self.last.max(other.last),
             horizon: self.horizon.max(other.horizon),
             erased: self.erased.and(other.erased),
+            has_had_tombstones: self.has_had_tombstones || other.has_had_tombstones,
             covers_format_4: self.covers_format_4 && other.covers_format_4,
             latest_brief_ms: self.latest_brief_ms.max(other.latest_brief_ms),
         }

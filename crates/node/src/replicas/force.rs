@@ -103,6 +103,7 @@ fn stamps_after_loss(env: &Env, known: Stamps) -> Stamps {
         horizon: last,
         erased,
         covers_format_4: false,
+        has_had_tombstones: true,
         latest_brief_ms: known.latest_brief_ms.max(now_unix_ms),
     }
 }

@@ -110,9 +110,10 @@ impl Applying<'_> {
     /// Stamps and dates a key's next item, which takes the place of its tombstone.
     fn date(&mut self, key: &Key, old: Option<&Record>, item: &mut Item, given: Option<GivenDate>) -> Result<()> {
         let Some(EntryTime { unix_ms, .. }) = self.time else { return Ok(()) };
-        let Stamps { last: stamp, erased, .. } = self.replicas.at(self.range).stamps;
+        let Stamps { last: stamp, erased, has_had_tombstones, .. } = self.replicas.at(self.range).stamps;
         let before = match old {
             Some(old) => Some(old.item.end(old.item.stamp(), unix_ms)),
+            None if !has_had_tombstones => None,
             None => tombstones::take(self.env.store.writable(self.replicas.custody), key, |_| true)?,
         };
         before.iter().for_each(|before| self.assert_follows(key, before.stamp));
@@ -155,6 +156,7 @@ impl Applying<'_> {
             Some(_) if !key.is_in(Space::User) => {}
             Some(EntryTime { unix_ms, skips_tombstones, .. }) => {
                 let tombstone = old.item.end(replica.stamps.last, unix_ms);
+                replica.stamps.has_had_tombstones |= !skips_tombstones;
                 match skips_tombstones {
                     true => replica.stamps.erase(&tombstone),
                     false => tombstones::save(store, key, &tombstone),

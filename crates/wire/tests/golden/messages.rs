@@ -288,8 +288,16 @@ fn stamps_and_tombstones() {
     golden.record(Item { stamped: Some(stamped), form: Default::default(), ..item() });
     golden.record(Stamped { past, shares_date: true, ..stamped }).record(Stamped { is_date_given: true, ..stamped });
     golden.record(Tombstone { stamp: Stamp(3), modified_unix_ms: 4, past });
-    let stamps = Stamps { last: Stamp(4), horizon: Stamp(3), erased: past, covers_format_4: true, latest_brief_ms: 0 };
+    let stamps = Stamps {
+        last: Stamp(4),
+        horizon: Stamp(3),
+        erased: past,
+        covers_format_4: true,
+        has_had_tombstones: false,
+        latest_brief_ms: 0,
+    };
     golden.record(RangeState { range: descriptor(), applied: POSITION, merge: Merge::None, stamps });
+    golden.record(Stamps { has_had_tombstones: true, ..stamps });
     let kind = RowKind::Tombstone.named();
     golden.variants(RowKind::ALL.iter().copied());
     golden.record(Op::ListRows { source: UNIQUE, from: "r".into(), new_only: None, kind });
