@@ -228,7 +228,7 @@ pub const BUGS: [Bug; 44] = [
     },
     Bug {
         name: "overlook-small-leaps",
-        edit: ("crates/node/src/env/clock.rs", "if self.leaps > LONGEST_STEP {", "if leap > LONGEST_STEP {"),
+        edit: ("crates/node/src/env/clock.rs", "if self.leaps > LONGEST_PAUSE {", "if leap > LONGEST_PAUSE {"),
     },
     Bug {
         name: "call-a-late-deletion-unapplied",
