@@ -136,7 +136,7 @@ impl Forwarder {
         }
     }
 
-    /// It fails with `Elsewhere` only if the attempt will never apply.
+    /// It fails with `Elsewhere` only if the attempt will never apply, and with `Lost` if no answer came.
     async fn forward(&self, leader: NodeId, attempt: Attempt, deadline: Moment) -> Served<Outcome> {
         let Attempt { range, term, version, write, waited_ms, expiry, caller } = attempt;
         let (callee, seen_here, kept) = self.cx.with(|replicas, env| {
@@ -151,7 +151,8 @@ impl Forwarder {
             (env.peers.vitals(leader).expect("it was just found up").boot, seen_here, kept)
         });
         let (mut patience_ms, mut is_bulk) = (None, None);
-        if self.cx.env(|env| env.formats.active() >= Format::FIFTH) {
+        let is_fifth = self.cx.env(|env| env.formats.active() >= Format::FIFTH);
+        if is_fifth {
             patience_ms =
                 caller.deadline.map(|deadline| (deadline - self.cx.now()).min(ANSWER_WITHIN).as_millis() as u32);
             is_bulk = caller.is_bulk.then_some(true);
@@ -160,7 +161,9 @@ impl Forwarder {
         let op = Op::Write { callee, range, term, version, write, kept, waited_ms, expiry, patience_ms, is_bulk };
         let result = self.cx.call(leader, op, deadline).await;
         let fate = match (result.and_then(response), seen_here) {
-            (Err(Fail::Lost | Fail::Refused(Refusal::Failed(Error::OutcomeUnknown))), Some(fate)) => fate.await.ok(),
+            (Err(Fail::Lost), Some(fate)) => fate.await.ok(),
+            // In format 5 the leader has asked the members already.
+            (Err(Fail::Refused(Refusal::Failed(Error::OutcomeUnknown))), Some(fate)) if !is_fifth => fate.await.ok(),
             (result, _) => {
                 self.cx.with(|replicas, _| replicas.unwatch(range, version));
                 match result {
@@ -174,7 +177,7 @@ impl Forwarder {
             Some(Fate::Written(outcome)) => Ok(outcome),
             // What has applied is the barrier that a leader logs in place of a repeat.
             Some(Fate::Void | Fate::Applied) => Err(Fail::Refused(Refusal::Elsewhere(None))),
-            _ => Err(Error::OutcomeUnknown.into()),
+            _ => Err(Fail::Lost),
         }
     }
 }

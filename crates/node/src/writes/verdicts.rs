@@ -35,13 +35,19 @@ pub async fn settle(
     let after = cx.with(|replicas, _| replicas.get(range).map(|replica| replica.group().applied().index));
     let sought = Sought { range, term: attempt.term, version: attempt.version, after };
     let ask = || Box::pin(ask_members(cx, &key, sought, deadline));
+    let is_troubled = || cx.env(|env| is_troubled(env, &key, leader, sought));
     let verdict = async {
-        await_trouble(cx, &key, leader, sought).await;
+        cx.news().await;
+        while !is_troubled() {
+            cx.news().await;
+        }
         ask().await
     };
     let is_able = || cx.env(|env| env.peers.is_able(leader));
     match select(make(attempt), pin!(verdict)).await {
-        Either::Left((Err(Fail::Refused(Refusal::Failed(Error::OutcomeUnknown))), _)) => ask().await,
+        Either::Left((Err(Fail::Lost), _)) => ask().await,
+        // A sound leader that says so may not have proposed it at all, and then no member would ever know.
+        Either::Left((Err(Fail::Refused(Refusal::Failed(Error::OutcomeUnknown))), _)) if is_troubled() => ask().await,
         Either::Left((settled, _)) => settled,
         Either::Right((Err(Fail::Refused(Refusal::Failed(_))), answer)) if is_able() => answer.await,
         Either::Right((verdict, answer)) => {
@@ -52,18 +58,10 @@ pub async fn settle(
     }
 }
 
-/// Returns once the leader is stalled or has been replaced. In format 4 there is nobody to ask, so it never does.
-async fn await_trouble(cx: &Cx, key: &Key, leader: NodeId, Sought { range, term, .. }: Sought) {
-    let is_troubled = |env: &mut Env| {
-        let is_replaced = env.routes.find(key).is_some_and(|it| it.range.id == range && it.term > term);
-        (is_replaced || !env.peers.is_able(leader)) && env.formats.active() >= Format::FIFTH
-    };
-    loop {
-        cx.news().await;
-        if cx.env(is_troubled) {
-            return;
-        }
-    }
+/// Whether the leader is stalled or has been replaced. In format 4 there is nobody to ask, so it never counts as that.
+fn is_troubled(env: &Env, key: &Key, leader: NodeId, Sought { range, term, .. }: Sought) -> bool {
+    let is_replaced = env.routes.find(key).is_some_and(|it| it.range.id == range && it.term > term);
+    (is_replaced || !env.peers.is_able(leader)) && env.formats.active() >= Format::FIFTH
 }
 
 /// It fails with `Elsewhere` only if the attempt will never apply, and gives up once no member that works will ever know.

@@ -59,7 +59,9 @@ fn a_resend_whose_first_attempt_is_forgotten_has_an_unknown_outcome_and_does_not
             version(cluster.call(0, first));
             forget(cluster);
             let later = version(cluster.put(0, "k", 100));
-            assert_eq!(cluster.call(0, again), Err(Error::OutcomeUnknown));
+            let began = cluster.now;
+            cluster.nodes().for_each(|node| assert_eq!(cluster.call(node, again.clone()), Err(Error::OutcomeUnknown)));
+            assert!(cluster.now - began < secs(1), "the answers took {:?}", cluster.now - began);
             assert_eq!(version(cluster.get(0, "k")), later);
         });
     }
