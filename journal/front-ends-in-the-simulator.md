@@ -44,7 +44,14 @@ takes about 13% longer.
 
 ## Planted bugs
 
-`plant` has four for the front ends.
+Seeds are of the commits around `fea58c8b`, and count those without front ends too.
+
+| Bug | First failing seed | Caught by |
+|---|---|---|
+| `collect-under-a-reader` | 36 | `pieces lost` |
+| `revoke-without-waiting` | 31 | `revoked key` |
+| `delete-a-bucket-without-waiting` | 65 | `bucket race` |
+| `forget-a-refusal` | 65 | `another answer` |
 
 ## What was deleted
 

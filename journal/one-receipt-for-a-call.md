@@ -50,7 +50,7 @@ either side of the upgrade's end, each is judged by itself.
 
 ## What was deleted, and what waits
 
-Gone now: all that served nodes of 0.3.0 in S3's retries and in edits, which had a second name for each write. Outside the modules below, the files for conditions, retries and edits have 1,275 lines, where they had 1,349, and
+Gone now: all that served nodes of 0.3.0 in S3's retries and in edits, which had a second name for each write; and the collector's five minutes for a leader that ignores guards. Outside the modules below, the files for conditions, retries and edits have 1,275 lines, where they had 1,349, and
 no round among them.
 
 `s3/format4.rs`, `large/format4.rs` and `node/format4/receipts.rs` have 387 lines, and go with format 4. So the product is longer until then. With them go the numbers in `access/registry.rs`, and `GetWithin`'s field `receipt`.

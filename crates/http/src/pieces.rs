@@ -59,11 +59,7 @@ async fn collect(sweep: impl Future<Output = Result<(), String>>, service: Arc<d
         return PurgeProgress::Failed(reason);
     }
     match oncekv_large::collect_now(service).await {
-        Ok(unsettled) if unsettled.is_empty() => PurgeProgress::Finished,
-        Ok(unsettled) => PurgeProgress::Failed(format!(
-            "a put to {:?} was cut short as it committed; its pieces go within six minutes",
-            unsettled[0].name()
-        )),
+        Ok(()) => PurgeProgress::Finished,
         Err(error) => PurgeProgress::Failed(error.to_string()),
     }
 }

@@ -57,9 +57,9 @@ impl Store {
         Ok(self.write(key, Change::Delete, condition).await? == Outcome::Deleted)
     }
 
-    /// Returns once no write to `key` can take effect whose guard was void before. False if the cluster can't promise that.
-    pub async fn flush(&self, key: &Key) -> Result<bool, Error> {
-        Ok(self.0.call(Request::Flush(key.clone())).await? == Response::Done)
+    /// Returns once no write to `key` can take effect whose guard was void before.
+    pub async fn flush(&self, key: &Key) -> Result<(), Error> {
+        self.0.call(Request::Flush(key.clone())).await.map(drop)
     }
 
     pub async fn write(&self, key: &Key, change: Change, condition: Condition) -> Result<Outcome, Error> {

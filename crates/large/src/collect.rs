@@ -53,8 +53,6 @@ fn scan_patience(keep_alive: &Item) -> Wait {
 fn patience(record: &Record) -> Wait {
     match record.phase {
         Phase::Settled => Wait { length: READERS_KNOWN_AFTER_S, stored_from: 1, ..KEEP_ALIVE },
-        // Only before format 3, while a leader may ignore a manifest's guard.
-        Phase::Sealed if record.is_broken => Wait { length: 300, ..KEEP_ALIVE },
         // A writer that is alive has written its keep-alive by then, even through an election.
         Phase::Open | Phase::Sealed => Wait { length: 20, stored_from: 3, ..KEEP_ALIVE },
     }
@@ -287,10 +285,8 @@ impl Round<'_> {
     /// Makes sure that no manifest is on its way. The next rounds see whether one has arrived.
     async fn settle(&self, bundle: BundleId, record: &Record, suspect: Suspect) -> Result<Option<Suspect>, Error> {
         if let Some(broken) = self.store.break_seal(bundle, record, suspect.rounds.version).await? {
-            let has_waited = record.is_broken && suspect.rounds.is_over;
-            if self.store.flush(&record.object).await? || has_waited {
-                self.store.set_phase(bundle, record, broken, Phase::Settled).await?;
-            }
+            self.store.flush(&record.object).await?;
+            self.store.set_phase(bundle, record, broken, Phase::Settled).await?;
         }
         Ok(Some(suspect))
     }

@@ -12,7 +12,7 @@ const KEY_END: u8 = 0xff;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Cover {
-    /// The keep-alive's value. It is everything or nothing, but for release 0.3.0, which knows of no prefix.
+    /// The keep-alive's value. It is everything or nothing, unless release 0.3.0 or an earlier one wrote it.
     span: Span,
     prefix: Option<Prefix>,
 }

@@ -10,7 +10,7 @@ use crate::{
     strays::{Search, Unnamed},
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
-use oncekv_types::{Condition, Error, Item, Key, ScanEntry, Service, Span, Version};
+use oncekv_types::{Condition, Error, Item, ScanEntry, Service, Span, Version};
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex},
@@ -24,20 +24,16 @@ struct Doubt {
 }
 
 /// Walks every range, from this node. It may be repeated after an error.
-///
-/// Returns the keys that it could not settle, which takes format 3: the writer of each died just as it committed, so its
-/// pieces may or may not have been a value. They go within six minutes.
-pub async fn collect_now(service: Arc<dyn Service>) -> Result<Vec<Key>, Error> {
+pub async fn collect_now(service: Arc<dyn Service>) -> Result<(), Error> {
     let store = &Store::new(service);
     let doubts = store.collect_within(layout::all_bundles()).await?;
     if doubts.is_empty() {
-        return Ok(Vec::new());
+        return Ok(());
     }
     // By then a writer that is alive has finished committing, or has renewed its keep-alive twice.
     tokio::time::sleep(SEAL_LASTS).await;
     let visits = stream::iter(doubts.into_values()).map(|doubt| store.resolve(doubt));
-    let unsettled: Vec<_> = visits.buffer_unordered(BUNDLES_AT_ONCE).try_collect().await?;
-    Ok(unsettled.into_iter().flatten().collect())
+    visits.buffer_unordered(BUNDLES_AT_ONCE).try_collect().await
 }
 
 impl Store {
@@ -100,8 +96,7 @@ impl Store {
         Ok((!is_open_upload).then_some(Doubt { bundle, was_sealed, keeper }))
     }
 
-    /// Returns the bundle's key if its pieces may be a dead value's, and have to stay.
-    async fn resolve(&self, doubt: Doubt) -> Result<Option<Key>, Error> {
+    async fn resolve(&self, doubt: Doubt) -> Result<(), Error> {
         let bundle = doubt.bundle;
         // A step fails only if a writer or a collector has just changed the record.
         while let Some(Found { record, item }) = self.record(bundle).await? {
@@ -113,16 +108,14 @@ impl Store {
                 Phase::Open if is_dead => _ = self.end_open(bundle, &record, item.version).await?,
                 Phase::Sealed if is_dead || doubt.was_sealed => {
                     let Some(broken) = self.break_seal(bundle, &record, item.version).await? else { continue };
-                    if !self.flush(&record.object).await? {
-                        return Ok((!self.is_current(bundle, &record).await?).then_some(record.object));
-                    }
+                    self.flush(&record.object).await?;
                     self.set_phase(bundle, &record, broken, Phase::Settled).await?;
                 }
-                Phase::Open | Phase::Sealed => return Ok(None),
+                Phase::Open | Phase::Sealed => return Ok(()),
                 Phase::Settled => break,
             }
         }
         let all = Span { start: bundle.record(), end: bundle.pieces().end };
-        self.collect_within(all).await.map(|_| None)
+        self.collect_within(all).await.map(drop)
     }
 }

@@ -222,7 +222,7 @@ async fn collecting_now_waits_for_no_reader_and_spares_a_writer_that_is_alive() 
     node.put(&value).await.unwrap();
     pass(3).await;
     let upload = node.stage(&bytes(3, SIZE)).await;
-    assert_eq!(tokio::spawn(collect_now(node.link.clone())).await.unwrap(), Ok(Vec::new()));
+    assert_eq!(tokio::spawn(collect_now(node.link.clone())).await.unwrap(), Ok(()));
     assert_eq!(
         node.internal_keys(),
         2 * KEYS + 2,
@@ -243,7 +243,7 @@ async fn collecting_now_leaves_no_piece_of_a_writer_that_died_at_any_call() {
         let _or_it_hangs =
             tokio::time::timeout(Duration::from_secs(1), dying.commit(staged, Condition::default(), None)).await;
         node.delete(key()).await;
-        assert_eq!(collect_now(node.link.clone()).await, Ok(Vec::new()));
+        assert_eq!(collect_now(node.link.clone()).await, Ok(()));
         assert_eq!(node.internal_keys(), 1, "only its keep-alive, after {calls} calls");
     }
 }
@@ -259,7 +259,7 @@ async fn collecting_now_prunes_a_value_that_was_committed_twice_at_once() {
     let late = node.delay_manifest(node.large.stage(bundle, manifest.clone())).await;
     node.commit(node.large.stage(bundle, manifest), Condition::default(), None).await.unwrap();
     node.link.call(late).await.unwrap();
-    assert_eq!(collect_now(node.link.clone()).await, Ok(Vec::new()));
+    assert_eq!(collect_now(node.link.clone()).await, Ok(()));
     assert_eq!((node.internal_keys(), node.get().await), (2, bytes(1, MIB)));
 }
 
@@ -272,18 +272,6 @@ async fn a_manifest_that_arrives_after_its_pieces_have_gone_is_refused() {
     assert_eq!(node.internal_keys(), 0);
     assert_eq!(node.link.call(late).await, Err(Error::Unavailable));
     assert!(node.get().await == value);
-}
-
-#[tokio::test(start_paused = true)]
-async fn before_format_3_a_sealed_bundle_stays_for_five_minutes_and_fails_a_purge() {
-    let node = Process::start();
-    node.link.has_guards.store(false, SeqCst);
-    node.delay_manifest(node.stage(&bytes(1, SIZE)).await).await;
-    assert_eq!(collect_now(node.link.clone()).await, Ok(vec![key()]));
-    pass(280).await;
-    assert_eq!(node.internal_keys(), KEYS);
-    pass(60).await;
-    assert_eq!(node.internal_keys(), 0);
 }
 
 #[tokio::test(start_paused = true)]

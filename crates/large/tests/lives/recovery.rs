@@ -51,7 +51,7 @@ async fn a_value_whose_record_is_open_again_outlives_every_kind_of_cleanup() {
         node.write(record, open, Condition::default(), None).await;
         match cleanup {
             "an abort" => node.large.discard(bundle).await.unwrap(),
-            "a purge" => assert_eq!(collect_now(node.link.clone()).await, Ok(Vec::new())),
+            "a purge" => assert_eq!(collect_now(node.link.clone()).await, Ok(())),
             _ => {}
         }
         node.collect_for(60).await;
@@ -82,7 +82,7 @@ async fn a_value_whose_record_is_lost_keeps_its_pieces() {
         node.delete(internal_keys(&node).remove(0)).await;
         assert_eq!(broken(&node).await, []);
         match cleanup {
-            "a purge" => assert_eq!(collect_now(node.link.clone()).await, Ok(Vec::new())),
+            "a purge" => assert_eq!(collect_now(node.link.clone()).await, Ok(())),
             "a full disk" => node.store().fail_puts(Span::all(), Error::NoSpace),
             _ => {}
         }
@@ -112,7 +112,7 @@ async fn pieces_that_name_no_key_and_have_no_record_stay_only_while_a_manifest_n
             node.delete(internal_keys(&node).remove(0)).await;
             assert_eq!(broken(&node).await, []);
             match cleanup {
-                "a purge" => assert_eq!(collect_now(node.link.clone()).await, Ok(Vec::new())),
+                "a purge" => assert_eq!(collect_now(node.link.clone()).await, Ok(())),
                 _ => node.collect_for(30).await,
             }
         };

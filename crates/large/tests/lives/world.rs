@@ -57,14 +57,11 @@ pub struct Link {
     pub is_full: AtomicBool,
     /// It tells of a forced recovery.
     pub has_recovered: AtomicBool,
-    /// False before format 3.
-    pub has_guards: AtomicBool,
 }
 
 impl Service for Link {
     fn call(&self, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
         let (store, calls_left, is_full) = (self.store.clone(), self.calls_left.clone(), self.is_full.load(SeqCst));
-        let has_guards = self.has_guards.load(SeqCst);
         let recoveries = self.has_recovered.load(SeqCst).into();
         Box::pin(async move {
             while calls_left.load(SeqCst) <= 0 {
@@ -74,7 +71,6 @@ impl Service for Link {
             match request {
                 Request::Routes(span) => Ok(Response::Routes { routes: routes(&store, &span), nodes: Vec::new() }),
                 Request::Write(Write { change: Change::Put { .. }, .. }) if is_full => Err(Error::NoSpace),
-                Request::Flush(_) if !has_guards => Ok(Response::Absent),
                 request => store.call(request).await.map(|response| match response {
                     Response::DirtyBundles(page) => Response::DirtyBundles(DirtyBundles { recoveries, ..page }),
                     other => other,
@@ -160,7 +156,6 @@ impl Process {
             calls_left: Arc::new(i64::MAX.into()),
             is_full: false.into(),
             has_recovered: false.into(),
-            has_guards: true.into(),
         });
         let gate = Gate::new(Limits::default(), std::env::temp_dir());
         Self { large: Large::new(link.clone(), gate.clone(), Caller::default()), link, gate }
