@@ -11,8 +11,8 @@ use crate::{
     vouchers,
 };
 use oncekv_types::{
-    Change, Condition, Error, Key, Limit, NameHash, Outcome, Permit, Request, Response, Service, Space, TableCopy,
-    Terms, Value, Vouchers, Write,
+    Change, Condition, Error, Key, Limit, NameHash, Outcome, Permit, ReceiptOptions, Request, Response, Service, Space,
+    TableCopy, Value, Vouchers, Write,
 };
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
@@ -117,13 +117,13 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         self.change_once(through, None, None, edit).await
     }
 
-    /// The same, but it does nothing if a change with this idempotency key has been applied. `terms` are those of its
+    /// The same, but it does nothing if a change with this idempotency key has been applied. `options` are those of its
     /// write, and make that tentative, so that a lost race leaves no receipt. Format 4 has none.
     pub async fn change_once<E: From<Error>>(
         &self,
         through: &dyn Service,
         idempotency_key: Option<&str>,
-        terms: Option<Terms>,
+        options: Option<ReceiptOptions>,
         edit: impl Fn(&mut Records<T>) -> Result<(), E>,
     ) -> Result<(), E> {
         let deadline = Instant::now() + PATIENCE;
@@ -143,8 +143,8 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
                 kept => kept,
             };
             let idempotency_key = idempotency_key.map(|text| numbered(text, number));
-            let terms = idempotency_key.as_ref().and(terms.clone().map(Box::new));
-            let write = Write { idempotency_key, terms, ..self.replacement(&table.raw, &records, vouchers) };
+            let options = idempotency_key.as_ref().and(options.clone().map(Box::new));
+            let write = Write { idempotency_key, options, ..self.replacement(&table.raw, &records, vouchers) };
             if is_stored(through, write).await? {
                 // The change stands even if this read fails. The background refresh then picks it up.
                 let _ = self.refresh().await;

@@ -121,7 +121,7 @@ async fn revoke_after_a_recovery(undoes_the_key: bool) {
         condition: Condition::default(),
         idempotency_key: None,
         permit: None,
-        terms: None,
+        options: None,
         brief: None,
     };
     cluster.store.call(Request::Write(set_back)).await.unwrap();
@@ -253,7 +253,7 @@ async fn the_table_of_format_1_is_read_and_its_keys_can_be_revoked() {
         condition: Condition::default(),
         idempotency_key: None,
         permit: None,
-        terms: None,
+        options: None,
         brief: None,
     };
     cluster.store.call(Request::Write(write)).await.unwrap();

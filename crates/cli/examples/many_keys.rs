@@ -83,7 +83,7 @@ async fn store(node: &dyn Service, number: u64) -> Result<()> {
         condition: Condition::default(),
         idempotency_key: None,
         permit: None,
-        terms: None,
+        options: None,
         brief: None,
     };
     while let Err(error) = node.call(Request::Write(write.clone())).await {

@@ -73,7 +73,7 @@ impl From<Command> for today::Command {
                 condition: condition.into(),
                 idempotency_key,
                 digest: None,
-                terms: None,
+                options: None,
                 changes_nothing: false,
                 brief: None,
             }),

@@ -53,7 +53,7 @@ fn put(name: &str, size_bytes: usize) -> Request {
         condition: Default::default(),
         idempotency_key: None,
         permit: None,
-        terms: None,
+        options: None,
         brief: None,
     })
 }

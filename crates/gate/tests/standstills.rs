@@ -48,7 +48,7 @@ async fn a_connection_from_before_a_standstill_takes_no_write_and_a_new_one_does
             condition,
             idempotency_key: None,
             permit: None,
-            terms: None,
+            options: None,
             brief: None,
         };
         let answer = node.call(Request::Write(write));

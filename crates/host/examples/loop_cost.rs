@@ -174,7 +174,7 @@ impl Writers {
                 condition: Condition::default(),
                 idempotency_key: None,
                 permit: None,
-                terms: None,
+                options: None,
                 brief: None,
             };
             let request = Event::Request {

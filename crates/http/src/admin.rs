@@ -122,7 +122,7 @@ impl Api {
                     condition,
                     idempotency_key: None,
                     permit: None,
-                    terms: None,
+                    options: None,
                     brief: None,
                 }))
                 .await?;
@@ -175,7 +175,7 @@ impl Api {
             condition: Default::default(),
             idempotency_key: None,
             permit: None,
-            terms: None,
+            options: None,
             brief: None,
         };
         crate::kv::commit(&self.large(call), write).await?;

@@ -40,7 +40,7 @@ impl Api {
                 condition: Condition { if_match, if_none_match: None, unmodified_since_unix_s: None },
                 idempotency_key: idempotency_key.clone(),
                 permit: None,
-                terms: None,
+                options: None,
                 brief: None,
             }))
         };

@@ -110,7 +110,7 @@ pub fn deletion(call: &Call, path: &str) -> Result<Write, Failure> {
         condition: conditions::condition(headers)?,
         idempotency_key,
         permit: None,
-        terms: None,
+        options: None,
         brief,
     })
 }

@@ -49,7 +49,7 @@ impl Api {
             allowed,
             attributes,
             count: 0,
-            claim: None,
+            retained: None,
             page_keep_alive,
         };
         // The first step can still fail with a status of its own.
@@ -135,7 +135,7 @@ struct Writer {
     attributes: bool,
     count: u64,
     /// For the batch that is being sent.
-    claim: Option<KeepAlive>,
+    retained: Option<KeepAlive>,
     page_keep_alive: Option<PageKeepAlive>,
 }
 
@@ -146,8 +146,8 @@ impl Writer {
             for ScanEntry::Item { key, .. } | ScanEntry::Folder(key) in &batch.entries {
                 confine(&self.allowed, key)?;
             }
-            let claim = self.large.claim(&batch.entries).await;
-            self.claim = self.pages.close_if_gone(claim).await?;
+            let retained = self.large.retain(&batch.entries).await;
+            self.retained = self.pages.close_if_gone(retained).await?;
             return Ok((self.chunks(batch)?, Some(self)));
         }
         let rest = self.pages.rest().await?;

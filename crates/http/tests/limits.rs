@@ -50,7 +50,7 @@ impl Server {
             condition: Default::default(),
             idempotency_key: None,
             permit: None,
-            terms: None,
+            options: None,
             brief: None,
         };
         self.store.call(Request::Write(write)).await.unwrap();

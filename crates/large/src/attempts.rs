@@ -6,7 +6,7 @@
 //! Invariant: no receipt that stood while a body was arriving has come and gone unseen.
 
 use crate::{Large, ReceiveError, calls::Store, format4::Rounds};
-use oncekv_types::{Change, Condition, Error, FirstWrite, Key, Outcome, Request, Response, Terms, Write};
+use oncekv_types::{Change, Condition, Error, FirstWrite, Key, Outcome, ReceiptOptions, Request, Response, Write};
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex, MutexGuard, OnceLock},
@@ -78,17 +78,17 @@ impl Large {
     }
 
     /// Format 5. Decides the request with no change, unless another attempt has decided it. Gives the receipt either way.
-    pub async fn settle(&self, terms: Terms) -> Result<FirstWrite, Error> {
+    pub async fn settle(&self, options: ReceiptOptions) -> Result<FirstWrite, Error> {
         let attempts = self.attempts.as_ref().expect("only a request with an idempotency key is settled");
         let nothing = Write::new(attempts.key.clone(), Change::Nothing, Condition::default());
-        self.write(Write { idempotency_key: self.idempotency_key(), terms: Some(terms.into()), ..nothing }).await?;
+        self.write(Write { idempotency_key: self.idempotency_key(), options: Some(options.into()), ..nothing }).await?;
         self.receipt().await?.ok_or(Error::Unavailable)
     }
 
     /// The request's own write must go this way. A body that turned out to be a repeat has not been stored.
     pub async fn write(&self, mut write: Write) -> Result<Outcome, Error> {
         assert!(self.attempts.as_ref().is_none_or(|it| it.key == write.key), "it looked for another key's receipts");
-        assert!(write.idempotency_key.is_some() || write.terms.is_none(), "{:?} can leave no receipt", write.terms);
+        assert!(write.idempotency_key.is_some() || write.options.is_none(), "{:?} can leave no receipt", write.options);
         let digest = self.attempts.as_ref().and_then(|attempts| attempts.digest.get().copied());
         if let Change::Put { guard: Some(guard), .. } = &mut write.change {
             guard.digest = digest;
@@ -96,7 +96,7 @@ impl Large {
         let seen = || self.attempts.as_ref()?.seen().get(write.idempotency_key.as_ref()?).cloned();
         if let Some(first) = seen().as_ref().or(self.decided()) {
             let digest = write.change.body().and(digest).or_else(|| write.change.digest());
-            return Ok(first.answer_for(write.change.fingerprint(), digest, write.terms.as_deref()));
+            return Ok(first.answer_for(write.change.fingerprint(), digest, write.options.as_deref()));
         }
         match self.store.service().call(Request::Write(write)).await? {
             Response::Written(outcome) => Ok(outcome),

@@ -92,7 +92,7 @@ impl Store {
             }
         }
         // The pieces of a value that has been replaced meanwhile may go.
-        let is_broken = !is_whole && self.head(key).await?.is_some_and(|now| now.version == item.version);
-        Ok(if is_broken { Finding::Broken } else { Finding::Whole })
+        let is_aborted = !is_whole && self.head(key).await?.is_some_and(|now| now.version == item.version);
+        Ok(if is_aborted { Finding::Broken } else { Finding::Whole })
     }
 }

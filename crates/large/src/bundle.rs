@@ -1,7 +1,7 @@
-//! A bundle's life as its writer sees it: open it, write pieces, seal it, write the manifest, and settle it.
+//! A bundle's life as its writer sees it: open it, write pieces, prepare it, write the manifest, and settle it.
 //!
 //! Each step is conditional on the record's version. So a writer whose bundle was collected while it stalled fails to
-//! seal it. The manifest's write has the sealed record as its [`Guard`], so one that stalls any later is refused.
+//! prepare it. The manifest's write has the prepared record as its [`Guard`], so one that stalls any later is refused.
 
 use crate::{
     BundleId, KeepAlive, Large, MAX_PUT_BYTES, Manifest, Run,
@@ -16,8 +16,8 @@ use oncekv_types::{Attributes, Condition, Error, Guard, Item, Key, ScanEntry, Sp
 use std::{collections::BTreeMap, future::poll_fn, pin::pin, task::Poll, time::Duration};
 use tokio::time::Instant;
 
-/// No manifest is handed to the store later than this after its seal.
-pub(crate) const SEAL_LASTS: Duration = Duration::from_secs(10);
+/// No manifest is handed to the store later than this after its bundle was prepared.
+pub(crate) const COMMITS_WITHIN: Duration = Duration::from_secs(10);
 const LIST_SCANS_WITHIN: Duration = Duration::from_millis(500);
 const RANGES_AT_ONCE: usize = 8;
 
@@ -176,22 +176,22 @@ impl Pieces {
         oncekv_runtime::compute(move || Summary::new(bundle, &manifest)).await.add_to(&mut attributes);
 
         let began = Instant::now();
-        let (record, sealed) = store.seal(bundle).await?;
+        let (record, prepared) = store.prepare(bundle).await?;
         let guard =
-            Guard { key: bundle.record(), fingerprint: record.in_phase(Phase::Sealed).fingerprint(), digest: None };
+            Guard { key: bundle.record(), fingerprint: record.in_phase(Phase::Prepared).fingerprint(), digest: None };
         let mut writing = pin!(write(value, attributes, Some(Box::new(guard))));
         // The time is read before each step, because a timer may fire late in a process that was paused.
-        let result = poll_fn(|cx| match began.elapsed() < SEAL_LASTS {
+        let result = poll_fn(|cx| match began.elapsed() < COMMITS_WITHIN {
             true => writing.as_mut().poll(cx).map(Ok),
             false => Poll::Ready(Err(Error::OutcomeUnknown)),
         });
         let result = result.await?;
 
-        // If we found it sealed, an earlier manifest may be on its way too, which only a collector can rule out.
+        // If we found it prepared, an earlier manifest may be on its way too, which only a collector can rule out.
         if record.phase == Phase::Open && !result.as_ref().err().is_some_and(is_unknown) {
             let phase = if result.is_ok() { Phase::Settled } else { Phase::Open };
             tokio::spawn(async move {
-                let _or_a_collector_will = store.set_phase(bundle, &record, sealed, phase).await;
+                let _or_a_collector_will = store.set_phase(bundle, &record, prepared, phase).await;
                 drop(draft);
             });
         }
@@ -224,12 +224,12 @@ impl Large {
         Staged(Stage::Pieces(Box::new(Pieces { store, caller, bundle, manifest, draft: None, is_unhurried: false })))
     }
 
-    /// The seal that the bundle has now, unless its manifest has been written.
-    pub async fn seal_of(&self, bundle: BundleId) -> Result<Option<Seal>, Error> {
-        let is_sealed = |found: &Found| found.record.phase == Phase::Sealed && !found.record.is_broken;
-        let Some(found) = self.store.record(bundle).await?.filter(is_sealed) else { return Ok(None) };
+    /// `None` unless the bundle is prepared, and its manifest has not been written.
+    pub async fn preparation_of(&self, bundle: BundleId) -> Result<Option<Preparation>, Error> {
+        let is_prepared = |found: &Found| found.record.phase == Phase::Prepared && !found.record.is_aborted;
+        let Some(found) = self.store.record(bundle).await?.filter(is_prepared) else { return Ok(None) };
         let is_written = self.store.is_current(bundle, &found.record).await?;
-        Ok((!is_written).then(|| Seal { store: self.store.clone(), bundle, found }))
+        Ok((!is_written).then(|| Preparation { store: self.store.clone(), bundle, found }))
     }
 
     /// Gives a bundle up, unless its manifest is written or may be on its way.
@@ -238,16 +238,16 @@ impl Large {
     }
 }
 
-/// Commits that overlap leave their bundle sealed even if all are refused, as none can speak for the others.
-pub struct Seal {
+/// Commits that overlap leave their bundle prepared even if all are refused, as none can speak for the others.
+pub struct Preparation {
     store: Store,
     bundle: BundleId,
     found: Found,
 }
 
-impl Seal {
-    /// Only for a caller who knows that every commit so far was refused. A seal that is newer than this one stays.
-    pub async fn lift(self) -> Result<(), Error> {
+impl Preparation {
+    /// Only for a caller who knows that every commit so far was refused. If it has been prepared again since, it stays so.
+    pub async fn undo(self) -> Result<(), Error> {
         self.store.set_phase(self.bundle, &self.found.record, self.found.item.version, Phase::Open).await.map(drop)
     }
 }
@@ -272,16 +272,16 @@ impl Store {
 
     /// Once its key has been flushed after this, no manifest of the bundle can take effect. Returns the record's version,
     /// or `None` if it was no longer at `version`.
-    pub(crate) async fn break_seal(
+    pub(crate) async fn abort(
         &self,
         bundle: BundleId,
         record: &Record,
         version: Version,
     ) -> Result<Option<Version>, Error> {
-        if record.is_broken {
+        if record.is_aborted {
             return Ok(Some(version));
         }
-        self.set_phase(bundle, &Record { is_broken: true, ..record.clone() }, version, Phase::Sealed).await
+        self.set_phase(bundle, &Record { is_aborted: true, ..record.clone() }, version, Phase::Prepared).await
     }
 
     /// `None` if the record is no longer at `version`.
@@ -293,19 +293,19 @@ impl Store {
         phase: Phase,
     ) -> Result<Option<Version>, Error> {
         // Or a manifest could be written whose pieces a collector already takes for dead.
-        let may_commit = phase == Phase::Open || (phase == Phase::Sealed && !record.is_broken);
-        let has_ended = record.phase == Phase::Settled || record.is_broken;
+        let may_commit = phase == Phase::Open || (phase == Phase::Prepared && !record.is_aborted);
+        let has_ended = record.phase == Phase::Settled || record.is_aborted;
         assert!(!(has_ended && may_commit), "{record:?} can't become {phase:?}");
         self.put(&bundle.record(), record.in_phase(phase), Condition::version(version)).await
     }
 
     async fn unfinished(&self, bundle: BundleId) -> Result<Found, CommitError> {
         let found = patiently(PATIENCE, || self.record(bundle)).await?;
-        found.filter(|found| found.record.phase != Phase::Settled && !found.record.is_broken).ok_or(CommitError::Ended)
+        found.filter(|found| found.record.phase != Phase::Settled && !found.record.is_aborted).ok_or(CommitError::Ended)
     }
 
     /// Gives the record in the phase that it was in, and its version now.
-    async fn seal(&self, bundle: BundleId) -> Result<(Record, Version), CommitError> {
+    async fn prepare(&self, bundle: BundleId) -> Result<(Record, Version), CommitError> {
         loop {
             let Found { mut record, item: Item { version, .. } } = self.unfinished(bundle).await?;
             if record.phase == Phase::Open {
@@ -313,8 +313,10 @@ impl Store {
                 let scans = tokio::time::timeout(LIST_SCANS_WITHIN, self.scans_over(&record.object)).await;
                 record.earlier_scans = scans.ok().and_then(Result::ok).unwrap_or_default();
             }
-            if let Some(sealed) = self.set_phase(bundle, &record, version, Phase::Sealed).await.map_err(not_applied)? {
-                return Ok((record, sealed));
+            if let Some(prepared) =
+                self.set_phase(bundle, &record, version, Phase::Prepared).await.map_err(not_applied)?
+            {
+                return Ok((record, prepared));
             }
         }
     }
@@ -328,7 +330,7 @@ impl Store {
 
     /// Deletes an open bundle's record if it is still at `version`, and says whether it did.
     ///
-    /// A forced recovery may have lost its seal, but not its manifest, which is in another range. Then it is settled instead.
+    /// A forced recovery may have set its record back, but not lost its manifest, which is in another range. Then it is settled instead.
     pub(crate) async fn end_open(&self, bundle: BundleId, record: &Record, version: Version) -> Result<bool, Error> {
         match self.is_current(bundle, record).await? {
             true => self.set_phase(bundle, record, version, Phase::Settled).await.map(|_| false),

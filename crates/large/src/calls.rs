@@ -69,7 +69,7 @@ impl Store {
             condition,
             idempotency_key: None,
             permit: None,
-            terms: None,
+            options: None,
             brief: None,
         };
         match self.0.call(Request::Write(write)).await? {

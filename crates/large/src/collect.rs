@@ -54,7 +54,7 @@ fn patience(record: &Record) -> Wait {
     match record.phase {
         Phase::Settled => Wait { length: READERS_KNOWN_AFTER_S, stored_from: 1, ..KEEP_ALIVE },
         // A writer that is alive has written its keep-alive by then, even through an election.
-        Phase::Open | Phase::Sealed => Wait { length: 20, stored_from: 3, ..KEEP_ALIVE },
+        Phase::Open | Phase::Prepared => Wait { length: 20, stored_from: 3, ..KEEP_ALIVE },
     }
 }
 
@@ -80,7 +80,7 @@ struct Collector {
     search: Option<Search>,
 }
 
-/// A bundle that has been unwanted, or sealed, in each of the last rounds.
+/// A bundle that has been unwanted, or prepared, in each of the last rounds.
 #[derive(Clone)]
 struct Suspect {
     rounds: Rounds,
@@ -230,7 +230,7 @@ impl Round<'_> {
         // The record was read before this, so a settled bundle's manifest can't be written after the look at its key.
         match record.phase {
             Phase::Settled if self.store.is_current(bundle, &record).await? => self.tidy(bundle, &record, &item).await,
-            Phase::Open | Phase::Sealed if !record.is_broken && self.store.head(&record.keeper).await?.is_some() => {
+            Phase::Open | Phase::Prepared if !record.is_aborted && self.store.head(&record.keeper).await?.is_some() => {
                 Ok(Finding::Unfinished)
             }
             _ => Ok(self.pursue(bundle, record, item, before).await?.map_or(Finding::Unfinished, Finding::Suspect)),
@@ -270,7 +270,7 @@ impl Round<'_> {
         let rounds = patience(&record).count(self.store.service(), &key, &item, &value, counted).await;
         let suspect = Suspect { rounds, readers: before.and_then(|before| before.readers), shown_by };
         match record.phase {
-            Phase::Sealed if rounds.is_over || record.is_broken => self.settle(bundle, &record, suspect).await,
+            Phase::Prepared if rounds.is_over || record.is_aborted => self.settle(bundle, &record, suspect).await,
             Phase::Open if rounds.is_over => {
                 if self.store.end_open(bundle, &record, rounds.version).await? {
                     self.store.delete_span(&bundle.pieces()).await?;
@@ -284,9 +284,9 @@ impl Round<'_> {
 
     /// Makes sure that no manifest is on its way. The next rounds see whether one has arrived.
     async fn settle(&self, bundle: BundleId, record: &Record, suspect: Suspect) -> Result<Option<Suspect>, Error> {
-        if let Some(broken) = self.store.break_seal(bundle, record, suspect.rounds.version).await? {
+        if let Some(aborted) = self.store.abort(bundle, record, suspect.rounds.version).await? {
             self.store.flush(&record.object).await?;
-            self.store.set_phase(bundle, record, broken, Phase::Settled).await?;
+            self.store.set_phase(bundle, record, aborted, Phase::Settled).await?;
         }
         Ok(Some(suspect))
     }

@@ -9,8 +9,8 @@ use futures_util::TryStreamExt;
 use oncekv_codec::Digests;
 use oncekv_gate::{Download, Reservation};
 use oncekv_types::{
-    Change, Condition, Error, FirstWrite, Item, Key, Limit, MAX_VALUE_BYTES, Misfit, Outcome, Patch, Terms, Value,
-    Write, is_derived,
+    Change, Condition, Error, FirstWrite, Item, Key, Limit, MAX_VALUE_BYTES, Misfit, Outcome, Patch, ReceiptOptions,
+    Value, Write, is_derived,
 };
 
 /// Each try that fails has met another write. Once the value is whole, other edits fail none.
@@ -49,15 +49,18 @@ impl Large {
             return Ok(None);
         };
         let Some((edited, _reservation)) = self.edit_whole(&write.key, &item, patch).await? else { return Ok(None) };
-        let terms = Terms { request: write.change.digest(), ..Terms::default() };
+        let options = ReceiptOptions { request: write.change.digest(), ..ReceiptOptions::default() };
         match edited {
             Ok(change) => {
-                let terms = write.idempotency_key.is_some().then(|| Box::new(Terms { is_tentative: true, ..terms }));
-                let put = Write { change, condition: Condition::version(item.version), terms, ..write.clone() };
+                let options =
+                    write.idempotency_key.is_some().then(|| Box::new(ReceiptOptions { is_tentative: true, ..options }));
+                let put = Write { change, condition: Condition::version(item.version), options, ..write.clone() };
                 Ok(Some(self.write(put).await?).filter(Outcome::took_effect))
             }
             Err(misfit) if write.idempotency_key.is_none() => Ok(Some(Outcome::Misfit(misfit))),
-            Err(misfit) => self.settle(Terms { answer: Some(format!("{misfit:?}")), ..terms }).await.map(|_| None),
+            Err(misfit) => {
+                self.settle(ReceiptOptions { answer: Some(format!("{misfit:?}")), ..options }).await.map(|_| None)
+            }
         }
     }
 

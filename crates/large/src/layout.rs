@@ -61,10 +61,10 @@ pub(crate) struct Record {
     pub keeper: Key,
     #[n(2)]
     pub phase: Phase,
-    /// A collector has given up on a sealed bundle's writer. It voids the guard of every manifest that is on its way.
+    /// A collector has given up on a prepared bundle's writer. It voids the guard of every manifest that is on its way.
     #[cbor(n(3), default, skip_if = "is_false")]
-    pub is_broken: bool,
-    /// The [`keep_alive_id`]s of some scans that began before it was sealed, and so can't show it.
+    pub is_aborted: bool,
+    /// The [`keep_alive_id`]s of some scans that began before it was prepared, and so can't show it.
     #[cbor(n(4), default, skip_if = "Vec::is_empty")]
     pub earlier_scans: Vec<u64>,
     /// Once it has been replaced for long enough: the [`keep_alive_id`]s of all who may still read it.
@@ -74,7 +74,7 @@ pub(crate) struct Record {
 
 impl Record {
     pub fn open(object: Key, keeper: Key) -> Self {
-        Self { object, keeper, phase: Phase::Open, is_broken: false, earlier_scans: Vec::new(), last_readers: None }
+        Self { object, keeper, phase: Phase::Open, is_aborted: false, earlier_scans: Vec::new(), last_readers: None }
     }
 }
 
@@ -90,7 +90,7 @@ pub(crate) enum Phase {
     Open,
     /// A manifest may be on its way.
     #[n(1)]
-    Sealed,
+    Prepared,
     /// No manifest is on its way, and none will be. One that has been replaced never comes back.
     #[n(2)]
     Settled,
@@ -340,9 +340,9 @@ mod tests {
         let (manifest, mut attributes) = (Manifest { runs: vec![run] }, Attributes::new());
         Summary::new(bundle, &manifest).add_to(&mut attributes);
         let mut golden = Golden::default();
-        golden.record(manifest).variants([Phase::Open, Phase::Sealed, Phase::Settled]);
-        let record = Record { phase: Phase::Sealed, ..Record::open(Key::user("a").unwrap(), internal("b")) };
-        golden.record(record.clone()).record(Record { is_broken: true, ..record.clone() });
+        golden.record(manifest).variants([Phase::Open, Phase::Prepared, Phase::Settled]);
+        let record = Record { phase: Phase::Prepared, ..Record::open(Key::user("a").unwrap(), internal("b")) };
+        golden.record(record.clone()).record(Record { is_aborted: true, ..record.clone() });
         golden.record(Record { earlier_scans: vec![keep_alive_id(&scan_keep_alive(Unique::default()))], ..record });
         golden.record(Record { last_readers: Some(vec![7]), ..Record::open(Key::default(), Key::default()) });
         let keys = [bundle.record(), bundle.piece(run.id, 17), all_keep_alives().start];

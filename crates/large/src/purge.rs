@@ -3,7 +3,7 @@
 
 use crate::{
     BundleId,
-    bundle::{Found, SEAL_LASTS},
+    bundle::{COMMITS_WITHIN, Found},
     calls::Store,
     collect::BUNDLES_AT_ONCE,
     layout::{self, Phase},
@@ -19,7 +19,7 @@ use std::{
 /// A bundle that is not settled. Its writer may be at work, or dead.
 struct Doubt {
     bundle: BundleId,
-    was_sealed: bool,
+    was_prepared: bool,
     keeper: Option<Version>,
 }
 
@@ -31,7 +31,7 @@ pub async fn collect_now(service: Arc<dyn Service>) -> Result<(), Error> {
         return Ok(());
     }
     // By then a writer that is alive has finished committing, or has renewed its keep-alive twice.
-    tokio::time::sleep(SEAL_LASTS).await;
+    tokio::time::sleep(COMMITS_WITHIN).await;
     let visits = stream::iter(doubts.into_values()).map(|doubt| store.resolve(doubt));
     visits.buffer_unordered(BUNDLES_AT_ONCE).try_collect().await
 }
@@ -91,9 +91,9 @@ impl Store {
             return Ok(None);
         }
         let keeper = self.head(&record.keeper).await?.map(|item| item.version);
-        let was_sealed = record.phase == Phase::Sealed;
-        let is_open_upload = !layout::is_keep_alive(&record.keeper) && keeper.is_some() && !was_sealed;
-        Ok((!is_open_upload).then_some(Doubt { bundle, was_sealed, keeper }))
+        let was_prepared = record.phase == Phase::Prepared;
+        let is_open_upload = !layout::is_keep_alive(&record.keeper) && keeper.is_some() && !was_prepared;
+        Ok((!is_open_upload).then_some(Doubt { bundle, was_prepared, keeper }))
     }
 
     async fn resolve(&self, doubt: Doubt) -> Result<(), Error> {
@@ -106,12 +106,12 @@ impl Store {
             let is_dead = keeper.is_none_or(|keeper| layout::is_keep_alive(&record.keeper) && is_unrenewed(&keeper));
             match record.phase {
                 Phase::Open if is_dead => _ = self.end_open(bundle, &record, item.version).await?,
-                Phase::Sealed if is_dead || doubt.was_sealed => {
-                    let Some(broken) = self.break_seal(bundle, &record, item.version).await? else { continue };
+                Phase::Prepared if is_dead || doubt.was_prepared => {
+                    let Some(aborted) = self.abort(bundle, &record, item.version).await? else { continue };
                     self.flush(&record.object).await?;
-                    self.set_phase(bundle, &record, broken, Phase::Settled).await?;
+                    self.set_phase(bundle, &record, aborted, Phase::Settled).await?;
                 }
-                Phase::Open | Phase::Sealed => return Ok(()),
+                Phase::Open | Phase::Prepared => return Ok(()),
                 Phase::Settled => break,
             }
         }

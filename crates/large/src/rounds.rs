@@ -66,7 +66,7 @@ impl Wait {
                 condition,
                 idempotency_key: None,
                 permit: None,
-                terms: None,
+                options: None,
                 brief: None,
             };
             if let Ok(Response::Written(Outcome::Stored { version, .. })) = service.call(Request::Write(write)).await {

@@ -2,7 +2,7 @@
 //!
 //! A scan has one keep-alive, named after it, which every node that gives a page renews. A node begins only so many, since
 //! most scans are left, and show no large value. The others renew their [`Cohort`]'s. A write of either may fail, so a page
-//! never relies on it: [`Large::claim`] makes sure of each value.
+//! never relies on it: [`Large::retain`] makes sure of each value.
 
 use crate::{
     KeepAlive, Large,
@@ -177,7 +177,7 @@ impl ScanKeepAlives {
 impl Large {
     /// Keeps the large values among a scan's entries until the keep-alive is dropped, however long ago they were replaced.
     /// Fails with [`Error::ScanGone`] if one has been collected.
-    pub async fn claim(&self, entries: &[ScanEntry]) -> Result<Option<KeepAlive>, Error> {
+    pub async fn retain(&self, entries: &[ScanEntry]) -> Result<Option<KeepAlive>, Error> {
         let mut values = Vec::new();
         for entry in entries {
             if let ScanEntry::Item { key, item, value: Some(_) } = entry
@@ -188,8 +188,8 @@ impl Large {
         }
         let Some(((first, _), (last, _))) = values.first().zip(values.last()) else { return Ok(None) };
         let keep_alive = self.keep_alive(Span { start: first.clone(), end: last.successor() });
-        let claim = |(key, item)| async move { patiently(PATIENCE, || self.store.claim(&key, &item)).await };
-        stream::iter(values).map(claim).buffer_unordered(BUNDLES_AT_ONCE).try_collect::<()>().await?;
+        let retain = |(key, item)| async move { patiently(PATIENCE, || self.store.retain(&key, &item)).await };
+        stream::iter(values).map(retain).buffer_unordered(BUNDLES_AT_ONCE).try_collect::<()>().await?;
         Ok(Some(keep_alive))
     }
 }
@@ -197,7 +197,7 @@ impl Large {
 impl Store {
     /// Afterwards no collector takes the value before it has waited afresh for keep-alives. Its deletion of the record is
     /// conditional, as is our write, so only one of the two takes effect.
-    async fn claim(&self, key: &Key, item: &Item) -> Result<(), Error> {
+    async fn retain(&self, key: &Key, item: &Item) -> Result<(), Error> {
         let Some(Summary { bundle, .. }) = Summary::of(item) else { return Ok(()) };
         if let Some(current) = self.head(key).await?.filter(|current| names(current, bundle)) {
             // Of two completions that overlapped, the later may have left out runs that the earlier has.
@@ -206,7 +206,7 @@ impl Store {
         loop {
             let Found { record, item } = self.record(bundle).await?.ok_or(Error::ScanGone)?;
             // Settling it begins that wait.
-            if record.phase == Phase::Sealed {
+            if record.phase == Phase::Prepared {
                 return Ok(());
             }
             match self.restart_wait(bundle, &record, item.version).await {

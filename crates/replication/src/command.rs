@@ -4,7 +4,7 @@ use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{
     Attributes, BundleName, Condition, Descriptor, EntryTime, Epoch, Extension, Fingerprint, Form, Format, GivenDate,
-    Key, Member, Misfit, NodeId, Position, RangeId, Span, Stamp, Terms, Unique, Version,
+    Key, Member, Misfit, NodeId, Position, RangeId, ReceiptOptions, Span, Stamp, Unique, Version,
 };
 use oncekv_types::{Generation, format};
 
@@ -135,7 +135,7 @@ pub struct WriteCommand {
     pub digest: Option<u64>,
     /// Format 5.
     #[n(6)]
-    pub terms: Option<Box<Terms>>,
+    pub options: Option<Box<ReceiptOptions>>,
     /// Format 5. It has neither a put nor an edit, and yet deletes nothing.
     #[cbor(n(7), default, skip_if = "std::ops::Not::not")]
     pub changes_nothing: bool,
@@ -162,8 +162,8 @@ impl WriteCommand {
 
     /// With no condition and no idempotency key.
     pub fn deletion(key: Key) -> Self {
-        let (put, condition, idempotency_key, edit, digest, terms) = Default::default();
-        Self { key, put, condition, idempotency_key, edit, digest, terms, changes_nothing: false, brief: None }
+        let (put, condition, idempotency_key, edit, digest, options) = Default::default();
+        Self { key, put, condition, idempotency_key, edit, digest, options, changes_nothing: false, brief: None }
     }
 
     /// Whether it deletes its key if its condition holds.

@@ -61,7 +61,7 @@ fn plain_delete(key: Key) -> WriteCommand {
         idempotency_key: None,
         edit: None,
         digest: None,
-        terms: None,
+        options: None,
         changes_nothing: false,
         brief: None,
     }

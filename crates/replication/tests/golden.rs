@@ -25,7 +25,7 @@ fn commands() {
             idempotency_key,
             edit: None,
             digest: None,
-            terms: None,
+            options: None,
             changes_nothing: false,
             brief: None,
         })
@@ -122,7 +122,7 @@ fn edits() {
         idempotency_key: None,
         edit: Some(edit),
         digest: None,
-        terms: None,
+        options: None,
         changes_nothing: false,
         brief: None,
     });
@@ -147,7 +147,7 @@ fn a_write_with_a_digest() {
         idempotency_key,
         edit: None,
         digest: Some(7),
-        terms: None,
+        options: None,
         changes_nothing: false,
         brief: None,
     });
@@ -156,9 +156,9 @@ fn a_write_with_a_digest() {
 
 #[test]
 fn a_write_that_only_leaves_a_receipt() {
-    let terms = Some(oncekv_types::Terms { request: Some(7), ..Default::default() }.into());
+    let options = Some(oncekv_types::ReceiptOptions { request: Some(7), ..Default::default() }.into());
     let mut golden = Golden::default();
-    golden.record(WriteCommand { terms, changes_nothing: true, ..WriteCommand::deletion(key()) });
+    golden.record(WriteCommand { options, changes_nothing: true, ..WriteCommand::deletion(key()) });
     insta::assert_snapshot!(golden);
 }
 

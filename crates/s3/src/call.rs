@@ -31,7 +31,7 @@ pub struct Call<'a> {
     pub arrived: Instant,
     pub trailers: Option<TrailingHeaders>,
     pub extensions: Extensions,
-    /// A permit for each key whose marks are being read.
+    /// A permit for each key whose flags are being read.
     pub looks: Semaphore,
 }
 

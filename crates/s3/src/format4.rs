@@ -66,7 +66,7 @@ impl Call<'_> {
         target
     }
 
-    /// For a write that has met another's receipt. That may still be its own call's, with no terms.
+    /// For a write that has met another's receipt. That may still be its own call's, with no options.
     pub async fn if_begun_in_format4(
         &self,
         target: &Target,
@@ -146,8 +146,8 @@ impl Call<'_> {
 
     async fn take_chosen_key(&self, target: &Target) -> S3Result {
         let Some(text) = target.chosen_key() else { return Ok(()) };
-        let mark = put(Value::new(format!("in rounds\n{text}").into()), Attributes::new());
-        match self.target(target.key.clone(), Some(text)).write(Try::new(mark, impossible())).await {
+        let flag = put(Value::new(format!("in rounds\n{text}").into()), Attributes::new());
+        match self.target(target.key.clone(), Some(text)).write(Try::new(flag, impossible())).await {
             Ok(Outcome::ConditionFailed { .. }) => Ok(()),
             Ok(outcome) => refuse_if_overtaken(target, outcome, true).await.and(Err(mismatch())),
             // The store refuses for room only what it has no receipt for.
@@ -162,13 +162,13 @@ impl Call<'_> {
     }
 
     /// A change of a bucket has an idempotency key for each way in which it may be refused.
-    pub fn mark_of_refusal(&self, key: &Key, once: &str, code: &S3ErrorCode) -> Target {
+    pub fn flag_of_refusal(&self, key: &Key, once: &str, code: &S3ErrorCode) -> Target {
         self.target(key.clone(), Some(md5_hex(format!("{}\n{once}", code.as_str()).as_bytes())))
     }
 
-    pub async fn unless_marked_refused(&self, key: &Key, once: &str, kept: &[S3ErrorCode]) -> S3Result {
+    pub async fn unless_flagged_refused(&self, key: &Key, once: &str, kept: &[S3ErrorCode]) -> S3Result {
         for code in kept {
-            if self.mark_of_refusal(key, once, code).large.receipt().await.map_err(failed)?.is_some() {
+            if self.flag_of_refusal(key, once, code).large.receipt().await.map_err(failed)?.is_some() {
                 return Err(refused_before(code.clone()));
             }
         }

@@ -84,7 +84,7 @@ impl Store {
             condition: Condition::default(),
             idempotency_key: None,
             permit: None,
-            terms: None,
+            options: None,
             brief: None,
         })
         .await
@@ -96,7 +96,7 @@ impl Store {
         let (change, condition) =
             (put(Value::new(Default::default()), item.attributes), Condition::version(item.version));
         let outcome = self
-            .write(Write { key, change, condition, idempotency_key: None, permit: None, terms: None, brief: None })
+            .write(Write { key, change, condition, idempotency_key: None, permit: None, options: None, brief: None })
             .await?;
         Ok(matches!(outcome, Outcome::Stored { .. }))
     }

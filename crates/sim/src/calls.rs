@@ -197,7 +197,7 @@ impl Cluster {
             condition: Condition::default(),
             idempotency_key: None,
             permit: None,
-            terms: None,
+            options: None,
             brief: None,
         }
     }

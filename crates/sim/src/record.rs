@@ -104,7 +104,7 @@ fn write(write: &Write, answer: &Answer, patched: &BTreeMap<u64, Body>) -> histo
         Change::Delete | Change::Nothing => None,
     };
     // A tentative write that lost its race has not used up its idempotency key.
-    let is_tentative = write.terms.as_ref().is_some_and(|terms| terms.is_tentative);
+    let is_tentative = write.options.as_ref().is_some_and(|options| options.is_tentative);
     let has_lost = is_tentative && matches!(outcome, history::Outcome::ConditionFailed { .. });
     let idempotency_key = write.idempotency_key.clone().filter(|_| !has_lost);
     history::Write { key: name(&write.key), body, condition, idempotency_key, outcome }
@@ -125,7 +125,7 @@ fn span_deletion(delete: &DeleteSpan, answer: &Answer) -> (Span, history::Write)
         condition,
         idempotency_key,
         permit: None,
-        terms: None,
+        options: None,
         brief: None,
     };
     (Span { start, end }, write(&first, &answer, &BTreeMap::new()))

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 /// Format 5. What a front end adds to the receipt of a write that has an idempotency key.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
-pub struct Terms {
+pub struct ReceiptOptions {
     /// A digest of what the call asks for besides the write's body. A repeat must have the same.
     #[n(0)]
     pub request: Option<u64>,
@@ -35,7 +35,7 @@ pub struct FirstWrite {
     /// As [`Change::digest`](crate::Change::digest) gives it. There is none before format 4.
     #[n(2)]
     pub digest: Option<u64>,
-    /// From its [`Terms`].
+    /// From its [`ReceiptOptions`].
     #[n(3)]
     pub request: Option<u64>,
     #[n(4)]
@@ -45,11 +45,16 @@ pub struct FirstWrite {
 impl FirstWrite {
     /// What a later write under that key gets.
     pub fn answer_to(&self, write: &Write) -> Outcome {
-        self.answer_for(write.change.fingerprint(), write.change.digest(), write.terms.as_deref())
+        self.answer_for(write.change.fingerprint(), write.change.digest(), write.options.as_deref())
     }
 
-    pub fn answer_for(&self, body: Option<Fingerprint>, digest: Option<u64>, terms: Option<&Terms>) -> Outcome {
-        let is_same = self.has_body(body, digest) && self.request == terms.and_then(|terms| terms.request);
+    pub fn answer_for(
+        &self,
+        body: Option<Fingerprint>,
+        digest: Option<u64>,
+        options: Option<&ReceiptOptions>,
+    ) -> Outcome {
+        let is_same = self.has_body(body, digest) && self.request == options.and_then(|options| options.request);
         if is_same { self.outcome } else { Outcome::IdempotencyMismatch }
     }
 

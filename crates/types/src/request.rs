@@ -5,7 +5,7 @@ use crate::{
     NodeMetrics, Page, PageSize, Permit, Position, PurgeProgress, Route, Scan, Span, Step, TableCopy, TableReport,
     Tally, Unique, Value, Version,
 };
-use crate::{Condition, FirstWrite, LogIndex, Misfit, Terms};
+use crate::{Condition, FirstWrite, LogIndex, Misfit, ReceiptOptions};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -88,7 +88,7 @@ pub struct Write {
     #[n(4)]
     pub permit: Option<Permit>,
     #[n(5)]
-    pub terms: Option<Box<Terms>>,
+    pub options: Option<Box<ReceiptOptions>>,
     /// With this, a plain put or delete need leave no receipt. Release 0.4.0 ignores it, and leaves one.
     #[n(6)]
     pub brief: Option<crate::Brief>,
@@ -97,12 +97,13 @@ pub struct Write {
 impl Write {
     /// With no idempotency key.
     pub fn new(key: Key, change: Change, condition: Condition) -> Self {
-        Self { key, change, condition, idempotency_key: None, permit: None, terms: None, brief: None }
+        Self { key, change, condition, idempotency_key: None, permit: None, options: None, brief: None }
     }
 
     /// The oldest format that has all of it.
     pub fn format(&self) -> Format {
-        let is_new = self.terms.is_some() || matches!(self.change, Change::Nothing) || self.condition.is_of_format_5();
+        let is_new =
+            self.options.is_some() || matches!(self.change, Change::Nothing) || self.condition.is_of_format_5();
         if is_new { Format::FIFTH } else { Format::FOURTH }
     }
 }

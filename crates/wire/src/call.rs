@@ -374,7 +374,7 @@ pub struct Receipt {
     /// Format 4.
     #[n(5)]
     pub digest: Option<u64>,
-    /// Format 5, as are those below. From the write's terms.
+    /// Format 5, as are those below. From the write's options.
     #[n(6)]
     pub request: Option<u64>,
     #[n(7)]

@@ -108,7 +108,7 @@ async fn save(host: &Host) {
             condition: Condition::default(),
             idempotency_key: None,
             permit: None,
-            terms: None,
+            options: None,
             brief: None,
         };
         until(host, Request::Write(write), Some).await;
@@ -255,7 +255,7 @@ async fn an_empty_node_is_not_told_of_a_founder_that_was_forgotten() {
             condition: Condition::default(),
             idempotency_key: None,
             permit: None,
-            terms: None,
+            options: None,
             brief: None,
         })
     };

@@ -185,7 +185,7 @@ async fn a_slow_writer_commits_whatever_the_clock_does_and_a_frozen_one_does_not
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_writer_that_was_frozen_after_sealing_never_writes_its_manifest() {
+async fn a_writer_that_was_frozen_after_preparing_never_writes_its_manifest() {
     let (node, value) = (Process::start(), bytes(1, SIZE));
     node.put(&value).await.unwrap();
     let frozen = node.another();

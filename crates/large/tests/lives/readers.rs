@@ -40,7 +40,7 @@ async fn a_scan_that_ends_with_its_first_page_leaves_no_keep_alive() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_value_that_nothing_kept_is_claimed_whole_or_refused() {
+async fn a_value_that_nothing_kept_is_retained_whole_or_refused() {
     let (node, value) = (Process::start(), bytes(1, SIZE));
     let mut refused = 0;
     for seconds in (0..20).step_by(2) {
@@ -48,13 +48,13 @@ async fn a_value_that_nothing_kept_is_claimed_whole_or_refused() {
         let entry = node.entry().await;
         node.delete(key()).await;
         pass(seconds).await;
-        let claim = node.large.claim(&[entry]).await;
+        let retained = node.large.retain(&[entry]).await;
         pass(100).await;
-        match &claim {
+        match &retained {
             Ok(_) => assert_eq!(node.internal_keys(), KEYS + 1, "after {seconds} s"),
             Err(error) => (_, refused) = (assert_eq!(*error, Error::ScanGone), refused + 1),
         }
-        drop(claim);
+        drop(retained);
         pass(10).await;
         assert_eq!(node.internal_keys(), 0);
     }
@@ -62,13 +62,13 @@ async fn a_value_that_nothing_kept_is_claimed_whole_or_refused() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_claim_counts_though_the_last_readers_were_known() {
+async fn retaining_counts_though_the_last_readers_were_known() {
     let node = Process::start();
     node.put(&bytes(1, SIZE)).await.unwrap();
     let (entry, reader) = (node.entry().await, node.open(None).await);
     node.delete(key()).await;
     pass(30).await;
-    let _claim = node.large.claim(&[entry]).await.unwrap();
+    let _retained = node.large.retain(&[entry]).await.unwrap();
     drop(reader);
     pass(100).await;
     assert_eq!(node.internal_keys(), KEYS + 1);
@@ -111,7 +111,7 @@ async fn listings_take_nothing_from_a_brief_scan_with_values() {
     drop(scans.keep_alive(&node.begin_scan().await, Cohort(0), Span::all()));
     node.delete(key()).await;
     pass(50).await;
-    assert!(node.large.claim(&[entry]).await.is_ok());
+    assert!(node.large.retain(&[entry]).await.is_ok());
 }
 
 /// Takes all of a node's permits for new scans.
@@ -137,12 +137,12 @@ async fn a_scan_amid_an_endless_crowd_keeps_its_values_from_node_to_node_and_the
         }
         pass(55).await;
     }
-    assert!(node.large.claim(std::slice::from_ref(&entry)).await.is_ok());
+    assert!(node.large.retain(std::slice::from_ref(&entry)).await.is_ok());
     for turn in 6..18 {
         glance(&node, &nodes[0], Cohort(turn)).await;
         pass(9).await;
     }
-    assert_eq!(node.large.claim(&[entry]).await.err(), Some(Error::ScanGone));
+    assert_eq!(node.large.retain(&[entry]).await.err(), Some(Error::ScanGone));
 }
 
 #[tokio::test(start_paused = true)]
@@ -160,7 +160,7 @@ async fn a_scan_that_outlasts_its_cohort_keeps_its_own_values_only() {
             drop(scans.keep_alive(&cursor, Cohort(0), folder(name)));
             pass(50).await;
         }
-        assert_eq!(node.large.claim(&[entry]).await.is_ok(), is_kept);
+        assert_eq!(node.large.retain(&[entry]).await.is_ok(), is_kept);
     }
 }
 
@@ -175,7 +175,7 @@ async fn a_scan_that_joins_its_cohort_after_a_put_keeps_that_value() {
     drop(scans.keep_alive(&node.begin_scan().await, Cohort(0), Span::all()));
     node.delete(key()).await;
     pass(55).await;
-    assert!(node.large.claim(&[entry]).await.is_ok());
+    assert!(node.large.retain(&[entry]).await.is_ok());
 }
 
 #[tokio::test(start_paused = true)]

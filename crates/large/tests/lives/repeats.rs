@@ -32,7 +32,7 @@ async fn put(node: &Process, value: &Bytes, seconds: u64) -> Result<Outcome, Err
             condition: Condition::default(),
             idempotency_key,
             permit: None,
-            terms: None,
+            options: None,
             brief: None,
         })
     };
@@ -116,7 +116,7 @@ async fn an_edit_of_pieces_whose_body_outlasts_its_receipts_is_not_applied_again
             condition: Condition::default(),
             idempotency_key,
             permit: None,
-            terms: None,
+            options: None,
             brief: None,
         };
         let large = node.request(Caller::default()).for_edit(&write);

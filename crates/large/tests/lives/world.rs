@@ -129,7 +129,7 @@ impl Process {
         collector.link.calls_left.store(0, SeqCst);
     }
 
-    /// Seals the bundle, and gives the manifest's write without sending it.
+    /// Prepares the bundle, and gives the manifest's write without sending it.
     pub async fn delay_manifest(&self, staged: Staged) -> Request {
         let keep = async |value, attributes, guard| {
             Err::<(), _>(Change::Put { value, attributes, modified_unix_ms: None, guard })
@@ -141,7 +141,7 @@ impl Process {
             condition: Condition::default(),
             idempotency_key: None,
             permit: None,
-            terms: None,
+            options: None,
             brief: None,
         })
     }
@@ -212,7 +212,7 @@ impl Process {
             condition,
             idempotency_key: once.map(String::from),
             permit: None,
-            terms: None,
+            options: None,
             brief: None,
         };
         let Ok(Response::Written(outcome)) = self.link.call(Request::Write(write)).await else { panic!("it failed") };

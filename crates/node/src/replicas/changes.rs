@@ -309,7 +309,7 @@ mod tests {
                 condition: Condition::default(),
                 idempotency_key: None,
                 digest: None,
-                terms: None,
+                options: None,
                 changes_nothing: false,
                 brief: None,
             }),

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use oncekv_codec::sha256;
 use oncekv_replication::ReceiptName;
 use oncekv_storage::{Result, Store, View};
-use oncekv_types::{Fingerprint, Key, Misfit, Outcome, Span, Tally, Terms, timeouts::LONG_RECEIPT_LIVES};
+use oncekv_types::{Fingerprint, Key, Misfit, Outcome, ReceiptOptions, Span, Tally, timeouts::LONG_RECEIPT_LIVES};
 use oncekv_wire::Receipt;
 use std::sync::Arc;
 
@@ -44,10 +44,10 @@ pub(super) fn key(key: &Key, idempotency_key: &str) -> Vec<u8> {
 pub(super) fn of_write(
     body: Option<Fingerprint>,
     digest: Option<u64>,
-    terms: Terms,
+    options: ReceiptOptions,
     outcome: Outcome,
 ) -> Option<Receipt> {
-    let Terms { request, answer, is_tentative, lasts_long } = terms;
+    let ReceiptOptions { request, answer, is_tentative, lasts_long } = options;
     let decides = if is_tentative { outcome.took_effect() } else { outcome != Outcome::Misfit(Misfit::InPieces) };
     let spare_lives = lasts_long.then_some(LONG_RECEIPT_LIVES - 1);
     decides.then(|| Receipt { body, digest, request, answer, spare_lives, ..Receipt::new(outcome) })

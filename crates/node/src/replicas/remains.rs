@@ -344,7 +344,7 @@ mod tests {
             idempotency_key,
             edit: None,
             digest: None,
-            terms: None,
+            options: None,
             changes_nothing: false,
             brief: None,
         }

@@ -38,13 +38,14 @@ impl Applying<'_> {
             && let Some(first) = receipts::find(store.view(), &replica.range().span.start, &write.key, text)?
         {
             store.discard(place);
-            return Ok(Fate::Written(first.first_write().answer_for(body, write.digest, write.terms.as_deref())));
+            return Ok(Fate::Written(first.first_write().answer_for(body, write.digest, write.options.as_deref())));
         }
         replica.meter.note_write(&write.key, write.stored_bytes().unwrap_or(0));
         let (old, certainty) = (store.replaced_by_entry(&write.key)?, Certainty::of(store, &write, self.as_of));
         let old = old.as_deref();
         let given = write.put.as_ref().and_then(|put| put.date).filter(|_| write.edit.is_none());
-        let WriteCommand { key, put, condition, idempotency_key, edit, digest, terms, changes_nothing, brief } = write;
+        let WriteCommand { key, put, condition, idempotency_key, edit, digest, options, changes_nothing, brief } =
+            write;
         let outcome = match decide(old.map(|old| &old.item), version, &condition, put, edit, changes_nothing) {
             Decision::Void => {
                 store.discard(place);
@@ -76,7 +77,7 @@ impl Applying<'_> {
             briefs::note(self.replicas, self.env, self.range, &key, &brief, outcome);
         }
         if let Some((text, origin)) = idempotency_key.zip(certainty.origin(&outcome))
-            && let Some(receipt) = receipts::of_write(body, digest, terms.map(|it| *it).unwrap_or_default(), outcome)
+            && let Some(receipt) = receipts::of_write(body, digest, options.map(|it| *it).unwrap_or_default(), outcome)
         {
             assert_ne!(outcome, Outcome::IdempotencyMismatch, "a repeat leaves no receipt of its own");
             let receipt = Receipt { origin: Some(origin), ..receipt };

@@ -21,8 +21,8 @@ use futures_channel::oneshot::Sender;
 use oncekv_codec::{Digests, Encoded};
 use oncekv_replication::{EditCommand, Effect, Put, WriteCommand};
 use oncekv_types::{
-    Claim, ClusterTime, Condition, Error, Form, Format, GivenDate, Item, Key, Misfit, PIECES, Patch, RangeId, Term,
-    Terms, Value, Version, Versions, is_derived,
+    Claim, ClusterTime, Condition, Error, Form, Format, GivenDate, Item, Key, Misfit, PIECES, Patch, RangeId,
+    ReceiptOptions, Term, Value, Version, Versions, is_derived,
 };
 use std::sync::Arc;
 
@@ -43,7 +43,7 @@ pub struct Asked {
     pub condition: Condition,
     pub idempotency_key: Option<String>,
     pub digest: Option<u64>,
-    pub terms: Option<Box<Terms>>,
+    pub options: Option<Box<ReceiptOptions>>,
     pub waiter: Waiter,
     pub expiry: Option<ClusterTime>,
     pub fate: Sender<Fate>,
@@ -76,7 +76,7 @@ pub struct Plan {
 impl Plan {
     /// The write to propose, and who waits to hear of it.
     pub fn into_write(self, key: &Key, asked: Asked) -> (Ready, Sender<Fate>) {
-        let Asked { range, term, version, patch, condition, idempotency_key, digest, terms, waiter, expiry, fate } =
+        let Asked { range, term, version, patch, condition, idempotency_key, digest, options, waiter, expiry, fate } =
             asked;
         let edit = EditCommand { body: patch.edits.fingerprint(), from: self.from, effect: self.effect };
         let (put, blob) = self.folded.unzip();
@@ -88,7 +88,7 @@ impl Plan {
             idempotency_key,
             edit,
             digest,
-            terms,
+            options,
             changes_nothing: false,
             brief: None,
         };

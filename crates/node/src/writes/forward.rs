@@ -50,7 +50,7 @@ impl Forwarder {
             condition,
             idempotency_key: None,
             permit: None,
-            terms: None,
+            options: None,
             brief: None,
         })
         .await?;

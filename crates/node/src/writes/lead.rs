@@ -94,21 +94,32 @@ impl Leader {
 
     async fn propose(self: &Arc<Self>, attempt: Attempt) -> Served<Outcome> {
         let Attempt { range, term, version, write, waited_ms, expiry, caller } = attempt;
-        let Write { key, change, condition, idempotency_key, permit, terms, brief } = write;
+        let Write { key, change, condition, idempotency_key, permit, options, brief } = write;
         // Earlier tries count towards a write's wait, but it still gets some time here.
         let waited = Duration::from_millis(waited_ms.into()).min(WAIT_AT_MOST / 2);
         let since = Moment(self.cx.now().0.saturating_sub(waited));
         let waiter = Waiter { caller, tenant: permit.map(|permit| permit.record), since };
         let is_plain = matches!(change, Change::Put { .. } | Change::Delete)
             && condition == Condition::default()
-            && terms.is_none();
+            && options.is_none();
         let (idempotency_key, brief) =
             self.cx.env(|env| briefs::sort(env, idempotency_key, brief.filter(|_| is_plain)));
         let digest = idempotency_key.as_ref().and_then(|_| change.digest());
         if let Change::Patch(patch) = change {
             let (fate, told) = oneshot::channel();
-            let edit =
-                Asked { range, term, version, patch, condition, idempotency_key, digest, terms, waiter, expiry, fate };
+            let edit = Asked {
+                range,
+                term,
+                version,
+                patch,
+                condition,
+                idempotency_key,
+                digest,
+                options,
+                waiter,
+                expiry,
+                fate,
+            };
             if self.turns.turns_away(&edit, self.cx.env(|env| env.settings.waiting_bytes) / 2) {
                 return Err(Error::Overloaded(Limit::Contention).into());
             }
@@ -138,7 +149,7 @@ impl Leader {
             Change::Delete | Change::Nothing | Change::Patch(_) => (None, None),
         };
         let command =
-            WriteCommand { key, put, condition, idempotency_key, edit: None, digest, terms, changes_nothing, brief };
+            WriteCommand { key, put, condition, idempotency_key, edit: None, digest, options, changes_nothing, brief };
         let outcome = self.submit(Ready { range, term, version, command, blob, waiter, expiry, guarded_at }).await;
         if let Some(dated) = dated {
             self.dates.with(|dates| dates.end(dated, version, &outcome));
@@ -254,7 +265,7 @@ impl Leader {
         let passed = barrier.ok_or_else(|| self.cx.elsewhere(key))?;
         passed.await.map_err(|_| Error::OutcomeUnknown)?;
         match reads::receipt(&self.cx, key.clone(), write.name().unwrap_or_default().into()).await? {
-            Response::Receipt(first) => Ok(first.answer_for(body, write.digest, write.terms.as_deref())),
+            Response::Receipt(first) => Ok(first.answer_for(body, write.digest, write.options.as_deref())),
             _ => Err(self.cx.elsewhere(key)),
         }
     }

@@ -15,7 +15,7 @@ use crate::{
 };
 use oncekv_access::{Records, Registry};
 use oncekv_gate::Gate;
-use oncekv_types::{MAX_VALUE_BYTES, Service, Terms};
+use oncekv_types::{MAX_VALUE_BYTES, ReceiptOptions, Service};
 use s3s::{S3Error, S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -215,7 +215,8 @@ impl Catalog {
             mend(buckets);
             edit(buckets)
         };
-        let terms = format4::is_over(&self.gate).then(|| Terms { is_tentative: true, ..Terms::default() });
-        self.registry.change_once(&*self.writer, once, terms, mend_and_edit).await
+        let options =
+            format4::is_over(&self.gate).then(|| ReceiptOptions { is_tentative: true, ..ReceiptOptions::default() });
+        self.registry.change_once(&*self.writer, once, options, mend_and_edit).await
     }
 }

@@ -1,7 +1,7 @@
 //! Counts, on an upload's record, the completions that may have written its object.
 //!
-//! A purge ends an upload with such a count, as its parts may be a copy of a deleted object. So the count and the seal
-//! on its bundle go again once every completion has been refused.
+//! A purge ends an upload with such a count, as its parts may be a copy of a deleted object. So the count goes again,
+//! and its bundle is opened again, once every completion has been refused.
 //!
 //! A count that stays is from a completion that was cut short. Whether that one was applied shows only in its receipt, so
 //! no other may go on once such a receipt could have expired.
@@ -20,7 +20,7 @@ fn count(record: &Item) -> Option<u64> {
 }
 
 impl Call<'_> {
-    /// Comes before a completion seals the bundle. `own` is its name, and `etag` that of its object. Returns how to write.
+    /// Comes before a completion prepares the bundle. `own` is its name, and `etag` that of its object. Returns how to write.
     pub(super) async fn count_completion(&self, upload: &Upload, own: &str, etag: &str) -> S3Result<Target> {
         let timer = self.target(upload.object(), Some(format!("completing\n{}", upload.id())));
         loop {
@@ -56,9 +56,9 @@ impl Call<'_> {
         while let Some(record) = self.store.head(&upload.record()).await?
             && let Some(count @ 1..) = count(&record)
         {
-            // Read while this is the only one counted, so it is not the seal of a completion that begins later.
-            let seal = match bundle_of(&record).filter(|_| count == 1) {
-                Some(bundle) => self.large().seal_of(bundle).await.map_err(failed)?,
+            // Read while this is the only one counted, so it was not prepared by a completion that begins later.
+            let preparation = match bundle_of(&record).filter(|_| count == 1) {
+                Some(bundle) => self.large().preparation_of(bundle).await.map_err(failed)?,
                 None => None,
             };
             let others = (count > 1).then(|| (COMPLETING.to_owned(), (count - 1).to_string()));
@@ -71,12 +71,12 @@ impl Call<'_> {
                 condition,
                 idempotency_key: None,
                 permit: None,
-                terms: None,
+                options: None,
                 brief: None,
             };
             if let Outcome::Stored { .. } = self.store.write(write).await? {
-                let Some(seal) = seal else { break };
-                return seal.lift().await.map_err(failed);
+                let Some(preparation) = preparation else { break };
+                return preparation.undo().await.map_err(failed);
             }
         }
         Ok(())

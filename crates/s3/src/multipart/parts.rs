@@ -7,7 +7,7 @@ use crate::{
     conditions::conflict,
     digests::{Algorithm, Claims, Digests, with_checksum},
     error::{bad_copy, bad_upload, failed},
-    once::{Target, Try, applied, terms},
+    once::{Target, Try, applied, options},
     write::{body_of, etag, put},
 };
 use bytes::Bytes;
@@ -15,7 +15,7 @@ use futures_util::Stream;
 use oncekv_access::Role;
 use oncekv_gate::Reservation;
 use oncekv_large::{Body, BundleId, MAX_PUT_BYTES, PIECE_BYTES, ReceiveError, WrittenRun, size_bytes};
-use oncekv_types::{Attributes, Change, Condition, Item, Terms, Value};
+use oncekv_types::{Attributes, Change, Condition, Item, ReceiptOptions, Value};
 use s3s::{S3Error, S3ErrorCode, S3Response, S3Result, dto::*, s3_error};
 use std::ops;
 
@@ -46,7 +46,7 @@ impl Call<'_> {
         let target = self.target(upload.part(input.part_number), self.idempotency_key()?);
         let (part, digests) = self.receive_part(&target, &upload, record, body, claims.digests(), bad_upload).await?;
         let digests = claims.verify(self, digests)?;
-        self.store_part(&target, &upload, part, digests.clone(), Terms::default()).await?;
+        self.store_part(&target, &upload, part, digests.clone(), ReceiptOptions::default()).await?;
         Ok(S3Response::new(with_checksum!(UploadPartOutput { e_tag: etag(&digests), ..Default::default() }, digests)))
     }
 
@@ -65,7 +65,7 @@ impl Call<'_> {
             let (part, digests) = self.receive_part(&target, &upload, record, body, digests, bad_copy).await?;
             let digests = digests.finish();
             let modified_unix_ms =
-                self.store_part(&target, &upload, part, digests.clone(), terms(Some(&digests))).await?;
+                self.store_part(&target, &upload, part, digests.clone(), options(Some(&digests))).await?;
             Ok((digests, modified_unix_ms))
         };
         let (digests, modified_unix_ms) = match copy.await {
@@ -123,7 +123,7 @@ impl Call<'_> {
         upload: &Upload,
         part: Part,
         mut attributes: Attributes,
-        terms: Terms,
+        options: ReceiptOptions,
     ) -> S3Result<u64> {
         let (value, _reservation) = match part {
             Part::Small { value, _reservation } => (value, Some(_reservation)),
@@ -133,7 +133,7 @@ impl Call<'_> {
                 (Value::new(attributes[ETAG].clone().into()), None)
             }
         };
-        let outcome = target.write(Try { terms, ..Try::new(put(value, attributes), Condition::default()) }).await?;
+        let outcome = target.write(Try { options, ..Try::new(put(value, attributes), Condition::default()) }).await?;
         // If the upload ended meanwhile, whoever ended it may have missed this part. A failure here leaves the part.
         let record =
             self.store.head(&upload.record()).await.map_err(|_| failed(oncekv_types::Error::OutcomeUnknown))?;

@@ -20,7 +20,8 @@ use http::StatusCode;
 use oncekv_gate::Gate;
 use oncekv_large::{ATTEMPTS_WITHIN, FIRST_LOOK_WITHIN, Large, ReceiveError};
 use oncekv_types::{
-    Attributes, Change, Condition, FirstWrite, Item, Key, MAX_IDEMPOTENCY_KEY_BYTES, Outcome, Terms, Write, checksum,
+    Attributes, Change, Condition, FirstWrite, Item, Key, MAX_IDEMPOTENCY_KEY_BYTES, Outcome, ReceiptOptions, Write,
+    checksum,
 };
 use s3s::{S3Error, S3Result, s3_error};
 use shared_ids::SharedId;
@@ -153,11 +154,15 @@ impl Call<'_> {
     }
 }
 
-/// The terms of a write that asks for more than its body says: its conditions, or a copy with these digests. They are
+/// The options of a write that asks for more than its body says: its conditions, or a copy with these digests. They are
 /// what a copy is answered with.
-pub fn terms(digests: Option<&Attributes>) -> Terms {
+pub fn options(digests: Option<&Attributes>) -> ReceiptOptions {
     let answer = digests.map(oncekv_api::encode_pairs);
-    Terms { request: Some(checksum(answer.as_deref().unwrap_or_default().as_bytes())), answer, ..Terms::default() }
+    ReceiptOptions {
+        request: Some(checksum(answer.as_deref().unwrap_or_default().as_bytes())),
+        answer,
+        ..ReceiptOptions::default()
+    }
 }
 
 pub fn derived(item: &Item) -> Attributes {
@@ -193,13 +198,14 @@ impl Target {
         self.write(Try::new(change, condition)).await.map(drop)
     }
 
-    pub async fn write(&self, Try { change, condition, terms, round }: Try) -> S3Result<Outcome> {
+    pub async fn write(&self, Try { change, condition, options, round }: Try) -> S3Result<Outcome> {
         let idempotency_key = round.map_or(self.large.idempotency_key(), |round| self.large.key_of_round(round));
-        let terms = Terms { lasts_long: self.is_retry, ..terms };
-        let has_terms = idempotency_key.is_some() && terms != Terms::default() && format4::is_over(&self.gate);
+        let options = ReceiptOptions { lasts_long: self.is_retry, ..options };
+        let has_options =
+            idempotency_key.is_some() && options != ReceiptOptions::default() && format4::is_over(&self.gate);
         let write = Write::new(self.key.clone(), change, condition);
         self.large
-            .write(Write { idempotency_key, terms: has_terms.then(|| terms.into()), ..write })
+            .write(Write { idempotency_key, options: has_options.then(|| options.into()), ..write })
             .await
             .map_err(failed)
     }
@@ -218,14 +224,14 @@ impl Target {
 pub struct Try {
     pub change: Change,
     pub condition: Condition,
-    pub terms: Terms,
+    pub options: ReceiptOptions,
     /// Only for [format 4](format4).
     pub round: Option<usize>,
 }
 
 impl Try {
     pub fn new(change: Change, condition: Condition) -> Self {
-        Self { change, condition, terms: Terms::default(), round: None }
+        Self { change, condition, options: ReceiptOptions::default(), round: None }
     }
 }
 

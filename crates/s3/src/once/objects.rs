@@ -1,6 +1,6 @@
 //! The one write with which a call changes an object. The store judges its conditions, and keeps its outcome for retries.
 
-use super::{Target, Try, applied, mismatch, terms};
+use super::{Target, Try, applied, mismatch, options};
 use crate::{
     call::{Call, bucket_of},
     catalog::no_such_bucket,
@@ -8,7 +8,7 @@ use crate::{
     error, format4,
 };
 use http::StatusCode;
-use oncekv_types::{Attributes, Change, Condition, Outcome, Terms};
+use oncekv_types::{Attributes, Change, Condition, Outcome, ReceiptOptions};
 use s3s::S3Result;
 
 impl Call<'_> {
@@ -25,7 +25,7 @@ impl Call<'_> {
             let outcome = self.write_object(target, Try::new(change, conditions.for_store())).await?;
             return applied(outcome)?.ok_or_else(precondition_failed);
         }
-        let write = Try { terms: terms(digests), ..Try::new(change.clone(), conditions.for_store()) };
+        let write = Try { options: options(digests), ..Try::new(change.clone(), conditions.for_store()) };
         let outcome = match conditions.are_plain() || !format4::may_have_begun(target).await? {
             true => Box::pin(self.write_object(target, write)).await?,
             false => return Box::pin(self.write_in_rounds(target, change, conditions)).await,
@@ -47,8 +47,8 @@ impl Call<'_> {
         condition: Condition,
         digests: Option<&Attributes>,
     ) -> S3Result<Outcome> {
-        let terms = Terms { is_tentative: true, ..terms(digests) };
-        let outcome = self.write_object(target, Try { terms, ..Try::new(change, condition) }).await?;
+        let options = ReceiptOptions { is_tentative: true, ..options(digests) };
+        let outcome = self.write_object(target, Try { options, ..Try::new(change, condition) }).await?;
         format4::refuse_if_overtaken(target, outcome, false).await
     }
 

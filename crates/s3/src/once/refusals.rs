@@ -10,7 +10,7 @@ use crate::{
     error::failed,
     format4,
 };
-use oncekv_types::{Error, FirstWrite, Outcome, Terms, checksum};
+use oncekv_types::{Error, FirstWrite, Outcome, ReceiptOptions, checksum};
 use s3s::{S3Error, S3ErrorCode, S3Result};
 
 /// Those that depend on what is stored. Any other comes again by itself, or tells the client to try again.
@@ -55,7 +55,7 @@ impl Target {
     async fn keep(&self, code: &S3ErrorCode) -> S3Result<FirstWrite> {
         let (request, answer) = (Some(checksum(code.as_str().as_bytes())), Some(code.as_str().into()));
         self.large
-            .settle(Terms { request, answer, is_tentative: false, lasts_long: self.is_retry })
+            .settle(ReceiptOptions { request, answer, is_tentative: false, lasts_long: self.is_retry })
             .await
             .map_err(failed)
     }
@@ -100,11 +100,11 @@ impl Call<'_> {
         let key = span(bucket, "").start;
         let target = self.target(key.clone(), Some(format!("{}\n{once}", kept[0].as_str())));
         target.unless_refused().await?;
-        self.unless_marked_refused(&key, once, kept).await?;
+        self.unless_flagged_refused(&key, once, kept).await?;
         let answer = change.await;
         match answer.as_ref().err().filter(|refusal| kept.contains(refusal.code())) {
             Some(refusal) if format4::is_over(&target.gate) => drop(target.keep(refusal.code()).await?),
-            Some(refusal) => self.mark_of_refusal(&key, once, refusal.code()).leave_receipt().await?,
+            Some(refusal) => self.flag_of_refusal(&key, once, refusal.code()).leave_receipt().await?,
             None => {}
         }
         answer

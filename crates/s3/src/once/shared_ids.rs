@@ -1,10 +1,12 @@
 //! Writes with no condition from an SDK that may give separate calls one invocation id.
 //!
 //! Attempts whose id and headers are the same have one name, which is known before any body. The first to write does so
-//! under that name, and alone in the common case. Every other attempt leaves a mark and then looks for marks, so that of
+//! under that name, and alone in the common case. Every other attempt raises a flag and then looks for flags, so that of
 //! two that may belong to one call, at least one sees the other:
 //!
-//! | Attempt | Its mark | Is barred by | If the name is taken |
+//! A flag is a receipt with no change.
+//!
+//! | Attempt | Its flag | Is barred by | If the name is taken |
 //! |---|---|---|---|
 //! | First | `Written` | `Answered`, by a retry that was signed no earlier | It is another call, and writes unless it is barred |
 //! | Retry | `Answered` | `Written` | It doesn't write |
@@ -26,14 +28,14 @@ use oncekv_types::{Attributes, Change, FirstWrite, Key, MAX_IDEMPOTENCY_KEY_BYTE
 use s3s::{S3Error, S3Result};
 use std::time::{Duration, SystemTime};
 
-/// Marks are named by their time, in such periods. So each lasts five minutes, though a receipt can't be renewed.
+/// Flags are named by their time, in such periods. So each lasts five minutes, though a receipt can't be renewed.
 const PERIOD: Duration = Duration::from_secs(20);
 const PERIODS: u64 = ATTEMPTS_WITHIN.as_secs() / PERIOD.as_secs();
 /// A node's clock may be a minute ahead before the others overrule it.
 const SKEW_PERIODS: u64 = 3;
 
 #[derive(Clone, Copy)]
-enum Mark {
+enum Flag {
     /// The call may have been applied, whatever the name's receipt says.
     Written,
     /// The call may have been told of success.
@@ -98,7 +100,7 @@ impl Call<'_> {
         own.is_retry = is_retry || (may_be_resent && self.is_resent(&own, own.was_taken(), None).await?);
         own.was_barred = match own.is_retry {
             true => self.is_barred(&own).await?,
-            false => own.was_taken() && self.mark_and_look(&own).await?,
+            false => own.was_taken() && self.raise_and_look(&own).await?,
         };
         Ok(Some(Box::new(own)))
     }
@@ -121,16 +123,16 @@ impl Call<'_> {
     /// later counts as a retry. Forked workers do the same as each other, and so use the same kind.
     /// A proxy's connection tells nothing of the client's, so there any two count as one call.
     ///
-    /// It leaves this sending's mark, and looks for another's only if the name `is_taken`. `body` is `None` until that is whole.
+    /// It raises this sending's flag, and looks for another's only if the name `is_taken`. `body` is `None` until that is whole.
     async fn is_resent(&self, own: &SharedId, is_taken: bool, body: Option<u64>) -> S3Result<bool> {
         let is_reused = self.caller.has_reused_connection();
-        let mark = |is_reused| self.mark(own, Mark::Sent { is_reused, body }, own.signed.as_secs());
+        let flag = |is_reused| self.flag(own, Flag::Sent { is_reused, body }, own.signed.as_secs());
         let was_sent =
-            async |is_reused| mark(is_reused).large.first_write().await.map(|it| it.is_some()).map_err(failed);
+            async |is_reused| flag(is_reused).large.first_write().await.map(|it| it.is_some()).map_err(failed);
         if is_taken && self.is_through_proxy() && was_sent(is_reused).await? {
             return Ok(true);
         }
-        match mark(is_reused).leave_receipt().await {
+        match flag(is_reused).leave_receipt().await {
             // Deletes must go on.
             Err(full) if full.status_code() == Some(StatusCode::INSUFFICIENT_STORAGE) => {}
             left => left?,
@@ -157,7 +159,7 @@ impl Call<'_> {
     pub async fn write_with_shared_id(&self, own: &SharedId, write: Try) -> S3Result<Outcome> {
         let change = write.change.clone();
         if !own.was_taken() {
-            if own.is_retry && self.mark_and_look(own).await? {
+            if own.is_retry && self.raise_and_look(own).await? {
                 return Err(self.leave_unknown(own).await);
             }
             // If another call has got in since this one arrived, this one counts as just before it.
@@ -168,48 +170,48 @@ impl Call<'_> {
         }
         let judged = Box::pin(self.judged_by_body(own, &change)).await?;
         let own = judged.as_ref().unwrap_or(own);
-        if !own.is_retry && !self.mark_and_look(own).await? {
+        if !own.is_retry && !self.raise_and_look(own).await? {
             return self.target(own.named.key.clone(), None).write(write).await;
         }
         match self.if_so_already(&own.named.key, &change).await? {
-            Some(outcome) if !own.is_retry || !self.mark_and_look(own).await? => Ok(outcome),
+            Some(outcome) if !own.is_retry || !self.raise_and_look(own).await? => Ok(outcome),
             _ => Err(self.leave_unknown(own).await),
         }
     }
 
-    /// Whether this attempt is barred. One that is known to be leaves no mark, which would only bar more.
-    async fn mark_and_look(&self, own: &SharedId) -> S3Result<bool> {
+    /// Whether this attempt is barred. One that is known to be raises no flag, which would only bar more.
+    async fn raise_and_look(&self, own: &SharedId) -> S3Result<bool> {
         if own.was_barred {
             return Ok(true);
         }
-        let mark = if own.is_retry { Mark::Answered } else { Mark::Written };
-        self.mark(own, mark, self.period(own, mark)).leave_receipt().await?;
+        let flag = if own.is_retry { Flag::Answered } else { Flag::Written };
+        self.flag(own, flag, self.period(own, flag)).leave_receipt().await?;
         self.is_barred(own).await
     }
 
     async fn is_barred(&self, own: &SharedId) -> S3Result<bool> {
         let _turn = self.looks.acquire().await.expect("it is never closed");
-        let mark = if own.is_retry { Mark::Written } else { Mark::Answered };
-        let period = self.period(own, mark);
+        let flag = if own.is_retry { Flag::Written } else { Flag::Answered };
+        let period = self.period(own, flag);
         let periods = match own.is_retry {
             true => period.saturating_sub(PERIODS + SKEW_PERIODS)..=period + SKEW_PERIODS,
             false => period..=period + PERIODS,
         };
-        let looks = periods.map(|period| async move { self.mark(own, mark, period).large.first_write().await });
+        let looks = periods.map(|period| async move { self.flag(own, flag, period).large.first_write().await });
         Ok(try_join_all(looks).await.map_err(failed)?.iter().any(Option::is_some))
     }
 
     /// `Written` goes by the cluster's clock, since an SDK shifts its own after a slow attempt.
-    fn period(&self, own: &SharedId, mark: Mark) -> u64 {
+    fn period(&self, own: &SharedId, flag: Flag) -> u64 {
         let now = || self.store.gate.time_of_day().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        (if let Mark::Written = mark { now() } else { own.signed }).as_secs() / PERIOD.as_secs()
+        (if let Flag::Written = flag { now() } else { own.signed }).as_secs() / PERIOD.as_secs()
     }
 
-    fn mark(&self, own: &SharedId, mark: Mark, period: u64) -> Target {
-        let kind = match mark {
-            Mark::Written => "written".into(),
-            Mark::Answered => "answered".into(),
-            Mark::Sent { is_reused, body } => format!("sent {is_reused} {body:x?}"),
+    fn flag(&self, own: &SharedId, flag: Flag, period: u64) -> Target {
+        let kind = match flag {
+            Flag::Written => "written".into(),
+            Flag::Answered => "answered".into(),
+            Flag::Sent { is_reused, body } => format!("sent {is_reused} {body:x?}"),
         };
         self.target(own.named.key.clone(), Some(format!("{kind} {period}\n{}", own.name)))
     }
@@ -217,7 +219,7 @@ impl Call<'_> {
     /// The SDK will try again, and by then what stopped this attempt may have expired.
     pub(super) async fn leave_unknown(&self, own: &SharedId) -> S3Error {
         let _or_the_receipt_must_do =
-            self.mark(own, Mark::Written, self.period(own, Mark::Written)).leave_receipt().await;
+            self.flag(own, Flag::Written, self.period(own, Flag::Written)).leave_receipt().await;
         unknown()
     }
 

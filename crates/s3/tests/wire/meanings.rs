@@ -170,7 +170,7 @@ async fn a_value_from_the_http_api_has_the_one_part_that_its_etag_claims() {
         condition,
         idempotency_key: None,
         permit: None,
-        terms: None,
+        options: None,
         brief: None,
     }));
     let Ok(Response::Written(Outcome::Stored { version, .. })) = put.await else { panic!("it was not stored") };
@@ -209,7 +209,7 @@ async fn rclone_is_told_the_md5_of_a_value_that_came_through_http() {
     let (value, attributes) = (Value::new("hello".into()), [(name.into(), "from before an edit".into())].into());
     let change = Change::Put { value, attributes, modified_unix_ms: None, guard: None };
     let (key, condition) = (Key::user("docs/a").unwrap(), Default::default());
-    let write = Write { key, change, condition, idempotency_key: None, permit: None, terms: None, brief: None };
+    let write = Write { key, change, condition, idempotency_key: None, permit: None, options: None, brief: None };
     server.store.call(Request::Write(write)).await.unwrap();
     let ask = |method| server.request(method, "/docs/a").unsigned_header("user-agent", "rclone/v1.60.1").send();
     assert_eq!(ask("HEAD").await.header(name), Some("XUFAKrxLKna5cZ2REBfFkg=="));

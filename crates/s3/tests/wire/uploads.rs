@@ -116,7 +116,7 @@ async fn plant(server: &Server, parts: &[String]) -> (String, String) {
             condition: Condition::default(),
             idempotency_key: None,
             permit: None,
-            terms: None,
+            options: None,
             brief: None,
         };
         server.store.call(Request::Write(write)).await.unwrap();
@@ -162,7 +162,7 @@ async fn parts_that_a_crash_left_without_their_record_are_swept() {
         condition: Condition::default(),
         idempotency_key: None,
         permit: None,
-        terms: None,
+        options: None,
         brief: None,
     };
     server.store.call(Request::Write(write)).await.unwrap();
@@ -209,7 +209,7 @@ async fn a_completion_is_repeated_after_a_crash_that_left_its_record() {
             condition: Condition::default(),
             idempotency_key: None,
             permit: None,
-            terms: None,
+            options: None,
             brief: None,
         });
     }
@@ -372,8 +372,15 @@ async fn a_part_that_has_lost_a_piece_must_be_sent_again() {
     let run = |piece: &Key| piece.name().split('.').next().unwrap().to_owned();
     let is_of_second = |piece: &&Key| pieces.iter().filter(|other| run(other) == run(piece)).count() == 2;
     let (key, condition) = (pieces.iter().find(is_of_second).unwrap().clone(), Condition::default());
-    let loss =
-        Write { key, change: Change::Delete, condition, idempotency_key: None, permit: None, terms: None, brief: None };
+    let loss = Write {
+        key,
+        change: Change::Delete,
+        condition,
+        idempotency_key: None,
+        permit: None,
+        options: None,
+        brief: None,
+    };
     server.store.call(Request::Write(loss)).await.unwrap();
 
     let complete = server.request("POST", &target).body(parts);

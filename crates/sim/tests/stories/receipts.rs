@@ -2,16 +2,16 @@
 
 use crate::{members, tell, version};
 use oncekv_sim::{Cluster, Cut, Shape, ms};
-use oncekv_types::{Change, Condition, Key, Outcome, Request, Response, Terms, Write};
+use oncekv_types::{Change, Condition, Key, Outcome, ReceiptOptions, Request, Response, Write};
 use oncekv_wire::{Body, GroupMessage, Message};
 
-fn keyed(write: Write, terms: Terms) -> Request {
-    Request::Write(Write { idempotency_key: Some("once".into()), terms: Some(terms.into()), ..write })
+fn keyed(write: Write, options: ReceiptOptions) -> Request {
+    Request::Write(Write { idempotency_key: Some("once".into()), options: Some(options.into()), ..write })
 }
 
 fn settle(cluster: &mut Cluster) -> Request {
-    let terms = Terms { request: Some(1), answer: Some("refused".into()), ..Terms::default() };
-    keyed(Write { change: Change::Nothing, ..cluster.write("k", None) }, terms)
+    let options = ReceiptOptions { request: Some(1), answer: Some("refused".into()), ..ReceiptOptions::default() };
+    keyed(Write { change: Change::Nothing, ..cluster.write("k", None) }, options)
 }
 
 fn read() -> Request {
@@ -39,9 +39,10 @@ fn a_new_leader_that_cannot_commit_does_not_overlook_an_inherited_receipt() {
 fn a_tentative_write_leaves_a_receipt_only_if_it_applies() {
     tell(Shape::default(), |cluster| {
         let [old, current] = [(); 2].map(|()| version(cluster.put(0, "k", 100)));
-        let terms = Terms { request: Some(1), is_tentative: true, ..Terms::default() };
+        let options = ReceiptOptions { request: Some(1), is_tentative: true, ..ReceiptOptions::default() };
         let delete = cluster.write("k", None);
-        let delete = |version| keyed(Write { condition: Condition::version(version), ..delete.clone() }, terms.clone());
+        let delete =
+            |version| keyed(Write { condition: Condition::version(version), ..delete.clone() }, options.clone());
         let lost = Outcome::ConditionFailed { current: Some(current) };
         assert_eq!(cluster.call(0, delete(old)), Ok(Response::Written(lost)));
         assert_eq!(cluster.call(1, read()), Ok(Response::Done));

@@ -43,7 +43,7 @@ pub fn write() -> Write {
         condition: condition(),
         idempotency_key: Some("i".into()),
         permit,
-        terms: None,
+        options: None,
         brief: None,
     }
 }
@@ -258,11 +258,11 @@ fn a_receipt_that_is_read() {
 
 #[test]
 fn calls_in_format_5() {
-    let terms = Terms { request: Some(1), answer: Some("a".into()), is_tentative: true, lasts_long: true };
+    let options = ReceiptOptions { request: Some(1), answer: Some("a".into()), is_tentative: true, lasts_long: true };
     let if_match = Some(Versions::WithS3Etag(vec!["e".into()]));
     let condition = Condition { if_match, if_none_match: None, unmodified_since_unix_s: Some(2) };
     let mut golden = Golden::default();
-    golden.record(Write { terms: Some(terms.into()), ..Write::new(key(), Change::Nothing, condition) });
+    golden.record(Write { options: Some(options.into()), ..Write::new(key(), Change::Nothing, condition) });
     let receipt = oncekv_wire::Receipt::new(Outcome::Unchanged);
     let receipt = oncekv_wire::Receipt { request: Some(1), answer: Some("a".into()), spare_lives: Some(2), ..receipt };
     golden.record(receipt.first_write());
