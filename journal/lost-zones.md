@@ -13,6 +13,8 @@ disks went to 98%, and put p99 from 14 ms to about 1 s. When the zone returned, 
 | **Hold a zone of which most hosts are down, and stop every repair at 85%** | Chosen. One host is never a lost zone |
 
 With that, the same outage took the fullest disk from 72% to 79%, with put p99 at 14 ms and none of 34,115 saves failed (1 run). No replica moved.
+After `repair resume`, half of the ranges were rebuilt, and the repair stopped for lack of room. `df` then showed up to 91% of these 378 MB disks, since it counts the free blocks inside the value files.
+To go by that figure would stop a repair on a node that is full of holes.
 
 A held node is simply not dead. So it keeps its share, nothing is balanced or spread on its account, and it catches up as any node that was away.
 
