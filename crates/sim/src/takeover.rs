@@ -19,7 +19,6 @@ impl Cluster {
             }
             self.sleep(ms(300));
         }
-        self.undrain_for_a_repair();
         let awaited = Vec::from_iter(
             self.nodes().filter(|&it| self.machines[it].destroyed && self.why_awaited(self.id(it)).is_some()),
         );
@@ -36,15 +35,27 @@ impl Cluster {
                 self.take_over(node);
             }
         }
+        self.make_room_for_repair();
     }
 
-    /// The status advises that if a repair has no other host to go to.
-    fn undrain_for_a_repair(&mut self) {
-        let via = self.any_node();
-        let Some(status) = self.status(via).filter(ClusterStatus::repair_needs_drained_nodes) else { return };
-        for node in status.nodes.iter().filter(|node| node.up && node.draining) {
-            self.coverage.hit("operator: a drain called off for a repair");
-            self.set_draining(self.number(NodeId::of(&node.name)), false);
+    /// If the status says that a repair has nowhere to go, does as it advises: calls off the drains, or else adds a node.
+    fn make_room_for_repair(&mut self) {
+        let deadline = self.now + secs(30);
+        while self.now < deadline && self.healthy_status().is_err() {
+            let via = self.any_node();
+            if let Some(status) = self.status(via).filter(ClusterStatus::repair_needs_drained_nodes) {
+                let drained = Vec::from_iter(status.nodes.iter().filter(|node| node.up && node.draining));
+                if drained.is_empty() && status.repair_holds.no_room {
+                    self.coverage.hit("operator: a node added for a repair");
+                    self.join();
+                    return;
+                }
+                for node in drained {
+                    self.coverage.hit("operator: a drain called off for a repair");
+                    self.set_draining(self.number(NodeId::of(&node.name)), false);
+                }
+            }
+            self.sleep(secs(4));
         }
     }
 
