@@ -43,6 +43,7 @@ about 0.9%. So ranges that have had no delete now skip that look. In a large ind
 ## What went wrong
 
 - The flag for a shared second was [lost in a backup](bugs/restore-loses-shared-date.md).
+- A value that was deleted and then restored had its own date spoiled by its own tombstone. A tombstone now has a checksum by which to know that value again.
 - The derived length of a record counts a skipped field that others follow as a null, though it is written in full. Every plain item now has a later field, so `Item` counts by hand.
 - Catch-up counted a listed item by its size in memory, which grew. It now counts what was sent.
 

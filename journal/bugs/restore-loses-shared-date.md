@@ -6,7 +6,7 @@
 
 **Cause.** Format 4 said "shared" in the date's milliseconds, which a backup keeps. Format 5 says it beside the date, and nothing carried that.
 
-**Fix.** A scan with attributes shows `modified_shared`, an archive keeps it, and a restore sends `Oncekv-Modified-Shared`. The rest of the key's past need not travel, as no
+**Fix.** A scan with values and attributes shows `modified_shared`, an archive keeps it, and a restore sends `Oncekv-Modified-Shared`. The rest of the key's past need not travel, as no
 later date holds for a restored value until 15 s after its restore.
 
 **Rejected.** Restoring such a value with `.999` changes its date. Letting no restored date hold would fail every resumed download that goes by it.

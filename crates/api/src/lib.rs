@@ -95,7 +95,7 @@ pub struct Record {
     pub size: u64,
     /// RFC 3339.
     pub modified: String,
-    /// An earlier value of the key may have had the same second, so that proves nothing. It comes only with attributes.
+    /// An earlier value of the key may have had the same second, so that proves nothing. It comes only with values and attributes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub modified_shared: bool,
     /// Only if they were asked for.

@@ -175,7 +175,7 @@ impl Writer {
                 version: item.version.to_string(),
                 size: size_bytes(&item),
                 modified: humantime::format_rfc3339_millis(modified(&item)).to_string(),
-                modified_shared: self.attributes && item.stamped.is_some_and(|stamped| stamped.shares_date),
+                modified_shared: stored.is_some() && item.stamped.is_some_and(|stamped| stamped.shares_date),
                 attributes: self.attributes.then(shown),
                 parts,
             };

@@ -3,7 +3,10 @@
 //! Invariant: a date with which a client may have seen an earlier value of a key never holds for the present one. A date has
 //! whole seconds, clocks go wrong, and a write commits some time after it is dated. So each item keeps its key's [`Past`].
 
-use crate::{Format, Item, Stamp, Tombstone, format::is_default};
+use crate::{
+    Format, Item, Stamp, Tombstone, checksum,
+    format::{self, is_default},
+};
 use minicbor::{CborLen, Decode, Decoder, Encode, Encoder, data::Type, decode, encode};
 use serde::{Deserialize, Serialize};
 
@@ -133,7 +136,13 @@ impl Item {
             own.dated_unix_s = 0;
         }
         let past = self.stamped.unwrap_or_default().past.and(own);
-        Tombstone { stamp, modified_unix_ms: self.modified_unix_ms, past }
+        Tombstone { stamp, modified_unix_ms: self.modified_unix_ms, past, identity: None }
+    }
+
+    /// A checksum of its value, attributes and date. `None` if that date doesn't hold for it.
+    pub fn identity(&self) -> Option<u64> {
+        let parts = (self.fingerprint, &self.attributes, self.modified_unix_ms);
+        (!self.shares_date()).then(|| checksum(&format::encode(&parts)))
     }
 
     /// Stamps it, and dates it by the entry's time. `before` is what the key's last value has left.
@@ -157,7 +166,8 @@ impl Item {
         self.modified_unix_ms = given.unix_ms;
         let (given_unix_ms, past) = (given.unix_ms, before.past.and(Past::of(0, now_unix_ms)));
         let latest_unix_s = if given_unix_ms > now_unix_ms { before.past.read_unix_s } else { past.dated_unix_s };
-        let follows_one = before.past != Past::default() && latest_unix_s >= given_unix_ms / 1000;
+        let is_same = before.identity.is_some() && before.identity == self.identity();
+        let follows_one = !is_same && before.past != Past::default() && latest_unix_s >= given_unix_ms / 1000;
         let shares_date = given.is_shared || follows_one || given_unix_ms % 1000 == SHARED_MS;
         self.stamped = Some(Stamped { stamp, past, shares_date, is_date_given: true });
     }
@@ -224,6 +234,19 @@ mod tests {
         let restored = put(None, YEAR_MS, Some(5000));
         let holds = [5, 6, YEAR_MS / 1000, YEAR_MS / 1000 + 16].map(|unix_s| restored.is_unmodified_since(unix_s));
         assert_eq!(holds, [true, false, false, true]);
+    }
+
+    #[test]
+    fn a_deleted_value_that_is_restored_has_its_date_hold_again_and_another_with_that_date_does_not() {
+        let deleted = put(None, YEAR_MS + 100, None);
+        let before = Tombstone { identity: deleted.identity(), ..deleted.end(Stamp(2), YEAR_MS + 5000) };
+        let holds = |size_bytes| {
+            let mut restored = item(0);
+            restored.fingerprint.size_bytes = size_bytes;
+            restored.begin_as_given(&before, Stamp(3), YEAR_MS + 9000, GivenDate::new(YEAR_MS + 100));
+            own_date_holds(&restored)
+        };
+        assert_eq!([0, 1].map(holds), [true, false]);
     }
 
     #[test]

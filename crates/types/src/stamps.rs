@@ -32,6 +32,9 @@ pub struct Tombstone {
     /// It covers that value too.
     #[n(2)]
     pub past: Past,
+    /// Its [identity](crate::Item::identity), by which a restore of that very value is known.
+    #[n(3)]
+    pub identity: Option<u64>,
 }
 
 /// What a leader adds to each entry, so that applying it needs no clock.
@@ -81,7 +84,7 @@ impl Stamps {
     pub fn advance(&mut self, time: &EntryTime) {
         self.last = Stamp(self.last.0 + 1).max(Stamp::at(time.cluster));
         if let Some(past) = time.format_4.filter(|_| !self.covers_format_4) {
-            self.erase(&Tombstone { stamp: self.last, modified_unix_ms: 0, past });
+            self.erase(&Tombstone { stamp: self.last, past, ..Tombstone::default() });
             self.covers_format_4 = true;
         }
     }

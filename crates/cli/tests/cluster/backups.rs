@@ -85,6 +85,17 @@ fn a_date_that_two_values_had_proves_nothing_after_a_restore_elsewhere() {
 }
 
 #[test]
+fn a_deleted_value_that_is_restored_has_its_own_date_hold() {
+    let cluster = Cluster::start("--nodes 1");
+    let node = cluster.node(1);
+    node.put("a", "text");
+    let (date, archive) = (node.get(&kv("a")).header("last-modified").to_owned(), cluster.run("backup ''").out);
+    cluster.run("rm --all").text();
+    cluster.pipe(&archive, "restore").text();
+    assert_eq!(node.send("GET", &kv("a"), &[("If-Unmodified-Since", &date)], b"").status, 200);
+}
+
+#[test]
 fn an_archive_of_the_first_release_restores() {
     let (cluster, archive) = (Cluster::start("--nodes 1"), include_bytes!("../formats/backup-1.tar.gz"));
     assert_eq!(cluster.pipe(archive, "restore --json").json()["keys"], 4);

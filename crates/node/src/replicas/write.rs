@@ -113,7 +113,9 @@ impl Applying<'_> {
         let Some(EntryTime { unix_ms, .. }) = self.time else { return Ok(()) };
         let Stamps { last: stamp, erased, has_had_tombstones, .. } = self.replicas.at(self.range).stamps;
         let before = match old {
-            Some(old) => Some(old.item.end(old.item.stamp(), unix_ms)),
+            Some(Record { item: old, .. }) => {
+                Some(Tombstone { identity: given.and_then(|_| old.identity()), ..old.end(old.stamp(), unix_ms) })
+            }
             None if !has_had_tombstones => None,
             None => tombstones::take(self.env.store.writable(self.replicas.custody), key, |_| true)?,
         };
@@ -156,7 +158,8 @@ impl Applying<'_> {
             // No client reads the changes or the dates of the others.
             Some(_) if !key.is_in(Space::User) => {}
             Some(EntryTime { unix_ms, skips_tombstones, .. }) => {
-                let tombstone = old.item.end(replica.stamps.last, unix_ms);
+                let tombstone =
+                    Tombstone { identity: old.item.identity(), ..old.item.end(replica.stamps.last, unix_ms) };
                 replica.stamps.has_had_tombstones |= !skips_tombstones;
                 match skips_tombstones {
                     true => replica.stamps.erase(&tombstone),

@@ -287,7 +287,7 @@ fn stamps_and_tombstones() {
     let stamped = Stamped { stamp: Stamp(3), ..Stamped::default() };
     golden.record(Item { stamped: Some(stamped), form: Default::default(), ..item() });
     golden.record(Stamped { past, shares_date: true, ..stamped }).record(Stamped { is_date_given: true, ..stamped });
-    golden.record(Tombstone { stamp: Stamp(3), modified_unix_ms: 4, past });
+    golden.record(Tombstone { stamp: Stamp(3), modified_unix_ms: 4, past, identity: Some(5) });
     let stamps = Stamps {
         last: Stamp(4),
         horizon: Stamp(3),
