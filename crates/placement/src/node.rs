@@ -78,7 +78,7 @@ pub struct Node {
     pub shedding: Sum,
     /// When a copy to it was last given up.
     pub turned_back: Option<Moment>,
-    /// The ranges in which it has a vote, and lags.
+    /// The ranges in which it has a vote and lags, or has lost its vote.
     pub behind: Sum,
     /// What it has to send for the ranges that it leads to have all their replicas.
     pub owed_bytes: u64,

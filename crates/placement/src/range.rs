@@ -215,7 +215,10 @@ impl Range {
             sender: receiver.and(self.route.leader).map(&mut slot),
             receiver: receiver.map(&mut slot),
             shedder: removed.map(&mut slot),
-            laggards: self.route.range.voters().filter(|node| self.lagging.contains(node)).map(&mut slot).collect(),
+            laggards: (self.route.range.voters().filter(|node| self.lagging.contains(node)))
+                .chain(self.route.range.suspended())
+                .map(&mut slot)
+                .collect(),
             measured: self.measured,
         }
     }

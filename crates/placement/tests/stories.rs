@@ -630,9 +630,7 @@ fn an_outage_names_the_voter_that_died_while_another_member_was_suspended() {
 }
 
 #[test]
-fn a_node_that_is_behind_in_one_range_is_given_no_other_to_lead() {
-    let mut story = Story::new(3);
-    story.metrics.iter_mut().for_each(|metrics| metrics.replicas = 6);
+fn a_node_that_is_behind_or_suspended_in_one_range_is_given_no_other_to_lead() {
     let bound = |number: u8| if number == 6 { Key::END } else { Key::from_raw(&[7; 6][..number.into()]) };
     let part =
         |number: u8| range(1 + u64::from(number), Span { start: bound(number), end: bound(number + 1) }, 1, &[0, 1, 2]);
@@ -640,9 +638,17 @@ fn a_node_that_is_behind_in_one_range_is_given_no_other_to_lead() {
         let orders = (0..15).flat_map(|_| story.second(&[0, 1, 2]));
         orders.filter(|order| matches!(order, Order::Lead { to, .. } if *to == id(node))).count()
     };
-    story.reporters[0].set_range(RangeReport { lagging: vec![id(2)], ..part(0) });
-    (1..6).for_each(|number| story.reporters[0].set_range(part(number)));
-    assert_eq!(leads_for(&mut story, 2), 0);
-    story.reporters[0].set_range(part(0));
-    assert!(leads_for(&mut story, 2) > 0);
+    for role in [Role::Voter, Role::Suspended] {
+        let mut story = Story::new(3);
+        story.metrics.iter_mut().for_each(|metrics| metrics.replicas = 6);
+        let mut first = RangeReport { lagging: vec![id(2)], ..part(0) };
+        first.route.range.members[2].role = role;
+        story.reporters[0].set_range(first);
+        (1..6).for_each(|number| story.reporters[0].set_range(part(number)));
+        assert_eq!(leads_for(&mut story, 2), 0, "{role:?}");
+        let mut first = part(0);
+        first.route.range.generation = Generation(2);
+        story.reporters[0].set_range(first);
+        assert!(leads_for(&mut story, 2) > 0, "{role:?}");
+    }
 }
