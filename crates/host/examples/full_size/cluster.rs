@@ -26,26 +26,27 @@ pub struct Cluster {
 impl Cluster {
     pub fn new(folder: &Path, keys: u64) -> Result<Self> {
         phantom::enable(DISK_BYTES_PER_S);
-        let live_bytes = keys * MEAN_BYTES;
         let mut configs = Vec::new();
         for number in 1..=3 {
             let mut config = Config::new(&format!("n{number}"), "full-size", folder.join(format!("n{number}")));
             config.peer.listen = ([127, 0, 0, 1], 9400 + number).into();
-            config.set(&format!("range.max_size={}", live_bytes / RANGES))?;
             config.set("compression.enabled=false")?;
             configs.push(config);
         }
         let founders = Vec::from_iter(configs.iter().map(Config::peer_address));
         configs.iter_mut().for_each(|config| config.founders.clone_from(&founders));
         let mut cluster = Self { keys: Keys::new(keys), configs, hosts: Default::default() };
-        cluster.size_disks_for(keys)?;
+        cluster.size_for(keys)?;
         Ok(cluster)
     }
 
-    /// From their next start, so many keys make them 75% full.
-    pub fn size_disks_for(&mut self, keys: u64) -> Result<()> {
-        let setting = format!("storage.capacity={}", keys * MEAN_BYTES / 3 * 4);
-        self.configs.iter_mut().try_for_each(|config| config.set(&setting))
+    /// From their next start, so many keys make the disks 75% full, and fill all the ranges.
+    pub fn size_for(&mut self, keys: u64) -> Result<()> {
+        for config in &mut self.configs {
+            config.set(&format!("storage.capacity={}", keys * MEAN_BYTES / 3 * 4))?;
+            config.set(&format!("range.max_size={}", keys * MEAN_BYTES / RANGES))?;
+        }
+        Ok(())
     }
 
     pub async fn start_all(&mut self) -> Result<()> {

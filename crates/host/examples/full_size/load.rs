@@ -34,15 +34,13 @@ impl Keys {
         self.in_tile * self.tiles
     }
 
-    /// Of 69 bytes. A hundred documents go to a user, and a tile's users are neighbours.
+    /// Of 69 bytes, with a hundred documents to a user. A key's copies are its neighbours, so each range grows alike.
     pub fn key(self, number: u64) -> Key {
         let hash = |number: u64| checksum(&number.wrapping_mul(number | 1).to_le_bytes());
-        let (tile, user, folder) = (number / self.in_tile, hash(number / 100) >> 32, number % 100 / 20);
-        let name = hash(!number) >> 16;
-        Key::new(
-            Space::User,
-            &format!("accounts/{tile:04x}{user:08x}/folders/{folder:02}/documents/{name:012x}/content.draft"),
-        )
+        let (tile, original) = (number / self.in_tile, hash(number % self.in_tile) >> 28);
+        let (user, folder, name) = (tile / 100, tile % 100 / 20, hash(!number) >> 16);
+        let name = format!("accounts/{original:09x}{user:03x}/folders/{folder:02}/documents/{name:012x}/content.draft");
+        Key::new(Space::User, &name)
     }
 
     pub fn any(self) -> Key {

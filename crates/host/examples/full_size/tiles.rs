@@ -18,7 +18,10 @@ use oncekv_storage::{
     view_of,
 };
 use oncekv_types::{Epoch, Health, RangeId, format};
-use std::{path::Path, time::Instant};
+use std::{
+    path::Path,
+    time::{Duration, Instant},
+};
 
 /// The layout is steady after that many.
 const TURNOVERS: u64 = 2;
@@ -27,13 +30,15 @@ const STEP_BYTES: u64 = 256 << 20;
 pub async fn make(cluster: &mut Cluster) -> Result<()> {
     let (began, keys) = (Instant::now(), cluster.keys);
     phantom::enable(u64::MAX);
-    cluster.size_disks_for(keys.in_tile)?;
+    cluster.size_for(keys.in_tile)?;
     cluster.configs.iter().try_for_each(oncekv_host::init)?;
     cluster.start_all().await?;
     load::run(cluster.service(0), keys.in_tile, None, move |turn| (keys.key(turn), load::document())).await;
     let first = Keys { tiles: 1, ..keys };
     load::run(cluster.service(0), TURNOVERS * keys.in_tile, None, move |_| (first.any(), load::document())).await;
     cluster.until(|status| status.health == Health::Healthy && status.keys == keys.in_tile).await?;
+    // A replica that stops even one entry behind has to compare all its keys.
+    tokio::time::sleep(Duration::from_secs(5)).await;
     cluster.stop_all().await;
     println!("aged {} keys in {:.0?}", keys.in_tile, began.elapsed());
 
@@ -41,12 +46,9 @@ pub async fn make(cluster: &mut Cluster) -> Result<()> {
         let threads = Vec::from_iter(cluster.configs.iter().map(|config| scope.spawn(|| copy(&config.dir, keys))));
         threads.into_iter().try_for_each(|thread| thread.join().expect("no copy panics"))
     })?;
-    cluster.size_disks_for(keys.count())?;
+    cluster.size_for(keys.count())?;
     cluster.start_all().await?;
-    let most_bytes = cluster.configs[0].range.max_size.context("it is set")?.0;
-    let status = cluster
-        .until(|it| it.health == Health::Healthy && it.keys == keys.count() && it.live_bytes / it.ranges < most_bytes)
-        .await?;
+    let status = cluster.until(|status| status.health == Health::Healthy && status.keys == keys.count()).await?;
     let (disk, live_gb) = (&status.nodes[0].metrics.disk, status.live_bytes / 1_000_000_000);
     let (files, index_mb, took) = (disk.files, disk.index_bytes / 1_000_000, began.elapsed());
     println!(
@@ -82,11 +84,15 @@ fn copy(folder: &Path, keys: Keys) -> Result<()> {
             disk.run(Job::Commit(import.take_changes())).into_result()?;
         }
     }
-    // Each replica then counts its keys afresh, and splits.
     for row in view.rows::<SavedReplica>(NodeTable::State, b"r", b"s") {
         let (key, replica): (Bytes, _) = row?;
-        let estimated = replica.state.range.id != RangeId::SYSTEM;
-        import.put_row(NodeTable::State, &key, format::encode(&SavedReplica { estimated, ..replica }));
+        if replica.state.range.id != RangeId::SYSTEM {
+            // Near a range's bounds that is not exact, so it counts afresh.
+            let grown = |count| count * keys.tiles as i64;
+            let [keys, bytes, stored_bytes] = [replica.keys, replica.bytes, replica.stored_bytes].map(grown);
+            let replica = SavedReplica { keys, bytes, stored_bytes, estimated: true, ..replica };
+            import.put_row(NodeTable::State, &key, format::encode(&replica));
+        }
     }
     disk.run(Job::Commit(import.finish_items())).into_result()?;
     drop(view);

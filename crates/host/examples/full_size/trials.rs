@@ -2,7 +2,7 @@
 
 use crate::{
     cluster::{Cluster, DISK_BYTES_PER_S},
-    load::{self, Keys, MEAN_BYTES},
+    load::{self, MEAN_BYTES},
 };
 use anyhow::{Context, Result};
 use oncekv_types::{Change, DiskMetrics, Health, Key, Request, Space};
@@ -22,10 +22,9 @@ const OUTAGE_S: f64 = 20.0;
 const VICTIM: usize = 2;
 
 /// Returns the p99.
-fn overwrite_for(cluster: &Cluster, keys: Keys, seconds: f64) -> impl Future<Output = Duration> + use<> {
-    load::run(cluster.service(0), (seconds * PUTS_PER_S) as u64, Some(PUTS_PER_S), move |_| {
-        (keys.any(), load::document())
-    })
+fn overwrite_for(cluster: &Cluster, seconds: f64) -> impl Future<Output = Duration> + use<> {
+    let (keys, count) = (cluster.keys, (seconds * PUTS_PER_S) as u64);
+    load::run(cluster.service(0), count, Some(PUTS_PER_S), move |_| (keys.any(), load::document()))
 }
 
 fn written_for_each_saved(before: &DiskMetrics, after: &DiskMetrics) -> f64 {
@@ -39,7 +38,7 @@ async fn heal(cluster: &Cluster) -> Result<()> {
 
 pub async fn overwrite(cluster: &Cluster) -> Result<()> {
     let before = cluster.node(VICTIM).await?.metrics.disk;
-    let p99 = overwrite_for(cluster, cluster.keys, 4.0 * ROUND_S).await;
+    let p99 = overwrite_for(cluster, 4.0 * ROUND_S).await;
     let ratio = written_for_each_saved(&before, &cluster.node(VICTIM).await?.metrics.disk);
     println!(
         "overwrite: {PUTS_PER_S:.0} puts a second have a p99 of {p99:.0?}, and write {ratio:.3} bytes for each saved"
@@ -68,17 +67,17 @@ pub async fn catch_up(cluster: &mut Cluster) -> Result<()> {
     const TINY_PUTS: u64 = 400_000;
     let keys = cluster.keys;
     cluster.stop(VICTIM).await;
-    overwrite_for(cluster, keys, OUTAGE_S).await;
+    overwrite_for(cluster, OUTAGE_S).await;
     let beside =
         move |turn| Key::new(Space::User, &format!("{}.lock", keys.key(turn % 4000 * (keys.count() / 4000)).name()));
     load::run(cluster.service(0), TINY_PUTS, None, move |turn| (beside(turn), load::put(32))).await;
 
     let (began, mut estimates, mut worst_p99) = (Instant::now(), Vec::new(), Duration::ZERO);
     cluster.start(VICTIM).await?;
-    let mut round = tokio::spawn(overwrite_for(cluster, keys, ROUND_S));
+    let mut round = tokio::spawn(overwrite_for(cluster, ROUND_S));
     loop {
         let p99 = round.await?;
-        round = tokio::spawn(overwrite_for(cluster, keys, ROUND_S));
+        round = tokio::spawn(overwrite_for(cluster, ROUND_S));
         let status = cluster.until(|_| true).await?;
         let (leaders, at_risk, left) =
             (status.nodes[VICTIM].leaders, status.ranges_at_risk, status.repair_seconds_left);
@@ -136,19 +135,25 @@ pub async fn salvage(cluster: &mut Cluster) -> Result<()> {
     Ok(())
 }
 
-/// A fifth of the keys go, the node is idle for a while, and the rest are then overwritten once. That takes 2 ms a key.
+/// Every fifth key goes, the node is idle for a while, and the rest are then overwritten once. That takes 2 ms a key.
 pub async fn mass_delete(cluster: &Cluster) -> Result<()> {
-    const PARTS: u32 = 10;
-    let (all, kept) = (cluster.keys, Keys { tiles: cluster.keys.tiles * 4 / 5, ..cluster.keys });
-    let delete = move |turn| (all.key(kept.count() + turn), Change::Delete);
-    load::run(cluster.service(0), all.count() - kept.count(), None, delete).await;
+    const PARTS: u64 = 10;
+    let (keys, fifth) = (cluster.keys, cluster.keys.count() / 5);
+    load::run(cluster.service(0), fifth, None, move |turn| (keys.key(5 * turn), Change::Delete)).await;
     tokio::time::sleep(Duration::from_secs(30)).await;
-    let mut ratios = Vec::new();
-    for _ in 0..PARTS {
+    let any_kept = move |_| (keys.key(5 * rand::random_range(0..fifth) + rand::random_range(1..5)), load::document());
+    for part in 1..=PARTS {
         let before = cluster.node(VICTIM).await?.metrics.disk;
-        overwrite_for(cluster, kept, kept.count() as f64 / PUTS_PER_S / f64::from(PARTS)).await;
-        ratios.push(written_for_each_saved(&before, &cluster.node(VICTIM).await?.metrics.disk));
+        load::run(cluster.service(0), 4 * fifth / PARTS, Some(PUTS_PER_S), any_kept).await;
+        let after = cluster.node(VICTIM).await?.metrics.disk;
+        let (ratio, moved_mb) = (
+            written_for_each_saved(&before, &after),
+            (after.rewritten_bytes_total - before.rewritten_bytes_total) / 1_000_000,
+        );
+        println!(
+            "mass-delete: part {part} writes {ratio:.3} bytes for each saved, and moves {moved_mb} MB; {} files",
+            after.files
+        );
     }
-    println!("mass-delete: bytes written for each saved, in each tenth of a turnover: {ratios:.3?}");
     Ok(())
 }
