@@ -22,6 +22,9 @@ pub struct ReceiptOptions {
     /// The receipt stays for [`LONG_RECEIPT_LASTS`](crate::timeouts::LONG_RECEIPT_LASTS).
     #[n(3)]
     pub lasts_long: bool,
+    /// The write may repeat one that is so old that only a long receipt would tell.
+    #[cbor(n(4), default, skip_if = "std::ops::Not::not")]
+    pub is_late: bool,
 }
 
 /// What a receipt says of the first write under its idempotency key.

@@ -97,7 +97,7 @@ async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Optio
     let sources = Vec::from_iter(others.iter().copied().filter(|&node| !has_log || lost.member(node).is_some()));
     let mut remains = Remains::default();
     while !cx.with(|replicas, _| has_complete_copy(replicas, &lost.span)) {
-        remains.set_receipts_aside(Vec::from_iter(cx.env(|env| lost_receipts::caveat(env, &lost.span))?));
+        remains.set_receipts_aside(cx.env(|env| lost_receipts::caveats(env, &lost.span))?);
         for &member in &sources {
             // Going on without a member that the operator counts on would give up what only it has.
             match survive(gather(cx, repair, member, &lost.span, &mut remains).await)? {
@@ -289,11 +289,11 @@ fn has_room_for_values(env: &Env, span: &Span) -> bool {
 /// Serves [`Op::ListRemainingRows`].
 pub async fn list_remaining_rows(cx: &Cx, kind: RowKind, span: Span, from: Bytes) -> Served<Reply> {
     let (view, limit) = cx.env(|env| (env.store.view().clone(), env.settings.step_keys));
-    let caveat =
-        cx.env(|env| lost_receipts::caveat(env, &span))?.filter(|_| kind == RowKind::Receipt && from.is_empty());
+    let caveats = cx.env(|env| lost_receipts::caveats(env, &span))?;
+    let caveats = if kind == RowKind::Receipt && from.is_empty() { caveats } else { Vec::new() };
     let list = move |view: &View| page(rows::within(view, kind, &span, &from), limit);
     let (mut rows, next) = cx.read_index(&view, list).await?;
-    rows.extend(caveat.map(|(name, caveat)| (name, RawRow::of(&caveat))));
+    rows.extend(caveats.into_iter().map(|(name, caveat)| (name, RawRow::of(&caveat))));
     Ok(Reply::Rows { rows, next })
 }
 

@@ -47,7 +47,7 @@ pub(super) fn of_write(
     options: ReceiptOptions,
     outcome: Outcome,
 ) -> Option<Receipt> {
-    let ReceiptOptions { request, answer, is_tentative, lasts_long } = options;
+    let ReceiptOptions { request, answer, is_tentative, lasts_long, is_late: _ } = options;
     let decides = if is_tentative { outcome.took_effect() } else { outcome != Outcome::Misfit(Misfit::InPieces) };
     let spare_lives = lasts_long.then_some(LONG_RECEIPT_LIVES - 1);
     decides.then(|| Receipt { body, digest, request, answer, spare_lives, ..Receipt::new(outcome) })

@@ -315,7 +315,7 @@ fn carry_out(replicas: &mut Replicas, env: &mut Env, order: Order) {
                 && right.nodes().all(|node| descriptor.member(node).is_some());
             let fits = same_nodes && right.is_settled() && right.span.start == descriptor.span.end;
             if fits
-                && !lost_receipts::has_caveat(env, descriptor)
+                && lost_receipts::may_absorb(env, descriptor, &right)
                 && receipts::may_be_absorbed(env.store.view(), &right.span.start)
                 && dirty::are_few(env.store.view(), &right.span)
             {

@@ -241,9 +241,7 @@ impl Round {
         if !replica.group().takes_proposals() || replica.is_losing(key, env.now.moment) {
             return Verdict::Wait(Limit::RangeChange);
         }
-        if let Some(text) = &command.idempotency_key
-            && let Some(error) = lost_receipts::refusal(env, replica.range(), key, text)
-        {
+        if let Some(error) = lost_receipts::refusal_of_write(env, replica.range(), command) {
             return Verdict::End(Fate::Refused(error));
         }
         let short_index = env.short_index_in(replica.range()).filter(|_| *range != RangeId::SYSTEM);

@@ -51,9 +51,7 @@ impl Call<'_> {
     fn idempotency_key_unless_old(&self, is_excused: impl Fn(SystemTime) -> bool) -> S3Result<Option<String>> {
         let invocation = || self.headers.get("amz-sdk-invocation-id").filter(|_| is_from(&self.headers, &UNIQUE_IDS));
         let Some(key) = self.headers.get("idempotency-key").or_else(invocation) else { return Ok(None) };
-        // A presigned URL may be sent at any time.
-        let signed_at = self.signed_at().filter(|_| self.headers.contains_key("authorization"));
-        if signed_at.is_some_and(|time| time < self.store.gate.time_of_day() - ATTEMPTS_WITHIN && !is_excused(time)) {
+        if self.late_since().is_some_and(|signed_at| !is_excused(signed_at)) {
             return Err(crate::signature::age::too_old_to_tell(&self.headers));
         }
         match str::from_utf8(key.as_bytes()) {
@@ -62,6 +60,12 @@ impl Call<'_> {
                 Err(s3_error!(InvalidArgument, "an idempotency key is 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes of UTF-8"))
             }
         }
+    }
+
+    /// When it was signed, if that is longer ago than an ordinary receipt covers. A presigned URL may be sent at any time.
+    fn late_since(&self) -> Option<SystemTime> {
+        let signed_at = self.signed_at().filter(|_| self.headers.contains_key("authorization"));
+        signed_at.filter(|time| *time < self.store.gate.time_of_day() - ATTEMPTS_WITHIN)
     }
 
     /// For a call whose repeat can't be told by its body. A client may give one key to several calls, so what this one
@@ -99,8 +103,9 @@ impl Call<'_> {
 
     /// For a call that writes `key`.
     pub fn target(&self, key: Key, idempotency_key: Option<String>) -> Target {
+        let is_late = idempotency_key.is_some() && self.late_since().is_some();
         let (large, gate) = (self.large().keyed(&key, idempotency_key), self.store.gate.clone());
-        Target { large, gate, key, shared_id: None, is_retry: self.is_retry() }
+        Target { large, gate, key, shared_id: None, is_retry: self.is_retry(), is_late }
     }
 
     /// Whether its SDK says that it has tried before.
@@ -178,6 +183,7 @@ pub struct Target {
     pub shared_id: Option<Box<SharedId>>,
     /// The receipt of a retry lasts long, as its first attempt may still lie in its client's queue.
     is_retry: bool,
+    is_late: bool,
 }
 
 impl Target {
@@ -200,7 +206,7 @@ impl Target {
 
     pub async fn write(&self, Try { change, condition, options, round }: Try) -> S3Result<Outcome> {
         let idempotency_key = round.map_or(self.large.idempotency_key(), |round| self.large.key_of_round(round));
-        let options = ReceiptOptions { lasts_long: self.is_retry, ..options };
+        let options = ReceiptOptions { lasts_long: self.is_retry, is_late: self.is_late, ..options };
         let has_options =
             idempotency_key.is_some() && options != ReceiptOptions::default() && format4::is_over(&self.gate);
         let write = Write::new(self.key.clone(), change, condition);

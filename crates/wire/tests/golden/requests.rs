@@ -258,7 +258,13 @@ fn a_receipt_that_is_read() {
 
 #[test]
 fn calls_in_format_5() {
-    let options = ReceiptOptions { request: Some(1), answer: Some("a".into()), is_tentative: true, lasts_long: true };
+    let options = ReceiptOptions {
+        request: Some(1),
+        answer: Some("a".into()),
+        is_tentative: true,
+        lasts_long: true,
+        is_late: true,
+    };
     let if_match = Some(Versions::WithS3Etag(vec!["e".into()]));
     let condition = Condition { if_match, if_none_match: None, unmodified_since_unix_s: Some(2) };
     let mut golden = Golden::default();

@@ -6,8 +6,8 @@ use oncekv_replication::{Command, Proposal};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_storage::disk::LostSpan;
 use oncekv_types::{
-    Answer, Condition, DeleteSpan, Error, Health, Key, Limit, Order, Outcome, Request, Response, Space, Span, Version,
-    Write,
+    Answer, Condition, DeleteSpan, Error, Health, Key, Limit, Order, Outcome, ReceiptOptions, Request, Response, Space,
+    Span, Version, Write,
 };
 use oncekv_wire::{Body, GroupMessage, Message};
 use std::{
@@ -198,6 +198,30 @@ fn the_status_shows_that_a_merged_range_refuses_keyed_writes() {
         await_end_of_caveat(cluster);
         assert_eq!(cluster.status(0).unwrap().health, Health::Healthy);
         version(cluster.call(0, put));
+    });
+}
+
+#[test]
+fn a_late_write_is_refused_for_as_long_as_a_long_receipt_would_have_lasted() {
+    tell(uncached(), |cluster| {
+        load(cluster);
+        let with = |options: ReceiptOptions, write| keyed(Write { options: Some(options.into()), ..write });
+        let put = cluster.write("k", Some(100));
+        version(cluster.call(0, with(ReceiptOptions { lasts_long: true, ..Default::default() }, put.clone())));
+        let later = version(cluster.put(0, "k", 9000));
+        cluster.sleep(secs(40));
+        lose_all_receipts_and_merge(cluster);
+        let late = |write| with(ReceiptOptions { is_late: true, ..Default::default() }, write);
+        for name in ["first", "second"] {
+            await_end_of_caveat(cluster);
+            assert_eq!(cluster.call(0, late(put.clone())), Err(LOST), "it has applied twice");
+            let timely = keyed(cluster.write(name, Some(100)));
+            version(cluster.call(0, timely));
+        }
+        assert_eq!(version(cluster.get(0, "k")), later);
+        await_end_of_caveat(cluster);
+        let new = late(cluster.write("new", Some(100)));
+        version(cluster.call(0, new));
     });
 }
 
