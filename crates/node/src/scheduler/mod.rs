@@ -5,7 +5,7 @@
 //! [fair shares](shares), with bulk work in a line behind. While a line is [overloaded](pressure), a write that would
 //! not be done in time is refused as it arrives, unless its tenant or its flow has less than its share.
 //!
-//! Invariant: no write begins once its caller is gone. Writes of one key are offered in the order in which they came.
+//! Invariant: no write begins once its caller is gone. A key's ordered writes are offered in the order in which they came.
 //! Time decides only whether a write is refused, and a refused one has not begun.
 
 mod caller;
@@ -45,7 +45,8 @@ pub struct Waiter {
 /// What a scheduler needs to know of a write.
 pub struct Ticket<'a> {
     pub id: Version,
-    pub key: &'a Key,
+    /// If it must not pass the earlier writes of its key that say so too.
+    pub ordered_by: Option<&'a Key>,
     pub range: RangeId,
     pub value_bytes: u64,
     pub waiter: &'a Waiter,
@@ -105,7 +106,7 @@ struct Account {
 struct Waiting<T> {
     write: T,
     account: Account,
-    key_hash: u64,
+    key_hash: Option<u64>,
     /// Another write of its key was waiting as it came.
     follows: bool,
     queued_at: Moment,
@@ -129,7 +130,7 @@ struct Line<T> {
     pressure: Pressure,
 }
 
-/// The last write of a key that waits.
+/// The last ordered write of a key that waits.
 #[derive(Default)]
 struct Latest {
     is_bulk: bool,
@@ -160,10 +161,11 @@ impl<T: Scheduled> Scheduler<T> {
 
     /// Gives the write back if it is refused.
     pub fn offer(&mut self, write: T, bounds: &Bounds, now: Moment) -> Result<(), (T, Limit)> {
-        let Ticket { key, range, value_bytes, waiter, .. } = write.ticket();
-        let (bytes, key_hash) = (value_bytes + OVERHEAD_BYTES, checksum(key.raw()));
+        let Ticket { ordered_by, range, value_bytes, waiter, .. } = write.ticket();
+        let (bytes, key_hash) = (value_bytes + OVERHEAD_BYTES, ordered_by.map(|key| checksum(key.raw())));
         let flow = Flow::new(waiter.tenant, range, value_bytes);
-        let is_bulk = waiter.caller.is_bulk || self.keys.get(&key_hash).is_some_and(|latest| latest.is_bulk);
+        let is_bulk = waiter.caller.is_bulk
+            || key_hash.and_then(|hash| self.keys.get(&hash)).is_some_and(|latest| latest.is_bulk);
         // Bulk work may use only the memory that others leave.
         let taken_bytes = if is_bulk { self.lines[0].waiting_bytes } else { 0 };
         let line = &mut self.lines[usize::from(is_bulk)];
@@ -172,12 +174,14 @@ impl<T: Scheduled> Scheduler<T> {
             return Err((write, self.limit));
         }
         let mut start = line.shares.open(flow, bytes);
-        let latest = self.keys.entry(key_hash).or_default();
-        if latest.is_bulk == is_bulk {
-            start = start.max(latest.start);
+        let mut follows = false;
+        if let Some(latest) = key_hash.map(|hash| self.keys.entry(hash).or_default()) {
+            if latest.is_bulk == is_bulk {
+                start = start.max(latest.start);
+            }
+            follows = latest.writes > 0;
+            *latest = Latest { is_bulk, start, writes: latest.writes + 1 };
         }
-        let follows = latest.writes > 0;
-        *latest = Latest { is_bulk, start, writes: latest.writes + 1 };
         self.arrivals += 1;
         line.waiting_bytes += bytes;
         let account = Account { is_bulk, flow, bytes, waiter: waiter.clone() };
@@ -280,10 +284,12 @@ impl<T: Scheduled> Scheduler<T> {
         let Waiting { write, account, key_hash, queued_at, waits_for, .. } =
             *line.waiting.remove(&place).expect("it was just found");
         line.waiting_bytes -= account.bytes;
-        let latest = self.keys.get_mut(&key_hash).expect("its key has a write that waits");
-        latest.writes -= 1;
-        if latest.writes == 0 {
-            self.keys.remove(&key_hash);
+        if let Some(hash) = key_hash {
+            let latest = self.keys.get_mut(&hash).expect("its key has a write that waits");
+            latest.writes -= 1;
+            if latest.writes == 0 {
+                self.keys.remove(&hash);
+            }
         }
         match slot {
             Some(slot) => {

@@ -17,7 +17,7 @@ struct Write {
 impl Scheduled for Write {
     fn ticket(&self) -> Ticket<'_> {
         let Self { id, key, range, bytes, waiter } = self;
-        Ticket { id: *id, key, range: RangeId(100 + range), value_bytes: *bytes, waiter }
+        Ticket { id: *id, ordered_by: Some(key), range: RangeId(100 + range), value_bytes: *bytes, waiter }
     }
 }
 

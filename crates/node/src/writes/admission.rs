@@ -20,7 +20,8 @@ use futures_channel::oneshot::{self, Receiver, Sender};
 use oncekv_replication::{Surroundings, WriteCommand};
 use oncekv_storage::Room;
 use oncekv_types::{
-    BLOCK_BYTES, ClusterTime, Condition, Error, KEEP_ALIVES, Key, Limit, Moment, RangeId, Space, Term, Value, Version,
+    BLOCK_BYTES, ClusterTime, Condition, Error, Format, KEEP_ALIVES, Key, Limit, Moment, RangeId, Space, Term, Value,
+    Version,
 };
 use oncekv_wire::ShortIndex;
 use std::collections::BTreeMap;
@@ -40,6 +41,8 @@ pub struct Ready {
 struct Waiting {
     write: Ready,
     fate: Sender<Fate>,
+    /// An edit builds on the one before it, and in format 4 a put is dated after that.
+    is_ordered: bool,
     /// The tick in which it was last found to wait for room in an index.
     short_in_tick: Option<u64>,
     /// What it counts for in the [`Pace`], once it has begun.
@@ -51,7 +54,7 @@ impl Scheduled for Waiting {
         let Ready { range, version, command, waiter, .. } = &self.write;
         Ticket {
             id: *version,
-            key: &command.key,
+            ordered_by: self.is_ordered.then_some(&command.key),
             range: *range,
             value_bytes: command.stored_bytes().unwrap_or(0),
             waiter,
@@ -106,7 +109,8 @@ impl Admission {
     pub fn queue(&mut self, env: &Env, write: Ready) -> Receiver<Fate> {
         self.flushes += u64::from(write.command.condition == Condition::never());
         let (fate, receiver) = oneshot::channel();
-        let waiting = Waiting { write, fate, short_in_tick: None, paced_bytes: 0 };
+        let is_ordered = write.command.edit.is_some() || env.formats.active() < Format::FIFTH;
+        let waiting = Waiting { write, fate, is_ordered, short_in_tick: None, paced_bytes: 0 };
         if let Err((refused, limit)) = self.scheduler.offer(waiting, &bounds(env), env.now.moment) {
             refused.fate.send(Fate::Refused(Error::Overloaded(limit))).ok();
         }

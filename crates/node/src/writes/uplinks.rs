@@ -31,7 +31,7 @@ impl Scheduled for Waiting {
     fn ticket(&self) -> Ticket<'_> {
         Ticket {
             id: self.version,
-            key: &self.key,
+            ordered_by: None,
             range: self.lead.range,
             value_bytes: self.bytes,
             waiter: &self.waiter,

@@ -226,3 +226,18 @@ fn appends_whose_callers_are_gone_hold_up_no_other_append_to_the_key() {
         assert!(cluster.now - began < ms(600), "they took {:?}", cluster.now - began);
     });
 }
+
+#[test]
+fn a_put_does_not_wait_behind_bulk_puts_of_its_key() {
+    tell_on_slow_disks(|cluster| {
+        let [leader, ..] = members(cluster, "k");
+        for _ in 0..50 {
+            let write = Request::Write(cluster.write("k", Some(VALUE_BYTES)));
+            cluster.submit_with(leader, write, Urgency { is_bulk: true, ..Urgency::default() });
+        }
+        cluster.sleep(ms(10));
+        let began = cluster.now;
+        version(cluster.put(leader, "k", VALUE_BYTES));
+        assert!(cluster.now - began < ms(100), "it took {:?}", cluster.now - began);
+    });
+}
