@@ -1,8 +1,8 @@
 //! Disks and processes that return after another has acted in their name.
 //!
-//! These show that the fence alone is enough. So they are told in format 4, where no folder is retired.
+//! In format 4 no folder is retired, which shows that the fence alone is enough.
 
-use crate::{fill, in_format_4, members, tell, version};
+use crate::{fill, members, tell_in_both_formats, version};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
 use oncekv_types::{Error, Version};
 
@@ -20,9 +20,12 @@ fn write_without(cluster: &mut Cluster, [a, c]: [usize; 2]) -> Version {
 
 /// The predecessor and C both lack the write.
 fn refuse_until_a_returns(cluster: &mut Cluster, [predecessor, c]: [usize; 2], written: Version) {
+    cluster.script.keeps_written_off = true;
     cluster.start(c);
     for node in [predecessor, c, predecessor, c] {
-        assert_eq!(cluster.get(node, "k"), Err(Error::Unavailable));
+        let answer = cluster.get(node, "k");
+        let has_ended = node == predecessor && cluster.machines[node].media().is_written_off;
+        assert!(answer == Err(Error::Unavailable) || (has_ended && answer.is_err()), "{answer:?}");
         assert!(cluster.put(node, "other", 100).is_err());
     }
     cluster.end_faults();
@@ -33,7 +36,7 @@ fn refuse_until_a_returns(cluster: &mut Cluster, [predecessor, c]: [usize; 2], w
 /// Tells the story with the leader as B, the node that is replaced, and with a follower.
 fn in_both_roles(story: impl Fn(&mut Cluster, [usize; 3])) {
     for turn in 0..2 {
-        tell(in_format_4(Shape::default()), |cluster| {
+        tell_in_both_formats(Shape::default(), |cluster| {
             let mut nodes = members(cluster, "k");
             version(cluster.put(nodes[0], "k", 9000));
             cluster.sleep(secs(1));
@@ -86,7 +89,7 @@ fn a_node_goes_back_to_the_machine_that_its_folder_was_copied_from() {
 /// The splits were proposed with the old disk's epoch, so it creates their replicas afresh without doubting them.
 #[test]
 fn the_real_disk_returns_to_ranges_that_split_just_after_it_was_taken_out() {
-    tell(in_format_4(Shape::tiny()), |cluster| {
+    tell_in_both_formats(Shape::tiny(), |cluster| {
         let [a, b, c] = members(cluster, "k");
         let real = cluster.swap_disk(b, None);
         fill(cluster, a, 0..24, 9000);
