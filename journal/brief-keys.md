@@ -31,6 +31,10 @@ A node of 0.4.0 ignores the mark, and so does a leader before format 5. They kee
 ## Measured
 
 Twelve nodes at 60% load, three silent deaths in turn, one run on a busy machine: 0 of 14,848 saves failed. The longest took 2.5 s, most of it until the range had a leader again.
+With quicker elections, 0 of 14,548 failed, 35 took over 1 s, and the longest 1.7 s.
+
+Three nodes took 30,000 puts of 8 KB from this client and from 0.4.0's, which sends no key, five times each in turn. Both cost them a mean of 8.0 s in user code, but runs differed by up to 17%.
+In format 4 each such put leaves a receipt, at the first option's price. `at_most_once()` avoids that.
 
 ## What is left
 

@@ -6,4 +6,6 @@
 
 **Fix.** [Receivers report their progress](../peer-links.md#lanes-that-pass-nothing-and-lanes-that-pass-too-much), a link begins with a large frame, and such a leader resigns.
 
+**Measured.** One node of three lost 5% of its packets each way, and in another run 30%. It led nothing after 13 s and 7 s, the status named it, and no put through a sound node failed.
+
 **Tests.** `host/peers/progress/tests.rs`, and `a_leader_whose_entries_vanish_while_its_pings_pass_resigns`.
