@@ -108,11 +108,14 @@ mod tests {
     }
 
     #[test]
-    fn a_move_leaves_more_of_a_disk_free_than_a_repair() {
-        let mut status = cluster(&[(120, 280), (120, 280), (120, 280), (0, 130)]);
-        assert!(!may_drain_first(&status));
-        status.nodes[0].up = false;
-        assert!(may_drain_first(&status));
+    fn a_move_leaves_a_tenth_of_a_disk_free_and_a_repair_15_percent() {
+        for (up, least_free_bytes) in [(true, 133), (false, 141)] {
+            for free_bytes in [least_free_bytes - 1, least_free_bytes] {
+                let mut status = cluster(&[(120, 280), (120, 280), (120, 280), (0, free_bytes)]);
+                status.nodes[0].up = up;
+                assert_eq!(may_drain_first(&status), free_bytes == least_free_bytes, "{up}, {free_bytes}");
+            }
+        }
     }
 
     #[test]

@@ -4,7 +4,7 @@ use crate::Format;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Outlook {
-    /// The active one. Below [`Format::FOURTH`], a client's next request may go to a node of release 0.3.0.
+    /// The active one.
     pub format: Format,
     /// The time of day by most nodes' clocks, less that by this one's. Zero unless they disagree.
     pub clock_correction_seconds: i64,

@@ -57,7 +57,8 @@ impl DiskMetrics {
         let free = |disk: &Self| disk.available_bytes as f64 / disk.capacity_bytes.max(1) as f64;
         let as_others =
             others.map(free).reduce(f64::max).map_or(u64::MAX, |it| (it * self.capacity_bytes as f64) as u64);
-        self.least_spare_bytes().max(as_others.min(self.capacity_bytes / 100 * (100 - REPAIR_FILLS_PERCENT)))
+        let usual = u128::from(self.capacity_bytes) * u128::from(100 - REPAIR_FILLS_PERCENT) / 100;
+        self.least_spare_bytes().max(as_others.min(usual as u64))
     }
 
     /// What any copy leaves free.

@@ -253,7 +253,7 @@ pub enum Request {
         #[n(1)]
         range: Descriptor,
         /// The nodes on which the operator counts. It is refused unless all of them answer, and done once each has a
-        /// durable note of it. Release 0.2.0 sends none, and the members that are up then stand in.
+        /// durable note of it. With none, the members that are up stand in.
         #[n(2)]
         survivors: Option<Vec<NodeId>>,
     },
@@ -416,7 +416,7 @@ pub enum Response {
     Check(#[n(0)] CheckProgress),
     #[n(10)]
     Replicas(#[n(0)] Vec<ReplicaState>),
-    /// Only for a request that names its survivors, which release 0.2.0 neither sends nor passes on.
+    /// Only for a request that names its survivors.
     #[n(11)]
     Setbacks(#[n(0)] Setbacks),
     #[n(30)]
@@ -486,7 +486,7 @@ pub struct ReplicaState {
     pub whole: bool,
     #[n(3)]
     pub tally: Tally,
-    /// The index of the last entry that it has applied. Release 0.2.0 doesn't say.
+    /// The index of the last entry that it has applied.
     #[n(4)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub applied: Option<LogIndex>,
