@@ -33,14 +33,15 @@ A moved, copied or kept value needs the record to list its holders, where it now
 manifest's write has that record as its guard. `is_current` then asks each holder, for any of its rows. Flags need no change, provided that removing a kept version goes through
 `flag_bundle`, as a delete does. Pieces name their first key for the case of a lost record, so a moved value's must take the search of all keys.
 
-## Not built: scans' pins in place of keep-alives
+## Not in use: scans' pins in place of keep-alives
 
-A scan could hold a bundle with no write, if a collector asked the nodes whether any open snapshot has that key's manifest, and began its 10 s only once none has. That would delete `scans.rs`
-and `cohorts.rs`, but only with format 4, whose collectors know nothing else. Three things have to be solved:
+A scan can hold a bundle with no write, if a collector asks the nodes whether any open snapshot has that key's manifest. No later scan can have it, so one full answer of "none" is final.
+A trial of 150 lines passed the tests of scans and 131 seeds of the front ends. It would delete `scans.rs` and `cohorts.rs`, but only with format 4, whose collectors know nothing else. So it gains
+nothing yet, and three things are open:
 
-- A snapshot outlives its node's place in the range. Asking only members ends a long backup with 410 after a move, so all nodes must be asked.
-- A node may have 65,000 snapshots, so they need an index by span.
-- A scan closes with its last page, which may be read ahead while an earlier one is sent. One with a large value must stay open for a further page.
+- A snapshot outlives its node's place in the range. Asking only members would end a long backup with 410 after a move, so the trial asks every node. That is unmeasured on a large cluster.
+- A node goes through all its snapshots for each question, and may have 65,000. They need an index by span.
+- The parts that a second completion left out don't wait for a scan's pin.
 
 ## What was deleted
 
