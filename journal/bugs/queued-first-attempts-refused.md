@@ -12,6 +12,6 @@ since the first may have been applied.
 That lasts for 100 calls in a row, and then the tokens run out. So in format 5 the receipts of retries last over 15 minutes, which costs little, since retries are rare.
 A first attempt is then taken for as long as its signature holds, where no copy of it can exist: from that SDK on Node.js, and through no HTTP proxy.
 
-**What stays open.** Behind an HTTP proxy, which may send an attempt twice, only the 100 retries help. For 15 minutes after a `recover` that lost receipts, a held first attempt could apply after its retry.
+**What stays open.** Behind an HTTP proxy, which may send an attempt twice, only the 100 retries help.
 
 **Tests.** `only_a_first_attempt_that_has_waited_too_long_is_told_to_sign_anew`, and `a_first_attempt_that_queued_in_the_javascript_sdk_is_taken_unless_its_retry_was`.
