@@ -33,9 +33,13 @@ A node of 0.4.0 ignores the mark, and so does a leader before format 5. They kee
 Twelve nodes at 60% load, three silent deaths in turn, one run on a busy machine: 0 of 14,848 saves failed. The longest took 2.5 s, most of it until the range had a leader again.
 With quicker elections, 0 of 14,548 failed, 35 took over 1 s, and the longest 1.7 s.
 
+Through a live node's HTTP and S3, with no retries, four pauses of another node failed 0 of 26,014 saves. The longest took 1.6 s.
+
 Three nodes took 30,000 puts of 8 KB from this client and from 0.4.0's, which sends no key, five times each in turn. Both cost them a mean of 8.0 s in user code, but runs differed by up to 17%.
+But at saturation on a quiet 32-core machine, this client reached 50,200 such puts a second and 0.4.0's 58,000. A profile is flat. The leader's look for a receipt, which is two reads of the index and a hash on the loop, is the first suspect.
 In format 4 each such put leaves a receipt, at the first option's price. `at_most_once()` avoids that.
 
 ## What is left
 
 A node remembers 50,000 to 100,000 writes, which is 5 s or more at the target's rate. A resend gets 504 if it comes later, or if every surviving replica has restarted, split or merged since the first attempt.
+The client can't tell that 504 from a passing one, and so asks again until its timeout.
