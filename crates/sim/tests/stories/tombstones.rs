@@ -3,7 +3,7 @@
 use crate::{fill, in_format_4, members, tell, version};
 use oncekv_sim::{Cluster, Load, Nemesis, Shape, ms, secs};
 use oncekv_types::{Format, Item, Key, Request, Response, Span, Stamp, Write};
-use oncekv_wire::{Message, Op, Reply, RowKind};
+use oncekv_wire::{Body, Message, Op, Reply, RowKind};
 use std::{cell::Cell, rc::Rc};
 
 fn put(cluster: &mut Cluster, key: &str) -> Item {
@@ -109,6 +109,49 @@ fn the_dates_of_format_4_do_not_hold_for_the_values_of_format_5() {
         for (old, new) in old.iter().zip(["k", "l"].map(|key| put(cluster, key))) {
             assert!(old.stamped.is_none() && !new.is_unmodified_since(second(old)), "{old:?} {new:?}");
         }
+    });
+}
+
+#[test]
+fn a_new_leader_that_is_behind_on_the_format_puts_no_unstamped_value_over_a_stamped_one() {
+    tell(in_format_4(Shape::default()), |cluster| {
+        install_format_5(cluster);
+        // Placement spreads the leaders again.
+        cluster.sleep(secs(30));
+        let [leader, follower, third] = members(cluster, "k");
+        cluster.script.alter = Some(Box::new(move |to, message| {
+            if let Message::Return { result: Ok(Reply::Update(update)), .. } = message
+                && to != leader
+            {
+                update.formats.active = Format::FOURTH;
+            }
+        }));
+        require_format_5(cluster);
+        assert!(
+            cluster.run_until(secs(20), |cluster| cluster.machines[leader].media().formats.active == Format::FIFTH)
+        );
+        cluster.sleep(ms(100));
+        // Only one that is behind gets the first stamped entry, and doesn't hear that it has committed.
+        let is_behind = |&node: &usize| cluster.machines[node].media().formats.active == Format::FOURTH;
+        let heir = [follower, third].into_iter().find(is_behind).expect("only placement's node can know better");
+        cluster.script.censor = Some(Box::new(move |from, to, message| {
+            let has_entries = |body: &Body| matches!(body, Body::Append { entries, .. } if !entries.is_empty());
+            from == leader && matches!(message, Message::Group(it) if to != heir || !has_entries(&it.body))
+        }));
+        version(cluster.put(leader, "k", 100));
+        let first = cluster.get(leader, "k");
+        assert!(matches!(&first, Ok(Response::Found { item, .. }) if item.stamped.is_some()), "{first:?}");
+        cluster.kill(leader);
+        cluster.sleep(ms(20));
+        cluster.script.censor = None;
+        let puts = [follower, third].map(|node| {
+            cluster.machines[node].disk_time = ms(50)..ms(60);
+            let write = cluster.write("k", Some(100));
+            cluster.submit(node, Request::Write(write))
+        });
+        puts.into_iter().for_each(|put| _ = version(cluster.wait(put)));
+        let Ok(Response::Found { item, .. }) = cluster.get(follower, "k") else { panic!("it is gone") };
+        assert!(item.stamped.is_some(), "{item:?}");
     });
 }
 
