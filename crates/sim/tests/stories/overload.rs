@@ -241,3 +241,20 @@ fn a_put_does_not_wait_behind_bulk_puts_of_its_key() {
         assert!(cluster.now - began < ms(100), "it took {:?}", cluster.now - began);
     });
 }
+
+/// An open bug: see `journal/bugs/unmarked-import-slows-others.md`.
+#[test]
+#[should_panic(expected = "of the others' puts were slow")]
+fn an_import_that_is_not_marked_as_bulk_gives_way_once_it_has_slowed_others() {
+    tell_on_slow_disks(|cluster| {
+        let import = &mut Crowd { prefix: "import/", rate: 3 * CAPACITY, ..Crowd::default() };
+        let others = &mut Crowd { prefix: "user/", rate: CAPACITY * 4 / 10, ..Crowd::default() };
+        run(cluster, secs(8), &mut [import, others]);
+        let found = cluster.now;
+        run(cluster, secs(15), &mut [import, others]);
+        let slow = others.sent_since(found).filter(|it| it.answer.is_err() || it.took >= ms(300)).count();
+        assert!(slow * 100 <= others.sent_since(found).count(), "{slow} of the others' puts were slow");
+        let imported = import.successes(cluster, found);
+        assert!(imported >= 0.8 * 0.6 * f64::from(CAPACITY), "the import got {imported} puts a second");
+    });
+}
