@@ -36,6 +36,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 |---|---|
 | [Read errors](read-errors.md) | Which errors count as damage |
 | [Damage to the index](index-damage.md) | Parity first, then salvage. **Partly superseded:** a row now [tells which of two values is later](given-up-nodes.md#merging-incomplete-copies) |
+| [A salvage that fits in the reserve](salvage-in-the-reserve.md) | Sums in buckets find the few rows that have to be written |
 | [Unseen damage](unseen-damage.md) | `verify` covers all that a restart needs, and deleted files are copied back |
 | [Gaps](gaps.md) | A range stops when most of its journals have lost synced entries |
 | [Damaged bases](damaged-bases.md) | The first delta waits until every member has its base |
@@ -69,6 +70,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Placement](placement.md) | Orders are decided when a range's leader reports. [Slow nodes](slow-nodes.md) adds to it. **Partly superseded** by [a first load](first-load.md) |
 | [Lost zones](lost-zones.md) | When a repair waits for the operator, how full it may make a disk, and hot ranges meanwhile |
 | [Pacing](pacing.md) | Queues and copies follow the disk's measured speed. Its figures are of release 0.1.0, and **superseded** |
+| [Catching up under load](catch-up-pace.md) | A node that is behind gets all spare speed, and leads nothing |
 | [The peak](peak.md) | Autosaves and edits on 24 and 120 machines, beside a replicator with no logic |
 | [The scheduler](scheduler.md) | What is refused in an overload, who goes next, how bulk work is paced, and a hand-over at a stall |
 | [A first load](first-load.md) | One range splits into many at once, and queues form in clients |
@@ -107,6 +109,7 @@ These record runs. [Performance](../docs/performance.md) and [Sizing](../docs/si
 | [Many keys](many-keys.md) | One node with 100 million keys |
 | [Interface timings](interface-timings.md) | Each feature beside its physical limit in release 0.1.0, whose figures are **superseded**; and 0.3.0 beside 0.2.0 |
 | [The baseline](baseline.md) | The first commit that ran as a cluster. Its figures are **superseded** |
+| [A benchmark at full size](full-size.md) | Phantom values, and copies of one aged layout |
 | [The third release's figures](third-release-figures.md) | The runs behind the manual of 0.3.0, beside 0.2.0 and etcd |
 | [The second release's figures](second-release-figures.md) | Every run behind the manual of 0.2.0: also scans, interfaces, purges, large nodes and other stores. **Partly superseded** by [Performance](../docs/performance.md) |
 | [The first release's figures](first-release-figures.md) | Every run behind the manual of 0.1.0. **Superseded** |

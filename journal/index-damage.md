@@ -54,7 +54,7 @@ Past the parity, rows are gone, and an older run's row for the same key would sh
 1. The host keeps every block that it can read, and records the spans between them in the index itself, by the same
    write of the manifest. Each page says where its first record starts, so the scan needs no root. A table's age is in
    its name, so the runs can be stacked again without a manifest.
-2. Storage works out its accounts again from the items. An old item may claim blocks that were given to another value.
+2. Storage works out its accounts again from the items, [now only where they differ](salvage-in-the-reserve.md). An old item may claim blocks that were given to another value.
    We first meant to read both and see whose checksum fits, but two values can be equal, and each slot already says
    since which batch it has its place: the later claim wins, with no read.
 3. The node applies its log, and then sends the replicas that touch a lost span back to copying. That is the state of an

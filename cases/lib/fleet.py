@@ -13,7 +13,6 @@ import subprocess
 import threading
 import time
 from contextlib import suppress
-from pathlib import Path
 
 from .cluster import Cluster, free_port, kv
 from .harness import parallel, product, require, run, scratch, wait_for
@@ -83,14 +82,6 @@ class Fleet(Cluster):
         for node in nodes:
             shutil.rmtree(self.folder(node), ignore_errors=True)
 
-    def witness(self, node):
-        """The file that a running node keeps in the machine's memory."""
-        links = (os.path.realpath(fd) for fd in Path(f"/proc/{self.pids[node]}/fd").iterdir())
-        return next((Path(link) for link in links if link.startswith("/dev/shm/oncekv-")), None)
-
-    def copy(self, source, target):
-        run("cp", "-a", "--sparse=always", source, target)
-
     def relay(self, node):
         def pump(source, sink, first=b""):
             with suppress(OSError):
@@ -126,9 +117,6 @@ class Fleet(Cluster):
                 with suppress(OSError):
                     pair in self.cuts and link.shutdown(socket.SHUT_RDWR)
             time.sleep(0.2)
-
-    def mend(self):
-        self.cuts = set()
 
     def tool(self, *words, node=None, timeout=300, binary=None):
         """A command that may fail, sent to one node: its status, and what it said."""

@@ -2,10 +2,6 @@
 //!
 //! A range's leader sends its copies, so a repair lasts at least as long as the leader with the most to send needs.
 //!
-//! A node that catches up under load slows down: the ranges that wait fall further behind, and those that are done take
-//! their share of its disk. The time that the whole would take at the pace so far then grows steadily, and the end is where it meets
-//! the time that has passed.
-//!
 //! Until there is enough to go by, there is no estimate: the first ranges to finish are the small ones, and a copy
 //! takes a moment to reach its speed.
 
@@ -18,8 +14,6 @@ const IDLE_AFTER: Duration = Duration::from_secs(5);
 /// An estimate needs this much time and one part in so many of the work, or else a long time and some of it.
 const LEAST_TIME: Duration = Duration::from_secs(2);
 const LEAST_PART: u64 = 10;
-/// By how much of each second a forecast is believed to grow. At 1 the repair would never end.
-const MOST_GROWTH: f64 = 0.85;
 const LONG_TIME: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
@@ -34,15 +28,6 @@ pub struct RepairClock {
     sending_time: Duration,
     /// The most that one leader has yet to send.
     longest_queue_bytes: u64,
-    /// Two earlier forecasts, the first from at most half of the time that has passed.
-    forecasts: [Option<Forecast>; 2],
-}
-
-/// In seconds: the time that had passed, and what the whole would have taken at the pace until then.
-#[derive(Clone, Copy)]
-struct Forecast {
-    taken: f64,
-    whole: f64,
 }
 
 impl RepairClock {
@@ -71,33 +56,17 @@ impl RepairClock {
             self.most_bytes = lacking_bytes;
             self.copied_bytes = 0;
             self.sending_time = Duration::ZERO;
-            self.forecasts = [None; 2];
         }
         self.most_bytes = self.most_bytes.max(lacking_bytes);
-        let is_due = |new: &Forecast| self.forecasts[1].is_none_or(|last| new.taken >= 2.0 * last.taken);
-        if let Some(forecast) = self.forecast(now).filter(is_due) {
-            self.forecasts = [self.forecasts[1], Some(forecast)];
-        }
-    }
-
-    fn left_bytes(&self) -> u64 {
-        // A range lacks all its bytes until its copy ends, and one that is only behind needs far fewer. So what has
-        // been copied and what is no longer lacking can each be the better measure.
-        self.most_bytes.saturating_sub(self.copied_bytes).clamp(self.lacking_bytes / 2, self.lacking_bytes)
-    }
-
-    fn forecast(&self, now: Moment) -> Option<Forecast> {
-        let (taken, left_bytes) = (now - self.began, self.left_bytes());
-        let left = time_left(taken, self.most_bytes - left_bytes, left_bytes)?;
-        Some(Forecast { taken: taken.as_secs_f64(), whole: taken.as_secs_f64() + left as f64 })
     }
 
     pub fn seconds_left(&self, now: Moment) -> Option<u64> {
-        let (Forecast { taken, whole }, left_bytes) = (self.forecast(now)?, self.left_bytes());
-        // A new replica copies its whole range, however long it has waited.
-        let earlier = self.forecasts[0].filter(|_| self.sending_time.is_zero());
-        let growth = earlier.map_or(0.0, |earlier| (whole - earlier.whole) / (taken - earlier.taken));
-        let seconds = ((whole - taken) / (1.0 - growth.clamp(0.0, MOST_GROWTH))).round() as u64;
+        // A range lacks all its bytes until its copy ends, and one that is only behind needs far fewer. So what has
+        // been copied and what is no longer lacking can each be the better measure.
+        let uncopied_bytes = self.most_bytes.saturating_sub(self.copied_bytes);
+        let left_bytes = uncopied_bytes.clamp(self.lacking_bytes / 2, self.lacking_bytes);
+        let taken = now - self.began;
+        let seconds = time_left(taken, self.most_bytes - left_bytes, left_bytes)?;
         let seconds_per_byte = self.sending_time.as_secs_f64() / (self.most_bytes - left_bytes) as f64;
         Some(seconds.max((self.longest_queue_bytes as f64 * seconds_per_byte) as u64))
     }
@@ -107,25 +76,4 @@ impl RepairClock {
 pub fn time_left(taken: Duration, done_bytes: u64, left_bytes: u64) -> Option<u64> {
     let is_telling = taken >= LONG_TIME || (taken >= LEAST_TIME && done_bytes * LEAST_PART >= done_bytes + left_bytes);
     (is_telling && done_bytes > 0).then(|| (taken.as_secs_f64() * left_bytes as f64 / done_bytes as f64).ceil() as u64)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Clients write 80% of what the disk can. The part of the ranges that is done by then follows from that.
-    #[test]
-    fn a_catch_up_that_slows_down_under_load_is_estimated_to_a_factor_of_two() {
-        let (outage_s, load, all_bytes) = (600.0, 0.8, 1e12);
-        let (end_s, mut clock, mut nodes) = (outage_s * load / (1.0 - load), RepairClock::default(), Nodes::default());
-        for second in 0..end_s as u64 {
-            let (now, at) = (Moment::default() + Duration::from_secs(second), second as f64);
-            nodes.lacking_bytes = (all_bytes * (1.0 - at / (outage_s + at) / load)) as u64;
-            clock.tick(now, &nodes, false);
-            if (0.1..0.9).contains(&(at / end_s)) {
-                let left = clock.seconds_left(now).unwrap() as f64;
-                assert!((0.5..2.0).contains(&(left / (end_s - at))), "{left} s at {at} of {end_s}");
-            }
-        }
-    }
 }
