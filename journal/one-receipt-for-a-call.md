@@ -45,8 +45,7 @@ One attempt may go in rounds and the next with one write, and a node may hear of
 
 It costs nothing but an odd name: a conditional call with an invocation id stays filed under the MD5 of `0 ID`. An attempt that meets the other way midway gets 503, and its retry the first answer.
 
-One gap is known. In format 4, a full store keeps a conditional delete from taking its client's `Idempotency-Key` before its rounds. If that attempt and its retry run at the same moment, on
-either side of the upgrade's end, each is judged by itself.
+[One gap is open](bugs/full-store-delete-across-the-upgrade.md), on a full store.
 
 ## What was deleted, and what waits
 
