@@ -23,7 +23,8 @@ It is filed under its range's first key, not the client's. A purge then has no n
 
 Format 4 leaves none, and `recover` may lose them. A stored cursor for one walk of the cluster would need puts, and one node would take two days for 600 TB. So each node remembers which
 stretches it has walked since it started or heard of a recovery, and walks the others as it comes to lead them. It does so again after ten minutes, since other leaders may
-have come to format 5 later. A first version stopped walking in the round in which it saw format 5, and so missed a delete just before.
+have come to format 5 later. A first version stopped walking in the round in which it saw format 5, and so missed a delete just before. The second left a value for
+those ten minutes if a slower leader replaced it, which one seed of 6,000 showed. So a collector that has met format 4 now goes on walking until then.
 
 The walk now lists one entry for a bundle's pieces, and not one for each part.
 

@@ -1,7 +1,7 @@
 //! Chooses the bundles that a collector looks at: those that the ranges which its node leads have [flagged](DirtyBundle).
 //!
 //! Format 4 leaves no flags, and a forced recovery may lose them. So a collector also *walks* each stretch of bundles that it
-//! comes to lead: again and again in format 4, and otherwise once after it has started or heard of a recovery. A bundle that it
+//! comes to lead: again and again in format 4 and just after it, and otherwise once after it has started or heard of a recovery. A bundle that it
 //! meets so is looked at until it is finished, as a flagged one is.
 
 use crate::{BundleId, calls::Store, layout};
@@ -32,6 +32,8 @@ pub(crate) struct Agenda {
     next_key: Key,
     /// When all is to be walked once more.
     again_at: Option<Instant>,
+    /// It has seen that format, or a record of it. Until `again_at`, the cluster may only just have left it.
+    has_met_format_4: bool,
     /// The walk has met these, and they may have no flag.
     unfinished: VecDeque<BundleId>,
 }
@@ -60,6 +62,7 @@ impl Default for Agenda {
             unwalked: vec![layout::all_bundles()],
             next_key,
             again_at,
+            has_met_format_4: false,
             unfinished,
         }
     }
@@ -74,9 +77,11 @@ impl Agenda {
         let has_no_flags = std::mem::replace(&mut self.format, format).min(format) < Format::FIFTH;
         let has_recovered = std::mem::replace(&mut self.recoveries, recoveries) != recoveries;
         if has_no_flags {
-            self.again_at = Some(Instant::now() + FORMAT_SPREADS_WITHIN);
+            (self.again_at, self.has_met_format_4) = (Some(Instant::now() + FORMAT_SPREADS_WITHIN), true);
         }
-        if has_no_flags || has_recovered || self.again_at.take_if(|at| *at <= Instant::now()).is_some() {
+        let is_spreading = self.has_met_format_4 && self.again_at.is_some();
+        let has_spread = self.again_at.take_if(|at| *at <= Instant::now()).is_some();
+        if is_spreading || has_spread || has_recovered {
             self.unwalked = vec![layout::all_bundles()];
         }
         self.walk(store, node, &mut due.met).await
@@ -112,6 +117,8 @@ impl Agenda {
                 let page;
                 (page, rest) = store.page(span.clone(), Some(layout::by_bundle()), false).await?;
                 pages += 1;
+                self.has_met_format_4 |=
+                    page.iter().any(|it| matches!(it, ScanEntry::Item { item, .. } if item.stamped.is_none()));
                 let bundle =
                     |(ScanEntry::Item { key, .. } | ScanEntry::Folder(key)): &ScanEntry| BundleName::of_key(key);
                 met.extend(page.iter().filter_map(bundle).map(BundleId::from));

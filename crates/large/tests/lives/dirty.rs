@@ -82,10 +82,33 @@ async fn a_bundle_of_format_4_stays_while_it_is_a_value_and_goes_whenever_it_is_
         }
         node.store().finish_upgrade();
         if !deletes_first {
-            pass(60).await;
+            pass(700).await;
             assert!(node.internal_keys() == KEYS && node.get().await == value);
             node.delete(key()).await;
         }
+        pass(20).await;
+        assert_eq!(node.internal_keys(), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_value_that_a_leader_of_format_4_deletes_just_after_the_upgrade_goes() {
+    for starts_later in [false, true] {
+        let node = Process::on(Embedded::in_format(Format::FOURTH));
+        node.put(&bytes(1, SIZE)).await.unwrap();
+        if starts_later {
+            pass(1).await;
+            node.store().finish_upgrade();
+        }
+        node.begin_collecting();
+        pass(2).await;
+        if !starts_later {
+            node.store().finish_upgrade();
+        }
+        pass(31).await;
+        // Such a leader leaves no flag.
+        node.delete(key()).await;
+        node.send(Request::CleanBundles(flags(&node).await)).await;
         pass(20).await;
         assert_eq!(node.internal_keys(), 0);
     }

@@ -112,8 +112,12 @@ impl Process {
 
     pub fn start_on(store: Arc<Embedded>) -> Self {
         let process = Self::on(store);
-        start_collecting(process.link.clone(), NODE);
+        process.begin_collecting();
         process
+    }
+
+    pub fn begin_collecting(&self) {
+        start_collecting(self.link.clone(), NODE);
     }
 
     /// A new store, in which nothing collects.
@@ -150,7 +154,7 @@ impl Process {
         Self::on(self.link.store.clone())
     }
 
-    fn on(store: Arc<Embedded>) -> Self {
+    pub fn on(store: Arc<Embedded>) -> Self {
         let link = Arc::new(Link {
             store,
             calls_left: Arc::new(i64::MAX.into()),
