@@ -249,6 +249,15 @@ mod tests {
         assert_eq!([0, 1].map(holds), [true, false]);
     }
 
+    /// A known issue.
+    #[test]
+    #[should_panic = "the given date holds"]
+    fn a_given_date_that_was_far_ahead_does_not_hold_for_a_value_that_is_put_in_that_very_second() {
+        let next = put(Some(&put(None, YEAR_MS, Some(2 * YEAR_MS))), YEAR_MS + 2000, None);
+        let later = put(Some(&next), 2 * YEAR_MS, None);
+        assert!(!own_date_holds(&later), "the given date holds");
+    }
+
     #[test]
     fn an_item_of_format_4_is_judged_by_its_milliseconds() {
         let holds = |unix_ms| [4, 5, 6, 21].map(|unix_s| item(unix_ms).is_unmodified_since(unix_s));
