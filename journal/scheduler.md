@@ -3,7 +3,7 @@
 **The problem.** On nine nodes at 60% load, 15 s of twice their capacity became an outage that lasted as long as the load did. Callers gave up after 2 s, and every queue served the oldest first,
 so the disks were fully busy with saves that nobody waited for. On twelve nodes, one tenant's import took the others' p99 from 7 ms to over 2 s.
 
-The figures below are from those two trials, on disks capped at 4 MiB/s and a busy machine, one run each. The others are from the stories in `overload.rs`.
+The figures below are from those two trials, on disks capped at 4 MiB/s and a busy machine, with one figure for each run. The others are from the stories in `overload.rs`.
 
 ## What is refused, and when
 
@@ -16,8 +16,9 @@ The figures below are from those two trials, on disks capped at 4 MiB/s and a bu
 "In time" is three quarters of a caller's timeout, or half of what leaving callers had waited. Otherwise it is 1.5 s, and 1 s from the first refusal on. One value did not do: at 1.5 s a checkpoint's pause
 made callers that wait 2 s leave, and at 1.2 s a stall of 1.2 s had puts refused. Counting an old line as overloaded sooner, for after a hand-over, changed nothing. Nor did measuring answers in place of beginnings.
 
-The scheduler alone left the surge at 4 saves a second: the queue was in the client's own window, and the node never heard that a caller had left. With both mended, 267 of 295 a second succeeded during the surge,
-and none failed afterwards. In the simulator, 97% succeed at two and five times capacity.
+The scheduler alone left the surge at 4 saves a second: the queue was in the client's own window, and the node never heard that a caller had left. With both mended, 267 and 271 of 295 a second succeeded during the surge,
+and none failed afterwards. At five times capacity only 195 did, and the p99 was still 0.6 s from 15 to 60 s after. That is not traced: the nine nodes and the client, which sends each refused value again, shared four cores.
+In the simulator, 97% succeed at two and five times capacity.
 
 ## Who goes next
 
@@ -51,7 +52,7 @@ The goal of 100 ms and 80% of what is spare is met in the simulator by a marked 
 
 ## A disk that stalls
 
-A leader hands over all its ranges once both followers have an entry that its own disk has lacked for 120 ms, and [asks them](verdicts.md) how its writes ended. The p99.9 beside stalls of 1 s went from 1.2 s to 161 ms.
+A leader hands over all its ranges once both followers have an entry that its own disk has lacked for 120 ms, and [asks them](verdicts.md) how its writes ended. The p99.9 beside stalls of 1 s went from 1.2 s to 161 and 61 ms.
 
 - With only that, it stayed at 0.9 s. Placement saw a node that led nothing, and had other ranges handed *to* it. Now it tells its peers at once that it is backlogged.
 - The first long batch of a surge passed for a stall. So the wait is also four times the usual batch, or the last.
