@@ -29,13 +29,21 @@ impl Cluster {
             self.vouch(&awaited);
             self.sleep(secs(10));
         }
+        self.take_over_the_awaited();
+        self.make_room_for_repair();
+        // A node that has just started may have told the others of another dead one, which they then name and wait for.
+        if !awaited.is_empty() {
+            self.take_over_the_awaited();
+        }
+    }
+
+    fn take_over_the_awaited(&mut self) {
         for node in self.nodes() {
             if let Some(reason) = self.machines[node].destroyed.then(|| self.why_awaited(self.id(node))).flatten() {
                 self.coverage.hit(reason);
                 self.take_over(node);
             }
         }
-        self.make_room_for_repair();
     }
 
     /// If the status says that a repair has nowhere to go, does as it advises: calls off the drains, or else adds a node.
