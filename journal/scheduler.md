@@ -36,6 +36,7 @@ The trial's import is not marked, and has no access key.
 | How it is told from the others | Others' p99 | The import, of 196 spare puts a second | Cost |
 |---|---|---|---|
 | It isn't: release 0.4.0 | 2.1 to 2.6 s | About half | |
+| It isn't: the scheduler as it is | 2.1 s | 78 | 2 of the others' 12,593 saves failed |
 | A range has eight times the median's open writes | 0.8 and 1.1 s | 76, 79 | **A healthy, uneven load lost 40%, and its p99 went from 56 to 366 ms** |
 | It isn't, but followers share their disks fairly among ranges, and quiet ranges go first on the leader | 2.5 s | 84 | |
 | A range has three open writes, while quiet ranges are slow | 1.9 s | 71 | |
@@ -47,6 +48,7 @@ Only its backlog sets it apart.
 
 The last row is the most promising, and is not in the product yet. A leader takes the tenant with the most open writes. It treats that one's writes as bulk work for 10 s at a time, if a tenth of all writes take
 over 100 ms, the others have a tenth of the writes, and it has 1.2 times as many open for each answer. If the others' line stands for 2 s all the same, nobody gives way for 10 s. That last rule comes too late to keep shares equal.
+A rest of 40 s kept them above 35%, but took the trial to a p99 of 7.3 s and 42 failures. The likely cause is that the rule fires there too, and half of a busy leader is less than the others need.
 
 The goal of 100 ms and 80% of what is spare is met in the simulator by a marked import, and missed in the trial. There the import begins on three disks, and its ranges are being copied throughout.
 
