@@ -5,7 +5,7 @@ use crate::{fill, members, tell, time_to_write, version};
 use bytes::Bytes;
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_storage::disk::Job;
-use oncekv_types::{Error, Key, LogIndex, Position, Request, Response, Setback, Setbacks, Version};
+use oncekv_types::{Condition, Error, Key, LogIndex, Position, Request, Response, Setback, Setbacks, Version, Write};
 use oncekv_wire::{Body, GroupMessage, Message, Op, Reply};
 
 /// Returns how many keys that took.
@@ -321,4 +321,44 @@ fn a_merge_brings_the_date_of_a_deleted_value_that_only_other_copies_have_seen()
         let Ok(Response::Found { item, .. }) = cluster.get(0, "k") else { panic!("it is absent") };
         assert!(!item.is_unmodified_since(seen), "{seen} {item:?}");
     });
+}
+
+/// The leader's longer log has the merge made there. Its replay has refused the put, for want of the key's row.
+fn merge_beside_a_put_that_only_a_follower_has_yet_to_apply(shape: Shape) {
+    tell(shape, |cluster| {
+        let key = Load::key(0);
+        fill(cluster, 0, 1..30, 2000);
+        let first = version(cluster.put(0, &key, 2000));
+        cluster.sleep(secs(40));
+        let nodes @ [leader, _, third] = members(cluster, &key);
+        cluster.kill(third);
+        let put = Write { condition: Condition::version(first), ..cluster.write(&key, Some(2000)) };
+        let last = version(cluster.call(leader, Request::Write(put)));
+        cluster.script.censor = Some(Box::new(move |from, _, _| from == leader));
+        let later = cluster.write("later", Some(2000));
+        cluster.submit(leader, Request::Write(later));
+        cluster.sleep(ms(50));
+        for (at, node) in nodes.into_iter().enumerate() {
+            cluster.kill(node);
+            cluster.machines[node].media().lose_rows(items(10 * at..10 * at + 9));
+        }
+        cluster.script.censor = None;
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.sleep(secs(10));
+        recover(cluster);
+        assert_eq!(version(cluster.get(0, &key)), last, "the last put is lost");
+    });
+}
+
+/// A known issue: a merge takes the other copies' rows, and not the ends of their logs.
+#[test]
+#[should_panic = "the last put is lost"]
+fn a_merge_keeps_a_conditional_put_that_only_a_follower_has_yet_to_apply() {
+    merge_beside_a_put_that_only_a_follower_has_yet_to_apply(Shape::default());
+}
+
+#[test]
+#[should_panic = "the last put is lost"]
+fn a_merge_in_format_4_keeps_a_conditional_put_that_only_a_follower_has_yet_to_apply() {
+    merge_beside_a_put_that_only_a_follower_has_yet_to_apply(crate::in_format_4(Shape::default()));
 }
