@@ -144,6 +144,8 @@ fn put_back_two_old_disks(cluster: &mut Cluster, [a, b, c]: [usize; 3], proof: P
     }
     cluster.cut_power(c);
     let written = version(cluster.put(a, "k", 500));
+    // A witness of the copy's own checkpoint would show the loss as damage to the journal.
+    cluster.sleep(secs(35));
     let [real, _] = copies.map(|(node, copy)| cluster.swap_disk(node, Some(copy)));
     if proof != Proof::Witness {
         // A start at which C is not there to be asked changes nothing.
