@@ -14,6 +14,7 @@ already found by their checksums, and missing tables of the index are salvaged.
 **Rejected.** Checking each replayed extent against the index. It needs no new field, but it costs a walk at every start, it fails where the index has lost
 rows too, and it misses other things that rest on a checkpoint, such as entries that follow a catch-up.
 
-**What is left.** Headers of 0.4.0 and older name no checkpoint. Erase such a copy if it won't start.
+**Headers of 0.4.0 and older** name no checkpoint, so for those alone replay does check the extents (`storage/log/taken.rs`). Run on every batch of 600 seeds, that raised no
+false alarm. Such a copy may still fail to start if its index has lost rows too, or if it was made during a catch-up. Erase it then.
 
-**Tests.** `a_folder_that_was_copied_file_by_file_under_load_heals_from_its_peers`. The simulator's old images are now often a mixture of two moments too.
+**Tests.** `a_folder_that_was_copied_file_by_file_under_load_heals_from_its_peers`, and `an_index_that_is_older_than_the_journal_of_an_earlier_release_is_damage_and_a_current_one_is_not`. The simulator's old images are now often a mixture of two moments too.

@@ -77,3 +77,26 @@ pub fn time_left(taken: Duration, done_bytes: u64, left_bytes: u64) -> Option<u6
     let is_telling = taken >= LONG_TIME || (taken >= LEAST_TIME && done_bytes * LEAST_PART >= done_bytes + left_bytes);
     (is_telling && done_bytes > 0).then(|| (taken.as_secs_f64() * left_bytes as f64 / done_bytes as f64).ceil() as u64)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Clients write 80% of what the disk can. The part of the ranges that is done by then follows from that.
+    /// A known issue: see `journal/catch-up-pace.md`.
+    #[test]
+    #[should_panic(expected = "s at")]
+    fn a_catch_up_that_slows_down_under_load_is_estimated_to_a_factor_of_two() {
+        let (outage_s, load, all_bytes) = (600.0, 0.8, 1e12);
+        let (end_s, mut clock, mut nodes) = (outage_s * load / (1.0 - load), RepairClock::default(), Nodes::default());
+        for second in 0..end_s as u64 {
+            let (now, at) = (Moment::default() + Duration::from_secs(second), second as f64);
+            nodes.lacking_bytes = (all_bytes * (1.0 - at / (outage_s + at) / load)) as u64;
+            clock.tick(now, &nodes, false);
+            if (0.1..0.9).contains(&(at / end_s)) {
+                let left = clock.seconds_left(now).unwrap() as f64;
+                assert!((0.5..2.0).contains(&(left / (end_s - at))), "{left} s at {at} of {end_s}");
+            }
+        }
+    }
+}

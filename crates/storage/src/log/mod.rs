@@ -15,6 +15,7 @@ mod queue;
 pub(crate) mod replay;
 pub(crate) mod seal;
 pub(crate) mod shorten;
+mod taken;
 
 pub use crate::model::{Batch, Entry, GroupLog, Note, Placed};
 use crate::{

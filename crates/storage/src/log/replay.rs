@@ -3,11 +3,12 @@
 //! A torn end is dropped. So is everything from a damaged header on, but the caller is told. A failure that is not
 //! damage, such as a lack of memory or a header that can't be decoded, drops nothing: it is an error.
 
-use super::{annexes::LONGEST_HEADER_BYTES, groups::Groups, mark};
+use super::{annexes::LONGEST_HEADER_BYTES, groups::Groups, mark, taken::Taken};
 use crate::{
     Result,
     disk::{BLOCK_BYTES, Disk, DiskError, FileId, FileInfo, Job, Region, Run},
     format::header::hash_blobs,
+    index::Index,
     model::{Batch, Checkpoint, Extent, Note},
     read,
 };
@@ -36,13 +37,21 @@ pub fn replay(
     last: &Checkpoint,
     files: &[FileInfo],
     witnessed: u64,
+    sound_index: Option<&Index>,
     groups: &mut Groups,
 ) -> Result<Replayed> {
     let Found { batches: found, synced, headers: mut still_needed, lacks_annex, .. } = find_batches(disk, last, files)?;
-    let synced = synced.max(witnessed);
+    let mut synced = synced.max(witnessed);
+    let mut taken = sound_index.map(|index| Taken::new(index, groups.held_extents()));
     let mut replayed = last.replay_from.batch;
     for batch in found.into_values() {
         if batch.number != replayed + 1 || (batch.number > synced && !sync_values(disk, &batch, last.salt)?) {
+            break;
+        }
+        if let Some(taken) = taken.as_mut().filter(|_| batch.checkpoint.is_none())
+            && !taken.take(&batch)?
+        {
+            synced = synced.max(batch.number);
             break;
         }
         replayed = batch.number;

@@ -2,6 +2,7 @@
 
 use crate::rig::{Image, MIB, Rig};
 use oncekv_storage::{Inspection, Settings, disk::FileId};
+use oncekv_types::checksum;
 
 /// The journal has all of its puts.
 fn with_puts() -> Rig {
@@ -26,6 +27,42 @@ fn reboot(rig: &mut Rig) -> bool {
     rig.disk.image().witness = None;
     rig.reopen().unwrap();
     rig.store.has_lost_batches()
+}
+
+/// Takes the last field off each header, as releases up to 0.4.0 wrote them: they name no checkpoint.
+fn age_headers(journal: &mut [u8]) {
+    const ARRAY_OF_7: u8 = 0x87;
+    for at in (0..journal.len()).step_by(4096) {
+        let header = &mut journal[at..];
+        let body_bytes = u32::from_le_bytes(header[16..20].try_into().unwrap());
+        if header[20] == ARRAY_OF_7 {
+            assert!(header[19 + body_bytes as usize] < 24, "the checkpoint's number takes more than a byte");
+            header[16..20].copy_from_slice(&(body_bytes - 1).to_le_bytes());
+            header[20] -= 1;
+            let sum = checksum(&header[16..19 + body_bytes as usize]);
+            header[8..16].copy_from_slice(&sum.to_le_bytes());
+        }
+    }
+}
+
+#[test]
+fn an_index_that_is_older_than_the_journal_of_an_earlier_release_is_damage_and_a_current_one_is_not() {
+    for is_old in [false, true] {
+        let mut rig = Rig::new(Settings { annex_above_bytes: u64::MAX, ..Settings::new(64 * MIB) });
+        assert!(rig.put(0..20, 50_000));
+        rig.checkpoint();
+        let copied = rig.disk.image().rows.0.clone();
+        for _ in 0..6 {
+            rig.checkpoint();
+            assert!(rig.put(0..20, 50_000));
+        }
+        if is_old {
+            rig.disk.image().rows.0 = copied;
+        }
+        damage(&rig, |journal| age_headers(journal));
+        assert_eq!(reboot(&mut rig), is_old);
+        rig.store.audit().unwrap();
+    }
 }
 
 #[test]
