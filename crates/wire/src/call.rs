@@ -163,6 +163,14 @@ pub enum Op {
     /// `Items`: the first that the callee has in the span, with their values intact. They may be out of date.
     #[n(19)]
     ListRemains(#[n(0)] Span),
+    /// `Unapplied`: the end of the callee's log, if its replica has this generation. Format 5.
+    #[n(21)]
+    ListUnapplied {
+        #[n(0)]
+        range: RangeId,
+        #[n(1)]
+        generation: Generation,
+    },
     /// `Rows`: the callee's in the span, whether or not its replica is whole.
     #[n(20)]
     ListRemainingRows {
@@ -289,6 +297,14 @@ pub enum Reply {
         rows: Vec<(Bytes, RawRow)>,
         #[cbor(n(1), with = "format::optional_bytes")]
         next: Option<Bytes>,
+    },
+    /// Without their values.
+    #[n(11)]
+    Unapplied {
+        #[n(0)]
+        after: LogIndex,
+        #[n(1)]
+        entries: Vec<crate::Entry>,
     },
     #[n(8)]
     Update(#[n(0)] Box<Update>),

@@ -110,6 +110,7 @@ async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Optio
             break;
         }
     }
+    gather_logs(cx, repair, &lost, &sources, &mut remains).await?;
     await_room_for_receipts(cx, &lost.span, &remains).await?;
     borrow_missing(cx, repair, &lost, &others, &mut remains).await?;
     let range = cx.with(|replicas, env| replicas::force::refound(replicas, env, &lost, latest, &mut remains))?;
@@ -177,7 +178,7 @@ async fn borrow_missing(
 ) -> Served<()> {
     let mut asked = BTreeSet::new();
     loop {
-        let mut missing = cx.env(|env| replicas::force::missing_blobs(env, lost))?;
+        let mut missing = cx.env(|env| replicas::force::missing_blobs(env, lost, remains))?;
         missing.retain(|blob| asked.insert(blob.version));
         if missing.is_empty() {
             return Ok(());
@@ -252,6 +253,27 @@ async fn gather(cx: &Cx, repair: &ValueRepair, member: NodeId, span: &Span, rema
     }
     remains.end_copy();
     Ok(Stored::All)
+}
+
+/// For a merge that goes on from a replica here.
+async fn gather_logs(
+    cx: &Cx,
+    repair: &ValueRepair,
+    lost: &Descriptor,
+    sources: &[NodeId],
+    remains: &mut Remains,
+) -> Served<()> {
+    let generation = cx.with(|replicas, env| {
+        let merges = env.formats.active() >= Format::FIFTH && !has_complete_copy(replicas, &lost.span);
+        replicas.get(lost.id).filter(|_| merges).map(|own| own.range().generation)
+    });
+    let Some(generation) = generation else { return Ok(()) };
+    for &member in sources {
+        let reply = survive(repair.ask(member, Op::ListUnapplied { range: lost.id, generation }, 0).await)?;
+        let Some(Reply::Unapplied { after, entries }) = reply else { return Err(Error::Unavailable.into()) };
+        cx.with(|replicas, _| replicas.get(lost.id).map(|own| remains.other_logs.add(own.group(), after, entries)));
+    }
+    Ok(())
 }
 
 /// Whether the index can take the rows that it lacks. The cluster's own are few, and have to be on hand.

@@ -3,7 +3,7 @@
 use super::{
     apply,
     count::Count,
-    dirty,
+    dirty, other_logs,
     remains::{Remains, precedes},
     replica::Phase,
     settle, spares,
@@ -13,7 +13,7 @@ use super::{
 use crate::{env::Env, task::Served};
 use oncekv_placement::rescue::LEAP;
 use oncekv_replication::{Command, Proposal};
-use oncekv_storage::{Located, Result};
+use oncekv_storage::{Located, Place, Result};
 use oncekv_types::{
     AsOf, Blob, Descriptor, Error, Format, Generation, LogIndex, Member, Outcome, Past, Position, RangeId, ReplicaId,
     Role, Setback, Span, Stamp, Stamps, Term,
@@ -56,6 +56,7 @@ pub fn refound(
         (term, last_index) = (replica.group.term(), replica.group.last().index);
         settle::settle(replicas, env, lost.id)?;
         if replicas.at(lost.id).phase() == Phase::Copying {
+            apply_other_logs(replicas, env, lost.id, remains)?;
             apply_last_writes(replicas, env, lost.id, remains)?;
         }
     }
@@ -108,6 +109,28 @@ fn stamps_after_loss(env: &Env, known: Stamps) -> Stamps {
     }
 }
 
+/// Applies again those of [the other logs' writes](other_logs) that no merged row shows. Their blobs are fetched later.
+fn apply_other_logs(replicas: &mut Replicas, env: &mut Env, range: RangeId, remains: &mut Remains) -> Result<()> {
+    for (position, proposal) in std::mem::take(&mut remains.other_logs.0).into_values() {
+        let (Command::Write(write), Some(time)) = (&proposal.command, proposal.time) else { continue };
+        let (store, replica) = (env.store.writable(replicas.custody), replicas.at(range));
+        let entry = AsOf { generation: replica.range().generation, index: position.index };
+        let is_shown = store.view().item(&write.key)?.and_then(|it| it.as_of).is_some_and(|at| !precedes(at, entry));
+        // A put without its blob would cost the key its earlier value too.
+        let lacks_blob = write.put.is_some() && !remains.elsewhere.contains(&proposal.id);
+        if is_shown
+            || lacks_blob
+            || other_logs::may_be_deleted(store, write, replica.stamps.horizon, Stamp::at(time.cluster))?
+            || remains.did_nothing(write, proposal.id, entry)
+        {
+            continue;
+        }
+        other_logs::drop_own_receipt(store, write, entry)?;
+        apply::apply(replicas, env, range, position, proposal, Place::default())?;
+    }
+    Ok(())
+}
+
 /// An incomplete replica applies no entries, and the last that were acknowledged may be in no member's index. This
 /// applies them to the merged keys. The replica must be removed straight after.
 fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, remains: &mut Remains) -> Result<()> {
@@ -158,20 +181,22 @@ fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, rem
     Ok(())
 }
 
+pub(super) fn absent_blob(proposal: &Proposal) -> Option<Located> {
+    let (key, put) = proposal.command.footprint().blob?;
+    let fingerprint = put.form.stored().unwrap_or(put.fingerprint);
+    Some(Located::absent(key, Blob { version: proposal.id, fingerprint }))
+}
+
 /// The blobs that the range's keys and its log's last writes lack here, in key order.
-pub fn missing_blobs(env: &Env, lost: &Descriptor) -> Result<Vec<Located>> {
+pub fn missing_blobs(env: &Env, lost: &Descriptor, remains: &Remains) -> Result<Vec<Located>> {
     let mut missing = Vec::new();
     for key in env.store.needing_repair(&lost.span, usize::MAX)? {
         let record = env.store.view().item(&key)?.expect("it waits for repair");
         missing.extend(record.locate_missing(&key));
     }
     let entries = env.store.groups().get(&lost.id).into_iter().flat_map(|log| &log.entries);
-    for proposal in entries.filter(|entry| entry.value.is_none()).filter_map(|entry| Proposal::decode(&entry.command)) {
-        if let Some((key, put)) = proposal.command.footprint().blob {
-            let fingerprint = put.form.stored().unwrap_or(put.fingerprint);
-            missing.push(Located::absent(key, Blob { version: proposal.id, fingerprint }));
-        }
-    }
+    let proposals = entries.filter(|entry| entry.value.is_none()).filter_map(|entry| Proposal::decode(&entry.command));
+    missing.extend(proposals.filter_map(|proposal| absent_blob(&proposal)).chain(remains.other_logs.blobs()));
     missing.sort_by(|a, b| a.key.cmp(&b.key));
     Ok(missing)
 }

@@ -26,6 +26,7 @@ pub mod membership;
 mod merge;
 mod meter;
 pub mod open;
+pub mod other_logs;
 pub mod presence;
 pub mod receipts;
 pub mod receive;

@@ -35,6 +35,7 @@ pub struct Remains {
     guesses: BTreeMap<Key, BTreeMap<Bytes, Receipt>>,
     /// Blobs that are missing here, and that another survivor has.
     pub elsewhere: BTreeSet<Version>,
+    pub other_logs: super::other_logs::OtherLogs,
     /// They cover the other copies' items and tombstones.
     pub(super) stamps: Stamps,
     setbacks: BTreeMap<Key, Setback>,

@@ -11,6 +11,7 @@ use crate::{
     purge::{self, Purges},
     reads,
     recovery::{self, CatchUp, Forcing, Snapshots, ValueRepair},
+    replicas::other_logs,
     replicas::{fates, steer},
     routing::{Router, Who, response},
     scans::{self, PartRead, Parts, Scans},
@@ -210,6 +211,9 @@ impl Services {
                 self.snapshots.open(range, replica, least_index, since).await
             }
             Op::ListItems { source, from, end } => self.snapshots.list_items(source, from, end).await,
+            Op::ListUnapplied { range, generation } => {
+                Ok(self.cx.with(|replicas, _| other_logs::list(replicas, range, generation)))
+            }
             Op::ListRemains(span) => recovery::list_remains(&self.cx, span).await,
             Op::ListRemainingRows { span, from, kind } => {
                 recovery::list_remaining_rows(&self.cx, kind.unwrap_or_default(), span, from).await

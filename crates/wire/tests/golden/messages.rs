@@ -112,6 +112,7 @@ fn calls() {
         Op::LaterRoutes(vec![(key(), generation)]),
         Op::Describe,
         Op::ListRemains(span()),
+        Op::ListUnapplied { range, generation },
         Op::ListRemainingRows { span: span(), from: "from".into(), kind: None },
         Op::Fate(Sought { range, term: Term(4), version: id, after: Some(LogIndex(5)) }),
         Op::StoreForgotten([oncekv_types::FolderId(7)].into()),
@@ -172,6 +173,10 @@ fn replies() {
         Reply::Rows { rows: vec![("r".into(), oncekv_wire::RawRow::of(&receipt))], next: Some("s".into()) },
         Reply::Update(update()),
         Reply::Routes(vec![route()]),
+        Reply::Unapplied {
+            after: LogIndex(1),
+            entries: vec![oncekv_wire::Entry { term: Term(2), command: "c".into(), value: None, kept: false }],
+        },
         Reply::Report(report()),
         Reply::Verdict(Verdict::Void),
     ]);

@@ -350,15 +350,42 @@ fn merge_beside_a_put_that_only_a_follower_has_yet_to_apply(shape: Shape) {
     });
 }
 
-/// A known issue: a merge takes the other copies' rows, and not the ends of their logs.
 #[test]
-#[should_panic = "the last put is lost"]
 fn a_merge_keeps_a_conditional_put_that_only_a_follower_has_yet_to_apply() {
     merge_beside_a_put_that_only_a_follower_has_yet_to_apply(Shape::default());
 }
 
+/// A known issue: format 4 has no call for the ends of the other logs.
 #[test]
 #[should_panic = "the last put is lost"]
 fn a_merge_in_format_4_keeps_a_conditional_put_that_only_a_follower_has_yet_to_apply() {
     merge_beside_a_put_that_only_a_follower_has_yet_to_apply(crate::in_format_4(Shape::default()));
+}
+
+#[test]
+fn a_merge_takes_no_put_from_a_lagging_log_whose_key_has_been_deleted_since() {
+    tell(Shape::default(), |cluster| {
+        fill(cluster, 0, 0..30, 2000);
+        cluster.sleep(secs(40));
+        let nodes @ [leader, _, third] = members(cluster, "gone");
+        cluster.script.censor = Some(Box::new(move |_, to, message| {
+            let has_entries = |body: &Body| matches!(body, Body::Append { entries, .. } if !entries.is_empty());
+            to == third && matches!(message, Message::Group(it) if !has_entries(&it.body))
+        }));
+        version(cluster.put(leader, "gone", 2000));
+        cluster.sleep(ms(50));
+        cluster.kill(third);
+        cluster.script.censor = None;
+        cluster.delete(leader, "gone").unwrap();
+        version(cluster.put(leader, "later", 2000));
+        cluster.sleep(secs(3));
+        for (at, node) in nodes.into_iter().enumerate() {
+            cluster.kill(node);
+            cluster.machines[node].media().lose_rows(items(10 * at..10 * at + 9));
+        }
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.sleep(secs(10));
+        recover(cluster);
+        assert_eq!(cluster.get(0, "gone"), Ok(Response::Absent));
+    });
 }
