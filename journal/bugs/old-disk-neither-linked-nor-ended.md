@@ -4,6 +4,7 @@
 
 **How it shows.** n2 gets an empty disk and then an old one, and all five nodes lose power. For the 190 s after the faults end, n2 links only to n4. It and the three others each log that they wait for the other side, and the system range stays down.
 
-**Cause.** Not proved. `Footing::judge` answers `Undecided` to a folder that missed format 5 while the judge has no current record, and a record needs the system range, which waits for that node.
+**Cause.** The old disk is in format 4, and not among the forgotten folders. To such a folder, unless it is on record, `Footing::judge` answers `Undecided` until the judge has a current record. A record needs the system range,
+which is down. A trace shows that answer from all three nodes throughout. That the system range is among those that wait for n2 is inferred.
 
 **Tests.** None but the seed.
