@@ -7,6 +7,9 @@
 //! A voter that stays silent is *suspended* in the same way, but not removed. Every commit then needs both of the
 //! other two, so each can vouch for the other after a reboot. The price is that if one of them fails before the third
 //! has its vote back, the range waits for that one.
+//!
+//! So placement adds a *stand-in*: a learner that copies only the keys, and then votes. While a range has one, no member
+//! goes unless two other voters have the values. A node that is no member may be erased at any time.
 
 use crate::{Command, Group, Surroundings};
 use oncekv_types::{Descriptor, Epoch, LogIndex, Member, NodeId, REPLICAS, ReplicaId, Role};
@@ -25,6 +28,7 @@ impl Group {
         &self,
         add: Option<(NodeId, Epoch)>,
         remove: Option<NodeId>,
+        may_stand_in: bool,
         around: &impl Surroundings,
     ) -> Option<Step> {
         match (add, remove) {
@@ -35,6 +39,7 @@ impl Group {
                     replica: ReplicaId(self.range().generation.next().0),
                     role: Role::Learner { replaces },
                     born,
+                    stands_in: replaces.is_none() && self.range().suspended().next().is_some() && may_stand_in,
                 };
                 Some(self.step_to(self.range().members.iter().copied().chain([learner]).collect()))
             }
@@ -77,6 +82,28 @@ impl Group {
         change
             .and_then(|(incoming, outgoing)| self.swap(incoming, outgoing, around))
             .or_else(|| self.move_on(around, is_gone))
+            .or_else(|| self.end_standing_in(around))
+    }
+
+    /// A leader can't tell by itself that it lacks no value, and has to fetch each one that is read. So it hands over.
+    fn end_standing_in(&self, around: &impl Surroundings) -> Option<Step> {
+        let range = self.range();
+        if range.is_stand_in(self.node()) && self.successor(around, |_| true).is_some() {
+            return Some(Step::HandOver);
+        }
+        let full = range.stand_ins().find(|&node| node != self.node() && self.keeps_up(node, around))?;
+        let update = |&member: &Member| Member { stands_in: member.stands_in && member.node != full, ..member };
+        Some(self.step_to(range.members.iter().map(update).collect()))
+    }
+
+    /// Whether two voters that stay have the values, but for any that damage has taken.
+    fn keeps_two_copies(&self, incoming: Option<NodeId>, outgoing: NodeId, around: &impl Surroundings) -> bool {
+        let stays =
+            |member: &&Member| member.node != outgoing && (member.role.stays() || Some(member.node) == incoming);
+        // Both are asked, since a value that no node has any more must not keep a dead member for good.
+        let follows = |node| self.keeps_up(node, around) || self.only_lacks_values(node, around);
+        self.range().members.iter().filter(stays).filter(|member| !member.stands_in && follows(member.node)).count()
+            >= 2
     }
 
     /// The next step for a learner.
@@ -89,8 +116,9 @@ impl Group {
             _ => None,
         })?;
         // This move would keep a dead voter, so it gives way to the repair.
-        let misdirected =
-            replaces.is_some_and(|node| !is_gone(node)) && range.voters().chain(range.suspended()).any(&is_gone);
+        // Or it would wait for a stand-in's values, while that waits for placement, which leaves a moving range alone.
+        let misdirected = replaces.is_some_and(|node| !is_gone(node))
+            && (range.voters().chain(range.suspended()).any(&is_gone) || range.stand_ins().next().is_some());
         // A value may have no copy left. That must not keep new writes from getting theirs, where nobody has to leave.
         let only_adds = replaces.is_none() && self.only_lacks_values(learner, around);
         if is_gone(learner) || misdirected {
@@ -107,6 +135,19 @@ impl Group {
     fn swap(&self, incoming: Option<NodeId>, outgoing: Option<NodeId>, around: &impl Surroundings) -> Option<Step> {
         if outgoing == Some(self.node()) && (incoming.is_none() || self.range().voters().count() > 1) {
             return Some(Step::HandOver);
+        }
+        // A suspension keeps the member, and is the only change that takes a third voter's vote with none coming in.
+        let is_removal = |&node: &NodeId| {
+            incoming.is_some()
+                || self.range().voters().count() > REPLICAS
+                || self.range().suspended().any(|it| it == node)
+        };
+        let has_stand_in = self.range().stand_ins().next().is_some();
+        if outgoing
+            .filter(is_removal)
+            .is_some_and(|node| has_stand_in && !self.keeps_two_copies(incoming, node, around))
+        {
+            return None;
         }
         let suspended = outgoing.filter(|&node| self.range().suspended().any(|it| it == node));
         if let (None, Some(node)) = (incoming, suspended) {

@@ -223,6 +223,7 @@ impl Nemesis {
                 cluster
                     .coverage
                     .add("range: a voter suspended", (new.suspended().count() > old.suspended().count()).into());
+                cluster.coverage.add("range: a stand-in votes", new.voters().any(|node| new.is_stand_in(node)).into());
                 self.routes.insert(new.id, route.clone());
             }
         }

@@ -82,6 +82,10 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
             shape.settings.scan_life = Shape::default().settings.scan_life;
             shape.settings.storage.capacity_bytes = 8 << 20;
         }
+        if kind >= 8 && seed.is_multiple_of(3) {
+            // Stand-ins come between a suspension and a repair.
+            (shape.settings.suspend_after, shape.settings.repair_after) = (secs(2), secs(20));
+        }
         shape.finds_namesakes = seed.is_multiple_of(2);
         tracing::info!("{shape:?}");
         let mut cluster = Cluster::new(seed, shape);

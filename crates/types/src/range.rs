@@ -54,6 +54,11 @@ pub struct Member {
     /// The node's epoch before this replica existed. A node still in that epoch can't have forgotten the replica.
     #[n(3)]
     pub born: Epoch,
+    /// Format 5. It has come beside a suspended member, with the keys alone. It counts as a vote, and not as a copy, until
+    /// its leader has seen that it lacks no value.
+    #[cbor(n(4), default, skip_if = "std::ops::Not::not")]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub stands_in: bool,
 }
 
 /// A range's bounds and members, as of some applied entry.
@@ -92,6 +97,14 @@ impl Descriptor {
     /// Whether no change of members is under way.
     pub fn is_settled(&self) -> bool {
         self.members.iter().all(|member| matches!(member.role, Role::Voter | Role::Suspended))
+    }
+
+    pub fn stand_ins(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.members.iter().filter(|member| member.stands_in).map(|member| member.node)
+    }
+
+    pub fn is_stand_in(&self, node: NodeId) -> bool {
+        self.member(node).is_some_and(|member| member.stands_in)
     }
 
     pub fn is_learner(&self, node: NodeId) -> bool {

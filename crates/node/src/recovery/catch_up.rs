@@ -45,6 +45,8 @@ struct Copy {
     leader: NodeId,
     source: Unique,
     span: Span,
+    /// A stand-in leaves the values to repair, but for the cluster's own records, which placement reads from its disk.
+    is_keys_only: bool,
     /// The index had no room for some row, so the copy can't be finished. It goes on to remove what the leader no longer
     /// has, as that is what makes room.
     is_partial: Shared<bool>,
@@ -99,7 +101,8 @@ impl CatchUp {
         })?;
         let as_of = AsOf { generation: state.range.generation, index: state.applied.index };
         let (target, span) = (Target { range, shape, as_of }, state.range.span.clone());
-        let copy = Copy { target, leader, source, span, is_partial: Shared::default() };
+        let is_keys_only = range != RangeId::SYSTEM && state.range.is_stand_in(self.cx.env(|env| env.id));
+        let copy = Copy { target, leader, source, span, is_keys_only, is_partial: Shared::default() };
         let count = match &changes_only {
             Some(outline) => self.copy_changes(&copy, outline).await?,
             None => self.copy_items(&copy, &copy.span).await?,
@@ -193,6 +196,7 @@ impl CatchUp {
             let step = self.those_that_fit(copy, step, takes_room).await?;
             needed.extend(self.cx.with(|replicas, env| copy.target.adopt_items(replicas, env, step))?);
         }
+        needed.retain(|_| !copy.is_keys_only);
         let still_wanted = || self.cx.with(|replicas, _| copy.target.span(replicas).map(drop));
         // What finds no room is repaired later.
         self.repair.copy(copy.leader, needed, still_wanted).await.map(drop)

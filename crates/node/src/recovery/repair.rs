@@ -10,7 +10,7 @@ use crate::{
 };
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Duty, Located, Room, Store};
-use oncekv_types::{Generation, Key, Moment, NodeId, RangeId, Role, Span, Value, Version};
+use oncekv_types::{Descriptor, Generation, Key, Moment, NodeId, REPLICAS, RangeId, Role, Span, Value, Version};
 use oncekv_wire::{Op, Reply};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -292,11 +292,23 @@ fn next_to_repair(replicas: &Replicas, env: &Env, from: &mut Key) -> Served<Opti
     };
     *from = owner.range().span.end.clone();
     // Catch-up fetches its own values, and with no room there is nowhere to put any.
-    if owner.is_complete() && env.store.has_room_for_repairs() {
+    if owner.is_complete() && env.store.has_room_for_repairs() && !may_defer_values(owner.range(), env) {
         for key in keys.iter().filter(|key| owner.range().span.contains(key)) {
             wanted.extend(env.store.view().item(key)?.iter().flat_map(|record| record.locate_missing(key)));
             *from = key.successor();
         }
     }
     Ok(Some(wanted))
+}
+
+/// A stand-in fetches no old value while the one suspended member may yet return, or once that has. Placement removes the
+/// member when its repair is due. A second failure ends the wait too.
+fn may_defer_values(range: &Descriptor, env: &Env) -> bool {
+    let Some(own) = range.member(env.id).filter(|own| own.stands_in && range.id != RangeId::SYSTEM) else {
+        return false;
+    };
+    let has_copy =
+        |&node: &NodeId| !range.is_stand_in(node) && !env.peers.is_silent_for(node, env.settings.suspend_after);
+    let may_leave = range.suspended().count() == 1 || range.voters().count() > REPLICAS || own.role == Role::Retired;
+    may_leave && range.voters().filter(has_copy).count() >= 2
 }

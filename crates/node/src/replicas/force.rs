@@ -76,7 +76,7 @@ pub fn refound(
         replicas.remove(env, lost.id, if id == lost.id { replica } else { NEVER_AGAIN });
     }
     give_up_missing_values(replicas, env, &lost.span, remains)?;
-    let members = vec![Member { node: env.id, replica, role: Role::Voter, born: env.store.epoch() }];
+    let members = vec![Member { node: env.id, replica, role: Role::Voter, born: env.store.epoch(), stands_in: false }];
     let state = RangeState {
         range: Descriptor { id, span: lost.span.clone(), generation, members },
         // The system range's journal may still hold a commit index of its predecessor's.

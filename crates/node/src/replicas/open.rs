@@ -102,6 +102,7 @@ fn make_first_ranges(replicas: &mut Replicas, env: &mut Env, genesis: &Genesis) 
             replica: ReplicaId(replica),
             role: Role::Voter,
             born: Epoch(boot.0),
+            stands_in: false,
         })
         .collect();
     let system = Span::system();

@@ -29,6 +29,8 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
     if is_silent && !message.body.is_inquiry() {
         return Ok(());
     }
+    // It has no more need of a base than of any other old value, and would hold up every first delta.
+    let stands_in = replicas.get(range).is_some_and(|replica| replica.range().is_stand_in(env.id));
     let mut offered = VecDeque::new();
     if let Body::Append { after, commit, entries } = &mut message.body {
         offered.reserve(entries.len());
@@ -37,7 +39,7 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
             match Proposal::check(&entry.command) {
                 Ok(Some(Proposal { command, id, time })) => {
                     let committed = index <= *commit;
-                    let lacks_base = !committed && replicas.absent.awaits_base(&env.store, &command)?;
+                    let lacks_base = !committed && !stands_in && replicas.absent.awaits_base(&env.store, &command)?;
                     if lacks_base || !merge::may_take(replicas, env, range, &command, committed) {
                         break;
                     }

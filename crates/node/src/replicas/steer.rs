@@ -8,7 +8,7 @@ use super::{
 };
 use crate::env::Env;
 use oncekv_replication::{Command, Proposal, Step, Surroundings};
-use oncekv_types::{Epoch, Generation, Key, LogIndex, Member, NodeId, Order, RangeId};
+use oncekv_types::{Epoch, Format, Generation, Key, LogIndex, Member, NodeId, Order, RangeId};
 use oncekv_wire::{Merge, Vitals};
 use rand::RngExt;
 use std::time::Duration;
@@ -301,7 +301,7 @@ fn carry_out(replicas: &mut Replicas, env: &mut Env, order: Order) {
             replicas.touch(range);
         }
         Order::Move { generation, add, remove, .. } if generation == descriptor.generation => {
-            let step = replica.group.begin_move(add, remove, &env.peers);
+            let step = replica.group.begin_move(add, remove, env.formats.active() >= Format::FIFTH, &env.peers);
             step.into_iter().for_each(|step| take_step(replicas, env, range, step));
         }
         Order::Split { generation, parts, .. } if generation == descriptor.generation => {
@@ -311,7 +311,9 @@ fn carry_out(replicas: &mut Replicas, env: &mut Env, order: Order) {
         }
         Order::Halve { generation, .. } if generation == descriptor.generation => replica.order_halving(),
         Order::Merge { generation, right, .. } if generation == descriptor.generation && range != RangeId::SYSTEM => {
+            // The merged range would forget which members lack the upper one's values.
             let same_nodes = right.members.len() == descriptor.members.len()
+                && right.stand_ins().next().is_none()
                 && right.nodes().all(|node| descriptor.member(node).is_some());
             let fits = same_nodes && right.is_settled() && right.span.start == descriptor.span.end;
             if fits

@@ -57,6 +57,8 @@ pub struct Planner<'a> {
     pub agenda: &'a mut Agenda,
     /// Whether the operator has paused repair.
     pub is_paused: bool,
+    /// Whether the cluster's format has them.
+    pub has_stand_ins: bool,
     pub now: Moment,
     pub leader: Slot,
     pub orders: Vec<Order>,
@@ -137,7 +139,9 @@ impl Planner<'_> {
                 continue;
             }
             shortlist.to_split.extend(self.should_split(range).then_some(id));
-            if flaw.is_none() && range.footprint.homes.iter().all(|&slot| !self.is_ailing(range, slot)) {
+            let has_stand_in = range.route.range.stand_ins().next().is_some();
+            if flaw.is_none() && !has_stand_in && range.footprint.homes.iter().all(|&slot| !self.is_ailing(range, slot))
+            {
                 shortlist.to_merge.extend(self.may_merge(range).then_some(id));
                 if may_balance && !self.is_too_busy_to_move(range) {
                     shortlist.to_move.extend(self.candidates(range));

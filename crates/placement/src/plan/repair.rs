@@ -18,6 +18,8 @@ const NO_ROOM_LASTS: Duration = Duration::from_secs(3);
 /// The most pressing first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
+    /// It has only two voters, beside a suspended member that may yet return.
+    Exposed,
     Short,
     Surplus,
     Outpaced,
@@ -49,11 +51,30 @@ impl Planner<'_> {
         let dead = find(&|node| lags(node) && node.is_dead(self.now, self.settings));
         let draining = find(&|node| node.draining);
 
-        let (kind, remove) = if homes.len() > REPLICAS {
+        let descriptor = &range.route.range;
+        let (voters, has_stand_in) = (descriptor.voters().count(), descriptor.stand_ins().next().is_some());
+        let is_suspended = |node: &Node| descriptor.suspended().any(|it| it == node.id);
+        let absent = find(&|node| is_suspended(node) && self.needs_stand_in(node));
+        let keeps_suspended = has_stand_in && voters <= REPLICAS && find(&is_suspended).is_some();
+
+        let (kind, remove) = if voters < REPLICAS && absent.is_some() && (dead.is_none() || homes.len() > REPLICAS) {
+            (Kind::Exposed, absent)
+        } else if homes.len() > REPLICAS && keeps_suspended {
+            // Its going tells the stand-ins to fetch the values.
+            return dead.map(|dead| Flaw { sound: voters, kind: Kind::Surplus, remove: Some(dead) });
+        } else if let Some(slot) = find(&is_suspended).filter(|_| self.has_stand_ins && voters >= REPLICAS) {
+            // Three others have every value by now.
+            return Some(Flaw { sound: voters, kind: Kind::Surplus, remove: Some(slot) });
+        } else if homes.len() > REPLICAS && has_stand_in {
+            // The suspended member is back.
+            (Kind::Surplus, find(&|node| descriptor.is_stand_in(node.id)))
+        } else if homes.len() > REPLICAS {
             let worst = dead.or(draining).or(find(&lags)).or(sharing(|node| node.host));
             (Kind::Surplus, worst.or(sharing(|node| node.zone)).or(homes.last().copied()))
         } else if dead.is_some() || (homes.len() < REPLICAS && self.has_spare_host(homes) && !self.is_paused) {
             (Kind::Short, dead)
+        } else if has_stand_in {
+            return None;
         } else if let Some(slot) = sharing(|node| node.host) {
             (Kind::SharedHost, Some(slot))
         } else if let Some(slot) = find(&|node| self.is_outpaced(range, node)) {
@@ -68,8 +89,14 @@ impl Planner<'_> {
         let sound = homes.iter().map(|&slot| self.node(slot)).filter(|node| !lags(node) && !node.draining).count();
         // While a member that stays is away, the one that would go may be all that makes a majority.
         let can_spare =
-            kind == Kind::Short || homes.iter().all(|&slot| Some(slot) == remove || !self.is_ailing(range, slot));
+            kind <= Kind::Short || homes.iter().all(|&slot| Some(slot) == remove || !self.is_ailing(range, slot));
         can_spare.then_some(Flaw { sound, kind, remove })
+    }
+
+    /// A node that has stopped cleanly is meant to come back, and a lost zone's would fill the others.
+    fn needs_stand_in(&self, node: &Node) -> bool {
+        let has_left = node.metrics.front_ends.leaving == Some(true);
+        self.has_stand_ins && !node.is_up(self.now, self.settings) && !node.is_held && !has_left
     }
 
     /// Whether a slow node can't keep up with the range. A slow leader hands over first, so that it sends no copy.
@@ -100,7 +127,7 @@ impl Planner<'_> {
             let relief = if flaw.kind == Kind::Outpaced { heat } else { 0 };
             // A hot range can't move off an overloaded node until it is repaired.
             let urgency = (id == RangeId::SYSTEM, if flaw.kind == Kind::Short { heat } else { 0 });
-            (flaw.kind != Kind::Short, Reverse(relief), flaw.sound, flaw.kind, Reverse(urgency))
+            (flaw.kind.min(Kind::Surplus), Reverse(relief), flaw.sound, flaw.kind, Reverse(urgency))
         });
         let mut vain = 0;
         for (Flaw { kind, remove, .. }, id) in flawed {
@@ -114,7 +141,7 @@ impl Planner<'_> {
                 continue;
             }
             let haste = match kind {
-                Kind::Short => Haste::Urgent,
+                Kind::Exposed | Kind::Short => Haste::Urgent,
                 Kind::Outpaced => Haste::Brisk,
                 _ => Haste::Patient,
             };
@@ -146,7 +173,7 @@ impl Planner<'_> {
                 _ => self.agenda.precedence.on_evacuation(self.now),
             }
             match (can_send, can_receive) {
-                (true, true) => self.order_move(id, Some(to), remove),
+                (true, true) => self.order_move(id, Some(to), remove.filter(|_| kind != Kind::Exposed)),
                 (true, false) => vain += 1,
                 (false, _) => return,
             }

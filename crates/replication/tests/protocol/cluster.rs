@@ -66,7 +66,8 @@ fn id(name: &str) -> NodeId {
 
 impl Cluster {
     pub fn new() -> Self {
-        let member = |n| Member { node: NodeId(n), replica: ReplicaId(n), role: Role::Voter, born: Epoch(1) };
+        let member =
+            |n| Member { node: NodeId(n), replica: ReplicaId(n), role: Role::Voter, born: Epoch(1), stands_in: false };
         let range = Descriptor {
             id: RangeId(2),
             span: Span::all(),
@@ -123,7 +124,7 @@ impl Cluster {
             }
             ("hand-over", &[to]) => self.group(id).hand_over(to, &view),
             ("move", &[add, remove]) => {
-                let step = self.group(id).begin_move(Some((add, Epoch(1))), Some(remove), &view);
+                let step = self.group(id).begin_move(Some((add, Epoch(1))), Some(remove), false, &view);
                 self.take_step(id, step);
             }
             ("damage", []) => self.group(id).set_whole(false),

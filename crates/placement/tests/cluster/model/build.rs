@@ -100,7 +100,7 @@ impl Cluster {
     }
 
     pub(super) fn member(&mut self, node: NodeId, role: Role) -> Member {
-        Member { node, replica: ReplicaId(self.fresh()), role, born: Epoch(1) }
+        Member { node, replica: ReplicaId(self.fresh()), role, born: Epoch(1), stands_in: false }
     }
 
     pub fn add_nodes(&mut self, count: usize) -> Vec<NodeId> {
