@@ -43,6 +43,9 @@ that copies no value, the fetch at `repair.after`, and the last holder of a valu
 failing or being drained before the fetch. The stories have not been run against
 deliberately broken code. 1,000 random runs pass; a stand-in voted in 43.
 
+On twelve nodes as processes, one died and a second was cut off 75 s later. In one
+run, 0 of 103 ranges were unavailable and 0 of 7,000 requests failed.
+
 ## What building it showed
 
 - A learner added for balance and a stand-in waited for each other. Hence rule 8.
