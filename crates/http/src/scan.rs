@@ -18,7 +18,7 @@ use oncekv_access::{Grant, Role};
 use oncekv_api::{PART_SIZES, Record, ScanLine};
 use oncekv_gate::{Batch, Download, Pages, Start};
 use oncekv_large::{Cohort, Content, KeepAlive, Large, Manifest, PageKeepAlive, is_large, is_reserved, size_bytes};
-use oncekv_types::{Error, Folders, Item, Key, Scan, ScanEntry, Space, Span};
+use oncekv_types::{Error, Folders, Format, Item, Key, Scan, ScanEntry, Space, Span};
 use std::{mem::take, num::NonZeroU64};
 
 /// A smaller value is copied in among the lines, which costs less than a chunk of its own.
@@ -37,10 +37,12 @@ impl Api {
         let (large, allowed) = (self.large(&call), call.grant.span());
         let is_new = matches!(start, Start::New(_));
         let pages = self.gate.scan(&call.service, call.caller(), start, values, limit).await?;
-        let page_keep_alive = pages.scan().and_then(|scan| match is_new {
-            true => values.then(|| self.scan_keep_alives.begin(scan, cohort, span.clone())),
-            false => Some(self.scan_keep_alives.keep_alive(scan, cohort, span.intersection(&allowed))),
-        });
+        // From format 5 on, collectors ask for the scan's own snapshots.
+        let page_keep_alive =
+            pages.scan().filter(|_| self.gate.format() < Format::FIFTH).and_then(|scan| match is_new {
+                true => values.then(|| self.scan_keep_alives.begin(scan, cohort, span.clone())),
+                false => Some(self.scan_keep_alives.keep_alive(scan, cohort, span.intersection(&allowed))),
+            });
         let writer = Writer {
             pages,
             large: large.clone(),

@@ -13,6 +13,7 @@ use crate::{
     calls::Store,
     cover::Cover,
     layout::{self, Phase, ROUNDS, Record, Summary},
+    pins::Pin,
     prune::Leftover,
     scans::SCAN_KEEP_ALIVE_S,
     strays::{Search, Unnamed},
@@ -88,6 +89,7 @@ struct Suspect {
     readers: Option<Vec<u64>>,
     /// For each of those whose scan has been asked: whether it can show the bundle.
     shown_by: BTreeMap<u64, bool>,
+    pin: Pin,
 }
 
 /// What a look at a bundle has shown.
@@ -110,6 +112,8 @@ impl Collector {
         let (leftovers, unnamed) = Default::default();
         let round = &Round { store, keep_alives: OnceCell::new(), leftovers, unnamed };
         note(self.prune(round).await);
+        let pins = Vec::from_iter(self.suspects.iter_mut().map(|(&bundle, suspect)| (bundle, &mut suspect.pin)));
+        note(store.ask_for_pins(pins.into_iter()).await);
         let suspects = &self.suspects;
         let visit = |bundle| async move {
             let before = suspects.get(&bundle).cloned();
@@ -259,16 +263,18 @@ impl Round<'_> {
         before: Option<Suspect>,
     ) -> Result<Option<Suspect>, Error> {
         let shown_by = before.as_ref().map(|before| before.shown_by.clone()).unwrap_or_default();
+        let mut pin = before.as_ref().map(|before| before.pin.clone()).unwrap_or_default();
+        pin.object = (record.phase == Phase::Settled).then(|| record.object.clone());
         let before = before.filter(|before| before.rounds.version == item.version);
         let (key, value) = (bundle.record(), record.in_phase(record.phase));
         if record.last_readers.is_some() {
             let suspect =
-                Suspect { rounds: Rounds::over(item.version), readers: record.last_readers.clone(), shown_by };
+                Suspect { rounds: Rounds::over(item.version), readers: record.last_readers.clone(), shown_by, pin };
             return self.delete_unless_held(bundle, &record, suspect).await;
         }
         let counted = before.as_ref().map(|before| before.rounds);
         let rounds = patience(&record).count(self.store.service(), &key, &item, &value, counted).await;
-        let suspect = Suspect { rounds, readers: before.and_then(|before| before.readers), shown_by };
+        let suspect = Suspect { rounds, readers: before.and_then(|before| before.readers), shown_by, pin };
         match record.phase {
             Phase::Prepared if rounds.is_over || record.is_aborted => self.settle(bundle, &record, suspect).await,
             Phase::Open if rounds.is_over => {
@@ -297,6 +303,9 @@ impl Round<'_> {
         record: &Record,
         mut suspect: Suspect,
     ) -> Result<Option<Suspect>, Error> {
+        if !suspect.pin.has_ended {
+            return Ok(Some(suspect));
+        }
         let keep_alives = self.keep_alives().await?;
         let may_read = |key: &Key, keep_alive: &StoredKeepAlive| {
             keep_alive.cover.contains(&record.object) && !record.earlier_scans.contains(&layout::keep_alive_id(key))

@@ -29,6 +29,7 @@ mod edit;
 mod format4;
 mod keep_alive;
 mod layout;
+mod pins;
 mod prune;
 mod purge;
 mod read;

@@ -58,3 +58,13 @@ pub struct DirtyBundles {
     #[n(3)]
     pub format: Format,
 }
+
+/// Which of some bundles an open scan can still show.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+pub struct PinnedBundles {
+    #[n(0)]
+    pub bundles: Vec<BundleName>,
+    /// Some node has not answered.
+    #[n(1)]
+    pub is_partial: bool,
+}

@@ -326,6 +326,9 @@ pub enum Request {
     /// `Done`, at once. Tries to erase these flags, unless they have been renewed. It is never sent to another node.
     #[n(71)]
     CleanBundles(#[n(0)] Vec<crate::DirtyBundle>),
+    /// `PinnedBundles`: those whose manifests any node's open scans have at these keys. In format 4, none.
+    #[n(72)]
+    PinnedBundles(#[n(0)] Vec<(Key, crate::BundleName)>),
     /// `Receipt`, as of now, or `Done` if there is none.
     #[n(54)]
     Receipt {
@@ -365,6 +368,7 @@ impl Request {
             | Self::Vouch { .. }
             | Self::DirtyBundles(_)
             | Self::CleanBundles(_)
+            | Self::PinnedBundles(_)
             | Self::Receipt { .. }
             | Self::Flush(_) => false,
         }
@@ -427,6 +431,8 @@ pub enum Response {
     Purge(#[n(0)] PurgeProgress),
     #[n(70)]
     DirtyBundles(#[n(0)] crate::DirtyBundles),
+    #[n(71)]
+    PinnedBundles(#[n(0)] crate::PinnedBundles),
     #[n(60)]
     Receipt(#[n(0)] FirstWrite),
 }

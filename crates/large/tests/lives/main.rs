@@ -1,6 +1,7 @@
 //! However a large value's life goes, it is read whole or not at all, and nothing of it stays. The clock is paused.
 
 mod dirty;
+mod pins;
 mod readers;
 mod recovery;
 mod repeats;
@@ -134,7 +135,7 @@ async fn a_slow_reader_keeps_its_own_version_and_no_other() {
 
 #[tokio::test(start_paused = true)]
 async fn a_scan_keeps_its_values_from_page_to_page_until_its_cursor_expires() {
-    let node = Process::start();
+    let node = Process::start_in_format_4();
     let nodes = [(); 2].map(|()| ScanKeepAlives::new(node.another().link));
     node.put(&bytes(1, SIZE)).await.unwrap();
     let cursor = node.begin_scan().await;
@@ -304,7 +305,7 @@ async fn collectors_that_live_for_three_seconds_free_a_replaced_value_but_not_wi
 
 #[tokio::test(start_paused = true)]
 async fn a_scan_keeps_no_value_that_was_put_after_it_began() {
-    let node = Process::start();
+    let node = Process::start_in_format_4();
     node.put(&bytes(0, SIZE)).await.unwrap();
     let _page = ScanKeepAlives::new(node.link.clone()).keep_alive(&node.begin_scan().await, Cohort(0), Span::all());
     pass(1).await;
@@ -333,7 +334,7 @@ async fn a_new_collector_waits_for_no_reader_that_came_after_the_last_one_looked
 #[tokio::test(start_paused = true)]
 async fn a_scan_that_was_left_keeps_only_what_it_can_show() {
     for is_gone in [false, true] {
-        let node = Process::start();
+        let node = Process::start_in_format_4();
         for seed in 0..3 {
             node.put(&bytes(seed, SIZE)).await.unwrap();
         }

@@ -12,7 +12,7 @@ fn folder(name: &str) -> Span {
 
 #[tokio::test(start_paused = true)]
 async fn a_first_page_keeps_the_values_of_later_ones_however_long_it_takes() {
-    let node = Process::start();
+    let node = Process::start_in_format_4();
     node.put(&bytes(1, SIZE)).await.unwrap();
     let (cursor, scans) = (node.begin_scan().await, ScanKeepAlives::new(node.link.clone()));
     let first = scans.begin(&cursor, Cohort(0), Span::all());
@@ -26,7 +26,7 @@ async fn a_first_page_keeps_the_values_of_later_ones_however_long_it_takes() {
 
 #[tokio::test(start_paused = true)]
 async fn a_scan_that_ends_with_its_first_page_leaves_no_keep_alive() {
-    let node = Process::start();
+    let node = Process::start_in_format_4();
     node.put(&bytes(1, SIZE)).await.unwrap();
     let (cursor, scans) = (node.begin_scan().await, ScanKeepAlives::new(node.link.clone()));
     for (seconds, keep_alives) in [(1, 0), (3, 1)] {
@@ -76,7 +76,7 @@ async fn retaining_counts_though_the_last_readers_were_known() {
 
 #[tokio::test(start_paused = true)]
 async fn a_crowd_of_left_scans_gets_few_keep_alives_and_takes_none_from_a_lasting_one() {
-    let node = Process::start();
+    let node = Process::start_in_format_4();
     node.put(&bytes(1, SIZE)).await.unwrap();
     let scans = ScanKeepAlives::new(node.link.clone());
     let mut pages = Vec::new();
@@ -100,7 +100,7 @@ async fn a_crowd_of_left_scans_gets_few_keep_alives_and_takes_none_from_a_lastin
 
 #[tokio::test(start_paused = true)]
 async fn listings_take_nothing_from_a_brief_scan_with_values() {
-    let node = Process::start();
+    let node = Process::start_in_format_4();
     node.put(&bytes(1, SIZE)).await.unwrap();
     let (entry, scans) = (node.entry().await, ScanKeepAlives::new(node.link.clone()));
     for _ in 0..500 {
@@ -124,7 +124,7 @@ async fn glance(node: &Process, scans: &Arc<ScanKeepAlives>, cohort: Cohort) {
 
 #[tokio::test(start_paused = true)]
 async fn a_scan_amid_an_endless_crowd_keeps_its_values_from_node_to_node_and_then_lets_them_go() {
-    let node = Process::start();
+    let node = Process::start_in_format_4();
     node.put(&bytes(1, SIZE)).await.unwrap();
     let (entry, cursor) = (node.entry().await, node.begin_scan().await);
     let nodes = [(); 2].map(|()| ScanKeepAlives::new(node.another().link));
@@ -148,7 +148,7 @@ async fn a_scan_amid_an_endless_crowd_keeps_its_values_from_node_to_node_and_the
 #[tokio::test(start_paused = true)]
 async fn a_scan_that_outlasts_its_cohort_keeps_its_own_values_only() {
     for (name, is_kept) in [("", true), ("guest/", false)] {
-        let node = Process::start();
+        let node = Process::start_in_format_4();
         node.put(&bytes(1, SIZE)).await.unwrap();
         let (entry, cursor) = (node.entry().await, node.begin_scan().await);
         let scans = ScanKeepAlives::new(node.link.clone());
@@ -166,7 +166,7 @@ async fn a_scan_that_outlasts_its_cohort_keeps_its_own_values_only() {
 
 #[tokio::test(start_paused = true)]
 async fn a_scan_that_joins_its_cohort_after_a_put_keeps_that_value() {
-    let node = Process::start();
+    let node = Process::start_in_format_4();
     let scans = ScanKeepAlives::new(node.link.clone());
     node.put(&bytes(0, SIZE)).await.unwrap();
     glance(&node, &scans, Cohort(0)).await;
@@ -181,7 +181,7 @@ async fn a_scan_that_joins_its_cohort_after_a_put_keeps_that_value() {
 #[tokio::test(start_paused = true)]
 async fn a_cursor_with_another_span_takes_nothing_from_its_scan() {
     for is_first in [false, true] {
-        let node = Process::start();
+        let node = Process::start_in_format_4();
         node.put(&bytes(1, SIZE)).await.unwrap();
         let (cursor, scans) = (node.begin_scan().await, ScanKeepAlives::new(node.link.clone()));
         let mut spans = [folder("f"), folder("guest/")];
@@ -218,7 +218,7 @@ async fn a_reader_keeps_the_parts_that_a_second_completion_left_out() {
 
 #[tokio::test(start_paused = true)]
 async fn no_keep_alive_has_a_name() {
-    let node = Process::start();
+    let node = Process::start_in_format_4();
     node.put(&bytes(1, SIZE)).await.unwrap();
     let _reader = node.open(None).await;
     let _page = ScanKeepAlives::new(node.link.clone()).keep_alive(&node.begin_scan().await, Cohort(0), folder("film"));

@@ -110,6 +110,11 @@ impl Process {
         Self::start_on(Embedded::new())
     }
 
+    /// Only then do scans write keep-alives.
+    pub fn start_in_format_4() -> Self {
+        Self::start_on(Embedded::in_format(Format::FOURTH))
+    }
+
     pub fn start_on(store: Arc<Embedded>) -> Self {
         let process = Self::on(store);
         start_collecting(process.link.clone(), NODE);

@@ -137,6 +137,9 @@ impl Services {
             | Request::ForceRange { node, .. } => {
                 return self.at_node(node, request).await;
             }
+            Request::PinnedBundles(sought) => {
+                return Box::pin(bundles::ask_for_pins(&self.cx, sought)).await.map(Response::PinnedBundles);
+            }
             Request::DirtyBundles(_)
             | Request::CleanBundles(_)
             | Request::Routes(_)
@@ -272,6 +275,10 @@ impl Services {
             }
             Request::DirtyBundles(from) => {
                 Box::pin(bundles::list_dirty(&self.cx, from)).await.map(Response::DirtyBundles)
+            }
+            Request::PinnedBundles(sought) => {
+                let bundles = Box::pin(self.parts.pinned(sought)).await?;
+                Ok(Response::PinnedBundles(oncekv_types::PinnedBundles { bundles, is_partial: false }))
             }
             Request::CleanBundles(flags) => {
                 bundles::clean(&self.cx, flags);

@@ -13,9 +13,9 @@ use crate::{
 use lru::LruCache;
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Located, PinId, Result, View};
-use oncekv_types::{Error, Folders, Item, Key, Moment, NodeId, PageSize, ScanEntry, Span, Unique, Value};
+use oncekv_types::{BundleName, Error, Folders, Item, Key, Moment, NodeId, PageSize, ScanEntry, Span, Unique, Value};
 use oncekv_wire::Reply;
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// Of scans, and of parts. Beyond that, the one that has been unused for longest is closed.
 pub const MAX_OPEN: usize = 1 << 16;
@@ -31,6 +31,8 @@ const FIRST_LIFE_WHILE_SHORT: Duration = Duration::from_secs(3);
 struct Part {
     view: View,
     pin: PinId,
+    /// In order.
+    spans: Arc<[Span]>,
     used_at: Moment,
     /// Its scan has been used again, over [`KEEP_EVERY`] after it began.
     is_followed: bool,
@@ -134,12 +136,12 @@ impl Parts {
     }
 
     fn insert(&self, env: &mut Env, spans: Arc<[Span]>, claims: Option<Vec<Claim>>) -> Unique {
-        let (id, (pin, view)) = (env.unique(), env.store.pin_all(spans));
+        let (id, (pin, view)) = (env.unique(), env.store.pin_all(spans.clone()));
         self.open.with(|open| {
             if open.len() >= MAX_OPEN {
                 open.pop_lru().into_iter().for_each(|(_, part)| env.store.unpin(part.pin));
             }
-            open.put(id, Part { view, pin, used_at: env.now.moment, is_followed: false, claims });
+            open.put(id, Part { view, pin, spans, used_at: env.now.moment, is_followed: false, claims });
         });
         id
     }
@@ -205,6 +207,34 @@ impl Parts {
         reads::values(&self.cx, &self.repair, items, blobs).await
     }
 
+    /// Those of the bundles whose manifests some open part has at these keys.
+    pub async fn pinned(&self, mut sought: Vec<(Key, BundleName)>) -> Served<Vec<BundleName>> {
+        sought.sort();
+        let (view, parts) = self.cx.env(|env| {
+            let is_wanted = |part: &&Part| {
+                part.spans.iter().any(|span| !within(&sought, span).is_empty()) && env.store.is_pinned(part.pin)
+            };
+            let snapshot = |part: &Part| (part.view.clone(), part.spans.clone());
+            let parts =
+                self.open.with(|open| Vec::from_iter(open.iter().map(|it| it.1).filter(is_wanted).map(snapshot)));
+            (env.store.view().clone(), parts)
+        });
+        let look = move |_: &View| {
+            let mut pinned = BTreeSet::new();
+            for (view, spans) in parts {
+                for (key, bundle) in spans.iter().flat_map(|span| within(&sought, span)) {
+                    if !pinned.contains(bundle)
+                        && view.item(key)?.is_some_and(|it| BundleName::of_item(&it.item) == Some(*bundle))
+                    {
+                        pinned.insert(*bundle);
+                    }
+                }
+            }
+            Served::Ok(Vec::from_iter(pinned))
+        };
+        self.cx.unless_stalled(self.cx.read_index(&view, look)).await?
+    }
+
     /// Its scan is still in use.
     pub fn follow(&self, id: Unique) -> Served<()> {
         self.open.with(|open| open.peek_mut(&id).into_iter().for_each(|part| part.is_followed = true));
@@ -221,6 +251,11 @@ impl Parts {
             })
         })
     }
+}
+
+fn within<'a>(sorted: &'a [(Key, BundleName)], span: &Span) -> &'a [(Key, BundleName)] {
+    let from_start = &sorted[sorted.partition_point(|(key, _)| *key < span.start)..];
+    &from_start[..from_start.partition_point(|(key, _)| *key < span.end)]
 }
 
 fn list(view: &View, mut span: Span, folders: Option<Folders>, size: PageSize) -> Result<Listing> {

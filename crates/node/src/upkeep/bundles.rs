@@ -4,16 +4,23 @@ use crate::{
     cx::Cx,
     records::page,
     replicas::{dirty, rows},
-    task::{Fail, Served},
+    task::{Fail, Served, survive},
 };
+use futures_util::future::join_all;
 use oncekv_replication::Command;
 use oncekv_storage::View;
-use oncekv_types::{DirtyBundle, DirtyBundles, RangeId, Span};
-use oncekv_wire::RowKind;
-use std::collections::BTreeMap;
+use oncekv_types::{
+    BundleName, DirtyBundle, DirtyBundles, Format, Key, PinnedBundles, RangeId, Request, Response, Span,
+};
+use oncekv_wire::{Op, Reply, RowKind};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 /// Of the flags in all of this node's ranges, of which it leads about a third.
 const PAGE_FLAGS: usize = 3000;
+const ASK_WITHIN: Duration = Duration::from_millis(500);
 const FLAGS_IN_AN_ENTRY: usize = 1000;
 
 pub async fn list_dirty(cx: &Cx, from: Vec<u8>) -> Served<DirtyBundles> {
@@ -47,4 +54,21 @@ pub fn clean(cx: &Cx, flags: Vec<DirtyBundle>) {
             }
         }
     });
+}
+
+/// Asks every node, since a scan's snapshot outlives its node's place in the range.
+pub async fn ask_for_pins(cx: &Cx, sought: Vec<(Key, BundleName)>) -> Served<PinnedBundles> {
+    let nodes = cx.env(|env| {
+        let all = env.peers.iter().map(|(node, _)| node).chain([env.id]);
+        BTreeSet::from_iter(all.filter(|_| env.formats.active() >= Format::FIFTH))
+    });
+    let (op, deadline) = (Op::Client(Request::PinnedBundles(sought)), cx.now() + ASK_WITHIN);
+    let mut all = PinnedBundles::default();
+    for reply in join_all(nodes.into_iter().map(|node| cx.call(node, op.clone(), deadline))).await {
+        match survive(reply)? {
+            Some(Reply::Client(Response::PinnedBundles(own))) => all.bundles.extend(own.bundles),
+            _ => all.is_partial = true,
+        }
+    }
+    Ok(all)
 }

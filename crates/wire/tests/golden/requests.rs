@@ -131,6 +131,7 @@ fn requests() {
         Request::Flush(key()),
         Request::DirtyBundles(vec![1]),
         Request::CleanBundles(vec![DIRTY]),
+        Request::PinnedBundles(vec![(key(), DIRTY.bundle)]),
         Request::DropBases(span()),
         Request::Purge { node, purge: 1 },
         Request::Vouch { node, absent: vec![node] },
@@ -173,6 +174,7 @@ fn answers() {
         Response::Table(TableReport { serial: 2, finishing: true, copy: Some(table()) }),
         Response::Step(Step { keys: 1, next: key() }),
         Response::Purge(PurgeProgress::Finished),
+        Response::PinnedBundles(oncekv_types::PinnedBundles { bundles: vec![DIRTY.bundle], is_partial: true }),
         Response::DirtyBundles(oncekv_types::DirtyBundles {
             flags: vec![DIRTY],
             next: vec![4],
