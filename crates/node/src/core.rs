@@ -5,7 +5,7 @@ use crate::{
     cx::Cx,
     env::{Env, PeerNews},
     recovery,
-    replicas::{Notice, Replicas, contest, open, presence, receive, settle, tick::Ticker},
+    replicas::{Notice, Replicas, contest, open, presence, receive, settle, stalls::Stalls, tick::Ticker},
     requests::{Requests, Services},
     stop::Stop,
     task::{Shared, Task},
@@ -27,6 +27,7 @@ pub struct Core {
     requests: Arc<Requests>,
     orphans: Arc<Orphans>,
     ticker: Shared<Ticker>,
+    stalls: Shared<Stalls>,
     stop: Option<Stop>,
     has_stopped: bool,
 }
@@ -63,7 +64,16 @@ impl Core {
         cx.spawn(orphans.clone().drop_forever());
         cx.spawn(services.repair.clone().repair_forever());
         let requests = Arc::new(Requests::new(services.clone()));
-        Ok(Self { cx, services, requests, orphans, ticker: Shared::default(), stop: None, has_stopped: false })
+        Ok(Self {
+            cx,
+            services,
+            requests,
+            orphans,
+            ticker: Shared::default(),
+            stalls: Shared::default(),
+            stop: None,
+            has_stopped: false,
+        })
     }
 
     pub fn cx(&self) -> &Cx {
@@ -77,6 +87,16 @@ impl Core {
     pub fn footing(&self) -> crate::Footing {
         let is_accepted = self.services.reports.has_been_answered();
         self.cx.with(|replicas, env| crate::Footing::of(replicas, env, is_accepted))
+    }
+
+    pub fn wake_at(&self) -> Option<oncekv_types::Moment> {
+        self.cx.with(|replicas, env| {
+            let stall = self.stalls.with(|stalls| stalls.wake_at(env));
+            [env.store.wake_at(), env.waiters.next_timer(), replicas.holds.next_lapse(), stall]
+                .into_iter()
+                .flatten()
+                .min()
+        })
     }
 
     pub fn wants_log(&self) -> bool {
@@ -191,6 +211,7 @@ impl Core {
         }
         if env.store.synced() > synced {
             self.services.metrics.time(|watch| watch.on_batch(env.now.moment, batch_began));
+            self.stalls.with(|stalls| stalls.on_batch(env.now.moment - batch_began));
         }
         if env.store.checkpointed() > checkpointed {
             replicas.on_checkpoint(env.store.checkpointed());
@@ -233,6 +254,7 @@ impl Core {
             env.set_now(now);
             env.waiters.on_time(now.moment);
             receive::lapse_holds(replicas, env)?;
+            self.stalls.with(|stalls| stalls.hand_over_if_stalled(replicas, env));
             self.move_entries(replicas, env)?;
             Result::Ok((env.id, env.take_calls_to_self()))
         })?;

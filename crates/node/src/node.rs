@@ -87,9 +87,7 @@ impl Node {
 
     /// When to flush again if no event has come by then.
     pub fn wake_at(&self) -> Option<oncekv_types::Moment> {
-        self.core.cx().with(|replicas, env| {
-            [env.store.wake_at(), env.waiters.next_timer(), replicas.holds.next_lapse()].into_iter().flatten().min()
-        })
+        self.core.wake_at()
     }
 
     /// While false, the log lane should not be read, so that leaders feel this node's disk.

@@ -187,12 +187,22 @@ impl Followers {
 
     fn count_ack(&mut self, raft: &mut Consensus, from: ReplicaId, index: LogIndex) {
         let follower = self.get_mut(raft, from);
+        let is_news = index > follower.held_ack;
         follower.held_ack = follower.held_ack.max(index);
         raft.step(from, raft.term(), Body::Appended { index: index.min(raft.persisted()), rejected: None });
+        let awaits_own_disk = is_news && index == raft.last().index && index > raft.persisted();
+        if awaits_own_disk && raft.hands_over_to(from) {
+            raft.say(from, Body::TakeOver);
+        }
         // A follower that refuses the next entry would otherwise be sent it again at each round trip.
         if raft.is_probing(from) && follower.resumed_at.replace(index) != Some(index) {
             raft.end_probe(from);
         }
+    }
+
+    /// Whether the others make a majority that has an entry which the leader's own disk lacks.
+    pub fn outrun_leader(&self, raft: &Consensus) -> bool {
+        raft.range().has_quorum(|node| self.get(raft, node).is_some_and(|it| it.held_ack > raft.persisted()))
     }
 
     /// The leader's own disk has more entries now.
@@ -252,6 +262,11 @@ impl Followers {
         if let Some(replica) = successor.map(|member| member.replica).filter(|_| raft.takes_proposals()) {
             self.handover_until = around.tick() + HANDOVER_TICKS;
             raft.begin_handover(replica);
+            // Raft would wait for this replica's own disk, which the successor has no need of.
+            let last = raft.last().index;
+            if last > raft.persisted() && self.get_mut(raft, replica).held_ack == last {
+                raft.say(replica, Body::TakeOver);
+            }
         }
     }
 }

@@ -37,6 +37,7 @@ mod salvage;
 pub mod settle;
 pub mod spares;
 pub mod split;
+pub mod stalls;
 mod standing;
 pub mod steer;
 mod table;

@@ -80,6 +80,16 @@ fn yield_to_better(replicas: &mut Replicas, env: &Env, range: RangeId) {
     }
 }
 
+/// Only if the others can elect the successor by themselves, since this node's vote would wait for its disk.
+pub(super) fn hand_over_without_disk(replicas: &mut Replicas, env: &Env, range: RangeId) {
+    let replica = replicas.at(range);
+    let can_elect = replica.range().has_quorum(|node| node != env.id && replica.group.keeps_up(node, &env.peers));
+    if let Some(to) = successor(replica, env).filter(|_| can_elect && may_hand_over(replica, env)) {
+        replica.group.hand_over(to, &env.peers);
+        replicas.touch(range);
+    }
+}
+
 /// The upper range's leader, if a merge has long waited for this node to hear of the freeze. That one has heard.
 fn better_merger(lower: &Replica, env: &Env) -> Option<NodeId> {
     let Merge::Absorbing(right) = lower.merge() else { return None };

@@ -170,8 +170,13 @@ impl Services {
                     self.feeds.with(|feeds| feeds.note_kept(from, version));
                 }
                 let (write, _reservation) = self.memory.take_for_write(from, write).await?;
-                let outcome =
-                    self.leader.lead(Attempt { range, term, version, write, waited_ms, expiry, caller }).await?;
+                let outcome = self
+                    .leader
+                    .settle(
+                        Attempt { range, term, version, write, waited_ms, expiry, caller },
+                        self.cx.now() + ANSWER_WITHIN,
+                    )
+                    .await?;
                 Ok(Reply::Client(Response::Written(outcome)))
             }
             Op::Withdraw(_) => unreachable!("it needs no task"),

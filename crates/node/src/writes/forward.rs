@@ -14,14 +14,10 @@ use crate::{
     shipping::Inbox,
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared},
 };
-use futures_util::{
-    FutureExt, TryFutureExt,
-    future::{Either, select},
-};
-use oncekv_replication::Surroundings;
+use futures_util::FutureExt;
 use oncekv_types::{Change, Condition, Error, Format, Key, Limit, Moment, NodeId, Outcome, Request, Response, Write};
-use oncekv_wire::{Op, Refusal, Sought};
-use std::{pin::pin, sync::Arc};
+use oncekv_wire::{Op, Refusal};
+use std::sync::Arc;
 
 pub struct Forwarder {
     cx: Cx,
@@ -83,7 +79,7 @@ impl Forwarder {
             let waited_ms = waited.as_millis() as u32;
             let attempt =
                 Attempt { range, term, version, write: write.clone(), waited_ms, expiry: Some(expiry), caller };
-            let result = self.settle(lead, attempt, began + ANSWER_WITHIN).await;
+            let result = self.settle(leader, attempt, began + ANSWER_WITHIN).await;
             drop(turn);
             match result {
                 Err(Fail::Refused(Refusal::Elsewhere(_))) => {
@@ -114,32 +110,13 @@ impl Forwarder {
         }
     }
 
-    /// Takes the leader's word on the attempt, or else another member's. It fails with `Elsewhere` only if the attempt
-    /// will never apply.
-    async fn settle(self: &Arc<Self>, lead: Lead, attempt: Attempt, deadline: Moment) -> Served<Outcome> {
-        let (range, term, version, key) = (attempt.range, attempt.term, attempt.version, attempt.write.key.clone());
-        let (is_own, after) = self.cx.with(|replicas, env| {
-            (lead.node == env.id, replicas.get(range).map(|replica| replica.group().applied().index))
-        });
-        let this = self.clone();
-        let answer = match is_own {
-            true => async move { this.leader.lead(attempt).await }.boxed(),
-            false => async move { this.forward(lead.node, attempt, deadline).await }.boxed(),
-        };
-        let ask = || Box::pin(verdicts::ask_members(&self.cx, &key, Sought { range, term, version, after }, deadline));
-        let verdict = async {
-            verdicts::await_trouble(&self.cx, &key, lead).await;
-            ask().await
-        };
-        let is_able = || self.cx.env(|env| env.peers.is_able(lead.node));
-        match select(answer, pin!(verdict)).await {
-            Either::Left((Err(Fail::Refused(Refusal::Failed(Error::OutcomeUnknown))), _)) => ask().await,
-            Either::Left((settled, _)) => settled,
-            Either::Right((Err(Fail::Refused(Refusal::Failed(_))), answer)) if is_able() => answer.await,
-            Either::Right((verdict, answer)) => {
-                // It has books to close.
-                self.cx.spawn(answer.map_ok(drop));
-                verdict
+    async fn settle(self: &Arc<Self>, leader: NodeId, attempt: Attempt, deadline: Moment) -> Served<Outcome> {
+        match leader == self.cx.env(|env| env.id) {
+            true => self.leader.settle(attempt, deadline).await,
+            false => {
+                let this = self.clone();
+                let forward = |attempt| async move { this.forward(leader, attempt, deadline).await }.boxed();
+                verdicts::settle(&self.cx, leader, attempt, deadline, forward).await
             }
         }
     }

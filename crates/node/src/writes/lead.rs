@@ -7,6 +7,7 @@ use super::{
     permits::Permits,
     preconditions::{Unflushed, check_guard},
     turns::Turns,
+    verdicts,
 };
 use crate::{
     cx::Cx,
@@ -21,6 +22,7 @@ use crate::{
     task::{Fail, Served, Shared},
 };
 use futures_channel::oneshot;
+use futures_util::FutureExt;
 use oncekv_codec::Encoded;
 use oncekv_replication::{Command, Put, WriteCommand};
 use oncekv_types::{
@@ -73,7 +75,13 @@ impl Leader {
     }
 
     /// It refuses with `Elsewhere` only a write that will never apply.
-    pub async fn lead(self: &Arc<Self>, attempt: Attempt) -> Served<Outcome> {
+    pub async fn settle(self: &Arc<Self>, attempt: Attempt, deadline: Moment) -> Served<Outcome> {
+        let (this, own_id) = (self.clone(), self.cx.env(|env| env.id));
+        let lead = |attempt| async move { this.lead(attempt).await }.boxed();
+        verdicts::settle(&self.cx, own_id, attempt, deadline, lead).await
+    }
+
+    async fn lead(self: &Arc<Self>, attempt: Attempt) -> Served<Outcome> {
         let version = attempt.version;
         if let Some(permit) = attempt.write.permit {
             super::permits::begin(&self.cx, &self.permits, version, permit).await?;

@@ -1,28 +1,65 @@
 //! Asks a range's members what became of an attempt, when its leader can't say.
 
+use super::lead::Attempt;
 use crate::{
+    TICK,
     cx::Cx,
     env::Env,
-    routing::Lead,
     task::{Fail, Served},
 };
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{
+    StreamExt, TryFutureExt,
+    future::{BoxFuture, Either, select},
+    stream::FuturesUnordered,
+};
 use oncekv_replication::Surroundings;
-use oncekv_types::{Error, Format, Key, Moment, Outcome};
+use oncekv_types::{Error, Format, Key, Moment, NodeId, Outcome};
 use oncekv_wire::{Op, Refusal, Reply, Sought, Verdict};
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
 /// A member that is slow to answer puts off the next round by no more than this.
 const ROUND: Duration = Duration::from_secs(1);
+/// Between rounds. It doubles, up to a tick.
+const FIRST_PAUSE: Duration = Duration::from_millis(5);
+
+/// Makes the attempt, and takes the leader's word on it, or else another member's. It fails with `Elsewhere` only if the
+/// attempt will never apply.
+pub async fn settle(
+    cx: &Cx,
+    leader: NodeId,
+    attempt: Attempt,
+    deadline: Moment,
+    make: impl FnOnce(Attempt) -> BoxFuture<'static, Served<Outcome>>,
+) -> Served<Outcome> {
+    let (range, key) = (attempt.range, attempt.write.key.clone());
+    let after = cx.with(|replicas, _| replicas.get(range).map(|replica| replica.group().applied().index));
+    let sought = Sought { range, term: attempt.term, version: attempt.version, after };
+    let ask = || Box::pin(ask_members(cx, &key, sought, deadline));
+    let verdict = async {
+        await_trouble(cx, &key, leader, sought).await;
+        ask().await
+    };
+    let is_able = || cx.env(|env| env.peers.is_able(leader));
+    match select(make(attempt), pin!(verdict)).await {
+        Either::Left((Err(Fail::Refused(Refusal::Failed(Error::OutcomeUnknown))), _)) => ask().await,
+        Either::Left((settled, _)) => settled,
+        Either::Right((Err(Fail::Refused(Refusal::Failed(_))), answer)) if is_able() => answer.await,
+        Either::Right((verdict, answer)) => {
+            // It has books to close.
+            cx.spawn(answer.map_ok(drop));
+            verdict
+        }
+    }
+}
 
 /// Returns once the leader is stalled or has been replaced. In format 4 there is nobody to ask, so it never does.
-pub async fn await_trouble(cx: &Cx, key: &Key, lead: Lead) {
+async fn await_trouble(cx: &Cx, key: &Key, leader: NodeId, Sought { range, term, .. }: Sought) {
     let is_troubled = |env: &mut Env| {
-        let is_replaced = env.routes.find(key).is_some_and(|it| it.range.id == lead.range && it.term > lead.term);
-        (is_replaced || !env.peers.is_able(lead.node)) && env.formats.active() >= Format::FIFTH
+        let is_replaced = env.routes.find(key).is_some_and(|it| it.range.id == range && it.term > term);
+        (is_replaced || !env.peers.is_able(leader)) && env.formats.active() >= Format::FIFTH
     };
     loop {
-        cx.tick().await;
+        cx.news().await;
         if cx.env(is_troubled) {
             return;
         }
@@ -30,7 +67,8 @@ pub async fn await_trouble(cx: &Cx, key: &Key, lead: Lead) {
 }
 
 /// It fails with `Elsewhere` only if the attempt will never apply, and gives up once no member that works will ever know.
-pub async fn ask_members(cx: &Cx, key: &Key, sought: Sought, deadline: Moment) -> Served<Outcome> {
+async fn ask_members(cx: &Cx, key: &Key, sought: Sought, deadline: Moment) -> Served<Outcome> {
+    let mut pause = FIRST_PAUSE;
     while cx.env(|env| env.now.moment < deadline && env.formats.active() >= Format::FIFTH) {
         let members = cx.env(|env| Vec::from_iter(env.routes.find(key).into_iter().flat_map(|it| it.range.nodes())));
         // One that this node was not pinging yet may still prove to be up.
@@ -51,7 +89,8 @@ pub async fn ask_members(cx: &Cx, key: &Key, sought: Sought, deadline: Moment) -
         if !is_open {
             break;
         }
-        cx.tick().await;
+        cx.sleep_exactly(pause).await;
+        pause = TICK.min(2 * pause);
     }
     Err(Error::OutcomeUnknown.into())
 }

@@ -78,6 +78,10 @@ impl Consensus {
         self.raft.step(message).expect("it is a local message");
     }
 
+    pub fn hands_over_to(&self, replica: ReplicaId) -> bool {
+        self.raft.lead_transferee == Some(replica.0)
+    }
+
     pub fn abort_handover(&mut self) {
         self.raft.abort_leader_transfer();
     }

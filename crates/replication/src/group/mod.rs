@@ -470,6 +470,11 @@ impl Group {
         self.followers.successor(&self.raft, around, willing)
     }
 
+    /// Whether it leads, and the others make a majority that has an entry which its own disk lacks.
+    pub fn is_outrun(&self) -> bool {
+        self.is_leader() && self.followers.outrun_leader(&self.raft)
+    }
+
     /// Does nothing unless the member could take over now.
     pub fn hand_over(&mut self, to: NodeId, around: &impl Surroundings) {
         self.followers.hand_over(&mut self.raft, to, around);

@@ -235,3 +235,37 @@ fn no_put_through_a_node_without_a_replica_fails_when_the_leader_dies_or_stalls(
 fn no_put_through_the_leader_fails_when_its_disk_stalls() {
     every_put_succeeds_through(|leader, _| leader, stall);
 }
+
+#[test]
+fn a_leader_s_disk_that_stalls_for_a_second_adds_under_200_ms_to_any_put() {
+    tell(Shape { nodes: 4, ..Shape::default() }, |cluster| {
+        let ([leader, ..], _) = members_and_outsider(cluster);
+        cluster.sleep(secs(1));
+        cluster.machines[leader].stalled_until = cluster.now + secs(1);
+        let mut open = Vec::new();
+        for number in 0..240 {
+            let write = cluster.write(&Load::key(number), Some(20_000));
+            open.push((cluster.now, cluster.submit(number % 4, Request::Write(write))));
+            cluster.sleep(ms(5));
+            open.retain(|&(_, id)| cluster.answer(id).cloned().map(version).is_none());
+            assert!(open.iter().all(|&(sent, _)| cluster.now - sent < ms(200)), "at {:?}, {open:?} wait", cluster.now);
+        }
+        cluster.script.orders = None;
+    });
+}
+
+#[test]
+fn disks_that_stall_together_move_no_leader() {
+    tell(Shape::default(), |cluster| {
+        cluster.script.orders = Some(Vec::new());
+        cluster.sleep(secs(2));
+        let [leader, ..] = members(cluster, "k");
+        let before = cluster.coverage.times("range: hand-over");
+        cluster.machines.iter_mut().for_each(|machine| machine.stalled_until = cluster.now + ms(900));
+        let write = cluster.write("k", Some(2000));
+        cluster.submit(leader, Request::Write(write));
+        cluster.sleep(ms(850));
+        assert_eq!(cluster.coverage.times("range: hand-over"), before);
+        cluster.script.orders = None;
+    });
+}

@@ -1,0 +1,55 @@
+//! Hands over what this node leads as soon as its disk stalls, while other disks work.
+//!
+//! A commit needs the leader's own disk, and the others take over by themselves only after 1.5 s. The leader then can't
+//! apply the writes that were under way, so it [asks](super::fates) how they ended.
+
+use super::{steer, table::Replicas};
+use crate::{TICK, env::Env};
+use oncekv_types::{Format, Moment};
+use std::time::Duration;
+
+/// A capped disk makes a batch wait for up to 100 ms.
+const LEAST_STALL: Duration = Duration::from_millis(120);
+/// A disk that is busy or slow has stalled only once a batch has taken this many times as long as they usually do.
+const UNUSUAL_BY: u32 = 4;
+const AVERAGED_BATCHES: u32 = 8;
+
+#[derive(Default)]
+pub struct Stalls {
+    usual: Duration,
+    /// When the batch began that other disks have been seen to outrun, and when it last handed over for that.
+    proven: Option<(Moment, Moment)>,
+}
+
+impl Stalls {
+    pub fn on_batch(&mut self, took: Duration) {
+        // One stall must not hide the next.
+        self.usual = (self.usual * (AVERAGED_BATCHES - 1) + took.min(self.patience())) / AVERAGED_BATCHES;
+    }
+
+    fn patience(&self) -> Duration {
+        LEAST_STALL.max(UNUSUAL_BY * self.usual)
+    }
+
+    /// When a batch will count as stalled, if no tick comes sooner.
+    pub fn wake_at(&self, env: &Env) -> Option<Moment> {
+        let stalls_at = env.store.waiting_since()? + self.patience();
+        Some(stalls_at).filter(|&at| env.now.moment < at && at - env.now.moment < TICK)
+    }
+
+    /// Call it in each turn.
+    pub fn hand_over_if_stalled(&mut self, replicas: &mut Replicas, env: &Env) {
+        let now = env.now.moment;
+        let Some(since) = env.store.waiting_since().filter(|&since| now - since >= self.patience()) else { return };
+        let is_due = match self.proven.filter(|&(batch, _)| batch == since) {
+            Some((_, handed_over_at)) => now - handed_over_at >= TICK,
+            None => env.formats.active() >= Format::FIFTH && replicas.iter().any(|it| it.group().is_outrun()),
+        };
+        if is_due {
+            self.proven = Some((since, now));
+            let led = replicas.iter().filter(|replica| replica.group().takes_proposals());
+            let ranges = Vec::from_iter(led.map(|replica| replica.range().id));
+            ranges.into_iter().for_each(|range| steer::hand_over_without_disk(replicas, env, range));
+        }
+    }
+}
