@@ -100,7 +100,7 @@ impl Core {
     }
 
     pub fn wants_log(&self) -> bool {
-        self.services.inbox.with(|inbox| inbox.is_empty())
+        self.cx.env(|env| self.services.inbox.with(|inbox| inbox.has_room(env)))
     }
 
     pub fn handle(&mut self, now: Now, event: Event) -> Result<()> {
@@ -224,7 +224,7 @@ impl Core {
         let in_use = services.reports.has_been_answered() || replicas.iter().any(|replica| replica.standing().serves());
         env.store.tick(now, env.now.unix_ms, in_use)?;
         // On a busy loop, some entries have always just arrived.
-        let entries_wait = !self.wants_log() && env.store.is_backlogged(0);
+        let entries_wait = !services.inbox.with(|inbox| inbox.is_empty()) && env.store.is_backlogged(0);
         env.peers.set_empty(env.id, replicas.iter().len() == 0);
         env.peers.on_tick(env.store.is_stalled(), env.store.spare_bytes(), entries_wait);
         services.metrics.time(|watch| watch.on_tick(now, env.peers.tick(), env.peers.own().backlogged));
@@ -265,13 +265,15 @@ impl Core {
 
     fn move_entries(&self, replicas: &mut Replicas, env: &mut Env) -> Result<()> {
         let Services { leader, inbox, feeds, .. } = &*self.services;
-        // On a busy disk, whoever goes first gets the room. A node leads about a third of what it writes.
-        if !self.wants_log() && env.rng.random_ratio(1, 3) {
-            leader.admit(replicas, env);
+        // On a busy disk, whoever goes first gets the room. A node leads about a third of what it writes, and its
+        // quiet ranges always go first.
+        if !inbox.with(|inbox| inbox.is_empty()) {
+            let sparse_only = env.rng.random_ratio(2, 3);
+            leader.admit(replicas, env, sparse_only);
         }
         inbox.with(|inbox| inbox.deliver(replicas, env))?;
         settle::settle_dirty(replicas, env)?;
-        leader.admit(replicas, env);
+        leader.admit(replicas, env, false);
         settle::settle_dirty(replicas, env)?;
         replicas.take_notices().into_iter().for_each(|notice| self.on_notice(replicas, env, notice));
         feeds.with(|feeds| feeds.pump(replicas, env))

@@ -19,8 +19,7 @@ pub use caller::Caller;
 use oncekv_types::{Key, Limit, Moment, RangeId, Version, checksum};
 use pressure::Pressure;
 use rustc_hash::FxHashMap;
-pub use shares::Tenant;
-use shares::{Flow, Shares};
+pub use shares::{Flow, Shares, Tenant};
 use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 use window::{Slot, Window};
 
@@ -78,9 +77,7 @@ pub enum Verdict<E> {
     },
     /// Others may pass it.
     Wait(Limit),
-    /// No write that gives way may begin now.
-    GiveWay(Limit),
-    /// No write at all may.
+    /// No write may begin now, nor any behind it.
     Stop(Limit),
     End(E),
 }
@@ -99,13 +96,11 @@ pub struct Served<T, E> {
     pub waited: (Limit, Duration),
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Class {
-    #[default]
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Class {
+    /// Its flow had nothing else open as it came.
+    Sparse,
     Usual,
-    /// It keeps its fair place in line, but gives way: its owner keeps it from filling the queues beyond.
-    Greedy,
-    /// It gives way too, and comes after all others.
     Bulk,
 }
 
@@ -133,8 +128,6 @@ type Place = (u64, u64);
 
 struct Line<T> {
     waiting: BTreeMap<Place, Waiting<T>>,
-    /// How many of those don't give way.
-    usual: usize,
     waiting_bytes: u64,
     /// Of the writes that others passed in the last round. They are no sign of overload.
     passed_bytes: u64,
@@ -149,7 +142,7 @@ struct Line<T> {
 /// The last write of a key that waits.
 #[derive(Default)]
 struct Latest {
-    class: Class,
+    line: usize,
     start: u64,
     writes: u32,
 }
@@ -180,9 +173,12 @@ impl<T: Scheduled> Scheduler<T> {
         let Ticket { key, range, value_bytes, waiter, .. } = write.ticket();
         let (bytes, key_hash) = (value_bytes + OVERHEAD_BYTES, checksum(key.raw()));
         let flow = Flow::new(waiter.tenant, range, value_bytes);
-        let earlier = self.keys.get(&key_hash);
-        let mut class = if waiter.caller.is_bulk { Class::Bulk } else { Class::Usual };
-        class = class.max(earlier.map_or(Class::Usual, |earlier| earlier.class));
+        let class =
+            match waiter.caller.is_bulk || self.keys.get(&key_hash).is_some_and(|it| it.line == Class::Bulk.line()) {
+                true => Class::Bulk,
+                false if self.lines[0].shares.is_idle(flow) => Class::Sparse,
+                false => Class::Usual,
+            };
         // Bulk work may use only the memory that others leave.
         let taken_bytes = if class == Class::Bulk { self.lines[0].waiting_bytes } else { 0 };
         let line = &mut self.lines[class.line()];
@@ -191,46 +187,36 @@ impl<T: Scheduled> Scheduler<T> {
             return Err((write, self.limit));
         }
         let mut start = line.shares.open(flow, bytes);
-        if class == Class::Usual && line.shares.is_greedy(flow) {
-            class = Class::Greedy;
-        }
         let latest = self.keys.entry(key_hash).or_default();
-        if latest.class.line() == class.line() {
+        if latest.line == class.line() {
             start = start.max(latest.start);
         }
         let follows = latest.writes > 0;
-        *latest = Latest { class, start, writes: latest.writes + 1 };
+        *latest = Latest { line: class.line(), start, writes: latest.writes + 1 };
         self.arrivals += 1;
         line.waiting_bytes += bytes;
-        line.usual += usize::from(class == Class::Usual);
         let account = Account { class, flow, bytes, waiter: waiter.clone() };
         let waiting = Waiting { write, account, key_hash, follows, queued_at: now, waits_for: None };
         line.waiting.insert((start, self.arrivals), waiting);
         Ok(())
     }
 
-    /// Puts writes to `judge` in their order, for as long as there is room. It is told which of them give way.
+    /// Puts writes to `judge` in their order, for as long as there is room.
     pub fn round<E>(
         &mut self,
         bounds: &Bounds,
         now: Moment,
-        mut judge: impl FnMut(&mut T, bool) -> Verdict<E>,
+        mut judge: impl FnMut(&mut T, Class) -> Verdict<E>,
     ) -> Vec<Served<T, E>> {
-        let (mut served, mut is_stopped, mut must_give_way) = (Vec::new(), false, false);
+        let (mut served, mut is_stopped) = (Vec::new(), false);
         for at in 0..self.lines.len() {
             let line = &mut self.lines[at];
-            let (mut exits, mut usual, mut overtaken) = (Vec::new(), line.usual, 0);
+            let (mut exits, mut overtaken) = (Vec::new(), 0);
             (line.passed_bytes, line.stands) = (0, false);
             for (&place, waiting) in &mut line.waiting {
-                let gives_way = waiting.account.class != Class::Usual;
-                if is_stopped || overtaken >= LOOK_AHEAD || (must_give_way && usual == 0) {
+                if is_stopped || overtaken >= LOOK_AHEAD {
                     line.stands = true;
                     break;
-                }
-                usual -= usize::from(!gives_way);
-                if gives_way && must_give_way {
-                    line.stands = true;
-                    continue;
                 }
                 // The next tick takes it out.
                 if line.pressure.has_outlasted(&waiting.account.waiter, now) {
@@ -241,14 +227,13 @@ impl<T: Scheduled> Scheduler<T> {
                     (self.limit, line.stands, overtaken) = (bounds.limit, true, overtaken + 1);
                     continue;
                 }
-                match judge(&mut waiting.write, gives_way) {
+                match judge(&mut waiting.write, waiting.account.class) {
                     Verdict::Begin { bytes } => exits.push((place, Exit::Begun, Some(self.window.begin(bytes, now)))),
                     Verdict::End(end) => exits.push((place, Exit::Ended(end), None)),
                     Verdict::Wait(limit) => {
                         (self.limit, waiting.waits_for) = (limit, Some(limit));
                         line.passed_bytes += waiting.account.bytes;
                     }
-                    Verdict::GiveWay(limit) => (self.limit, line.stands, must_give_way) = (limit, true, true),
                     Verdict::Stop(limit) => (self.limit, line.stands, is_stopped) = (limit, true, true),
                 }
             }
@@ -305,7 +290,6 @@ impl<T: Scheduled> Scheduler<T> {
         let Waiting { write, account, key_hash, queued_at, waits_for, .. } =
             line.waiting.remove(&place).expect("it was just found");
         line.waiting_bytes -= account.bytes;
-        line.usual -= usize::from(account.class == Class::Usual);
         let latest = self.keys.get_mut(&key_hash).expect("its key has a write that waits");
         latest.writes -= 1;
         if latest.writes == 0 {
@@ -333,8 +317,8 @@ impl Class {
 impl<T> Line<T> {
     fn new() -> Self {
         let (waiting, shares, pressure) = Default::default();
-        let (usual, waiting_bytes, passed_bytes, begun_bytes, stands, has_refused) = Default::default();
-        Self { waiting, usual, waiting_bytes, passed_bytes, begun_bytes, stands, has_refused, shares, pressure }
+        let (waiting_bytes, passed_bytes, begun_bytes, stands, has_refused) = Default::default();
+        Self { waiting, waiting_bytes, passed_bytes, begun_bytes, stands, has_refused, shares, pressure }
     }
 
     fn takes(&self, flow: Flow, bytes: u64, waiter: &Waiter, memory_bytes: u64, now: Moment) -> bool {

@@ -8,8 +8,6 @@ use rustc_hash::FxHashMap;
 
 /// A flow with nothing open is forgotten after this many ticks.
 const REMEMBERED_TICKS: u8 = 20;
-/// A flow or a tenant is greedy if it has this many writes open, and this many times as many as the median.
-const GREEDY_FROM: u64 = 8;
 
 /// An access key. `None` if none is asked for, and for the cluster's own writes.
 pub type Tenant = Option<NameHash>;
@@ -23,29 +21,27 @@ pub struct Flow {
 }
 
 impl Flow {
+    pub fn of_range(range: RangeId) -> Self {
+        Self::new(None, range, 0)
+    }
+
     pub fn new(tenant: Tenant, range: RangeId, bytes: u64) -> Self {
         // The classes end at 16 KiB, 256 KiB and 4 MiB.
         Self { tenant, range, size_class: (bytes >> 10).max(1).ilog(16) }
     }
 }
 
-/// What waits or is under way.
-#[derive(Clone, Copy, Default)]
-struct Open {
-    writes: u64,
-    bytes: u64,
-}
-
 #[derive(Default)]
 struct FlowState {
-    open: Open,
+    /// What waits or is under way.
+    open_bytes: u64,
     finish: u64,
     idle_ticks: u8,
 }
 
 #[derive(Default)]
 struct TenantState {
-    open: Open,
+    open_bytes: u64,
     flows: u64,
 }
 
@@ -55,13 +51,12 @@ pub struct Shares {
     tenants: FxHashMap<Tenant, TenantState>,
     time: u64,
     last_finish: u64,
-    /// How many open writes make a flow greedy, and a tenant. `None` while there is no other to make way for.
-    greedy_from: [Option<u64>; 2],
 }
 
 impl Shares {
     /// Returns the write's start.
     pub fn open(&mut self, flow: Flow, bytes: u64) -> u64 {
+        assert!(bytes > 0, "a flow with a write of no bytes would look idle");
         let tenant = self.tenants.entry(flow.tenant).or_default();
         let state = self.flows.entry(flow).or_insert_with(|| {
             tenant.flows += 1;
@@ -70,18 +65,16 @@ impl Shares {
         let start = state.finish.max(self.time);
         (state.finish, state.idle_ticks) = (start + bytes * tenant.flows, 0);
         self.last_finish = self.last_finish.max(state.finish);
-        for open in [&mut state.open, &mut tenant.open] {
-            *open = Open { writes: open.writes + 1, bytes: open.bytes + bytes };
-        }
+        state.open_bytes += bytes;
+        tenant.open_bytes += bytes;
         start
     }
 
     pub fn close(&mut self, flow: Flow, bytes: u64) {
         let state = self.flows.get_mut(&flow).expect("a flow with an open write is remembered");
         let tenant = self.tenants.get_mut(&flow.tenant).expect("a tenant with a flow is remembered");
-        for open in [&mut state.open, &mut tenant.open] {
-            *open = Open { writes: open.writes - 1, bytes: open.bytes - bytes };
-        }
+        state.open_bytes -= bytes;
+        tenant.open_bytes -= bytes;
     }
 
     pub fn on_begun(&mut self, start: u64) {
@@ -98,35 +91,22 @@ impl Shares {
         let (tenant, state) = (self.tenants.get(&flow.tenant), self.flows.get(&flow));
         let tenants_bytes = all_bytes / (self.tenants.len() as u64 + u64::from(tenant.is_none()));
         let flows = tenant.map_or(0, |tenant| tenant.flows) + u64::from(state.is_none());
-        tenant.map_or(0, |tenant| tenant.open.bytes) + bytes <= tenants_bytes
-            || state.map_or(0, |state| state.open.bytes) + bytes <= tenants_bytes / flows
+        tenant.map_or(0, |tenant| tenant.open_bytes) + bytes <= tenants_bytes
+            || state.map_or(0, |state| state.open_bytes) + bytes <= tenants_bytes / flows
     }
 
-    /// Whether it has far more writes open than most flows have, or its tenant than most tenants.
-    pub fn is_greedy(&self, flow: Flow) -> bool {
-        let [by_flow, by_tenant] = self.greedy_from;
-        by_flow.is_some_and(|writes| self.flows[&flow].open.writes >= writes)
-            || by_tenant.is_some_and(|writes| self.tenants[&flow.tenant].open.writes >= writes)
+    pub fn is_idle(&self, flow: Flow) -> bool {
+        self.flows.get(&flow).is_none_or(|state| state.open_bytes == 0)
     }
 
     pub fn on_tick(&mut self) {
         let is_over = |_: &Flow, state: &mut FlowState| {
-            state.idle_ticks += u8::from(state.open.writes == 0);
+            state.idle_ticks += u8::from(state.open_bytes == 0);
             state.idle_ticks > REMEMBERED_TICKS
         };
         for (flow, _) in self.flows.extract_if(is_over) {
             self.tenants.get_mut(&flow.tenant).expect("a tenant with a flow is remembered").flows -= 1;
         }
         self.tenants.retain(|_, tenant| tenant.flows > 0);
-        // The cluster's own records are few, and nobody is held back for their sake.
-        let flows = self.flows.iter().filter(|(flow, _)| flow.range != RangeId::SYSTEM).map(|(_, it)| it.open);
-        let tenants = self.tenants.iter().filter(|(tenant, _)| tenant.is_some()).map(|(_, it)| it.open);
-        self.greedy_from = [greedy_from(flows), greedy_from(tenants)];
     }
-}
-
-fn greedy_from(all: impl Iterator<Item = Open>) -> Option<u64> {
-    let mut writes = Vec::from_iter(all.map(|open| open.writes));
-    let middle = writes.len().checked_sub(2)?.div_ceil(2);
-    Some(GREEDY_FROM * (*writes.select_nth_unstable(middle).1).max(1))
 }

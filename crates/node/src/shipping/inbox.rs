@@ -1,24 +1,39 @@
 //! Appends and heartbeats that have arrived. Entries are taken only as fast as the disk takes them, and only if they fit.
+//!
+//! Ranges share the disk fairly, so a quiet range's entries pass a busy one's. Each range's messages keep their order.
 
 use super::kept::Kept;
 use crate::{
     env::{Env, StoreHandle},
     replicas::{Replicas, receipts, receive},
+    scheduler::{Flow, OVERHEAD_BYTES, Shares},
 };
 use oncekv_replication::{Command, Proposal};
 use oncekv_storage::{Result, Room, Store};
 use oncekv_types::{Moment, NodeId, RangeId, Value, Version};
 use oncekv_wire::{Body, Entry, GroupMessage};
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 
+/// It reads ahead by so many messages' worth. What is left in the sockets is first come, first served.
+const READ_AHEAD_MESSAGES: u64 = 8;
 /// So many bytes of committed entries in one message are part of a backlog, which the leader has not paced.
 const BACKLOG_BYTES: usize = 8 << 10;
 /// A backlog counts as a step with a row for each so many bytes, which is what the entry of a plain put takes.
 const ROW_BYTES: usize = 128;
 
+struct Arrived {
+    from: NodeId,
+    message: GroupMessage,
+    bytes: u64,
+}
+
 #[derive(Default)]
 pub struct Inbox {
-    messages: VecDeque<(NodeId, GroupMessage)>,
+    /// By their starts, and then by their arrival.
+    messages: BTreeMap<(u64, u64), Arrived>,
+    arrivals: u64,
+    bytes: u64,
+    shares: Shares,
     kept: Kept,
     /// What committed entries have added to the index since it became short of room.
     overdrawn_bytes: u64,
@@ -29,8 +44,17 @@ impl Inbox {
         self.messages.is_empty()
     }
 
+    pub fn has_room(&self, env: &Env) -> bool {
+        self.bytes < READ_AHEAD_MESSAGES * env.settings.message_bytes
+    }
+
     pub fn push(&mut self, from: NodeId, message: GroupMessage) {
-        self.messages.push_back((from, message));
+        let entries = if let Body::Append { entries, .. } = &message.body { &entries[..] } else { &[] };
+        let weight = |entry: &Entry| entry.command.len() as u64 + entry.value.as_ref().map_or(0, Value::size_bytes);
+        let bytes = OVERHEAD_BYTES + entries.iter().map(weight).sum::<u64>();
+        (self.arrivals, self.bytes) = (self.arrivals + 1, self.bytes + bytes);
+        let start = self.shares.open(Flow::of_range(message.range), bytes);
+        self.messages.insert((start, self.arrivals), Arrived { from, message, bytes });
     }
 
     /// Keeps a value that is being forwarded, so that its entry can come back without it. Returns whether there was room.
@@ -40,17 +64,19 @@ impl Inbox {
 
     pub fn on_tick(&mut self, now: Moment) {
         self.kept.tick(now);
+        self.shares.on_tick();
     }
 
     /// Hands messages to their groups, until one has to wait for the disk.
     pub fn deliver(&mut self, replicas: &mut Replicas, env: &mut Env) -> Result<()> {
-        while let Some((_, message)) = self.messages.front_mut() {
+        while let Some(mut first) = self.messages.first_entry() {
+            let message = &mut first.get_mut().message;
             let mut unreachable_commit = None;
             if let Body::Append { after, commit, entries } = &mut message.body {
                 self.kept.restore(entries);
                 let committed = commit.entries_since(after.index).unwrap_or(0);
                 if !fit(&mut env.store, entries, committed) {
-                    break;
+                    return Ok(());
                 }
                 if message.range != RangeId::SYSTEM {
                     let can_follow = fit_committed(env, &mut self.overdrawn_bytes, entries, committed);
@@ -58,13 +84,17 @@ impl Inbox {
                     fit_index(&mut env.store, entries, committed);
                 }
             }
-            let (from, message) = self.messages.pop_front().expect("it was just looked at");
+            let ((start, _), Arrived { from, message, bytes }) = first.remove_entry();
             let range = message.range;
+            self.bytes -= bytes;
+            self.shares.on_begun(start);
+            self.shares.close(Flow::of_range(range), bytes);
             receive::receive(replicas, env, from, message)?;
             if let Some(commit) = unreachable_commit {
                 receive::copy_instead(replicas, range, from, commit);
             }
         }
+        self.shares.on_idle();
         Ok(())
     }
 }

@@ -13,7 +13,7 @@ use crate::{
         Fate, Replica, Replicas, lost_receipts,
         settle::{self, Admitted},
     },
-    scheduler::{self, Bounds, Exit, OVERHEAD_BYTES, Scheduled, Scheduler, Served, Ticket, Waiter},
+    scheduler::{self, Bounds, Class, Exit, OVERHEAD_BYTES, Scheduled, Scheduler, Served, Ticket, Waiter},
     task::ANSWER_WITHIN,
 };
 use futures_channel::oneshot::{self, Receiver, Sender};
@@ -126,18 +126,20 @@ impl Admission {
         }
     }
 
-    pub fn admit(&mut self, replicas: &mut Replicas, env: &mut Env, permits: &Permits) {
+    /// With `sparse_only`, it stops at the first write whose flow is busy.
+    pub fn admit(&mut self, replicas: &mut Replicas, env: &mut Env, permits: &Permits, sparse_only: bool) {
         env.publish_index_room();
         self.pace.update(replicas, env);
         if !self.scheduler.has_waiting() {
             return;
         }
         let (now, mut round) = (env.now.moment, Round { flushes: self.flushes, ..Round::default() });
-        let served = self.scheduler.round(&bounds(env), now, |waiting, gives_way| match gives_way {
+        let served = self.scheduler.round(&bounds(env), now, |waiting, class| match class {
             _ if env.store.is_backlogged(round.admitted_bytes) => Verdict::Stop(Limit::Disk),
-            true if self.pace.is_full(round.paced_bytes, now) => Verdict::GiveWay(Limit::Disk),
+            Class::Usual | Class::Bulk if sparse_only => Verdict::Stop(Limit::Disk),
+            Class::Bulk if self.pace.is_full(round.paced_bytes, now) => Verdict::Stop(Limit::Disk),
             _ if permits.has_lapsed(waiting.write.version, now) => Verdict::End(Fate::Refused(Error::Unavailable)),
-            _ => round.take_turn(replicas, env, waiting, gives_way),
+            _ => round.take_turn(replicas, env, waiting, class),
         });
         let mut batches = BTreeMap::<RangeId, (Vec<_>, u64)>::new();
         for Waiting { write, fate, paced_bytes, .. } in served.into_iter().filter_map(|served| dismiss(env, served)) {
@@ -204,7 +206,7 @@ fn fits_short_index(env: &mut Env, command: &WriteCommand, short: ShortIndex) ->
 }
 
 impl Round {
-    fn take_turn(&mut self, replicas: &Replicas, env: &mut Env, waiting: &mut Waiting, gives_way: bool) -> Verdict {
+    fn take_turn(&mut self, replicas: &Replicas, env: &mut Env, waiting: &mut Waiting, class: Class) -> Verdict {
         let (command, tick) = (&waiting.write.command, Some(env.peers.tick()));
         // Judging it takes a lookup, and the room in an index changes only from tick to tick.
         if waiting.short_in_tick == tick {
@@ -213,7 +215,7 @@ impl Round {
         let verdict = self.judge(replicas, env, &waiting.write);
         match verdict {
             Verdict::Begin { bytes } => {
-                waiting.paced_bytes = if gives_way { bytes + OVERHEAD_BYTES } else { 0 };
+                waiting.paced_bytes = if class == Class::Bulk { bytes + OVERHEAD_BYTES } else { 0 };
                 self.paced_bytes += waiting.paced_bytes;
                 self.admitted_bytes += bytes;
             }

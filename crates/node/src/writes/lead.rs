@@ -271,8 +271,9 @@ impl Leader {
     }
 
     /// Proposes the writes that need wait no longer.
-    pub fn admit(&self, replicas: &mut Replicas, env: &mut Env) {
-        self.permits.with(|permits| self.admission.with(|admission| admission.admit(replicas, env, permits)));
+    pub fn admit(&self, replicas: &mut Replicas, env: &mut Env, sparse_only: bool) {
+        self.permits
+            .with(|permits| self.admission.with(|admission| admission.admit(replicas, env, permits, sparse_only)));
     }
 
     pub fn on_tick(&self, replicas: &Replicas, env: &mut Env) {

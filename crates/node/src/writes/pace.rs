@@ -1,4 +1,4 @@
-//! Holds greedy and bulk writes to what every replica takes without a queue.
+//! Holds bulk writes to what every replica takes without a queue.
 //!
 //! A fair order at the leader is not enough: beyond it, all writes share the disks' and the links' queues, which are first
 //! come, first served. A commit doesn't show the third replica's queue, so a write counts until that has it too.
