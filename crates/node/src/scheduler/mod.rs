@@ -9,6 +9,7 @@
 //! Time decides only whether a write is refused, and a refused one has not begun.
 
 mod caller;
+mod contest;
 mod pressure;
 mod shares;
 #[cfg(test)]
@@ -16,6 +17,7 @@ mod tests;
 mod window;
 
 pub use caller::Caller;
+use contest::{BUSY_FROM, Contest};
 use oncekv_types::{Key, Limit, Moment, RangeId, Version, checksum};
 use pressure::Pressure;
 use rustc_hash::FxHashMap;
@@ -110,6 +112,7 @@ enum Class {
 struct Account {
     class: Class,
     flow: Flow,
+    is_quiet: bool,
     bytes: u64,
     waiter: Waiter,
 }
@@ -156,6 +159,7 @@ pub struct Scheduler<T> {
     keys: FxHashMap<u64, Latest>,
     begun: FxHashMap<Version, (Account, Slot)>,
     window: Window,
+    contest: Contest,
     arrivals: u64,
     /// What a write last had to wait for.
     limit: Limit,
@@ -163,8 +167,8 @@ pub struct Scheduler<T> {
 
 impl<T: Scheduled> Scheduler<T> {
     pub fn new(limit: Limit) -> Self {
-        let (keys, begun, window) = Default::default();
-        Self { lines: [Line::new(), Line::new()], keys, begun, window, arrivals: 0, limit }
+        let (keys, begun, window, contest) = Default::default();
+        Self { lines: [Line::new(), Line::new()], keys, begun, window, contest, arrivals: 0, limit }
     }
 
     pub fn has_waiting(&self) -> bool {
@@ -186,8 +190,9 @@ impl<T: Scheduled> Scheduler<T> {
             line.pressure.on_refused();
             return Err((write, self.limit));
         }
+        let is_quiet = line.shares.open_writes(flow) < BUSY_FROM;
         let mut start = line.shares.open(flow, bytes);
-        if class == Class::Usual && line.shares.is_greedy(flow) {
+        if class == Class::Usual && !is_quiet && self.contest.is_on() {
             class = Class::Greedy;
         }
         let latest = self.keys.entry(key_hash).or_default();
@@ -199,7 +204,7 @@ impl<T: Scheduled> Scheduler<T> {
         self.arrivals += 1;
         line.waiting_bytes += bytes;
         line.usual += usize::from(class == Class::Usual);
-        let account = Account { class, flow, bytes, waiter: waiter.clone() };
+        let account = Account { class, flow, is_quiet, bytes, waiter: waiter.clone() };
         let waiting = Waiting { write, account, key_hash, follows, queued_at: now, waits_for: None };
         line.waiting.insert((start, self.arrivals), waiting);
         Ok(())
@@ -285,6 +290,7 @@ impl<T: Scheduled> Scheduler<T> {
             self.lines[account.class.line()].end_begun(&account, now);
         }
         self.window.on_tick(now);
+        self.contest.on_tick(self.lines[0].waiting.len() > self.lines[0].usual);
         for line in &mut self.lines {
             line.pressure.on_tick(line.stands && !line.waiting.is_empty(), self.window.moves(now));
             line.shares.on_tick();
@@ -296,6 +302,9 @@ impl<T: Scheduled> Scheduler<T> {
 
     pub fn on_answer(&mut self, id: Version, now: Moment) {
         if let Some((account, slot)) = self.begun.remove(&id) {
+            if account.class != Class::Bulk {
+                self.contest.on_answer(account.is_quiet, now - slot.since);
+            }
             self.window.on_answer(slot, now);
             self.lines[account.class.line()].end_begun(&account, now);
         }

@@ -8,8 +8,6 @@ use rustc_hash::FxHashMap;
 
 /// A flow with nothing open is forgotten after this many ticks.
 const REMEMBERED_TICKS: u8 = 20;
-/// A flow or a tenant is greedy if it has this many writes open, and this many times as many as the median.
-const GREEDY_FROM: u64 = 8;
 
 /// An access key. `None` if none is asked for, and for the cluster's own writes.
 pub type Tenant = Option<NameHash>;
@@ -55,8 +53,6 @@ pub struct Shares {
     tenants: FxHashMap<Tenant, TenantState>,
     time: u64,
     last_finish: u64,
-    /// How many open writes make a flow greedy, and a tenant. `None` while there is no other to make way for.
-    greedy_from: [Option<u64>; 2],
 }
 
 impl Shares {
@@ -102,11 +98,8 @@ impl Shares {
             || state.map_or(0, |state| state.open.bytes) + bytes <= tenants_bytes / flows
     }
 
-    /// Whether it has far more writes open than most flows have, or its tenant than most tenants.
-    pub fn is_greedy(&self, flow: Flow) -> bool {
-        let [by_flow, by_tenant] = self.greedy_from;
-        by_flow.is_some_and(|writes| self.flows[&flow].open.writes >= writes)
-            || by_tenant.is_some_and(|writes| self.tenants[&flow.tenant].open.writes >= writes)
+    pub fn open_writes(&self, flow: Flow) -> u64 {
+        self.flows.get(&flow).map_or(0, |state| state.open.writes)
     }
 
     pub fn on_tick(&mut self) {
@@ -118,15 +111,5 @@ impl Shares {
             self.tenants.get_mut(&flow.tenant).expect("a tenant with a flow is remembered").flows -= 1;
         }
         self.tenants.retain(|_, tenant| tenant.flows > 0);
-        // The cluster's own records are few, and nobody is held back for their sake.
-        let flows = self.flows.iter().filter(|(flow, _)| flow.range != RangeId::SYSTEM).map(|(_, it)| it.open);
-        let tenants = self.tenants.iter().filter(|(tenant, _)| tenant.is_some()).map(|(_, it)| it.open);
-        self.greedy_from = [greedy_from(flows), greedy_from(tenants)];
     }
-}
-
-fn greedy_from(all: impl Iterator<Item = Open>) -> Option<u64> {
-    let mut writes = Vec::from_iter(all.map(|open| open.writes));
-    let middle = writes.len().checked_sub(2)?.div_ceil(2);
-    Some(GREEDY_FROM * (*writes.select_nth_unstable(middle).1).max(1))
 }
