@@ -70,6 +70,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Lost zones](lost-zones.md) | When a repair waits for the operator, how full it may make a disk, and hot ranges meanwhile |
 | [Pacing](pacing.md) | Queues and copies follow the disk's measured speed. Its figures are of release 0.1.0, and **superseded** |
 | [The peak](peak.md) | Autosaves and edits on 24 and 120 machines, beside a replicator with no logic |
+| [The scheduler](scheduler.md) | What is refused in an overload, who goes next, how an import is told from other writers, and a hand-over at a stall |
 | [A first load](first-load.md) | One range splits into many at once, and queues form in clients |
 | [Hot values](hot-values.md) | Nodes and the client keep a much read value, and check only its version |
 | [Brief keys](brief-keys.md) | A plain put can be sent again, and only a resend leaves a receipt |

@@ -2,13 +2,15 @@
 //! has one for each leader.
 //!
 //! A write that has begun can't be taken back, so a [window](window) keeps those few. The rest wait in a line, in
-//! [fair shares](shares), with bulk work in a line behind. While a line is [overloaded](pressure), a write that would
+//! [fair shares](shares), with bulk work in a line behind. So are the writes of a tenant that [slows the others](contest).
+//! While a line is [overloaded](pressure), a write that would
 //! not be done in time is refused as it arrives, unless its tenant or its flow has less than its share.
 //!
 //! Invariant: no write begins once its caller is gone. A key's ordered writes are offered in the order in which they came.
 //! Time decides only whether a write is refused, and a refused one has not begun.
 
 mod caller;
+mod contest;
 mod pressure;
 mod shares;
 #[cfg(test)]
@@ -16,6 +18,7 @@ mod tests;
 mod window;
 
 pub use caller::Caller;
+use contest::Contest;
 use oncekv_types::{Key, Limit, Moment, RangeId, Version, checksum};
 use pressure::Pressure;
 use rustc_hash::FxHashMap;
@@ -144,6 +147,7 @@ pub struct Scheduler<T> {
     keys: FxHashMap<u64, Latest>,
     begun: FxHashMap<Version, (Account, Slot)>,
     window: Window,
+    contest: Contest,
     arrivals: u64,
     /// What a write last had to wait for.
     limit: Limit,
@@ -151,8 +155,8 @@ pub struct Scheduler<T> {
 
 impl<T: Scheduled> Scheduler<T> {
     pub fn new(limit: Limit) -> Self {
-        let (keys, begun, window) = Default::default();
-        Self { lines: [Line::new(), Line::new()], keys, begun, window, arrivals: 0, limit }
+        let (keys, begun, window, contest) = Default::default();
+        Self { lines: [Line::new(), Line::new()], keys, begun, window, contest, arrivals: 0, limit }
     }
 
     pub fn has_waiting(&self) -> bool {
@@ -165,6 +169,7 @@ impl<T: Scheduled> Scheduler<T> {
         let (bytes, key_hash) = (value_bytes + OVERHEAD_BYTES, ordered_by.map(|key| checksum(key.raw())));
         let flow = Flow::new(waiter.tenant, range, value_bytes);
         let is_bulk = waiter.caller.is_bulk
+            || self.contest.is_greedy(waiter.tenant)
             || key_hash.and_then(|hash| self.keys.get(&hash)).is_some_and(|latest| latest.is_bulk);
         // Bulk work may use only the memory that others leave.
         let taken_bytes = if is_bulk { self.lines[0].waiting_bytes } else { 0 };
@@ -263,8 +268,10 @@ impl<T: Scheduled> Scheduler<T> {
             self.lines[usize::from(account.is_bulk)].end_begun(&account, now);
         }
         self.window.on_tick(now);
+        let open = self.lines.iter().flat_map(|line| line.shares.open_writes());
+        self.contest.on_tick(open, self.lines.each_ref().map(Line::stands));
         for line in &mut self.lines {
-            line.pressure.on_tick(line.stands && !line.waiting.is_empty(), self.window.moves(now));
+            line.pressure.on_tick(line.stands(), self.window.moves(now));
             line.shares.on_tick();
             let bytes = line.waiting_bytes;
             assert!(bytes == 0 || !line.waiting.is_empty(), "an empty line is counted as {bytes} bytes");
@@ -274,6 +281,7 @@ impl<T: Scheduled> Scheduler<T> {
 
     pub fn on_answer(&mut self, id: Version, now: Moment) {
         if let Some((account, slot)) = self.begun.remove(&id) {
+            self.contest.on_answer(account.flow.tenant, now - slot.since);
             self.window.on_answer(slot, now);
             self.lines[usize::from(account.is_bulk)].end_begun(&account, now);
         }
@@ -309,6 +317,10 @@ impl<T> Line<T> {
         let (waiting, shares, pressure) = Default::default();
         let (waiting_bytes, passed_bytes, begun_bytes, stands) = Default::default();
         Self { waiting, waiting_bytes, passed_bytes, begun_bytes, stands, shares, pressure }
+    }
+
+    fn stands(&self) -> bool {
+        self.stands && !self.waiting.is_empty()
     }
 
     fn takes(&self, flow: Flow, bytes: u64, waiter: &Waiter, memory_bytes: u64, now: Moment) -> bool {

@@ -3,19 +3,27 @@
 //! A write starts, in a virtual time that counts bytes, where its flow's last one finished. So a flow that has sent
 //! little lately goes first, and a large write is paid for by those that follow it in its flow.
 
-use oncekv_types::{NameHash, RangeId};
+use oncekv_types::{Key, NameHash, Permit, RangeId};
 use rustc_hash::FxHashMap;
 
 /// A flow with nothing open is forgotten after this many ticks.
 const REMEMBERED_TICKS: u8 = 20;
 
-/// An access key. `None` if none is asked for, and for the cluster's own writes.
-pub type Tenant = Option<NameHash>;
+/// A write's access key. If none is asked for, it is the key's bucket: its name up to the first slash.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub struct Tenant(pub(super) Option<NameHash>);
+
+impl Tenant {
+    pub fn of(permit: Option<Permit>, key: &Key) -> Self {
+        let bucket = || key.name().split_once('/').map(|(bucket, _)| NameHash::of(bucket));
+        Self(permit.map(|permit| permit.record).or_else(bucket))
+    }
+}
 
 /// One tenant's writes to one range, of about one size.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Flow {
-    tenant: Tenant,
+    pub tenant: Tenant,
     range: RangeId,
     size_class: u32,
 }
@@ -38,6 +46,7 @@ struct FlowState {
 #[derive(Default)]
 struct TenantState {
     open_bytes: u64,
+    open_writes: u64,
     flows: u64,
 }
 
@@ -63,6 +72,7 @@ impl Shares {
         self.last_finish = self.last_finish.max(state.finish);
         state.open_bytes += bytes;
         tenant.open_bytes += bytes;
+        tenant.open_writes += 1;
         start
     }
 
@@ -71,6 +81,7 @@ impl Shares {
         let tenant = self.tenants.get_mut(&flow.tenant).expect("a tenant with a flow is remembered");
         state.open_bytes -= bytes;
         tenant.open_bytes -= bytes;
+        tenant.open_writes -= 1;
     }
 
     pub fn on_begun(&mut self, start: u64) {
@@ -89,6 +100,10 @@ impl Shares {
         let flows = tenant.map_or(0, |tenant| tenant.flows) + u64::from(state.is_none());
         tenant.map_or(0, |tenant| tenant.open_bytes) + bytes <= tenants_bytes
             || state.map_or(0, |state| state.open_bytes) + bytes <= tenants_bytes / flows
+    }
+
+    pub fn open_writes(&self) -> impl Iterator<Item = (Tenant, u64)> {
+        self.tenants.iter().map(|(&tenant, state)| (tenant, state.open_writes))
     }
 
     pub fn on_tick(&mut self) {

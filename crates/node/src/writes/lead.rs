@@ -19,7 +19,7 @@ use crate::{
     replicas::briefs,
     replicas::{Fate, Replicas},
     routing::Router,
-    scheduler::{Caller, WAIT_AT_MOST, Waiter},
+    scheduler::{Caller, Tenant, WAIT_AT_MOST, Waiter},
     task::{Fail, Served, Shared},
 };
 use futures_channel::oneshot;
@@ -98,7 +98,7 @@ impl Leader {
         // Earlier tries count towards a write's wait, but it still gets some time here.
         let waited = Duration::from_millis(waited_ms.into()).min(WAIT_AT_MOST / 2);
         let since = Moment(self.cx.now().0.saturating_sub(waited));
-        let waiter = Waiter { caller, tenant: permit.map(|permit| permit.record), since };
+        let waiter = Waiter { caller, tenant: Tenant::of(permit, &key), since };
         let is_plain = matches!(change, Change::Put { .. } | Change::Delete)
             && condition == Condition::default()
             && options.is_none();
@@ -216,7 +216,11 @@ impl Leader {
             Put { fingerprint, date: Some(GivenDate::new(item.modified_unix_ms)), attributes: item.attributes, form };
         let condition = Condition::version(item.version);
         let command = WriteCommand { put: Some(put), condition, ..WriteCommand::deletion(key.clone()) };
-        let waiter = Waiter { caller: Caller::default().with_urgency(None, true), tenant: None, since: self.cx.now() };
+        let waiter = Waiter {
+            caller: Caller::default().with_urgency(None, true),
+            tenant: Tenant::default(),
+            since: self.cx.now(),
+        };
         let expiry = Some(self.cx.env(|env| env.clock.expiry()));
         self.submit(Ready { range, term, version, command, blob: Some(blob), waiter, expiry, guarded_at: None }).await
     }

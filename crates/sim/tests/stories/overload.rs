@@ -195,7 +195,7 @@ fn bulk_work_gets_what_others_leave_and_does_not_slow_them() {
     tell_on_slow_disks(|cluster| {
         let urgency = Urgency { is_bulk: true, ..Urgency::default() };
         let import = &mut Crowd { prefix: "import/", rate: 3 * CAPACITY, urgency, ..Crowd::default() };
-        let others = &mut Crowd { rate: CAPACITY / 2, ..Crowd::default() };
+        let others = &mut Crowd { prefix: "user/", rate: CAPACITY / 2, ..Crowd::default() };
         let began = cluster.now;
         run(cluster, secs(10), &mut [import, others]);
         let imported = import.successes(cluster, began);
@@ -239,5 +239,32 @@ fn a_put_does_not_wait_behind_bulk_puts_of_its_key() {
         let began = cluster.now;
         version(cluster.put(leader, "k", VALUE_BYTES));
         assert!(cluster.now - began < ms(100), "it took {:?}", cluster.now - began);
+    });
+}
+
+#[test]
+fn an_import_that_is_not_marked_as_bulk_gives_way_once_it_has_slowed_others() {
+    tell_on_slow_disks(|cluster| {
+        let import = &mut Crowd { prefix: "import/", rate: 3 * CAPACITY, ..Crowd::default() };
+        let others = &mut Crowd { prefix: "user/", rate: CAPACITY * 4 / 10, ..Crowd::default() };
+        run(cluster, secs(8), &mut [import, others]);
+        let found = cluster.now;
+        run(cluster, secs(15), &mut [import, others]);
+        let slow = others.sent_since(found).filter(|it| it.answer.is_err() || it.took >= ms(300)).count();
+        assert!(slow * 100 <= others.sent_since(found).count(), "{slow} of the others' puts were slow");
+        let imported = import.successes(cluster, found);
+        assert!(imported >= 0.8 * 0.6 * f64::from(CAPACITY), "the import got {imported} puts a second");
+    });
+}
+
+#[test]
+fn two_tenants_that_each_want_it_all_both_get_a_good_part() {
+    tell_on_slow_disks(|cluster| {
+        let larger = &mut Crowd { prefix: "larger/", rate: 4 * CAPACITY, ..Crowd::default() };
+        let smaller = &mut Crowd { prefix: "smaller/", rate: CAPACITY * 12 / 10, ..Crowd::default() };
+        let began = cluster.now;
+        run(cluster, secs(25), &mut [larger, smaller]);
+        let parts = [larger, smaller].map(|crowd| crowd.successes(cluster, began) / f64::from(CAPACITY));
+        assert!(parts[0].min(parts[1]) >= 0.35 && parts[0] + parts[1] >= 0.9, "they got {parts:?}");
     });
 }

@@ -1,0 +1,57 @@
+# One scheduler for the writes that wait
+
+**The problem.** On nine nodes at 60% load, 15 s of twice their capacity became an outage that lasted as long as the load did. Callers gave up after 2 s, and every queue served the oldest first,
+so the disks were fully busy with saves that nobody waited for. On twelve nodes, one tenant's import took the others' p99 from 7 ms to over 2 s.
+
+The figures below are from those two trials, on disks capped at 4 MiB/s and a busy machine, one run each. The others are from the stories in `overload.rs`.
+
+## What is refused, and when
+
+| Option | Verdict |
+|---|---|
+| Newest first, with a short timeout | Not built. Refusals come only at the timeout, and it mixes badly with fair shares |
+| CoDel: once the line has stood, allow 100 ms | Not built. A closed loop of many clients always has a standing line, and would get 429 for ever |
+| **Refuse on arrival what can't be done in time** | Chosen. The line's speed is measured only while it stands *and* moves, so a stall is no overload |
+
+"In time" is three quarters of a caller's timeout, or half of what leaving callers had waited. Otherwise it is 1.5 s, and 1 s from the first refusal on. One value did not do: at 1.5 s a checkpoint's pause
+made callers that wait 2 s leave, and at 1.2 s a stall of 1.2 s had puts refused. Counting an old line as overloaded sooner, for after a hand-over, changed nothing. Nor did measuring answers in place of beginnings.
+
+The scheduler alone left the surge at 4 saves a second: the queue was in the client's own window, and the node never heard that a caller had left. With both mended, 267 of 295 a second succeeded during the surge,
+and none failed afterwards. In the simulator, 97% succeed at two and five times capacity.
+
+## Who goes next
+
+Start-time fair queueing, over flows of one tenant, range and size. Finish times would put small writes first, but starve large ones in an overload.
+
+The first version kept every key's writes in order. A put then waited behind bulk puts of its key. Only edits need the order, and puts of format 4.
+
+## Neighbours
+
+A fair order at the leader is not enough, since the disks' and the followers' queues are first come, first served. So bulk writes are paced: what is on its way to *all three* replicas is held to the rate times
+a little more than an empty round trip. Twice the quickest batch was the first bound. It crept up, as the batches measured their own queue, and 5% of the others' puts took over 100 ms. Now one batch a second goes alone.
+
+The trial's import is not marked, and has no access key.
+
+| How it is told from the others | Others' p99 | The import, of 196 spare puts a second | Cost |
+|---|---|---|---|
+| It isn't: release 0.4.0 | 2.1 to 2.6 s | About half | |
+| A range has eight times the median's open writes | 0.8 and 1.1 s | 76, 79 | **A healthy, uneven load lost 40%, and its p99 went from 56 to 366 ms** |
+| It isn't, but followers share their disks fairly among ranges, and quiet ranges go first on the leader | 2.5 s | 84 | |
+| A range has three open writes, while quiet ranges are slow | 1.9 s | 71 | |
+| It is marked as bulk | 0.40 s | 74 | |
+| **A tenant has more writes open for each answer than the others, while writes are slow** | 0.37 and 0.49 s | 64, 58 | None with one tenant |
+
+The wrong guess was that an import shows in its ranges. Placement splits it into sixty, each of which then writes *less* than the others' ranges do. As a tenant it writes less than the others too.
+Only its backlog sets it apart. So where no key is asked for, a tenant is a bucket.
+
+The goal of 100 ms and 80% of what is spare is met in the simulator by a marked import, and missed in the trial. There the import begins on three disks, and its ranges are being copied throughout.
+
+## A disk that stalls
+
+A leader hands over all its ranges once both followers have an entry that its own disk has lacked for 120 ms, and [asks them](verdicts.md) how its writes ended. The p99.9 beside stalls of 1 s went from 1.2 s to 161 ms.
+
+- With only that, it stayed at 0.9 s. Placement saw a node that led nothing, and had other ranges handed *to* it. Now it tells its peers at once that it is backlogged.
+- The first long batch of a surge passed for a stall. So the wait is also four times the usual batch, or the last.
+- The followers must have the entry, so disks that stall together move nothing.
+
+**Deleted:** the forwarder's own window and wait, the queue in `admission.rs`, and the places in line that dates carried.
