@@ -218,6 +218,7 @@ impl Cluster {
 
     /// Asks once, and doesn't wait for the answer.
     pub fn set_draining(&mut self, node: usize, draining: bool) {
+        self.machines[node].draining = draining;
         let key = drain_key(&self.machines[node].settings.info.name);
         let (write, via) = (Write { key, ..self.write("", draining.then_some(0)) }, self.any_node());
         self.submit(via, Request::Write(write));

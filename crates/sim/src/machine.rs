@@ -38,6 +38,8 @@ pub struct Machine {
     pub destroyed: bool,
     /// An operator has forgotten it, and it has not started since.
     pub forgotten: bool,
+    /// As the operator has last asked.
+    pub draining: bool,
     /// Why its release was refused, when it last tried to start or ended.
     pub refusal: Option<oncekv_types::Unsupported>,
     /// Another machine has been given its name. It may be running all the same.
@@ -123,6 +125,7 @@ impl Cluster {
             held_down: false,
             destroyed: false,
             forgotten: false,
+            draining: false,
             refusal: None,
             displaced: false,
             changed_at: Duration::ZERO,

@@ -9,6 +9,11 @@ use oncekv_types::{ClusterStatus, Format, NodeId, REPLICAS, Request};
 impl Cluster {
     pub fn replace_the_awaited(&mut self) {
         if !self.machines.iter().any(|machine| machine.destroyed) {
+            // A range that is short of a member then has no host to go to.
+            let draining = self.machines.iter().filter(|machine| machine.draining).count();
+            if draining > 0 && self.machines.len() - draining < REPLICAS {
+                self.make_room_for_repair();
+            }
             return;
         }
         self.set_load(None);
