@@ -10,3 +10,4 @@ Format 5 ends a namesake only where a judge can reach both.
 **Not done.** Always waiting out the lease closes it, and makes each such change take over 3 s. Or a lease could name its process in the system range, so that a change asks every holder.
 
 **Tests.** None but the seed.
+On `7721a58d`, seeds 50832 (a deleted bucket is still seen) and 52169 (a revoked key is served) fail beside such a second machine too. Neither is traced further.

@@ -8,3 +8,5 @@
 which is down. A trace shows that answer from all three nodes throughout. That the system range is among those that wait for n2 is inferred.
 
 **Tests.** None but the seed.
+
+Seed 57544 on `7721a58d` also ends with a node on an old disk that hears from no peer. It is not traced.
