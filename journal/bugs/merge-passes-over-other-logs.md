@@ -21,3 +21,6 @@ row or later tombstone supersedes. It passes over a copy with another generation
 
 **Tests.** `a_merge_keeps_a_conditional_put_that_only_a_follower_has_yet_to_apply`, whose like for format 4 is expected to fail; and
 `a_merge_takes_no_put_from_a_lagging_log_whose_key_has_been_deleted_since`.
+
+**A doubt, from reading only.** A guess that took effect keeps its old `as_of`, so its entry doesn't count as shown. `drop_own_receipt` then removes its receipt, and if the second
+application is void, a repeat could apply twice. No story has shown it.
