@@ -46,11 +46,7 @@ about 0.9%. So ranges that have had no delete now skip that look. In a large ind
 - A value that was deleted and then restored had its own date spoiled by its own tombstone. A tombstone now has a checksum by which to know that value again.
 - The derived length of a record counts a skipped field that others follow as a null, though it is written in full. Every plain item now has a later field, so `Item` counts by hand.
 - Catch-up counted a listed item by its size in memory, which grew. It now counts what was sent.
-
-## What is left open
-
-A date that a client gave, and that was over 15 minutes ahead, holds for a later value that is put in that very second. Once its tombstone is purged, no date but its own holds for
-any new value of the range until then.
+- A date that a client gave [held for a later value](bugs/given-date-that-has-come.md), if it was far ahead.
 
 ## What was deleted
 

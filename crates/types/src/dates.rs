@@ -9,6 +9,7 @@ use crate::{
 };
 use minicbor::{CborLen, Decode, Decoder, Encode, Encoder, data::Type, decode, encode};
 use serde::{Deserialize, Serialize};
+use std::num::NonZeroU64;
 
 /// An acknowledged write has committed by this long after its date, even if its leader's clock was some seconds slow.
 pub const SETTLES_WITHIN_S: u64 = 15;
@@ -27,6 +28,9 @@ pub struct Past {
     /// None could be read later, or had a later `Last-Modified` of any kind.
     #[n(1)]
     pub read_unix_s: u64,
+    /// The earliest of the dates that the first bound leaves out.
+    #[n(2)]
+    pub ahead_unix_s: Option<NonZeroU64>,
 }
 
 impl Past {
@@ -34,13 +38,23 @@ impl Past {
         Self {
             dated_unix_s: self.dated_unix_s.max(other.dated_unix_s),
             read_unix_s: self.read_unix_s.max(other.read_unix_s),
+            ahead_unix_s: self.ahead_unix_s.into_iter().chain(other.ahead_unix_s).min(),
+        }
+    }
+
+    /// The bounds for a value that is dated in this second. A date that was far ahead is left out only until it comes.
+    fn at(self, unix_s: u64) -> Self {
+        match self.ahead_unix_s.is_some_and(|ahead| ahead.get() <= unix_s) {
+            true => Self { dated_unix_s: self.read_unix_s, ahead_unix_s: None, ..self },
+            false => self,
         }
     }
 
     /// That of a value with this date, which an entry of `now_unix_ms` replaces or deletes.
     pub fn of(dated_unix_ms: u64, now_unix_ms: u64) -> Self {
         let dated_unix_s = dated_unix_ms / 1000;
-        Self { dated_unix_s, read_unix_s: dated_unix_s.max(now_unix_ms / 1000 + SETTLES_WITHIN_S) }
+        let read_unix_s = dated_unix_s.max(now_unix_ms / 1000 + SETTLES_WITHIN_S);
+        Self { dated_unix_s, read_unix_s, ahead_unix_s: None }
     }
 }
 
@@ -133,7 +147,7 @@ impl Item {
         // Unlike a clock that has been set back, such a date says nothing of the time before it. So later values can
         // still have a `Last-Modified` that holds.
         if self.stamped.is_none_or(|it| it.is_date_given) && is_far_ahead(self.modified_unix_ms, now_unix_ms) {
-            own.dated_unix_s = 0;
+            own.ahead_unix_s = NonZeroU64::new(std::mem::take(&mut own.dated_unix_s));
         }
         let past = self.stamped.unwrap_or_default().past.and(own);
         Tombstone { stamp, modified_unix_ms: self.modified_unix_ms, past, identity: None }
@@ -154,9 +168,10 @@ impl Item {
             // A second of its own, which later puts then share, so that a busy key's date doesn't run away.
             true => last_unix_ms.next_multiple_of(1000),
         };
-        let (second, Past { dated_unix_s, read_unix_s }) = (self.modified_unix_ms / 1000, before.past);
+        let second = self.modified_unix_ms / 1000;
+        let Past { dated_unix_s, read_unix_s, ahead_unix_s } = before.past.at(second);
         let if_later = |unix_s| if unix_s > second { unix_s } else { 0 };
-        let past = Past { dated_unix_s: if_later(dated_unix_s), read_unix_s: if_later(read_unix_s) };
+        let past = Past { dated_unix_s: if_later(dated_unix_s), read_unix_s: if_later(read_unix_s), ahead_unix_s };
         self.stamped = Some(Stamped { stamp, past, shares_date: dated_unix_s >= second, is_date_given: false });
     }
 
@@ -165,7 +180,8 @@ impl Item {
     pub fn begin_as_given(&mut self, before: &Tombstone, stamp: Stamp, now_unix_ms: u64, given: GivenDate) {
         self.modified_unix_ms = given.unix_ms;
         let (given_unix_ms, past) = (given.unix_ms, before.past.and(Past::of(0, now_unix_ms)));
-        let latest_unix_s = if given_unix_ms > now_unix_ms { before.past.read_unix_s } else { past.dated_unix_s };
+        let Past { dated_unix_s, read_unix_s, .. } = before.past.at(given_unix_ms / 1000);
+        let latest_unix_s = if given_unix_ms > now_unix_ms { read_unix_s } else { dated_unix_s };
         let is_same = before.identity.is_some() && before.identity == self.identity();
         let follows_one = !is_same && before.past != Past::default() && latest_unix_s >= given_unix_ms / 1000;
         let shares_date = given.is_shared || follows_one || given_unix_ms % 1000 == SHARED_MS;
@@ -201,7 +217,7 @@ mod tests {
     #[test]
     fn no_earlier_date_holds_after_any_four_puts_by_wrong_clocks_or_with_given_dates() {
         let times = [YEAR_MS + 100, YEAR_MS + 700, YEAR_MS + 1000, YEAR_MS + 50_300, YEAR_MS + 3_600_000];
-        let given = [None, Some(5000), Some(YEAR_MS + 400), Some(YEAR_MS + 50_000), Some(3 * YEAR_MS)];
+        let given = [None, Some(5000), Some(YEAR_MS + 400), Some(YEAR_MS + 50_000), Some(times[4]), Some(3 * YEAR_MS)];
         let puts = Vec::from_iter(times.into_iter().flat_map(|now| given.map(|given| (now, given))));
         for number in 0..puts.len().pow(4) {
             let mut items: Vec<Item> = Vec::new();
@@ -249,13 +265,13 @@ mod tests {
         assert_eq!([0, 1].map(holds), [true, false]);
     }
 
-    /// A known issue.
     #[test]
-    #[should_panic = "the given date holds"]
     fn a_given_date_that_was_far_ahead_does_not_hold_for_a_value_that_is_put_in_that_very_second() {
         let next = put(Some(&put(None, YEAR_MS, Some(2 * YEAR_MS))), YEAR_MS + 2000, None);
         let later = put(Some(&next), 2 * YEAR_MS, None);
-        assert!(!own_date_holds(&later), "the given date holds");
+        let restored = put(Some(&next), 2 * YEAR_MS + 60_000, Some(2 * YEAR_MS));
+        assert_eq!([&later, &restored].map(own_date_holds), [false; 2]);
+        assert!(own_date_holds(&put(Some(&later), 2 * YEAR_MS + 16_000, None)));
     }
 
     #[test]

@@ -128,7 +128,7 @@ mod tests {
 
     #[test]
     fn a_merge_with_a_range_of_format_4_has_to_learn_of_its_deletes() {
-        let (mut stamps, past) = (Stamps::default(), Past { dated_unix_s: 5, read_unix_s: 20 });
+        let (mut stamps, past) = (Stamps::default(), Past { dated_unix_s: 5, read_unix_s: 20, ahead_unix_s: None });
         stamps.advance(&EntryTime { format_4: Some(Past::default()), ..at(1) });
         let mut merged = stamps.and(Stamps::default());
         assert!(stamps.covers_format_4 && !merged.covers_format_4);

@@ -288,7 +288,8 @@ fn remains_with_the_latest_date() {
 fn stamps_and_tombstones() {
     use oncekv_types::{Item, Past, Stamp, Stamped, Stamps, Tombstone};
     use oncekv_wire::RowKind;
-    let (mut golden, past) = (Golden::default(), Past { dated_unix_s: 1, read_unix_s: 2 });
+    let (mut golden, past) =
+        (Golden::default(), Past { dated_unix_s: 1, read_unix_s: 2, ahead_unix_s: std::num::NonZero::new(2) });
     let stamped = Stamped { stamp: Stamp(3), ..Stamped::default() };
     golden.record(Item { stamped: Some(stamped), form: Default::default(), ..item() });
     golden.record(Stamped { past, shares_date: true, ..stamped }).record(Stamped { is_date_given: true, ..stamped });
