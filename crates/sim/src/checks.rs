@@ -3,8 +3,8 @@
 use crate::{Cluster, Machine, ms, secs};
 use oncekv_history::Action;
 use oncekv_types::{
-    CheckProgress, ClusterStatus, Health, Key, NodeId, PageSize, Request, Response, Scan, ScanEntry, Space, Span,
-    Tally, Unique,
+    CheckProgress, ClusterStatus, Descriptor, Health, Key, NodeId, PageSize, Request, Response, Scan, ScanEntry, Space,
+    Span, Tally, Unique,
 };
 use std::{collections::BTreeSet, time::Duration};
 
@@ -82,7 +82,13 @@ impl Cluster {
     /// Has every replica read all that it holds, and every node that is up check its files. Fails the run if two
     /// replicas disagree; an error means "try again".
     pub fn verify(&mut self) -> Result<(), String> {
-        let (node, mut rest) = (self.any_node(), Span::all());
+        let node = self.any_node();
+        self.verify_via(node).map(drop)
+    }
+
+    /// Returns the ranges, as they were checked.
+    pub fn verify_via(&mut self, node: usize) -> Result<Vec<Descriptor>, String> {
+        let (mut rest, mut ranges) = (Span::all(), Vec::new());
         let status = self.status(node).ok_or("placement can't be reached")?;
         let mut unchecked = BTreeSet::from_iter(status.nodes.iter().filter(|it| it.up).map(|it| NodeId::of(&it.name)));
         let mut series = None;
@@ -100,8 +106,12 @@ impl Cluster {
             }
             assert!(readings.iter().all(|reading| *reading == readings[0]), "replicas differ: {range:?}: {readings:?}");
             rest = rest.from(&range.span.end);
+            ranges.push(range);
         }
-        unchecked.into_iter().try_for_each(|other| self.await_check(node, other, Unique::default(), series).map(drop))
+        unchecked
+            .into_iter()
+            .try_for_each(|other| self.await_check(node, other, Unique::default(), series).map(drop))?;
+        Ok(ranges)
     }
 
     fn await_check(
@@ -163,8 +173,11 @@ impl Cluster {
         self.wait_until_healthy();
         self.machines.iter_mut().for_each(Machine::forget_past_faults);
 
-        self.eventually("not verified", Self::verify);
-        self.check_tombstones();
+        let ranges = self.eventually("not verified", |cluster| {
+            let node = cluster.any_node();
+            cluster.verify_via(node)
+        });
+        self.check_tombstones(&ranges);
         self.eventually("wrong count", Self::compare_counts);
         self.check_writes_flow();
         self.check_history();

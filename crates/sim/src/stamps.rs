@@ -1,7 +1,7 @@
 //! Checks the stamps and dates of the items that clients have seen, and that each delete has left a trace.
 
 use crate::Cluster;
-use oncekv_types::{Answer, Item, Key, Request, Response, ScanEntry, Space, Stamp, Version};
+use oncekv_types::{Answer, Descriptor, Item, Key, Request, Response, ScanEntry, Space, Stamp, Version};
 use std::{
     collections::{BTreeMap, btree_map::Entry},
     time::Duration,
@@ -77,15 +77,18 @@ impl Cluster {
         self.machines[node].process.as_ref()?.node.deleted_by(key)
     }
 
-    /// For a cluster whose replicas have applied all that clients have seen.
-    pub(crate) fn check_tombstones(&self) {
+    /// For ranges whose members have applied all that clients have seen. A node that is paused may still have a replica that
+    /// has long been replaced.
+    pub fn check_tombstones(&self, verified: &[Descriptor]) {
         let sightings = &self.record.sightings;
-        let intact =
-            self.machines.iter().filter(|machine| !sightings.has_forced && !machine.media().has_damaged_index());
-        for process in intact.filter_map(|machine| machine.process.as_ref()) {
-            for (key, seen) in &sightings.of_keys {
-                let (stored, deleted) = (seen.values().map(|it| it.item.stamp()).max(), process.node.deleted_by(key));
-                assert!(deleted.is_none() || deleted > stored, "no tombstone: {key:?} had {stored:?}, and {deleted:?}");
+        for (key, seen) in sightings.of_keys.iter().filter(|_| !sightings.has_forced) {
+            let range = verified.iter().find(|range| range.span.contains(key)).expect("all keys are verified");
+            let members = range.voters().chain(range.suspended()).map(|member| self.number(member));
+            let stored = seen.values().map(|it| it.item.stamp()).max();
+            for node in members.filter(|&node| !self.machines[node].media().has_damaged_index()) {
+                let deleted = self.deleted_by(node, key);
+                let is_later = deleted.is_none() || deleted > stored;
+                assert!(is_later, "no tombstone: {key:?} had {stored:?}, and n{node} has {deleted:?}");
             }
         }
     }

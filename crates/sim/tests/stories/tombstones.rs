@@ -210,6 +210,25 @@ fn erasing_spares_the_tombstone_of_a_key_that_is_deleted_again_meanwhile() {
     });
 }
 
+#[test]
+fn a_paused_node_that_repair_has_replaced_need_not_have_a_deleted_key_s_next_value() {
+    let mut shape = Shape { nodes: 4, ..Shape::default() };
+    shape.settings.repair_after = secs(4);
+    tell(shape, |cluster| {
+        put(cluster, "k");
+        cluster.delete(0, "k").unwrap();
+        cluster.eventually("not verified", Cluster::verify);
+        let [leader, follower, _] = members(cluster, "k");
+        cluster.pause(follower, secs(600), false);
+        version(cluster.put(leader, "k", 100));
+        version(cluster.get(leader, "k"));
+        cluster.sleep(secs(20));
+        assert!(cluster.deleted_by(follower, &Key::user("k").unwrap()).is_some());
+        let ranges = cluster.eventually("not verified", |cluster| cluster.verify_via(leader));
+        cluster.check_tombstones(&ranges);
+    });
+}
+
 /// The follower's copy lacks one row of the kind.
 fn spoil_a_copy(kind: RowKind) {
     tell(Shape::default(), |cluster| {
