@@ -43,9 +43,9 @@ One attempt may go in rounds and the next with one write, and a node may hear of
 | Have the store check a second key | It would put one release's history into the log's meaning for good |
 | **Write under the first key that format 4 would use** | Chosen. Whichever attempt is first leaves the receipt, and only one of format 5 has a digest of the request. So the others see which way the call goes |
 
-It costs nothing but an odd name: a conditional call with an invocation id stays filed under the MD5 of `0 ID`. An attempt that meets the other way midway gets 503, and its retry the first answer.
+It costs nothing but an odd name: a conditional call stays filed under the MD5 of `0 ID`. An attempt that meets the other way midway gets 503, and its retry the first answer.
 
-[One gap is open](bugs/full-store-delete-across-the-upgrade.md), on a full store.
+We first let a client's own `Idempotency-Key` decide, since format 4 takes that before its rounds. [It doesn't on a full store](bugs/full-store-delete-across-the-upgrade.md).
 
 ## What was deleted, and what waits
 

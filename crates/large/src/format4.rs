@@ -4,7 +4,7 @@
 //! A request that may lose a race goes in *rounds*, each with one write under an idempotency key of its own. Invariant: a
 //! round's receipt alone says whether it decided the request, and how. So all attempts pass the same rounds, and get the same answer.
 //!
-//! In format 5 the request has one idempotency key, which is the first that it would write under here. So the receipt there
+//! In format 5 the request has one idempotency key, which is that of its first round. So the receipt there
 //! says in which way it goes, whichever format each attempt finds: one of format 5 has a digest of the request.
 
 use crate::{Large, attempts::Attempts, calls::Store, edit::TRIES, is_large};
@@ -24,10 +24,7 @@ impl Rounds {
         store: &Store,
         own: Option<FirstWrite>,
     ) -> Result<Option<FirstWrite>, Error> {
-        if own
-            .as_ref()
-            .map_or_else(|| self.0(0).as_ref() == Some(&attempts.idempotency_key), |own| own.request.is_some())
-        {
+        if own.as_ref().is_none_or(|own| own.request.is_some()) {
             return Ok(own);
         }
         for round in 0.. {

@@ -5,7 +5,7 @@
 //! to its next *round*, which has an idempotency key of its own. A refusal is kept as a put that can't apply, whose body names the error.
 //!
 //! Invariant: all attempts at a call go the same way, even across the end of an upgrade. In format 5 a call writes under
-//! the first idempotency key that it would write under here, so the receipt there says which way was taken first.
+//! the idempotency key of its first round, so the receipt there says which way was taken first.
 
 use crate::{
     call::Call,
@@ -29,20 +29,11 @@ pub fn impossible() -> Condition {
     Condition::version(Version::default())
 }
 
-/// Whether the call has to go this module's way, as far as a write under its own idempotency key would not show that.
-pub async fn may_have_begun(target: &Target) -> S3Result<bool> {
-    if !is_over(&target.gate) {
-        return Ok(true);
-    }
-    // A missing bucket and a full store both keep a call from taking its chosen key.
-    Ok(target.chosen_key().is_some() && target.large.receipt_of_round(0).await.map_err(failed)?.is_some())
-}
-
 /// Whether the call has to go this module's way.
 pub async fn decides(target: &Target) -> S3Result<bool> {
     match target.large.receipt().await.map_err(failed)? {
         Some(first) => Ok(first.request.is_none() && (target.large.has_rounds() || !is_over(&target.gate))),
-        None => may_have_begun(target).await,
+        None => Ok(!is_over(&target.gate)),
     }
 }
 
@@ -55,14 +46,13 @@ pub async fn refuse_if_overtaken(target: &Target, outcome: Outcome, in_rounds: b
 }
 
 impl Call<'_> {
-    /// For a call that takes rounds in format 4. If `is_chosen`, it first takes its client's own idempotency key, since the
-    /// client may have given that to a call with no rounds too.
+    /// For a call that takes rounds in format 4. If `is_chosen`, it also [takes](Target::take_chosen_key) its client's own key.
     pub fn target_of_rounds(&self, key: Key, idempotency_key: Option<String>, is_chosen: bool) -> Target {
         let Some(text) = idempotency_key else { return self.target(key, None) };
-        let chosen = is_chosen.then(|| text.clone());
+        let chosen_key = is_chosen.then(|| text.clone());
         let of_round = move |round| (round < TRIES).then(|| md5_hex(format!("{round} {text}").as_bytes()));
-        let mut target = self.target(key, chosen.or(of_round(0)));
-        target.large = target.large.or_in_rounds(of_round);
+        let mut target = self.target(key, of_round(0));
+        (target.large, target.chosen_key) = (target.large.or_in_rounds(of_round), chosen_key);
         target
     }
 
@@ -86,7 +76,6 @@ impl Call<'_> {
 
     /// As [`Call::write_if`].
     pub async fn write_in_rounds(&self, target: &Target, change: Change, conditions: &Conditions) -> S3Result<u64> {
-        self.take_chosen_key(target).await?;
         let (mut first_refusal, mut outcomes) = (None, Vec::new());
         for round in 0..TRIES {
             let current = self.store.head(&target.key).await?;
@@ -144,18 +133,6 @@ impl Call<'_> {
         refuse_if_overtaken(target, outcome, true).await
     }
 
-    async fn take_chosen_key(&self, target: &Target) -> S3Result {
-        let Some(text) = target.chosen_key() else { return Ok(()) };
-        let flag = put(Value::new(format!("in rounds\n{text}").into()), Attributes::new());
-        match self.target(target.key.clone(), Some(text)).write(Try::new(flag, impossible())).await {
-            Ok(Outcome::ConditionFailed { .. }) => Ok(()),
-            Ok(outcome) => refuse_if_overtaken(target, outcome, true).await.and(Err(mismatch())),
-            // The store refuses for room only what it has no receipt for.
-            Err(full) if full.status_code() == Some(StatusCode::INSUFFICIENT_STORAGE) => Ok(()),
-            Err(error) => Err(error),
-        }
-    }
-
     /// For a copy whose receipt has no answer. Its digests are known only while the key has the version that it wrote.
     pub async fn digests_of_version(&self, key: &Key, version: Version) -> S3Result<Attributes> {
         Ok(self.store.head(key).await?.filter(|item| item.version == version).as_ref().map(derived).unwrap_or_default())
@@ -177,10 +154,6 @@ impl Call<'_> {
 }
 
 impl Target {
-    fn chosen_key(&self) -> Option<String> {
-        self.large.idempotency_key().filter(|own| Some(own) != self.large.key_of_round(0).as_ref())
-    }
-
     /// The receipt of an applied attempt, or else of the first refusal. One that is kept takes the first round that is still
     /// open. If a full store turns that put away, the call gets 507 instead, which decides nothing.
     pub async fn settle_in_rounds(&self, error: &S3Error) -> S3Result<Option<FirstWrite>> {

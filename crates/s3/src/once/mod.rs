@@ -1,5 +1,6 @@
 //! Makes a call's retries take effect once, and never takes two calls for one.
 
+mod chosen_keys;
 mod objects;
 mod queued;
 mod refusals;
@@ -105,7 +106,7 @@ impl Call<'_> {
     pub fn target(&self, key: Key, idempotency_key: Option<String>) -> Target {
         let is_late = idempotency_key.is_some() && self.late_since().is_some();
         let (large, gate) = (self.large().keyed(&key, idempotency_key), self.store.gate.clone());
-        Target { large, gate, key, shared_id: None, is_retry: self.is_retry(), is_late }
+        Target { large, gate, key, shared_id: None, chosen_key: None, is_retry: self.is_retry(), is_late }
     }
 
     /// Whether its SDK says that it has tried before.
@@ -181,6 +182,8 @@ pub struct Target {
     pub large: Large,
     pub gate: Arc<Gate>,
     pub shared_id: Option<Box<SharedId>>,
+    /// Its client's `Idempotency-Key`, if its receipt is filed under another.
+    pub chosen_key: Option<String>,
     /// The receipt of a retry lasts long, as its first attempt may still lie in its client's queue.
     is_retry: bool,
     is_late: bool,

@@ -25,8 +25,9 @@ impl Call<'_> {
             let outcome = self.write_object(target, Try::new(change, conditions.for_store())).await?;
             return applied(outcome)?.ok_or_else(precondition_failed);
         }
+        Box::pin(target.take_chosen_key()).await?;
         let write = Try { options: options(digests), ..Try::new(change.clone(), conditions.for_store()) };
-        let outcome = match conditions.are_plain() || !format4::may_have_begun(target).await? {
+        let outcome = match conditions.are_plain() || format4::is_over(&target.gate) {
             true => Box::pin(self.write_object(target, write)).await?,
             false => return Box::pin(self.write_in_rounds(target, change, conditions)).await,
         };

@@ -43,7 +43,8 @@ impl Target {
             return Ok(None);
         }
         let is_open = self.large.receipt().await.map_err(failed)?.is_none();
-        if is_open && KEPT.contains(error.code()) && !format4::may_have_begun(self).await? {
+        if is_open && KEPT.contains(error.code()) && format4::is_over(&self.gate) {
+            Box::pin(self.take_chosen_key()).await?;
             self.keep(error.code()).await?;
         }
         match format4::decides(self).await? {

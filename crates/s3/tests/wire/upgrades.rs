@@ -5,7 +5,8 @@ use crate::{
     refusals::KEYS,
     uploads::upload,
 };
-use oncekv_types::Format;
+use oncekv_types::{Error, Format, Span};
+use std::time::Duration;
 
 const ETAG_OF_FIRST: &str = "\"8b04d5e3775d298e78455efc5ca404d5\"";
 const CALLS: usize = 11;
@@ -120,4 +121,35 @@ async fn a_bucket_that_was_made_before_the_upgrade_is_not_made_again_after_it() 
     server.finish_upgrade();
     assert_eq!(server.request("DELETE", "/new").send().await.outcome(), "204");
     assert_eq!([create.send().await.outcome(), server.get("/new").await.outcome()], ["200", "404 NoSuchBucket"]);
+}
+
+#[tokio::test]
+async fn a_conditional_delete_on_a_full_store_applies_once_though_its_attempts_overlap_in_two_formats() {
+    for calls_before_overlap in 0..2 {
+        let server = Server::open().await;
+        set_both(&server, "first").await;
+        let delete = server.request("DELETE", "/docs/a").header("if-match", ETAG_OF_FIRST);
+        let delete = delete.header("idempotency-key", "once");
+        server.store.fail_puts(Span::all(), Error::NoSpace);
+        server.store.delay(Duration::from_secs(1));
+        let calls = server.store.calls_for_users() + calls_before_overlap;
+        let in_format_4 = async {
+            // By then the other attempt has made its next call, which waits.
+            loop {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+                if server.store.calls_for_users() >= calls {
+                    break;
+                }
+            }
+            server.store.delay(Duration::ZERO);
+            server.outlook.send_modify(|outlook| outlook.format = Format::FOURTH);
+            assert_eq!(delete.clone().send().await.outcome(), "204");
+            server.outlook.send_modify(|outlook| outlook.format = Format::NEWEST);
+            server.store.fail(None);
+            set_both(&server, "first").await;
+        };
+        let (in_format_5, ()) = tokio::join!(delete.clone().send(), in_format_4);
+        assert_eq!(in_format_5.outcome(), "204");
+        assert_untouched(&server, &format!("after {calls_before_overlap} calls")).await;
+    }
 }
