@@ -42,4 +42,4 @@ In format 4 each such put leaves a receipt, at the first option's price. `at_mos
 ## What is left
 
 A node remembers 50,000 to 100,000 writes, which is 5 s or more at the target's rate. A resend gets 504 if it comes later, or if every surviving replica has restarted, split or merged since the first attempt.
-The client can't tell that 504 from a passing one, and so asks again until its timeout.
+That 504 has its own code, `outcome_forgotten`. At first it didn't, and the client asked again until its timeout.

@@ -48,6 +48,7 @@ impl Setback {
                 Self::Final(Error::ConditionFailed { current: version(&response) })
             }
             (StatusCode::GATEWAY_TIMEOUT, "outcome_unknown") => Self::InDoubt(message),
+            (StatusCode::GATEWAY_TIMEOUT, "outcome_forgotten") => Self::Final(Error::OutcomeUnknown(message)),
             (_, code) if status.is_server_error() && code != "no_space" => Self::Gateway(message),
             _ => Self::Final(Error::Refused { status: status.as_u16(), code: error, message }),
         }

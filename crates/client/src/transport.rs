@@ -231,6 +231,7 @@ impl Transport {
                 Setback::Final(Error::Invalid(why)) if let Some(problem) = &last_problem => {
                     return Err(fail(format!("{problem}; and {why}")));
                 }
+                Setback::Final(error @ Error::OutcomeUnknown(_)) => return Err(error),
                 Setback::Final(error) if doubt.is_some() && !is_verdict(&error, call) => {
                     return Err(fail(format!("an attempt may have taken effect, and a later one got: {error}")));
                 }

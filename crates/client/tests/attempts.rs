@@ -173,6 +173,13 @@ async fn after_a_doubt_only_a_verdict_from_the_log_is_a_refusal() {
 }
 
 #[tokio::test]
+async fn a_resend_that_the_store_cannot_judge_is_the_last() {
+    let client = scripted(vec![failure(504, "outcome_unknown"), failure(504, "outcome_forgotten")]).await;
+    let answer = client.put("k", "").await;
+    assert!(matches!(answer, Err(Error::OutcomeUnknown(_))), "{answer:?}");
+}
+
+#[tokio::test]
 async fn a_deletion_does_not_deny_its_earlier_steps() {
     let step = Response::new(json!({ "deleted": 7, "done": false, "cursor": "c" }).to_string().into());
     let answer = scripted(vec![step, failure(401, "unauthorized")]).await.delete_prefix("a").await;

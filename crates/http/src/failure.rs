@@ -70,6 +70,7 @@ impl From<Error> for Failure {
             Error::Unavailable => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
             Error::Unreadable => (StatusCode::SERVICE_UNAVAILABLE, "unreadable"),
             Error::OutcomeUnknown => (StatusCode::GATEWAY_TIMEOUT, "outcome_unknown"),
+            Error::OutcomeForgotten => (StatusCode::GATEWAY_TIMEOUT, "outcome_forgotten"),
             Error::NoSpace => (StatusCode::INSUFFICIENT_STORAGE, "no_space"),
             Error::Revoked => (StatusCode::UNAUTHORIZED, "unauthorized"),
             Error::ScanGone => (StatusCode::GONE, "scan_gone"),

@@ -26,7 +26,7 @@ pub fn failed(error: Error) -> S3Error {
             return refusal;
         }
         Error::Unavailable | Error::ScanGone => (StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailable"),
-        Error::OutcomeUnknown => (StatusCode::GATEWAY_TIMEOUT, "InternalError"),
+        Error::OutcomeUnknown | Error::OutcomeForgotten => (StatusCode::GATEWAY_TIMEOUT, "InternalError"),
         Error::NoSpace => (StatusCode::INSUFFICIENT_STORAGE, "InsufficientStorage"),
         Error::Revoked => (StatusCode::FORBIDDEN, "InvalidAccessKeyId"),
         Error::Unreadable => (StatusCode::INTERNAL_SERVER_ERROR, "InternalError"),

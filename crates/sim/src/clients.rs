@@ -336,7 +336,7 @@ impl Cluster {
             self.note_value(&write.key, *version, value);
         }
         let retry_percent = match answer {
-            Err(Error::OutcomeUnknown) => 95,
+            Err(Error::OutcomeUnknown | Error::OutcomeForgotten) => 95,
             Err(_) => 40,
             Ok(_) => 15,
         };

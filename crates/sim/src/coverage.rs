@@ -109,7 +109,7 @@ impl Coverage {
             (_, Ok(_)) => return,
             (_, Err(Error::Overloaded(_))) => "answer: overloaded",
             (_, Err(Error::Unavailable)) => "answer: unavailable",
-            (_, Err(Error::OutcomeUnknown)) => "answer: unknown",
+            (_, Err(Error::OutcomeUnknown | Error::OutcomeForgotten)) => "answer: unknown",
             (_, Err(Error::NoSpace)) => "answer: no space",
             (_, Err(Error::ScanGone)) => "answer: scan gone",
             (_, Err(Error::Unreadable)) => "answer: unreadable",

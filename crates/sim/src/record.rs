@@ -79,7 +79,7 @@ fn write(write: &Write, answer: &Answer, patched: &BTreeMap<u64, Body>) -> histo
         },
         Err(Error::Overloaded(_) | Error::Unavailable | Error::NoSpace | Error::Revoked) => history::Outcome::Refused,
         Err(Error::Unreadable) if matches!(write.change, Change::Patch(_)) => history::Outcome::Refused,
-        Err(Error::OutcomeUnknown) => history::Outcome::Unknown,
+        Err(Error::OutcomeUnknown | Error::OutcomeForgotten) => history::Outcome::Unknown,
         other => panic!("wrong answer: a write got {other:?}"),
     };
     let condition = match (&write.condition.if_match, &write.condition.if_none_match) {

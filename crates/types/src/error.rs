@@ -14,6 +14,9 @@ pub enum Error {
     /// Possibly applied, now or later.
     #[error("the write may or may not have been applied; try again with the same idempotency key")]
     OutcomeUnknown,
+    /// A resend under a [brief key](crate::Brief). It was not applied, but its first attempt may have been.
+    #[error("the first attempt may have been applied and forgotten, so no resend can help; read the key")]
+    OutcomeForgotten,
     /// Not applied.
     #[error("the store is out of space; nothing changed, and reads and deletes still work")]
     NoSpace,
@@ -70,8 +73,8 @@ impl Limit {
     }
 }
 
-/// An error travels as one number. Those from 40 are format 3, and from 48 format 4.
-const NUMBERS: [(u8, Error); 16] = [
+/// An error travels as one number. Those from 40 are format 3, 48 is format 4, and those from 49 format 5.
+const NUMBERS: [(u8, Error); 17] = [
     (0, Error::Overloaded(Limit::Unknown)),
     (1, Error::Unavailable),
     (2, Error::OutcomeUnknown),
@@ -88,6 +91,7 @@ const NUMBERS: [(u8, Error); 16] = [
     (46, Error::Overloaded(Limit::Space)),
     (47, Error::Overloaded(Limit::Contention)),
     (48, Error::Overloaded(Limit::LostOutcomes)),
+    (49, Error::OutcomeForgotten),
 ];
 
 impl Error {

@@ -59,7 +59,7 @@ pub(super) fn fate(
     match first {
         Some(First::Applied(outcome)) => Some(Fate::Written(outcome)),
         _ if has_receipt || replica.unapplied.names.contains(&name) => Some(Fate::Repeat(Box::new(write.clone()))),
-        Some(First::Unknown) => Some(Fate::Refused(Error::OutcomeUnknown)),
+        Some(First::Unknown) => Some(Fate::Refused(Error::OutcomeForgotten)),
         Some(First::NotApplied) | None => {
             replica.unapplied.names.insert(name);
             replica.unapplied.entries.push_back((index, name));

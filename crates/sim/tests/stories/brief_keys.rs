@@ -60,7 +60,9 @@ fn a_resend_whose_first_attempt_is_forgotten_has_an_unknown_outcome_and_does_not
             forget(cluster);
             let later = version(cluster.put(0, "k", 100));
             let began = cluster.now;
-            cluster.nodes().for_each(|node| assert_eq!(cluster.call(node, again.clone()), Err(Error::OutcomeUnknown)));
+            cluster
+                .nodes()
+                .for_each(|node| assert_eq!(cluster.call(node, again.clone()), Err(Error::OutcomeForgotten)));
             assert!(cluster.now - began < secs(1), "the answers took {:?}", cluster.now - began);
             assert_eq!(version(cluster.get(0, "k")), later);
         });

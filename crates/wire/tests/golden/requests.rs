@@ -206,6 +206,7 @@ fn answers() {
         Error::Overloaded(oncekv_types::Limit::Space),
         Error::Overloaded(oncekv_types::Limit::Contention),
         Error::Overloaded(oncekv_types::Limit::LostOutcomes),
+        Error::OutcomeForgotten,
     ]);
     insta::assert_snapshot!(golden);
 }
