@@ -4,6 +4,7 @@
 //! The numbers on fields and variants are what is stored and sent: see [`format`].
 
 mod arrival;
+mod batch;
 mod brief;
 mod buffer;
 mod bundles;
@@ -40,6 +41,7 @@ mod time;
 pub mod timeouts;
 
 pub use arrival::*;
+pub use batch::*;
 pub use brief::*;
 pub use buffer::*;
 pub use bundles::*;

@@ -176,6 +176,9 @@ pub enum Request {
     /// `Written`.
     #[n(0)]
     Write(#[n(0)] Write),
+    /// Format 5. `Batched`. It must have passed its [check](crate::Batch::check).
+    #[n(90)]
+    Batch(#[n(0)] Box<crate::Batch>),
     /// `Found` or `Absent`.
     #[n(1)]
     Get {
@@ -345,7 +348,11 @@ impl Request {
     /// Whether a client could see a difference afterwards.
     pub fn may_change(&self) -> bool {
         match self {
-            Self::Write(_) | Self::DeleteSpan(_) | Self::ForceRange { .. } | Self::RequireFormat(_) => true,
+            Self::Write(_)
+            | Self::Batch(_)
+            | Self::DeleteSpan(_)
+            | Self::ForceRange { .. }
+            | Self::RequireFormat(_) => true,
             Self::Get { .. }
             | Self::GetWithin { .. }
             | Self::Scan { .. }
@@ -429,6 +436,8 @@ pub enum Response {
     DirtyBundles(#[n(0)] crate::DirtyBundles),
     #[n(60)]
     Receipt(#[n(0)] FirstWrite),
+    #[n(90)]
+    Batched(#[n(0)] crate::BatchOutcome),
 }
 
 /// What a forced recovery knows that it has done to a key.

@@ -106,6 +106,7 @@ impl Services {
     async fn route_other(&self, request: Request, taken: Taken) -> Served<Response> {
         let (key, who) = match request {
             Request::Write(_) => unreachable!("a write finds its own way"),
+            Request::Batch(_) => return Err(Error::Unavailable.into()),
             Request::Status => return self.coordination.status().await,
             Request::Get { ref key, value: true } | Request::GetWithin { ref key, receipt: None, .. }
                 if !self.has_replica(key) =>
@@ -237,7 +238,7 @@ impl Services {
 
     async fn serve_client(&self, caller: NodeId, request: Request) -> Served<Response> {
         match request {
-            Request::Write(_) | Request::Flush(_) => Err(self.cx.elsewhere(&Key::END)),
+            Request::Write(_) | Request::Batch(_) | Request::Flush(_) => Err(self.cx.elsewhere(&Key::END)),
             Request::Get { key, value } => {
                 reads::get(&self.cx, &self.repair, &self.memory, caller, key, value.then_some(u32::MAX), None).await
             }
