@@ -8,22 +8,19 @@ use crate::{Bounds, Flaw};
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Relay {
     to: usize,
-    /// The length of the receiver's log when it asked.
-    after: usize,
     log: Log,
 }
 
 impl Disk {
     pub fn may_relay_to(&self, asker: &Self) -> bool {
-        let (_, readable) = self.last_readable();
-        let has_more = readable > asker.log.len() && self.log.starts_with(&asker.log);
+        let has_more = self.last_readable() > asker.last();
         self.takes_part() && self.replica != asker.replica && asker.role == Role::Follower && has_more
     }
 
     /// It picks the entries now. They go out later, with the commit index of that time.
     pub fn begin_relay(&mut self, asker: &Self) {
         let (_, readable) = self.last_readable();
-        self.relay = Some(Relay { to: asker.replica, after: asker.log.len(), log: self.log[..readable].to_vec() });
+        self.relay = Some(Relay { to: asker.replica, log: self.log[..readable].to_vec() });
         // A replica that is not whole neither leads nor stands.
         self.role = Role::Follower;
     }
@@ -40,13 +37,13 @@ impl Disk {
     }
 
     pub(super) fn take_relay(&mut self, relay: &Relay, commit: usize) {
-        if self.role != Role::Follower || self.log != relay.log[..relay.after] {
+        let (term, _) = *relay.log.last().expect("a relay has entries");
+        if self.role != Role::Follower || (term, relay.log.len()) <= self.last() {
             return;
         }
         self.log.clone_from(&relay.log);
         self.commit = self.commit.max(commit.min(self.log.len()));
         self.feat = Some(Feat::TookRelay);
-        let (term, _) = self.last();
         if term > self.term {
             self.term = term;
             self.has_voted = true;

@@ -71,6 +71,7 @@ transcripts![
     parking,
     release,
     relay,
+    relay_diverged,
     relay_overwritten,
     give_way,
     gaps,
