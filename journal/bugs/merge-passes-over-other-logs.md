@@ -8,8 +8,14 @@
 **Cause.** The leader's later entry says that the put has committed. So its start replays the put, refuses it for want of the row, and drops it. The follower knows of no such commit, and keeps the
 put in its log. The merge is made on the leader, whose log is longer, and takes only the others' rows. It does the same in format 4, and by reading so does release 0.4.0.
 
-**Fix.** From format 5 on, the merging node asks for the other logs' unapplied entries. It takes the writes that are sure to match what it has applied, and applies those again that no merged
-row or later tombstone supersedes. It passes over a copy with another generation, and a put whose blob no survivor lends.
+**Fix.** One rule holds in every format: [the preview names the key](recover-applies-a-refused-write.md) of each write that any survivor has logged and not applied. So no such write is lost silently.
+
+From format 5 on, the merging node also asks for the other logs' unapplied entries, page by page. It takes the writes that are sure to match what it has applied, and applies those again whose
+key has an earlier stamp than the entry can have got. It passes over a put whose blob no survivor lends, a write that was proposed in the same millisecond as its key's last change, and a log of
+another range, from before a split. Those keys are only named.
+
+**The first fix ordered entries and rows by generation and index, and had two faults.** It passed over a log of another generation, as after a suspension. And a guess that took effect keeps
+the position of the row before it, so its entry was applied again, came out void, and lost its receipt: a repeated append then applied twice. Stamps have neither fault.
 
 **Rejected.**
 
@@ -19,8 +25,4 @@ row or later tombstone supersedes. It passes over a copy with another generation
 | Stop a replay at its first refused guess | That copy's rows then lack later writes, which a merge elsewhere may need |
 | Keep the refused guesses for the merge | They need a place that outlives a checkpoint, with their blobs |
 
-**Tests.** `a_merge_keeps_a_conditional_put_that_only_a_follower_has_yet_to_apply`, whose like for format 4 is expected to fail; and
-`a_merge_takes_no_put_from_a_lagging_log_whose_key_has_been_deleted_since`.
-
-**A doubt, from reading only.** A guess that took effect keeps its old `as_of`, so its entry doesn't count as shown. `drop_own_receipt` then removes its receipt, and if the second
-application is void, a repeat could apply twice. No story has shown it.
+**Tests.** The stories of `index_loss/merges.rs` from `a_merge_keeps_a_conditional_put_that_only_a_follower_has_yet_to_apply` on.

@@ -34,6 +34,9 @@ pub struct Rescue {
     pub kept: Option<Tally>,
     /// Whether incomplete copies are merged instead.
     pub merged: bool,
+    /// The keys of writes that a survivor has logged and not applied. Nobody may be left who knows what their clients were
+    /// told, so one that was refused may take effect, and one that was acknowledged may not.
+    pub unapplied: Vec<Span>,
     /// The nodes that answered.
     survivors: Vec<NodeId>,
 }
@@ -119,7 +122,8 @@ pub async fn plan<E: From<String>>(
         let fits = |node| holder.map_or(range.member(node).is_some(), |holder| holder.node == node);
         let node = up.iter().find(|name| fits(NodeId::of(name))).unwrap_or(first_up).clone();
         let merged = best.is_none() && holder.is_some();
-        Rescue { node, kept: best.map(|it| it.state.tally), merged, range, survivors: survivors.clone() }
+        let unapplied = survivors::unapplied(&range.span, &found);
+        Rescue { node, kept: best.map(|it| it.state.tally), merged, unapplied, range, survivors: survivors.clone() }
     };
     Ok(Plan { rescues: stuck.into_iter().map(rescue).collect(), unreachable, partial, too_few, written_off })
 }
@@ -148,9 +152,7 @@ async fn find_stuck<E: From<String>>(
     ask: &mut impl AsyncFnMut(Vec<Request>) -> Result<Vec<Answer>, E>,
     ranges: Vec<Descriptor>,
 ) -> Result<Vec<Descriptor>, E> {
-    let probe = |range: &Descriptor| {
-        Request::StartCheck(Span { start: range.span.start.clone(), end: range.span.start.successor() })
-    };
+    let probe = |range: &Descriptor| Request::StartCheck(Span::only(&range.span.start));
     let (answers, mut stuck) = (ask(ranges.iter().map(probe).collect()).await?, Vec::new());
     for (range, mut answer) in ranges.into_iter().zip(answers) {
         // Its leader was lost just then.

@@ -63,6 +63,20 @@ pub fn best_remains<'a>(range: &Descriptor, survivors: &'a [Survivor]) -> Option
     copies.max_by_key(|it| (it.state.last, Reverse(it.state.applied), it.node))
 }
 
+/// The keys of the span that any survivor's log has yet to write, in order. That log may be another range's, from before a
+/// split or after a merge. One that doesn't say which they are may write any.
+pub fn unapplied(span: &Span, survivors: &[Survivor]) -> Vec<Span> {
+    let written = survivors.iter().flat_map(|Survivor { state, .. }| match &state.unapplied {
+        Some(spans) => &spans[..],
+        None if state.applied == Some(state.last.index) => &[],
+        None => std::slice::from_ref(&state.range.span),
+    });
+    let mut spans = Vec::from_iter(written.filter(|it| it.overlaps(span)).map(|it| it.intersection(span)));
+    spans.sort_by(|a, b| (&a.start, &a.end).cmp(&(&b.start, &b.end)));
+    spans.dedup();
+    spans
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -81,6 +95,7 @@ mod tests {
             whole,
             tally: Tally::default(),
             applied: None,
+            unapplied: None,
         };
         Survivor { node: NodeId(node), state }
     }
@@ -92,6 +107,16 @@ mod tests {
             [survivor(1, &all, (1, 90), true), survivor(2, &all, (2, 50), true), survivor(3, &all, (3, 99), false)];
         assert_eq!(best(&all, &survivors).unwrap().node, NodeId(2));
         assert!(best(&all, &survivors[2..]).is_none());
+    }
+
+    #[test]
+    fn unapplied_writes_count_in_a_log_from_before_a_split_and_in_one_that_lists_none() {
+        let (parent, child) = (range(2, b"a", b"z", 1), range(3, b"m", b"z", 2));
+        let [lower, upper] = [b"b", b"n"].map(|key| Span::only(&Key::from_raw(key)));
+        let mut survivors = [survivor(1, &parent, (1, 9), false)];
+        assert_eq!(unapplied(&child.span, &survivors), std::slice::from_ref(&child.span));
+        survivors[0].state.unapplied = Some(vec![upper.clone(), lower, upper.clone()]);
+        assert_eq!(unapplied(&child.span, &survivors), [upper]);
     }
 
     #[test]

@@ -8,7 +8,7 @@
 use crate::{Cluster, Cut, Load, Media, checks::RECOVERY, faults::MAX_NODES, losses::Loss, ms, secs};
 use futures_util::FutureExt;
 use oncekv_placement::rescue::{self, LEAP, Plan, Rescue, era};
-use oncekv_types::{Descriptor, NodeId, Request, Response};
+use oncekv_types::{Descriptor, NodeId, Request, Response, Span};
 use std::{collections::BTreeSet, time::Duration};
 
 /// How often the operator forces ranges again with crashes in every step, before one try in which those ranges have none.
@@ -24,6 +24,8 @@ struct Recovery {
     /// When all replicas last agreed.
     agreed: Duration,
     losses: Vec<Loss>,
+    /// The keys whose writes a preview has found unapplied.
+    named: Vec<Span>,
     forced: Vec<Descriptor>,
     rebooted: BTreeSet<NodeId>,
     /// The tries that a crash has ended.
@@ -104,12 +106,12 @@ impl Cluster {
             }
         }
         self.recover_until(&mut recovery, |cluster| cluster.healthy_status().map(drop));
-        let Recovery { losses, rebooted, .. } = recovery;
+        let Recovery { losses, named, rebooted, .. } = recovery;
         // A survivor that reboots beside a dead voter can stop ranges that were still serving at the preview.
         let late: Vec<_> = losses[first..].iter().map(|loss| &loss.span).collect();
         assert!(late.is_empty() || !rebooted.is_empty(), "second recovery: the first missed {late:?}");
         self.coverage.add("operator: a range forced by a later recovery", (losses.len() - first) as u64);
-        self.accept(&losses);
+        self.accept(&losses, &named);
         self.work_for_a_while();
         if let Some(image) = image.filter(|_| losses.len() == first) {
             self.go_back_to(survivor, image);
@@ -165,7 +167,7 @@ impl Cluster {
         let mut recovery = Recovery::default();
         self.recover_until(&mut recovery, |_| Ok(()));
         self.recover_after_reboots(&mut recovery);
-        self.accept(&recovery.losses);
+        self.accept(&recovery.losses, &recovery.named);
     }
 
     /// A recovered range waits once its only voter has rebooted. Another recovery must end that, with the lost nodes dead.
@@ -199,7 +201,8 @@ impl Cluster {
     /// For a story that has carried these out itself.
     pub fn accept_losses_of(&mut self, rescues: &[Rescue]) {
         let loss = |it: &Rescue| Loss { span: it.range.span.clone(), back_to: it.kept.map(|_| Duration::ZERO) };
-        self.accept(&Vec::from_iter(rescues.iter().map(loss)));
+        let named = Vec::from_iter(rescues.iter().flat_map(|it| it.unapplied.clone()));
+        self.accept(&Vec::from_iter(rescues.iter().map(loss)), &named);
     }
 
     /// Previews once, and goes ahead. Some nodes crash while they are being forced.
@@ -216,6 +219,7 @@ impl Cluster {
             }
             return Err(format!("{too_few:?}"));
         }
+        recovery.named.extend(plan.rescues.iter().flat_map(|it| it.unapplied.clone()));
         for rescue in plan.rescues {
             let (node, kept) = (self.number(NodeId::of(&rescue.node)), rescue.kept.is_some());
             tracing::info!("force {rescue:?}");
@@ -272,7 +276,7 @@ impl Cluster {
     }
 
     /// Checks what is left against the losses that were announced, and has the record go on from there.
-    fn accept(&mut self, losses: &[Loss]) {
+    fn accept(&mut self, losses: &[Loss], named: &[Span]) {
         let before = self.record.operations.len();
         for key in self.written_keys() {
             self.eventually("no progress", |cluster| {
@@ -280,7 +284,7 @@ impl Cluster {
                 cluster.get(node, &key).map_err(|error| format!("a get of {key} got {error:?}"))
             });
         }
-        let changed = self.record.accept(before, losses);
+        let changed = self.record.accept(before, losses, named);
         self.coverage.add("operator: a key lost its last write", changed);
     }
 }

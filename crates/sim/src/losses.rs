@@ -14,18 +14,22 @@ pub(crate) struct Loss {
 impl Record {
     /// The operations from `reads` on are gets of every key. For each key in a loss, one put of what was found
     /// replaces its history. Returns how many of those keys differ from their last acknowledged write.
-    pub fn accept(&mut self, reads: usize, losses: &[Loss]) -> u64 {
+    ///
+    /// Only a key that a preview has `named` may have a write that was refused.
+    pub fn accept(&mut self, reads: usize, losses: &[Loss], named: &[Span]) -> u64 {
         let (mut left, mut changed) = (BTreeMap::new(), 0);
         for read in &self.operations[reads..] {
             let Action::Get { key, found } = &read.action else { continue };
             let covering = losses.iter().filter(|loss| loss.span.contains(&Key::new(Space::User, key)));
             let Some(back_to) = covering.map(|loss| loss.back_to).min() else { continue };
             let since_us = back_to.map_or(0, |time| time.as_micros() as u64);
+            let is_named = named.iter().any(|span| span.contains(&Key::new(Space::User, key)));
             assert!(
-                (found.is_none() && back_to.is_none()) || self.may_have_held(key, found.as_ref(), since_us, reads),
+                (found.is_none() && back_to.is_none())
+                    || self.may_have_held(key, found.as_ref(), since_us, reads, is_named),
                 "unannounced loss: {read}, which it has not held since {back_to:?}"
             );
-            changed += u64::from(!self.may_have_held(key, found.as_ref(), read.sent_us, reads));
+            changed += u64::from(!self.may_have_held(key, found.as_ref(), read.sent_us, reads, false));
             left.insert(key.clone(), found.clone());
         }
         // Scans span lost and other keys. They were checked before the recovery.
@@ -45,7 +49,7 @@ impl Record {
     }
 
     /// Whether a write can have left the key so, that no other had certainly replaced by `since_us`.
-    fn may_have_held(&self, key: &str, found: Option<&Seen>, since_us: u64, before: usize) -> bool {
+    fn may_have_held(&self, key: &str, found: Option<&Seen>, since_us: u64, before: usize, is_named: bool) -> bool {
         let writes = self.operations[..before].iter().filter_map(|operation| match &operation.action {
             Action::Write(write) if write.key == key => Some((operation, write)),
             _ => None,
@@ -69,6 +73,7 @@ impl Record {
         (found.is_none() && (replaced_before_us.is_none() || rewritten))
             || writes.clone().filter(|(_, write)| made_it(write)).any(|(operation, write)| {
                 write.outcome == Outcome::Unknown
+                    || (is_named && operation.answered_us >= since_us)
                     || (took_effect(write) && Some(operation.answered_us) >= replaced_before_us)
             })
     }

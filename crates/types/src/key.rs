@@ -131,6 +131,10 @@ impl Span {
         Self { start: Key::default(), end: Key::END }
     }
 
+    pub fn only(key: &Key) -> Self {
+        Self { start: key.clone(), end: key.successor() }
+    }
+
     pub fn prefix(prefix: Key) -> Self {
         Self { end: prefix.prefix_end(), start: prefix }
     }

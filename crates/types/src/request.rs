@@ -503,6 +503,10 @@ pub struct ReplicaState {
     #[n(5)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub was_written_off: Option<bool>,
+    /// What the entries after `applied` may write or delete. Release 0.4.0 doesn't say.
+    #[n(6)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unapplied: Option<Vec<Span>>,
 }
 
 pub type Answer = Result<Response, Error>;

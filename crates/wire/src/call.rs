@@ -163,13 +163,13 @@ pub enum Op {
     /// `Items`: the first that the callee has in the span, with their values intact. They may be out of date.
     #[n(19)]
     ListRemains(#[n(0)] Span),
-    /// `Unapplied`: the end of the callee's log, if its replica has this generation. Format 5.
+    /// `Unapplied`: the first of the callee's entries that follow both this index and what it has applied. Format 5.
     #[n(21)]
     ListUnapplied {
         #[n(0)]
         range: RangeId,
         #[n(1)]
-        generation: Generation,
+        after: LogIndex,
     },
     /// `Rows`: the callee's in the span, whether or not its replica is whole.
     #[n(20)]

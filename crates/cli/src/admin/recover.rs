@@ -54,6 +54,23 @@ struct Plan {
     steps: Vec<Step>,
     /// If so, the ranges that the asked node does not know of are not in this plan.
     partial: bool,
+    /// It is no part of the code, since a survivor may yet learn that some have committed.
+    #[serde(skip)]
+    unapplied: Vec<Unapplied>,
+}
+
+/// The keys of a write that a survivor has logged and not applied.
+#[derive(Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Unapplied {
+    Key(String),
+    Keys(String),
+}
+
+impl Unapplied {
+    fn of(span: &Span) -> Self {
+        if *span == Span::only(&span.start) { Self::Key(name(&span.start)) } else { Self::Keys(describe(span)) }
+    }
 }
 
 impl Options {
@@ -69,7 +86,8 @@ impl Options {
             return nothing();
         }
         let Some(code) = self.accept_data_loss else {
-            return cluster.report(json!({ "plan": plan, "code": plan.code() }), plan.preview());
+            return cluster
+                .report(json!({ "plan": plan, "unapplied": plan.unapplied, "code": plan.code() }), plan.preview());
         };
         ensure!(code == plan.code(), "that is not the code of what would happen now; preview `oncekv recover` again");
         warn(format_args!(
@@ -77,10 +95,9 @@ impl Options {
             rescue::WAIT.as_secs()
         ));
         cut_off::wait_while_stopped(cluster, &plan.unreachable, rescue::WAIT).await?;
-        ensure!(
-            code == Plan::make(cluster).await?.code(),
-            "the cluster has changed meanwhile; preview `oncekv recover` again"
-        );
+        let plan = Plan::make(cluster).await?;
+        ensure!(code == plan.code(), "the cluster has changed meanwhile; preview `oncekv recover` again");
+        plan.keys_to_check().for_each(warn);
         let (mut setbacks, mut more_in_logs) = (Vec::new(), BTreeMap::<_, u64>::new());
         for step in &plan.steps {
             let force = step.request.clone();
@@ -108,7 +125,7 @@ impl Options {
         let broken = broken_large_values(cluster).await;
         let recovered = counted(plan.steps.len() as u64, "range");
         cluster.report(
-            json!({ "recovered": plan, "setbacks": setbacks, "more_setbacks_in_logs": more_in_logs, "broken_large_values": broken }),
+            json!({ "recovered": plan, "unapplied": plan.unapplied, "setbacks": setbacks, "more_setbacks_in_logs": more_in_logs, "broken_large_values": broken }),
             format_args!("Recovered {recovered}, each with one replica for now"),
         )?;
         if !cluster.json {
@@ -154,8 +171,16 @@ impl Plan {
                 merged: rescue.merged,
             }
         };
+        let unapplied = plan.rescues.iter().flat_map(|rescue| &rescue.unapplied).map(Unapplied::of).collect();
         let steps = plan.rescues.into_iter().map(step).collect();
-        Ok(Self { unreachable: plan.unreachable, steps, partial: plan.partial })
+        Ok(Self { unreachable: plan.unreachable, steps, partial: plan.partial, unapplied })
+    }
+
+    fn keys_to_check(&self) -> impl Iterator<Item = String> {
+        let heading = "Check these afterwards. Their last writes were under way, and may be kept or lost, whatever their \
+                       clients were told:";
+        let names = self.unapplied.iter().map(|(Unapplied::Key(name) | Unapplied::Keys(name))| format!("  {name}"));
+        self.unapplied.first().map(|_| heading.into()).into_iter().chain(names)
     }
 
     fn code(&self) -> String {
@@ -177,6 +202,7 @@ impl Plan {
         lines.push(
             "Acknowledged writes that a kept copy lacks will be lost for good, and deleted keys may return.".into(),
         );
+        lines.extend(self.keys_to_check());
         lines.push(
             "Keys of other ranges may lose their large values, whose pieces lie anywhere. They are named afterwards."
                 .into(),

@@ -21,7 +21,7 @@ use futures_util::future::try_join_all;
 use oncekv_placement::rescue::{LEAP, era};
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Room, View};
-use oncekv_types::{Descriptor, Error, Format, Generation, NodeId, Position, RangeId, Response, Route, Span};
+use oncekv_types::{Descriptor, Error, Format, Generation, LogIndex, NodeId, Position, RangeId, Response, Route, Span};
 use oncekv_wire::{Message, Op, RawRow, Refusal, Reply, RowKind};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -263,15 +263,26 @@ async fn gather_logs(
     sources: &[NodeId],
     remains: &mut Remains,
 ) -> Served<()> {
-    let generation = cx.with(|replicas, env| {
+    let applied = cx.with(|replicas, env| {
         let merges = env.formats.active() >= Format::FIFTH && !has_complete_copy(replicas, &lost.span);
-        replicas.get(lost.id).filter(|_| merges).map(|own| own.range().generation)
+        replicas.get(lost.id).filter(|_| merges).map(|own| own.group().applied().index)
     });
-    let Some(generation) = generation else { return Ok(()) };
+    let Some(applied) = applied else { return Ok(()) };
     for &member in sources {
-        let reply = survive(repair.ask(member, Op::ListUnapplied { range: lost.id, generation }, 0).await)?;
-        let Some(Reply::Unapplied { after, entries }) = reply else { return Err(Error::Unavailable.into()) };
-        cx.with(|replicas, _| replicas.get(lost.id).map(|own| remains.other_logs.add(own.group(), after, entries)));
+        let (mut log, mut end) = (Vec::new(), LogIndex(0));
+        while end < applied {
+            let reply = survive(repair.ask(member, Op::ListUnapplied { range: lost.id, after: end }, 0).await)?;
+            match reply {
+                Some(Reply::Unapplied { entries, .. }) if entries.is_empty() => break,
+                Some(Reply::Unapplied { after, entries }) if log.is_empty() || after == end => {
+                    end = after + entries.len() as u64;
+                    log.extend(entries);
+                }
+                _ => return Err(Error::Unavailable.into()),
+            }
+        }
+        let after = LogIndex(end.0 - log.len() as u64);
+        cx.with(|replicas, _| replicas.get(lost.id).map(|own| remains.other_logs.add(own.group(), after, log)));
     }
     Ok(())
 }

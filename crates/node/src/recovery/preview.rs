@@ -8,9 +8,9 @@ use crate::{
     },
     task::Served,
 };
-use oncekv_replication::{Command, Proposal, WriteCommand};
+use oncekv_replication::{Command, Group, Proposal, WriteCommand};
 use oncekv_storage::{Result, View};
-use oncekv_types::{ReplicaState, Response, Tally};
+use oncekv_types::{ReplicaState, Response, Span, Tally};
 use std::collections::BTreeMap;
 
 /// Those with a leader too, so that no old copy is forced over keys that another range still serves.
@@ -23,9 +23,22 @@ pub fn replica_states(replicas: &Replicas, env: &Env) -> Served<Response> {
             whole: replica.is_complete(),
             tally: tally_after_log(replica, env.store.view())?,
             was_written_off: env.settings.was_written_off.then_some(true),
+            unapplied: Some(unapplied(replica.group())),
         })
     };
     Ok(Response::Replicas(replicas.iter().map(state).collect::<Served<_>>()?))
+}
+
+fn unapplied(group: &Group) -> Vec<Span> {
+    let mut spans = Vec::new();
+    for Proposal { command, .. } in group.unapplied(group.last().index).filter_map(|it| Proposal::decode(it)) {
+        // It changes no value.
+        if !matches!(command, Command::EraseTombstones { .. }) {
+            let footprint = command.footprint();
+            spans.extend(footprint.keys.into_iter().map(Span::only).chain(footprint.deletes.cloned()));
+        }
+    }
+    spans
 }
 
 /// A forced recovery applies the whole log, of which a replica that has restarted knows less to be committed. Only the

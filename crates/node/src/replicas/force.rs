@@ -111,22 +111,24 @@ fn stamps_after_loss(env: &Env, known: Stamps) -> Stamps {
 
 /// Applies again those of [the other logs' writes](other_logs) that no merged row shows. Their blobs are fetched later.
 fn apply_other_logs(replicas: &mut Replicas, env: &mut Env, range: RangeId, remains: &mut Remains) -> Result<()> {
+    // This goes first, since a write that is applied again gets a new stamp.
+    let (mut unshown, horizon) = (Vec::new(), replicas.at(range).stamps.horizon);
     for (position, proposal) in std::mem::take(&mut remains.other_logs.0).into_values() {
-        let (Command::Write(write), Some(time)) = (&proposal.command, proposal.time) else { continue };
-        let (store, replica) = (env.store.writable(replicas.custody), replicas.at(range));
-        let entry = AsOf { generation: replica.range().generation, index: position.index };
-        let is_shown = store.view().item(&write.key)?.and_then(|it| it.as_of).is_some_and(|at| !precedes(at, entry));
+        if let (Command::Write(write), Some(time)) = (&proposal.command, proposal.time)
+            && other_logs::is_unchanged_since(env.store.view(), &write.key, horizon, Stamp::at(time.cluster))?
+        {
+            unshown.push((position, write.clone(), proposal));
+        }
+    }
+    for (position, write, proposal) in unshown {
+        // With its generation unknown, only the index can tell its own receipt from another's.
+        let entry = AsOf { generation: Generation(0), index: position.index };
         // A put without its blob would cost the key its earlier value too.
         let lacks_blob = write.put.is_some() && !remains.elsewhere.contains(&proposal.id);
-        if is_shown
-            || lacks_blob
-            || other_logs::may_be_deleted(store, write, replica.stamps.horizon, Stamp::at(time.cluster))?
-            || remains.did_nothing(write, proposal.id, entry)
-        {
-            continue;
+        if !lacks_blob && !remains.did_nothing(&write, proposal.id, entry) {
+            other_logs::drop_own_receipt(env.store.writable(replicas.custody), &write, position.index)?;
+            apply::apply(replicas, env, range, position, proposal, Place::default())?;
         }
-        other_logs::drop_own_receipt(store, write, entry)?;
-        apply::apply(replicas, env, range, position, proposal, Place::default())?;
     }
     Ok(())
 }

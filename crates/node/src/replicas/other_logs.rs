@@ -2,27 +2,31 @@
 //!
 //! A write that this replica has applied may have left nothing here: its row is lost, or its replay refused it for want of
 //! the row before. A copy that has yet to apply it then has the only trace of it. The rest of the log is this replica's own.
+//!
+//! Only stamps order such a write and a row. A copy doesn't know the generation of an entry that it has yet to apply.
 
 use super::{receipts, table::Replicas, tombstones};
-use crate::records;
+use crate::{env::Env, records};
 use oncekv_replication::{Command, Group, Proposal, WriteCommand};
-use oncekv_storage::{Located, Result, Store};
-use oncekv_types::{AsOf, Generation, LogIndex, Position, RangeId, Stamp};
+use oncekv_storage::{Located, Result, Store, View};
+use oncekv_types::{Key, LogIndex, Position, RangeId, Stamp};
 use oncekv_wire::{Entry, Reply};
 use std::collections::BTreeMap;
 
-/// Serves [`oncekv_wire::Op::ListUnapplied`]. Rows' positions can't be compared across generations.
-pub fn list(replicas: &Replicas, range: RangeId, generation: Generation) -> Reply {
-    let group = replicas.get(range).map(|own| own.group()).filter(|group| group.range().generation == generation);
-    let after = group.map_or(LogIndex(0), |group| group.applied().index);
-    let entries = group.into_iter().flat_map(|group| group.entries_after(after));
-    let entry = |(position, command): (Position, &_)| Entry {
-        term: position.term,
-        command: Clone::clone(command),
-        value: None,
-        kept: false,
-    };
-    Reply::Unapplied { after, entries: entries.map(entry).collect() }
+/// Serves [`oncekv_wire::Op::ListUnapplied`].
+pub fn list(replicas: &Replicas, env: &Env, range: RangeId, mut after: LogIndex) -> Reply {
+    let (mut entries, mut bytes) = (Vec::new(), 0);
+    if let Some(group) = replicas.get(range).map(|own| own.group()) {
+        after = after.max(group.applied().index);
+        for (position, command) in group.entries_after(after).take(env.settings.step_keys) {
+            entries.push(Entry { term: position.term, command: command.clone(), value: None, kept: false });
+            bytes += command.len() as u64;
+            if bytes >= env.settings.message_bytes {
+                break;
+            }
+        }
+    }
+    Reply::Unapplied { after, entries }
 }
 
 /// The writes that are known to have committed, and that this replica's log no longer has.
@@ -53,19 +57,18 @@ impl OtherLogs {
     }
 }
 
-/// Whether this replica may have deleted the key since an entry that was proposed at `least`. Its row would show any other change.
-pub(super) fn may_be_deleted(store: &Store, write: &WriteCommand, horizon: Stamp, least: Stamp) -> Result<bool> {
-    match tombstones::get(store.view(), &write.key)? {
-        Some(tombstone) => Ok(tombstone.stamp >= least),
-        None => Ok(horizon >= least && store.view().item(&write.key)?.is_none()),
-    }
+/// Whether the key is sure to be as it was before an entry that was proposed at `least`.
+pub(super) fn is_unchanged_since(view: &View, key: &Key, horizon: Stamp, least: Stamp) -> Result<bool> {
+    let (item, tombstone) = (view.item(key)?.map(|it| it.item.stamp()), tombstones::get(view, key)?.map(|it| it.stamp));
+    Ok(item.max(tombstone).unwrap_or(horizon) < least)
 }
 
 /// If the entry has taken effect here, and only its row is lost, its receipt would pass it off as a repeat of itself.
-pub(super) fn drop_own_receipt(store: &mut Store, write: &WriteCommand, entry: AsOf) -> Result<()> {
+pub(super) fn drop_own_receipt(store: &mut Store, write: &WriteCommand, entry: LogIndex) -> Result<()> {
     let Some(name) = write.idempotency_key.as_ref().map(|text| receipts::key(&write.key, text)) else { return Ok(()) };
     let receipt = records::receipt(store.view(), &name)?;
-    if receipt.is_some_and(|it| it.outcome.took_effect() && it.origin.is_some_and(|origin| origin.as_of == entry)) {
+    if receipt.is_some_and(|it| it.outcome.took_effect() && it.origin.is_some_and(|origin| origin.as_of.index == entry))
+    {
         records::remove_receipt(store, &name);
     }
     Ok(())

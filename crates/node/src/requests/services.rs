@@ -212,8 +212,8 @@ impl Services {
                 self.snapshots.open(range, replica, least_index, since).await
             }
             Op::ListItems { source, from, end } => self.snapshots.list_items(source, from, end).await,
-            Op::ListUnapplied { range, generation } => {
-                Ok(self.cx.with(|replicas, _| other_logs::list(replicas, range, generation)))
+            Op::ListUnapplied { range, after } => {
+                Ok(self.cx.with(|replicas, env| other_logs::list(replicas, env, range, after)))
             }
             Op::ListRemains(span) => recovery::list_remains(&self.cx, span).await,
             Op::ListRemainingRows { span, from, kind } => {

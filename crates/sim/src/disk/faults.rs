@@ -203,9 +203,15 @@ impl Media {
     /// A salvage that has found no row in the span. The node must be down.
     pub fn lose_rows(&mut self, span: LostSpan) {
         let rows = self.index.rows.range(span.start.clone()..span.end.clone());
-        let mut changes = Changes::from_iter(rows.map(|(key, _)| (ShortBytes::from(&key[..]), None::<Bytes>)));
-        changes.insert(span.key()[..].into(), Some(Bytes::new()));
+        let changes = Changes::from_iter(rows.map(|(key, _)| (ShortBytes::from(&key[..]), None::<Bytes>)));
         self.index = Arc::new(self.index.with(&changes));
+        self.suspect_rows(span);
+    }
+
+    /// A salvage that can't vouch for the span, though every row there is right. The node must be down.
+    pub fn suspect_rows(&mut self, span: LostSpan) {
+        let note = Changes::from_iter([(ShortBytes::from(&span.key()[..]), Some(Bytes::new()))]);
+        self.index = Arc::new(self.index.with(&note));
     }
 
     /// What a host does once the index has proved damaged.

@@ -397,3 +397,22 @@ fn the_preview_counts_the_keys_of_a_range_that_split_just_before_its_survivor_re
         (1..3).for_each(|node| cluster.take_over(node));
     });
 }
+
+/// The survivor can't tell the put from one that the others went on to commit.
+#[test]
+fn the_preview_names_a_key_whose_put_only_a_deposed_leader_has_logged() {
+    crate::tell_in_both_formats(Shape::default(), |cluster| {
+        ["k", "other"].into_iter().for_each(|key| _ = version(cluster.put(0, key, 2000)));
+        let [leader, second, third] = members(cluster, "k");
+        cluster.script.censor = Some(Box::new(move |from, _, _| from == leader));
+        assert!(cluster.put(leader, "k", 2000).is_err());
+        time_to_write(cluster, second, "k");
+        [second, third].into_iter().for_each(|node| cluster.destroy(node));
+        cluster.script.censor = None;
+        cluster.sleep(rescue::WAIT);
+        let named = cluster.preview_recovery().unwrap().into_iter().flat_map(|rescue| rescue.unapplied);
+        assert_eq!(Vec::from_iter(named), [Span::only(&Key::user("k").unwrap())]);
+        cluster.recover_and_accept();
+        [second, third].into_iter().for_each(|node| cluster.take_over(node));
+    });
+}

@@ -112,7 +112,7 @@ fn calls() {
         Op::LaterRoutes(vec![(key(), generation)]),
         Op::Describe,
         Op::ListRemains(span()),
-        Op::ListUnapplied { range, generation },
+        Op::ListUnapplied { range, after: LogIndex(generation.0) },
         Op::ListRemainingRows { span: span(), from: "from".into(), kind: None },
         Op::Fate(Sought { range, term: Term(4), version: id, after: Some(LogIndex(5)) }),
         Op::StoreForgotten([oncekv_types::FolderId(7)].into()),

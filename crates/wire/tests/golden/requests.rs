@@ -169,6 +169,7 @@ fn answers() {
             whole: true,
             tally: TALLY,
             applied: None,
+            unapplied: None,
         }]),
         Response::Table(TableReport { serial: 2, finishing: true, copy: Some(table()) }),
         Response::Step(Step { keys: 1, next: key() }),

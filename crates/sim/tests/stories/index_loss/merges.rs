@@ -3,10 +3,13 @@
 use super::{KEYS, items, load, lose_a_third_each, lose_and_merge_on_n0, recover, ruin, uncached};
 use crate::{fill, members, tell, time_to_write, version};
 use bytes::Bytes;
-use oncekv_sim::{Cluster, Load, Shape, ms, secs};
+use oncekv_sim::{Cluster, Load, Media, Shape, ms, secs};
 use oncekv_storage::disk::Job;
-use oncekv_types::{Condition, Error, Key, LogIndex, Position, Request, Response, Setback, Setbacks, Version, Write};
+use oncekv_types::{
+    Condition, Error, Key, LogIndex, Position, Request, Response, Setback, Setbacks, Span, Version, Write,
+};
 use oncekv_wire::{Body, GroupMessage, Message, Op, Reply};
+use std::time::Duration;
 
 /// Returns how many keys that took.
 fn fill_the_disks(cluster: &mut Cluster) -> usize {
@@ -126,13 +129,7 @@ fn a_merge_applies_the_last_write_behind_a_change_of_members() {
         load(cluster);
         let key = Load::key(KEYS - 1);
         let [leader, follower, away] = members(cluster, &key);
-        // The follower takes what follows as if it all came before any of it was committed.
-        cluster.script.alter = Some(Box::new(move |to, message| match message {
-            _ if to != follower => {}
-            Message::Group(GroupMessage { body: Body::Append { commit, .. }, .. }) => *commit = LogIndex(0),
-            Message::Group(GroupMessage { body: Body::Heartbeat { commit, .. }, .. }) => *commit = Position::default(),
-            _ => {}
-        }));
+        hide_commits_from(cluster, follower);
         cluster.kill(away);
         // It is suspended meanwhile, which raises the generation.
         cluster.sleep(secs(60));
@@ -323,43 +320,103 @@ fn a_merge_brings_the_date_of_a_deleted_value_that_only_other_copies_have_seen()
     });
 }
 
-/// The leader's longer log has the merge made there. Its replay has refused the put, for want of the key's row.
-fn merge_beside_a_put_that_only_a_follower_has_yet_to_apply(shape: Shape) {
+/// The leader logs one more entry, so the merge is made there, and its start replays the writes that a follower has yet to
+/// apply. Each of the `nodes`, the leader first, then loses rows.
+fn lose_rows_beside_a_longer_log(cluster: &mut Cluster, nodes: [usize; 3], on_leader: impl Fn(&mut Media)) {
+    cluster.script.censor = Some(Box::new(move |from, _, _| from == nodes[0]));
+    let later = cluster.write("later", Some(2000));
+    cluster.submit(nodes[0], Request::Write(later));
+    cluster.sleep(ms(50));
+    nodes.into_iter().for_each(|node| cluster.kill(node));
+    on_leader(&mut cluster.machines[nodes[0]].media());
+    cluster.machines[nodes[1]].media().lose_rows(items(10..19));
+    cluster.machines[nodes[2]].media().lose_rows(items(20..29));
+    cluster.script = Default::default();
+    cluster.nodes().for_each(|node| cluster.start(node));
+    cluster.sleep(secs(10));
+}
+
+/// The follower takes what follows as if it all came before any of it was committed.
+fn hide_commits_from(cluster: &mut Cluster, follower: usize) {
+    cluster.script.alter = Some(Box::new(move |to, message| match message {
+        _ if to != follower => {}
+        Message::Group(GroupMessage { body: Body::Append { commit, .. }, .. }) => *commit = LogIndex(0),
+        Message::Group(GroupMessage { body: Body::Heartbeat { commit, .. }, .. }) => *commit = Position::default(),
+        _ => {}
+    }));
+}
+
+/// The leader's replay refuses the first key's puts, for want of its row. Returns the last one's version.
+fn leave_puts_only_in_a_followers_log(cluster: &mut Cluster, puts: usize, wait: Duration) -> Version {
+    let key = Load::key(0);
+    fill(cluster, 0, 1..30, 2000);
+    let mut last = version(cluster.put(0, &key, 2000));
+    cluster.sleep(secs(40));
+    let nodes @ [leader, follower, third] = members(cluster, &key);
+    hide_commits_from(cluster, follower);
+    cluster.kill(third);
+    cluster.sleep(wait);
+    for _ in 0..puts {
+        let put = Write { condition: Condition::version(last), ..cluster.write(&key, Some(2000)) };
+        last = version(cluster.call(leader, Request::Write(put)));
+    }
+    lose_rows_beside_a_longer_log(cluster, nodes, |media| media.lose_rows(items(0..9)));
+    last
+}
+
+fn merge_puts_from_a_followers_log(shape: Shape, puts: usize, wait: Duration) {
     tell(shape, |cluster| {
-        let key = Load::key(0);
-        fill(cluster, 0, 1..30, 2000);
-        let first = version(cluster.put(0, &key, 2000));
-        cluster.sleep(secs(40));
-        let nodes @ [leader, _, third] = members(cluster, &key);
-        cluster.kill(third);
-        let put = Write { condition: Condition::version(first), ..cluster.write(&key, Some(2000)) };
-        let last = version(cluster.call(leader, Request::Write(put)));
-        cluster.script.censor = Some(Box::new(move |from, _, _| from == leader));
-        let later = cluster.write("later", Some(2000));
-        cluster.submit(leader, Request::Write(later));
-        cluster.sleep(ms(50));
-        for (at, node) in nodes.into_iter().enumerate() {
-            cluster.kill(node);
-            cluster.machines[node].media().lose_rows(items(10 * at..10 * at + 9));
-        }
-        cluster.script.censor = None;
-        cluster.nodes().for_each(|node| cluster.start(node));
-        cluster.sleep(secs(10));
+        let last = leave_puts_only_in_a_followers_log(cluster, puts, wait);
         recover(cluster);
-        assert_eq!(version(cluster.get(0, &key)), last, "the last put is lost");
+        assert_eq!(version(cluster.get(0, &Load::key(0))), last, "the last put is lost");
     });
 }
 
 #[test]
 fn a_merge_keeps_a_conditional_put_that_only_a_follower_has_yet_to_apply() {
-    merge_beside_a_put_that_only_a_follower_has_yet_to_apply(Shape::default());
+    merge_puts_from_a_followers_log(Shape::default(), 1, Duration::ZERO);
 }
 
-/// A known issue: format 4 has no call for the ends of the other logs.
+/// The third member is suspended meanwhile, and the follower has yet to apply that too.
 #[test]
-#[should_panic = "the last put is lost"]
-fn a_merge_in_format_4_keeps_a_conditional_put_that_only_a_follower_has_yet_to_apply() {
-    merge_beside_a_put_that_only_a_follower_has_yet_to_apply(crate::in_format_4(Shape::default()));
+fn a_merge_keeps_a_conditional_put_from_a_log_of_an_earlier_generation() {
+    merge_puts_from_a_followers_log(Shape::default(), 1, secs(60));
+}
+
+#[test]
+fn a_merge_keeps_conditional_puts_that_take_several_pages_of_another_log() {
+    let mut shape = Shape::default();
+    shape.settings.step_keys = 3;
+    merge_puts_from_a_followers_log(shape, 10, Duration::ZERO);
+}
+
+/// Format 4 has no call for the ends of the other logs.
+#[test]
+fn the_preview_of_a_merge_in_format_4_names_a_put_that_only_a_follower_has_yet_to_apply() {
+    tell(crate::in_format_4(Shape::default()), |cluster| {
+        leave_puts_only_in_a_followers_log(cluster, 1, Duration::ZERO);
+        let (rescues, key) = (cluster.preview_recovery().unwrap(), Key::user(&Load::key(0)).unwrap());
+        assert!(rescues[0].unapplied.contains(&Span::only(&key)), "the key is not named in {rescues:?}");
+        cluster.recover_and_accept();
+    });
+}
+
+/// The leader's replay applies the append as a guess, since the key's row might have been an old one.
+#[test]
+fn a_merge_keeps_the_receipt_of_a_right_guess_that_a_follower_has_yet_to_apply() {
+    tell(Shape::default(), |cluster| {
+        let key = Load::key(0);
+        fill(cluster, 0, 0..30, 2000);
+        cluster.sleep(secs(40));
+        let nodes @ [leader, follower, third] = members(cluster, &key);
+        hide_commits_from(cluster, follower);
+        cluster.kill(third);
+        let append = Request::Write(Write { idempotency_key: Some("once".into()), ..cluster.append(&key, 50) });
+        let first = version(cluster.call(leader, append.clone()));
+        lose_rows_beside_a_longer_log(cluster, nodes, |media| media.suspect_rows(items(0..9)));
+        recover(cluster);
+        assert_eq!(version(cluster.call(0, append)), first, "the append has applied twice");
+    });
 }
 
 #[test]
