@@ -1,13 +1,29 @@
-# A second process under one name kept its lease past a change (open)
+# A second process under one name kept its lease past a change
 
-**Found by** seed 19298, on the day that front ends first ran in seeds. It was in format 4.
+**Found by** seeds 19298, 50832 and 52169 on `a7e1cbdf`.
 
-**How it shows.** A second machine takes n0's name while n0 runs, and reads the list of buckets. `DeleteBucket` on the first gets 204. The second stores a put in that bucket 56 ms later, with 200.
+**How it showed.** A second machine takes n0's name while n0 runs, and reads the list of buckets. `DeleteBucket` gets 204, and the other process stores a put in that bucket 56 ms later.
+In the other seeds it still sees the bucket, and serves a revoked key.
 
-**Cause.** A change skips the wait for leases once every *name* has reported the new copy (`has_informed_all`), and only one of the two processes is asked. Revocations settle in the same way, so by reading they have the hole too.
-Format 5 ends a namesake only where a judge can reach both.
+**Cause.** Processes hold leases, but a change counted names.
 
-**Not done.** Always waiting out the lease closes it, and makes each such change take over 3 s. Or a lease could name its process in the system range, so that a change asks every holder.
+1. It skipped the wait for leases once every name had reported the new copy. Only one process answers under a name, and a node that has just joined is not asked at all.
+2. Found by reading, and then shown: a name that runs on both sides of a cut counted for both. n1 and the old n0 renewed their leases as two of three, for as long as
+   the cut lasted, while the new n0 and n2 settled a revocation as two of three.
 
-**Tests.** None but the seed.
-On `7721a58d`, seeds 50832 (a deleted bucket is still seen) and 52169 (a revoked key is served) fail beside such a second machine too. Neither is traced further.
+**Options for the first.**
+
+| Option | Verdict |
+|---|---|
+| Always wait out the lease | Each `DeleteBucket` would take over 3 s |
+| A holder registers in the system range | It couldn't get a lease while that range is down |
+| Those who give a lease remember who asked | Chosen. It stores nothing, and needs no format |
+
+**Fix.** A lease comes only from calls, and each call's id names its process. So each report lists the processes that have called within a lease's time, and a change
+waits unless all of them have the copy too. A process that has just started can't know who called its predecessor, and lists an id that nobody has.
+From format 5 on, a voucher is a folder at an address.
+
+**The price.** A change within 3.3 s of any node's start waits until then. With one node of three dead, a second that moves to another address leaves changes with 504 until the dead one is back or forgotten.
+A copy of a folder that runs under the original's address too, on a network of its own, still counts as the original.
+
+**Tests.** `stories/leases.rs`.

@@ -4,15 +4,13 @@
 //! the process is paused, or the machine suspended.
 
 use crate::{Records, clock::Moment};
-use oncekv_types::{Error, NameHash, TableCopy};
+use oncekv_types::{Error, NameHash, TableCopy, timeouts::LEASE};
 use serde::de::DeserializeOwned;
 use std::{sync::Arc, time::Duration};
 use tokio::{
     sync::{Notify, watch},
     time::{Instant, timeout},
 };
-
-pub(crate) const LEASE: Duration = Duration::from_secs(3);
 
 pub(crate) struct Table<T> {
     pub raw: TableCopy,

@@ -4,21 +4,22 @@
 //! before then have run out. So any half of them includes one that has it, and can vouch for a copy while the system
 //! range can't.
 
-use crate::{
-    copy::LEASE,
-    vouchers::{self, Nodes},
-};
+use crate::vouchers::{self, Nodes};
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
-use oncekv_types::{Error, NameHash, NodeId, Request, Response, Service, TableCopy, TableReport};
-use std::{collections::BTreeMap, time::Duration};
+use oncekv_types::{
+    Error, NameHash, NodeId, NodeInfo, Request, Response, Service, TableCopy, TableReport, Voucher,
+    timeouts::LEASE_AT_MOST,
+};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 use tokio::time::{Instant, sleep, timeout_at};
 
 /// The longest that a round of questions takes.
 pub(crate) const ROUND: Duration = Duration::from_secs(1);
 /// How long the other nodes get to answer, once more than half have.
 const STRAGGLERS: Duration = Duration::from_millis(100);
-/// A lease, on a clock that runs a tenth slower than ours.
-const LEASE_AT_MOST: Duration = LEASE.saturating_add(Duration::from_millis(300));
 const SETTLE_WITHIN: Duration = Duration::from_secs(7);
 const ASK_AGAIN: Duration = Duration::from_millis(100);
 
@@ -33,7 +34,7 @@ impl Round {
     /// A node sends its copy if that is later than `own`, or if `own` is `None`.
     pub async fn ask(service: &dyn Service, table: NameHash, own: Option<u64>) -> Result<Self, Error> {
         let mut end = Instant::now() + ROUND;
-        let asked = vouchers::known(service).await?;
+        let asked = BTreeSet::from_iter(vouchers::known(service).await?.iter().map(NodeInfo::id));
         let ask = |&node| service.call(Request::Table { node, table, own }).map(move |answer| (node, answer));
         let mut answers: FuturesUnordered<_> = asked.iter().map(ask).collect();
         let mut reports = BTreeMap::new();
@@ -45,7 +46,7 @@ impl Round {
                 end = end.min(Instant::now() + STRAGGLERS);
             }
         }
-        Ok(Self { asked, reports })
+        Ok(Self { asked: asked.into_iter().map(Voucher::named).collect(), reports })
     }
 
     /// The latest of the copies that were sent.
@@ -57,12 +58,12 @@ impl Round {
     /// Whether no later change can have settled, given that no answer had one.
     pub fn vouches_for(&self, copy: &TableCopy) -> bool {
         let vouchers = self.vouchers_of(copy);
-        2 * vouchers.iter().filter(|node| self.reports.contains_key(node)).count() >= vouchers.len()
+        2 * vouchers.intersection(&self.having(0)).count() >= vouchers.len()
     }
 
     /// Whether no copy from before this one can be vouched for any more. `members` were read after it.
     pub fn outdates_all_before(&self, copy: &TableCopy, members: &Nodes) -> bool {
-        let informed = self.informed_of(copy);
+        let informed = self.having(copy.serial);
         let has_most_of = |nodes: &Nodes| 2 * nodes.intersection(&informed).count() > nodes.len();
         let former = copy.vouchers.as_ref().and_then(|vouchers| vouchers.former.as_ref());
         // Where half of a list has been forgotten, it has no majority to give. Then every node that is left must answer.
@@ -70,15 +71,30 @@ impl Round {
             || (!members.is_empty() && members.is_subset(&informed))
     }
 
-    /// Whether no node can still hold a lease on a copy from before this one.
+    /// Whether no process can still hold a lease on a copy from before this one.
     fn has_informed_all(&self, copy: &TableCopy, members: &Nodes) -> bool {
-        let informed = self.informed_of(copy);
+        let informed = self.having(copy.serial);
         let former = copy.vouchers.as_ref().and_then(|vouchers| vouchers.former.as_ref());
         [&self.asked, members, self.vouchers_of(copy)].into_iter().chain(former).all(|nodes| nodes.is_subset(&informed))
+            && self.has_informed_callers(copy)
     }
 
-    fn informed_of(&self, copy: &TableCopy) -> Nodes {
-        self.reports.iter().filter(|(_, report)| report.serial >= copy.serial).map(|(&node, _)| node).collect()
+    /// Only one process answers under each name, and none that this node has not heard of.
+    fn has_informed_callers(&self, copy: &TableCopy) -> bool {
+        // Release 0.4.0 calls others, but doesn't say which process it is.
+        let processes = self.reports.values().filter(|report| report.serial >= copy.serial);
+        let Some(processes) = Option::<Vec<_>>::from_iter(processes.map(|report| report.process.as_ref())) else {
+            return true;
+        };
+        let informed = BTreeSet::from_iter(processes.iter().map(|process| process.id));
+        processes.iter().all(|process| process.callers.is_subset(&informed))
+    }
+
+    /// Those that have answered with this change or a later one, in both of the ways that a list may name them.
+    fn having(&self, serial: u64) -> Nodes {
+        let reports = self.reports.iter().filter(|(_, report)| report.serial >= serial);
+        let by_folder = reports.clone().filter_map(|(_, report)| Some(report.process.as_ref()?.voucher));
+        reports.map(|(&node, _)| Voucher::named(node)).chain(by_folder).collect()
     }
 
     /// A table that release 0.2.0 wrote names none, and that release counts the nodes that it knows.

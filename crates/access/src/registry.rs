@@ -6,13 +6,13 @@
 
 use crate::{
     clock::Moment,
-    copy::{LEASE, Leased, LocalCopy, Source, Table},
+    copy::{Leased, LocalCopy, Source, Table},
     peers::{self, ROUND, Round},
     vouchers,
 };
 use oncekv_types::{
     Change, Condition, Error, Key, Limit, NameHash, Outcome, Permit, ReceiptOptions, Request, Response, Service, Space,
-    TableCopy, Value, Vouchers, Write,
+    TableCopy, Value, Vouchers, Write, timeouts::LEASE,
 };
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
@@ -177,7 +177,8 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
     }
 
     /// Returns once the changes so far hold on every node, even one that is paused or cut off. That takes up to a
-    /// second, or four or more if a node is silent. If half of them are, it fails with [`Error::OutcomeUnknown`].
+    /// second, or four or more if a node is silent or has just started.
+    /// If half of them are, it fails with [`Error::OutcomeUnknown`].
     pub async fn settle(&self) -> Result<(), Error> {
         let table = self.fresh().await.map_err(|_| Error::OutcomeUnknown)?;
         peers::settle(&*self.service, &table.raw).await

@@ -174,7 +174,10 @@ impl Core {
                 self.services.inbox.with(|inbox| inbox.push(from, message));
             }
             Message::Group(message) => self.cx.with(|replicas, env| receive::receive(replicas, env, from, message))?,
-            Message::Call { id, op } => self.requests.on_call(from, id, op),
+            Message::Call { id, op } => {
+                self.cx.env(|env| env.callers.note(env.now.moment, id));
+                self.requests.on_call(from, id, op);
+            }
             Message::Return { id, result } => self.cx.env(|env| env.on_return(id, result)),
             Message::Route(route) => self.cx.env(|env| env.learn(&route)),
         }

@@ -217,7 +217,7 @@ impl Embedded {
         if let Request::Scan { page, .. } | Request::NextPage { page, .. } = &mut request {
             *page = PageSize { entries: page.entries.min(PAGE_ENTRIES), ..*page };
         }
-        let lists_members = matches!(&request, Request::List { scan, .. } if scan.span == Span::prefix(node_key("")));
+        let lists_members = key_of(&request).is_some_and(|key| Span::prefix(node_key("")).contains(key));
         let mut coming = self.submit(request);
         let mut response = loop {
             if let Some(answer) = coming.try_recv().expect("every call is answered") {

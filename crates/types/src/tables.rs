@@ -1,6 +1,6 @@
 //! The small tables, such as the access keys, of which every node keeps a copy.
 
-use crate::{NodeId, Version, checksum, format};
+use crate::{BootId, FolderId, NodeId, NodeInfo, Version, checksum, format};
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -38,14 +38,31 @@ pub struct TableCopy {
     pub vouchers: Option<Vouchers>,
 }
 
+/// Stands for one folder at one address, since two processes under one name could each count for one side of a cut.
+/// Before format 5 it stands for the name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[cbor(transparent)]
+pub struct Voucher(#[n(0)] u64);
+
+impl Voucher {
+    pub fn of(info: &NodeInfo) -> Self {
+        let at_address = |folder: FolderId| Self(checksum(format!("{} {}", folder.0, info.peer_address).as_bytes()));
+        info.folder_id().map_or(Self::named(info.id()), at_address)
+    }
+
+    pub fn named(node: NodeId) -> Self {
+        Self(node.0)
+    }
+}
+
 /// The nodes of which half can confirm that a copy is current.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Vouchers {
     #[n(0)]
-    pub current: BTreeSet<NodeId>,
+    pub current: BTreeSet<Voucher>,
     /// The list before that, for as long as half of it may know no other.
     #[n(1)]
-    pub former: Option<BTreeSet<NodeId>>,
+    pub former: Option<BTreeSet<Voucher>>,
 }
 
 impl TableCopy {
@@ -83,4 +100,19 @@ pub struct TableReport {
     /// Only if it is newer than the asker's.
     #[n(2)]
     pub copy: Option<Box<TableCopy>>,
+    /// `None` from release 0.4.0.
+    #[n(3)]
+    pub process: Option<Box<ReportingProcess>>,
+}
+
+/// Who gave a [`TableReport`]. A process goes by the `boot` in the ids of its calls.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+pub struct ReportingProcess {
+    #[n(0)]
+    pub id: BootId,
+    #[n(1)]
+    pub voucher: Voucher,
+    /// The processes that may still hold a lease which this one has helped to give.
+    #[n(2)]
+    pub callers: BTreeSet<BootId>,
 }

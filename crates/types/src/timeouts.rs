@@ -45,3 +45,10 @@ pub const RECEIPT_LASTS: Duration = sum(REPEATS_WITHIN, REPEAT_TAKES);
 /// How many times as long a receipt lasts if its write asks for that.
 pub const LONG_RECEIPT_LIVES: u8 = 3;
 pub const LONG_RECEIPT_LASTS: Duration = RECEIPT_LASTS.saturating_mul(LONG_RECEIPT_LIVES as u32);
+
+// Tables, such as the access keys.
+
+/// How long a node may use its copy of a table, from when it began to ask whether that is current.
+pub const LEASE: Duration = Duration::from_secs(3);
+/// The same, on a clock that runs a tenth slower than ours.
+pub const LEASE_AT_MOST: Duration = sum(LEASE, Duration::from_millis(300));

@@ -1,5 +1,6 @@
 //! What every part of a node stands on. Each field guards its own state.
 
+mod callers;
 mod clock;
 mod folders;
 mod index_room;
@@ -16,6 +17,7 @@ mod waiters;
 mod waits;
 
 use crate::{Effect, Now, Settings, Start, format4::past_dates::PastDates, task::Fail};
+use callers::Callers;
 use clock::Clock;
 pub use clock::Taken;
 use folders::Folders;
@@ -23,7 +25,10 @@ pub use index_room::RECEIPT_BYTES;
 use lasting_routes::LastingRoutes;
 use oncekv_placement::{FormatKeeper, keepers::Quarters};
 use oncekv_storage::{Result, Store, disk::Disk};
-use oncekv_types::{BootId, ClusterTime, Epoch, Format, Formats, Key, NodeId, Route, Unique, timeouts::LONGEST_PAUSE};
+use oncekv_types::{
+    BootId, ClusterTime, Epoch, Format, Formats, Key, NodeId, ReportingProcess, Route, Unique, Voucher,
+    timeouts::LONGEST_PAUSE,
+};
 use oncekv_wire::{Message, Op, Refusal, Reply, Vitals};
 pub use peers::{PeerNews, Peers};
 use progress::{HeardProgress, OwnProgress};
@@ -44,6 +49,7 @@ pub struct Env {
     pub rng: StdRng,
     pub store: StoreHandle,
     pub peers: Peers,
+    pub callers: Callers,
     pub heard_progress: HeardProgress,
     pub routes: Routes,
     pub lasting_routes: LastingRoutes,
@@ -86,6 +92,7 @@ impl Env {
             rng,
             store,
             peers,
+            callers: Callers::new(now.moment),
             heard_progress,
             routes,
             lasting_routes,
@@ -182,6 +189,11 @@ impl Env {
     pub fn unique(&mut self) -> Unique {
         self.last_unique.serial += 1;
         self.last_unique
+    }
+
+    pub fn describe_process(&mut self) -> ReportingProcess {
+        let (id, voucher) = (self.last_unique.boot, Voucher::of(&self.settings.info));
+        ReportingProcess { id, voucher, callers: self.callers.within_a_lease(self.now.moment) }
     }
 
     pub fn learn(&mut self, route: &Route) {

@@ -296,7 +296,10 @@ impl Services {
                 self.leader.permits.with(|permits| permits.share(copy, leased_until, now));
                 Ok(Response::Done)
             }
-            Request::Table { table, own, .. } => Ok(self.leader.permits.with(|permits| permits.report(table, own))),
+            Request::Table { table, own, .. } => {
+                let process = self.cx.env(|env| env.describe_process());
+                Ok(self.leader.permits.with(|permits| permits.report(table, own, process)))
+            }
             Request::ForceRange { range, survivors, .. } => self.forcing.force(range, survivors).await,
         }
     }

@@ -5,7 +5,7 @@
 //! A revocation doesn't wait for a silent node beyond its lease. So a leader proposes a write only under a lease too.
 
 use crate::{cx::Cx, task::Shared};
-use oncekv_types::{Error, Moment, NameHash, Permit, Response, TableCopy, TableReport, Version};
+use oncekv_types::{Error, Moment, NameHash, Permit, ReportingProcess, Response, TableCopy, TableReport, Version};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -42,12 +42,13 @@ impl Permits {
         self.tables.insert(copy.table, (copy, leased_until));
     }
 
-    pub fn report(&self, table: NameHash, askers_serial: Option<u64>) -> Response {
+    pub fn report(&self, table: NameHash, askers_serial: Option<u64>, process: ReportingProcess) -> Response {
         let Some((copy, _)) = self.tables.get(&table) else { return Response::Absent };
         Response::Table(TableReport {
             serial: copy.serial,
             finishing: self.under_way.values().any(|permit| copy.voids(permit)),
             copy: (Some(copy.serial) > askers_serial).then(|| copy.clone()),
+            process: Some(process.into()),
         })
     }
 

@@ -204,7 +204,10 @@ impl Client {
     /// One attempt, at any node.
     pub async fn send(&self, exchange: Exchange) -> Answer {
         let (id, (teller, told)) = (self.serial(), oneshot::channel());
-        self.send_on(move |cluster| cluster.begin_exchange(id, exchange, teller));
+        self.send_on(move |cluster| {
+            let node = cluster.any_node();
+            cluster.begin_exchange(node, id, exchange, teller);
+        });
         told.await.expect("the cluster outlives its clients")
     }
 
@@ -250,13 +253,17 @@ pub(super) struct Clients {
 }
 
 impl Cluster {
-    pub(super) fn spawn_client<F: Future<Output = ()> + 'static>(&mut self, task: impl FnOnce(Client) -> F) {
-        let clients = &mut self.front_ends.clients;
-        let client = clients.shared.get_or_insert_with(|| {
+    fn client(&mut self) -> Client {
+        let client = self.front_ends.clients.shared.get_or_insert_with(|| {
             let (now, is_calm, serial, errands, history) = Default::default();
             Client(Rc::new(Shared { dice: self.dice.fork().into(), now, is_calm, serial, errands, history }))
         });
-        clients.tasks.push(task(client.clone()).boxed_local());
+        client.clone()
+    }
+
+    pub(super) fn spawn_client<F: Future<Output = ()> + 'static>(&mut self, task: impl FnOnce(Client) -> F) {
+        let client = self.client();
+        self.front_ends.clients.tasks.push(task(client).boxed_local());
         self.after(ms(1), Self::run_clients);
     }
 
@@ -292,8 +299,19 @@ impl Cluster {
         });
     }
 
-    fn begin_exchange(&mut self, id: u64, exchange: Exchange, client: oneshot::Sender<Answer>) {
-        let node = self.any_node();
+    /// For stories: one request to a node's HTTP port, as the admin unless there is a token. Gives the status and the body.
+    pub fn http(&mut self, node: usize, token: Option<&str>, head: Builder, body: &'static str) -> (u16, String) {
+        let exchange = Exchange::http_with(token.unwrap_or(ADMIN_TOKEN), head, body.into());
+        let (id, (teller, mut told), mut answer) = (self.client().serial(), oneshot::channel(), None);
+        self.begin_exchange(node, id, exchange, teller);
+        self.run_until(2 * TIMEOUT, |_| {
+            answer = answer.take().or_else(|| told.try_recv().expect("every exchange ends"));
+            answer.is_some()
+        });
+        answer.map(|answer| (answer.status, answer.text().into())).expect("it has timed out at the latest")
+    }
+
+    fn begin_exchange(&mut self, node: usize, id: u64, exchange: Exchange, client: oneshot::Sender<Answer>) {
         tracing::debug!("exchange {id} with n{node}: {:?}", exchange.request);
         let timeout = match exchange.pause {
             Pause::Never => TIMEOUT,

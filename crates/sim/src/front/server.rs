@@ -145,11 +145,12 @@ async fn rest(time: Option<Duration>) {
 }
 
 impl Cluster {
-    pub(super) fn start_servers(&mut self) {
+    /// From now on every process runs its front ends.
+    pub fn start_servers(&mut self) {
         self.front_ends.servers.are_wanted = true;
     }
 
-    pub(super) fn stop_servers(&mut self) {
+    pub fn stop_servers(&mut self) {
         self.front_ends.servers.are_wanted = false;
         self.nodes().for_each(|node| self.end_front_ends(node));
     }

@@ -20,6 +20,7 @@ mod gaps;
 mod hot_values;
 mod index_loss;
 mod later_formats;
+mod leases;
 mod long_absences;
 mod lost_disks;
 mod overload;

@@ -2,7 +2,7 @@
 
 use crate::placement;
 use oncekv_golden::{Golden, samples::*};
-use oncekv_types::{Term, *};
+use oncekv_types::{BootId, FolderId, FolderTag, NodeInfo, Rank, ReportingProcess, Term, Voucher, *};
 
 pub const PAGE_SIZE: PageSize = PageSize { entries: 1, values: true, room_bytes: 2 };
 pub const TALLY: Tally = Tally { keys: 1, bytes: 2, stored_bytes: 3, internal_keys: 4 };
@@ -171,7 +171,7 @@ fn answers() {
             applied: None,
             unapplied: None,
         }]),
-        Response::Table(TableReport { serial: 2, finishing: true, copy: Some(table()) }),
+        Response::Table(TableReport { serial: 2, finishing: true, copy: Some(table()), process: None }),
         Response::Step(Step { keys: 1, next: key() }),
         Response::Purge(PurgeProgress::Finished),
         Response::DirtyBundles(oncekv_types::DirtyBundles {
@@ -229,9 +229,20 @@ fn sketches_and_byte_ranges() {
 
 #[test]
 fn a_table_with_vouchers() {
-    let vouchers = Some(Vouchers { current: [NodeId(2)].into(), former: Some([NodeId(1)].into()) });
+    let [one, two] = [NodeId(1), NodeId(2)].map(Voucher::named);
+    let vouchers = Some(Vouchers { current: [two].into(), former: Some([one].into()) });
     let mut golden = Golden::default();
     golden.record(TableCopy { vouchers, ..*table() });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn a_report_of_a_table_that_names_processes() {
+    let folder = Some(FolderTag { id: FolderId(5), rank: Rank(0) });
+    let voucher = Voucher::of(&NodeInfo { folder, ..node_info() });
+    let process = ReportingProcess { id: BootId(3), voucher, callers: [BootId(4)].into() };
+    let mut golden = Golden::default();
+    golden.record(TableReport { serial: 2, finishing: false, copy: None, process: Some(process.into()) });
     insta::assert_snapshot!(golden);
 }
 

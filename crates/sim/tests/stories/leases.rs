@@ -1,0 +1,107 @@
+//! A revocation holds in every process once it is acknowledged, though two of them run under one name.
+
+use crate::{in_format_4, tell};
+use http::Request;
+use oncekv_sim::{Cluster, Cut, Shape, ms, secs};
+use oncekv_wire::{Message, Op};
+
+/// No node can probe a caller's namesake, so neither of the two is ended.
+fn with_namesakes() -> Shape {
+    Shape { finds_namesakes: false, ..Shape::default() }
+}
+
+/// Gives its token, once every node has a lease on it, and none has just started.
+fn create_key(cluster: &mut Cluster) -> String {
+    cluster.start_servers();
+    cluster.sleep(secs(1));
+    let (_, body) = cluster.http(2, None, Request::post("/v1/keys"), r#"{"role": "admin"}"#);
+    cluster.sleep(secs(5));
+    serde_json::from_str::<serde_json::Value>(&body).unwrap()["token"].as_str().unwrap().into()
+}
+
+fn revoke(cluster: &mut Cluster, token: &str) -> u16 {
+    let (id, _) = token.split_once('.').unwrap();
+    cluster.http(2, None, Request::delete(format!("/v1/keys/{id}")), "").0
+}
+
+/// It needs no other node for that.
+fn takes_key(cluster: &mut Cluster, node: usize, token: &str) -> bool {
+    cluster.http(node, Some(token), Request::get("/metrics"), "").0 == 200
+}
+
+/// A second process under n0's name gets a lease, and is cut off before placement hears of it.
+fn lease_to_namesake(cluster: &mut Cluster, token: &str) -> usize {
+    let second = cluster.displace(0);
+    cluster.script.censor = Some(Box::new(move |from, _, message| {
+        from == second && matches!(message, Message::Group(_) | Message::Call { op: Op::Report(_), .. })
+    }));
+    cluster.isolate(0, Cut::Drop);
+    cluster.start(second);
+    cluster.eventually("no lease", |cluster| takes_key(cluster, second, token).then_some(()).ok_or("".into()));
+    cluster.displace(second);
+    cluster.heal_network();
+    cluster.isolate(second, Cut::Drop);
+    cluster.sleep(ms(300));
+    second
+}
+
+#[test]
+fn a_revocation_waits_for_no_lease_while_every_process_answers() {
+    tell(Shape::default(), |cluster| {
+        let token = create_key(cluster);
+        let began = cluster.now;
+        assert_eq!(revoke(cluster, &token), 204);
+        assert!(cluster.now - began < ms(1300), "it took {:?}", cluster.now - began);
+        cluster.stop_servers();
+    });
+}
+
+#[test]
+fn a_revocation_outlasts_the_lease_of_a_second_process_under_a_name() {
+    for shape in [in_format_4(with_namesakes()), with_namesakes()] {
+        tell(shape, |cluster| {
+            let token = create_key(cluster);
+            let second = lease_to_namesake(cluster, &token);
+            assert_eq!(revoke(cluster, &token), 204);
+            assert!(!takes_key(cluster, second, &token));
+            cluster.stop_servers();
+        });
+    }
+}
+
+#[test]
+fn a_revocation_outlasts_a_namesake_s_lease_though_all_who_gave_it_have_restarted() {
+    tell(with_namesakes(), |cluster| {
+        let token = create_key(cluster);
+        let second = lease_to_namesake(cluster, &token);
+        (0..3).for_each(|node| cluster.kill(node));
+        (0..3).for_each(|node| cluster.start(node));
+        while !matches!(revoke(cluster, &token), 204 | 404) {}
+        assert!(!takes_key(cluster, second, &token));
+        cluster.stop_servers();
+    });
+}
+
+#[test]
+fn a_name_that_runs_on_both_sides_of_a_cut_vouches_for_only_one() {
+    tell(with_namesakes(), |cluster| {
+        let token = create_key(cluster);
+        let (copy, moved) = (cluster.image(0), cluster.displace(0));
+        cluster.isolate(0, Cut::Drop);
+        cluster.swap_disk(moved, Some(copy));
+        cluster.start(moved);
+        cluster.wait_until_healthy();
+        cluster.sleep(secs(10));
+
+        cluster.set_cut(0, 1, None);
+        cluster.set_cut(1, 0, None);
+        for other in [2, moved] {
+            cluster.set_cut(1, other, Some(Cut::Drop));
+            cluster.set_cut(other, 1, Some(Cut::Drop));
+        }
+        cluster.sleep(secs(5));
+        assert_eq!(revoke(cluster, &token), 204);
+        assert!(!takes_key(cluster, 1, &token));
+        cluster.stop_servers();
+    });
+}
