@@ -23,9 +23,11 @@ pub struct Footing {
     pub visitors: BTreeSet<NodeId>,
     /// Each name's folder and address, as placement last said.
     pub on_record: Arc<BTreeMap<NodeId, NodeInfo>>,
-    /// Afterwards no process is ended on their word, or two judges could end both of two namesakes. It is no flag, since a
+    /// Afterwards no namesake is ended on their word, or two judges could end both of them. It is no flag, since a
     /// process that wakes from a pause may be called before its next tick.
     pub current_until: Moment,
+    /// It has run for so long that placement would have answered it, if the system range could serve.
+    pub has_waited_for_records: bool,
 }
 
 /// What a process of this cluster, and of this history, says of itself in a greeting.
@@ -61,6 +63,7 @@ impl Footing {
             visitors: env.peers.iter().map(|(node, _)| node).filter(|&node| env.peers.is_visitor(node)).collect(),
             on_record: env.folders.on_record().clone(),
             current_until: env.folders.current_until(),
+            has_waited_for_records: env.folders.has_waited_for_records(env.now.moment),
         }
     }
 
@@ -75,7 +78,9 @@ impl Footing {
         let has_missed_upgrade = own.formats.active >= Format::FIFTH && other.formats.required < Format::FIFTH;
         let record = self.on_record.get(&other.info.id());
         if has_missed_upgrade && record.is_none_or(|record| record.folder_id() != other.info.folder_id()) {
-            return Err(self.if_current(now, Objection::NotOnRecord));
+            // The system range may be waiting for this very name. The folder is an old one whatever a current record would say.
+            let objection = Objection::NotOnRecord;
+            return Err(if self.has_waited_for_records { objection } else { self.if_current(now, objection) });
         }
         Ok(())
     }

@@ -10,6 +10,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// Placement answers a node every second.
 const CURRENT_FOR: Duration = Duration::from_secs(3);
+/// After a start, placement answers well within this time if it can.
+const ANSWERED_WITHIN: Duration = Duration::from_secs(15);
 /// The host may have found no room the last time.
 const STORE_EVERY: Duration = Duration::from_secs(1);
 
@@ -21,6 +23,7 @@ pub struct Folders {
     /// By placement's word, or as the peers were stored at this start. A node's own call doesn't change it.
     on_record: Arc<BTreeMap<NodeId, NodeInfo>>,
     current_until: Moment,
+    first_turn: Option<Moment>,
 }
 
 impl Folders {
@@ -32,7 +35,14 @@ impl Folders {
         // Release 0.4.0 keeps them only in the index.
         let forgotten = &records::load_forgotten(view)? | &stored;
         let on_record = Arc::new(peers.map(|info| (info.id(), info.clone())).collect());
-        Ok(Self { forgotten, stored, store_at: Moment::default(), on_record, current_until: Moment::default() })
+        Ok(Self {
+            forgotten,
+            stored,
+            store_at: Moment::default(),
+            on_record,
+            current_until: Moment::default(),
+            first_turn: None,
+        })
     }
 
     pub fn forgotten(&self) -> &ForgottenFolders {
@@ -52,6 +62,10 @@ impl Folders {
         self.current_until
     }
 
+    pub fn has_waited_for_records(&self, now: Moment) -> bool {
+        self.first_turn.is_some_and(|began| now >= began + ANSWERED_WITHIN)
+    }
+
     pub fn note_records(&mut self, now: Moment, update: &Update) {
         for info in &update.nodes {
             Arc::make_mut(&mut self.on_record).insert(info.id(), info.clone());
@@ -64,6 +78,7 @@ impl Folders {
     }
 
     pub(super) fn take_effect(&mut self, now: Moment) -> Option<Effect> {
+        self.first_turn.get_or_insert(now);
         (self.stored.len() < self.forgotten.len() && now >= self.store_at).then(|| {
             self.store_at = now + STORE_EVERY;
             Effect::StoreForgotten(self.forgotten.clone())

@@ -93,6 +93,30 @@ fn a_member_s_disk_from_before_the_upgrade_catches_up() {
 }
 
 #[test]
+fn a_disk_that_was_replaced_before_the_upgrade_is_turned_away_though_the_system_range_waits_for_its_name() {
+    tell(in_format_4(Shape::default()), |cluster| {
+        let replaced = cluster.swap_disk(2, None);
+        cluster.start(2);
+        cluster.sleep(secs(1));
+        cluster.wait_until_healthy();
+        finish_upgrade(cluster);
+        let written = version(cluster.put(0, "k", 9000));
+        cluster.sleep(secs(60));
+
+        (0..3).for_each(|node| cluster.cut_power(node));
+        let real = cluster.swap_disk(2, Some(replaced));
+        cluster.script.keeps_written_off = true;
+        (0..3).for_each(|node| cluster.start(node));
+        assert!(cluster.run_until(secs(30), |cluster| !cluster.machines[2].is_up()), "it goes on waiting");
+
+        cluster.swap_disk(2, Some(real));
+        cluster.end_faults();
+        cluster.wait_until_healthy();
+        assert_eq!(version(cluster.get(2, "k")), written);
+    });
+}
+
+#[test]
 fn three_machines_that_were_replaced_in_turn_serve_nothing_among_themselves() {
     tell(Shape::default(), |cluster| {
         version(cluster.put(0, "k", 9000));
