@@ -4,4 +4,3 @@ Each fails on `7721a58d`, and the first two on `39c30a9c` too.
 
 | Seed | How it shows |
 |---|---|
-| 62165 | `DEGRADED` after four of five nodes were drained. It looks like [the range that stays short](short-range-among-drained-nodes.md) |

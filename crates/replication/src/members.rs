@@ -91,15 +91,17 @@ impl Group {
         // This move would keep a dead voter, so it gives way to the repair.
         let misdirected =
             replaces.is_some_and(|node| !is_gone(node)) && range.voters().chain(range.suspended()).any(&is_gone);
-        // A value may have no copy left. That must not keep new writes from getting theirs, where nobody has to leave.
-        let only_adds = replaces.is_none() && self.only_lacks_values(learner, around);
+        // A value may have no copy left. That must not keep new writes from getting theirs, where no live node has to leave.
+        let is_idle = |node| is_gone(node) && range.suspended().any(|it| it == node);
+        let only_adds = replaces.is_none_or(is_idle) && self.only_lacks_values(learner, around);
         if is_gone(learner) || misdirected {
             Some(self.without(learner))
         } else if only_adds || self.keeps_up(learner, around) {
             self.swap(Some(learner), replaces, around)
         } else {
-            // A dead voter goes before the copy is done, so that a voter that reboots meanwhile need not wait for it.
-            self.swap(None, Some(replaces.filter(|&node| is_gone(node))?), around)
+            // A dead voter is suspended at once, so that a voter that reboots meanwhile need not wait for it. It stays a member,
+            // since the copy may never end, and it may come back.
+            self.swap(None, Some(replaces.filter(|&node| is_gone(node) && !is_idle(node))?), around)
         }
     }
 

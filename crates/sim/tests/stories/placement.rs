@@ -6,6 +6,7 @@ mod lost_zones;
 use crate::{fill, members, members_of, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
 use oncekv_types::{Epoch, Key, NodeStatus, Order, Request, Space};
+use oncekv_wire::Message;
 
 fn wait_for(cluster: &mut Cluster, node: usize, wanted: impl Fn(&NodeStatus) -> bool) {
     cluster.eventually("placement", |cluster| {
@@ -58,6 +59,26 @@ fn a_dead_node_s_replicas_are_rebuilt_and_it_serves_nothing_old_when_it_returns(
         cluster.heal_network();
         assert_eq!(version(cluster.get(leader, &Load::key(0))), written);
         wait_for(cluster, leader, |status| status.up && status.metrics.replicas == status.replicas);
+    });
+}
+
+#[test]
+fn a_member_that_was_given_up_keeps_its_place_if_its_replacement_never_comes() {
+    tell(Shape::tiny(), |cluster| {
+        fill(cluster, 0, 0..16, 12_000);
+        cluster.wait_until_healthy();
+        cluster.script.censor = Some(Box::new(|_, to, message| to == 3 && matches!(message, Message::Group(_))));
+        cluster.kill(2);
+        cluster.sleep(secs(2));
+        cluster.set_draining(2, true);
+        let spare = cluster.join();
+        cluster.sleep(secs(15));
+        cluster.kill(spare);
+        cluster.set_draining(spare, true);
+        cluster.sleep(secs(15));
+
+        cluster.end_faults();
+        wait_for(cluster, 2, |status| status.replicas > 0);
     });
 }
 
