@@ -1,5 +1,5 @@
 //! Finds the large values that lack pieces. A forced recovery can leave such: a manifest and its pieces are in different
-//! ranges, and only some of those may have lost writes.
+//! ranges, and only some of those may have lost writes. It can also bring back a key that a record no longer lists, which this mends.
 
 use crate::{
     PIECE_BYTES,
@@ -77,6 +77,9 @@ impl Store {
     async fn audit(&self, key: &Key, checked: Option<(Version, u64)>, until: Instant) -> Result<Finding, Error> {
         let Some((item, manifest)) = self.manifest(key).await? else { return Ok(Finding::Whole) };
         let Some(Summary { bundle, .. }) = Summary::of(&item) else { return Ok(Finding::Whole) };
+        if self.record(bundle).await?.is_some_and(|found| found.record.keys().all(|listed| listed != key)) {
+            self.add_holders(bundle, &[(key.clone(), key.clone())], &layout::new_keep_alive()).await?;
+        }
         let mut offset = checked.filter(|(version, _)| *version == item.version).map_or(0, |(_, offset)| offset);
         let mut is_whole = true;
         while is_whole && offset < manifest.size_bytes() {

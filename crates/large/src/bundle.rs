@@ -12,7 +12,7 @@ use crate::{
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use oncekv_gate::{Caller, Download, Reservation};
-use oncekv_types::{Attributes, Condition, Error, Guard, Item, Key, ScanEntry, Span, Value, Version, format};
+use oncekv_types::{Attributes, Condition, Error, Format, Guard, Item, Key, ScanEntry, Span, Value, Version, format};
 use std::{collections::BTreeMap, future::poll_fn, pin::pin, task::Poll, time::Duration};
 use tokio::time::Instant;
 
@@ -202,10 +202,11 @@ impl Pieces {
 impl Large {
     /// A new bundle for `object`. It is collected once the key `keeper` is gone, unless it has been committed.
     pub async fn open_bundle(&self, object: &Key, keeper: &Key) -> Result<BundleId, Error> {
-        let record = Record::open(object.clone(), keeper.clone());
         // Each attempt has an id of its own, as one that failed may still land, and must not bring a record back.
         let put = || async {
             let bundle = BundleId(oncekv_runtime::random());
+            let era = if self.gate.format() >= Format::FIFTH { self.store.known_era(bundle).await? } else { 0 };
+            let record = Record { era, ..Record::open(object.clone(), keeper.clone()) };
             self.store.put(&bundle.record(), Value::new(format::encode(&record)), Condition::default()).await?;
             Ok(bundle)
         };
@@ -272,16 +273,20 @@ impl Store {
 
     /// Once its key has been flushed after this, no manifest of the bundle can take effect. Returns the record's version,
     /// or `None` if it was no longer at `version`.
-    pub(crate) async fn abort(
-        &self,
-        bundle: BundleId,
-        record: &Record,
-        version: Version,
-    ) -> Result<Option<Version>, Error> {
+    async fn abort(&self, bundle: BundleId, record: &Record, version: Version) -> Result<Option<Version>, Error> {
         if record.is_aborted {
             return Ok(Some(version));
         }
         self.set_phase(bundle, &Record { is_aborted: true, ..record.clone() }, version, Phase::Prepared).await
+    }
+
+    /// Makes sure that no manifest is on its way, unless the record is no longer at `version`.
+    pub(crate) async fn settle(&self, bundle: BundleId, record: &Record, version: Version) -> Result<(), Error> {
+        if let Some(aborted) = self.abort(bundle, record, version).await? {
+            self.flush(&record.object).await?;
+            self.set_phase(bundle, record, aborted, Phase::Settled).await?;
+        }
+        Ok(())
     }
 
     /// `None` if the record is no longer at `version`.

@@ -270,25 +270,19 @@ impl Round<'_> {
         let rounds = patience(&record).count(self.store.service(), &key, &item, &value, counted).await;
         let suspect = Suspect { rounds, readers: before.and_then(|before| before.readers), shown_by };
         match record.phase {
-            Phase::Prepared if rounds.is_over || record.is_aborted => self.settle(bundle, &record, suspect).await,
+            Phase::Prepared if rounds.is_over || record.is_aborted => {
+                // The next rounds see whether a manifest has arrived.
+                self.store.settle(bundle, &record, rounds.version).await.map(|()| Some(suspect))
+            }
             Phase::Open if rounds.is_over => {
                 if self.store.end_open(bundle, &record, rounds.version).await? {
-                    self.store.delete_span(&bundle.pieces()).await?;
+                    self.store.delete_pieces(bundle, &record).await?;
                 }
                 Ok(None)
             }
             Phase::Settled if rounds.is_over => self.delete_unless_held(bundle, &record, suspect).await,
             _ => Ok(Some(suspect)),
         }
-    }
-
-    /// Makes sure that no manifest is on its way. The next rounds see whether one has arrived.
-    async fn settle(&self, bundle: BundleId, record: &Record, suspect: Suspect) -> Result<Option<Suspect>, Error> {
-        if let Some(aborted) = self.store.abort(bundle, record, suspect.rounds.version).await? {
-            self.store.flush(&record.object).await?;
-            self.store.set_phase(bundle, record, aborted, Phase::Settled).await?;
-        }
-        Ok(Some(suspect))
     }
 
     async fn delete_unless_held(
@@ -299,7 +293,8 @@ impl Round<'_> {
     ) -> Result<Option<Suspect>, Error> {
         let keep_alives = self.keep_alives().await?;
         let may_read = |key: &Key, keep_alive: &StoredKeepAlive| {
-            keep_alive.cover.contains(&record.object) && !record.earlier_scans.contains(&layout::keep_alive_id(key))
+            record.keys().any(|holder| keep_alive.cover.contains(holder))
+                && !record.earlier_scans.contains(&layout::keep_alive_id(key))
         };
         let covering = || {
             keep_alives
@@ -314,7 +309,7 @@ impl Round<'_> {
             may_read(key, it) && (layout::names_a_scan(&it.item) || readers.contains(&layout::keep_alive_id(key)))
         });
         if !self.is_shown(bundle, record, awaited.collect(), readers, &mut suspect.shown_by).await {
-            return self.store.delete_bundle(bundle, version).await.map(|()| None);
+            return self.store.delete_bundle(bundle, record, version).await.map(|()| None);
         }
         // Or each new collector would also wait for those who have begun since.
         if record.last_readers.is_none() {
@@ -341,9 +336,17 @@ impl Round<'_> {
             if let Some(&shows) = known.get(&id) {
                 return Some((id, shows));
             }
-            let cursor = layout::cursor_at(keep_alive, &record.object)?;
-            match timeout(ASK_SCANS_WITHIN, self.store.item_at(cursor)).await.ok()? {
-                Ok(item) => Some((id, item.is_some_and(|item| names(&item, bundle)))),
+            let cursors: Vec<_> = record.keys().map(|key| layout::cursor_at(keep_alive, key)).collect::<Option<_>>()?;
+            let shows_any = async {
+                for cursor in cursors {
+                    if self.store.item_at(cursor).await?.is_some_and(|item| names(&item, bundle)) {
+                        return Ok(true);
+                    }
+                }
+                Ok(false)
+            };
+            match timeout(ASK_SCANS_WITHIN, shows_any).await.ok()? {
+                Ok(shows) => Some((id, shows)),
                 // A page that is still being sent outlives its scan.
                 Err(Error::ScanGone) if layout::is_overdue(keep_alive) || !readers.contains(&id) => Some((id, false)),
                 Err(_) => None,
@@ -377,14 +380,10 @@ impl Round<'_> {
 }
 
 impl Store {
-    pub(crate) async fn is_current(&self, bundle: BundleId, record: &Record) -> Result<bool, Error> {
-        Ok(self.head(&record.object).await?.is_some_and(|item| names(&item, bundle)))
-    }
-
     /// Does nothing unless its record is still at `version`.
-    async fn delete_bundle(&self, bundle: BundleId, version: Version) -> Result<(), Error> {
+    pub(crate) async fn delete_bundle(&self, bundle: BundleId, record: &Record, version: Version) -> Result<(), Error> {
         if self.delete(&bundle.record(), Condition::version(version)).await? {
-            self.delete_span(&bundle.pieces()).await?;
+            self.delete_pieces(bundle, record).await?;
         }
         Ok(())
     }

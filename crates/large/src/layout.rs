@@ -53,7 +53,7 @@ pub struct Manifest {
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 pub(crate) struct Record {
-    /// The only key that may ever hold this bundle's manifest.
+    /// The key that it was written for, unless that has been erased. Only this and the `holders` may have its manifest.
     #[n(0)]
     pub object: Key,
     /// Its writer has not given up while this key exists.
@@ -70,11 +70,32 @@ pub(crate) struct Record {
     /// Once it has been replaced for long enough: the [`keep_alive_id`]s of all who may still read it.
     #[n(5)]
     pub last_readers: Option<Vec<u64>>,
+    /// Format 5. The keys that it has been [copied or moved](crate::holders) to.
+    #[cbor(n(6), default, skip_if = "Vec::is_empty")]
+    pub holders: Vec<Holder>,
+    /// Format 5. Its range's era when it was opened, or an earlier one. In a later era it may lack holders.
+    #[cbor(n(7), default, skip_if = "format::is_default")]
+    pub era: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub(crate) struct Holder {
+    #[n(0)]
+    pub key: Key,
+    /// The key may still get the manifest while this one exists.
+    #[n(1)]
+    pub keeper: Key,
 }
 
 impl Record {
     pub fn open(object: Key, keeper: Key) -> Self {
-        Self { object, keeper, phase: Phase::Open, is_aborted: false, earlier_scans: Vec::new(), last_readers: None }
+        let (is_aborted, earlier_scans, last_readers, holders, era) = Default::default();
+        Self { object, keeper, phase: Phase::Open, is_aborted, earlier_scans, last_readers, holders, era }
+    }
+
+    /// In place of one that was lost.
+    pub fn restored(object: Key) -> Self {
+        Self { phase: Phase::Settled, ..Self::open(object.clone(), object) }
     }
 }
 
@@ -91,7 +112,7 @@ pub(crate) enum Phase {
     /// A manifest may be on its way.
     #[n(1)]
     Prepared,
-    /// No manifest is on its way, and none will be. One that has been replaced never comes back.
+    /// No new manifest is on its way, and none will be. Once no key has one, none comes back.
     #[n(2)]
     Settled,
 }
@@ -252,7 +273,7 @@ pub(crate) fn piece_attributes(object: &Key) -> Attributes {
     [(OBJECT.into(), object.name().into())].into()
 }
 
-/// The only key whose manifest may name this piece. `None` if it is from before format 4.
+/// The key that this piece was written for. `None` if it is from before format 4, or a purge has erased that.
 pub(crate) fn object_of(piece: &Item) -> Option<Key> {
     piece.attributes.get(OBJECT).map(|name| Key::new(Space::User, name))
 }
@@ -345,6 +366,8 @@ mod tests {
         golden.record(record.clone()).record(Record { is_aborted: true, ..record.clone() });
         golden.record(Record { earlier_scans: vec![keep_alive_id(&scan_keep_alive(Unique::default()))], ..record });
         golden.record(Record { last_readers: Some(vec![7]), ..Record::open(Key::default(), Key::default()) });
+        let holders = vec![Holder { key: Key::user("c").unwrap(), keeper: internal("d") }];
+        golden.record(Record { holders, era: 2, ..Record::restored(Key::default()) });
         let keys = [bundle.record(), bundle.piece(run.id, 17), all_keep_alives().start];
         insta::assert_snapshot!(format!("{golden}\n{attributes:?}\n{run}\n{keys:#?}"));
     }

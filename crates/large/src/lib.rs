@@ -9,6 +9,7 @@
 //! | A piece never changes, so a reader gets one whole version or fails | `layout.rs` |
 //! | A bundle's record is written before its pieces, and deleted before them | `bundle.rs`, `collect.rs` |
 //! | A record is deleted only once no manifest names it, and none still can | `bundle.rs`, `collect.rs` |
+//! | A record lists every key that has its manifest, or still may get it | `holders.rs` |
 //! | Pieces that have lost their record stay while a manifest names them | `strays.rs` |
 //! | A manifest is written only once its pieces have been seen | `bundle.rs` |
 //! | A replaced value stays while those who began to read it go on | `keep_alive.rs`, `cohorts.rs`, `prune.rs` |
@@ -27,6 +28,7 @@ mod collect;
 mod cover;
 mod edit;
 mod format4;
+mod holders;
 mod keep_alive;
 mod layout;
 mod prune;
@@ -44,6 +46,7 @@ pub use bundle::{CommitError, Preparation, Staged};
 pub use claims::{ClaimError, Claims, DIGEST_HEADERS, claimed};
 pub use cohorts::Cohort;
 pub use collect::start_collecting;
+pub use holders::{MAX_HOLDERS, ShareError, Sharing};
 pub use keep_alive::KeepAlive;
 pub use layout::{BundleId, Manifest, PIECE_BYTES, Run, checksum, is_large, is_reserved, size_bytes};
 pub use purge::collect_now;

@@ -37,7 +37,7 @@ impl Leftover {
 }
 
 impl Store {
-    /// Those of a settled bundle's `runs` that are left out, if it is still its key's value.
+    /// Those of a settled bundle's `runs` that are left out, if it is still a key's value.
     pub(crate) async fn leftover(
         &self,
         bundle: BundleId,
@@ -47,7 +47,8 @@ impl Store {
         if runs.iter().all(|run| *run == ONLY_RUN) {
             return Ok(None);
         }
-        let Some((_, manifest)) = self.manifest(&record.object).await?.filter(|(item, _)| names(item, bundle)) else {
+        let Some(holder) = self.holder(bundle, record).await? else { return Ok(None) };
+        let Some((_, manifest)) = self.manifest(&holder).await?.filter(|(item, _)| names(item, bundle)) else {
             return Ok(None);
         };
         runs.retain(|id| manifest.runs.iter().all(|run| run.id != *id));

@@ -10,7 +10,7 @@ use crate::{
     strays::{Search, Unnamed},
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
-use oncekv_types::{Condition, Error, Item, ScanEntry, Service, Span, Version};
+use oncekv_types::{Error, Item, ScanEntry, Service, Span, Version};
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex},
@@ -69,27 +69,28 @@ impl Store {
         runs: Vec<u64>,
         unnamed: &Mutex<Unnamed>,
     ) -> Result<Option<Doubt>, Error> {
-        let Some(Found { record, .. }) = self.record(bundle).await? else {
-            for (bundle, runs) in self.collect_strays(bundle, runs).await? {
-                // A bundle's runs may come on several pages.
-                unnamed.lock().expect("no holder panics").entry(bundle).or_default().extend(runs);
+        // A step fails only if a batch or a collector has just changed the record.
+        let record = loop {
+            let Some(found) = self.record(bundle).await? else {
+                for (bundle, runs) in self.collect_strays(bundle, runs).await? {
+                    // A bundle's runs may come on several pages.
+                    unnamed.lock().expect("no holder panics").entry(bundle).or_default().extend(runs);
+                }
+                return Ok(None);
+            };
+            if found.record.phase != Phase::Settled {
+                break found.record;
             }
-            return Ok(None);
+            if !self.is_current(bundle, &found.record).await? {
+                self.delete_bundle(bundle, &found.record, found.item.version).await?;
+                continue;
+            }
+            let leftover = self.leftover(bundle, &found.record, runs.clone()).await?;
+            self.delete_runs(bundle, leftover.map(|it| it.runs).unwrap_or_default()).await?;
+            if self.erase_former_names(bundle, &found).await? {
+                return Ok(None);
+            }
         };
-        if record.phase == Phase::Settled {
-            match self.is_current(bundle, &record).await? {
-                true => {
-                    let leftover = self.leftover(bundle, &record, runs).await?;
-                    self.delete_runs(bundle, leftover.map(|it| it.runs).unwrap_or_default()).await?;
-                }
-                false => {
-                    // On no condition, as it stays settled, and a collector may have just written its count.
-                    self.delete(&bundle.record(), Condition::default()).await?;
-                    self.delete_span(&bundle.pieces()).await?;
-                }
-            }
-            return Ok(None);
-        }
         let keeper = self.head(&record.keeper).await?.map(|item| item.version);
         let was_prepared = record.phase == Phase::Prepared;
         let is_open_upload = !layout::is_keep_alive(&record.keeper) && keeper.is_some() && !was_prepared;
@@ -106,11 +107,7 @@ impl Store {
             let is_dead = keeper.is_none_or(|keeper| layout::is_keep_alive(&record.keeper) && is_unrenewed(&keeper));
             match record.phase {
                 Phase::Open if is_dead => _ = self.end_open(bundle, &record, item.version).await?,
-                Phase::Prepared if is_dead || doubt.was_prepared => {
-                    let Some(aborted) = self.abort(bundle, &record, item.version).await? else { continue };
-                    self.flush(&record.object).await?;
-                    self.set_phase(bundle, &record, aborted, Phase::Settled).await?;
-                }
+                Phase::Prepared if is_dead || doubt.was_prepared => self.settle(bundle, &record, item.version).await?,
                 Phase::Open | Phase::Prepared => return Ok(()),
                 Phase::Settled => break,
             }

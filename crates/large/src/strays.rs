@@ -1,23 +1,23 @@
 //! Pieces whose bundle has no record. Nearly always that was deleted, and they are to follow.
 //!
 //! But a forced recovery can lose a record and spare the manifest and the pieces, which are in other ranges. So each piece
-//! names its value's key, and none is deleted without a look at that. Those from before format 4 name none, and take a
-//! [`Search`] of all keys.
+//! names its value's first key, and none is deleted without a look at that. It takes a [`Search`] of all keys if they name
+//! none, or if the record's range has been recovered, since the value may have been moved.
 
 use crate::{
     BundleId,
     calls::Store,
     layout::{self, Phase, Record, Summary},
 };
-use oncekv_types::{Condition, Error, Key, ScanEntry, Space, Span};
+use oncekv_types::{Condition, Error, Key, Request, Response, ScanEntry, Space, Span, era};
 use std::collections::BTreeMap;
 
-/// The runs of bundles that have no record, and whose pieces name no key.
+/// The runs of bundles that have no record, and whose manifest any key may have.
 pub(crate) type Unnamed = BTreeMap<BundleId, Vec<u64>>;
 
 /// One walk over all clients' keys, for the manifests of some bundles.
 ///
-/// A manifest never moves to another key, and none is written once its record is gone. So a bundle that the walk doesn't
+/// No manifest is written, copied or moved while its record is gone. So a bundle that the walk doesn't
 /// meet is no value's.
 pub(crate) struct Search {
     sought: Unnamed,
@@ -87,7 +87,7 @@ impl Store {
                 let (pieces, _) = self.page(span, None, false).await?;
                 let Some(ScanEntry::Item { item, .. }) = pieces.first() else { continue };
                 match layout::object_of(item) {
-                    Some(object) => return self.collect_named(bundle, runs, object).await.map(|()| Unnamed::new()),
+                    Some(object) => return self.collect_named(bundle, runs, object).await,
                     None => unnamed.entry(bundle).or_default().push(run),
                 }
             }
@@ -95,15 +95,38 @@ impl Store {
         Ok(unnamed)
     }
 
-    async fn collect_named(&self, bundle: BundleId, runs: Vec<u64>, object: Key) -> Result<(), Error> {
-        match self.is_current(bundle, &Record::open(object.clone(), object.clone())).await? {
-            true => self.restore_record(bundle, object).await,
-            false => self.delete_runs(bundle, runs).await,
+    async fn collect_named(&self, bundle: BundleId, runs: Vec<u64>, object: Key) -> Result<Unnamed, Error> {
+        if self.holds(&object, bundle).await? {
+            self.restore_record(bundle, object).await?;
+        } else if self.era(bundle).await? > 0 {
+            return Ok([(bundle, runs)].into());
+        } else {
+            self.delete_runs(bundle, runs).await?;
+        }
+        Ok(Unnamed::new())
+    }
+
+    /// For whoever has just deleted this record. If a recovery may have taken holders from it, the pieces are left as strays.
+    pub(crate) async fn delete_pieces(&self, bundle: BundleId, record: &Record) -> Result<(), Error> {
+        if self.era(bundle).await? > record.era { Ok(()) } else { self.delete_span(&bundle.pieces()).await }
+    }
+
+    /// That of the record's range, from its leader.
+    async fn era(&self, bundle: BundleId) -> Result<u64, Error> {
+        match self.service().call(Request::barrier(bundle.record())).await? {
+            Response::CheckStarted { range, .. } => Ok(era(range.generation)),
+            other => panic!("a barrier was answered with {other:?}"),
         }
     }
 
-    async fn restore_record(&self, bundle: BundleId, object: Key) -> Result<(), Error> {
-        let record = Record::open(object.clone(), object).in_phase(Phase::Settled);
+    /// The same or an earlier one, with no call to another node.
+    pub(crate) async fn known_era(&self, bundle: BundleId) -> Result<u64, Error> {
+        let routes = self.routes(&Span { start: bundle.record(), end: bundle.record().successor() }).await?;
+        Ok(routes.first().map_or(0, |route| era(route.range.generation)))
+    }
+
+    pub(crate) async fn restore_record(&self, bundle: BundleId, object: Key) -> Result<(), Error> {
+        let record = Record::restored(object).in_phase(Phase::Settled);
         self.put(&bundle.record(), record, Condition::absent()).await.map(drop)
     }
 }

@@ -6,9 +6,7 @@ use crate::{
     keepers::Keepers,
     survivors::{self, Survivor},
 };
-use oncekv_types::{
-    Answer, ClusterStatus, Descriptor, Error, Generation, Health, NodeId, Request, Response, Span, Tally,
-};
+use oncekv_types::{Answer, ClusterStatus, Descriptor, Error, Health, NodeId, Request, Response, Span, Tally};
 use std::{collections::BTreeSet, time::Duration};
 
 /// A node that has been away for this long may have been given up, and takes no silence to mean that it wasn't.
@@ -16,13 +14,7 @@ pub const LONG_ABSENCE: Duration = Duration::from_secs(60);
 /// The lost nodes must stay stopped for this long before a plan is carried out. The margin is for clocks' rates.
 pub const WAIT: Duration = LONG_ABSENCE.saturating_add(Duration::from_secs(5));
 
-/// What a recovery adds to a range's generation and index: enough that nothing of the lost members' can be later.
-pub const LEAP: u64 = 1 << 20;
-
-/// Rises with each recovery of a range's keys.
-pub fn era(generation: Generation) -> u64 {
-    generation.0 / LEAP
-}
+pub use oncekv_types::{LEAP, era};
 
 /// What would become of one range.
 #[derive(Clone, Debug)]

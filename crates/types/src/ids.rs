@@ -174,6 +174,14 @@ counter! {
     Generation
 }
 
+/// What a recovery adds to a range's generation and index: enough that nothing of the lost members' can be later.
+pub const LEAP: u64 = 1 << 20;
+
+/// Rises with each recovery of a range's keys.
+pub fn era(generation: Generation) -> u64 {
+    generation.0 / LEAP
+}
+
 /// The generation so many descriptors later.
 impl ops::Add<u64> for Generation {
     type Output = Self;

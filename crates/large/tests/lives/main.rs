@@ -1,6 +1,7 @@
 //! However a large value's life goes, it is read whole or not at all, and nothing of it stays. The clock is paused.
 
 mod dirty;
+mod holders;
 mod readers;
 mod recovery;
 mod repeats;

@@ -11,12 +11,6 @@ fn internal_keys(node: &Process) -> Vec<Key> {
     node.store().keys(&Span::prefix(Key::new(Space::Internal, "")))
 }
 
-/// The write that brings back what the key has now.
-async fn as_it_is(node: &Process, key: &Key) -> Change {
-    let (item, value) = node.stored(key).await;
-    Change::Put { value, attributes: item.attributes, modified_unix_ms: None, guard: None }
-}
-
 /// Leaves a value's pieces as formats before the fourth wrote them: naming no key.
 async fn put_with_unnamed_pieces(node: &Process, value: &Bytes) {
     node.put(value).await.unwrap();
@@ -44,7 +38,7 @@ async fn a_value_whose_record_is_open_again_outlives_every_kind_of_cleanup() {
         let (node, value) = (Process::alone(), bytes(1, SIZE));
         let bundle = node.large.open_bundle(&key(), &Key::new(Space::Internal, "upload")).await.unwrap();
         let record = internal_keys(&node).remove(0);
-        let open = as_it_is(&node, &record).await;
+        let open = node.as_it_is(&record).await;
         let runs = vec![node.large.write_run(&key(), bundle, body(&value, true), NoDigest).await.unwrap().0.keep()];
         node.commit(node.large.stage(bundle, Manifest { runs }), Condition::default(), None).await.unwrap();
         pass(1).await;
@@ -129,7 +123,7 @@ async fn pieces_that_name_no_key_and_have_no_record_stay_only_while_a_manifest_n
 async fn a_value_that_has_come_back_waits_for_its_new_readers() {
     let (node, value) = (Process::start(), bytes(1, SIZE));
     node.put(&value).await.unwrap();
-    let (manifest, earlier) = (as_it_is(&node, &key()).await, node.open(None).await);
+    let (manifest, earlier) = (node.as_it_is(&key()).await, node.open(None).await);
     node.delete(key()).await;
     pass(30).await;
     node.write(key(), manifest, Condition::default(), None).await;
@@ -150,7 +144,7 @@ async fn an_audit_finds_a_value_that_lacks_any_piece_however_many_steps_it_takes
     assert_eq!(broken(&node).await, []);
     // The first key is the record, which no piece depends on.
     for lost in internal_keys(&node).split_off(1) {
-        let kept = as_it_is(&node, &lost).await;
+        let kept = node.as_it_is(&lost).await;
         node.delete(lost.clone()).await;
         assert_eq!(broken(&node).await, [key()], "without {lost:?}");
         node.write(lost, kept, Condition::default(), None).await;

@@ -73,6 +73,10 @@ impl Service for Link {
                 Request::Write(Write { change: Change::Put { .. }, .. }) if is_full => Err(Error::NoSpace),
                 request => store.call(request).await.map(|response| match response {
                     Response::DirtyBundles(page) => Response::DirtyBundles(DirtyBundles { recoveries, ..page }),
+                    Response::CheckStarted { check, range } => {
+                        let generation = range.generation + recoveries * LEAP;
+                        Response::CheckStarted { check, range: Descriptor { generation, ..range } }
+                    }
                     other => other,
                 }),
             }
@@ -234,6 +238,12 @@ impl Process {
     pub async fn stored(&self, key: &Key) -> (Item, Value) {
         let found = self.gate.get(&*self.link, key, &Caller::default()).await.unwrap().unwrap();
         (found.item, Value::new(Bytes::copy_from_slice(&found.bytes)))
+    }
+
+    /// The write that brings back what the key has now.
+    pub async fn as_it_is(&self, key: &Key) -> Change {
+        let (item, value) = self.stored(key).await;
+        Change::Put { value, attributes: item.attributes, modified_unix_ms: None, guard: None }
     }
 
     /// The value, as a scan that began now would give it.
