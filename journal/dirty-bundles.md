@@ -28,12 +28,6 @@ those ten minutes if a slower leader replaced it, which one seed of 6,000 showed
 
 The walk now lists one entry for a bundle's pieces, and not one for each part.
 
-## Not built: holders
-
-A moved, copied or kept value needs the record to list its holders, where it now has one key. A holder is added, on the condition of the record's version, before its manifest appears, and the
-manifest's write has that record as its guard. `is_current` then asks each holder, for any of its rows. Flags need no change, provided that removing a kept version goes through
-`flag_bundle`, as a delete does. Pieces name their first key for the case of a lost record, so a moved value's must take the search of all keys.
-
 ## Not in use: scans' pins in place of keep-alives
 
 A scan can hold a bundle with no write, if a collector asks the nodes whether any open snapshot has that key's manifest. No later scan can have it, so one full answer of "none" is final.
