@@ -1,7 +1,7 @@
 //! Ties a request to the stored key that it came with, so that it ends when that key is revoked.
 
 use crate::{Registry, access::Record};
-use oncekv_types::{Answer, DeleteSpan, Error, NameHash, Permit, Request, Response, Service, Write};
+use oncekv_types::{Answer, Batch, DeleteSpan, Error, NameHash, Permit, Request, Response, Service, Write};
 use std::{fmt, pin::Pin, sync::Arc};
 
 #[derive(Clone)]
@@ -46,10 +46,11 @@ impl Service for Guarded {
             let request = match request {
                 Request::Write(write) => Request::Write(Write { permit, ..write }),
                 Request::DeleteSpan(delete) => Request::DeleteSpan(DeleteSpan { permit, ..delete }),
+                Request::Batch(batch) => Request::Batch(Batch { permit, ..*batch }.into()),
                 other => other,
             };
             let response = service.call(request).await?;
-            if !matches!(response, Response::Written(_) | Response::Step(_) | Response::Done) {
+            if !matches!(response, Response::Written(_) | Response::Batched(_) | Response::Step(_) | Response::Done) {
                 holder.permit().await?;
             }
             Ok(response)

@@ -1,7 +1,9 @@
 //! The text formats of the HTTP API, written once for its server and its client.
 
+mod batch;
 mod escape;
 
+pub use batch::{BatchApplied, BatchLine};
 pub use escape::{BadEscape, decode_pairs, decode_text, encode, encode_pairs, unescape};
 
 pub use oncekv_types::{PART_SIZES, is_derived};
@@ -56,6 +58,9 @@ pub const EDITS: &str = "application/vnd.oncekv.edits";
 pub struct ErrorBody {
     pub error: String,
     pub message: String,
+    /// The one of a batch's keys that it is about.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<String>,
 }
 
 pub const MAX_DELETE_KEYS: usize = 1000;

@@ -46,6 +46,8 @@ enum Command {
     Get(data::single::Get),
     /// Delete a key, or a folder of keys
     Rm(data::remove::Options),
+    /// Rename a key, or a folder of keys
+    Mv(data::rename::Options),
     /// List the keys that begin with a prefix
     Ls(data::list::Options),
     /// Copy a file or a folder to the store, or from it
@@ -93,6 +95,7 @@ async fn run(Arguments { command, client }: Arguments) -> Result<()> {
         Command::Put(options) => options.run(&client.connect()?).await,
         Command::Get(options) => options.run(&client.connect()?).await,
         Command::Rm(options) => options.run(&client.connect()?).await,
+        Command::Mv(options) => options.run(&client.connect()?).await,
         Command::Ls(options) => options.run(&client.connect()?).await,
         Command::Cp(options) if options.recursive => options.run(&client.connect_as_bulk()?).await,
         Command::Cp(options) => options.run(&client.connect()?).await,

@@ -12,7 +12,7 @@ use oncekv_types::Edit;
 
 /// Changes to a value of up to 16 MiB. Add them in the order of their places in the old value.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Edits(Vec<u8>);
+pub struct Edits(pub(crate) Vec<u8>);
 
 impl Edits {
     /// Those that turn `old` into `new`. They are few and short if the change is, and never much longer than `new`.

@@ -13,6 +13,14 @@ pub enum Error {
         /// The key's version, if it has a value.
         current: Option<String>,
     },
+    /// A condition in a batch does not hold, or a source is absent.
+    #[error("the condition on {key:?} does not hold")]
+    BatchFailed {
+        /// One key that failed. Others may have too.
+        key: String,
+        /// Its version, if it has a value.
+        current: Option<String>,
+    },
     /// The store said no, and will until the cause has gone. That of `no_space` may go by itself.
     #[error("{message}")]
     Refused {

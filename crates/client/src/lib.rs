@@ -26,9 +26,9 @@
 //! # Retries
 //!
 //! A request that certainly had no effect is tried again, on other nodes too, until [`Builder::timeout`]. So is a put,
-//! an edit or a delete whose outcome is unknown, since each has an idempotency key. The store remembers that of a plain
+//! an edit, a delete or a batch whose outcome is unknown, since each has an idempotency key. The store remembers that of a plain
 //! put or delete only briefly, which costs it almost nothing, and is enough when a node dies. If it no longer knows, the
-//! write fails with [`Error::OutcomeUnknown`]. Conditional writes, edits and those marked [`Write::exactly_once`] are
+//! write fails with [`Error::OutcomeUnknown`]. Conditional writes, edits, batches and those marked [`Write::exactly_once`] are
 //! remembered for five minutes. Attempts that follow one with an unknown outcome end four minutes after that began, since
 //! a later one could take effect a second time.
 //!
@@ -38,6 +38,7 @@
 #![warn(missing_docs)]
 
 mod ahead;
+mod batch;
 mod builder;
 mod clock;
 mod deletion;
@@ -55,13 +56,14 @@ mod watch;
 mod window;
 mod write;
 
+pub use batch::Operation;
 pub use builder::Builder;
 pub use deletion::Deletion;
 pub use edit::Edits;
 pub use error::Error;
 pub use http::Method;
 pub use oncekv_api::Record;
-pub use oncekv_types::{Attributes, ClusterStatus, MAX_KEY_BYTES, MAX_VALUE_BYTES};
+pub use oncekv_types::{Attributes, ClusterStatus, MAX_BATCH_OPERATIONS, MAX_KEY_BYTES, MAX_VALUE_BYTES};
 pub use read::{Download, Object};
 pub use scan::{Entry, Scan, Scanner};
 pub use write::Write;

@@ -37,16 +37,18 @@ impl Setback {
     pub fn of(response: Response<Bytes>) -> Self {
         let status = response.status();
         let body = serde_json::from_slice(response.body());
-        let ErrorBody { error, message } = body.unwrap_or(ErrorBody { error: "".into(), message: status.to_string() });
+        let ErrorBody { error, message, key } =
+            body.unwrap_or(ErrorBody { error: "".into(), message: status.to_string(), key: None });
         match (status, &error[..]) {
             (StatusCode::TOO_MANY_REQUESTS, _) => Self::Busy(message),
             (StatusCode::SERVICE_UNAVAILABLE, "unavailable" | "unreadable")
             | (StatusCode::REQUEST_TIMEOUT, "bad_body") => Self::NotApplied(message),
             // Its date was too old. The next attempt has the node's.
             (StatusCode::BAD_REQUEST, _) if response.headers().contains_key(NOW) => Self::NotApplied(message),
-            (StatusCode::PRECONDITION_FAILED, "condition_failed") => {
-                Self::Final(Error::ConditionFailed { current: version(&response) })
-            }
+            (StatusCode::PRECONDITION_FAILED, "condition_failed") => Self::Final(match (key, version(&response)) {
+                (Some(key), current) => Error::BatchFailed { key, current },
+                (None, current) => Error::ConditionFailed { current },
+            }),
             (StatusCode::GATEWAY_TIMEOUT, "outcome_unknown") => Self::InDoubt(message),
             (StatusCode::GATEWAY_TIMEOUT, "outcome_forgotten") => Self::Final(Error::OutcomeUnknown(message)),
             (_, code) if status.is_server_error() && code != "no_space" => Self::Gateway(message),
@@ -58,7 +60,7 @@ impl Setback {
 /// Whether a refusal holds for the earlier attempts at `call` too.
 pub(crate) fn is_verdict(error: &Error, call: &Call) -> bool {
     let is_kept = match error {
-        Error::ConditionFailed { .. } => true,
+        Error::ConditionFailed { .. } | Error::BatchFailed { .. } => true,
         Error::Refused { code, .. } => VERDICTS.contains(&&code[..]),
         _ => false,
     };

@@ -19,7 +19,7 @@ pub(crate) fn new_idempotency_key() -> String {
     format!("{:x}", u128::from_le_bytes(bytes))
 }
 
-/// A put, an edit or a delete. Set its options, then `await` it. All but a delete give the new version.
+/// A put, an edit, a delete or a batch. Set its options, then `await` it. All but a delete give the new versions.
 #[must_use = "a write is sent when it is awaited"]
 pub struct Write<T> {
     client: Client,

@@ -143,6 +143,9 @@ impl Reservation {
     pub(crate) async fn wait_for(&mut self, bytes: usize, patience: Duration, can_spool: bool) -> Wait {
         let granted = {
             let ledger = &mut self.budget.state().ledger;
+            if bytes > ledger.in_turn_limit_bytes() {
+                return Wait::TooLong;
+            }
             (!ledger.try_resize(self.line, self.ticket, bytes)).then(|| ledger.join(self.line, self.ticket, bytes))
         };
         let Some(granted) = granted else { return Wait::Granted };

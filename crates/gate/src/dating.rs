@@ -77,7 +77,8 @@ impl Service for Dated {
             arrival.deadline = deadline.map(|at| self.node.now() + at.saturating_duration_since(Instant::now()));
             arrival.is_bulk = is_bulk;
         }
-        let departure = urgency.filter(|_| matches!(request, Request::Write(_))).map(Urgency::departure);
+        let departure =
+            urgency.filter(|_| matches!(request, Request::Write(_) | Request::Batch(_))).map(Urgency::departure);
         self.node.call_for(arrival, departure, request)
     }
 }

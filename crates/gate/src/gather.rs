@@ -34,6 +34,7 @@ pub enum UploadError<E> {
 struct Chunks<S> {
     stream: S,
     declared_bytes: Option<usize>,
+    limit_bytes: usize,
     seen_bytes: usize,
 }
 
@@ -45,7 +46,7 @@ impl<E, S: Stream<Item = Result<Bytes, E>> + Unpin> Chunks<S> {
             Some(declared) if self.seen_bytes > declared || (chunk.is_none() && self.seen_bytes < declared) => {
                 Err(UploadError::WrongLength)
             }
-            _ if self.seen_bytes > MAX_VALUE_BYTES => Err(UploadError::TooLarge),
+            _ if self.seen_bytes > self.limit_bytes => Err(UploadError::TooLarge),
             _ => Ok(chunk),
         }
     }
@@ -59,11 +60,22 @@ impl Gate {
         chunks: impl Stream<Item = Result<Bytes, E>>,
         declared_bytes: Option<u64>,
     ) -> Result<(Bytes, Reservation), UploadError<E>> {
+        self.gather_up_to(MAX_VALUE_BYTES, caller, chunks, declared_bytes).await
+    }
+
+    /// The same, for a body that may have several values.
+    pub async fn gather_up_to<E>(
+        &self,
+        limit_bytes: usize,
+        caller: &Caller,
+        chunks: impl Stream<Item = Result<Bytes, E>>,
+        declared_bytes: Option<u64>,
+    ) -> Result<(Bytes, Reservation), UploadError<E>> {
         let declared_bytes = match declared_bytes {
-            Some(bytes) if bytes > MAX_VALUE_BYTES as u64 => return Err(UploadError::TooLarge),
+            Some(bytes) if bytes > limit_bytes as u64 => return Err(UploadError::TooLarge),
             declared => declared.map(|bytes| bytes as usize),
         };
-        let mut chunks = Chunks { stream: pin!(chunks), declared_bytes, seen_bytes: 0 };
+        let mut chunks = Chunks { stream: pin!(chunks), declared_bytes, limit_bytes, seen_bytes: 0 };
         let gather = async {
             let mut reservation = self.budget.reservation(Line::Uploads);
             match into_memory(caller, &mut chunks, &mut reservation).await? {

@@ -235,7 +235,8 @@ impl Ledger {
         let _about_to_leave = self.lines[line as usize].remove(&ticket).expect("it was just in line").granted.send(());
     }
 
-    fn in_turn_limit_bytes(&self) -> usize {
+    /// No reservation can be larger.
+    pub fn in_turn_limit_bytes(&self) -> usize {
         self.total_bytes - self.total_bytes / KEPT_SHARE
     }
 

@@ -6,7 +6,7 @@ use oncekv_access::AccessError;
 use oncekv_api::{ErrorBody, OVERLOAD};
 use oncekv_gate::UploadError;
 use oncekv_large::{CommitError, ReceiveError};
-use oncekv_types::{Error, Limit};
+use oncekv_types::{Error, Key, Limit};
 use std::{fmt::Display, io};
 
 /// A message may quote a request, and no budget counts it. This has room for a key, or the names of many nodes.
@@ -17,13 +17,20 @@ pub struct Failure {
     status: StatusCode,
     code: &'static str,
     message: String,
-    header: Option<(HeaderName, HeaderValue)>,
+    key: Option<Key>,
+    header: Option<Box<(HeaderName, HeaderValue)>>,
 }
 
 impl Failure {
     pub fn new(status: StatusCode, code: &'static str, message: impl Display) -> Self {
         let message = message.to_string();
-        Self { status, code, message: message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)].into(), header: None }
+        Self {
+            status,
+            code,
+            message: message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)].into(),
+            key: None,
+            header: None,
+        }
     }
 
     pub fn bad(code: &'static str, message: impl Display) -> Self {
@@ -46,13 +53,24 @@ impl Failure {
     }
 
     pub fn with(self, name: HeaderName, value: HeaderValue) -> Self {
-        Self { header: Some((name, value)), ..self }
+        Self { header: Some((name, value).into()), ..self }
+    }
+
+    /// For a request that has several keys.
+    pub fn about(self, key: &Key) -> Self {
+        Self { key: Some(key.clone()), ..self.within(format_args!("{:?}", key.name())) }
+    }
+
+    /// Says where in the request the fault is.
+    pub fn within(self, place: impl Display) -> Self {
+        Self { message: format!("{place}: {}", self.message), ..self }
     }
 
     pub fn into_reply(self) -> Reply {
-        let mut reply = body::json(&ErrorBody { error: self.code.into(), message: self.message });
+        let key = self.key.map(|key| key.name().into());
+        let mut reply = body::json(&ErrorBody { error: self.code.into(), message: self.message, key });
         *reply.status_mut() = self.status;
-        reply.headers_mut().extend(self.header);
+        reply.headers_mut().extend(self.header.map(|header| *header));
         if self.status == StatusCode::UNAUTHORIZED {
             reply.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }

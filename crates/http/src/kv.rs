@@ -137,18 +137,21 @@ fn attributes(headers: &HeaderMap) -> Result<Attributes, Failure> {
         if attributes.get(&name).is_some_and(|earlier| *earlier != text) {
             return Err(Failure::bad("bad_header", format!("the attribute {name:?} is given twice")));
         }
-        if is_reserved(&name) {
-            return Err(Failure::bad("bad_header", format!("the attribute {name:?} is the store's own")));
-        }
         attributes.insert(name, text);
     }
     attributes.extend(content_type);
-    if Restoring::of(headers)? == Restoring::No {
+    checked_attributes(attributes, Restoring::of(headers)?).map_err(|problem| Failure::bad("bad_header", problem))
+}
+
+pub fn checked_attributes(mut attributes: Attributes, restoring: Restoring) -> Result<Attributes, String> {
+    if let Some((name, _)) = attributes.iter().find(|(name, _)| is_reserved(name)) {
+        return Err(format!("the attribute {name:?} is the store's own"));
+    }
+    if restoring == Restoring::No {
         attributes.retain(|name, _| !oncekv_api::is_derived(name));
     }
     if attributes.iter().map(|(name, text)| name.len() + text.len()).sum::<usize>() > MAX_ATTRIBUTE_BYTES {
-        let message = format!("the content type and attributes may have {MAX_ATTRIBUTE_BYTES} bytes in all");
-        return Err(Failure::bad("bad_header", message));
+        return Err(format!("the content type and attributes may have {MAX_ATTRIBUTE_BYTES} bytes in all"));
     }
     Ok(attributes)
 }

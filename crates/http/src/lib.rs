@@ -3,6 +3,7 @@
 //! This file routes requests. Every handler but those of the probes and the page's own files is given a [`Grant`].
 
 mod admin;
+mod batch;
 mod body;
 mod conditions;
 mod cursor;
@@ -159,6 +160,7 @@ impl Api {
     async fn route_other(&self, call: Call, method: &str, path: &str, upload: Upload) -> Result<Reply, Failure> {
         let segments: Vec<&str> = path.splitn(4, '/').skip(1).collect();
         match (&segments[..], method) {
+            (["v1", "batch"], "POST") => self.batch(&call, upload).await,
             (["v1", "delete"], "POST") => self.delete_many(&call, upload).await,
             (["v1", "delete-prefix"], "POST") => self.delete_prefix(call, upload).await,
             (["v1", "scan"], "GET") => self.scan(call).await,
@@ -189,9 +191,11 @@ impl Api {
             (["v1", "maintenance"], "POST") => self.maintain(&call, upload).await,
             (["v1", "maintenance", "pieces"], "POST") => self.collect_pieces(&call, upload).await,
             (["v1", "maintenance", "audit"], "POST") => self.audit_pieces(&call, upload).await,
-            (["v1", "maintenance" | "delete" | "delete-prefix"] | ["v1", "maintenance", "pieces" | "audit"], _) => {
-                Err(Failure::method("POST"))
-            }
+            (
+                ["v1", "maintenance" | "batch" | "delete" | "delete-prefix"]
+                | ["v1", "maintenance", "pieces" | "audit"],
+                _,
+            ) => Err(Failure::method("POST")),
             _ => Err(Failure::new(StatusCode::NOT_FOUND, "no_such_path", "no such path; keys are under /v1/kv/")),
         }
     }

@@ -11,10 +11,11 @@ use http::{HeaderName, HeaderValue, StatusCode};
 use oncekv_api::{ATTRIBUTES, CONTENT_TYPE, EDITS, MODIFIED, MODIFIED_SHARED, RESTORE};
 use oncekv_gate::Upload;
 use oncekv_large::{Claims, claimed};
-use oncekv_types::{Misfit, Patch};
+use oncekv_types::{Condition, MAX_VALUE_BYTES, Misfit, Patch};
+use std::fmt::Display;
 
 /// A longer body is read on another thread, as it may have very many edits.
-const INLINE_BYTES: usize = 64 << 10;
+pub const INLINE_BYTES: usize = 64 << 10;
 
 impl Api {
     pub(crate) async fn patch(&self, call: &Call, path: &str, upload: Upload) -> Result<Reply, Failure> {
@@ -33,18 +34,23 @@ impl Api {
         let claims = claimed(headers, ["repr-digest", "digest"])?;
         let of_body = Claims::of(headers, ["content-digest", "content-md5"])?;
         let large = self.large(call).for_edit(&write);
-        let (body, _reservation) = claimed_body(&large, upload, of_body).await?;
+        let (body, _reservation) = claimed_body(&large, MAX_VALUE_BYTES, upload, of_body).await?;
         let patch = match body.len() <= INLINE_BYTES {
             true => Patch::new(body, claims),
             false => oncekv_runtime::compute(|| Patch::new(body, claims)).await,
         };
-        let patch = patch.map_err(|error| Failure::bad("bad_edits", error))?;
-        if !patch.reach.is_append && write.condition.if_match.is_none() {
-            let message = "offsets mean nothing without a version, so give If-Match; only an append needs none";
-            return Err(Failure::new(StatusCode::PRECONDITION_REQUIRED, "condition_required", message));
-        }
+        let patch = checked(patch, &write.condition)?;
         kv::answer(large.edit(write, patch).await?)
     }
+}
+
+pub fn checked(patch: Result<Patch, impl Display>, condition: &Condition) -> Result<Patch, Failure> {
+    let patch = patch.map_err(|error| Failure::bad("bad_edits", error))?;
+    if !patch.reach.is_append && condition.if_match.is_none() {
+        let message = "offsets mean nothing without a version, so give If-Match; only an append needs none";
+        return Err(Failure::new(StatusCode::PRECONDITION_REQUIRED, "condition_required", message));
+    }
+    Ok(patch)
 }
 
 impl From<Misfit> for Failure {

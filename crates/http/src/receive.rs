@@ -6,7 +6,9 @@ use futures_util::{Stream, StreamExt};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header, request::Parts};
 use http_body_util::BodyStream;
 use hyper::body::{Body as _, Frame};
-use oncekv_api::{ATTEMPT, ATTRIBUTES, IDEMPOTENCY_KEY, MAX_PARTS, NOW, RESTORE, RESTORE_PARTS};
+use oncekv_api::{
+    ATTEMPT, ATTRIBUTES, IDEMPOTENCY_KEY, MAX_PARTS, MODIFIED, MODIFIED_SHARED, NOW, RESTORE, RESTORE_PARTS,
+};
 use oncekv_gate::{Reservation, Upload};
 use oncekv_large::{
     ATTEMPTS_WITHIN, Body, ClaimError, Claims, DIGEST_HEADERS, FIRST_LOOK_WITHIN, Large, MAX_LARGE_BYTES,
@@ -29,15 +31,19 @@ pub fn check_headers(head: &Parts) -> Result<(), Failure> {
                 "a put replaces the whole value, and the body of a PATCH has its offsets"
             }
             "if-match" | "if-none-match" if path == "/v1/delete" => "give `versions` in the body",
+            "if-match" | "if-none-match" if path == "/v1/batch" => "give each operation its own condition",
             "if-match" | "if-unmodified-since" if !names_key => "only keys have versions",
             "if-none-match" if !names_key && !reads => "only keys have versions",
             "if-unmodified-since" if !reads => "a date can't tell two writes in one second apart, so use If-Match",
-            IDEMPOTENCY_KEY if head.method == Method::POST && !matches!(path, "/v1/delete" | "/v1/delete-prefix") => {
-                "only puts, patches and deletes keep one"
+            IDEMPOTENCY_KEY
+                if head.method == Method::POST && !matches!(path, "/v1/batch" | "/v1/delete" | "/v1/delete-prefix") =>
+            {
+                "only puts, patches, deletes and batches keep one"
             }
             ATTEMPT if !names_key || !head.headers.contains_key(IDEMPOTENCY_KEY) => {
                 "it goes with a write's Idempotency-Key"
             }
+            MODIFIED | MODIFIED_SHARED | RESTORE if path == "/v1/batch" => "only a put by itself sets that",
             ATTRIBUTES if !reads && !names_key => "only values have attributes",
             _ => continue,
         };
@@ -120,7 +126,17 @@ impl Restoring {
 impl Api {
     /// Reads and verifies a request's body. Keep the reservation until the store has answered.
     pub(crate) async fn receive(&self, call: &Call, upload: Upload) -> Result<(Bytes, Reservation), Failure> {
-        claimed_body(&self.large(call), upload, claims(&call.head.headers)?).await
+        self.receive_up_to(MAX_VALUE_BYTES, call, upload).await
+    }
+
+    /// The same, for one that may be longer than a value.
+    pub(crate) async fn receive_up_to(
+        &self,
+        limit_bytes: usize,
+        call: &Call,
+        upload: Upload,
+    ) -> Result<(Bytes, Reservation), Failure> {
+        claimed_body(&self.large(call), limit_bytes, upload, claims(&call.head.headers)?).await
     }
 
     pub(crate) fn large(&self, call: &Call) -> Large {
@@ -133,9 +149,14 @@ impl Api {
     }
 }
 
-pub async fn claimed_body(large: &Large, upload: Upload, claims: Claims) -> Result<(Bytes, Reservation), Failure> {
-    let body = body(upload, MAX_VALUE_BYTES as u64)?;
-    let (bytes, reservation, claims) = large.watching(large.gather(body, claims)).await?;
+pub async fn claimed_body(
+    large: &Large,
+    limit_bytes: usize,
+    upload: Upload,
+    claims: Claims,
+) -> Result<(Bytes, Reservation), Failure> {
+    let body = body(upload, limit_bytes as u64)?;
+    let (bytes, reservation, claims) = large.watching(large.gather(limit_bytes, body, claims)).await?;
     claims.verify()?;
     Ok((bytes, reservation))
 }

@@ -26,6 +26,7 @@ pub fn operation(method: &Method, path: &str) -> &'static str {
         (true, "PATCH") => "patch",
         (true, "DELETE") => "delete",
         _ if path == "/v1/scan" => "scan",
+        _ if path == "/v1/batch" => "batch",
         _ if matches!(path, "/v1/delete" | "/v1/delete-prefix") => "delete_many",
         _ => OTHER,
     }

@@ -4,6 +4,7 @@
 use crate::{
     PIECE_BYTES,
     calls::Store,
+    holders::LOOKUPS_AT_ONCE,
     layout::{self, Slice, Summary},
 };
 use futures_util::{StreamExt, TryStreamExt, future::ready, stream};
@@ -15,7 +16,6 @@ use tokio::time::Instant;
 /// Well within the time that a request has.
 const STEP: Duration = Duration::from_secs(1);
 const STRETCH_BYTES: u64 = 256 * PIECE_BYTES as u64;
-const LOOKUPS_AT_ONCE: usize = 32;
 
 /// What is left of a walk over a span of clients' keys.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -71,7 +71,7 @@ impl<E, S: Stream<Item = Result<Bytes, E>> + Unpin> Body<S> {
         let due_bytes = self.declared_bytes.map(|bytes| (bytes - self.taken_bytes).min(most_bytes as u64));
         let portion =
             stream::try_unfold((&mut *self, due_bytes.unwrap_or(most_bytes as u64) as usize), Self::next_within);
-        let (bytes, reservation) = large.gate.gather(&large.caller, portion, due_bytes).await?;
+        let (bytes, reservation) = large.gate.gather_up_to(most_bytes, &large.caller, portion, due_bytes).await?;
         self.taken_bytes += bytes.len() as u64;
         Ok((bytes, reservation))
     }

@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// So a record has about 1 MiB at most.
 pub const MAX_HOLDERS: usize = 1000;
-const LOOKUPS_AT_ONCE: usize = 32;
+pub(crate) const LOOKUPS_AT_ONCE: usize = 32;
 const PIECES_AT_ONCE: usize = 2;
 
 #[derive(Debug, PartialEq, thiserror::Error)]

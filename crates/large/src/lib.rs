@@ -19,6 +19,7 @@
 mod agenda;
 mod attempts;
 mod audit;
+mod batch;
 mod body;
 mod bundle;
 mod calls;

@@ -164,9 +164,10 @@ impl Drop for WrittenRun {
 }
 
 impl Large {
-    /// Takes in a body that one write can hold. Keep the reservation until the store has answered.
+    /// Takes in a body whole. Keep the reservation until the store has answered.
     pub async fn gather<E, S, D>(
         &self,
+        limit_bytes: usize,
         mut body: Body<S>,
         digest: D,
     ) -> Result<(Bytes, Reservation, D), ReceiveError<E>>
@@ -174,13 +175,13 @@ impl Large {
         S: Stream<Item = Result<Bytes, E>> + Unpin,
         D: Digest,
     {
-        if body.declared_bytes().is_none_or(|bytes| bytes <= MAX_VALUE_BYTES as u64) {
-            let (bytes, reservation) = body.take(self, MAX_VALUE_BYTES).await?;
+        if body.declared_bytes().is_none_or(|bytes| bytes <= limit_bytes as u64) {
+            let (bytes, reservation) = body.take(self, limit_bytes).await?;
             if !body.has_more().await? {
                 return Ok((bytes.clone(), reservation, digest.fed(bytes).await));
             }
         }
-        Err(ReceiveError::TooLarge(MAX_VALUE_BYTES as u64))
+        Err(ReceiveError::TooLarge(limit_bytes as u64))
     }
 
     /// Takes in the value for `object`: into memory if one write can hold it, and else into pieces.

@@ -70,6 +70,10 @@ impl Conditions {
         Self::strictly(headers, "x-amz-copy-source-")
     }
 
+    pub fn for_renamed(headers: &HeaderMap) -> S3Result<Self> {
+        Self::strictly(headers, "x-amz-rename-source-")?.within_limit()
+    }
+
     pub fn for_write(headers: &HeaderMap) -> S3Result<Self> {
         Self { modified_since: None, ..Self::strictly(headers, "")? }.within_limit()
     }

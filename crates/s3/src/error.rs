@@ -52,6 +52,11 @@ pub fn is_unknown(error: &S3Error) -> bool {
     error.status_code() == Some(StatusCode::GATEWAY_TIMEOUT)
 }
 
+pub fn bucket_may_be_gone() -> S3Error {
+    let message = "the object was written, but its bucket may have been deleted meanwhile";
+    custom(StatusCode::GATEWAY_TIMEOUT, "InternalError", message)
+}
+
 pub fn too_large(limit_bytes: u64) -> S3Error {
     s3_error!(EntityTooLarge, "the limit is {limit_bytes} bytes")
 }

@@ -24,6 +24,7 @@ mod multipart;
 mod once;
 mod rclone;
 mod read;
+mod rename;
 mod screen;
 mod signature;
 mod store;

@@ -1,9 +1,9 @@
 //! Everything that a request may ask for. The rest is refused, so that nothing is ever silently ignored.
 //!
-//! The library routes a subresource that it doesn't know to the plain operation: without this, `PUT /b/k?renameObject`
+//! The library routes a subresource that it doesn't know to the plain operation: without this, `PUT /b/k?unknown`
 //! would empty the object.
 
-use crate::{digests::Algorithm, screen};
+use crate::{digests::Algorithm, rename, screen};
 use http::{HeaderMap, Uri};
 use oncekv_large::DIGEST_HEADERS;
 use s3s::{S3Result, s3_error};
@@ -68,6 +68,12 @@ const SOURCE: Allowed = &[
     "x-amz-copy-source-if-none-match",
     "x-amz-copy-source-if-unmodified-since",
 ];
+const RENAMED: Allowed = &[
+    "x-amz-rename-source",
+    "x-amz-rename-source-if-match",
+    "x-amz-rename-source-if-none-match",
+    "x-amz-rename-source-if-unmodified-since",
+];
 const PART: Allowed = &["uploadId", "partNumber"];
 const LIST: Allowed = &["prefix", "delimiter", "encoding-type"];
 const RESPONSE: Allowed = &[
@@ -100,6 +106,7 @@ fn allowed(operation: &str) -> Option<&'static [Allowed]> {
             METADATA,
             &["x-amz-tagging-directive", "x-amz-object-annotation-directive", "x-amz-checksum-algorithm"],
         ],
+        "RenameObject" => &[RENAMED, CONDITIONS, &["renameObject", "x-amz-client-token"]],
         "DeleteObject" => &[CONDITIONS],
         "DeleteObjects" => &[BODY, PLAIN, &["delete"]],
         "CreateMultipartUpload" => &[METADATA, &["uploads", "x-amz-checksum-algorithm", "x-amz-checksum-type"]],
@@ -116,6 +123,7 @@ fn allowed(operation: &str) -> Option<&'static [Allowed]> {
 }
 
 pub fn check(operation: &str, uri: &Uri, headers: &HeaderMap) -> S3Result {
+    let operation = if operation == "PutObject" && rename::is_asked(uri) { "RenameObject" } else { operation };
     let allowed = allowed(operation).ok_or_else(|| s3_error!(NotImplemented, "{operation} is not supported"))?;
     let check = |name: &str, value: &str| {
         if ALWAYS.iter().chain(allowed.iter().copied().flatten()).any(|rule| permits(rule, name, value)) {

@@ -49,6 +49,9 @@ pub fn body_of(blob: Option<StreamingBlob>) -> S3Result<Body<StreamingBlob>> {
 
 impl Call<'_> {
     pub async fn put_object(&self, input: PutObjectInput) -> Reply<PutObjectOutput> {
+        if crate::rename::is_asked(&self.uri) {
+            return Box::pin(self.rename_object(input)).await;
+        }
         let key = self.key(Role::ReadWrite, &input.bucket, &input.key)?;
         let (mut attributes, conditions) =
             (attributes::from_headers(&self.headers)?, Conditions::for_write(&self.headers)?);

@@ -4,6 +4,7 @@ pub mod copy;
 mod file;
 pub mod list;
 pub mod remove;
+pub mod rename;
 mod rights;
 pub mod single;
 mod target;

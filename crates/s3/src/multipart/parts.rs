@@ -89,7 +89,8 @@ impl Call<'_> {
         refusal: fn(ReceiveError<E>) -> S3Error,
     ) -> S3Result<(Part, Digests)> {
         if body.declared_bytes().is_some_and(|bytes| bytes <= PIECE_BYTES as u64) {
-            let (bytes, _reservation, digests) = large.watching(large.gather(body, digests)).await.map_err(refusal)?;
+            let (bytes, _reservation, digests) =
+                large.watching(large.gather(oncekv_types::MAX_VALUE_BYTES, body, digests)).await.map_err(refusal)?;
             return Ok((Part::Small { value: Value::new(bytes), _reservation }, digests));
         }
         let bundle = self.bundle(upload, record).await?;

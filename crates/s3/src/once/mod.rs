@@ -51,7 +51,8 @@ impl Call<'_> {
 
     fn idempotency_key_unless_old(&self, is_excused: impl Fn(SystemTime) -> bool) -> S3Result<Option<String>> {
         let invocation = || self.headers.get("amz-sdk-invocation-id").filter(|_| is_from(&self.headers, &UNIQUE_IDS));
-        let Some(key) = self.headers.get("idempotency-key").or_else(invocation) else { return Ok(None) };
+        let chosen = ["idempotency-key", "x-amz-client-token"].into_iter().find_map(|name| self.headers.get(name));
+        let Some(key) = chosen.or_else(invocation) else { return Ok(None) };
         if self.late_since().is_some_and(|signed_at| !is_excused(signed_at)) {
             return Err(crate::signature::age::too_old_to_tell(&self.headers));
         }

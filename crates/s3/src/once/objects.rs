@@ -7,7 +7,6 @@ use crate::{
     conditions::{Conditions, precondition_failed},
     error, format4,
 };
-use http::StatusCode;
 use oncekv_types::{Attributes, Change, Condition, Outcome, ReceiptOptions};
 use s3s::S3Result;
 
@@ -68,8 +67,7 @@ impl Call<'_> {
             && !matches!(self.store.buckets.keep(&bucket).await, Ok(true))
             && !matches!(self.store.head(&target.key).await, Ok(None))
         {
-            let message = "the object was written, but its bucket may have been deleted meanwhile";
-            return Err(error::custom(StatusCode::GATEWAY_TIMEOUT, "InternalError", message));
+            return Err(error::bucket_may_be_gone());
         }
         Ok(outcome)
     }

@@ -57,7 +57,7 @@ async fn what_is_not_supported_changes_nothing() {
     server.put("/docs/a", "kept").await;
     let put = || server.request("PUT", "/docs/a");
     let requests = [
-        server.request("PUT", "/docs/a?renameObject="),
+        server.request("PUT", "/docs/a?unknown="),
         server.request("PUT", "/docs/a?partNumber=1"),
         server.request("PUT", "/docs/a?x-amz-acl=public-read"),
         server.request("DELETE", "/docs/a?acl="),
