@@ -47,8 +47,8 @@ async fn folders(service: &dyn Service) -> Result<Nodes, Error> {
     Ok(found)
 }
 
-fn name_in((ScanEntry::Item { key, .. } | ScanEntry::Folder(key)): &ScanEntry) -> Voucher {
-    Voucher::named(NodeId::of(&key.name()[node_key("").name().len()..]))
+fn name_in(entry: &ScanEntry) -> Voucher {
+    Voucher::named(NodeId::of(&entry.key().name()[node_key("").name().len()..]))
 }
 
 /// `None` for a record of format 1.

@@ -91,6 +91,9 @@ pub struct PrefixDeleted {
     pub cursor: Option<String>,
 }
 
+/// In place of a point: the scan gives no key, and just the current point.
+pub const SINCE_NOW: &str = "now";
+
 /// One key of a scan.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
@@ -119,11 +122,19 @@ pub enum ScanLine {
     Folder {
         prefix: String,
     },
+    /// Only in a scan since a point.
+    Deleted {
+        key: String,
+        deleted: bool,
+    },
     End {
         done: bool,
         count: u64,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         cursor: Option<String>,
+        /// From format 5, unless it has a cursor.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        point: Option<String>,
     },
 }
 

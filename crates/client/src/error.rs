@@ -49,6 +49,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether a scan [since](crate::Scan::since) a point has failed for good, so that only a whole scan can go on from there.
+    pub fn is_point_gone(&self) -> bool {
+        matches!(self, Self::Refused { code, .. } if code == "point_gone")
+    }
+
     pub(crate) fn invalid(problem: impl Display) -> Self {
         Self::Invalid(problem.to_string())
     }

@@ -40,6 +40,7 @@
 mod ahead;
 mod batch;
 mod builder;
+mod changes;
 mod clock;
 mod deletion;
 mod diff;
@@ -58,6 +59,7 @@ mod write;
 
 pub use batch::Operation;
 pub use builder::Builder;
+pub use changes::{Change, ChangeScan, Changes};
 pub use deletion::Deletion;
 pub use edit::Edits;
 pub use error::Error;

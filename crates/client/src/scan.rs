@@ -7,6 +7,7 @@ use oncekv_api::ScanLine;
 use std::{collections::BTreeMap, pin::Pin};
 
 /// A scan's options. Set them, then `await` it.
+#[derive(Clone)]
 #[must_use = "a scan begins when it is awaited"]
 pub struct Scan {
     client: Client,
@@ -34,7 +35,7 @@ impl Scan {
         Self { client: client.clone(), query: BTreeMap::new(), streams: false, reads_ahead: false, via: None }
     }
 
-    fn with(mut self, name: &'static str, text: impl ToString) -> Self {
+    pub(crate) fn with(mut self, name: &'static str, text: impl ToString) -> Self {
         self.query.insert(name, text.to_string());
         self
     }
@@ -118,6 +119,7 @@ impl IntoFuture for Scan {
                 count: 0,
                 done: false,
                 cursor: None,
+                point: None,
             })
         })
     }
@@ -144,26 +146,38 @@ pub struct Scanner {
     count: u64,
     done: bool,
     cursor: Option<String>,
+    point: Option<String>,
 }
 
 impl Scanner {
     /// The next entry. After an error, or if this future is dropped unfinished, begin a new scan.
     pub async fn next(&mut self) -> Result<Option<Entry>, Error> {
+        self.next_line()
+            .await?
+            .map(|line| match line {
+                (ScanLine::Record(record), value) => Ok(Entry::Key(record, value)),
+                (ScanLine::Folder { prefix }, _) => Ok(Entry::Folder(prefix)),
+                _ => Err(Error::invalid("this cursor is of a scan since a point; resume it with `changes`")),
+            })
+            .transpose()
+    }
+
+    /// Any but the last, with its value.
+    pub(crate) async fn next_line(&mut self) -> Result<Option<(ScanLine, Option<Bytes>)>, Error> {
         if self.done {
             return Ok(None);
         }
         while self.next_bytes().await?.is_some() {}
         let entry = match serde_json::from_slice(&self.line().await?).map_err(Error::protocol)? {
-            ScanLine::Folder { prefix } => Entry::Folder(prefix),
             ScanLine::Record(record) if self.values => {
                 self.unread_bytes = Some(record.size);
                 let is_streamed = self.streams && record.size > MAX_VALUE_BYTES as u64;
                 let value = if is_streamed { None } else { Some(self.value(record.size).await?) };
-                Entry::Key(record, value)
+                (ScanLine::Record(record), value)
             }
-            ScanLine::Record(record) => Entry::Key(record, None),
-            ScanLine::End { done: true, count, cursor } if count == self.count => {
-                (self.done, self.cursor) = (true, cursor);
+            line @ (ScanLine::Record(_) | ScanLine::Folder { .. } | ScanLine::Deleted { .. }) => (line, None),
+            ScanLine::End { done: true, count, cursor, point } if count == self.count => {
+                (self.done, self.cursor, self.point) = (true, cursor, point);
                 // Reading the body's end frees the connection for the next request.
                 let _end = self.body.next_chunk().await;
                 return Ok(None);
@@ -191,6 +205,12 @@ impl Scanner {
     /// Once [`Scanner::next`] has given `None`: where to [`Client::resume`], if the limit cut the scan short.
     pub fn cursor(&self) -> Option<&str> {
         self.cursor.as_deref()
+    }
+
+    /// Once [`Scanner::next`] has given `None`, unless there is a cursor: what to give [`Scan::since`], for the changes after
+    /// this scan. A cluster gives none before format 5.
+    pub fn point(&self) -> Option<&str> {
+        self.point.as_deref()
     }
 
     async fn fill(&mut self) -> Result<(), Error> {

@@ -3,7 +3,7 @@
 //! Each stays with one node whatever it answers, so that a node that is cut off keeps being asked.
 
 use crate::{
-    client::{BOTH, Change, Client, ScanPlan, Upload},
+    client::{BOTH, Change, Client, Reader, ScanPlan, Upload},
     text,
 };
 use oncekv_history::{Condition, Outcome, Span};
@@ -79,7 +79,19 @@ impl Crowd {
                 thread::sleep(Duration::from_millis(rest_ms));
             });
         }
+        crowd.add_reader(client.sibling(pace.clients), Reader::new(format!("{prefix}http/"), false), seed);
+        crowd.add_reader(client.sibling(pace.clients + 1), Reader::new(format!("{prefix}http/f0/"), true), !seed);
         crowd
+    }
+
+    /// It goes from node to node, since a point works on any.
+    pub fn add_reader(&mut self, client: Client, mut reader: Reader, seed: u64) {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        self.add(move || {
+            let page_size = rng.random_bool(0.3).then(|| rng.random_range(1..30));
+            reader.pass(client.at(rng.random_range(0..client.nodes())), page_size, rng.random());
+            thread::sleep(Duration::from_millis(*[0, 20, 200, 800].choose(&mut rng).expect("there are four")));
+        });
     }
 }
 

@@ -38,6 +38,8 @@ pub struct Tally {
     pub answers: BTreeMap<Option<u16>, u64>,
     pub stored_bytes: u64,
     pub scans: u64,
+    /// Of those.
+    pub scans_of_changes: u64,
     /// Of the answers that came from a node that was not frozen meanwhile.
     pub slowest: Duration,
 }
@@ -50,11 +52,15 @@ impl Tally {
 
 impl Display for Tally {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        let Self { answers, stored_bytes, scans, slowest } = self;
+        let Self { answers, stored_bytes, scans, scans_of_changes, slowest } = self;
         let name = |status: Option<u16>| status.map_or("none".into(), |status| status.to_string());
         let each: Vec<_> = answers.iter().map(|(&status, count)| format!("{}: {count}", name(status))).collect();
         let (total, megabytes) = (answers.values().sum::<u64>(), stored_bytes / 1_000_000);
-        write!(f, "{total} requests ({}), {scans} scans, {megabytes} MB stored, ", each.join(", "))?;
+        write!(
+            f,
+            "{total} requests ({}), {scans} scans ({scans_of_changes} of changes), {megabytes} MB stored, ",
+            each.join(", ")
+        )?;
         write!(f, "slowest answer {slowest:.1?}")
     }
 }
@@ -105,6 +111,10 @@ impl Record {
         if waited > ANSWER_BOUND {
             state.late.push((node, during, format!("{request} (status {status:?})")));
         }
+    }
+
+    pub fn count_scan_of_changes(&self) {
+        self.state.lock().tally.scans_of_changes += 1;
     }
 
     /// A node that does not run can't answer in time.

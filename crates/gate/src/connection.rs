@@ -105,8 +105,8 @@ impl Gate {
                 () = &mut last_call => return Ending::Closed,
             }
             link.end_idle();
-            let Some(_seat) = self.seats.busy(link).await else { return Ending::NoSeat };
-            let warm_place = self.warm.try_acquire().ok();
+            let mut seat @ Some(_) = self.seats.busy(link).await else { return Ending::NoSeat };
+            let mut warm_place = self.warm.try_acquire().ok();
             link.begin_idle();
             link.set_has_buffers(true);
             link.begin_request();
@@ -125,6 +125,9 @@ impl Gate {
             let turn = poll_fn(|cx| {
                 if let Poll::Ready(ended) = echoes.absorb(cx, |cx| Pin::new(&mut connection).poll(cx)) {
                     return Poll::Ready(Turn::Ended(ended));
+                }
+                if link.has_given_up_seat() {
+                    drop((seat.take(), warm_place.take()));
                 }
                 match (link.is_between_requests(), link.idle_since()) {
                     (true, _) if warm_place.is_none() => Poll::Ready(Turn::Resting),

@@ -27,6 +27,7 @@ mod stream;
 mod transfers;
 mod upload;
 mod urgency;
+mod waiting;
 
 pub use budget::Reservation;
 pub use connection::Caller;
@@ -35,9 +36,10 @@ pub use download::{Download, sandbox};
 pub use gather::UploadError;
 pub use head::{BadHead, check_head};
 pub use listen::NO_SEAT;
-pub use pages::{Batch, Pages, Share, Start};
+pub use pages::{Batch, Pages, Rest, Share, Start};
 pub use upload::{STALLED, Upload};
 pub use urgency::{Urgency, with_urgency};
+pub use waiting::Wait;
 
 use budget::Budget;
 use ledger::Line;

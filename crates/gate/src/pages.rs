@@ -5,7 +5,7 @@ use crate::{
     download::{LEAST_GUESS_BYTES, Need, reserved},
 };
 use bytes::Bytes;
-use oncekv_types::{Cursor, Error, Key, PIECES, Page, PageSize, Request, Response, Scan, ScanEntry, Service};
+use oncekv_types::{Cursor, Error, Key, PIECES, Page, PageSize, Point, Request, Response, Scan, ScanEntry, Service};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -78,6 +78,7 @@ impl Drop for Open {
 struct Fetched {
     batch: Batch,
     cursor: Option<Cursor>,
+    point: Option<Point>,
 }
 
 impl Source {
@@ -93,7 +94,7 @@ impl Source {
             // A page of keys ends with the entry that goes over its room, so some is kept back for that one.
             let room_bytes = if self.values { room_bytes } else { room_bytes - room_bytes / 8 };
             let request = request(PageSize { entries, values: self.values, room_bytes });
-            let opens = matches!(request, Request::Scan { .. });
+            let opens = !matches!(request, Request::NextPage { .. });
             match self.service.call(request).await? {
                 Response::Page(page) => {
                     let cursor = page.cursor.clone().filter(|_| opens);
@@ -111,7 +112,10 @@ impl Source {
         let least_patience = if is_midway { MIDWAY_PATIENCE } else { Duration::ZERO };
         let ((page, open), reservation) =
             self.gate.fetch(&self.caller, guess, least_patience, read, |(page, _)| need(page, self.values)).await?;
-        Ok((Fetched { batch: Batch { entries: page.entries, reservation }, cursor: page.cursor }, open))
+        Ok((
+            Fetched { batch: Batch { entries: page.entries, reservation }, cursor: page.cursor, point: page.point },
+            open,
+        ))
     }
 
     async fn fetch_midway(self, cursor: Cursor, wanted: u64) -> Result<Fetched, Error> {
@@ -150,8 +154,24 @@ fn listing_need(page: &Page, wanted: u32) -> Need {
 /// Where a scan's pages begin.
 pub enum Start {
     New(Scan),
+    /// Format 5. It ends with a point. With one, it gives only what has changed since.
+    Changes(Scan, Option<Point>),
     /// The scan stays open whatever happens, so that a client can try the same cursor again.
     Resume(Cursor),
+}
+
+/// What follows a scan's last entry.
+pub enum Rest {
+    /// The limit came before the end of the span.
+    Cursor(Cursor),
+    Point(Point),
+    Nothing,
+}
+
+impl Rest {
+    fn after(cursor: Option<Cursor>, point: Option<Point>) -> Self {
+        cursor.map(Self::Cursor).or(point.map(Self::Point)).unwrap_or(Self::Nothing)
+    }
 }
 
 enum Next {
@@ -159,8 +179,7 @@ enum Next {
     /// The batch before it has a large value. A page that waited for all of that would keep its memory from others.
     Later(Cursor),
     Coming(AbortOnDropHandle<Result<Fetched, Error>>),
-    /// With the cursor, if the limit came before the end of the span.
-    End(Option<Cursor>),
+    End(Rest),
 }
 
 pub struct Pages {
@@ -215,11 +234,12 @@ impl Gate {
         let wanted = limit.unwrap_or(u64::MAX);
         let request = |page| match &start {
             Start::New(scan) => Request::Scan { scan: scan.clone(), page },
+            Start::Changes(scan, since) => Request::ScanChanges { scan: scan.clone(), since: since.clone(), page },
             Start::Resume(cursor) => Request::NextPage { cursor: cursor.clone(), page },
         };
         let (first, open) = source.fetch(request, wanted, false).await?;
         let scan = match start {
-            Start::New(_) => first.cursor.clone(),
+            Start::New(_) | Start::Changes(..) => first.cursor.clone(),
             Start::Resume(cursor) => Some(cursor),
         };
         let _keeping_open = scan.clone().map(|it| AbortOnDropHandle::new(tokio::spawn(keep_open(service.clone(), it))));
@@ -245,7 +265,7 @@ fn has_large_value(batch: &Batch) -> bool {
 impl Pages {
     /// `None` at the limit, or at the end of the span. Don't call it again after an error.
     pub async fn next(&mut self) -> Result<Option<Batch>, Error> {
-        let fetched = match std::mem::replace(&mut self.next, Next::End(None)) {
+        let fetched = match std::mem::replace(&mut self.next, Next::End(Rest::Nothing)) {
             Next::Here(fetched) => Ok(fetched),
             Next::Later(cursor) => self.source.clone().fetch_midway(cursor, self.wanted).await,
             Next::Coming(task) => task.await.expect("fetching a page does not panic"),
@@ -254,7 +274,7 @@ impl Pages {
                 return Ok(None);
             }
         };
-        let Fetched { batch, cursor } = self.close_if_gone(fetched).await?;
+        let Fetched { batch, cursor, point } = self.close_if_gone(fetched).await?;
         self.wanted -= batch.entries.len() as u64;
         self.next = match cursor {
             Some(cursor) if self.wanted > 0 && has_large_value(&batch) => Next::Later(cursor),
@@ -262,7 +282,7 @@ impl Pages {
                 let fetch = self.source.clone().fetch_midway(cursor, self.wanted);
                 Next::Coming(AbortOnDropHandle::new(tokio::spawn(fetch)))
             }
-            cursor => Next::End(cursor),
+            cursor => Next::End(Rest::after(cursor, point)),
         };
         Ok(Some(batch))
     }
@@ -280,21 +300,25 @@ impl Pages {
         result
     }
 
-    /// Once `next` has given `None`: where to go on, if any entry is left. The scan then stays open.
-    pub async fn rest(mut self) -> Result<Option<Cursor>, Error> {
-        let Next::End(Some(cursor)) = &self.next else { return Ok(None) };
+    /// Once `next` has given `None`. It gives a cursor only if any entry is left, and the scan then stays open.
+    pub async fn rest(mut self) -> Result<Rest, Error> {
+        let mut cursor = match std::mem::replace(&mut self.next, Next::End(Rest::Nothing)) {
+            Next::End(Rest::Cursor(cursor)) => cursor,
+            Next::End(rest) => return Ok(rest),
+            Next::Here(_) | Next::Later(_) | Next::Coming(_) => panic!("a scan has pages left"),
+        };
         // A page may be followed by an empty one, so look ahead.
-        let (source, mut cursor) = (Source { values: false, ..self.source.clone() }, cursor.clone());
+        let source = Source { values: false, ..self.source.clone() };
         loop {
             let ahead = source.clone().fetch_midway(cursor.clone(), 1).await;
             let ahead = self.close_if_gone(ahead).await?;
             match ahead.cursor {
                 _ if !ahead.batch.entries.is_empty() => break,
                 Some(later) => cursor = later,
-                None => return Ok(None),
+                None => return Ok(Rest::after(None, ahead.point)),
             }
         }
         self.open.cursor = None;
-        Ok(Some(cursor))
+        Ok(Rest::Cursor(cursor))
     }
 }

@@ -54,6 +54,7 @@ pub(crate) struct Link {
     reads_again: AtomicBool,
     unflushed: AtomicBool,
     has_buffers: AtomicBool,
+    gives_up_seat: AtomicBool,
     /// How long the next request has waited for a seat.
     waited_ms: AtomicU64,
     idle_since: Mutex<Option<Instant>>,
@@ -112,6 +113,16 @@ impl Link {
             self.is_reused.store(true, Relaxed);
         }
         self.reads_again.store(false, Relaxed);
+        self.gives_up_seat.store(false, Relaxed);
+    }
+
+    /// Its answer is about to wait for long, with no work.
+    pub fn give_up_seat(&self) {
+        self.gives_up_seat.store(true, Relaxed);
+    }
+
+    pub fn has_given_up_seat(&self) -> bool {
+        self.gives_up_seat.load(Relaxed)
     }
 
     pub fn set_read_whole(&self, read_whole: bool) {

@@ -15,6 +15,7 @@ mod metrics;
 mod page;
 mod patch;
 mod pieces;
+mod point;
 mod query;
 mod readiness;
 mod receive;

@@ -6,6 +6,7 @@ use crate::{
     cursor,
     failure::Failure,
     kv::modified,
+    point::Scope,
     query::{Query, bad_query},
 };
 use bytes::Bytes;
@@ -13,36 +14,45 @@ use futures_util::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
+use http::StatusCode;
 use hyper::body::Frame;
 use oncekv_access::{Grant, Role};
 use oncekv_api::{PART_SIZES, Record, ScanLine};
-use oncekv_gate::{Batch, Download, Pages, Start};
-use oncekv_large::{Cohort, Content, KeepAlive, Large, Manifest, PageKeepAlive, is_large, is_reserved, size_bytes};
-use oncekv_types::{Error, Folders, Item, Key, Scan, ScanEntry, Space, Span};
-use std::{mem::take, num::NonZeroU64};
+use oncekv_gate::{Batch, Download, Pages, Rest, Start, Wait};
+use oncekv_large::{
+    Cohort, Content, KeepAlive, Large, Manifest, PageKeepAlive, ScanKeepAlives, is_large, is_reserved, size_bytes,
+};
+use oncekv_types::{Error, Folders, Format, Item, Key, Point, Request, Scan, ScanEntry, Space, Span};
+use std::{mem::take, num::NonZeroU64, sync::Arc, time::Duration};
 
 /// A smaller value is copied in among the lines, which costs less than a chunk of its own.
 const OWN_CHUNK_BYTES: usize = 4 << 10;
+const LONGEST_WAIT: Duration = Duration::from_secs(600);
 
 impl Api {
     pub(crate) async fn scan(&self, mut call: Call) -> Result<Reply, Failure> {
         let (values, attributes) = (call.query.flag("values")?, call.query.flag("attributes")?);
         let limit = call.query.parsed::<NonZeroU64>("limit", "a number above 0")?.map(u64::from);
         let (start, span, cohort) = start(&mut call.query, &call.grant)?;
+        let (start, scope) = self.with_points(start, &span, &mut call.query).await?;
+        let wait = wait_time(&start, &mut call.query)?.map(|time| {
+            let (gate, service, caller) = (self.gate.clone(), call.service.clone(), call.caller().clone());
+            Wait { gate, service, caller, values, limit, until: call.began + time }
+        });
         call.query.finish()?;
         let content_type = if values { "application/octet-stream" } else { "application/x-ndjson" };
-        if matches!(&start, Start::New(scan) if scan.span.is_empty()) {
-            return Ok(body::text(content_type, end_line(0, None)));
+        let is_new = !matches!(start, Start::Resume(_));
+        if is_new && span.is_empty() {
+            let point = matches!(start, Start::Changes(..)).then(|| scope.encode(&Point::default()));
+            return Ok(body::text(content_type, end_line(0, None, point)));
         }
         let (large, allowed) = (self.large(&call), call.grant.span());
-        let is_new = matches!(start, Start::New(_));
         let pages = self.gate.scan(&call.service, call.caller(), start, values, limit).await?;
         let page_keep_alive = pages.scan().and_then(|scan| match is_new {
             true => values.then(|| self.scan_keep_alives.begin(scan, cohort, span.clone())),
             false => Some(self.scan_keep_alives.keep_alive(scan, cohort, span.intersection(&allowed))),
         });
-        let writer = Writer {
-            pages,
+        let mut writer = Writer {
             large: large.clone(),
             span,
             cohort,
@@ -51,17 +61,54 @@ impl Api {
             count: 0,
             retained: None,
             page_keep_alive,
+            scope,
+            wait,
+            keep_alives: self.scan_keep_alives.clone(),
         };
         // The first step can still fail with a status of its own.
-        let (first, writer) = writer.step().await?;
-        let later = stream::try_unfold(writer, async |writer| match writer {
-            Some(writer) => writer.step().await.map(Some),
-            None => Ok(None),
+        let (first, next) = writer.send(pages).await?;
+        let later = stream::try_unfold((writer, next), async |(mut writer, next)| {
+            let (chunks, next) = match next {
+                Next::Send(pages) => Box::pin(writer.send(*pages)).await?,
+                Next::Wait(wait, point) => writer.wait(wait, point).await,
+                Next::End => return Ok(None),
+            };
+            Ok(Some((chunks, (writer, next))))
         });
         let chunks = stream::iter([Ok(first)]).chain(later).map_ok(|chunks| stream::iter(chunks).map(Ok::<_, Error>));
         let frames = (chunks.try_flatten().and_then(move |chunk| chunk.open(large.clone())).try_flatten())
             .inspect_err(|error| tracing::warn!(%error, "a scan failed midway"));
         Ok(body::stream(content_type, frames.map_ok(Frame::data).boxed()))
+    }
+
+    /// From format 5, a new scan ends with a point, and may begin from one.
+    async fn with_points(&self, start: Start, span: &Span, query: &mut Query) -> Result<(Start, Scope), Failure> {
+        if self.gate.format() < Format::FIFTH {
+            // A node that is starting knows its format and its cluster only once it answers.
+            self.service.call(Request::Routes(Span::system())).await?;
+        }
+        let scope = Scope::new(self.service.cluster_id(), span);
+        let Start::New(scan) = start else { return Ok((start, scope)) };
+        let start = match (query.text("since"), self.gate.format() >= Format::FIFTH) {
+            (None, false) => Start::New(scan),
+            (Some(_), false) => {
+                let message = "`since` needs format 5; run `oncekv finish-upgrade`";
+                return Err(Failure::new(StatusCode::CONFLICT, "old_format", message));
+            }
+            (Some(_), true) if scan.folders.is_some() => return Err(bad_query("`since` can't go with a `delimiter`")),
+            (since, true) => Start::Changes(scan, since.map(|text| scope.decode(&text)).transpose()?),
+        };
+        Ok((start, scope))
+    }
+}
+
+fn wait_time(start: &Start, query: &mut Query) -> Result<Option<Duration>, Failure> {
+    let Some(time) = query.parsed::<humantime::Duration>("wait", "a time, such as 30s")? else { return Ok(None) };
+    match start {
+        _ if *time > LONGEST_WAIT => Err(bad_query("`wait` may be 10m at most")),
+        Start::Changes(scan, Some(_)) if scan.span.is_empty() => Err(bad_query("no key can be within these bounds")),
+        Start::Changes(_, Some(_)) => Ok(Some(*time)),
+        _ => Err(bad_query("`wait` needs `since`")),
     }
 }
 
@@ -101,9 +148,9 @@ fn unlisted_parts(item: &Item, stored: &[u8]) -> Result<Option<Vec<u64>>, Error>
     Ok((runs.len() > 1).then(|| runs.iter().map(|run| run.size_bytes).collect()))
 }
 
-fn end_line(count: u64, cursor: Option<String>) -> Bytes {
+fn end_line(count: u64, cursor: Option<String>, point: Option<String>) -> Bytes {
     let mut line = Vec::new();
-    push_json_line(&mut line, &ScanLine::End { done: true, count, cursor });
+    push_json_line(&mut line, &ScanLine::End { done: true, count, cursor, point });
     line.into()
 }
 
@@ -126,8 +173,15 @@ impl Chunk {
     }
 }
 
+/// What a [`Writer`] does next.
+enum Next {
+    Send(Box<Pages>),
+    /// Nothing has changed up to this point.
+    Wait(Wait, Point),
+    End,
+}
+
 struct Writer {
-    pages: Pages,
     large: Large,
     span: Span,
     cohort: Cohort,
@@ -137,34 +191,60 @@ struct Writer {
     /// For the batch that is being sent.
     retained: Option<KeepAlive>,
     page_keep_alive: Option<PageKeepAlive>,
+    keep_alives: Arc<ScanKeepAlives>,
+    scope: Scope,
+    wait: Option<Wait>,
 }
 
 impl Writer {
-    /// The next chunks, and the writer unless they are the last.
-    async fn step(mut self) -> Result<(Vec<Chunk>, Option<Self>), Error> {
-        if let Some(batch) = self.pages.next().await? {
-            for ScanEntry::Item { key, .. } | ScanEntry::Folder(key) in &batch.entries {
-                confine(&self.allowed, key)?;
-            }
+    /// The next batch's chunks, or the last line.
+    async fn send(&mut self, mut pages: Pages) -> Result<(Vec<Chunk>, Next), Error> {
+        if let Some(batch) = pages.next().await? {
+            batch.entries.iter().try_for_each(|entry| confine(&self.allowed, entry.key()))?;
             let retained = self.large.retain(&batch.entries).await;
-            self.retained = self.pages.close_if_gone(retained).await?;
-            return Ok((self.chunks(batch)?, Some(self)));
+            self.retained = pages.close_if_gone(retained).await?;
+            return Ok((self.chunks(batch)?, Next::Send(pages.into())));
         }
-        let rest = self.pages.rest().await?;
-        self.page_keep_alive.filter(|_| rest.is_some()).inspect(PageKeepAlive::note_cursor);
-        rest.iter().try_for_each(|cursor| confine(&self.allowed, &cursor.next))?;
-        let cursor = rest.map(|cursor| cursor::encode(&cursor, &self.span, self.cohort));
-        Ok((vec![Chunk::Ready(end_line(self.count, cursor))], None))
+        let end = match (pages.rest().await?, self.page_keep_alive.take()) {
+            (Rest::Cursor(cursor), keep_alive) => {
+                keep_alive.inspect(PageKeepAlive::note_cursor);
+                confine(&self.allowed, &cursor.next)?;
+                end_line(self.count, Some(cursor::encode(&cursor, &self.span, self.cohort)), None)
+            }
+            (Rest::Point(point), _) => {
+                point.bounds().try_for_each(|bound| confine(&self.allowed, bound))?;
+                if let Some(wait) = self.wait.clone().filter(|_| self.count == 0) {
+                    return Ok((Vec::new(), Next::Wait(wait, point)));
+                }
+                end_line(self.count, None, Some(self.scope.encode(&point)))
+            }
+            (Rest::Nothing, _) => end_line(self.count, None, None),
+        };
+        Ok((vec![Chunk::Ready(end)], Next::End))
+    }
+
+    /// Goes on with a later scan, or ends with the point, which is as true as it was.
+    async fn wait(&mut self, wait: Wait, point: Point) -> (Vec<Chunk>, Next) {
+        let Some((pages, cohort)) = wait.next_scan(&self.span, &point, Cohort::now).await else {
+            return (vec![Chunk::Ready(end_line(0, None, Some(self.scope.encode(&point))))], Next::End);
+        };
+        let scan = pages.scan().filter(|_| wait.values);
+        self.page_keep_alive = scan.map(|scan| self.keep_alives.begin(scan, cohort, self.span.clone()));
+        self.cohort = cohort;
+        (Vec::new(), Next::Send(pages.into()))
     }
 
     fn chunks(&mut self, mut batch: Batch) -> Result<Vec<Chunk>, Error> {
         let (mut chunks, mut lines) = (Vec::new(), Vec::new());
         for entry in take(&mut batch.entries) {
-            let (ScanEntry::Item { key, .. } | ScanEntry::Folder(key)) = &entry;
             self.count += 1;
-            let name = key.name().into_owned();
+            let name = entry.key().name().into_owned();
             let ScanEntry::Item { key, item, value } = entry else {
-                push_json_line(&mut lines, &ScanLine::Folder { prefix: name });
+                let line = match entry {
+                    ScanEntry::Deleted(_) => ScanLine::Deleted { key: name, deleted: true },
+                    _ => ScanLine::Folder { prefix: name },
+                };
+                push_json_line(&mut lines, &line);
                 continue;
             };
             let shown = || item.attributes.clone().into_iter().filter(|(name, _)| !is_reserved(name)).collect();

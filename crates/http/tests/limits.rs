@@ -175,7 +175,7 @@ async fn a_scan_is_closed_when_it_ends_or_its_client_leaves() {
     drop(stalled);
     until(|| server.store.open_scans() == 0 && server.gate.body_bytes() == 0).await;
 
-    assert!(server.ask("GET /v1/scan?limit=100", b"").await.contains("{\"done\":true,\"count\":100}"));
+    assert!(server.ask("GET /v1/scan?limit=100", b"").await.contains("{\"done\":true,\"count\":100,\"point\":"));
     until(|| server.store.open_scans() == 0).await;
 }
 
@@ -213,7 +213,7 @@ async fn a_first_page_holds_its_scans_large_values_and_a_cursor_that_has_lost_on
 
     server.store(user("b"), 1).await;
     let next = format!("GET /v1/scan?values=true&cursor={cursor}");
-    assert!(server.ask(&next, b"").await.contains("{\"done\":true,\"count\":1}"));
+    assert!(server.ask(&next, b"").await.contains("{\"done\":true,\"count\":1,\"point\":"));
     oncekv_large::collect_now(server.store.clone()).await.unwrap();
     assert_eq!(status(&server.ask(&next, b"").await), "410");
     assert_eq!(server.store.open_scans(), 0);

@@ -140,6 +140,8 @@ mod tests {
         golden.record(Record { format: FORMAT, runs: vec![ListedRun { floor: "k".into(), tables }] });
         golden.record(LostSpan { start: "a".into(), end: "b".into() });
         golden.record(label(Stripes::Wide));
+        golden.record(crate::writer::Child::new(root, oncekv_types::Stamp(0)));
+        golden.record(crate::writer::Child::new(root, oncekv_types::Stamp(7)));
         insta::assert_snapshot!(golden);
     }
 }

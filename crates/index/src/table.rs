@@ -6,13 +6,12 @@ use super::{
     filter::KeyHash,
     janitor::Chore,
     manifest::Label,
-    records::Handle,
-    writer::Summary,
+    writer::{Child, Summary},
 };
 use bytes::Bytes;
 use itertools::Itertools;
-use oncekv_storage::disk::DiskError;
-use oncekv_types::format;
+use oncekv_storage::disk::{DiskError, stamp_of};
+use oncekv_types::{Stamp, format};
 use std::ops::Range;
 use std::sync::{
     Arc,
@@ -124,10 +123,15 @@ impl Table {
         scrubbed
     }
 
+    fn listed_at(&self, parent: &Block, at: usize) -> Result<Child, Miss> {
+        let child = parent.get(at).and_then(|(_, value)| format::decode(value?).ok());
+        child.ok_or_else(|| Miss::Failed(malformed(&self.file)))
+    }
+
     /// The block that an entry of the root or of a partition names.
     fn child(&self, parent: &Block, at: usize, kind: Kind, reach: Reach) -> Result<Arc<Block>, Miss> {
         let malformed = || Miss::Failed(malformed(&self.file));
-        let handle: Handle = parent.get(at).and_then(|(_, value)| format::decode(value?).ok()).ok_or_else(malformed)?;
+        let handle = self.listed_at(parent, at)?.handle();
         let name = (self.label.number, handle.offset_bytes);
         if let Some(block) = (reach != Reach::DiskOnce).then(|| self.cache.get(&name)).flatten() {
             return Ok(block);
@@ -165,6 +169,29 @@ impl Table {
         let partitions = children(root, Kind::Partition);
         let blocks = partitions.map_ok(move |partition| children(partition, Kind::Data)).flatten_ok();
         let entries = move |block: Arc<Block>| (block.seek(&start)..block.len()).map(move |at| block.entry(at));
+        blocks.map(Result::flatten).map_ok(entries).flatten_ok()
+    }
+
+    /// Its entries within the bounds that have a greater stamp. It reads only the blocks that have any.
+    pub fn stamped_after(&self, bounds: Range<Bytes>, after: Stamp) -> impl Iterator<Item = Result<Entry, DiskError>> {
+        let Range { start, end } = bounds.clone();
+        let children = move |parent: Arc<Block>, kind| {
+            let positions = parent.seek(&start).max(1)..parent.len().min(parent.seek(&end) + 1);
+            let read = move |at| {
+                let is_later = self.listed_at(&parent, at)?.stamp > after;
+                is_later.then(|| self.child(&parent, at, kind, Reach::Disk)).transpose()
+            };
+            positions.filter_map(move |at| read(at).map_err(DiskError::from).transpose())
+        };
+        let partitions = children(self.root.clone(), Kind::Partition);
+        let blocks = partitions.map_ok(move |partition| children(partition, Kind::Data)).flatten_ok();
+        let entries = move |block: Arc<Block>| {
+            let positions = block.seek(&bounds.start)..block.seek(&bounds.end);
+            positions.filter_map(move |at| {
+                let (key, row) = block.get(at)?;
+                (stamp_of(key, row?) > after).then(|| block.entry(at))
+            })
+        };
         blocks.map(Result::flatten).map_ok(entries).flatten_ok()
     }
 }

@@ -3,7 +3,7 @@
 //! | Blocks | First entry, with an empty key | Other entries |
 //! |---|---|---|
 //! | Data | | The table's own |
-//! | Partitions | The filter of its data blocks' keys | For each data block: a key that none of its own exceed, and its [`Handle`] |
+//! | Partitions | The filter of its data blocks' keys | For each data block: a key that none of its own exceed, and its [`Child`] |
 //! | The root | The [`Summary`] | The same for each partition |
 
 use super::{
@@ -14,7 +14,8 @@ use super::{
 };
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
-use oncekv_types::format;
+use oncekv_storage::disk::stamp_of;
+use oncekv_types::{Stamp, format};
 use std::mem;
 
 const DATA_BLOCK_BYTES: usize = 4 << 10;
@@ -37,6 +38,28 @@ pub struct Summary {
     pub checksum: u64,
 }
 
+/// How the root names a partition, and a partition a data block.
+#[derive(Clone, Copy, Debug, Encode, Decode, CborLen)]
+pub struct Child {
+    #[n(0)]
+    offset_bytes: u32,
+    #[n(1)]
+    len_bytes: u32,
+    /// The greatest of its rows' stamps, by which a search for changes passes over it. Before format 5 no row had one.
+    #[cbor(n(2), default, skip_if = "format::is_default")]
+    pub stamp: Stamp,
+}
+
+impl Child {
+    pub fn new(Handle { offset_bytes, len_bytes }: Handle, stamp: Stamp) -> Self {
+        Self { offset_bytes, len_bytes, stamp }
+    }
+
+    pub fn handle(self) -> Handle {
+        Handle { offset_bytes: self.offset_bytes, len_bytes: self.len_bytes }
+    }
+}
+
 pub struct Written {
     pub layout: Layout,
     pub bytes: Vec<u8>,
@@ -48,14 +71,16 @@ pub struct Written {
 pub struct TableWriter {
     stream: Stream,
     block: BlockWriter,
+    /// The greatest in that block.
+    stamp: Stamp,
     last: Vec<u8>,
     summary: Summary,
     /// Of the partition that is being filled.
     hashes: Vec<KeyHash>,
-    blocks: Vec<(Vec<u8>, Handle)>,
+    blocks: Vec<(Vec<u8>, Child)>,
     bound_bytes: usize,
-    /// Each one's bound and record.
-    partitions: Vec<(Vec<u8>, Vec<u8>)>,
+    /// Each one's bound, record and greatest stamp.
+    partitions: Vec<(Vec<u8>, Vec<u8>, Stamp)>,
 }
 
 impl TableWriter {
@@ -80,6 +105,7 @@ impl TableWriter {
             }
         }
         self.block.push(key, value);
+        self.stamp = self.stamp.max(value.map_or(Stamp(0), |row| stamp_of(key, row)));
         self.hashes.push(KeyHash::of(key));
         key.clone_into(&mut self.last);
         self.summary.entries += 1;
@@ -88,12 +114,14 @@ impl TableWriter {
 
     fn end_block(&mut self, bound: Vec<u8>) {
         self.bound_bytes += bound.len();
-        self.blocks.push((bound, self.stream.append(&self.block.finish(Kind::Data))));
+        let handle = self.stream.append(&self.block.finish(Kind::Data));
+        self.blocks.push((bound, Child::new(handle, mem::take(&mut self.stamp))));
     }
 
     fn end_partition(&mut self) {
         let record = directory(Kind::Partition, &filter::build(&self.hashes), &self.blocks);
-        self.partitions.push((self.blocks.pop().expect("it has a block").0, record));
+        let stamp = self.blocks.iter().map(|(_, block)| block.stamp).fold(Stamp(0), Stamp::max);
+        self.partitions.push((self.blocks.pop().expect("it has a block").0, record, stamp));
         self.hashes.clear();
         self.blocks.clear();
         self.bound_bytes = 0;
@@ -104,7 +132,8 @@ impl TableWriter {
         self.end_block(self.last.clone());
         self.end_partition();
         let partitions = mem::take(&mut self.partitions).into_iter();
-        let partitions: Vec<_> = partitions.map(|(bound, record)| (bound, self.stream.append(&record))).collect();
+        let partitions: Vec<_> =
+            partitions.map(|(bound, record, stamp)| (bound, Child::new(self.stream.append(&record), stamp))).collect();
         let summary = Summary { last: self.last.into(), checksum: self.stream.checksum(), ..self.summary };
         let root = self.stream.append(&directory(Kind::Root, &format::encode(&summary), &partitions));
         let (layout, bytes) = self.stream.finish(table);
@@ -112,10 +141,10 @@ impl TableWriter {
     }
 }
 
-fn directory(kind: Kind, head: &[u8], children: &[(Vec<u8>, Handle)]) -> Vec<u8> {
+fn directory(kind: Kind, head: &[u8], children: &[(Vec<u8>, Child)]) -> Vec<u8> {
     let mut block = BlockWriter::default();
     block.push(&[], Some(head));
-    children.iter().for_each(|(bound, handle)| block.push(bound, Some(&format::encode(handle))));
+    children.iter().for_each(|(bound, child)| block.push(bound, Some(&format::encode(child))));
     block.finish(kind)
 }
 

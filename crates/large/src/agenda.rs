@@ -119,8 +119,7 @@ impl Agenda {
                 pages += 1;
                 self.has_met_format_4 |=
                     page.iter().any(|it| matches!(it, ScanEntry::Item { item, .. } if item.stamped.is_none()));
-                let bundle =
-                    |(ScanEntry::Item { key, .. } | ScanEntry::Folder(key)): &ScanEntry| BundleName::of_key(key);
+                let bundle = |entry: &ScanEntry| BundleName::of_key(entry.key());
                 met.extend(page.iter().filter_map(bundle).map(BundleId::from));
                 self.note_walked(&Span { end: rest.as_ref().map_or(span.end, |rest| rest.start.clone()), ..span });
             }
@@ -153,8 +152,7 @@ impl Store {
             while let Some(span) = rest {
                 let page;
                 (page, rest) = self.page(span, Some(layout::by_run()), false).await?;
-                let run =
-                    |(ScanEntry::Item { key, .. } | ScanEntry::Folder(key)): &ScanEntry| BundleId::of_entry(key)?.1;
+                let run = |entry: &ScanEntry| BundleId::of_entry(entry.key())?.1;
                 runs.extend(page.iter().filter_map(run));
             }
         }

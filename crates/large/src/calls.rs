@@ -136,10 +136,8 @@ impl Store {
             while let Some(span) = rest {
                 let entries;
                 (entries, rest) = self.page(span, None, false).await?;
-                let delete = |entry| async move {
-                    let (ScanEntry::Item { key, .. } | ScanEntry::Folder(key)) = entry;
-                    self.delete(&key, Condition::default()).await.map(drop)
-                };
+                let delete =
+                    |entry: ScanEntry| async move { self.delete(entry.key(), Condition::default()).await.map(drop) };
                 stream::iter(entries).map(delete).buffer_unordered(DELETES_AT_ONCE).try_collect::<()>().await?;
             }
         }

@@ -46,7 +46,7 @@ impl Store {
                 let page;
                 (page, rest) = self.page(span, Some(layout::by_run()), false).await?;
                 let mut met = BTreeMap::<BundleId, Vec<u64>>::new();
-                for ScanEntry::Item { key, .. } | ScanEntry::Folder(key) in &page {
+                for key in page.iter().map(ScanEntry::key) {
                     BundleId::of_entry(key)
                         .into_iter()
                         .for_each(|(bundle, run)| met.entry(bundle).or_default().extend(run));

@@ -237,6 +237,7 @@ impl Core {
         services.inbox.with(|inbox| inbox.on_tick(now));
         services.scans.on_tick(env);
         services.parts.on_tick(env);
+        services.change_waits.on_tick(replicas, env);
         services.memory.on_tick(env);
         services.router.on_tick();
         services.hot.on_tick(now);

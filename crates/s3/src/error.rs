@@ -25,7 +25,9 @@ pub fn failed(error: Error) -> S3Error {
             refusal.set_headers([reason, content_type].into_iter().collect());
             return refusal;
         }
-        Error::Unavailable | Error::ScanGone => (StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailable"),
+        Error::Unavailable | Error::ScanGone | Error::PointGone => {
+            (StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailable")
+        }
         Error::OutcomeUnknown | Error::OutcomeForgotten => (StatusCode::GATEWAY_TIMEOUT, "InternalError"),
         Error::NoSpace => (StatusCode::INSUFFICIENT_STORAGE, "InsufficientStorage"),
         Error::Revoked => (StatusCode::FORBIDDEN, "InvalidAccessKeyId"),

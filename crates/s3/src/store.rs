@@ -43,21 +43,20 @@ impl Listing {
     pub fn items(&self) -> impl Iterator<Item = (&Key, &Item)> {
         self.entries.iter().filter_map(|entry| match entry {
             ScanEntry::Item { key, item, .. } => Some((key, item)),
-            ScanEntry::Folder(_) => None,
+            ScanEntry::Folder(_) | ScanEntry::Deleted(_) => None,
         })
     }
 
     pub fn folders(&self) -> impl Iterator<Item = &Key> {
         self.entries.iter().filter_map(|entry| match entry {
-            ScanEntry::Item { .. } => None,
+            ScanEntry::Item { .. } | ScanEntry::Deleted(_) => None,
             ScanEntry::Folder(key) => Some(key),
         })
     }
 
     /// The entry that the next listing should begin after, if there is more.
     pub fn last(&self) -> Option<&Key> {
-        let (ScanEntry::Item { key, .. } | ScanEntry::Folder(key)) = self.entries.last().filter(|_| self.more)?;
-        Some(key)
+        self.entries.last().filter(|_| self.more).map(ScanEntry::key)
     }
 }
 

@@ -147,6 +147,7 @@ impl Cluster {
         let Some(answer) = self.answer_front_end(id, answer) else { return };
         self.coverage.add_answer(&call.request, &answer);
         self.record.add(&call, &answer, self.now);
+        let Some(answer) = self.answer_reader(id, &call, answer) else { return };
         match call.client {
             // Its client has long given up.
             Some(_) if self.now - call.sent > secs(60) => {}

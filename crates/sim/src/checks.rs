@@ -179,6 +179,7 @@ impl Cluster {
         });
         self.check_tombstones(&ranges);
         self.eventually("wrong count", Self::compare_counts);
+        self.check_readers();
         self.check_writes_flow();
         self.check_history();
         if self.dice.chance(20) {

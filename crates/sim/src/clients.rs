@@ -268,7 +268,7 @@ impl Cluster {
         DeleteSpan { span: Span { start, end: last.successor() }, idempotency_key, permit: None, expiry: None }
     }
 
-    fn draw_scan(&mut self, number: usize) -> Scan {
+    pub(crate) fn draw_scan(&mut self, number: usize) -> Scan {
         let user = |name: &str| Key::new(Space::User, name);
         if self.dice.chance(40) {
             let [start, end] = [number.saturating_sub(self.dice.within(0..12)), number + self.dice.within(1..12)];
@@ -280,7 +280,7 @@ impl Cluster {
         Scan { span: Span::prefix(user(prefix)), folders }
     }
 
-    fn draw_page(&mut self) -> PageSize {
+    pub(crate) fn draw_page(&mut self) -> PageSize {
         PageSize {
             entries: self.dice.pick(&[2, 7, 20, 1000, 1000]),
             values: self.dice.chance(25),

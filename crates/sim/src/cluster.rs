@@ -7,6 +7,7 @@ use crate::{
     front::FrontEnds,
     greetings::Card,
     network::{Network, Packet},
+    readers::Readers,
     record::Record,
 };
 use oncekv_node::{Event, Genesis};
@@ -56,6 +57,7 @@ pub struct Cluster {
     pub(crate) calls: Calls,
     pub(crate) clients: Clients,
     pub(crate) front_ends: FrontEnds,
+    pub(crate) readers: Readers,
     pub(crate) record: Record,
     agenda: BTreeMap<(Duration, u64), Happening>,
     planned: u64,
@@ -81,6 +83,7 @@ impl Cluster {
             calls: Calls::default(),
             clients: Clients::default(),
             front_ends: FrontEnds::default(),
+            readers: Readers::default(),
             record: Record::default(),
             agenda: BTreeMap::new(),
             planned: 0,

@@ -104,6 +104,8 @@ impl Coverage {
             },
             (_, Ok(Response::Found { .. } | Response::Absent)) => "answer: get",
             (Request::Scan { .. }, Ok(_)) => "answer: first page",
+            (Request::ScanChanges { since: Some(_), .. }, Ok(_)) => "answer: changes since a point",
+            (_, Ok(Response::Changed)) => "answer: a waiting reader is woken",
             (Request::List { .. }, Ok(_)) => "answer: listing",
             (Request::NextPage { .. }, Ok(_)) => "answer: later page",
             (_, Ok(_)) => return,
@@ -112,6 +114,7 @@ impl Coverage {
             (_, Err(Error::OutcomeUnknown | Error::OutcomeForgotten)) => "answer: unknown",
             (_, Err(Error::NoSpace)) => "answer: no space",
             (_, Err(Error::ScanGone)) => "answer: scan gone",
+            (_, Err(Error::PointGone)) => "answer: point gone",
             (_, Err(Error::Unreadable)) => "answer: unreadable",
             (_, Err(Error::Revoked)) => "answer: revoked",
         });

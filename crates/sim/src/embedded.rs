@@ -7,8 +7,8 @@
 use crate::{Cluster, Conditions, Shape, machine::UNIX_MS, ms, secs, us};
 use futures_channel::oneshot;
 use oncekv_types::{
-    Answer, Change, Error, Format, Key, Moment, NodeId, NodeInfo, PageSize, Release, Request, Response, Scan,
-    ScanEntry, Service, Space, Span, Write, node_key,
+    Answer, Change, Error, Format, Key, Moment, NodeId, NodeInfo, PageSize, Release, Request, Response, Scan, Service,
+    Space, Span, Write, node_key,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -195,7 +195,7 @@ impl Embedded {
         let scan = Scan { span: span.clone(), folders: None };
         let mut answer = self.submit(Request::List { scan, entries: u32::MAX, room_bytes: None });
         let Ok(Some(Ok(Response::Page(page)))) = answer.try_recv() else { panic!("{span:?} was not listed at once") };
-        let keys = page.entries.into_iter().map(|(ScanEntry::Item { key, .. } | ScanEntry::Folder(key))| key);
+        let keys = page.entries.into_iter().map(|entry| entry.key().clone());
         keys.filter(|key| !key.is_in(Space::System)).collect()
     }
 
@@ -214,7 +214,9 @@ impl Embedded {
             None => tokio::task::yield_now().await,
         }
         self.state().let_through(self.id, &request)?;
-        if let Request::Scan { page, .. } | Request::NextPage { page, .. } = &mut request {
+        if let Request::Scan { page, .. } | Request::ScanChanges { page, .. } | Request::NextPage { page, .. } =
+            &mut request
+        {
             *page = PageSize { entries: page.entries.min(PAGE_ENTRIES), ..*page };
         }
         let lists_members = key_of(&request).is_some_and(|key| Span::prefix(node_key("")).contains(key));
@@ -231,9 +233,7 @@ impl Embedded {
         match &mut response {
             Response::Routes { nodes, .. } => nodes.retain(|node| members.iter().any(|it| it.name == node.name)),
             Response::Page(page) if lists_members => {
-                page.entries.retain(|(ScanEntry::Item { key, .. } | ScanEntry::Folder(key))| {
-                    members.iter().any(|it| node_key(&it.name) == *key)
-                });
+                page.entries.retain(|entry| members.iter().any(|it| node_key(&it.name) == *entry.key()));
             }
             _ => {}
         }
@@ -315,6 +315,7 @@ fn key_of(request: &Request) -> Option<&Key> {
         | Request::GetWithin { key, .. }
         | Request::Receipt { key, .. } => Some(key),
         Request::Scan { scan: Scan { span, .. }, .. }
+        | Request::ScanChanges { scan: Scan { span, .. }, .. }
         | Request::List { scan: Scan { span, .. }, .. }
         | Request::StartCheck(span) => Some(&span.start),
         Request::NextPage { cursor, .. } | Request::CloseScan(cursor) => Some(&cursor.next),

@@ -183,17 +183,17 @@ impl Record {
             }
             (Request::Scan { scan, page: size }, Ok(Response::Page(page))) => {
                 let at = push(Action::Scan(empty_scan(scan)));
-                self.extend(at, page, size.values);
+                self.extend(at, page, Some(size.values));
             }
             (Request::List { scan, entries, .. }, Ok(Response::Page(page))) => {
                 let at = push(Action::Scan(empty_scan(scan)));
-                self.extend(at, page, false).complete = page.entries.len() < *entries as usize;
+                self.extend(at, page, Some(false)).complete = page.entries.len() < *entries as usize;
             }
             (Request::NextPage { cursor, page: size }, Ok(Response::Page(page))) => {
                 // Only the first answer for each cursor continues the record.
                 if let Some(&(at, _)) = self.scans.get(&cursor.scan).filter(|(_, next)| *next == cursor.next) {
                     self.scans.remove(&cursor.scan);
-                    self.extend(at, page, size.values);
+                    self.extend(at, page, Some(size.values));
                 }
             }
             (
@@ -206,14 +206,25 @@ impl Record {
         }
     }
 
-    fn extend(&mut self, at: usize, page: &Page, values: bool) -> &mut history::Scan {
+    /// What a reader of changes has after a pass must be what a whole scan could have given.
+    pub fn add_pass(&mut self, span: &Span, entries: Vec<ScanEntry>, sent: Duration, answered: Duration) {
+        let (sent_us, answered_us) = (sent.as_micros() as u64, answered.as_micros() as u64);
+        let action = Action::Scan(empty_scan(&Scan { span: span.clone(), folders: None }));
+        self.operations.push(Operation { client: 0, sent_us, answered_us, action });
+        self.extend(self.operations.len() - 1, &Page { entries, ..Page::default() }, None);
+    }
+
+    /// `values` says whether all entries must have theirs, or none.
+    fn extend(&mut self, at: usize, page: &Page, values: Option<bool>) -> &mut history::Scan {
         let Action::Scan(scan) = &mut self.operations[at].action else { unreachable!("only scans have pages") };
-        let is_own = |(ScanEntry::Item { key, .. } | ScanEntry::Folder(key)): &&ScanEntry| !is_front_key(key);
+        let is_own = |entry: &&ScanEntry| !is_front_key(entry.key());
         scan.entries.extend(page.entries.iter().filter(is_own).map(|entry| match entry {
-            ScanEntry::Item { key, item, value } => {
-                Entry::Item { key: name(key), seen: seen(item, value.as_ref(), values, &mut self.sums) }
-            }
+            ScanEntry::Item { key, item, value } => Entry::Item {
+                key: name(key),
+                seen: seen(item, value.as_ref(), values.unwrap_or(value.is_some()), &mut self.sums),
+            },
             ScanEntry::Folder(key) => Entry::Folder(name(key)),
+            ScanEntry::Deleted(key) => panic!("wrong answer: a whole scan gave {key:?} as deleted"),
         }));
         scan.complete = page.cursor.is_none();
         self.scans.extend(page.cursor.iter().map(|cursor| (cursor.scan, (at, cursor.next.clone()))));

@@ -85,6 +85,7 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
         shape.finds_namesakes = seed.is_multiple_of(2);
         tracing::info!("{shape:?}");
         let mut cluster = Cluster::new(seed, shape);
+        cluster.draw_readers();
         match kind {
             0 | 1 => cluster.suffer_outages(),
             2 if loses_indexes => cluster.suffer_index_losses(),

@@ -3,9 +3,13 @@
 //! Slow work is asked for as a [`Job`], and its [`Done`] comes back later. Jobs may run side by side and finish in
 //! any order. Only lookups in the index are made in line.
 
-pub use crate::work::{Output, Work};
+pub use crate::{
+    format::stamp_of,
+    work::{Output, Work},
+};
 use bytes::Bytes;
-use oncekv_types::{Epoch, ShortBytes};
+use itertools::Itertools;
+use oncekv_types::{Epoch, ShortBytes, Stamp};
 use std::{fmt, sync::Arc, time::Duration};
 
 /// Every offset and length in a job is a multiple of this.
@@ -184,6 +188,17 @@ pub trait Tables: Send + Sync {
 
     /// From `start` up to, but not including, `end`, in order. `start` is below `end`.
     fn range(&self, start: &[u8], end: &[u8]) -> Box<dyn Iterator<Item = Result<Pair, DiskError>> + '_>;
+
+    /// Those of the range's keys whose rows have a greater [stamp](stamp_of), in order. It may also give keys that had such a
+    /// row once.
+    fn stamped_after(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        after: Stamp,
+    ) -> Box<dyn Iterator<Item = Result<Bytes, DiskError>> + '_> {
+        Box::new(self.range(start, end).filter_map_ok(move |(key, row)| (stamp_of(&key, &row) > after).then_some(key)))
+    }
 }
 
 /// How far a node's disk had got, kept where no copy of the disk can bring it back: in the machine's memory.

@@ -27,6 +27,9 @@ pub enum Error {
     /// Not applied.
     #[error("the access key has been revoked")]
     Revoked,
+    /// Format 5.
+    #[error("the changes since that point are no longer known; scan again without `since`")]
+    PointGone,
 }
 
 /// What a request waits for, and is refused for once it has waited too long.
@@ -74,7 +77,7 @@ impl Limit {
 }
 
 /// An error travels as one number. Those from 40 are format 3, 48 is format 4, and those from 49 format 5.
-const NUMBERS: [(u8, Error); 17] = [
+const NUMBERS: [(u8, Error); 18] = [
     (0, Error::Overloaded(Limit::Unknown)),
     (1, Error::Unavailable),
     (2, Error::OutcomeUnknown),
@@ -92,6 +95,7 @@ const NUMBERS: [(u8, Error); 17] = [
     (47, Error::Overloaded(Limit::Contention)),
     (48, Error::Overloaded(Limit::LostOutcomes)),
     (49, Error::OutcomeForgotten),
+    (80, Error::PointGone),
 ];
 
 impl Error {

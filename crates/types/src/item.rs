@@ -225,6 +225,16 @@ pub struct Blob {
 }
 
 impl Item {
+    /// The stamp of an encoded item, for a small part of what decoding it would cost.
+    pub fn decode_stamp(decoder: &mut minicbor::Decoder) -> Result<crate::Stamp, minicbor::decode::Error> {
+        const STAMPED_FIELD: u64 = 6;
+        if decoder.array()? <= Some(STAMPED_FIELD) {
+            return Ok(crate::Stamp(0));
+        }
+        (0..STAMPED_FIELD).try_for_each(|_| decoder.skip())?;
+        Ok(decoder.decode::<Option<Stamped>>()?.unwrap_or_default().stamp)
+    }
+
     /// That of the value which the form and the blobs give. With no tail, that is the item's own.
     pub fn formed_version(&self) -> Version {
         self.tail.as_ref().map_or(self.version, |tail| tail.version)

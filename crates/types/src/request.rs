@@ -5,7 +5,7 @@ use crate::{
     NodeMetrics, Page, PageSize, Permit, Position, PurgeProgress, Route, Scan, Span, Step, TableCopy, TableReport,
     Tally, Unique, Value, Version,
 };
-use crate::{Condition, FirstWrite, LogIndex, Misfit, ReceiptOptions};
+use crate::{Condition, FirstWrite, LogIndex, Misfit, Point, ReceiptOptions};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -195,6 +195,26 @@ pub enum Request {
         #[n(1)]
         page: PageSize,
     },
+    /// Format 5. As `Scan`, and its last page has a point. With `since`, it gives only the keys that have changed.
+    #[n(80)]
+    ScanChanges {
+        #[n(0)]
+        scan: Scan,
+        /// From a scan of the same span.
+        #[n(1)]
+        since: Option<Point>,
+        #[n(2)]
+        page: PageSize,
+    },
+    /// Format 5. `Changed` as soon as a scan since the point is likely to give something, or else `Done` after a few seconds.
+    /// Neither proves anything. It is never sent to another node.
+    #[n(81)]
+    AwaitChange {
+        #[n(0)]
+        span: Span,
+        #[n(1)]
+        since: Point,
+    },
     /// `Page`.
     #[n(3)]
     NextPage {
@@ -356,6 +376,8 @@ impl Request {
             Self::Get { .. }
             | Self::GetWithin { .. }
             | Self::Scan { .. }
+            | Self::ScanChanges { .. }
+            | Self::AwaitChange { .. }
             | Self::List { .. }
             | Self::NextPage { .. }
             | Self::CloseScan(_)
@@ -401,6 +423,8 @@ pub enum Response {
     Absent,
     #[n(4)]
     Page(#[n(0)] Page),
+    #[n(80)]
+    Changed,
     #[n(5)]
     Status(#[n(0)] Box<ClusterStatus>),
     #[n(6)]

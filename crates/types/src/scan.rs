@@ -1,6 +1,6 @@
 //! Scans: a span of keys as of one point in the commit order, a page at a time.
 
-use crate::{Item, Key, NodeId, Span, Unique, Value};
+use crate::{Item, Key, NodeId, Point, Span, Unique, Value};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -71,13 +71,21 @@ pub enum ScanEntry {
     },
     #[n(1)]
     Folder(#[n(0)] Key),
+    /// Only in a scan since a point.
+    #[n(2)]
+    Deleted(#[n(0)] Key),
 }
 
 impl ScanEntry {
+    pub fn key(&self) -> &Key {
+        let (Self::Item { key, .. } | Self::Folder(key) | Self::Deleted(key)) = self;
+        key
+    }
+
     /// Roughly what it takes in memory.
     pub fn memory_bytes(&self) -> u64 {
         let own_bytes = match self {
-            Self::Folder(key) => key.raw().len(),
+            Self::Folder(key) | Self::Deleted(key) => key.raw().len(),
             Self::Item { key, item, value } => {
                 let value_bytes = item.tail_bytes() + value.as_ref().map_or(0, |value| value.bytes().len());
                 key.raw().len() + item.attribute_memory_bytes() + value_bytes
@@ -112,4 +120,8 @@ pub struct Page {
     /// `None` on the last page.
     #[n(1)]
     pub cursor: Option<Cursor>,
+    /// On the last page of a [`ScanChanges`](crate::Request::ScanChanges).
+    #[n(2)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub point: Option<Point>,
 }

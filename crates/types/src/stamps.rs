@@ -19,6 +19,11 @@ impl Stamp {
     pub fn at(time: ClusterTime) -> Self {
         Self(time.0 << 16)
     }
+
+    /// The first time whose stamp is no less.
+    pub fn reached_at(self) -> ClusterTime {
+        ClusterTime(self.0.div_ceil(1 << 16))
+    }
 }
 
 /// What a deleted key leaves behind, until it is put again, or the tombstone is erased.

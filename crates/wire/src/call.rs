@@ -7,7 +7,7 @@ use oncekv_types::{
     AsOf, BootId, Descriptor, Error, Fingerprint, Folders, Generation, Item, Key, Outcome, PageSize, Position, RangeId,
     ReplicaId, Report, Request, Response, Route, ScanEntry, Span, Step, Tally, Unique, Update, Value, Version, Write,
 };
-use oncekv_types::{LogIndex, Stamps, Term, format};
+use oncekv_types::{LogIndex, RangeStamps, Stamp, Stamps, Term, format};
 use std::collections::BTreeMap;
 
 /// Each variant names its [`Reply`].
@@ -81,7 +81,33 @@ pub enum Op {
         /// The client has had nothing yet, so this page can be refused at no cost to it.
         #[n(4)]
         is_first: bool,
+        /// Format 5. The span's parts. It asks only for the keys that have changed with a greater stamp.
+        #[n(5)]
+        since: Option<Vec<(Span, Stamp)>>,
     },
+    /// `Client(Done)`, once each range that the callee leads within the span has this stamp, or has just logged an entry.
+    /// Format 5.
+    #[n(80)]
+    RaiseStamps {
+        #[n(0)]
+        span: Span,
+        #[n(1)]
+        least: Stamp,
+    },
+    /// `Client`, as for [`Request::AwaitChange`]. Refused unless, or once no longer, the callee leads all of `led`. Format 5.
+    #[n(81)]
+    AwaitChange {
+        #[n(0)]
+        wait: Unique,
+        #[n(1)]
+        span: Span,
+        /// Parts of the span, each within one range, with the stamp after which a change counts.
+        #[n(2)]
+        led: Vec<(Span, Stamp)>,
+    },
+    /// `Client(Done)`. The caller of that `AwaitChange` needs no answer any more. Format 5.
+    #[n(82)]
+    EndWait(#[n(0)] Unique),
     /// `Client(Done)`.
     #[n(8)]
     KeepPart(#[n(0)] Unique),
@@ -235,8 +261,9 @@ pub enum Reply {
     ReadState(#[n(0)] ReadState),
     #[n(2)]
     Values(#[n(0)] Vec<Option<Value>>),
+    /// With the ranges that make up the spans. Release 0.4.0 leaves those out.
     #[n(3)]
-    Part(#[n(0)] Unique, #[n(1)] Vec<Span>),
+    Part(#[n(0)] Unique, #[n(1)] Vec<Span>, #[n(2)] Option<Vec<RangeStamps>>),
     #[n(40)]
     Spans(#[n(0)] Vec<Span>),
     #[n(41)]

@@ -174,7 +174,8 @@ impl Message {
                 ..
             } => Lane::Control,
             Self::Return {
-                result: Ok(Reply::ReadState(_) | Reply::Client(Response::Written(_) | Response::Done)),
+                result:
+                    Ok(Reply::ReadState(_) | Reply::Client(Response::Written(_) | Response::Done | Response::Changed)),
                 ..
             } => Lane::Control,
             // These renew leases, which must not run out behind forwarded values.
@@ -242,7 +243,7 @@ macro_rules! values {
                 Reply::Client(Response::Page(oncekv_types::Page { entries, .. })) | Reply::PartPage { entries, .. } => {
                     let values = entries.$iter().filter_map(|entry| match entry {
                         ScanEntry::Item { value, .. } => value.$iter().next(),
-                        ScanEntry::Folder(_) => None,
+                        ScanEntry::Folder(_) | ScanEntry::Deleted(_) => None,
                     });
                     values.collect()
                 }

@@ -5,6 +5,7 @@ mod api;
 mod backup_faults;
 mod backups;
 mod bad_input;
+mod changes;
 mod client;
 mod commands;
 mod damage;

@@ -28,11 +28,12 @@ fn a_scan_takes_a_prefix_bounds_and_a_delimiter() {
     for (query, expected) in cases {
         let lines = cluster.node(2).get(&format!("/v1/scan?{query}")).lines();
         assert_eq!(names(&lines), expected, "{query}");
-        assert_eq!(lines.last().unwrap(), &json!({ "done": true, "count": expected.len() }), "{query}");
+        let (end, count) = (lines.last().unwrap(), expected.len());
+        assert_eq!(end, &json!({ "done": true, "count": count, "point": end["point"].as_str().unwrap() }), "{query}");
     }
     let answer = cluster.node(3).get("/v1/scan?prefix=a/b/&values=true");
     let lines: Vec<&str> = answer.text().lines().collect();
-    assert_eq!([lines[1], lines[3], lines[4]], ["a/b/1", "a/b/2", r#"{"done":true,"count":2}"#]);
+    assert_eq!([lines[1], lines[3], &lines[4][..32]], ["a/b/1", "a/b/2", r#"{"done":true,"count":2,"point":""#]);
 }
 
 #[test]

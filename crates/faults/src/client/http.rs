@@ -26,10 +26,17 @@ impl ScanPlan {
     }
 }
 
-enum PageEnd {
+/// The lines of a scan's pages.
+#[derive(Default)]
+pub(super) struct Lines {
+    pub entries: Vec<Entry>,
+    pub deleted: Vec<String>,
+}
+
+pub(super) enum PageEnd {
     Broken,
     More(String),
-    Done,
+    Done { point: Option<String> },
 }
 
 impl Client {
@@ -102,32 +109,35 @@ impl Client {
         };
         let delimiter = plan.folders.then(|| "/".to_string());
         query.extend(delimiter.clone().map(|delimiter| ("delimiter", delimiter)));
-        let (mut entries, mut client) = (Vec::new(), self.clone());
+        let (mut lines, mut client) = (Lines::default(), self.clone());
         let first = client.page(plan, query);
         self.accepted(&first, &[200, 410]).filter(|reply| reply.status == 200)?;
-        let mut end = self.read_page(&first, plan.values, &mut entries);
+        let mut end = self.read_page(&first, plan.values, &mut lines);
         while let PageEnd::More(cursor) = end {
             thread::sleep(plan.between_pages);
             client = client.at_next();
-            end = self.read_page(&client.page(plan, vec![("cursor", cursor)]), plan.values, &mut entries);
+            end = self.read_page(&client.page(plan, vec![("cursor", cursor)]), plan.values, &mut lines);
         }
-        let complete = matches!(end, PageEnd::Done);
+        let (Lines { entries, deleted }, complete) = (lines, matches!(end, PageEnd::Done { .. }));
+        if !deleted.is_empty() {
+            self.record.wrong(format_args!("{} gave {deleted:?} as deleted", first.request));
+        }
         let scan = Scan { span: plan.span.clone(), delimiter, entries: entries.clone(), complete };
         self.add(&first.during, Action::Scan(scan));
         complete.then_some(entries)
     }
 
-    fn page(&self, plan: &ScanPlan, mut query: Vec<(&str, String)>) -> Exchange {
+    pub(super) fn page(&self, plan: &ScanPlan, mut query: Vec<(&str, String)>) -> Exchange {
         query.extend(plan.values.then(|| ("values", "true".into())));
         query.extend(plan.page_size.map(|size| ("limit", size.to_string())));
         self.send(self.request("GET", &format!("/v1/scan?{}", encode_pairs(query))), &[])
     }
 
-    fn read_page(&self, sent: &Exchange, values: bool, entries: &mut Vec<Entry>) -> PageEnd {
+    pub(super) fn read_page(&self, sent: &Exchange, values: bool, lines: &mut Lines) -> PageEnd {
         let Some(reply) = self.accepted(sent, &[200, 410]).filter(|reply| reply.status == 200) else {
             return PageEnd::Broken;
         };
-        parse_page(&reply.body, values, entries).unwrap_or_else(|error| {
+        parse_page(&reply.body, values, lines).unwrap_or_else(|error| {
             self.record.wrong(format_args!("{} gave a malformed page: {error:#}", sent.request));
             PageEnd::Broken
         })
@@ -173,8 +183,8 @@ impl Client {
 }
 
 /// A page may stop anywhere, but what came of it must be well formed.
-fn parse_page(mut rest: &[u8], values: bool, entries: &mut Vec<Entry>) -> Result<PageEnd> {
-    let before = entries.len();
+fn parse_page(mut rest: &[u8], values: bool, Lines { entries, deleted }: &mut Lines) -> Result<PageEnd> {
+    let before = entries.len() + deleted.len();
     while let Some(newline) = rest.iter().position(|&byte| byte == b'\n') {
         let line = serde_json::from_slice(&rest[..newline])?;
         rest = &rest[newline + 1..];
@@ -190,10 +200,14 @@ fn parse_page(mut rest: &[u8], values: bool, entries: &mut Vec<Entry>) -> Result
                 let seen = Seen { version: record.version, size_bytes: record.size, checksum: None, appends: None };
                 Entry::Item { key: record.key, seen }
             }
-            ScanLine::End { done, count, cursor } => {
-                let given = (entries.len() - before) as u64;
+            ScanLine::Deleted { key, .. } => {
+                deleted.push(key);
+                continue;
+            }
+            ScanLine::End { done, count, cursor, point } => {
+                let given = (entries.len() + deleted.len() - before) as u64;
                 ensure!(done && count == given && rest.is_empty(), "its last line counts {count} of {given} entries");
-                return Ok(cursor.map_or(PageEnd::Done, PageEnd::More));
+                return Ok(cursor.map_or(PageEnd::Done { point }, PageEnd::More));
             }
         });
     }

@@ -4,11 +4,13 @@
 
 mod access;
 mod http;
+mod reader;
 mod s3;
 mod s3_writes;
 
 pub use access::Access;
 pub use http::ScanPlan;
+pub use reader::Reader;
 pub use s3::BUCKET;
 pub use s3_writes::Upload;
 

@@ -2,7 +2,7 @@
 
 use crate::{
     Bench, DEADLINE,
-    client::{Change, Client, LARGE_BYTES, ScanPlan},
+    client::{Change, Client, LARGE_BYTES, Reader, ScanPlan},
     cluster::Shape,
     eventually,
     load::Crowd,
@@ -57,6 +57,7 @@ pub fn large_values(bench: &Bench, fault_time: Duration) -> Result<()> {
                 thread::sleep(Duration::from_millis(300));
             });
         }
+        crowd.add_reader(trial.client.sibling(4), Reader::new("faults/http/k".into(), true), bench.seed);
         trial.strike_for(fault_time)?;
         drop(crowd);
         for upload in uploads.lock().iter() {

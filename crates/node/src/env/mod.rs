@@ -1,6 +1,7 @@
 //! What every part of a node stands on. Each field guards its own state.
 
 mod callers;
+mod change_waiters;
 mod clock;
 mod folders;
 mod index_room;
@@ -18,6 +19,7 @@ mod waits;
 
 use crate::{Effect, Now, Settings, Start, format4::past_dates::PastDates, task::Fail};
 use callers::Callers;
+use change_waiters::ChangeWaiters;
 use clock::Clock;
 pub use clock::Taken;
 use folders::Folders;
@@ -56,6 +58,7 @@ pub struct Env {
     pub roll: Roll,
     pub folders: Folders,
     pub waiters: Waiters,
+    pub change_waiters: ChangeWaiters,
     pub waits: Waits,
     pub past_dates: PastDates,
     pub formats: FormatKeeper,
@@ -99,6 +102,7 @@ impl Env {
             roll,
             folders,
             waiters,
+            change_waiters: ChangeWaiters::default(),
             waits: Waits::default(),
             past_dates,
             formats,

@@ -136,11 +136,19 @@ impl Applying<'_> {
         }
     }
 
+    /// A follower may apply a change long after a reader has had it.
+    fn wake_readers(&mut self, key: &Key) {
+        if self.env.change_waiters.count() > 0 && self.replicas.at(self.range).group.is_leader() {
+            self.env.change_waiters.on_change(key);
+        }
+    }
+
     /// Every entry that gives a key an item does so here.
     fn store(&mut self, key: &Key, old: Option<&Record>, item: Item, as_of: Option<AsOf>, place: Place) -> Outcome {
         let stored = Outcome::Stored { version: item.version, modified_unix_ms: item.modified_unix_ms };
         past_dates::note_stored(self.env, &item);
         self.flag_bundle(key, old, Some(&item));
+        self.wake_readers(key);
         self.replicas.at(self.range).count_mut().replace(key, old.map(|old| &old.item), Some(&item));
         self.env.store.writable(self.replicas.custody).put(key, old, item, as_of, place);
         stored
@@ -149,6 +157,7 @@ impl Applying<'_> {
     /// Every entry that takes a key's item away does so here.
     fn delete(&mut self, key: &Key, old: &Record) {
         self.flag_bundle(key, Some(old), None);
+        self.wake_readers(key);
         let store = self.env.store.writable(self.replicas.custody);
         let replica = self.replicas.at(self.range);
         replica.count_mut().replace(key, Some(&old.item), None);

@@ -14,7 +14,7 @@ use crate::{
     replicas::other_logs,
     replicas::{fates, steer},
     routing::{Router, Who, response},
-    scans::{self, PartRead, Parts, Scans},
+    scans::{self, ChangeWaits, PartRead, Parts, Scans},
     scheduler::Caller,
     shipping::{Feeds, Inbox},
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared},
@@ -22,7 +22,7 @@ use crate::{
     writes::{Attempt, Forwarder, Leader, spans},
 };
 use futures_util::{FutureExt, TryFutureExt, future::BoxFuture};
-use oncekv_types::{Error, Formats, Key, NodeId, Request, Response, Span};
+use oncekv_types::{Error, Format, Formats, Key, NodeId, Request, Response, Span};
 use oncekv_wire::{Op, Reply};
 use std::{sync::Arc, time::Duration};
 
@@ -43,6 +43,7 @@ pub struct Services {
     pub forwarder: Arc<Forwarder>,
     pub parts: Arc<Parts>,
     pub scans: Scans,
+    pub change_waits: ChangeWaits,
     pub checks: Arc<Checks>,
     purges: Arc<Purges>,
     pub metrics: Arc<Metrics>,
@@ -68,6 +69,7 @@ impl Services {
             forcing: Forcing::new(cx.clone(), repair.clone()),
             snapshots: Snapshots::new(cx.clone()),
             scans: Scans::new(cx.clone(), router.clone(), parts.clone(), memory.clone()),
+            change_waits: ChangeWaits::new(cx.clone(), router.clone()),
             purges: Arc::new(Purges::new(cx.clone(), router.clone(), checks.clone())),
             checks,
             reports: Arc::new(Reports::new(cx.clone(), router.clone(), metrics.clone())),
@@ -120,10 +122,20 @@ impl Services {
                 let read = Op::Client(self.cx.env(|env| format4::receipts::read(env, key.clone(), idempotency_key)));
                 return response(self.router.call(&key, Who::Reader, self.cx.now() + FIND_WITHIN, read).await?.1);
             }
-            Request::Scan { ref scan, .. } | Request::List { ref scan, .. } if scan.span.is_empty() => {
+            Request::ScanChanges { .. } | Request::AwaitChange { .. }
+                if self.cx.env(|env| env.formats.active() < Format::FIFTH) =>
+            {
+                return Err(Error::Unavailable.into());
+            }
+            Request::Scan { ref scan, .. } | Request::ScanChanges { ref scan, .. } | Request::List { ref scan, .. }
+                if scan.span.is_empty() =>
+            {
                 return Ok(Response::Page(Default::default()));
             }
-            Request::Scan { ref scan, .. } => self.cx.env(|env| scans::coordinator(env, &scan.span)),
+            Request::AwaitChange { span, since } => return Box::pin(self.change_waits.await_change(span, since)).await,
+            Request::Scan { ref scan, .. } | Request::ScanChanges { ref scan, .. } => {
+                self.cx.env(|env| scans::coordinator(env, &scan.span))
+            }
             Request::List { ref scan, .. } => (scan.span.start.clone(), Who::Reader),
             Request::DeleteSpan(delete) => return spans::forward(&self.cx, &self.router, delete, taken).await,
             Request::Flush(key) => return Box::pin(self.forwarder.flush(key)).await,
@@ -203,8 +215,14 @@ impl Services {
             Op::Leads(span) => Ok(Reply::Spans(self.cx.with(|replicas, env| scans::led_spans(replicas, env, &span)))),
             Op::OpenPart { span, hold_us } => self.parts.open_held(&span, Duration::from_micros(hold_us)),
             Op::ConfirmPart(part) => self.parts.confirm(part).await,
-            Op::ReadPart { part, span, folders, size, is_first } => {
-                self.parts.read(PartRead { caller: from, part, span, folders, size, is_first }).await
+            Op::ReadPart { part, span, folders, size, is_first, since } => {
+                self.parts.read(PartRead { caller: from, part, span, folders, size, is_first, since }).await
+            }
+            Op::RaiseStamps { span, least } => scans::raise_stamps(&self.cx, span, least).await.map(|()| DONE),
+            Op::AwaitChange { wait, span, led } => self.change_waits.watch(wait, span, led).await.map(Reply::Client),
+            Op::EndWait(wait) => {
+                self.cx.env(|env| env.change_waiters.end(wait));
+                Ok(DONE)
             }
             Op::KeepPart(part) => self.parts.follow(part).map(|()| DONE),
             Op::ClosePart(part) => Ok(self.parts.close(part).map(|()| DONE)?),
@@ -238,7 +256,9 @@ impl Services {
 
     async fn serve_client(&self, caller: NodeId, request: Request) -> Served<Response> {
         match request {
-            Request::Write(_) | Request::Batch(_) | Request::Flush(_) => Err(self.cx.elsewhere(&Key::END)),
+            Request::Write(_) | Request::Batch(_) | Request::Flush(_) | Request::AwaitChange { .. } => {
+                Err(self.cx.elsewhere(&Key::END))
+            }
             Request::Get { key, value } => {
                 reads::get(&self.cx, &self.repair, &self.memory, caller, key, value.then_some(u32::MAX), None).await
             }
@@ -249,6 +269,9 @@ impl Services {
                 reads::get(&self.cx, &self.repair, &self.memory, caller, key, Some(room_bytes), range).await
             }
             Request::Scan { scan, page } => self.scans.start(caller, scan, page).await.map(Response::Page),
+            Request::ScanChanges { scan, since, page } => {
+                Box::pin(self.scans.start_changes(caller, scan, since, page)).await.map(Response::Page)
+            }
             Request::List { scan, entries, room_bytes } => {
                 self.scans.list(caller, scan, entries, room_bytes).await.map(Response::Page)
             }

@@ -2,8 +2,9 @@
 
 use super::{
     cut::{Cut, Stretch, tell},
-    cutter::Cutter,
+    cutter::{Cutter, StampedCut},
     parts::{KEEP_EVERY, MAX_OPEN, Parts},
+    points,
 };
 use crate::{
     cx::Cx,
@@ -15,15 +16,18 @@ use crate::{
 use futures_util::future::try_join_all;
 use lru::LruCache;
 use oncekv_types::{
-    Cursor, Error, Key, MAX_VALUE_BYTES, Moment, NodeId, Page, PageSize, Request, Scan, ScanEntry, Span, Unique,
+    Cursor, Error, Key, MAX_VALUE_BYTES, Moment, NodeId, Page, PageSize, Point, RangeStamps, Request, Scan, ScanEntry,
+    Span, Unique,
 };
 use oncekv_wire::{Op, Refusal, Reply};
 use std::{sync::Arc, time::Duration};
 
 /// A page that has met only empty stretches is sent after this many.
 const STRETCHES_PER_PAGE: usize = 64;
-/// The parts and stretches of all open scans. They take about 100 bytes each.
+/// The parts and stretches of all open scans, and their points by the memory that they take.
 const MAX_WEIGHT: usize = 1 << 19;
+/// About what a part or a stretch takes.
+const WEIGHT_BYTES: usize = 100;
 /// How many ranges a listing tries, in turn, until it has found enough.
 const LISTED_RANGES: [usize; 6] = [1, 2, 8, 64, 1024, usize::MAX];
 /// What a listing is charged if its caller is of a release that states no room.
@@ -31,10 +35,19 @@ const UNSTATED_ROOM_BYTES: u32 = 1 << 20;
 
 struct OpenScan {
     scan: Scan,
+    points: Points,
     cut: Arc<Cut>,
     weight: usize,
     used_at: Moment,
     kept_at: Moment,
+}
+
+/// A plain scan has neither.
+#[derive(Default)]
+struct Points {
+    since: Option<Point>,
+    /// That of its cut.
+    own: Option<Point>,
 }
 
 struct OpenScans {
@@ -44,13 +57,14 @@ struct OpenScans {
 
 impl OpenScans {
     /// No scan is refused: the one that has been unused for longest makes room.
-    fn insert(&mut self, env: &mut Env, scan: Scan, cut: Arc<Cut>) -> Unique {
+    fn insert(&mut self, env: &mut Env, scan: Scan, points: Points, cut: Arc<Cut>) -> Unique {
         let is_shared = self.by_id.peek_mru().is_some_and(|(_, last)| Arc::ptr_eq(&last.cut.stretches, &cut.stretches));
-        let weight = cut.parts.len() + if is_shared { 0 } else { cut.stretches.len() };
+        let point_bytes = 3 * minicbor::len((&points.since, &points.own));
+        let weight = point_bytes / WEIGHT_BYTES + cut.parts.len() + if is_shared { 0 } else { cut.stretches.len() };
         self.close_while(env, |open, _| open.by_id.len() >= MAX_OPEN || open.weight + weight > MAX_WEIGHT);
         let (id, now) = (env.unique(), env.now.moment);
         self.weight += weight;
-        self.by_id.put(id, OpenScan { scan, cut, weight, used_at: now, kept_at: now });
+        self.by_id.put(id, OpenScan { scan, points, cut, weight, used_at: now, kept_at: now });
         id
     }
 
@@ -90,7 +104,7 @@ fn memory_bytes(entries: &[ScanEntry]) -> u64 {
 fn first_of_later_ranges(env: &Env, start: &Key, entries: &[ScanEntry]) -> Vec<Key> {
     let end_of_range = |key: &Key| env.routes.find(key).map_or_else(|| key.successor(), |it| it.range.span.end.clone());
     let (mut keys, mut end) = (Vec::new(), end_of_range(start));
-    for ScanEntry::Item { key, .. } | ScanEntry::Folder(key) in entries {
+    for key in entries.iter().map(ScanEntry::key) {
         if *key >= end {
             end = end_of_range(key);
             keys.push(key.clone());
@@ -131,7 +145,41 @@ impl Scans {
     }
 
     pub async fn start(&self, caller: NodeId, scan: Scan, size: PageSize) -> Served<Page> {
-        let cursor = self.open(scan).await?;
+        self.answer_first(caller, self.open(scan).await?, size).await
+    }
+
+    /// The same, for a scan that ends with a point.
+    pub async fn start_changes(
+        &self,
+        caller: NodeId,
+        scan: Scan,
+        since: Option<Point>,
+        size: PageSize,
+    ) -> Served<Page> {
+        let mut cut = self.keeping(&scan.span, since.as_ref(), self.cut(&scan.span).await?)?;
+        if points::bring_up(&self.cx, &scan.span, &cut.1, since.is_some()).await? {
+            self.cx.env(|env| cut.0.release(env));
+            // Only the leaders are sure to have applied those entries.
+            cut = self.keeping(&scan.span, since.as_ref(), self.cutter.cut(&scan.span).await?)?;
+        }
+        let points = Points { since, own: Some(Point::exact(&cut.1).fitted()) };
+        self.answer_first(caller, self.keep_open(scan, points, cut.0), size).await
+    }
+
+    /// The cut, if it has all that has changed since the point. Otherwise it is released.
+    fn keeping(&self, span: &Span, since: Option<&Point>, (cut, ranges): StampedCut) -> Served<StampedCut> {
+        let follow = |start: &Key, range: &'_ RangeStamps| (range.span.start == *start).then(|| range.span.end.clone());
+        let error = match ranges.iter().try_fold(span.start.clone(), |start, range| follow(&start, range)) {
+            // A node of release 0.4.0 has a part.
+            end if end.as_ref() != Some(&span.end) => Error::Unavailable,
+            _ if since.is_some_and(|since| !since.is_kept_by(&ranges)) => Error::PointGone,
+            _ => return Ok((cut, ranges)),
+        };
+        self.cx.env(|env| cut.release(env));
+        Err(error.into())
+    }
+
+    async fn answer_first(&self, caller: NodeId, cursor: Cursor, size: PageSize) -> Served<Page> {
         let id = cursor.scan;
         let page = match self.memory.take(page_need(caller, size), false).await {
             Ok(_reservation) => self.first_pages(cursor, size).await,
@@ -171,7 +219,7 @@ impl Scans {
         let (mut entries, mut next) = (Vec::new(), Some(cursor));
         while let Some(cursor) = next.filter(|_| entries.len() < wanted as usize) {
             if left_bytes == 0 {
-                return Ok(Page { entries, cursor: Some(cursor) });
+                return Ok(Page { entries, cursor: Some(cursor), point: None });
             }
             let size = PageSize { entries: wanted - entries.len() as u32, values: false, room_bytes: left_bytes };
             let page = self.first_pages(cursor, size).await?;
@@ -179,21 +227,29 @@ impl Scans {
             entries.extend(page.entries);
             next = page.cursor;
         }
-        Ok(Page { entries, cursor: None })
+        Ok(Page { entries, cursor: None, point: None })
     }
 
     async fn open(&self, scan: Scan) -> Served<Cursor> {
-        let (own_id, (_, who)) = self.cx.env(|env| (env.id, coordinator(env, &scan.span)));
-        let part = if who == Who::Reader { self.parts.open_alone(&scan.span).await? } else { None };
-        let cut = match part {
-            Some(part) => {
-                let stretches = [Stretch { end: scan.span.end.clone(), node: own_id }].into();
-                Arc::new(Cut { stretches, parts: vec![(own_id, part)] })
-            }
-            None => self.cutter.cut(&scan.span).await?,
-        };
+        let (cut, _) = self.cut(&scan.span).await?;
+        Ok(self.keep_open(scan, Points::default(), cut))
+    }
+
+    async fn cut(&self, span: &Span) -> Served<StampedCut> {
+        let (own_id, (_, who)) = self.cx.env(|env| (env.id, coordinator(env, span)));
+        let alone = if who == Who::Reader { self.parts.open_alone(span).await? } else { None };
+        let Some((part, ranges)) = alone else { return self.cutter.cut(span).await };
+        let stretches = [Stretch { end: span.end.clone(), node: own_id }].into();
+        Ok((Arc::new(Cut { stretches, parts: vec![(own_id, part)] }), ranges))
+    }
+
+    fn keep_open(&self, scan: Scan, points: Points, cut: Arc<Cut>) -> Cursor {
         let next = scan.span.start.clone();
-        Ok(Cursor { node: own_id, scan: self.cx.env(|env| self.open.with(|open| open.insert(env, scan, cut))), next })
+        self.cx.env(|env| Cursor {
+            node: env.id,
+            scan: self.open.with(|open| open.insert(env, scan, points, cut)),
+            next,
+        })
     }
 
     /// While nothing has been sent, the caller can simply start again, which beats waiting for a node.
@@ -207,7 +263,7 @@ impl Scans {
     pub async fn next_page(&self, caller: NodeId, cursor: Cursor, size: PageSize) -> Served<Page> {
         let span = self.use_scan(cursor.scan, |open| open.scan.span.from(&cursor.next))?;
         if span.is_empty() {
-            return Ok(Page::default());
+            return self.last_page(cursor.scan, Vec::new());
         }
         self.reach_majority(span.start.clone()).await?;
         let _reservation = self.memory.take(page_need(caller, size), true).await?;
@@ -230,7 +286,7 @@ impl Scans {
         let mut listed_bytes = 0;
         for visited in 0.. {
             let Some((node, part, end)) = self.use_scan(cursor.scan, |open| open.cut.locate(&from))? else {
-                return Ok(Page { entries, cursor: None });
+                return self.last_page(cursor.scan, entries);
             };
             let room = size.entries.min(PageSize::MAX_ENTRIES).saturating_sub(entries.len() as u32);
             let is_full = room == 0 || listed_bytes >= size.listed_bytes() || (size.values && !entries.is_empty());
@@ -238,7 +294,8 @@ impl Scans {
                 break;
             }
             let (span, size) = (Span { start: from, end: end.clone() }, PageSize { entries: room, ..size });
-            let op = Op::ReadPart { part, span, folders: folders.clone(), size, is_first };
+            let since = self.use_scan(cursor.scan, |open| Some(open.points.since.as_ref()?.within(&span)))?;
+            let op = Op::ReadPart { part, span, folders: folders.clone(), size, is_first, since };
             let Reply::PartPage { entries: more, next } = self.router.call_keeper(node, op, patience).await? else {
                 return Err(Error::ScanGone.into());
             };
@@ -255,7 +312,11 @@ impl Scans {
             }
             from = end.max(after_folder);
         }
-        Ok(Page { entries, cursor: Some(Cursor { next: from, ..cursor }) })
+        Ok(Page { entries, cursor: Some(Cursor { next: from, ..cursor }), point: None })
+    }
+
+    fn last_page(&self, id: Unique, entries: Vec<ScanEntry>) -> Served<Page> {
+        Ok(Page { entries, cursor: None, point: self.use_scan(id, |open| open.points.own.clone())? })
     }
 
     fn use_scan<T>(&self, id: Unique, look: impl FnOnce(&OpenScan) -> T) -> Served<T> {

@@ -21,7 +21,7 @@ use futures_util::{
     future::{join_all, select},
     stream::FuturesUnordered,
 };
-use oncekv_types::{Error, Key, Moment, NodeId, Span, Unique};
+use oncekv_types::{Error, Key, Moment, NodeId, RangeStamps, Span, Unique};
 use oncekv_wire::{Op, Reply};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -42,11 +42,14 @@ const REST_AT_MOST: Duration = Duration::from_secs(1);
 /// While a range has no leader.
 const ASK_AGAIN: Duration = Duration::from_millis(20);
 
+/// A cut, and the ranges that make up a span as it has them.
+pub type StampedCut = (Arc<Cut>, Vec<RangeStamps>);
+
 /// A scan that wants a cut. It is dropped at its deadline.
 struct Waiting {
     start: Key,
     deadline: Moment,
-    cut: Sender<Arc<Cut>>,
+    cut: Sender<StampedCut>,
 }
 
 pub struct Cutter {
@@ -66,7 +69,7 @@ impl Cutter {
     }
 
     /// A cut of the span, and perhaps of keys before it, from after this call.
-    pub async fn cut(self: &Arc<Self>, span: &Span) -> Served<Arc<Cut>> {
+    pub async fn cut(self: &Arc<Self>, span: &Span) -> Served<StampedCut> {
         let ((cut, receiver), deadline) = (oneshot::channel(), self.cx.now() + REST_AT_MOST + FIND_WITHIN);
         self.queues.with(|queues| {
             if !queues.contains_key(&span.end) {
@@ -90,11 +93,15 @@ impl Cutter {
                 return Ok(());
             }
             let Some((span, leaders)) = self.widest_led(&waiting, &end).await? else { continue };
-            let Some(cut) = self.attempt(&span, &leaders, patience, &mut held).await? else {
+            let Some((cut, ranges)) = self.attempt(&span, &leaders, patience, &mut held).await? else {
                 patience = patience.saturating_mul(2);
                 continue;
             };
-            waiting.extract_if(.., |scan| scan.start >= span.start).for_each(|scan| _ = scan.cut.send(cut.clone()));
+            for scan in waiting.extract_if(.., |scan| scan.start >= span.start) {
+                let own = ranges.iter().skip_while(|range| range.span.end <= scan.start);
+                let own = own.map(|range| RangeStamps { span: range.span.from(&scan.start), ..*range });
+                scan.cut.send((cut.clone(), own.collect())).ok();
+            }
             self.cx.env(|env| cut.release(env));
             patience = SLOW_FACTOR;
             self.cx.sleep_exactly((std::mem::take(&mut held) * REST_FACTOR).min(REST_AT_MOST)).await;
@@ -154,10 +161,11 @@ impl Cutter {
         leaders: &Leaders,
         patience: u32,
         held: &mut Duration,
-    ) -> Served<Option<Arc<Cut>>> {
+    ) -> Served<Option<StampedCut>> {
         let usual = leaders[(leaders.len() - 1) / 2].1.max(LEAST_ROUND_TRIP);
         let (quick, slow) = leaders.split_at(leaders.partition_point(|&(_, took)| took <= usual * SLOW_FACTOR));
         let (mut cover, mut parts, mut began) = (Cover::new(span), Vec::new(), self.cx.now());
+        let mut ranges = Vec::new();
         // Slow nodes go first, so that the others' writers don't wait for them.
         for nodes in [slow, quick] {
             let Some(&(_, longest)) = nodes.last() else { continue };
@@ -165,7 +173,8 @@ impl Cutter {
             began = self.cx.now();
             let open = |&(node, _): &_| self.call(node, Op::OpenPart { span: span.clone(), hold_us });
             for (&(node, _), answer) in nodes.iter().zip(join_all(nodes.iter().map(open)).await) {
-                if let Some(Reply::Part(part, spans)) = answer? {
+                if let Some(Reply::Part(part, spans, stamps)) = answer? {
+                    ranges.extend(stamps.unwrap_or_default());
                     parts.push((node, part));
                     cover.add(node, spans);
                 }
@@ -180,7 +189,9 @@ impl Cutter {
             self.cx.env(|env| tell(env, &parts, Op::ClosePart));
             return Ok(None);
         }
-        Ok(Some(Arc::new(Cut { stretches: self.share(cover.into_stretches()), parts })))
+        let cut = Cut { stretches: self.share(cover.into_stretches()), parts };
+        ranges.sort_by(|one, other| one.span.start.cmp(&other.span.start));
+        Ok(Some((Arc::new(cut), ranges)))
     }
 
     /// If all are confirmed: whether writes waited for any.

@@ -6,13 +6,19 @@
 //! | `cutter`, `cut` | Makes and describes a *cut*: snapshots on several leaders' nodes, all current at one moment |
 //! | `parts` | Keeps and reads this node's snapshots |
 //! | `claims` | Finds the ranges that this node leads, and proves that they have committed nothing since |
+//! | `points` | Gets the stamps of a cut ready, so that a later scan can give only what has changed |
+//! | `waits` | Tells a waiting reader of a change |
 
 mod claims;
 mod coordinate;
 mod cut;
 mod cutter;
 mod parts;
+mod points;
+mod waits;
 
 pub use claims::led_spans;
 pub use coordinate::{Scans, coordinator};
 pub use parts::{PartRead, Parts};
+pub use points::{point_lag, raise_stamps};
+pub use waits::ChangeWaits;

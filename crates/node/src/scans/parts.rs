@@ -1,6 +1,9 @@
 //! This node's parts of scans: snapshots of the index, whose values stay readable until they are closed.
 
-use super::claims::{self, Claim};
+use super::{
+    claims::{self, Claim},
+    points::stamps_within,
+};
 use crate::{
     cx::Cx,
     env::Env,
@@ -12,8 +15,10 @@ use crate::{
 };
 use lru::LruCache;
 use oncekv_replication::Surroundings;
-use oncekv_storage::{Located, PinId, Result, View};
-use oncekv_types::{Error, Folders, Item, Key, Moment, NodeId, PageSize, ScanEntry, Span, Unique, Value};
+use oncekv_storage::{Located, PinId, Record, Result, View};
+use oncekv_types::{
+    Error, Folders, Item, Key, Moment, NodeId, PageSize, RangeStamps, ScanEntry, Span, Stamp, Unique, Value,
+};
 use oncekv_wire::Reply;
 use std::{sync::Arc, time::Duration};
 
@@ -55,6 +60,7 @@ pub struct PartRead {
     pub folders: Option<Folders>,
     pub size: PageSize,
     pub is_first: bool,
+    pub since: Option<Vec<(Span, Stamp)>>,
 }
 
 /// A page's entries without their values, where those are, and where the next page begins.
@@ -108,9 +114,12 @@ impl Parts {
     }
 
     /// A snapshot that is current by itself. `None` if the span reaches beyond one range.
-    pub async fn open_alone(&self, span: &Span) -> Served<Option<Unique>> {
+    pub async fn open_alone(&self, span: &Span) -> Served<Option<(Unique, Vec<RangeStamps>)>> {
         let current = reads::confirm(&self.cx, span).await?;
-        Ok((current == *span).then(|| self.cx.env(|env| self.insert(env, [current].into(), None))))
+        Ok((current == *span).then(|| {
+            let spans: Arc<[Span]> = [current].into();
+            self.cx.with(|replicas, env| (self.insert(env, spans.clone(), None), stamps_within(replicas, &spans)))
+        }))
     }
 
     /// A snapshot of all that this node leads within the span. Those ranges are held until it is confirmed.
@@ -129,7 +138,8 @@ impl Parts {
             });
             let id = self.insert(env, shared, Some(claims));
             ranges.into_iter().for_each(|range| replicas.holds.hold(range, id, env.now.moment, at_most));
-            Ok(Reply::Part(id, spans))
+            let stamps = stamps_within(replicas, &spans);
+            Ok(Reply::Part(id, spans, Some(stamps)))
         })
     }
 
@@ -165,11 +175,12 @@ impl Parts {
         })
     }
 
-    pub async fn read(&self, PartRead { caller, part: id, span, folders, size, is_first }: PartRead) -> Served<Reply> {
+    pub async fn read(&self, read: PartRead) -> Served<Reply> {
+        let PartRead { caller, part: id, span, folders, size, is_first, since } = read;
         let need = Need { line: Line::Listings, caller, bytes: size.listed_bytes() };
         let mut reservation = self.memory.take(need, !is_first).await?;
         let view = self.keep(id)?;
-        let listing = move |view: &View| list(view, span, folders, size);
+        let listing = move |view: &View| list(view, span, folders, since.as_deref(), size);
         let (mut entries, wanted, next) = self.cx.unless_stalled(self.cx.read_index(&view, listing)).await??;
         if wanted.is_empty() {
             return Ok(Reply::PartPage { entries, next });
@@ -223,13 +234,34 @@ impl Parts {
     }
 }
 
-fn list(view: &View, mut span: Span, folders: Option<Folders>, size: PageSize) -> Result<Listing> {
+/// The span's keys and records, or just those that have changed. Then a key that has been deleted comes too, with none.
+fn rows<'a>(
+    view: &'a View,
+    span: Span,
+    since: Option<&'a [(Span, Stamp)]>,
+) -> Box<dyn Iterator<Item = Result<(Key, Option<Record>)>> + 'a> {
+    match since {
+        None => Box::new(view.items(&span).map(|row| row.map(|(key, record)| (key, Some(record))))),
+        Some(parts) => {
+            Box::new(parts.iter().flat_map(move |(part, stamp)| view.changed_after(&part.intersection(&span), *stamp)))
+        }
+    }
+}
+
+fn list(
+    view: &View,
+    mut span: Span,
+    folders: Option<Folders>,
+    since: Option<&[(Span, Stamp)]>,
+    size: PageSize,
+) -> Result<Listing> {
     let (mut entries, mut wanted) = (Vec::<ScanEntry>::new(), Vec::new());
     let (mut value_bytes, mut listed_bytes) = (0, 0);
     'seek: loop {
-        for row in view.items(&span) {
+        for row in rows(view, span.clone(), since) {
             let (key, record) = row?;
-            let fits = !size.values || value_bytes + record.item.size_bytes() <= size.room_bytes.into();
+            let size_bytes = record.as_ref().map_or(0, |record| record.item.size_bytes());
+            let fits = !size.values || value_bytes + size_bytes <= size.room_bytes.into();
             listed_bytes += entries.last().map_or(0, ScanEntry::memory_bytes);
             let is_full = entries.len() >= size.entries.clamp(1, PageSize::MAX_ENTRIES) as usize
                 || listed_bytes >= size.listed_bytes();
@@ -241,8 +273,12 @@ fn list(view: &View, mut span: Span, folders: Option<Folders>, size: PageSize) -
                 entries.push(ScanEntry::Folder(folder));
                 continue 'seek;
             }
+            let Some(record) = record else {
+                entries.push(ScanEntry::Deleted(key));
+                continue;
+            };
             if size.values && fits {
-                value_bytes += record.item.size_bytes();
+                value_bytes += size_bytes;
                 wanted.extend(record.locate_all(&key));
             }
             let too_large = (!fits).then(|| key.successor());

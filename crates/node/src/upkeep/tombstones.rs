@@ -4,6 +4,7 @@ use crate::{
     cx::Cx,
     env::Env,
     replicas::{Fate, Replica, tombstones},
+    scans::point_lag,
     task::{Served, survive},
 };
 use oncekv_replication::Command;
@@ -21,7 +22,7 @@ const WALKS_IN_A_LIFE: u32 = 8;
 const FIRST_WALK_WITHIN: Duration = Duration::from_secs(600);
 
 pub async fn expire_tombstones_forever(cx: Cx) -> Served<()> {
-    let keep = cx.env(|env| env.settings.keep_changes);
+    let (keep, lag) = cx.env(|env| (env.settings.keep_changes, point_lag(&env.settings)));
     let mut walk_at = cx.now() + FIRST_WALK_WITHIN.min(keep / WALKS_IN_A_LIFE);
     loop {
         cx.sleep(LOOK_EVERY).await;
@@ -31,7 +32,7 @@ pub async fn expire_tombstones_forever(cx: Cx) -> Served<()> {
         if cx.now() >= walk_at {
             walk_at = cx.now() + keep / WALKS_IN_A_LIFE;
             let (time, today_unix_s) = cx.env(|env| (env.clock.time(), env.today_unix_ms() / 1000));
-            let before = Stamp::at(ClusterTime(time.0.saturating_sub(keep.as_millis() as u64)));
+            let before = Stamp::at(ClusterTime(time.0.saturating_sub((keep + lag).as_millis() as u64)));
             // One whose dates have yet to pass would cast doubt on those of all the range's new keys.
             let has_expired = move |it: &Tombstone| it.stamp < before && it.past.read_unix_s < today_unix_s;
             for span in led_spans(&cx, |_, _| true) {

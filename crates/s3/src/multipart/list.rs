@@ -118,6 +118,7 @@ impl Call<'_> {
         let if_its_own = |entry| async move {
             let is_its_own = match &entry {
                 ScanEntry::Item { item, .. } => is_in(bucket, item),
+                ScanEntry::Deleted(_) => false,
                 ScanEntry::Folder(folder) => {
                     let first = self.store.list(Span::prefix(folder.clone()), None, 1).await?;
                     let all = || self.store.list_all(Span::prefix(folder.clone()));

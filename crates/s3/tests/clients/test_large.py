@@ -41,7 +41,8 @@ def test_a_scan_gives_the_true_size_and_streams_the_value(cluster, bucket):
         record = json.loads(stream.readline())
         assert (record["key"], record["size"], record["attributes"]) == (key, len(value), {})
         assert stream.read(len(value) + 1) == value + b"\n"
-    assert json.loads(stream.read()) == {"done": True, "count": 3}
+    end = json.loads(stream.read())
+    assert end == {"done": True, "count": 3, "point": end["point"]}
     assert b"large" not in cluster.http("GET", "/v1/scan?prefix=&delimiter=/").body
 
 

@@ -18,7 +18,7 @@ mod server;
 
 use crate::{Cluster, Nemesis, ms, secs};
 use client::Clients;
-use oncekv_types::{Change, Condition, Format, Key, Release, Request, Response, Scan, ScanEntry, Space, Span, Write};
+use oncekv_types::{Change, Condition, Format, Key, Release, Request, Response, Scan, Space, Span, Write};
 use server::Servers;
 
 /// Begins the names of the keys that go through front ends. The load's own record leaves those out.
@@ -75,8 +75,8 @@ impl Cluster {
         let (node, span) = (self.any_node(), Span::prefix(Key::new(Space::Internal, "s3/")));
         let list = Request::List { scan: Scan { span, folders: None }, entries: 1000, room_bytes: None };
         let Ok(Response::Page(page)) = self.call(node, list) else { return Err("uploads are not listed".into()) };
-        page.entries.into_iter().try_for_each(|(ScanEntry::Item { key, .. } | ScanEntry::Folder(key))| {
-            let delete = Request::Write(Write::new(key, Change::Delete, Condition::default()));
+        page.entries.into_iter().try_for_each(|entry| {
+            let delete = Request::Write(Write::new(entry.key().clone(), Change::Delete, Condition::default()));
             self.call(node, delete).map(drop).map_err(|error| format!("a part's delete got {error:?}"))
         })
     }

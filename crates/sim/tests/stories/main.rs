@@ -5,6 +5,7 @@
 mod ageing;
 mod brief_keys;
 mod catch_up;
+mod changes;
 mod cleanup;
 mod clocks;
 mod damage;

@@ -8,10 +8,10 @@ use oncekv_types::{Descriptor, Epoch, Key, Order, RangeId, Request, Response, Sp
 use oncekv_wire::{Body, FollowerState, GroupMessage, Message, Op, Reply};
 use std::{cell::Cell, rc::Rc, time::Duration};
 
-const LOW: &str = "000/0";
-const HIGH: &str = "z";
+pub const LOW: &str = "000/0";
+pub const HIGH: &str = "z";
 
-fn range_of(cluster: &mut Cluster, key: &str) -> Descriptor {
+pub fn range_of(cluster: &mut Cluster, key: &str) -> Descriptor {
     route(cluster, &Key::new(Space::User, key)).range
 }
 
@@ -29,7 +29,7 @@ fn carries(message: &Message, wanted: fn(&Command) -> bool) -> bool {
 }
 
 /// Repeats the order until `done`. Placement's own orders stay off afterwards.
-fn order(cluster: &mut Cluster, order: Order, mut done: impl FnMut(&mut Cluster) -> bool) {
+pub fn order(cluster: &mut Cluster, order: Order, mut done: impl FnMut(&mut Cluster) -> bool) {
     cluster.script.orders = Some(vec![order.clone()]);
     let deadline = cluster.now + secs(20);
     while !done(cluster) {
@@ -61,7 +61,7 @@ fn halve(range: &Descriptor) -> Order {
 }
 
 /// Splits the users' range, and returns the order that merges it again, and the upper half.
-fn split(cluster: &mut Cluster) -> (Order, RangeId) {
+pub fn split(cluster: &mut Cluster) -> (Order, RangeId) {
     let whole = prepare(cluster);
     order(cluster, halve(&whole), |cluster| range_of(cluster, HIGH).id != whole.id);
     cluster.wait_until_healthy();

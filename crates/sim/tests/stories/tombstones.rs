@@ -40,7 +40,7 @@ fn purge_tombstones(cluster: &mut Cluster) {
     assert!(matches!(cluster.call(0, Request::DropBases(span)), Ok(Response::Step(_))));
 }
 
-fn install_format_5(cluster: &mut Cluster) {
+pub fn install_format_5(cluster: &mut Cluster) {
     for node in cluster.nodes() {
         cluster.stop(node);
         assert!(cluster.run_until(secs(20), |cluster| !cluster.machines[node].is_up()));
@@ -51,7 +51,7 @@ fn install_format_5(cluster: &mut Cluster) {
     cluster.shape.settings.release.newest_format = Format::FIFTH;
 }
 
-fn require_format_5(cluster: &mut Cluster) {
+pub fn require_format_5(cluster: &mut Cluster) {
     let require = |cluster: &mut Cluster| cluster.call(0, Request::RequireFormat(Format::FIFTH));
     cluster.eventually("not required", |cluster| require(cluster).map_err(|error| error.to_string()));
 }

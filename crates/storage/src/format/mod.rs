@@ -31,7 +31,8 @@ use crate::{
     Result,
     disk::{DiskError, SegmentId},
 };
-use minicbor::Decode;
+use minicbor::{Decode, Decoder};
+use oncekv_types::{Item, Stamp, Tombstone};
 
 /// The version of the journal's and the index's contents.
 pub const FORMAT: u16 = 2;
@@ -55,7 +56,7 @@ pub enum Table {
     Claims = b'y' as isize,
 }
 
-/// The tables that storage keeps for the node, without looking inside. Their keys never begin with `0xff`.
+/// The tables that storage keeps for the node. It reads only a tombstone's stamp. Their keys never begin with `0xff`.
 #[derive(Clone, Copy, Debug)]
 pub enum NodeTable {
     State,
@@ -79,6 +80,18 @@ impl Table {
     pub fn key(self, rest: &[u8]) -> bytes::Bytes {
         [&[self as u8], rest].concat().into()
     }
+}
+
+/// That of an item's or a tombstone's row, and zero for any other. A row that can't be read must not be passed over, and so
+/// has the greatest.
+pub fn stamp_of(key: &[u8], row: &[u8]) -> Stamp {
+    let mut decoder = Decoder::new(row);
+    let stamp = match key.first() {
+        Some(&tag) if tag == Table::Items as u8 => decoder.array().and_then(|_| Item::decode_stamp(&mut decoder)),
+        Some(&tag) if tag == Table::Tombstones as u8 => decoder.decode().map(|tombstone: Tombstone| tombstone.stamp),
+        _ => Ok(Stamp(0)),
+    };
+    stamp.unwrap_or(Stamp(u64::MAX))
 }
 
 pub fn extent_key(segment: SegmentId, offset_bytes: u32) -> [u8; 8] {

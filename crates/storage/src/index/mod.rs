@@ -2,6 +2,7 @@
 //!
 //! It has no recovery log of its own. What a crash takes from memory, the journal replays.
 
+mod changed;
 mod extents;
 mod layer;
 

@@ -92,7 +92,7 @@ fn calls() {
         Op::Fetch(vec![(key(), id)]),
         Op::OpenPart { span: span(), hold_us: 8000 },
         Op::ConfirmPart(id),
-        Op::ReadPart { part: id, span: span(), folders: folders(), size: PAGE_SIZE, is_first: true },
+        Op::ReadPart { part: id, span: span(), folders: folders(), size: PAGE_SIZE, is_first: true, since: None },
         Op::KeepPart(id),
         Op::ClosePart(id),
         Op::Leads(span()),
@@ -118,6 +118,9 @@ fn calls() {
         Op::StoreForgotten([oncekv_types::FolderId(7)].into()),
         Op::Withdraw(id),
         Op::Backlogged,
+        Op::RaiseStamps { span: span(), least: oncekv_types::Stamp(3) },
+        Op::AwaitChange { wait: id, span: span(), led: vec![(span(), oncekv_types::Stamp(3))] },
+        Op::EndWait(id),
     ]);
     insta::assert_snapshot!(golden);
 }
@@ -149,7 +152,7 @@ fn replies() {
             incarnations: incarnations(),
         }),
         Reply::Values(vec![Some(value()), None]),
-        Reply::Part(UNIQUE, vec![span()]),
+        Reply::Part(UNIQUE, vec![span()], None),
         Reply::Spans(vec![span()]),
         Reply::ReadStates(vec![(
             RangeId(7),

@@ -3,6 +3,7 @@
 use crate::placement;
 use oncekv_golden::{Golden, samples::*};
 use oncekv_types::{BootId, FolderId, FolderTag, NodeInfo, Rank, ReportingProcess, Term, Voucher, *};
+use oncekv_wire::{Op, Reply};
 
 pub const PAGE_SIZE: PageSize = PageSize { entries: 1, values: true, room_bytes: 2 };
 pub const TALLY: Tally = Tally { keys: 1, bytes: 2, stored_bytes: 3, internal_keys: 4 };
@@ -135,7 +136,26 @@ fn requests() {
         Request::Purge { node, purge: 1 },
         Request::Vouch { node, absent: vec![node] },
         Request::Receipt { key: key(), idempotency_key: "i".into() },
+        Request::ScanChanges { scan: Scan { span: span(), folders: None }, since: Some(point()), page: PAGE_SIZE },
+        Request::AwaitChange { span: span(), since: point() },
     ]);
+    insta::assert_snapshot!(golden);
+}
+
+fn range_stamps(last: u64) -> oncekv_types::RangeStamps {
+    oncekv_types::RangeStamps { span: span(), last: Stamp(last), horizon: Some(Stamp(1)), era: 2 }
+}
+
+fn point() -> Point {
+    Point::exact(&[3, 4].map(range_stamps))
+}
+
+#[test]
+fn a_scan_of_changes() {
+    let (mut golden, since) = (Golden::default(), Some(vec![(span(), Stamp(3))]));
+    golden.record(Page { point: Some(point()), ..Page::default() });
+    golden.record(Reply::Part(UNIQUE, vec![span()], Some(vec![range_stamps(3)])));
+    golden.record(Op::ReadPart { part: UNIQUE, span: span(), folders: None, size: PAGE_SIZE, is_first: true, since });
     insta::assert_snapshot!(golden);
 }
 
@@ -150,13 +170,18 @@ fn answers() {
         Outcome::Misfit(Misfit::OutOfRange),
         Outcome::Unchanged,
     ]);
-    golden.variants([ScanEntry::Item { key: key(), item: item(), value: Some(value()) }, ScanEntry::Folder(key())]);
+    golden.variants([
+        ScanEntry::Item { key: key(), item: item(), value: Some(value()) },
+        ScanEntry::Folder(key()),
+        ScanEntry::Deleted(key()),
+    ]);
     golden.variants([
         Response::Done,
         Response::Written(Outcome::Deleted),
         Response::Found { item: item(), value: Some(value()) },
         Response::Absent,
-        Response::Page(Page { entries: vec![ScanEntry::Folder(key())], cursor: Some(cursor()) }),
+        Response::Changed,
+        Response::Page(Page { entries: vec![ScanEntry::Folder(key())], cursor: Some(cursor()), point: None }),
         Response::Status(placement::status().into()),
         Response::Routes { routes: vec![route()], nodes: vec![node_info()] },
         Response::Metrics(placement::metrics().into()),
@@ -208,6 +233,7 @@ fn answers() {
         Error::Overloaded(oncekv_types::Limit::Contention),
         Error::Overloaded(oncekv_types::Limit::LostOutcomes),
         Error::OutcomeForgotten,
+        Error::PointGone,
     ]);
     insta::assert_snapshot!(golden);
 }

@@ -6,7 +6,27 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 44] = [
+pub const BUGS: [Bug; 48] = [
+    Bug {
+        name: "point-outlives-horizon",
+        edit: ("crates/types/src/points.rs", "horizon <= stamp)", "horizon <= stamp.max(range.last))"),
+    },
+    Bug {
+        name: "point-outlives-recovery",
+        edit: ("crates/types/src/points.rs", "*self == Self::NOW ||", "ranges.iter().any(|range| range.era > 0) ||"),
+    },
+    Bug {
+        name: "point-has-first-stamp-for-merged-range",
+        edit: (
+            "crates/types/src/points.rs",
+            "parts.push((span.from(key), *stamp));",
+            "parts.push((span.from(key), parts[0].1.max(*stamp)));",
+        ),
+    },
+    Bug {
+        name: "changes-miss-frozen-tombstones",
+        edit: ("crates/storage/src/index/changed.rs", "[&self.fresh, &self.frozen]", "[&self.fresh]"),
+    },
     Bug {
         name: "replace-manifest-without-flag",
         edit: (

@@ -1,0 +1,53 @@
+//! A reader of changes. After each pass its whole copy is recorded as a scan, and so must be the store's state at one instant.
+
+use super::{
+    Client, ScanPlan,
+    http::{Lines, PageEnd},
+};
+use oncekv_history::{Action, Entry, Scan};
+use std::collections::BTreeMap;
+
+pub struct Reader {
+    prefix: String,
+    values: bool,
+    point: Option<String>,
+    copy: BTreeMap<String, Entry>,
+}
+
+impl Reader {
+    pub fn new(prefix: String, values: bool) -> Self {
+        Self { prefix, values, point: None, copy: BTreeMap::new() }
+    }
+
+    /// Scans since its point, or else whole. Each page after the first is asked of the next node.
+    pub fn pass(&mut self, mut client: Client, page_size: Option<usize>, waits: bool) {
+        let plan = ScanPlan { values: self.values, page_size, ..ScanPlan::whole(&self.prefix) };
+        let (mut query, waits) = (vec![("prefix", self.prefix.clone())], waits && self.point.is_some());
+        query.extend(self.point.clone().map(|point| ("since", point)));
+        query.extend(waits.then(|| ("wait", "1s".into())));
+        let mut first = client.page(&plan, query);
+        if waits {
+            // Its instant may be as late as its last line.
+            first.during.end = client.record.now_us();
+        }
+        // In an upgrade, some nodes hear of format 5 later than others.
+        let Some(reply) = client.accepted(&first, &[200, 409, 410]).filter(|reply| reply.status != 409) else { return };
+        self.point.take_if(|_| reply.status == 410);
+        let mut lines = Lines::default();
+        let mut end = client.read_page(&first, self.values, &mut lines);
+        while let PageEnd::More(cursor) = end {
+            client = client.at_next();
+            end = client.read_page(&client.page(&plan, vec![("cursor", cursor)]), self.values, &mut lines);
+        }
+        let PageEnd::Done { point } = end else { return };
+        match std::mem::replace(&mut self.point, point) {
+            Some(_) => client.record.count_scan_of_changes(),
+            None => self.copy.clear(),
+        }
+        lines.deleted.iter().for_each(|key| _ = self.copy.remove(key));
+        self.copy.extend(lines.entries.into_iter().map(|entry| (entry.name().into(), entry)));
+        let scan =
+            Scan { span: plan.span, delimiter: None, entries: self.copy.values().cloned().collect(), complete: true };
+        client.add(&first.during, Action::Scan(scan));
+    }
+}

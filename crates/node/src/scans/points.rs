@@ -1,0 +1,92 @@
+//! Sees to it that a scan's [`Point`] lasts for `changes.keep`, and that a scan since it repeats little.
+//!
+//! An idle range's stamp falls behind the others'. Its part of a point would then be lost once it merges with a range whose
+//! horizon is later. And in a point that is too large, its stamp would stand for its neighbours' too. So it first logs an entry.
+
+use crate::{
+    Settings,
+    cx::Cx,
+    env::Env,
+    replicas::{Fate, Replica, Replicas},
+    task::{Fail, Served, survive},
+};
+use futures_util::future::join_all;
+use oncekv_placement::rescue::era;
+use oncekv_replication::Command;
+use oncekv_types::{ClusterTime, Point, RangeStamps, Span, Stamp};
+use oncekv_wire::Op;
+use std::{collections::BTreeSet, time::Duration};
+
+/// A scan goes on without, since reads must work where no write does.
+const RAISE_WITHIN: Duration = Duration::from_millis(500);
+
+/// How far a new point's stamps may be behind the cluster's time. Tombstones are kept for that much longer.
+pub fn point_lag(settings: &Settings) -> Duration {
+    Duration::from_secs(60).min(settings.keep_changes / 16)
+}
+
+/// In key order, the ranges that make up these spans, which replicas here own.
+pub fn stamps_within(replicas: &Replicas, spans: &[Span]) -> Vec<RangeStamps> {
+    let within = |span| {
+        replicas.owners_within(span).map(move |range| stamps_of(replicas.get(range.id).expect("it owns keys"), span))
+    };
+    let mut ranges = Vec::from_iter(spans.iter().rev().flat_map(within));
+    ranges.reverse();
+    ranges
+}
+
+fn stamps_of(replica: &Replica, span: &Span) -> RangeStamps {
+    let (range, stamps) = (replica.range(), replica.stamps());
+    let horizon = stamps.covers_format_4.then_some(stamps.horizon);
+    RangeStamps { span: range.span.intersection(span), last: stamps.last, horizon, era: era(range.generation) }
+}
+
+fn is_behind(range: &RangeStamps, least: Stamp) -> bool {
+    range.last < least || range.horizon.is_none()
+}
+
+/// The stamp that each of these ranges should have, for a point to be made of them.
+fn least_stamp(env: &Env, ranges: &[RangeStamps], is_followed: bool) -> Stamp {
+    let recent = Stamp::at(ClusterTime(env.clock.time().0.saturating_sub(point_lag(&env.settings).as_millis() as u64)));
+    if Point::exact(ranges).fits() {
+        return recent;
+    }
+    // Any range's stamp may come to stand for all. A reader that waits must not be woken by a change that it has.
+    let needed = |range: &RangeStamps| if is_followed { range.last } else { range.horizon.unwrap_or_default() };
+    ranges.iter().map(needed).fold(recent, Stamp::max)
+}
+
+/// Has the ranges that are behind log an entry. Returns whether any did, so that a new snapshot would give a better point.
+pub async fn bring_up(cx: &Cx, span: &Span, ranges: &[RangeStamps], is_followed: bool) -> Served<bool> {
+    let (least, leaders) = cx.env(|env| {
+        let least = least_stamp(env, ranges, is_followed);
+        let behind = ranges.iter().filter(|range| is_behind(range, least));
+        (least, BTreeSet::from_iter(behind.filter_map(|range| env.routes.find(&range.span.start)?.leader)))
+    });
+    let ask = |node| cx.call(node, Op::RaiseStamps { span: span.clone(), least }, cx.now() + RAISE_WITHIN);
+    let answers = join_all(leaders.into_iter().map(ask)).await;
+    answers.into_iter().try_fold(false, |any, answer| Ok(survive(answer)?.is_some() || any))
+}
+
+/// The leader's part in that.
+pub async fn raise_stamps(cx: &Cx, span: Span, least: Stamp) -> Served<()> {
+    // The stamp may be that of a leader whose clock is a little ahead of this one's.
+    let ahead_ms = cx.env(|env| least.reached_at().0.saturating_sub(env.clock.time().0));
+    cx.sleep_exactly(Duration::from_millis(ahead_ms).min(RAISE_WITHIN / 4)).await;
+    let fates = cx.with(|replicas, env| {
+        let owners = replicas.owners_within(&span).filter_map(|range| replicas.serving(&range.span.start));
+        let behind =
+            Vec::from_iter(owners.filter(|own| own.group().is_leader() && is_behind(&stamps_of(own, &span), least)));
+        // What can't commit would pile up in the log, with an entry for each scan.
+        if behind.iter().any(|own| own.is_stuck(env.now.moment) || !own.majority_takes_entries(&env.peers)) {
+            return None;
+        }
+        let ranges = Vec::from_iter(behind.iter().map(|own| own.range().id));
+        ranges
+            .into_iter()
+            .map(|range| Some(replicas.propose(env, range, Command::Barrier)?.1))
+            .collect::<Option<Vec<_>>>()
+    });
+    let fates = join_all(fates.ok_or(Fail::Lost)?).await;
+    fates.iter().all(|fate| *fate == Ok(Fate::Applied)).then_some(()).ok_or(Fail::Lost)
+}

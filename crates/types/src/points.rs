@@ -1,0 +1,157 @@
+//! A *point* names the state of a span that one scan gave, so that a later scan can give only what has changed since.
+//!
+//! Invariant: each later change of a key has a greater stamp than the point has for that key. A lesser stamp is just as
+//! true, and only causes repeats.
+
+use crate::{Key, Span, Stamp, format};
+use minicbor::{CborLen, Decode, Encode};
+use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
+
+/// One range, as a scan's snapshot has it.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct RangeStamps {
+    #[n(0)]
+    pub span: Span,
+    #[n(1)]
+    pub last: Stamp,
+    /// `None` while it may have changes of format 4, which have no stamps.
+    #[n(2)]
+    pub horizon: Option<Stamp>,
+    #[n(3)]
+    pub era: u64,
+}
+
+/// The default is that of a span with no keys.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+pub struct Point {
+    /// A digest of each key's era. A forced recovery may have undone changes that were seen, whatever their stamps.
+    #[n(0)]
+    eras: u64,
+    /// For the keys before the first step.
+    #[n(1)]
+    first: Stamp,
+    /// In key order. Each stamp holds from its key to the next.
+    #[n(2)]
+    steps: Vec<(Key, Stamp)>,
+}
+
+impl Point {
+    /// As text, it must fit into a request's first line beside a long prefix.
+    pub const MAX_BYTES: usize = 3600;
+
+    /// Nothing has changed since. So a scan since it costs next to nothing, and gives the current point.
+    pub const NOW: Self = Self { eras: 0, first: Stamp(u64::MAX), steps: Vec::new() };
+
+    /// `ranges` are in key order, and make up the span. It may not [fit](Self::fits).
+    pub fn exact(ranges: &[RangeStamps]) -> Self {
+        let runs = ranges.chunk_by(|one, next| one.last == next.last).skip(1);
+        let steps = runs.map(|run| (run[0].span.start.clone(), run[0].last)).collect();
+        Self { eras: digest_of_eras(ranges), first: ranges[0].last, steps }
+    }
+
+    pub fn fits(&self) -> bool {
+        minicbor::len(self) <= Self::MAX_BYTES
+    }
+
+    /// Gives the neighbours whose stamps differ least the lesser of those, until it fits.
+    pub fn fitted(self) -> Self {
+        if self.fits() {
+            return self;
+        }
+        let before = |at: usize| at.checked_sub(1).map_or(self.first, |before| self.steps[before].1);
+        let mut kept = Vec::from_iter(0..self.steps.len());
+        kept.sort_by_key(|&at| Reverse(self.steps[at].1.0.abs_diff(before(at).0)));
+        // A step that is kept may get a stamp of another length, and the list's own length takes bytes too.
+        let mut bytes = minicbor::len((u64::MAX, u64::MAX, u16::MAX));
+        kept.retain(|&at| {
+            bytes += minicbor::len((&self.steps[at].0, u64::MAX));
+            bytes <= Self::MAX_BYTES
+        });
+        kept.sort_unstable();
+        let mut fitted = Self { steps: Vec::new(), ..self };
+        for (at, (key, stamp)) in self.steps.into_iter().enumerate() {
+            if kept.binary_search(&at).is_ok() {
+                fitted.steps.push((key, stamp));
+            }
+            let shared = fitted.steps.last_mut().map_or(&mut fitted.first, |(_, shared)| shared);
+            *shared = stamp.min(*shared);
+        }
+        assert!(fitted.fits(), "a point still takes {} bytes", minicbor::len(&fitted));
+        fitted
+    }
+
+    /// The keys at which its stamp changes. They are ranges' bounds, and so may be parts of keys' names.
+    pub fn bounds(&self) -> impl Iterator<Item = &Key> {
+        self.steps.iter().map(|(key, _)| key)
+    }
+
+    /// The parts of the span, in order, each with its stamp.
+    pub fn within(&self, span: &Span) -> Vec<(Span, Stamp)> {
+        let (earlier, later) = self.steps.split_at(self.steps.partition_point(|(key, _)| *key <= span.start));
+        let mut parts = vec![(span.clone(), earlier.last().map_or(self.first, |&(_, stamp)| stamp))];
+        for (key, stamp) in later.iter().take_while(|(key, _)| *key < span.end) {
+            parts.last_mut().expect("it begins with one").0.end = key.clone();
+            parts.push((span.from(key), *stamp));
+        }
+        parts
+    }
+
+    /// Whether these ranges, which now make up its span, still have a row for each key that has changed since.
+    pub fn is_kept_by(&self, ranges: &[RangeStamps]) -> bool {
+        let has_tombstones = |range: &RangeStamps| {
+            range.horizon.is_some_and(|horizon| self.within(&range.span).iter().all(|&(_, stamp)| horizon <= stamp))
+        };
+        *self == Self::NOW || (self.eras == digest_of_eras(ranges) && ranges.iter().all(has_tombstones))
+    }
+}
+
+/// A split, or a merge within one era, leaves it as it is.
+fn digest_of_eras(ranges: &[RangeStamps]) -> u64 {
+    let runs = ranges.chunk_by(|one, next| one.era == next.era).map(|run| (&run[0].span.start, run[0].era));
+    xxhash_rust::xxh3::xxh3_64(&format::encode(&Vec::from_iter(runs)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Space;
+
+    fn span(start: usize, end: usize) -> Span {
+        let key = |number| Key::new(Space::User, &format!("user-{number:020}/"));
+        Span { start: key(start), end: key(end) }
+    }
+
+    fn range(span: Span, last: u64, horizon: u64) -> RangeStamps {
+        RangeStamps { span, last: Stamp(last), horizon: Some(Stamp(horizon)), era: 0 }
+    }
+
+    #[test]
+    fn a_point_gives_each_part_of_a_later_range_the_stamp_that_it_had() {
+        let point = Point::exact(&[range(span(0, 2), 7, 0), range(span(2, 4), 5, 0), range(span(4, 6), 9, 0)]);
+        assert_eq!(point.within(&span(1, 4)), [(span(1, 2), Stamp(7)), (span(2, 4), Stamp(5))]);
+        assert_eq!(point.within(&span(4, 5)), [(span(4, 5), Stamp(9))]);
+    }
+
+    #[test]
+    fn a_point_is_lost_to_a_later_horizon_another_era_and_a_range_without_stamps() {
+        let point = Point::exact(&[range(span(0, 2), 7, 0), range(span(2, 4), 5, 0)]);
+        let merged = range(span(0, 4), 20, 5);
+        assert!(point.is_kept_by(&[range(span(0, 1), 20, 7), range(span(1, 4), 20, 5)]));
+        assert!(point.is_kept_by(std::slice::from_ref(&merged)));
+        assert!(!point.is_kept_by(&[RangeStamps { horizon: Some(Stamp(6)), ..merged.clone() }]));
+        assert!(!point.is_kept_by(&[RangeStamps { horizon: None, ..merged.clone() }]));
+        assert!(!point.is_kept_by(&[RangeStamps { era: 1, ..merged }]));
+    }
+
+    #[test]
+    fn a_point_of_many_ranges_fits_raises_no_stamp_and_lets_no_idle_range_hold_back_the_others() {
+        let stamp = |at: usize| if at % 1000 == 7 { 5 } else { (1 << 60) + (at as u64 * 7919) % 1000 };
+        let ranges = Vec::from_iter((0..24_000).map(|at| range(span(at, at + 1), stamp(at), 0)));
+        let point = Point::exact(&ranges).fitted();
+        for range in &ranges {
+            let [(_, shared)] = point.within(&range.span)[..] else { panic!("a bound lies within {range:?}") };
+            assert!(shared <= range.last && range.last.0 - shared.0 < 1000, "{shared:?} for {range:?}");
+        }
+    }
+}
