@@ -23,3 +23,4 @@ With this, every range of the twelve machines served within 4 s of the command, 
 
 **What went wrong.** A disk counts as having a gap until each voter's node has judged it, and a missing node never does. The transcripts passed, since they have no such judges, and every
 story failed. An excused node is no longer awaited as a judge either.
+It was not modelled at first, and so [passed over a trustee](bugs/vouch-passes-over-a-trustee.md).

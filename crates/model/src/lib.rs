@@ -1,5 +1,5 @@
 //! Checks, in every order of events within some bounds, the rules that `oncekv-replication` adds to Raft: doubt, the
-//! fence, suspension, parking, gaps, relays and giving way. It is a second, much smaller statement of those rules, and
+//! fence, suspension, parking, gaps, excuses, relays and giving way. It is a second, much smaller statement of those rules, and
 //! shares no code with them.
 //!
 //! One range has replicas 0, 1 and 2, and perhaps 3. A *disk* is anything that can act as a replica. The main fault is
@@ -49,6 +49,9 @@ pub struct Bounds {
     /// Times that a replica, which may be any, loses its disk and starts on an empty one. Use it with --forks 0
     #[arg(long, default_value_t = 0)]
     pub wipes: u8,
+    /// Times that a replica in doubt is told not to wait for the others. The operator is right, so forks sleep until the last
+    #[arg(long, default_value_t = 0)]
+    pub excuses: u8,
     /// Values that are damaged before their entries are known to be committed
     #[arg(long, default_value_t = 0)]
     pub spoils: u8,
@@ -85,6 +88,10 @@ pub enum Flaw {
     IgnoreGaps,
     /// An empty disk reports no gap
     EmptyWithoutGap,
+    /// A replica with a gap counts towards the majority that goes on without an excused voter
+    ExcuseBesideGaps,
+    /// A parked replica goes on without its trustee, if that is excused
+    ExcuseTrustee,
     /// A sole voter in doubt asks only the members that it knows
     TrustAlone,
     /// A replica with a damaged value gives way without asking who else has the entry

@@ -15,6 +15,7 @@ pub mod sometimes {
     pub const WITHOUT_NON_VOTER: &str = "doubt ends without a non-voter";
     pub const BY_TRUSTEE: &str = "doubt ends on a trustee's word";
     pub const AS_RELEASED: &str = "doubt ends as the trustee has released the replica";
+    pub const EXCUSED: &str = "doubt ends on an operator's word";
     pub const HELD_BY_GAPS: &str = "doubt lasts as a majority has lost entries";
     pub const FLOOR_SINKS: &str = "a review lowers a floor";
     pub const RELAYED: &str = "a relay is taken";
@@ -39,6 +40,7 @@ pub struct World {
     releases: u8,
     losses: u8,
     wipes: u8,
+    excuses: u8,
     spoils: u8,
     reviews: u8,
     relays: u8,
@@ -69,6 +71,7 @@ pub enum Event {
     Release { disk: usize, parked: usize },
     Lose { disk: usize, kept: usize },
     Wipe(usize),
+    Excuse(usize),
     Spoil { disk: usize, intact: usize },
     Review(usize),
     BeginRelay { from: usize, to: usize },
@@ -113,7 +116,8 @@ impl World {
     fn awake(&self, bounds: &Bounds) -> &[Disk] {
         let first_disks = &self.disks[..bounds.everyone().count_ones() as usize];
         let has_grown = |disk: &Disk| disk.generation() as usize == bounds.generations().len() - 1;
-        if bounds.changes == Changes::Grow && !first_disks.iter().all(has_grown) { first_disks } else { &self.disks }
+        let is_growing = bounds.changes == Changes::Grow && !first_disks.iter().all(has_grown);
+        if is_growing || self.excuses < bounds.excuses { first_disks } else { &self.disks }
     }
 
     fn is_consistent(&self) -> bool {
@@ -180,6 +184,7 @@ impl Model for Bounds {
                 events.extend((0..=disk.log.len()).map(|kept| Event::Lose { disk: at, kept }));
             }
             events.extend((world.wipes < self.wipes).then_some(Event::Wipe(at)));
+            events.extend((world.excuses < self.excuses && disk.may_go_on_excused(self)).then_some(Event::Excuse(at)));
             if self.replica.is_some_and(|chosen| chosen != disk.replica) {
                 continue;
             }
@@ -242,6 +247,10 @@ impl Model for Bounds {
                 world.disks[disk].wipe(self);
                 world.reboot(disk, self);
             }
+            Event::Excuse(disk) => {
+                world.excuses += 1;
+                world.disks[disk].go_on_excused();
+            }
             Event::Spoil { disk, intact } => {
                 world.spoils += 1;
                 world.victim = Some(world.disks[disk].replica);
@@ -284,6 +293,7 @@ impl Model for Bounds {
             }),
             Property::sometimes(sometimes::BY_TRUSTEE, |_, world: &World| world.shows(Feat::ClearedByTrustee)),
             Property::sometimes(sometimes::AS_RELEASED, |_, world: &World| world.shows(Feat::ClearedAsReleased)),
+            Property::sometimes(sometimes::EXCUSED, |_, world: &World| world.shows(Feat::Excused)),
             Property::sometimes(sometimes::WITHOUT_NON_VOTER, |_, world: &World| {
                 world.shows(Feat::ClearedWithoutNonVoter)
             }),

@@ -59,6 +59,18 @@ fn nor_do_empty_disks() {
 }
 
 #[test]
+fn going_on_without_an_excused_voter_loses_nothing() {
+    holds("--forks 0 --reboots 2 --excuses 2 --writes 0", &[EXCUSED]);
+    holds("--forks 0 --losses 1 --reboots 1 --excuses 2 --writes 0", &[EXCUSED]);
+}
+
+#[test]
+fn a_disk_that_was_copied_before_an_excuse_does_no_harm_after_it() {
+    holds("--reboots 1 --excuses 1 --writes 0", &[EXCUSED, FENCED]);
+    holds("--parkings 1 --excuses 1 --replica 1 --writes 0", &[EXCUSED, BY_TRUSTEE]);
+}
+
+#[test]
 fn a_disk_from_when_its_replica_was_alone_does_no_harm() {
     holds("--changes grow --replica 0 --elections 2", &[FENCED, LAST_CHANGE]);
 }
@@ -79,6 +91,8 @@ fn the_model_finds_each_flaw() {
         "--flaw release-any-disk --parkings 1 --releases 1 --writes 0 --replica 1",
         "--flaw ignore-gaps --forks 0 --losses 2",
         "--flaw empty-without-gap --forks 0 --wipes 2",
+        "--flaw excuse-beside-gaps --forks 0 --losses 1 --excuses 1",
+        "--flaw excuse-trustee --parkings 1 --excuses 1 --replica 1 --writes 0",
         "--flaw trust-alone --changes grow --replica 0",
         "--flaw give-way-unasked --forks 0 --spoils 1",
         "--flaw relay-overwritten --forks 0 --relays 1",

@@ -137,6 +137,11 @@ impl Inquiry {
             || deputy.is_some_and(|deputy| knows_release(trustee) || knows_release(deputy))
     }
 
+    /// Whether the trustee would no longer vouch for a copy of the parked disk. Until then, nobody may act as this replica.
+    pub fn has_spent_parking(&self, &Parked { trustee, incarnation, deputy, .. }: &Parked) -> bool {
+        self.has_heard(trustee) || deputy.is_some_and(|deputy| self.last_knew(deputy, incarnation.released()))
+    }
+
     fn last_knew(&self, voter: ReplicaId, incarnation: Incarnation) -> bool {
         self.replies.get(&voter).is_some_and(|(_, log)| log.asker_was == incarnation)
             && may_vouch(&self.range, self.me, voter)

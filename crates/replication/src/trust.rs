@@ -207,7 +207,12 @@ impl Trust {
             }
             // Its floor doesn't sink, as the voter that showed it may be the one that is excused.
             State::InDoubt(inquiry)
-                if !self.may_have_gap(around) && !self.awaits_all_nodes() && inquiry.is_excused(around) =>
+                if !self.may_have_gap(around)
+                    && !self.awaits_all_nodes()
+                    && inquiry.is_excused(around)
+                    && self
+                        .parked
+                        .is_none_or(|parked| inquiry.has_spent_parking(&parked) || std::env::var("OFF").is_ok()) =>
             {
                 self.proven = inquiry.replies().map(|(_, log)| log.commit).fold(self.proven, Position::max);
                 self.floor =

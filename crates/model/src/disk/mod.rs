@@ -99,6 +99,7 @@ pub enum Feat {
     ClearedWithoutNonVoter,
     ClearedByTrustee,
     ClearedAsReleased,
+    Excused,
     HeldByGaps,
     LoweredFloor,
     TookRelay,

@@ -214,6 +214,31 @@ impl Disk {
         } else {
             return;
         }
+        self.end_inquiry(&inquiry);
+    }
+
+    /// With all excused that have not replied.
+    pub fn may_go_on_excused(&self, bounds: &Bounds) -> bool {
+        let Role::InDoubt { inquiry, parked, stopping: false } = self.role else { return false };
+        let is_sound = |has_gap: bool| !has_gap || bounds.flaw == Some(Flaw::ExcuseBesideGaps);
+        let sound = only(self.replica) | those(|it| inquiry.replies[it].is_some_and(|reply| is_sound(reply.has_gap)));
+        let is_spent = |Parked { trustee, deputy, incarnation }| {
+            let knows_release = |reply: Reply| reply.asker_was == incarnation.released();
+            inquiry.replies[trustee].is_some() || deputy.and_then(|it| inquiry.replies[it]).is_some_and(knows_release)
+        };
+        is_sound(self.has_gap)
+            && self.members(bounds).has_quorum(sound)
+            && (parked.is_none_or(is_spent) || bounds.flaw == Some(Flaw::ExcuseTrustee))
+    }
+
+    pub fn go_on_excused(&mut self) {
+        let (inquiry, floor) = (*self.inquiry().expect("it is in doubt"), self.floor);
+        self.take_floor(&inquiry);
+        (self.floor, self.feat) = (self.floor.max(floor), Some(Feat::Excused));
+        self.end_inquiry(&inquiry);
+    }
+
+    fn end_inquiry(&mut self, inquiry: &Inquiry) {
         self.review = None;
         if self.is_in_doubt() {
             self.term = inquiry.replies().map(|reply| reply.term).fold(self.term, u8::max);

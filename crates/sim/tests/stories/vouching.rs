@@ -102,3 +102,29 @@ fn a_vouch_does_not_let_an_empty_disk_make_a_majority() {
         cluster.start(1);
     });
 }
+
+#[test]
+fn a_vouch_does_not_leave_an_absent_trustee_to_vouch_for_a_copy_of_a_parked_disk() {
+    tell(3, 0, |cluster, versions| {
+        let (third, parked, trustee, key) = (0, 1, 2, Load::key(0));
+        cluster.kill(third);
+        cluster.sleep(secs(3));
+        cluster.stop(parked);
+        assert!(cluster.run_until(secs(20), |cluster| !cluster.machines[parked].is_up()));
+        cluster.cut_power(parked);
+        let copy = cluster.image(parked);
+        cluster.kill(trustee);
+        [third, parked].into_iter().for_each(|node| cluster.start(node));
+        cluster.sleep(secs(3));
+        cluster.vouch(&[trustee]);
+        cluster.sleep(secs(3));
+        let latest = cluster.put(third, &key, 9000).map_or(versions[0], |stored| version(Ok(stored)));
+
+        cluster.kill(third);
+        cluster.swap_disk(parked, Some(copy));
+        cluster.cut_power(parked);
+        [parked, trustee].into_iter().for_each(|node| cluster.start(node));
+        cluster.sleep(secs(5));
+        assert_eq!(version(cluster.get(trustee, &key)), latest);
+    });
+}
