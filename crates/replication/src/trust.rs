@@ -210,9 +210,7 @@ impl Trust {
                 if !self.may_have_gap(around)
                     && !self.awaits_all_nodes()
                     && inquiry.is_excused(around)
-                    && self
-                        .parked
-                        .is_none_or(|parked| inquiry.has_spent_parking(&parked) || std::env::var("OFF").is_ok()) =>
+                    && self.parked.is_none_or(|parked| inquiry.has_spent_parking(&parked)) =>
             {
                 self.proven = inquiry.replies().map(|(_, log)| log.commit).fold(self.proven, Position::max);
                 self.floor =
