@@ -60,9 +60,9 @@ impl Site {
     /// Readies the folder for another try, or gives the error back.
     fn get_over(&self, error: anyhow::Error) -> Result<()> {
         let salvaged = match error.downcast_ref() {
-            Some(DiskError::IndexDamaged(_) | DiskError::Unreadable(_)) => {
+            Some(DiskError::IndexDamaged(damage) | DiskError::Unreadable(damage)) => {
                 tracing::error!(%error, "salvaging the index");
-                RealDisk::salvage(&self.folder.path, || self.folder.is_within_reach())
+                RealDisk::salvage(&self.folder.path, damage.table, || self.folder.is_within_reach())
             }
             Some(DiskError::Full) => Err(DiskError::Full),
             Some(DiskError::WentBack) => {

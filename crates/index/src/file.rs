@@ -6,7 +6,7 @@ use super::{
     records::Handle,
 };
 use itertools::Itertools;
-use oncekv_storage::disk::DiskError;
+use oncekv_storage::disk::{Damage, DiskError};
 use oncekv_system::{
     errors::{if_present, io_error, is_media_error},
     files::{Depth, FileSystem, OpenFile},
@@ -149,9 +149,12 @@ impl TableFile {
 
     fn loss(&self, image: &Image) -> DiskError {
         let (path, pages) = (self.path.display(), image.lost.len());
+        let damage = |cause| Damage { cause, table: Some(self.layout.table) };
         match image.refused {
-            true => DiskError::Unreadable(format!("{path}: the device refuses more than its parity covers")),
-            false => DiskError::IndexDamaged(format!("{path} has lost {pages} pages, more than its parity covers")),
+            true => DiskError::Unreadable(damage(format!("{path}: the device refuses more than its parity covers"))),
+            false => {
+                DiskError::IndexDamaged(damage(format!("{path} has lost {pages} pages, more than its parity covers")))
+            }
         }
     }
 }

@@ -104,7 +104,7 @@ impl TableFolder {
 
     pub fn open_table(&self, label: Label) -> Result<Arc<Table>, DiskError> {
         let path = self.table_path(label.age, label.number);
-        let missing = || DiskError::IndexDamaged(format!("{} is missing", path.display()));
+        let missing = || DiskError::IndexDamaged(format!("{} is missing", path.display()).into());
         let file = self.open_file(label.age, label.layout())?.ok_or_else(missing)?;
         let table = Table::open(file, label, self.cache.clone(), self.chores.clone())?;
         self.size_bytes.fetch_add(label.layout().len_bytes() as u64, Relaxed);

@@ -23,7 +23,7 @@ mod stepped;
 mod table;
 mod writer;
 
-pub use salvage::salvage;
+pub use salvage::{Search, salvage};
 pub use stepped::SteppedIndex;
 
 use folder::TableFolder;

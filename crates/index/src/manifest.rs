@@ -87,7 +87,7 @@ impl Manifest {
     pub fn read(&self) -> Result<Vec<ListedRun>, DiskError> {
         let folder = self.folder.display();
         let bytes = self.file.read().map_err(|error| read_error(&folder, error))?;
-        let bytes = bytes.ok_or_else(|| DiskError::IndexDamaged(format!("{folder} has no whole manifest")))?;
+        let bytes = bytes.ok_or_else(|| DiskError::IndexDamaged(format!("{folder} has no whole manifest").into()))?;
         let record = format::decode::<Record>(&bytes).ok().filter(|record| record.format == FORMAT);
         // Its checksum has passed, so this is no damage: nothing may be dropped for it.
         let unknown =

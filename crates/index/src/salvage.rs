@@ -3,6 +3,8 @@
 //! Every entry that can still be read is kept. Where entries may be missing, an older run's would show through as if
 //! they were current, so each such span of keys is recorded in the index as a [`LostSpan`], by the same write of the
 //! manifest that drops the damaged tables. Until that write, nothing has been given up.
+//!
+//! A large index is not read in full, since its node is down meanwhile. Damage that goes unseen leads to another salvage.
 
 use super::{
     block::{Block, Entry, Kind},
@@ -23,8 +25,28 @@ use std::{
     sync::{Arc, mpsc},
 };
 
+/// Where to look for damage, beside the tables that fail to open. Once two have proved damaged, all that follow are read.
+#[derive(Clone, Copy)]
+pub struct Search {
+    /// The number of the table in which a read has met it.
+    pub table: Option<u64>,
+    /// So much is read of the others, newest first.
+    pub sample_bytes: u64,
+}
+
+impl Search {
+    pub fn around(table: Option<u64>) -> Self {
+        Self { table, sample_bytes: 256 << 20 }
+    }
+}
+
 /// `is_reachable` says whether the device works. One that drops out for a moment fails reads as bad sectors do.
-pub fn salvage(files: Arc<dyn FileSystem>, path: &Path, is_reachable: &dyn Fn() -> bool) -> Result<(), DiskError> {
+pub fn salvage(
+    files: Arc<dyn FileSystem>,
+    path: &Path,
+    mut search: Search,
+    is_reachable: &dyn Fn() -> bool,
+) -> Result<(), DiskError> {
     let folder = TableFolder::open(files.clone(), path, 0, true, mpsc::channel().0)?;
     let manifest = Manifest::new(files, path);
     let confirm = || match is_reachable() {
@@ -34,9 +56,19 @@ pub fn salvage(files: Arc<dyn FileSystem>, path: &Path, is_reachable: &dyn Fn() 
     let salvage = Salvage { folder: &folder, confirm: &confirm };
     let (mut runs, lost) = match manifest.read().or_else(|_| confirm().and_then(|()| manifest.read())) {
         Ok(listed) => {
-            let (mut runs, mut gaps) = (Vec::new(), Gaps::default());
+            let (mut runs, mut gaps, mut damaged) = (Vec::new(), Gaps::default(), 0);
             for run in listed {
-                let rescue = |label: Label| salvage.rescue(label.age, label.layout(), Some(label), &mut gaps);
+                let rescue = |label: Label| {
+                    let is_read = search.table == Some(label.number) || search.sample_bytes > 0 || damaged > 1;
+                    if !is_read && let Ok(table) = folder.open_table(label) {
+                        gaps.see(&table.summary.first, &table.summary.last);
+                        return Ok::<_, DiskError>(Some(table));
+                    }
+                    search.sample_bytes = search.sample_bytes.saturating_sub(label.layout().len_bytes() as u64);
+                    let table = salvage.rescue(label.age, label.layout(), Some(label), &mut gaps)?;
+                    damaged += u32::from(table.as_ref().is_none_or(|table| table.label.number != label.number));
+                    Ok(table)
+                };
                 let tables = run.tables.into_iter().map(rescue).flatten_ok().try_collect()?;
                 gaps.end_run(&run.floor);
                 runs.push(Run { tables, floor: run.floor });
@@ -163,5 +195,48 @@ impl Salvage<'_> {
             }
         }
         Ok(runs)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Index, SteppedIndex};
+    use oncekv_storage::disk::Changes;
+    use oncekv_system::files::real;
+    use oncekv_types::checksum;
+    use std::os::unix::fs::FileExt;
+
+    /// Makes three tables, and damages these beyond their parity. The newest is 2.
+    fn spoiled_index(path: &Path, spoiled: &[usize]) {
+        Index::create_if_absent(real(), path).unwrap();
+        let stepped = SteppedIndex::open(real(), path, 0).unwrap();
+        for table in 0..3 {
+            let keys = (0..20_000u16).map(|row| [[b'a' + table, 0], row.to_be_bytes()].concat());
+            let rows = keys.map(|key| (key[..].into(), Some(Bytes::copy_from_slice(&checksum(&key).to_le_bytes()))));
+            stepped.index.commit(&Changes::from_iter::<Vec<(oncekv_types::ShortBytes, _)>>(rows.collect())).unwrap();
+        }
+        let tables = folder::list(&*real(), path).unwrap().into_iter().sorted().collect_vec();
+        for (age, number) in spoiled.iter().map(|&at| tables[at]) {
+            let file = std::fs::File::options().write(true).open(stepped.index.shared.folder.table_path(age, number));
+            file.unwrap().write_all_at(&[0; 64 << 10], 8 << 10).unwrap();
+        }
+    }
+
+    #[test]
+    fn it_reads_only_the_table_that_has_failed_until_a_second_proves_damaged() {
+        let salvages = |spoiled: &[usize], sample_bytes| {
+            let scratch = tempfile::tempdir().unwrap();
+            let path = scratch.path().join("index");
+            spoiled_index(&path, spoiled);
+            let salvage_once = || {
+                let tables = Index::read_only(real(), &path, 0).unwrap();
+                let error = tables.range(b"b", b"z").chain(tables.range(b"a", b"b")).find_map(Result::err)?;
+                let DiskError::IndexDamaged(damage) = error else { panic!("{error}") };
+                Some(salvage(real(), &path, Search { table: damage.table, sample_bytes }, &|| true))
+            };
+            std::iter::from_fn(salvage_once).take(9).flatten().count()
+        };
+        assert_eq!([salvages(&[1], 0), salvages(&[0, 1, 2], 0), salvages(&[0, 1, 2], 1)], [1, 3, 1]);
     }
 }

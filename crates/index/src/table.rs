@@ -105,7 +105,9 @@ impl Table {
                 let removal = Removal { file: Some(file.clone()), listed: true.into(), chores };
                 Ok(Self { label, summary, file, root: root.into(), cache, removal })
             }
-            None => Err(DiskError::IndexDamaged(format!("{} is not the table that was written", file.path.display()))),
+            None => Err(DiskError::IndexDamaged(
+                format!("{} is not the table that was written", file.path.display()).into(),
+            )),
         }
     }
 

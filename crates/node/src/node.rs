@@ -146,6 +146,11 @@ impl Node {
         self.core.cx().env(|env| env.store.damaged_keys())
     }
 
+    /// If so, an audit can't check the space accounts.
+    pub fn is_mending(&self) -> bool {
+        self.core.cx().env(|env| env.store.is_mending())
+    }
+
     /// Checks the space accounts against the index, and the rows against their ranges' stamps. It reads every record.
     pub fn audit(&self) -> std::result::Result<(), String> {
         self.core.cx().with(|replicas, env| {

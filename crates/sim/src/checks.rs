@@ -185,6 +185,9 @@ impl Cluster {
         if self.dice.chance(20) {
             self.wait_until_quiet();
         }
+        let is_mended =
+            |cluster: &Self| cluster.machines.iter().flat_map(|it| &it.process).all(|it| !it.node.is_mending());
+        assert!(is_mended(self) || self.run_until(RECOVERY, is_mended), "audit: a salvage never ends");
         self.audit();
         self.nodes().for_each(|node| self.count_figures(node));
     }

@@ -132,14 +132,14 @@ pub enum DiskError {
     Full,
     /// The index fails its checksums, or has lost a file. The node has to start afresh from its peers.
     #[error("the index is damaged: {0}")]
-    IndexDamaged(String),
+    IndexDamaged(Damage),
     /// A record has passed its checksum, and can't be decoded. That is no damage: a later release may have written it.
     /// The node stops, and changes nothing.
     #[error("{0}; the data may be from a later release")]
     Malformed(String),
     /// A read found its file missing or short, or the device could not give the bytes.
     #[error("{0}")]
-    Unreadable(String),
+    Unreadable(Damage),
     /// The witness went back along with the disk. It is gone now, so the node can open again as after a reboot.
     #[error("a peer has heard this node further on, so its machine has gone back to a snapshot")]
     WentBack,
@@ -147,6 +147,20 @@ pub enum DiskError {
     /// file and the cause.
     #[error("{0}")]
     Io(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{cause}")]
+pub struct Damage {
+    pub cause: String,
+    /// The number of the index's table, if a read of one has met it.
+    pub table: Option<u64>,
+}
+
+impl<T: Into<String>> From<T> for Damage {
+    fn from(cause: T) -> Self {
+        Self { cause: cause.into(), table: None }
+    }
 }
 
 pub type Pair = (Bytes, Bytes);

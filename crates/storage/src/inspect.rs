@@ -145,7 +145,7 @@ fn fault(site: &Site, fingerprint: Fingerprint, regions: Vec<Result<Bytes>>) -> 
             match pieces.collect::<Result<_>>().map(|pieces| assemble(pieces, fingerprint)) {
                 Ok(Some(_)) => None,
                 Ok(None) => Some(format!("the value in {} fails its checksum", place(&extents[0]))),
-                Err(DiskError::Unreadable(cause)) => Some(cause),
+                Err(DiskError::Unreadable(damage)) => Some(damage.cause),
                 Err(error) => return Err(error),
             }
         }

@@ -10,6 +10,7 @@ use crate::{
     garbage::Garbage,
     index::Index,
     model::{Extent, Located, Place, Record, Slot},
+    salvage::Mender,
     space::Space,
 };
 use oncekv_types::{AsOf, Item, Key, Version};
@@ -21,6 +22,7 @@ pub struct Items<'a> {
     pub space: &'a mut Space,
     pub garbage: &'a mut Garbage,
     pub health: &'a mut Health,
+    pub mender: Option<&'a mut Mender>,
     /// The last one that is synced.
     pub batch: u64,
 }
@@ -135,9 +137,10 @@ impl Items<'_> {
         let new = record.as_ref();
         for slot in only_in(old, new) {
             for &extent in slot.place.extents() {
-                self.space.detach(extent);
-                self.index.unlist_extent(extent);
-                self.garbage.bury_live(key, extent, slot.since_batch);
+                if self.unlist(extent, key) {
+                    self.space.detach(extent);
+                    self.garbage.bury_live(key, extent, slot.since_batch);
+                }
             }
         }
         for &extent in only_in(new, old).flat_map(|slot| slot.place.extents()) {
@@ -145,7 +148,9 @@ impl Items<'_> {
             self.index.list_extent(extent, key);
         }
         let missing = new.is_some_and(Record::needs_repair);
-        if missing != old.is_some_and(Record::needs_repair) {
+        let was_missing = old.is_some_and(Record::needs_repair)
+            && self.mender.as_mut().is_none_or(|mender| mender.is_listed_for_repair(self.index.view(), key));
+        if missing != was_missing {
             self.index.flip(Table::Damaged, key.raw(), missing);
             self.health.has_new_repairs |= !missing;
             self.health.missing_keys =
@@ -153,10 +158,19 @@ impl Items<'_> {
         }
         self.index.set_item(key, record);
     }
+
+    /// Returns whether it was the key's.
+    fn unlist(&mut self, extent: Extent, key: &Key) -> bool {
+        if let Some(mender) = &mut self.mender {
+            return mender.unlist(self.index, extent, key);
+        }
+        self.index.unlist_extent(extent);
+        true
+    }
 }
 
-/// The slots of `record` whose extents `other` doesn't have.
+/// The slots of `record` that `other` doesn't have. An item from the past may name the very blocks that its key's next blob has.
 fn only_in<'a>(record: Option<&'a Record>, other: Option<&'a Record>) -> impl Iterator<Item = &'a Slot> {
     let slots = |record: Option<&'a Record>| record.into_iter().flat_map(Record::slots);
-    slots(record).filter(move |slot| slots(other).all(|other| other.place.extents() != slot.place.extents()))
+    slots(record).filter(move |slot| slots(other).all(|other| !other.is_at(slot)))
 }

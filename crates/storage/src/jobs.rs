@@ -32,6 +32,10 @@ pub enum Task {
     Checkup,
     /// Merges an index that is short of room.
     Squeeze,
+    /// The stages of mending an index that has lost rows.
+    Compare,
+    ReadStrays,
+    CopyStrays,
     /// Any step of an erasure.
     Erase,
     /// The stages of a step of cleanup.

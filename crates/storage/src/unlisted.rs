@@ -12,6 +12,7 @@ use crate::{
     log::replay::read_what_is_left,
     model::Extent,
     read::cut,
+    salvage::{Loss, has_extent},
 };
 use bytes::Bytes;
 use itertools::Itertools;
@@ -39,6 +40,14 @@ impl Unlisted {
     /// Whether neither blocks nor keys are left.
     pub fn is_empty(&self) -> bool {
         self.kept_below.is_none() && self.next_row.is_none()
+    }
+
+    /// Notes whose a kept blob was.
+    pub fn add(&mut self, index: &mut Index, extent: Extent, key: &Key) {
+        assert!(Some(extent.segment.number) < self.kept_below, "{extent:?} is not kept");
+        let row = ExtentRow { len_bytes: extent.len_bytes, key: key.raw().into() };
+        index.insert(Table::Unlisted, &format::extent_key(extent.segment, extent.offset_bytes), &row);
+        self.next_row = Some(Bytes::new());
     }
 
     pub fn give_up(&mut self) {
@@ -74,13 +83,17 @@ pub fn read_remnants<E: From<DiskError>>(
     mut take: impl FnMut(Remnant) -> std::result::Result<(), E>,
 ) -> std::result::Result<(), E> {
     let index = Index::new(disk.tables());
-    let kept_below = index.view().checkpoint()?.kept_below;
+    let (kept_below, loss) = (index.view().checkpoint()?.kept_below, Loss::load(index.view())?);
     for FileInfo { file, len_bytes, .. } in disk.files()? {
         let Some(segment) = file.segment().filter(|segment| Some(segment.number) < kept_below) else { continue };
-        let (named, live) =
+        let (mut named, live) =
             (extents(index.view(), Table::Unlisted, segment)?, extents(index.view(), Table::Extents, segment)?);
         let known = named.iter().chain(&live).map(|(extent, _)| *extent);
         let unnamed = gaps(segment, known, (len_bytes / BLOCK_BYTES * BLOCK_BYTES) as u32);
+        // A salvage that has not ended has yet to move these.
+        for (extent, key) in live.into_iter().filter(|(_, key)| loss.touches_item(key)) {
+            named.extend((!has_extent(index.view(), &key, extent)?).then_some((extent, key)));
+        }
         let named = named.into_iter().map(|(extent, key)| (extent, Some(key)));
         for (extent, key) in named.chain(unnamed.into_iter().map(|extent| (extent, None))) {
             let Some(blocks) = read_what_is_left(disk, extent.region())? else { continue };

@@ -50,7 +50,7 @@ pub fn retry_while<T, E: Display>(
 
 pub fn read_error(place: impl Display, error: io::Error) -> DiskError {
     if is_media_error(&error) || matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) {
-        return DiskError::Unreadable(format!("{place}: {error}"));
+        return DiskError::Unreadable(format!("{place}: {error}").into());
     }
     io_error(place, error)
 }

@@ -103,13 +103,15 @@ impl RealDisk {
     }
 
     /// Makes a closed disk's damaged index readable, and records in it what is lost. It gives nothing up unless
-    /// `is_reachable` holds before and after it has failed to read it.
-    pub fn salvage(folder: &Path, is_reachable: impl Fn() -> bool) -> Result<(), DiskError> {
+    /// `is_reachable` holds before and after it has failed to read it. `table` is the one in which a read has met the damage.
+    pub fn salvage(folder: &Path, table: Option<u64>, is_reachable: impl Fn() -> bool) -> Result<(), DiskError> {
         if !is_reachable() {
             return Err(DiskError::Io(format!("{} can't be reached; check its device and mount", folder.display())));
         }
         let ballast = Ballast::open(folder).map_err(|error| io_error(folder.display(), error))?;
-        ballast.make_room_for(|| oncekv_index::salvage(real(), &folder.join(INDEX), &is_reachable))
+        ballast.make_room_for(|| {
+            oncekv_index::salvage(real(), &folder.join(INDEX), oncekv_index::Search::around(table), &is_reachable)
+        })
     }
 
     /// Describes each damaged table of a closed disk's index, and changes nothing.

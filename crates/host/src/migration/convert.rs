@@ -83,14 +83,14 @@ fn rows(index: &Path) -> Result<impl Iterator<Item = Result<Row>> + use<>> {
     let manifest = Twin::new(real(), index, "manifest").read().map_err(|error| read_error(index.display(), error))?;
     let runs: Vec<old::Run> = manifest
         .and_then(|bytes| old::decode(&bytes).ok())
-        .ok_or_else(|| DiskError::IndexDamaged(format!("{} has no whole manifest", index.display())))?;
+        .ok_or_else(|| DiskError::IndexDamaged(format!("{} has no whole manifest", index.display()).into()))?;
     let index = index.to_owned();
     Ok(old::rows(&index, &runs).map(move |row| row.map_err(|error| failure(&index, error))))
 }
 
 fn failure(path: &Path, error: io::Error) -> DiskError {
     match error.kind() {
-        ErrorKind::InvalidData => DiskError::Unreadable(format!("{}: {error}", path.display())),
+        ErrorKind::InvalidData => DiskError::Unreadable(format!("{}: {error}", path.display()).into()),
         _ => read_error(path.display(), error),
     }
 }

@@ -38,7 +38,7 @@ fn read_all(scratch: &Scratch) -> Result<Model, DiskError> {
 /// Checks that every key outside the lost spans is as it was. Returns the spans and the rows.
 #[track_caller]
 fn salvage(scratch: &Scratch, model: &Model) -> (Vec<LostSpan>, Model) {
-    RealDisk::salvage(scratch.0.path(), || true).unwrap();
+    RealDisk::salvage(scratch.0.path(), None, || true).unwrap();
     let mut marks = read_all(scratch).unwrap();
     let rows = marks.split_off(&[LostSpan::TAG + 1][..]);
     let lost: Vec<LostSpan> = marks.keys().map(|key| format::decode(&key[1..]).unwrap()).collect();
@@ -184,7 +184,7 @@ fn an_intact_manifest_that_cannot_be_decoded_stops_everything() {
         let sealed = [&(body.len() as u32).to_le_bytes(), &checksum[..], body].concat();
         fs::write(scratch.index_files(".a").remove(0), sealed).unwrap();
         let before = snapshot(&scratch);
-        for error in [scratch.open().err(), RealDisk::salvage(scratch.0.path(), || true).err()] {
+        for error in [scratch.open().err(), RealDisk::salvage(scratch.0.path(), None, || true).err()] {
             assert!(matches!(error, Some(DiskError::Malformed(_))), "{error:?}");
         }
         assert!(snapshot(&scratch) == before);
@@ -201,7 +201,7 @@ fn nothing_is_given_up_while_the_device_is_out_of_reach() {
     assert!(matches!(read_all(&scratch), Err(DiskError::Unreadable(_))));
     for checks in 0..4 {
         let left = std::cell::Cell::new(checks);
-        assert!(RealDisk::salvage(scratch.0.path(), || left.replace(left.get() - 1) > 0).is_err());
+        assert!(RealDisk::salvage(scratch.0.path(), None, || left.replace(left.get() - 1) > 0).is_err());
     }
     fs::rename(&aside, &table).unwrap();
     assert_eq!(read_all(&scratch), Ok(model));

@@ -97,6 +97,10 @@ async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Optio
     let sources = Vec::from_iter(others.iter().copied().filter(|&node| !has_log || lost.member(node).is_some()));
     let mut remains = Remains::default();
     while !cx.with(|replicas, _| has_complete_copy(replicas, &lost.span)) {
+        // Until then it is not known which of the blobs here are missing.
+        while cx.env(|env| env.store.is_mending()) {
+            cx.tick().await;
+        }
         remains.set_receipts_aside(cx.env(|env| lost_receipts::caveats(env, &lost.span))?);
         for &member in &sources {
             // Going on without a member that the operator counts on would give up what only it has.

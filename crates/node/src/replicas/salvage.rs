@@ -54,7 +54,7 @@ pub(super) fn finish(replicas: &mut Replicas, env: &mut Env, touched: &[Span]) -
 /// The store keeps the values whose rows it lost, as they may be the last copies. This gives them up once every range
 /// that they may belong to is whole here. If they take room that is needed, a leader to copy from is enough.
 pub(super) fn give_up_unlisted(replicas: &Replicas, env: &mut Env) {
-    if !env.store.keeps_unlisted() {
+    if !env.store.keeps_unlisted() || env.store.is_mending() {
         return;
     }
     let needs_room = env.store.needs_room_of_unlisted();

@@ -99,7 +99,7 @@ pub(super) fn pieces(run: &Run) -> impl Iterator<Item = (usize, Bytes)> + '_ {
 }
 
 fn missing(file: FileId) -> DiskError {
-    DiskError::Unreadable(format!("{file} is missing, or too short"))
+    DiskError::Unreadable(format!("{file} is missing, or too short").into())
 }
 
 impl Media {

@@ -8,7 +8,7 @@ mod files;
 use crate::{Coverage, Dice};
 use bytes::Bytes;
 use files::{Mishap, TornFiles};
-use oncekv_index::{Index, SteppedIndex, salvage};
+use oncekv_index::{Index, Search, SteppedIndex, salvage};
 use oncekv_storage::disk::{Changes, DiskError, LostSpan, Tables};
 use oncekv_system::files::{Depth, FileSystem};
 use oncekv_types::format;
@@ -96,7 +96,8 @@ impl Run {
         let opened = match read(self.file_system()) {
             Err(DiskError::IndexDamaged(_)) if self.is_harmed => {
                 self.coverage.hit("index: salvaged");
-                salvage(self.file_system(), path, &|| true).and_then(|()| read(self.file_system()))
+                salvage(self.file_system(), path, Search::around(None), &|| true)
+                    .and_then(|()| read(self.file_system()))
             }
             other => other,
         };

@@ -103,6 +103,17 @@ impl View {
         found.take(limit).map(|row| Ok(Key::from_raw(&row?.0))).collect()
     }
 
+    pub(crate) fn is_listed_for_repair(&self, key: &Key) -> Result<bool> {
+        Ok(self.get(Table::Damaged, key.raw(), |_| Ok(()))?.is_some())
+    }
+
+    /// The length and the key that the tables list at the place where the extent begins.
+    pub(crate) fn stored_extent(&self, extent: Extent) -> Result<Option<(u32, Key)>> {
+        self.get(Table::Extents, &format::extent_key(extent.segment, extent.offset_bytes), |row| {
+            format::decode(row).map(|rows::ExtentRow { len_bytes, key }| (len_bytes, Key::from_raw(key)))
+        })
+    }
+
     pub fn row<T: for<'b> Decode<'b, ()>>(&self, table: NodeTable, key: &[u8]) -> Result<Option<T>> {
         self.get(table.into(), key, |row| format::decode(row))
     }
@@ -337,6 +348,19 @@ impl Index {
     pub fn unlist_extent(&mut self, extent: Extent) {
         self.fresh_bytes += EXTENT_OVERHEAD_BYTES;
         self.fresh_extents.unlist(extent);
+    }
+
+    /// As [`Index::unlist_extent`], for a list that may have wrong rows.
+    pub fn strike_extent(&mut self, extent: Extent) {
+        self.fresh_bytes += EXTENT_OVERHEAD_BYTES;
+        self.fresh_extents.strike(extent);
+    }
+
+    /// Whether the list has this very extent as the key's. It may wait for the disk.
+    pub fn lists(&self, extent: Extent, key: &Key) -> Result<bool> {
+        let changed = self.fresh_extents.at(extent).or_else(|| self.frozen_extents.at(extent));
+        let listed = changed.map_or_else(|| self.view.stored_extent(extent), Ok)?;
+        Ok(listed.is_some_and(|(len_bytes, owner)| len_bytes == extent.len_bytes && owner == *key))
     }
 
     /// A [`View`] doesn't have these.

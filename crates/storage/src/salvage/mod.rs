@@ -3,7 +3,12 @@
 //! In a [`LostSpan`], any row may be missing or out of date. Items there are kept all the same: most are current, and
 //! a comparison with a peer then saves fetching their blobs. All that follows from the items is made to agree with them.
 //! Each step can be repeated, so a crash only makes it start again. It ends when the node forgets the [`Loss`].
+//!
+//! Nearly all of a large index is items and the list of extents. If only one of the two has lost rows, a [`Mender`] does
+//! that while the store runs. Any other loss takes a [`Rebuild`] as the store opens.
 
+mod compare;
+mod mend;
 mod rebuild;
 mod sketch;
 
@@ -14,7 +19,9 @@ use crate::{
     index::{Index, View},
 };
 use bytes::Bytes;
+pub use compare::{Finding, has_extent};
 use itertools::Itertools;
+pub use mend::{Mender, Stage};
 use oncekv_types::{Key, Span};
 pub use rebuild::Rebuild;
 
@@ -22,13 +29,35 @@ pub use rebuild::Rebuild;
 #[derive(Default)]
 pub struct Loss(Vec<LostSpan>);
 
+/// The value of a [`LostSpan`]'s row once the node has seen to it, while a [`Mender`] has yet to. Release 0.4.0 ignores
+/// the value, and so deals with the loss afresh.
+const SEEN: &[u8] = &[1];
+
 impl Loss {
     pub(crate) fn load(view: &View) -> Result<Self> {
-        view.range(Table::Lost, &[], None).map(|row| format::decode(&row?.0)).try_collect().map(Self)
+        Self::load_where(view, |_| true)
     }
 
-    pub(crate) fn forget(&mut self, index: &mut Index) {
-        self.0.drain(..).for_each(|span| index.remove(Table::Lost, &span.key()[1..]));
+    /// The part that the node has yet to see to.
+    pub(crate) fn load_unseen(view: &View) -> Result<Self> {
+        Self::load_where(view, |row| row != SEEN)
+    }
+
+    fn load_where(view: &View, is_wanted: fn(&[u8]) -> bool) -> Result<Self> {
+        let rows = view.range(Table::Lost, &[], None).filter_ok(|(_, row)| is_wanted(row));
+        rows.map(|row| format::decode(&row?.0)).try_collect().map(Self)
+    }
+
+    pub(crate) fn mark_seen(self, index: &mut Index) {
+        self.0.iter().for_each(|span| index.insert_bytes(Table::Lost, &span.key()[1..], SEEN.into()));
+    }
+
+    pub(crate) fn remove(self, index: &mut Index) {
+        self.0.iter().for_each(|span| index.remove(Table::Lost, &span.key()[1..]));
+    }
+
+    pub(crate) fn remove_seen(index: &mut Index) -> Result<()> {
+        Self::load_where(index.view(), |row| row == SEEN).map(|seen| seen.remove(index))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -64,6 +93,10 @@ impl Loss {
     }
 
     fn within(&self, table: Table) -> Spans {
+        // The record of a loss that was still being mended may be gone.
+        if self.touches_table(Table::Lost) {
+            return Spans::all();
+        }
         let (first, end) = (table.key(&[]), table.key(Spans::END));
         let cut = self.0.iter().map(|span| ((&span.start).max(&first), (&span.end).min(&end)));
         let cut = cut.filter(|(start, end)| start < end).map(|(start, end)| (start.slice(1..), end.slice(1..)));
@@ -80,6 +113,25 @@ impl Loss {
     fn touches(&self, start: &[u8], end: &[u8]) -> bool {
         self.0.iter().any(|span| *span.start < *end && *start < *span.end)
     }
+}
+
+/// Takes each key in doubt off the list of missing blobs, if its item lacks none. Returns how many keys are left on it.
+fn prune_repairs(
+    index: &mut Index,
+    is_in_doubt: impl Fn(&Key) -> bool,
+    on_change: impl Fn(&mut Index) -> Result<()>,
+) -> Result<u64> {
+    let (view, mut count) = (index.view().clone(), 0);
+    for row in view.range(Table::Damaged, &[], None) {
+        let key = Key::from_raw(&row?.0);
+        if is_in_doubt(&key) && !view.item(&key)?.is_some_and(|record| record.needs_repair()) {
+            index.remove(Table::Damaged, key.raw());
+            on_change(index)?;
+        } else {
+            count += 1;
+        }
+    }
+    Ok(count)
 }
 
 /// Spans of one table's keys, without its tag. They are in order, and apart.

@@ -4,7 +4,7 @@
 //! extent, or a listed one, is *in doubt* if the loss touches its key or its place in the list. Most of those still agree, which a
 //! [`Sketch`] shows. Only the items' other extents are written down as *claims*, to have the index sort them by segment.
 
-use super::{Loss, Spans, sketch::Sketch};
+use super::{Loss, Spans, prune_repairs, sketch::Sketch};
 use crate::{
     Result,
     disk::{Disk, FileInfo, Job, Pair, SegmentId, SegmentKind},
@@ -94,18 +94,14 @@ impl<'a> Rebuild<'a> {
             self.commit_if_due()?;
         }
         self.clear_claims()?;
-        let missing_values = self.count_missing()?;
-        self.commit().map(|()| Found { missing_values, last_batch: self.last_batch })
-    }
-
-    fn commit(&mut self) -> Result<()> {
-        self.disk.run(Job::Commit(self.index.freeze().into_changes())).into_result()?;
-        self.index.committed(self.disk.tables());
-        Ok(())
+        let is_read = |key: &Key| self.to_read.iter().any(|span| span.contains(key));
+        let missing_values =
+            prune_repairs(self.index, is_read, |index| commit_if_due(self.disk, index, self.step_bytes))?;
+        commit(self.disk, self.index).map(|()| Found { missing_values, last_batch: self.last_batch })
     }
 
     fn commit_if_due(&mut self) -> Result<()> {
-        if self.index.fresh_bytes() > self.step_bytes { self.commit() } else { Ok(()) }
+        commit_if_due(self.disk, self.index, self.step_bytes)
     }
 
     fn clear_claims(&mut self) -> Result<()> {
@@ -131,7 +127,7 @@ impl<'a> Rebuild<'a> {
     }
 
     fn sketch_item(&mut self, key: &Key, record: Record) -> Result<()> {
-        if record.needs_repair() && self.index.view().get(Table::Damaged, key.raw(), |_| Ok(()))?.is_none() {
+        if record.needs_repair() && !self.index.view().is_listed_for_repair(key)? {
             self.index.insert_bytes(Table::Damaged, key.raw(), Bytes::new());
         }
         for slot in record.slots() {
@@ -303,20 +299,14 @@ impl<'a> Rebuild<'a> {
         }
         Ok(())
     }
+}
 
-    /// It also takes off that list the keys that lack nothing.
-    fn count_missing(&mut self) -> Result<u64> {
-        let (view, mut count) = (self.index.view().clone(), 0);
-        for row in view.range(Table::Damaged, &[], None) {
-            let key = Key::from_raw(&row?.0);
-            let is_read = self.to_read.iter().any(|span| span.contains(&key));
-            if is_read && !view.item(&key)?.is_some_and(|record| record.needs_repair()) {
-                self.index.remove(Table::Damaged, key.raw());
-                self.commit_if_due()?;
-            } else {
-                count += 1;
-            }
-        }
-        Ok(count)
-    }
+fn commit(disk: &dyn Disk, index: &mut Index) -> Result<()> {
+    disk.run(Job::Commit(index.freeze().into_changes())).into_result()?;
+    index.committed(disk.tables());
+    Ok(())
+}
+
+fn commit_if_due(disk: &dyn Disk, index: &mut Index, step_bytes: u64) -> Result<()> {
+    if index.fresh_bytes() > step_bytes { commit(disk, index) } else { Ok(()) }
 }

@@ -56,12 +56,12 @@ pub struct Files {
 }
 
 impl Files {
-    pub fn new(settings: Settings, segments: &Segments) -> Self {
+    pub fn new(settings: Settings, segments: &Segments, least_number: u32) -> Self {
         let has_dead = |(_, segment): &(_, &Segment)| segment.backed > segment.live + segment.busy + segment.stranded;
         Self {
             settings,
             usage: Usage::default(),
-            next_number: segments.iter().next_back().map_or(1, |(id, _)| id.number + 1),
+            next_number: segments.iter().next_back().map_or(1, |(id, _)| id.number + 1).max(least_number),
             resizing: Vec::new(),
             unprimed: None,
             unpunched: BTreeMap::new(),

@@ -50,16 +50,17 @@ pub struct Space {
 }
 
 impl Space {
-    /// `held` are the extents of unapplied entries.
+    /// `held` are the extents of unapplied entries. No new file gets a number below `least_number`.
     pub fn load(
         settings: Settings,
         view: &View,
         files: &[FileInfo],
         held: &[Extent],
-        kept_below: Option<u32>,
+        is_kept: impl Fn(SegmentId) -> bool,
+        least_number: u32,
     ) -> Result<Self> {
-        let segments = Segments::load(view, files, held, kept_below)?;
-        let files = Files::new(settings.clone(), &segments);
+        let segments = Segments::load(view, files, held, is_kept)?;
+        let files = Files::new(settings.clone(), &segments, least_number);
         Ok(Self { settings, segments, open: OpenSegments::default(), files, sorted: None })
     }
 

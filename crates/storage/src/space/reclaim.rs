@@ -24,7 +24,7 @@ pub fn reclaim_now(
     may_hide_blobs: impl Fn(SegmentId) -> bool,
 ) -> Result<()> {
     let is_lost = index.view().checkpoint()?.number == 0;
-    let segments = Segments::load(index.view(), &disk.files()?, &[], None)?;
+    let segments = Segments::load(index.view(), &disk.files()?, &[], |_| false)?;
     for (id, segment) in segments.iter().filter(|(_, it)| it.backed > it.live + it.stranded) {
         if disk.usage().free_bytes >= wanted_bytes {
             break;

@@ -109,7 +109,7 @@ pub struct Segments {
 
 impl Segments {
     /// `held` are the extents of unapplied entries.
-    pub fn load(view: &View, files: &[FileInfo], held: &[Extent], kept_below: Option<u32>) -> Result<Self> {
+    pub fn load(view: &View, files: &[FileInfo], held: &[Extent], is_kept: impl Fn(SegmentId) -> bool) -> Result<Self> {
         let mut found = BTreeMap::<SegmentId, Segment>::new();
         for row in view.range(Table::Segments, &[], None) {
             let row: SegmentRow = format::decode(&row?.1)?;
@@ -131,7 +131,7 @@ impl Segments {
         found.keys().for_each(|&id| _ = segments.accounts.insert(id, Account::default()));
         held.iter().for_each(|&extent| segments.hold(extent));
         for (id, loaded) in found {
-            let state = if Some(id.number) < kept_below { State::Kept } else { loaded.resting_state() };
+            let state = if is_kept(id) { State::Kept } else { loaded.resting_state() };
             segments.update(id, |segment| *segment = Segment { state, busy: segment.busy, ..loaded });
         }
         Ok(segments)

@@ -2,6 +2,7 @@
 
 use super::Store;
 use crate::{
+    disk::JobId,
     model::{Extent, total_bytes},
     space::State,
 };
@@ -10,8 +11,11 @@ use oncekv_types::{Key, Span};
 use std::collections::{BTreeMap, BTreeSet};
 
 impl Store {
-    /// Fails if a byte is leaked, counted wrongly, or held twice.
+    /// Fails if a byte is leaked, counted wrongly, or held twice. It checks nothing while the index is being mended.
     pub fn audit(&self) -> Result<(), String> {
+        if self.is_mending() {
+            return Ok(());
+        }
         let live = self.audit_items()?;
         let segments = self.space.segments();
         let held = Vec::from_iter(self.log.extents().chain(self.rewrites.extents()).chain(self.garbage.extents()));
@@ -34,6 +38,11 @@ impl Store {
             return Err(format!("{} bytes count as ready, but the holes are {holes:?}", self.space.ready_bytes()));
         }
         self.audit_segments(live)
+    }
+
+    /// Whether the job is a step of a salvage's search.
+    pub fn is_comparing(&self, job: JobId) -> bool {
+        self.mender.as_ref().is_some_and(|mender| mender.step_job() == Some(job))
     }
 
     /// Those of the last few hundred blobs that were found damaged since the store opened.

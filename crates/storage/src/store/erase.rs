@@ -147,6 +147,10 @@ impl Store {
                 );
                 stage
             }
+            stage if self.is_mending() => {
+                self.put_off("a damaged index is still being salvaged");
+                stage
+            }
             Stage::Begun => self.begin_pass(Stage::Unpack),
             Stage::Unpack => self.unpack_next_segment(),
             Stage::Locate(output) => self.read_located(output.take()?),

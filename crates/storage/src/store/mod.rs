@@ -1,12 +1,13 @@
 //! The store: its parts, and the dispatch of ticks and finished jobs among them.
 //!
-//! [`calls`] has what the node asks of it, [`index_room`] what it may add to the index, [`open`] how it starts, and
-//! [`erase`] how it gets rid of dead bytes.
+//! [`calls`] has what the node asks of it, [`index_room`] what it may add to the index, [`open`] how it starts,
+//! [`mend`] how it ends a salvage, and [`erase`] how it gets rid of dead bytes.
 
 mod audit;
 mod calls;
 mod erase;
 mod index_room;
+mod mend;
 mod open;
 
 use crate::{
@@ -27,7 +28,7 @@ use crate::{
     read::{Found, Reading, Reads, Source},
     rewrite::Rewrites,
     room::{Prospects, Waiters},
-    salvage::Loss,
+    salvage::{Loss, Mender},
     space::{Demand, Space},
     unlisted::Unlisted,
 };
@@ -73,6 +74,7 @@ pub struct Store {
     cleanup: Cleanup,
     erasure: Erasure,
     loss: Loss,
+    mender: Option<Mender>,
     unlisted: Unlisted,
     lost_batches: bool,
     /// How far the witness had seen this disk, or another copy of it, get before this start.
@@ -117,6 +119,7 @@ impl Store {
             |keys: &[&_], jobs: &mut _, task| self.lookahead.start(&self.index, index_bytes, keys, jobs, task);
         self.log.start_batches(now, is_behind, &mut self.budget, &mut self.space, &mut self.jobs, look_ahead);
         self.mark.flush(now, &self.log, &mut self.jobs);
+        self.mend()?;
         self.erase()?;
         self.checkups.flush(now, self.settings.journal_bytes, self.checkpoints.last().number, &mut self.jobs);
         self.clean(Cleanup::flush);
@@ -167,6 +170,9 @@ impl Store {
                 self.space.tick(self.disk.usage(), self.budget.thrift());
             }
             Task::Work => return done.into_result().map(|()| Some(Finished::Worked)),
+            Task::Compare => done.into_result().and_then(|()| self.finish_comparing())?,
+            Task::ReadStrays => self.finish_reading_strays(job, done)?,
+            Task::CopyStrays => self.finish_copying_strays(job, done)?,
             Task::Erase => self.finish_erasure_job(job, done)?,
             Task::Checkup => self.checkups.on_job(done, &mut self.checkpoints)?,
             Task::Squeeze => self.finish_squeeze(done.into_result())?,
@@ -392,8 +398,8 @@ impl Store {
     }
 
     fn items(&mut self) -> Items<'_> {
-        let Self { index, space, garbage, health, log, .. } = self;
-        Items { index, space, garbage, health, batch: log.journal().synced().batch }
+        let Self { index, space, garbage, health, mender, log, .. } = self;
+        Items { index, space, garbage, health, mender: mender.as_mut(), batch: log.journal().synced().batch }
     }
 
     fn clean<T>(&mut self, call: impl FnOnce(&mut Cleanup, &mut Tools) -> T) -> T {

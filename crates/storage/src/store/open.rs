@@ -20,7 +20,7 @@ use crate::{
         seal, shorten,
     },
     read::Reads,
-    salvage::{Loss, Rebuild},
+    salvage::{Loss, Mender, Rebuild},
     space::{Space, reclaim_now},
     unlisted::Unlisted,
 };
@@ -89,18 +89,27 @@ impl Store {
             reclaim_now(&*disk, &index, &needed, least_free_bytes, may_hide_blobs)?;
             files = disk.files()?;
         }
-        if !loss.is_empty() {
+        let unseen = Loss::load_unseen(index.view())?;
+        let after_files = files.iter().filter_map(|info| Some(info.file.segment()?.number + 1)).max();
+        let kept_below = last.kept_below.filter(|_| !unseen.hides_blobs());
+        let mender = Mender::new(&loss, index.view(), after_files.unwrap_or(1), kept_below, &settings)?;
+        if let Some(mender) = &mender {
+            last.missing_values = mender.prune_repairs(&mut index)?;
+        } else if !loss.is_empty() {
             let rebuild = Rebuild::new(&*disk, &mut index, &loss, &files, settings.memtable_bytes);
             let found = rebuild.run(&groups.held_extents())?;
             (last.missing_values, replayed.batch) = (found.missing_values, replayed.batch.max(found.last_batch));
             // An item from the past may point at a place that its blob has left.
             last.scrub_from = Key::default();
+            Loss::remove_seen(&mut index)?;
         }
-        if loss.hides_blobs() {
-            last.kept_below = files.iter().filter_map(|info| Some(info.file.segment()?.number + 1)).max();
+        if unseen.hides_blobs() {
+            last.kept_below = mender.as_ref().map(Mender::first_new_segment).or(after_files);
         }
         let unlisted = Unlisted::load(index.view(), last.kept_below)?;
-        let space = Space::load(settings.clone(), index.view(), &files, &groups.held_extents(), last.kept_below)?;
+        let is_kept = |id: SegmentId| Some(id.number) < last.kept_below || mender.iter().any(|it| it.keeps(id));
+        let (held, least_number) = (groups.held_extents(), last.kept_below.unwrap_or(0));
+        let space = Space::load(settings.clone(), index.view(), &files, &held, is_kept, least_number)?;
         if replayed.damaged && !loss.is_total() {
             let batch = replayed.batch + 1;
             tracing::error!(batch, "the journal is damaged; what it lost will be fetched from peers");
@@ -148,7 +157,8 @@ impl Store {
             frozen: None,
             erasure: super::Erasure::new(),
             lookahead: Default::default(),
-            loss,
+            loss: unseen,
+            mender,
             unlisted,
             settings,
             disk,
@@ -203,7 +213,8 @@ impl Store {
 
     /// Durable with the next checkpoint, together with what the node has done about it.
     pub fn forget_loss(&mut self) {
-        self.loss.forget(&mut self.index);
+        let loss = std::mem::take(&mut self.loss);
+        if self.is_mending() { loss.mark_seen(&mut self.index) } else { loss.remove(&mut self.index) }
     }
 
     /// Whether blocks are set aside because they may hold blobs that the index has lost. That outlasts restarts.
@@ -218,6 +229,7 @@ impl Store {
 
     /// From now on they are written over.
     pub fn give_up_unlisted(&mut self) {
+        assert!(!self.is_mending(), "items from the past may still name those blocks");
         self.unlisted.give_up();
         self.space.stop_keeping();
         self.checkpoints.request();
@@ -225,6 +237,7 @@ impl Store {
 
     /// Blocks, so it is only for a node that is opening.
     pub fn checkpoint_now(&mut self) -> Result<()> {
+        self.mender.iter().try_for_each(Mender::check)?;
         let changes = self.freeze().into_changes();
         self.disk.run(Job::Commit(changes)).into_result()?;
         self.finish_checkpoint(Ok(()))

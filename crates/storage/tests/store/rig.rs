@@ -3,12 +3,13 @@
 use bytes::Bytes;
 use oncekv_storage::{
     Finished, Located, Reading, Record, Result, Room, Settings, Store,
-    disk::{Disk, DiskError, Done, FileId, FileInfo, Job, Pair, Run, Tables, Usage, Witness},
+    disk::{Disk, DiskError, Done, FileId, FileInfo, Job, JobId, Pair, Run, Tables, Usage, Witness},
     log::NewEntry,
 };
 use oncekv_types::{BootId, Epoch, Form, Item, Key, LogIndex, Moment, Position, RangeId, Span, Term, Value, Version};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::{
+    cell::Cell,
     collections::BTreeMap,
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
@@ -20,14 +21,23 @@ pub const MIB: u64 = 1 << 20;
 #[derive(Clone, Default, PartialEq)]
 pub struct Rows(pub imbl::OrdMap<Bytes, Bytes>);
 
+thread_local! {
+    pub static ROWS_READ: Cell<usize> = const { Cell::new(0) };
+}
+
+fn count_row() {
+    ROWS_READ.set(ROWS_READ.get() + 1);
+}
+
 impl Tables for Rows {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        count_row();
         Ok(self.0.get(key).cloned())
     }
 
     fn range(&self, start: &[u8], end: &[u8]) -> Box<dyn Iterator<Item = Result<Pair>> + '_> {
         let rows = self.0.range(Bytes::copy_from_slice(start)..Bytes::copy_from_slice(end));
-        Box::new(rows.map(|(key, row)| Ok((key.clone(), row.clone()))))
+        Box::new(rows.inspect(|_| count_row()).map(|(key, row)| Ok((key.clone(), row.clone()))))
     }
 }
 
@@ -149,6 +159,9 @@ pub struct Rig {
     pub fresh_writes: u64,
     written_to: BTreeMap<FileId, u64>,
     serial: u64,
+    /// How many more steps of a salvage may end. The one after those is held back.
+    pub mending_steps: usize,
+    held_back: Option<(JobId, Done)>,
 }
 
 pub fn key(number: usize) -> Key {
@@ -170,11 +183,29 @@ impl Rig {
             fresh_writes: 0,
             written_to: BTreeMap::new(),
             serial: 0,
+            mending_steps: usize::MAX,
+            held_back: None,
         }
     }
 
-    /// As after a kill.
+    /// As after a kill. A salvage runs to its end.
     pub fn reopen(&mut self) -> Result<()> {
+        self.only_reopen().map(|()| self.end_salvage())
+    }
+
+    pub fn end_salvage(&mut self) {
+        self.mending_steps = usize::MAX;
+        for _ in 0..100 {
+            if !self.store.is_mending() {
+                return;
+            }
+            self.tick();
+        }
+        panic!("the salvage never ends: {:?}", self.store)
+    }
+
+    pub fn only_reopen(&mut self) -> Result<()> {
+        self.held_back = None;
         let (epoch, salt) = (Epoch(self.rng.next_u64()), self.rng.next_u64());
         Store::open(self.settings.clone(), self.disk.clone(), epoch, salt, self.now).map(|store| self.store = store)
     }
@@ -182,6 +213,9 @@ impl Rig {
     /// Runs jobs until there are none. Returns what the last read found.
     pub fn settle(&mut self) -> Vec<Option<Value>> {
         let mut found = Vec::new();
+        if let Some((id, done)) = self.held_back.take_if(|_| self.mending_steps > 0) {
+            self.store.on_done(self.now, id, done).unwrap();
+        }
         loop {
             if self.store.wants_checkpoint() {
                 self.store.start_checkpoint();
@@ -200,6 +234,13 @@ impl Rig {
                 }
                 if let Job::Read(regions) = &job {
                     self.reads += regions.len() as u64;
+                }
+                if self.store.is_comparing(id) {
+                    let Some(left) = self.mending_steps.checked_sub(1) else {
+                        self.held_back = Some((id, self.disk.run(job)));
+                        continue;
+                    };
+                    self.mending_steps = left;
                 }
                 if let Some(Finished::Read(values)) = self.store.on_done(self.now, id, self.disk.run(job)).unwrap() {
                     found = values;

@@ -1,19 +1,29 @@
 //! Opening on an index in which some rows have gone back in time.
 
-use crate::rig::{MIB, Rig, key};
+use crate::rig::{MIB, ROWS_READ, Rig, key};
 use bytes::Bytes;
 use oncekv_storage::{
     Settings,
     disk::{DiskError, LostSpan},
     read_remnants,
 };
-use oncekv_types::Span;
+use oncekv_types::{Key, Span};
 use std::collections::HashSet;
 
 const KEYS: usize = 400;
 
 fn row(number: usize) -> Bytes {
     [b"k", key(number).raw()].concat().into()
+}
+
+fn remnants(rig: &Rig) -> Vec<Key> {
+    let mut keys = Vec::new();
+    read_remnants(&*rig.disk, |remnant| {
+        keys.extend(remnant.key);
+        Ok::<_, DiskError>(())
+    })
+    .unwrap();
+    keys
 }
 
 #[test]
@@ -77,15 +87,6 @@ fn a_blob_whose_item_is_lost_is_not_written_over_until_it_is_given_up() {
     let span = LostSpan { start: row(0), end: row(KEYS / 2) };
     (0..KEYS / 2).for_each(|number| _ = rig.disk.image().rows.0.remove(&row(number)));
     rig.disk.image().rows.0.insert(span.key(), Bytes::new());
-    let remnants = |rig: &Rig| {
-        let mut keys = Vec::new();
-        read_remnants(&*rig.disk, |remnant| {
-            keys.extend(remnant.key);
-            Ok::<_, DiskError>(())
-        })
-        .unwrap();
-        keys
-    };
     rig.reopen().unwrap();
     rig.store.forget_loss();
     rig.checkpoint();
@@ -152,4 +153,88 @@ fn nor_is_it_punched_out_by_a_start_on_a_full_disk() {
         rig.store.forget_loss();
         rig.checkpoint();
     }
+}
+
+const ITEMS_OR_EXTENTS: [(&str, &str); 2] = [("k", "l"), ("x", "y")];
+
+/// Writes all keys many times, in two sizes. Of every four rows in the span, one is then lost, and one goes back in time.
+fn aged_and_damaged((start, end): (&'static str, &'static str)) -> Rig {
+    let mut rig = Rig::new(Settings { memtable_bytes: 100_000, ..Settings::new(64 * MIB) });
+    let rounds = [9000, 9000, 5000, 9000].map(|size_bytes| {
+        (0..KEYS).step_by(20).for_each(|first| assert!(rig.put(first..first + 20, size_bytes)));
+        rig.checkpoint();
+        rig.disk.image().rows.0.clone()
+    });
+    let (span, [past, .., present]) = (LostSpan { start: start.into(), end: end.into() }, rounds);
+    let (bounds, mut rows) = (span.start.clone()..span.end.clone(), present.clone());
+    present.range(bounds.clone()).step_by(4).for_each(|(row, _)| _ = rows.remove(row));
+    rows.extend(past.range(bounds).skip(1).step_by(4).map(|(row, value)| (row.clone(), value.clone())));
+    rows.insert(span.key(), Bytes::new());
+    rig.disk.image().rows.0 = rows;
+    rig
+}
+
+#[test]
+fn a_store_that_has_lost_only_items_or_only_extents_opens_without_reading_them() {
+    for lost in ITEMS_OR_EXTENTS {
+        let mut rig = aged_and_damaged(lost);
+        ROWS_READ.set(0);
+        rig.only_reopen().unwrap();
+        assert!(ROWS_READ.get() < KEYS / 10, "it read {} rows for {lost:?}", ROWS_READ.get());
+    }
+}
+
+#[test]
+fn puts_and_kills_during_a_salvage_leave_the_accounts_right_and_every_sound_blob_intact() {
+    for (lost, steps) in itertools::iproduct!(ITEMS_OR_EXTENTS, [0, 3, 10, 30, 100]) {
+        let mut rig = aged_and_damaged(lost);
+        for first in (0..KEYS).step_by(20) {
+            if first % 160 == 0 {
+                rig.only_reopen().unwrap();
+                rig.store.forget_loss();
+            }
+            rig.mending_steps = steps;
+            assert!(rig.put(first..first + 10, 9000));
+            rig.checkpoint();
+        }
+        rig.end_salvage();
+        if rig.store.keeps_unlisted() {
+            rig.store.give_up_unlisted();
+        }
+        (KEYS..2 * KEYS).step_by(20).for_each(|first| assert!(rig.put(first..first + 20, 9000)));
+        rig.checkpoint();
+
+        let is_sound = |number: &usize| lost.0 == "x" || number % 4 > 1 || number % 20 < 10;
+        let sound = Vec::from_iter((0..KEYS).filter(is_sound).map(|it| rig.record(&key(it)).locate(&key(it))));
+        assert!(rig.read(sound).iter().all(Option::is_some), "{lost:?}, {steps}");
+        rig.only_reopen().unwrap();
+        assert!(!rig.store.is_mending());
+    }
+}
+
+#[test]
+fn an_item_from_the_past_keeps_its_value_if_nothing_has_been_written_over_that() {
+    let mut rig = Rig::new(Settings::new(24 * MIB));
+    let [past, _] = [9000; 2].map(|size_bytes| {
+        assert!(rig.put(0..20, size_bytes));
+        rig.checkpoint();
+        rig.disk.image().rows.0[&row(0)].clone()
+    });
+    let lost = LostSpan { start: row(0), end: row(1) };
+    rig.disk.image().rows.0.extend([(row(0), past), (lost.key(), Bytes::new())]);
+    rig.reopen().unwrap();
+    rig.store.give_up_unlisted();
+    (20..KEYS).step_by(20).for_each(|first| assert!(rig.put(first..first + 20, 9000)));
+    rig.assert_all_readable();
+}
+
+#[test]
+fn a_blob_whose_item_is_lost_can_be_copied_out_before_the_salvage_has_ended() {
+    let mut rig = Rig::new(Settings::new(24 * MIB));
+    assert!(rig.put(0..20, 9000));
+    rig.checkpoint();
+    rig.disk.image().rows.0.remove(&row(3));
+    rig.disk.image().rows.0.insert(LostSpan { start: row(0), end: row(9) }.key(), Bytes::new());
+    rig.only_reopen().unwrap();
+    assert_eq!(remnants(&rig), [key(3)]);
 }
