@@ -93,6 +93,18 @@ pub struct SavedReplica {
     pub stored_bytes: i64,
     #[n(7)]
     pub internal_keys: i64,
+    /// Only a stopping node saves it, and the next start takes it out again.
+    #[n(20)]
+    pub log_end: Option<LogEnd>,
+}
+
+/// The last entries that a replica has applied, without their values.
+#[derive(Debug, Encode, Decode, CborLen)]
+pub struct LogEnd {
+    #[n(0)]
+    pub after: oncekv_types::Position,
+    #[n(1)]
+    pub entries: Vec<oncekv_wire::Entry>,
 }
 
 /// An epoch in which all of the node's replicas have been out of doubt, and the last such before it.
@@ -345,6 +357,7 @@ mod tests {
         let mut golden = Golden::default();
         golden.record(SavedPeer { info: node_info(), epoch: Epoch(1) }).record(ReplicaId(2));
         golden.record(SavedReplica {
+            log_end: None,
             id: ReplicaId(1),
             state,
             complete: true,

@@ -1,7 +1,7 @@
 //! Remembers which keys the trimmed part of a log wrote, so that a member that missed it need compare only those.
 //!
 //! Nothing is remembered while all members keep up. It is all in memory, and may be forgotten at any time: the member
-//! then compares every key. See `journal/catch-up.md`.
+//! then compares every key. See `journal/catch-up.md`. Only a node that stops beside a member that is gone saves the end of its log.
 //!
 //! A member that has applied an entry of this log has the right item for each key that no later entry writes. The one
 //! exception is a merge, which brings in keys that another log wrote, so no record reaches back across one. A range
@@ -11,11 +11,12 @@
 //! more memory than keys, so the oldest go first.
 
 use super::receipts::NewReceipts;
+use crate::records::LogEnd;
 use bytes::Bytes;
 use imbl::{OrdMap, Vector};
-use oncekv_replication::{Footprint, Group, Proposal, Reshape, Surroundings};
+use oncekv_replication::{Command, Footprint, Group, Proposal, Reshape, Surroundings};
 use oncekv_types::{Key, LogIndex, Position, RangeId, Span};
-use oncekv_wire::Basis;
+use oncekv_wire::{Basis, Entry};
 use std::sync::Arc;
 
 /// What a key takes in the map, beyond its bytes.
@@ -162,6 +163,33 @@ impl Changes {
 
     pub(super) fn note_origin(&mut self, parent: RangeId, split: Position) {
         self.origin = Some((parent, split));
+    }
+
+    /// The last entries that a member may lack, as far back as the group has them, and up to this size.
+    pub(super) fn log_end(&self, group: &Group, most_bytes: u64) -> LogEnd {
+        let first = self.marks[0].clamp(group.trimmed().index, group.applied().index);
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for (position, command) in Vec::from_iter(group.applied_after(first)).into_iter().rev() {
+            bytes += command.len() as u64;
+            // A purge checks each range, and the names that it has erased must not return to the disk.
+            if bytes > most_bytes || Proposal::decode(command).is_some_and(|it| matches!(it.command, Command::Check(_)))
+            {
+                break;
+            }
+            entries.push(Entry { term: position.term, command: command.clone(), value: None, kept: false });
+        }
+        entries.reverse();
+        let after = group.position(LogIndex(group.applied().index.0 - entries.len() as u64));
+        LogEnd { after: after.expect("the log holds it"), entries }
+    }
+
+    /// Call as the node starts.
+    pub(super) fn restore(&mut self, LogEnd { after, entries }: LogEnd) {
+        let written = self.written.insert(Written::after(after));
+        for (index, entry) in after.index.following().zip(entries) {
+            written.add(Position { term: entry.term, index }, &entry.command);
+        }
+        self.down_at = Some(0);
     }
 
     pub(super) fn forget(&mut self) {

@@ -27,7 +27,7 @@ pub fn load(env: &mut Env, custody: Custody) -> Result<Replicas> {
     env.store.writable(replicas.custody).warm_now(written)?;
     let mut saved = records::load_replicas(env.store.view())?;
     let touched = salvage::sift(env.store.writable(replicas.custody), &mut saved);
-    for SavedReplica { id, state, complete, keys, bytes, stored_bytes, internal_keys, estimated } in saved {
+    for SavedReplica { id, state, complete, keys, bytes, stored_bytes, internal_keys, estimated, log_end } in saved {
         let range = state.range.id;
         if records::ballot(&env.store, range).is_some_and(|ballot| ballot.replica > id) {
             // It was removed, and a later replica of the range has voted since.
@@ -41,6 +41,7 @@ pub fn load(env: &mut Env, custody: Custody) -> Result<Replicas> {
         }
         let phase = if complete { Phase::Live } else { Phase::Copying };
         replicas.create(env, id, state, phase, Count { keys, bytes, stored_bytes, internal_keys, estimated });
+        log_end.into_iter().for_each(|end| replicas.at(range).changes.restore(end));
     }
     for (&range, log) in env.store.groups() {
         for entry in &log.entries {

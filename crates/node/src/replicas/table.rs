@@ -22,7 +22,7 @@ use crate::{
     task::{ANSWER_WITHIN, Fail, Served},
 };
 use futures_channel::oneshot::Receiver;
-use oncekv_replication::{Ballot, Command, Group, Proposal, Start};
+use oncekv_replication::{Ballot, Command, Group, Proposal, Start, Surroundings};
 use oncekv_storage::{PinId, Result, View};
 use oncekv_types::{
     Descriptor, Epoch, Generation, Key, LogIndex, Moment, NodeId, Position, RangeId, ReplicaId, Span, Stamps, Term,
@@ -462,13 +462,29 @@ impl Replicas {
         let unix_ms = env.today_unix_ms();
         let store = env.store.writable(self.custody);
         env.past_dates.save(store, env.now.moment, unix_ms);
+        let log_bytes = Some(env.settings.storage.memtable_bytes / 4)
+            .filter(|&bytes| env.peers.own().stopping && store.index_can_take(bytes))
+            .and_then(|bytes| bytes.checked_div(self.by_range.len() as u64));
+        let is_gone = |node| node != env.id && (!env.peers.is_up(node) || env.peers.was_stopping(node));
         for replica in self.by_range.values_mut() {
-            if replica.take_unsaved() {
+            let log_bytes = log_bytes.filter(|_| replica.is_live() && replica.range().nodes().any(is_gone));
+            let log_end = log_bytes.map(|bytes| replica.changes.log_end(&replica.group, bytes));
+            if replica.take_unsaved() || log_end.is_some() {
                 let Count { keys, bytes, stored_bytes, internal_keys, estimated } = replica.count();
                 let (id, state, complete) = (replica.group.replica(), replica.state(), replica.phase().is_complete());
                 records::save_replica(
                     store,
-                    &records::SavedReplica { id, state, complete, keys, bytes, stored_bytes, internal_keys, estimated },
+                    &records::SavedReplica {
+                        id,
+                        state,
+                        complete,
+                        keys,
+                        bytes,
+                        stored_bytes,
+                        internal_keys,
+                        estimated,
+                        log_end,
+                    },
                 );
             }
         }

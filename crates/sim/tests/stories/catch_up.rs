@@ -373,19 +373,21 @@ fn a_follower_is_sent_only_the_receipts_that_it_missed_unless_some_have_aged() {
     }
 }
 
-/// A known issue: see `journal/catch-up-pace.md`. The first to stop misses the entry of the leader that follows it.
+/// The first to stop misses the entry of the leader that follows it, and any puts.
 #[test]
-#[should_panic(expected = "it has compared every key")]
 fn after_a_clean_stop_of_all_nodes_in_turn_none_compares_every_key() {
-    tell(short_log(), |cluster| {
-        let nodes @ [leader, ..] = members(cluster, "k");
-        fill(cluster, leader, 0..1000, 100);
-        for node in nodes {
-            cluster.stop(node);
-            cluster.sleep(secs(5));
-        }
-        nodes.into_iter().for_each(|node| cluster.start(node));
-        cluster.wait_until_healthy();
-        assert!(cluster.metrics(leader).catch_up_bytes_total < CHANGES_BYTES, "it has compared every key");
-    });
+    for puts in [0, 5] {
+        tell(short_log(), |cluster| {
+            let nodes @ [leader, _, last] = members(cluster, "k");
+            fill(cluster, leader, 0..1000, 100);
+            for node in nodes {
+                cluster.stop(node);
+                cluster.sleep(secs(5));
+                fill(cluster, last, 0..if node == leader { puts } else { 0 }, 100);
+            }
+            nodes.into_iter().for_each(|node| cluster.start(node));
+            cluster.wait_until_healthy();
+            assert!(cluster.metrics(leader).catch_up_bytes_total < CHANGES_BYTES, "it has compared every key");
+        });
+    }
 }
