@@ -8,6 +8,14 @@
 
 **Test.** `space_that_was_given_back_is_taken_back_before_new_files_are_made`. Without the fix, 77 files become 93.
 
-**What stays open.** The goal was under 1.05 bytes written for each byte saved, throughout a turnover after a mass delete. With 100,000 keys, the benchmark makes no new files now, but
-gives 1.03 for the first third and then up to 1.12. The rise is all values that cleanup moves, while the number of files falls. So it is probably the retired files that the log doesn't need: overwrites drain them,
-and at a quarter full they are emptied. To wait longer for that under traffic has not been tried.
+**A second cause.** After a mass delete, bytes written for each byte saved still rose from 1.03 to 1.12. The log takes back only as many files as it needs. Overwrites drain the rest at one pace,
+so they all reached a quarter full together, and were emptied. That moves a third of what was deleted, and frees nothing, since their holes have been punched.
+
+Under traffic, such a file is now emptied only below 3%. A file that holds half as much space again as its values take is still emptied at a quarter, and so is any on an idle node.
+
+| Bytes moved, in each quarter of a turnover | 1 | 2 | 3 | 4 | 5 | 6 | 7 to 16 |
+|---|---|---|---|---|---|---|---|
+| Before, in percent of those saved | 0 | 0 | 2 | 14 | 20 | 3 | 0 |
+
+All are now under 2%: `overwrites_after_a_mass_delete_make_cleanup_move_next_to_nothing`. A cap on the moves' pace was rejected, as it would move the same bytes, only later.
+So was giving space back only after a long idle time, which puts off the same burst.

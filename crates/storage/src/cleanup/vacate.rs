@@ -18,6 +18,10 @@ use crate::{
 };
 use std::collections::{BTreeSet, VecDeque};
 
+const SPARSE_PERCENT: u64 = 25;
+/// A file whose holes have been given back costs no space, and overwrites empty it for nothing.
+const SPARSE_UNDER_TRAFFIC_PERCENT: u64 = 3;
+
 /// A file being emptied.
 struct Emptying {
     id: SegmentId,
@@ -131,12 +135,17 @@ impl Vacate {
         is_removing_file(tools.space) || self.file_in_the_way(tools).is_some() || tools.dying_bytes > 0
     }
 
-    /// The emptiest file that is under a quarter full. A new file for its survivors alone would be just as sparse, and
+    /// The emptiest file that is sparse. A new file for its survivors alone would be just as sparse, and
     /// be emptied in its turn for ever. So it needs a sorted file that is begun, or another sparse one for company.
-    fn sparsest(&self, space: &Space) -> Option<SegmentId> {
-        let percent = |segment: &Segment| u64::from(segment.live + segment.busy) * 100 / u64::from(segment.size.max(1));
+    fn sparsest(&self, Tools { space, budget, .. }: &Tools) -> Option<SegmentId> {
+        let if_sparse = |(id, segment): (SegmentId, &Segment)| {
+            let taken_bytes = u64::from(segment.live + segment.busy);
+            let wastes_space = u64::from(segment.backed) > taken_bytes / 2 * 3 && space.is_punched(id);
+            let below = if budget.is_idle() || wastes_space { SPARSE_PERCENT } else { SPARSE_UNDER_TRAFFIC_PERCENT };
+            Some((taken_bytes * 100 / u64::from(segment.size.max(1)), id)).filter(|&(percent, _)| percent < below)
+        };
         let movable = space.segments().retired().filter(|(id, it)| it.live > 0 && !self.passed_over.contains(id));
-        let sparse = Vec::from_iter(movable.map(|(id, it)| (percent(it), id)).filter(|&(percent, _)| percent < 25));
+        let sparse = Vec::from_iter(movable.filter_map(if_sparse));
         let worthwhile = sparse.len() > 1 || space.sorted_room_bytes() > 0;
         sparse.into_iter().min().filter(|_| worthwhile).map(|(_, id)| id)
     }
@@ -157,7 +166,7 @@ impl Vacate {
             left: VecDeque::new(),
             has_damage: false,
         };
-        if let Some(id) = self.sparsest(tools.space) {
+        if let Some(id) = self.sparsest(tools) {
             return Some(emptying(id, true));
         }
         let id = self.file_in_the_way(tools).filter(|_| sorting)?;

@@ -222,6 +222,10 @@ impl Files {
         self.unsurveyed.insert(id);
     }
 
+    pub fn is_punched(&self, id: SegmentId) -> bool {
+        !(self.unsurveyed.contains(&id) || self.unpunched.contains_key(&id) || self.is_working_on(id))
+    }
+
     /// For blocks of a retired segment.
     pub fn on_release(&mut self, blocks: Extent) {
         self.survey.iter_mut().for_each(|survey| survey.on_release(blocks));

@@ -308,6 +308,11 @@ impl Space {
         self.files.punch(id);
     }
 
+    /// For a retired segment: whether none of its holes waits for that.
+    pub fn is_punched(&self, id: SegmentId) -> bool {
+        self.files.is_punched(id)
+    }
+
     /// The dead blocks of kept segments become free.
     pub fn stop_keeping(&mut self) {
         for id in self.segments.stop_keeping() {

@@ -76,3 +76,35 @@ fn space_that_was_given_back_is_taken_back_before_new_files_are_made() {
     }
     assert!(rig.store.metrics().files <= before.files, "{} files became {}", before.files, rig.store.metrics().files);
 }
+
+#[test]
+fn overwrites_after_a_mass_delete_make_cleanup_move_next_to_nothing() {
+    const KEYS: usize = 10_000;
+    let mut rig = Rig::new(Settings { sort_below_bytes: 0, ..Settings::new(208 * MIB) });
+    // Each takes a quarter of a turnover, and returns the percentage that cleanup has added.
+    let overwrite = |rig: &mut Rig, least_remainder| {
+        let before = rig.store.metrics();
+        for _ in 0..100 {
+            let mut any = |_| 5 * rig.rng.random_range(0..KEYS / 5) + rig.rng.random_range(least_remainder..5);
+            let numbers = BTreeSet::from_iter((0..20).map(&mut any));
+            assert!(rig.put(numbers, 16_384));
+            rig.tick();
+        }
+        let after = rig.store.metrics();
+        100 * (after.rewritten_bytes_total - before.rewritten_bytes_total)
+            / (after.saved_bytes_total - before.saved_bytes_total)
+    };
+    (0..KEYS).step_by(50).for_each(|first| assert!(rig.put(first..first + 50, 16_384)));
+    (0..10).for_each(|_| _ = overwrite(&mut rig, 0));
+    for gone in (0..KEYS).step_by(5).map(key) {
+        let record = rig.record(&gone);
+        rig.store.delete(&gone, &record);
+    }
+    let used_bytes = rig.store.metrics().used_bytes;
+    (0..300).for_each(|_| rig.tick());
+    assert!(rig.store.metrics().used_bytes < used_bytes / 10 * 9, "nothing was given back");
+
+    let percentages = Vec::from_iter((0..16).map(|_| overwrite(&mut rig, 1)));
+    assert!(percentages.iter().all(|&moved| moved < 2), "{percentages:?}");
+    assert!(rig.store.metrics().used_bytes < used_bytes / 10 * 9, "the space was taken again");
+}
