@@ -25,4 +25,4 @@ gave 0.35 to 12, and 0.3 to 35 times the truth. Ranges that follow the log all e
 A true estimate needs the bytes that a node has missed, which only each range's leader could count.
 
 **Seen on the way.** After a clean stop of all three nodes in turn, a fifth to a half of the ranges have a replica that lacks the last leader's empty entry. No log survives the restart,
-so each compares all its keys: 20 to 50 s at 10 million.
+so each compared all its keys: 20 to 50 s at 10 million. That is [fixed](bugs/full-stop-compares-every-key.md).

@@ -25,8 +25,32 @@ A blob that loses one extent loses all, which may lie in a segment that is done.
 | 1 million | 4.8 s | Its size before the loss | 18 s; 2.3 times |
 | 10 million | 23 s; 42 s beside a compiler, with an index half as large again | 1.04 times; the same | 257 s; 3.2 times |
 
-**The goal of 10 s is missed** from a few million keys on. The time is all reading: every table once, to find the damage, and the list of extents twice. By proportion
-100 million keys take some minutes, which is under `repair.after`. To serve meanwhile, the rows of lost items would have to stay in the list as if they were live, and be
-removed by a walk in the background. Purges, audits and the choice of files to empty would all have to allow for them. That is not built.
-
 **Tests.** `it_writes_only_about_as_many_rows_as_were_lost_however_wide_the_span`, and the simulator's audit after each salvage.
+
+## Salvage while the node serves
+
+**The problem.** That missed the goal of 10 s from a few million keys on. The time was all reading: every table once, to find the damage, and then both lists.
+
+**Finding the damage.** The error now names the table that a read has failed in. A salvage reads that one, any that won't open, and the newest 256 MiB. If two prove damaged, it reads all the rest.
+Damage that it misses is met by the comparison below, and costs another restart.
+
+**The lists.** A table of a large index holds only items, or only extents, but for two or three at the seams. The other list is then right, and so are the space accounts.
+
+| Option | Verdict |
+|---|---|
+| Run the rebuild on a snapshot, and hold back changes to the keys in doubt | The start's replay changes those keys, and a snapshot that lasts minutes stops the index's merges |
+| Look each row in doubt up in the other list | No sketch, but a young table spans a large part of all keys: by arithmetic, hours of random reads |
+| Mend every kind of loss in the background, and delete the rebuild | If both lists are wrong, an item and a row from the past can agree, and free blocks that another value has. No single lookup shows that |
+| **The sketch, in steps over the running index; each finding is checked again on the loop** | A change between two passes only adds suspects. Chosen |
+
+An item from the past may be replaced before the comparison reaches it. So while it runs, an item in doubt frees an extent only if the list has that as its own. That is one lookup, in the one function
+that changes items. The rebuild gives such an item its dead blocks back if nothing overlaps them. Here that would take a segment's whole list on the loop, so the blob is copied if its checksum holds.
+
+The record of the loss stays in the index until the comparison has ended, with a mark that the node has seen to it. Release 0.4.0 ignores the mark and rebuilds, so no new format is needed.
+
+**What it costs.** The files that a wrong row may name take no new values until the end. If items were lost, that is all old files, so a disk that has no room for new ones takes no writes for those minutes. It used to be down for them.
+
+**Still blocking:** a loss in both lists, or in the list of segments or of missing blobs. Most such losses also take the node's own state, and then no range is undamaged anyway.
+
+**Tests.** `storage/tests/store/salvage.rs`. Three of seven planted faults passed its first tests, and each got one of its own. With the simulator's faults weighted towards one list of the index,
+1,500 seeds passed.

@@ -95,7 +95,7 @@ pub struct SavedReplica {
     pub internal_keys: i64,
     /// Only a stopping node saves it, and the next start takes it out again.
     #[n(20)]
-    pub log_end: Option<LogEnd>,
+    pub log_end: Option<Box<LogEnd>>,
 }
 
 /// The last entries that a replica has applied, without their values.

@@ -15,6 +15,7 @@ mod trials;
 use anyhow::{Context, Result, bail};
 use cluster::Cluster;
 use std::{env, path::Path};
+use trials::Harm;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -29,13 +30,14 @@ async fn main() -> Result<()> {
         tiles::make(&mut cluster).await?;
     }
     cluster.start_all().await?;
-    let usual = ["overwrite", "restart", "catch-up", "salvage"].map(String::from);
+    let usual = ["overwrite", "restart", "catch-up", "salvage", "salvage-extents"].map(String::from);
     for trial in if trials.is_empty() { usual.into() } else { trials } {
         match &*trial {
             "overwrite" => trials::overwrite(&cluster).await?,
             "restart" => trials::restart(&mut cluster).await?,
             "catch-up" => trials::catch_up(&mut cluster).await?,
-            "salvage" => trials::salvage(&mut cluster).await?,
+            "salvage" => trials::salvage(&mut cluster, Harm::ItemsLost).await?,
+            "salvage-extents" => trials::salvage(&mut cluster, Harm::ExtentsLost).await?,
             "mass-delete" => trials::mass_delete(&cluster).await?,
             _ => bail!("there is no trial {trial:?}"),
         }

@@ -37,7 +37,7 @@ pub async fn make(cluster: &mut Cluster) -> Result<()> {
     let first = Keys { tiles: 1, ..keys };
     load::run(cluster.service(0), TURNOVERS * keys.in_tile, None, move |_| (first.any(), load::document())).await;
     cluster.until(|status| status.health == Health::Healthy && status.keys == keys.in_tile).await?;
-    // A replica that stops even one entry behind has to compare all its keys.
+    // Until the followers have applied all, since each node's keys are copied from its own.
     tokio::time::sleep(Duration::from_secs(5)).await;
     cluster.stop_all().await;
     println!("aged {} keys in {:.0?}", keys.in_tile, began.elapsed());

@@ -106,21 +106,30 @@ fn folder_bytes(folder: &Path) -> u64 {
     fs::read_dir(folder).into_iter().flatten().filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len())).sum()
 }
 
-/// The largest table of the index that begins among the items is lost.
-pub async fn salvage(cluster: &mut Cluster) -> Result<()> {
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Harm {
+    /// The largest table that begins among the items is removed.
+    ItemsLost,
+    /// The same for the list of extents.
+    ExtentsLost,
+}
+
+pub async fn salvage(cluster: &mut Cluster, harm: Harm) -> Result<()> {
     cluster.stop(VICTIM).await;
     let index = cluster.configs[VICTIM].dir.join("index");
     let mut tables = Vec::new();
     for entry in fs::read_dir(&index)? {
         let (path, mut head) = (entry?.path(), Vec::new());
         File::open(&path)?.take(64).read_to_end(&mut head)?;
-        let has_items = head.windows(11).any(|bytes| bytes[0] == b'k' && bytes.ends_with(b"accounts/"));
-        tables.extend(has_items.then_some((path.metadata()?.len(), path)));
+        // An item has its key after the table's tag, and an extent has it in its row.
+        let first_key = head.windows(11).find(|bytes| bytes.ends_with(b"accounts/"));
+        let fits = first_key.is_some_and(|bytes| (bytes[0] == b'k') == (harm == Harm::ItemsLost));
+        tables.extend(fits.then_some((path.metadata()?.len(), path)));
     }
-    let (before_bytes, (lost_bytes, lost)) =
-        (folder_bytes(&index), tables.into_iter().max().context("no table has items")?);
+    let (before_bytes, (lost_bytes, lost)) = (folder_bytes(&index), tables.into_iter().max().context("no table fits")?);
     fs::remove_file(lost)?;
 
+    let began = Instant::now();
     let (mut peak_bytes, mut starting) = (0, Box::pin(start_victim(cluster)));
     let took = loop {
         peak_bytes = peak_bytes.max(folder_bytes(&index));
@@ -130,8 +139,14 @@ pub async fn salvage(cluster: &mut Cluster) -> Result<()> {
     };
     let [before_mb, lost_mb, peak_mb] = [before_bytes, lost_bytes, peak_bytes].map(|bytes| bytes / 1_000_000);
     println!(
-        "salvage: with {lost_mb} of {before_mb} MB of its index lost, it answers after {took:.1?}; the index peaked at {peak_mb} MB"
+        "salvage: {harm:?}, {lost_mb} of {before_mb} MB; it answers after {took:.1?}, with an index of up to {peak_mb} MB"
     );
+    drop(starting);
+    let p99 = overwrite_for(cluster, 4.0 * ROUND_S).await;
+    let at_risk = cluster.until(|_| true).await?.ranges_at_risk;
+    println!("  puts then have a p99 of {p99:.0?}, with {at_risk} ranges at risk");
+    cluster.until(|it| it.health == Health::Healthy && it.nodes[VICTIM].metrics.has_lost_keys != Some(true)).await?;
+    println!("  healthy after {:.0?}, with an index of {} MB", began.elapsed(), folder_bytes(&index) / 1_000_000);
     Ok(())
 }
 

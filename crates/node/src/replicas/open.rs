@@ -41,7 +41,7 @@ pub fn load(env: &mut Env, custody: Custody) -> Result<Replicas> {
         }
         let phase = if complete { Phase::Live } else { Phase::Copying };
         replicas.create(env, id, state, phase, Count { keys, bytes, stored_bytes, internal_keys, estimated });
-        log_end.into_iter().for_each(|end| replicas.at(range).changes.restore(end));
+        log_end.into_iter().for_each(|end| replicas.at(range).changes.restore(*end));
     }
     for (&range, log) in env.store.groups() {
         for entry in &log.entries {

@@ -468,7 +468,7 @@ impl Replicas {
         let is_gone = |node| node != env.id && (!env.peers.is_up(node) || env.peers.was_stopping(node));
         for replica in self.by_range.values_mut() {
             let log_bytes = log_bytes.filter(|_| replica.is_live() && replica.range().nodes().any(is_gone));
-            let log_end = log_bytes.map(|bytes| replica.changes.log_end(&replica.group, bytes));
+            let log_end = log_bytes.map(|bytes| replica.changes.log_end(&replica.group, bytes).into());
             if replica.take_unsaved() || log_end.is_some() {
                 let Count { keys, bytes, stored_bytes, internal_keys, estimated } = replica.count();
                 let (id, state, complete) = (replica.group.replica(), replica.state(), replica.phase().is_complete());

@@ -302,6 +302,13 @@ impl Rig {
         if !self.has_room(bytes) {
             return false;
         }
+        let appended = self.log_all(puts);
+        self.apply_all(appended);
+        true
+    }
+
+    /// There must be room.
+    pub fn log_all(&mut self, puts: Vec<(Key, Value, Form)>) -> Vec<(Key, Item)> {
         let mut appended = Vec::new();
         for (key, value, form) in puts {
             self.serial += 1;
@@ -331,12 +338,15 @@ impl Rig {
             ));
         }
         self.settle();
+        appended
+    }
+
+    pub fn apply_all(&mut self, appended: Vec<(Key, Item)>) {
         for (key, item) in appended {
             let (place, old) =
                 (self.store.take_entry(RANGE, LogIndex(item.version.serial)), self.store.view().item(&key).unwrap());
             self.store.put(&key, old.as_ref(), item, None, place);
         }
-        true
     }
 
     /// Puts new values of one size under these keys, in one batch.

@@ -1,13 +1,13 @@
 //! Opening on an index in which some rows have gone back in time.
 
-use crate::rig::{MIB, ROWS_READ, Rig, key};
+use crate::rig::{MIB, ROWS_READ, Rig, Rows, key};
 use bytes::Bytes;
 use oncekv_storage::{
-    Settings,
+    Place, Settings,
     disk::{DiskError, LostSpan},
     read_remnants,
 };
-use oncekv_types::{Key, Span};
+use oncekv_types::{Form, Key, Span};
 use std::collections::HashSet;
 
 const KEYS: usize = 400;
@@ -237,4 +237,54 @@ fn a_blob_whose_item_is_lost_can_be_copied_out_before_the_salvage_has_ended() {
     rig.disk.image().rows.0.insert(LostSpan { start: row(0), end: row(9) }.key(), Bytes::new());
     rig.only_reopen().unwrap();
     assert_eq!(remnants(&rig), [key(3)]);
+}
+
+/// The span's rows from the past return. Those of the present stay, unless they have the same keys.
+fn reopen_with_past_rows(rig: &mut Rig, past: &Rows, (start, end): (&'static str, &'static str)) {
+    let span = LostSpan { start: start.into(), end: end.into() };
+    let rows = past.0.range(span.start.clone()..span.end.clone()).map(|(row, value)| (row.clone(), value.clone()));
+    rig.disk.image().rows.0.extend(rows.chain([(span.key(), Bytes::new())]));
+    rig.only_reopen().unwrap();
+}
+
+#[test]
+fn a_replayed_put_may_lie_in_the_very_blocks_that_a_row_from_the_past_gives_its_key() {
+    for lost in ITEMS_OR_EXTENTS {
+        let mut rig = Rig::new(Settings::new(24 * MIB));
+        let [past, _] = [8192; 2].map(|size_bytes| {
+            assert!(rig.put([0], size_bytes));
+            rig.checkpoint();
+            rig.disk.image().rows.clone()
+        });
+        let value = rig.value(8192);
+        let logged = rig.log_all(vec![(key(0), value, Form::Plain)]);
+        reopen_with_past_rows(&mut rig, &past, lost);
+        rig.apply_all(logged);
+        // It is deleted once the list has been checked, and before any checkpoint.
+        rig.mending_steps = 3;
+        rig.tick();
+        let record = rig.record(&key(0));
+        rig.store.delete(&key(0), &record);
+        rig.end_salvage();
+        rig.checkpoint();
+    }
+}
+
+#[test]
+fn an_item_from_the_past_that_lacks_its_blob_is_listed_for_repair_unless_it_is_replaced_first() {
+    for is_replaced in [false, true] {
+        let mut rig = Rig::new(Settings::new(24 * MIB));
+        assert!(rig.put([1], 9000));
+        rig.store.put(&key(0), None, rig.record(&key(1)).item, None, Place::default());
+        rig.checkpoint();
+        let past = rig.disk.image().rows.clone();
+        assert!(rig.put([0], 9000));
+        rig.checkpoint();
+        reopen_with_past_rows(&mut rig, &past, ("k", "l"));
+        rig.mending_steps = 0;
+        assert!(!is_replaced || rig.put([0], 9000));
+        rig.end_salvage();
+        rig.checkpoint();
+        assert_eq!(rig.store.metrics().missing_values, u64::from(!is_replaced));
+    }
 }
