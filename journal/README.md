@@ -26,6 +26,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Holders](holders.md) | Several keys share a large value's pieces, so that a copy or a move writes none |
 | [Dirty bundles](dirty-bundles.md) | An entry flags the bundle whose pieces it may leave unused, so that collectors walk no others |
 | [Commands and rows](commands-and-rows.md) | One description of a command, and one walk over a key's rows |
+| [Atomic batches](atomic-batches.md) | Staged keys, intents, and a commit that needs no clock |
 | [Stamps](stamps.md) | Stamps and tombstones, and dating a put as it applies |
 | [Purge](purge.md) | How deleted values are erased, and how a prefix is deleted |
 | [Formats](formats.md) | CBOR with numbered fields, and one active format for the cluster |

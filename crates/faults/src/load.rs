@@ -3,11 +3,15 @@
 //! Each stays with one node whatever it answers, so that a node that is cut off keeps being asked.
 
 use crate::{
-    client::{BOTH, Change, Client, Reader, ScanPlan, Upload},
+    client::{BOTH, BatchPlan, Change, Client, Found, Reader, ScanPlan, Upload},
     text,
 };
 use oncekv_history::{Condition, Outcome, Span};
-use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use rand::{
+    RngExt, SeedableRng,
+    rngs::SmallRng,
+    seq::{IndexedRandom, SliceRandom},
+};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{
@@ -137,6 +141,7 @@ impl User {
         let key = self.key();
         match self.rng.random_range(0..100) {
             0..12 if self.is_current && !self.s3 => self.edit(key),
+            12..17 if self.is_current && !self.s3 => self.batch(),
             0..40 => self.write(key, true),
             40..48 => self.write(key, false),
             48 if self.is_current && !self.s3 && self.rng.random_bool(0.3) => self.delete_folder(),
@@ -212,13 +217,44 @@ impl User {
         }
     }
 
-    fn write(&mut self, key: String, put: bool) -> bool {
-        let mut change = if put { self.put(&key) } else { Change::delete(&key) };
-        change.condition = match (self.rng.random_range(0..10), self.versions.get(&key)) {
+    fn change(&mut self, key: &str, put: bool) -> Change {
+        let mut change = if put { self.put(key) } else { Change::delete(key) };
+        change.condition = match (self.rng.random_range(0..10), self.versions.get(key)) {
             (0, _) if put => Condition::Absent,
             (1 | 2, Some(version)) => Condition::Version(version.clone()),
             _ => Condition::Always,
         };
+        change
+    }
+
+    /// It moves or copies only a value that it has just put, so that none comes to a key twice.
+    fn batch(&mut self) -> bool {
+        let mut keys = Vec::from_iter((0..self.rng.random_range(2..6)).map(|_| self.key()).collect::<BTreeSet<_>>());
+        keys.shuffle(&mut self.rng);
+        let (mut plan, mut rest) = (BatchPlan::default(), &keys[..]);
+        if let [from, to, others @ ..] = rest
+            && self.rng.random_bool(0.7)
+        {
+            let put = self.put(from);
+            let Outcome::Stored { version } = self.client.write(&put) else { return false };
+            let found = Found { version, bytes: put.value.as_deref().cloned().unwrap_or_default() };
+            plan.transfer(from, &found, to, self.rng.random_bool(0.7));
+            rest = others;
+        }
+        for key in rest {
+            match self.rng.random_range(0..10) {
+                0 => plan.add(&self.change(key, false)),
+                _ => plan.add(&self.change(key, true)),
+            }
+        }
+        plan.idempotency_key = self.rng.random_bool(0.8).then(|| format!("{:032x}", self.rng.random::<u128>()));
+        let is_settled = self.client.batch(&plan);
+        let repeats = plan.idempotency_key.is_some() && (!is_settled || self.rng.random_bool(0.1));
+        if repeats { self.client.at_next().batch(&plan) } else { is_settled }
+    }
+
+    fn write(&mut self, key: String, put: bool) -> bool {
+        let change = self.change(&key, put);
         match self.rng.random_range(0..10) {
             0 if self.s3 && put => return self.copy(&change),
             1 if self.s3 && put => return self.upload(change),

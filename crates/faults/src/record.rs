@@ -1,7 +1,7 @@
 //! Everything that clients sent and got, on one clock, and the verdict on it.
 
 use anyhow::{Result, bail};
-use oncekv_history::{Action, Operation, Span};
+use oncekv_history::{Action, Batch, BatchOutcome, Operation, Span};
 use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
@@ -37,6 +37,8 @@ pub struct Tally {
     /// By status. Requests with no answer are under `None`.
     pub answers: BTreeMap<Option<u16>, u64>,
     pub stored_bytes: u64,
+    /// Those that were applied.
+    pub batches: u64,
     pub scans: u64,
     /// Of those.
     pub scans_of_changes: u64,
@@ -52,7 +54,7 @@ impl Tally {
 
 impl Display for Tally {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        let Self { answers, stored_bytes, scans, scans_of_changes, slowest } = self;
+        let Self { answers, stored_bytes, batches, scans, scans_of_changes, slowest } = self;
         let name = |status: Option<u16>| status.map_or("none".into(), |status| status.to_string());
         let each: Vec<_> = answers.iter().map(|(&status, count)| format!("{}: {count}", name(status))).collect();
         let (total, megabytes) = (answers.values().sum::<u64>(), stored_bytes / 1_000_000);
@@ -61,7 +63,7 @@ impl Display for Tally {
             "{total} requests ({}), {scans} scans ({scans_of_changes} of changes), {megabytes} MB stored, ",
             each.join(", ")
         )?;
-        write!(f, "slowest answer {slowest:.1?}")
+        write!(f, "{batches} batches, slowest answer {slowest:.1?}")
     }
 }
 
@@ -89,6 +91,7 @@ impl Record {
                 ..
             }) => state.tally.stored_bytes += body.size_bytes,
             Action::Scan(_) => state.tally.scans += 1,
+            Action::Batch(Batch { outcome: BatchOutcome::Applied(_), .. }) => state.tally.batches += 1,
             _ => {}
         }
         state.operations.push(operation);
@@ -172,6 +175,7 @@ impl Record {
             let subject = match &operation.action {
                 Action::Write(write) => &write.key,
                 Action::Get { key, .. } => key,
+                Action::Batch(batch) => &batch.parts[0].key,
                 Action::Scan(scan) => match &scan.span {
                     Span::Prefix(start) | Span::Between { start, .. } => start,
                 },

@@ -76,6 +76,7 @@ impl From<Command> for today::Command {
                 options: None,
                 changes_nothing: false,
                 brief: None,
+                batch: None,
             }),
             Command::Barrier => Self::Barrier,
             Command::Split { generation, at, right, epochs } => Self::Split {

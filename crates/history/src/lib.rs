@@ -8,6 +8,7 @@
 //! - all uses of an idempotency key fall within the time that the store remembers it.
 
 mod appends;
+mod batches;
 mod facts;
 mod linearizable;
 mod record;
@@ -43,6 +44,8 @@ pub enum Rule {
     ScanMalformed,
     /// There is no instant at which the store held what a scan gave.
     ScanNotOnePoint,
+    /// A part of a batch was seen without another.
+    BatchTorn,
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -58,14 +61,14 @@ impl Rule {
     }
 }
 
-/// Checks that each key is linearizable, and that each scan is one point in time. The order of `history` is free.
+/// Checks that each key is linearizable, and that each scan and each batch is one point in time. The order of `history` is free.
 pub fn check(history: &[Operation]) -> Result<(), Violation> {
     let mut keys: BTreeMap<&str, facts::KeyRecord> = BTreeMap::new();
     for operation in history {
         match &operation.action {
             Action::Write(write) => keys.entry(&write.key).or_default().attempts.push((operation, write)),
             Action::Get { key, found } => keys.entry(key).or_default().reads.push((operation, found.as_ref())),
-            Action::Scan(_) => {}
+            Action::Scan(_) | Action::Batch(_) => {}
         }
     }
     let scans = scans::digest(history, &mut keys)?;
@@ -77,5 +80,8 @@ pub fn check(history: &[Operation]) -> Result<(), Violation> {
         linearizable::check(&facts).map_err(named)?;
         timelines.insert(*key, timeline);
     }
-    scans::check(&scans, &timelines)
+    scans::check(&scans, &timelines)?;
+    let narrowed = batches::Evidence { keys: &keys, timelines: &timelines, scans: &scans }.narrow(history)?;
+    let torn = |broken| Rule::BatchTorn.broken(format!("with each batch held to what its other keys show, {broken}"));
+    narrowed.map_or(Ok(()), |history| check(&history).or_else(torn))
 }

@@ -18,8 +18,50 @@ pub struct Operation {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Action {
     Write(Write),
-    Get { key: String, found: Option<Seen> },
+    Get {
+        key: String,
+        found: Option<Seen>,
+    },
     Scan(Scan),
+    /// Record it [with its parts](Operation::with_parts).
+    Batch(Batch),
+}
+
+/// One attempt. Those that share an idempotency key must have the same parts, unless they were refused.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Batch {
+    pub parts: Vec<Part>,
+    pub idempotency_key: Option<String>,
+    pub outcome: BatchOutcome,
+}
+
+/// What a batch does to one key. A copy or a move has two, and must name its source's version.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Part {
+    pub key: String,
+    pub effect: Effect,
+    pub condition: Condition,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Effect {
+    /// As a [`Write`]'s body.
+    Store(Body),
+    Delete,
+    Check,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum BatchOutcome {
+    /// With a version for each part that stores.
+    Applied(Vec<Option<String>>),
+    /// This part ended as a write that changes nothing does.
+    Failed {
+        part: usize,
+        outcome: Outcome,
+    },
+    Refused,
+    Unknown,
 }
 
 /// One attempt. Record each retry as well.
@@ -142,6 +184,7 @@ impl fmt::Display for Operation {
         write!(f, "[client {}, {}..{} us: ", self.client, self.sent_us, self.answered_us)?;
         match &self.action {
             Action::Write(write) => write!(f, "{write:?}]"),
+            Action::Batch(batch) => write!(f, "{batch:?}]"),
             Action::Get { key, found } => write!(f, "get {key:?} gave {found:?}]"),
             Action::Scan(scan) => write!(f, "scan of {:?} gave {} entries]", scan.span, scan.entries.len()),
         }

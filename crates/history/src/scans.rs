@@ -11,8 +11,8 @@ use crate::{
 use std::{collections::BTreeMap, ops::Bound};
 
 pub(crate) struct Digest<'a> {
-    operation: &'a Operation,
-    keys: BTreeMap<&'a str, Option<&'a Seen>>,
+    pub operation: &'a Operation,
+    pub keys: BTreeMap<&'a str, Option<&'a Seen>>,
     folders: Vec<&'a str>,
 }
 

@@ -42,6 +42,8 @@ impl Times {
 }
 
 pub(crate) struct Life {
+    /// It was stored no sooner.
+    pub stored_from_us: u64,
     /// It had been stored by then.
     pub stored_by_us: u64,
     /// It had not been replaced before then.
@@ -85,7 +87,7 @@ impl<'a> Timeline<'a> {
         let end_us = |state, by_us| ended_by(&shown, state, by_us).map_or(u64::MAX, |step| step.to_us);
         let mut versions: BTreeMap<&str, Life> = BTreeMap::new();
         for (version, step) in shown.iter().filter_map(|&(state, step)| state.zip(Some(step))) {
-            let new = Life { stored_by_us: u64::MAX, kept_until_us: 0, possible: Times::default() };
+            let new = Life { stored_from_us: 0, stored_by_us: u64::MAX, kept_until_us: 0, possible: Times::default() };
             let life = versions.entry(version).or_insert(new);
             life.stored_by_us = life.stored_by_us.min(step.to_us);
             life.kept_until_us = life.kept_until_us.max(step.from_us);
@@ -106,7 +108,7 @@ impl<'a> Timeline<'a> {
                         earlier.find(|(state, other)| *state != Some(version) && other.to_us < life.kept_until_us);
                     let from_us = last.map_or(step.from_us, |(_, other)| other.from_us);
                     let stretch = (from_us, end_us(Some(version), life.stored_by_us));
-                    life.possible = Times::from_iter([stretch]);
+                    (life.stored_from_us, life.possible) = (from_us, Times::from_iter([stretch]));
                     present.push(stretch);
                 }
             }

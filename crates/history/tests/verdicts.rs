@@ -1,6 +1,9 @@
 //! Small histories, each of which a correct store could or could not have given.
 
-use oncekv_history::{Action, Body, Condition, Entry, Operation, Outcome, Rule, Scan, Seen, Span, Write, check};
+use oncekv_history::{
+    Action, Batch, BatchOutcome, Body, Condition, Effect, Entry, Operation, Outcome, Part, Rule, Scan, Seen, Span,
+    Write, check,
+};
 use std::ops::Range;
 
 fn at(time: Range<u64>, action: Action) -> Operation {
@@ -191,4 +194,61 @@ fn appends_apply_once_each_in_their_order() {
     assert!(history(Outcome::NotFound, &["x", "z"]).is_some());
     let unchanged = at(4..5, Action::Get { key: "k".into(), found: Some(Seen::with_bytes("x".into(), b"a")) });
     assert_eq!(verdict(&[put(0..1, "k", "a"), append(2..3, "x", stored("x")), unchanged]), Some(Rule::Invented));
+}
+
+/// `j` is put as `a`. Then a batch moves that to `k`, as `b`, and puts `c` to `l`, which had `old`.
+fn verdict_on_batch(outcome: &BatchOutcome, reads: &[Operation]) -> Option<Rule> {
+    let part = |key: &str, effect, condition| Part { key: key.into(), effect, condition };
+    let store = |key, text: &str| part(key, Effect::Store(Body::of(text.as_bytes())), Condition::Always);
+    let parts = vec![part("j", Effect::Delete, Condition::Version("a".into())), store("k", "b"), store("l", "c")];
+    let batch = at(2..20, Action::Batch(Batch { parts, idempotency_key: None, outcome: outcome.clone() }));
+    verdict(&[&[put(0..1, "j", "a"), put(0..1, "l", "old")], &batch.with_parts()[..], reads].concat())
+}
+
+fn applied_or_unknown() -> [BatchOutcome; 2] {
+    [BatchOutcome::Applied(vec![None, Some("b".into()), Some("c".into())]), BatchOutcome::Unknown]
+}
+
+#[test]
+fn a_scan_shows_all_of_a_batch_or_none() {
+    for outcome in &applied_or_unknown() {
+        let verdict = |entries: &[&str]| verdict_on_batch(outcome, &[scan(3..19, entries, true)]);
+        assert_eq!([verdict(&["j=a", "l=old"]), verdict(&["k=b", "l=c"])], [None; 2]);
+        for torn in [&["j=a", "k=b", "l=c"][..], &["l=old"], &["k=b", "l=old"], &["l=c"]] {
+            assert_eq!(verdict(torn), Some(Rule::BatchTorn), "{torn:?}");
+        }
+    }
+}
+
+#[test]
+fn once_a_get_has_seen_a_batch_no_get_finds_another_of_its_keys_unchanged() {
+    let get =
+        |time, (key, text): (&str, Option<&str>)| at(time, Action::Get { key: key.into(), found: text.map(seen) });
+    for outcome in &applied_or_unknown() {
+        for (old, new) in [
+            (("j", Some("a")), ("k", Some("b"))),
+            (("k", None), ("l", Some("c"))),
+            (("l", Some("old")), ("k", Some("b"))),
+        ] {
+            assert_eq!(verdict_on_batch(outcome, &[get(3..4, old), get(5..6, new)]), None);
+            assert_eq!(verdict_on_batch(outcome, &[get(3..5, new), get(4..6, old)]), None);
+            let later = scan(30..31, &["k=b", "l=c"], true);
+            assert_eq!(verdict_on_batch(outcome, &[get(3..4, new), get(5..6, old), later]), Some(Rule::BatchTorn));
+        }
+    }
+}
+
+#[test]
+fn a_batch_with_no_answer_may_not_stay_half_applied() {
+    let verdict = |entries: &[&str]| {
+        verdict_on_batch(&BatchOutcome::Unknown, &[get(25..26, Some("b")), scan(30..31, entries, true)])
+    };
+    assert_eq!([verdict(&["k=b", "l=c"]), verdict(&["k=b", "l=old"])], [None, Some(Rule::BatchTorn)]);
+}
+
+#[test]
+fn no_part_of_a_batch_that_failed_may_show() {
+    let failed = BatchOutcome::Failed { part: 0, outcome: Outcome::ConditionFailed { current: Some("z".into()) } };
+    let verdict = |found| verdict_on_batch(&failed, &[put(3..4, "j", "z"), get(25..26, found)]);
+    assert_eq!([verdict(None), verdict(Some("b"))], [None, Some(Rule::RefusedWriteSeen)]);
 }

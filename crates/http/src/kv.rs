@@ -83,7 +83,7 @@ pub fn answer(outcome: Outcome) -> Result<Reply, Failure> {
         Outcome::ConditionFailed { current } => Err(conditions::failed(current)),
         Outcome::IdempotencyMismatch => Err(Failure::idempotency_mismatch()),
         Outcome::Misfit(misfit) => Err(misfit.into()),
-        Outcome::Unchanged => unreachable!("every write here asks for a change"),
+        Outcome::Unchanged | Outcome::Batch(_) => unreachable!("every write here asks for a change of one key"),
     }
 }
 

@@ -13,7 +13,7 @@ use crate::{
 };
 use futures_channel::oneshot::{self, Receiver, Sender};
 use oncekv_replication::Surroundings;
-use oncekv_types::{Change, Error, Limit, Moment, NodeId, Value, Write};
+use oncekv_types::{Change, Error, Limit, Moment, NodeId, Write};
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
@@ -48,10 +48,12 @@ pub enum Line {
     Puts,
     /// Values that this node rebuilds in order to edit them, whoever asked.
     Edits,
+    /// Values that the batches which this node runs have read, in order to copy or edit them.
+    Batches,
 }
 
 impl Line {
-    const ALL: [Self; 8] = [
+    const ALL: [Self; 9] = [
         Self::SmallGets,
         Self::LargeGets,
         Self::Excerpts,
@@ -60,6 +62,7 @@ impl Line {
         Self::ScannedValues,
         Self::Puts,
         Self::Edits,
+        Self::Batches,
     ];
 
     pub fn of_get(bytes: u64) -> Self {
@@ -72,7 +75,7 @@ impl Line {
             // Enough to keep a fast disk busy, and a second's work for a very slow one.
             Self::ScannedValues => 8 * MIB,
             Self::SmallGets | Self::Excerpts => 16 * MIB,
-            Self::LargeGets | Self::Listings | Self::Edits => 32 * MIB,
+            Self::LargeGets | Self::Listings | Self::Edits | Self::Batches => 32 * MIB,
             Self::Pages => 48 * MIB,
             // All that two nodes' front ends let through by default.
             Self::Puts => 96 * MIB,
@@ -122,7 +125,9 @@ impl Memory {
 
     /// `None` if it would have to wait.
     pub fn try_take(&self, need: Need) -> Option<Reservation<'_>> {
-        if need.caller == self.own_id && !matches!(need.line, Line::ScannedValues | Line::Excerpts | Line::Edits) {
+        if need.caller == self.own_id
+            && !matches!(need.line, Line::ScannedValues | Line::Excerpts | Line::Edits | Line::Batches)
+        {
             return Some(self.reservation(Need { bytes: 0, ..need }));
         }
         self.ledger.with(|ledger| ledger.try_take(need)).then(|| self.reservation(need))
@@ -186,7 +191,7 @@ impl Memory {
 
 /// To compress a huge value takes as much again for its base, and for the result.
 fn leading_bytes(env: &Env, write: &Write) -> u64 {
-    let Change::Put { value, .. } = &write.change else { return write.change.body().map_or(0, Value::size_bytes) };
+    let Change::Put { value, .. } = &write.change else { return write.change.body_bytes().unwrap_or(0) };
     let takes_buffers = value.size_bytes() > HUGE_BYTES && env.settings.compression.suits(&write.key, value);
     value.size_bytes() * if takes_buffers { 3 } else { 1 }
 }

@@ -155,8 +155,16 @@ impl Node {
     pub fn audit(&self) -> std::result::Result<(), String> {
         self.core.cx().with(|replicas, env| {
             env.store.audit()?;
+            replicas.iter().try_for_each(|own| crate::replicas::intents::audit(env.store.view(), own))?;
             replicas.iter().try_for_each(|own| tombstones::audit(env.store.view(), own))
         })
+    }
+
+    /// Whether a range that it leads has an intent or a decision.
+    pub fn has_open_batch(&self) -> bool {
+        self.core
+            .cx()
+            .with(|replicas, _| replicas.iter().any(|own| own.group().is_leader() && own.stamps().intents > 0))
     }
 
     /// For a key that a replica here shows as absent: its tombstone's stamp, or else its range's horizon.

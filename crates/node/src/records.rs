@@ -313,6 +313,7 @@ pub fn remove_receipt(store: &mut Store, key: &[u8]) {
 }
 
 /// A record from a folder in an earlier format.
+#[expect(clippy::large_enum_variant, reason = "each is stored as soon as it is made")]
 pub enum Imported {
     Peer(NodeInfo, Epoch),
     Replica(SavedReplica),

@@ -84,6 +84,11 @@ impl Compression {
             && self.keeps_earlier(key)
     }
 
+    /// Whether any form that suits one key suits the other.
+    pub(crate) fn treats_alike(&self, one: &Key, other: &Key) -> bool {
+        self.covers(one) == self.covers(other)
+    }
+
     /// The cluster's own records are always plain, so that the loop can read them.
     fn covers(&self, key: &Key) -> bool {
         let Some((&space, name)) = key.raw().split_first() else { return false };

@@ -93,6 +93,15 @@ pub enum Command {
     /// Format 5. Erases the range's flags on these bundles, if they still have these stamps.
     #[n(13)]
     CleanBundles(#[n(0)] Vec<(BundleName, Stamp)>),
+    /// Format 5.
+    #[n(14)]
+    Resolve(#[n(0)] crate::Resolution),
+    /// Format 5. For a batch that has no intents left.
+    #[n(15)]
+    EraseDecision(#[n(0)] oncekv_wire::Holder),
+    /// Format 5. Raises [`oncekv_types::Stamps::bases_stay_until`].
+    #[n(16)]
+    KeepBasesInPlace(#[n(0)] oncekv_types::ClusterTime),
 }
 
 /// What a receipt is filed under.
@@ -142,6 +151,9 @@ pub struct WriteCommand {
     /// Format 5. In the log, only a write with no `idempotency_key` has one.
     #[cbor(n(8), decode_with = "format::strict")]
     pub brief: Option<Box<BriefKey>>,
+    /// Format 5. Unless it stages a value, the write itself changes nothing.
+    #[cbor(n(9), decode_with = "format::strict")]
+    pub batch: Option<Box<crate::BatchCommand>>,
 }
 
 /// An idempotency key that replicas remember only in memory.
@@ -163,7 +175,18 @@ impl WriteCommand {
     /// With no condition and no idempotency key.
     pub fn deletion(key: Key) -> Self {
         let (put, condition, idempotency_key, edit, digest, options) = Default::default();
-        Self { key, put, condition, idempotency_key, edit, digest, options, changes_nothing: false, brief: None }
+        Self {
+            key,
+            put,
+            condition,
+            idempotency_key,
+            edit,
+            digest,
+            options,
+            changes_nothing: false,
+            brief: None,
+            batch: None,
+        }
     }
 
     /// Whether it deletes its key if its condition holds.
@@ -188,7 +211,9 @@ impl WriteCommand {
     pub fn body(&self) -> Option<Fingerprint> {
         match &self.edit {
             Some(edit) => Some(Fingerprint { checksum: !edit.body.checksum, ..edit.body }),
-            None => self.put.as_ref().map(|put| put.fingerprint),
+            None => {
+                self.put.as_ref().map(|put| put.fingerprint).or(self.batch.as_ref().map(|_| oncekv_types::BATCH_BODY))
+            }
         }
     }
 }

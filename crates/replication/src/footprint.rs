@@ -3,19 +3,19 @@
 //! Shipping, reads, catch-up and salvage go by this, and not by the command's variant. So a new command must be described
 //! here before it compiles, and they then handle it. Catch-up names each field that it passes over, so a new field stops it too.
 
-use crate::{Command, Put, SpanDeletion, WriteCommand};
+use crate::{BatchCommand, BatchPhase, Command, Put, Resolution, SpanDeletion, WriteCommand};
 use oncekv_types::{Descriptor, Few, Form, Key, Space, Span, Version};
 
 #[derive(Debug, Default)]
 pub struct Footprint<'a> {
-    /// Those whose items or tombstones it may change.
+    /// Those whose items, tombstones or intents it may change.
     pub keys: Few<&'a Key>,
     /// It may delete every item in this.
     pub deletes: Option<&'a Span>,
     /// The put whose blob travels and is logged beside the entry, under the proposal's id.
     pub blob: Option<(&'a Key, &'a Put)>,
-    /// Blobs of earlier writes, without which its value can't be read.
-    pub bases: Option<(&'a Key, Bases)>,
+    /// Blobs of earlier writes, without which its values can't be read.
+    pub bases: Few<(&'a Key, Bases)>,
     /// The key and the idempotency key under which it may leave a receipt.
     pub receipt: Option<(&'a Key, &'a str)>,
     /// Whether it may change or remove receipts that it doesn't name.
@@ -57,11 +57,17 @@ impl Command {
     /// Whether the range is still as the command needs it. Otherwise the command does nothing.
     pub fn is_for(&self, range: &Descriptor) -> bool {
         match self {
-            Self::Write(write) => range.span.contains(&write.key),
+            Self::Write(write) => {
+                range.span.contains(&write.key) && write.batch.as_ref().is_none_or(|it| it.is_for(range))
+            }
+            Self::Resolve(Resolution { keys, taken, .. }) => {
+                keys.iter().chain(taken).all(|key| range.span.contains(key))
+            }
+            Self::EraseDecision(holder) => range.span.contains(&holder.home),
             Self::DeleteSpan(deletion) => range.span.covers(&deletion.step),
             Self::Anonymize(names) => names.iter().all(|name| range.span.contains(&name.key)),
             Self::EraseTombstones { keys, .. } => keys.iter().all(|key| range.span.contains(key)),
-            Self::Barrier | Self::Check(_) | Self::CleanBundles(_) => true,
+            Self::Barrier | Self::Check(_) | Self::CleanBundles(_) | Self::KeepBasesInPlace(_) => true,
             Self::Age { generation, .. }
             | Self::Reconfigure { generation, .. }
             | Self::Split { generation, .. }
@@ -87,7 +93,11 @@ impl Command {
             Self::EraseTombstones { keys, .. } => Footprint { keys: keys.iter().collect(), is_step: true, ..nothing },
             // Catch-up always compares all flags on bundles.
             Self::CleanBundles(_) => Footprint { is_step: true, ..nothing },
-            Self::Barrier | Self::Check(_) => nothing,
+            Self::Resolve(Resolution { keys, taken, .. }) => {
+                Footprint { keys: keys.iter().chain(taken).collect(), bases: all_blobs(taken.iter()), ..nothing }
+            }
+            // Catch-up always compares all intents and decisions.
+            Self::Barrier | Self::Check(_) | Self::EraseDecision(_) | Self::KeepBasesInPlace(_) => nothing,
             Self::Reconfigure { .. } | Self::Intend { .. } | Self::Freeze { .. } | Self::Abandon { .. } => {
                 Footprint { reshapes: Some(Reshape::KeepsKeys), ..nothing }
             }
@@ -100,9 +110,26 @@ impl Command {
     }
 }
 
+/// An item that moves must have its blobs on a majority. A replica that copies the range drops them under their old key.
+fn all_blobs<'a>(keys: impl Iterator<Item = &'a Key>) -> Few<(&'a Key, Bases)> {
+    keys.map(|key| (key, Bases::All)).collect()
+}
+
+impl BatchCommand {
+    fn is_for(&self, range: &Descriptor) -> bool {
+        let is_late = matches!(&self.phase, BatchPhase::Commit { prepared, generation } if !prepared.is_empty() && *generation != range.generation);
+        !is_late && self.keys().all(|key| range.span.contains(key))
+    }
+}
+
 impl WriteCommand {
     fn footprint(&self) -> Footprint<'_> {
         let key = &self.key;
+        let receipt = self.idempotency_key.as_deref().map(|text| (key, text));
+        if let Some(batch) = self.batch.as_ref().filter(|batch| batch.phase != BatchPhase::Stage) {
+            let (keys, bases) = (batch.keys().collect(), all_blobs(batch.taken()));
+            return Footprint { keys, grows_index: !bases.is_empty(), bases, receipt, ..Footprint::default() };
+        }
         let bases = match self.put.as_ref().map(|put| put.form) {
             Some(Form::Delta { base, .. }) => Some(Bases::One(base.blob.version)),
             _ => self.extension().map(|_| Bases::All),
@@ -111,8 +138,8 @@ impl WriteCommand {
             keys: if self.changes_nothing { Few::default() } else { key.into() },
             deletes: None,
             blob: self.put.as_ref().map(|put| (key, put)),
-            bases: bases.map(|bases| (key, bases)),
-            receipt: self.idempotency_key.as_deref().map(|text| (key, text)),
+            bases: bases.map_or_else(Few::default, |bases| (key, bases).into()),
+            receipt,
             sweeps_receipts: false,
             is_step: false,
             grows_index: self.stored_bytes().is_some() && !key.is_in(Space::Internal),

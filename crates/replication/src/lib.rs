@@ -26,6 +26,7 @@
 //! | `Unreadable` | An uncommitted entry whose value is damaged here |
 
 mod ballot;
+mod batch;
 mod command;
 mod consensus;
 mod election;
@@ -44,6 +45,7 @@ mod trust;
 mod unreadable;
 
 pub use ballot::{Ballot, Parked};
+pub use batch::*;
 pub use command::*;
 pub use footprint::{Bases, Footprint, Reshape};
 pub use group::{Group, Received, Start, Ticked};

@@ -64,5 +64,6 @@ fn plain_delete(key: Key) -> WriteCommand {
         options: None,
         changes_nothing: false,
         brief: None,
+        batch: None,
     }
 }

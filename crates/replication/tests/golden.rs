@@ -28,6 +28,7 @@ fn commands() {
             options: None,
             changes_nothing: false,
             brief: None,
+            batch: None,
         })
     };
     golden.variants([
@@ -47,6 +48,14 @@ fn commands() {
         Command::Anonymize(vec![ReceiptName { key: key(), idempotency_key: "i".into() }]),
         Command::EraseTombstones { keys: vec![key()], up_to: Stamp(7) },
         Command::CleanBundles(vec![(oncekv_types::BundleName([1; 16]), Stamp(2))]),
+        Command::Resolve(oncekv_replication::Resolution {
+            batch: holder().batch,
+            is_committed: true,
+            keys: vec![key()],
+            taken: Vec::new(),
+        }),
+        Command::EraseDecision(holder()),
+        Command::KeepBasesInPlace(oncekv_types::ClusterTime(1)),
     ]);
     golden.record(Proposal { command: Command::Barrier, id: UNIQUE, time: None });
     insta::assert_snapshot!(golden);
@@ -129,6 +138,7 @@ fn edits() {
         options: None,
         changes_nothing: false,
         brief: None,
+        batch: None,
     });
     golden.variants([
         Effect::Nothing,
@@ -154,6 +164,7 @@ fn a_write_with_a_digest() {
         options: None,
         changes_nothing: false,
         brief: None,
+        batch: None,
     });
     insta::assert_snapshot!(golden);
 }
@@ -171,5 +182,24 @@ fn a_write_with_a_brief_key() {
     let brief = Some(oncekv_replication::BriefKey { text: "a".into(), unix_ms: 1 }.into());
     let mut golden = Golden::default();
     golden.record(WriteCommand { brief, ..WriteCommand::deletion(key()) });
+    insta::assert_snapshot!(golden);
+}
+
+fn holder() -> oncekv_wire::Holder {
+    oncekv_wire::Holder { batch: oncekv_types::BatchId(UNIQUE), home: key() }
+}
+
+#[test]
+fn a_write_that_carries_a_batch() {
+    use oncekv_replication::{BatchCommand, BatchPhase};
+    let batch =
+        BatchCommand { holder: holder(), phase: BatchPhase::Stage, clauses: vec![oncekv_wire::Clause::new(key())] };
+    let mut golden = Golden::default();
+    golden.record(WriteCommand { batch: Some(batch.into()), ..WriteCommand::deletion(key()) }).variants([
+        BatchPhase::Stage,
+        BatchPhase::Prepare { waits: true },
+        BatchPhase::Commit { prepared: vec![span()], generation: Generation(1) },
+        BatchPhase::Refuse(oncekv_types::BatchOutcome::GuardFailed),
+    ]);
     insta::assert_snapshot!(golden);
 }

@@ -172,6 +172,7 @@ impl Cluster {
         self.make_room_for_repairs();
         self.wait_until_healthy();
         self.machines.iter_mut().for_each(Machine::forget_past_faults);
+        self.wait_for_batches();
 
         let ranges = self.eventually("not verified", |cluster| {
             let node = cluster.any_node();
@@ -239,7 +240,7 @@ impl Cluster {
     pub(crate) fn written_keys(&self) -> Vec<String> {
         let written = self.record.operations.iter().filter_map(|operation| match &operation.action {
             Action::Write(write) => Some(write.key.clone()),
-            Action::Get { .. } | Action::Scan(_) => None,
+            Action::Get { .. } | Action::Scan(_) | Action::Batch(_) => None,
         });
         Vec::from_iter(written.collect::<BTreeSet<_>>())
     }

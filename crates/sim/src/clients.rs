@@ -26,6 +26,8 @@ pub struct Load {
     pub delete_percent: u32,
     /// Of the writes: appends, and edits to the last value that was seen.
     pub edit_percent: u32,
+    /// Of the writes.
+    pub batch_percent: u32,
     /// Of the reads.
     pub scan_percent: u32,
     /// At least 8, so that values differ.
@@ -40,6 +42,7 @@ impl Default for Load {
             write_percent: 60,
             delete_percent: 15,
             edit_percent: 0,
+            batch_percent: 0,
             scan_percent: 35,
             value_bytes: 8..20_000,
         }
@@ -61,8 +64,10 @@ pub(crate) struct Clients {
     arrived: u32,
     values_made: usize,
     last_seen: BTreeMap<Key, Version>,
-    /// The value last seen of each key, while the load has edits.
-    last_values: BTreeMap<Key, (Version, Bytes)>,
+    /// The value last seen of each key, while the load has edits or batches.
+    pub last_values: BTreeMap<Key, (Version, Bytes)>,
+    /// By a value's checksum, the keys that it may have been copied or moved from or to.
+    pub holders: BTreeMap<u64, std::collections::BTreeSet<Key>>,
     /// By a patch's checksum, the value that it makes, until that is stored.
     edited: BTreeMap<u64, Bytes>,
     /// The text last sent for each key.
@@ -122,7 +127,7 @@ impl Cluster {
     fn ask(&mut self, client: u32, request: Request) {
         let node = self.any_node();
         let mut urgency = Urgency::default();
-        if matches!(request, Request::Write(_)) && self.dice.chance(15) {
+        if matches!(request, Request::Write(_) | Request::Batch(_)) && self.dice.chance(15) {
             urgency.is_bulk = self.dice.chance(40);
             urgency.timeout = self.dice.chance(40).then(|| self.dice.spread(ms(1)..secs(2)));
             urgency.leaves_after = self.dice.chance(40).then(|| self.dice.spread(us(10)..secs(1)));
@@ -137,6 +142,8 @@ impl Cluster {
         let request = if self.dice.chance(load.write_percent) {
             if self.dice.chance(load.delete_percent) && self.dice.chance(5) {
                 Request::DeleteSpan(self.draw_span_deletion(number, &load))
+            } else if load.batch_percent > 0 && self.dice.chance(load.batch_percent) {
+                self.draw_batch(number, &load)
             } else if load.edit_percent > 0 && self.dice.chance(load.edit_percent) {
                 Request::Write(self.draw_edit(client, &key))
             } else {
@@ -155,7 +162,7 @@ impl Cluster {
         self.ask(client, request);
     }
 
-    fn draw_write(&mut self, key: &Key, load: &Load) -> Write {
+    pub(crate) fn draw_write(&mut self, key: &Key, load: &Load) -> Write {
         let Range { start, end } = load.value_bytes;
         let below = self.dice.pick(&[start + (end - start) / 40 + 1, start + (end - start) / 3 + 1, end]);
         let size_bytes = (!self.dice.chance(load.delete_percent)).then(|| self.dice.within(start..below));
@@ -250,13 +257,15 @@ impl Cluster {
         Write { idempotency_key: self.draw_name(50), ..write }
     }
 
-    fn draw_name(&mut self, percent: u32) -> Option<String> {
+    pub(crate) fn draw_name(&mut self, percent: u32) -> Option<String> {
         self.dice.chance(percent).then(|| format!("{:x}", self.dice.within(0..u64::MAX)))
     }
 
-    fn note_value(&mut self, key: &Key, version: Version, value: Option<Bytes>) {
+    pub(crate) fn note_value(&mut self, key: &Key, version: Version, value: Option<Bytes>) {
         self.clients.last_seen.insert(key.clone(), version);
-        if let Some(value) = value.filter(|_| self.clients.load.as_ref().is_some_and(|load| load.edit_percent > 0)) {
+        if let Some(value) =
+            value.filter(|_| self.clients.load.as_ref().is_some_and(|load| load.edit_percent + load.batch_percent > 0))
+        {
             self.clients.last_values.insert(key.clone(), (version, value));
         }
     }
@@ -292,6 +301,7 @@ impl Cluster {
         let think = self.dice.spread(us(20)..ms(5));
         match (request, answer) {
             (Request::Write(write), answer) => self.after_write(client, write, &answer, think),
+            (Request::Batch(batch), answer) => self.after_batch(client, batch, &answer),
             (Request::DeleteSpan(delete), Ok(Response::Step(step))) if step.next < delete.span.end => {
                 let rest = Request::DeleteSpan(DeleteSpan { span: delete.span.from(&step.next), ..delete });
                 self.after(think, move |cluster| cluster.ask_if_loaded(client, rest));
@@ -316,14 +326,14 @@ impl Cluster {
         }
     }
 
-    fn ask_if_loaded(&mut self, client: u32, request: Request) {
+    pub(crate) fn ask_if_loaded(&mut self, client: u32, request: Request) {
         if self.clients.load.is_some() {
             self.ask(client, request);
         }
     }
 
     /// Some runs have receipts age within seconds, and a retry could then outlive its receipt.
-    fn remembers_retries(&self) -> bool {
+    pub(crate) fn remembers_retries(&self) -> bool {
         self.shape.settings.receipt_life >= secs(300)
     }
 

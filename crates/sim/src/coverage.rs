@@ -91,6 +91,8 @@ impl Coverage {
                     "answer: edited"
                 }
             }
+            (_, Ok(Response::Batched(oncekv_types::BatchOutcome::Applied(_)))) => "answer: batch applied",
+            (_, Ok(Response::Batched(_))) => "answer: batch failed",
             (_, Ok(Response::Written(Outcome::Misfit(_)))) => "answer: the edit doesn't fit",
             (_, Ok(Response::Found { item, value: Some(_) })) if item.tail.is_some() => "answer: get of a tail",
             (_, Ok(Response::Written(Outcome::Stored { .. }))) => "answer: stored",

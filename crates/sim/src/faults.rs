@@ -165,6 +165,7 @@ fn draw_load(cluster: &mut Cluster) -> Load {
     let hot = dice.within(0..keys);
     Load {
         edit_percent: dice.pick(&[0, 20, 60]),
+        batch_percent: dice.pick(&[0, 15, 50]),
         gap: dice.pick(&[ms(5)..ms(80), ms(10)..ms(160), ms(10)..ms(160), ms(400)..secs(3)]),
         keys: dice.pick(&[0..keys, 0..keys, hot..keys, hot..hot + 3]),
         write_percent: dice.pick(&[30, 60, 90]),

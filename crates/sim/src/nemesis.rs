@@ -160,7 +160,12 @@ impl Nemesis {
             crash(cluster, &Vec::from_iter(cluster.nodes()), how);
         }
         if is_quiet {
-            cluster.set_load(Some(Load { keys: 0..cluster.shape.keys, edit_percent: 30, ..Load::default() }));
+            cluster.set_load(Some(Load {
+                keys: 0..cluster.shape.keys,
+                edit_percent: 30,
+                batch_percent: 15,
+                ..Load::default()
+            }));
         }
     }
 
@@ -242,7 +247,12 @@ impl Nemesis {
             cluster.coverage.hit("fault: rash orders");
             cluster.meddling_until = Duration::MAX;
         }
-        cluster.set_load(Some(Load { keys: 0..cluster.shape.keys, edit_percent: 30, ..Load::default() }));
+        cluster.set_load(Some(Load {
+            keys: 0..cluster.shape.keys,
+            edit_percent: 30,
+            batch_percent: 15,
+            ..Load::default()
+        }));
         while cluster.now < end {
             let gap = cluster.dice.spread(longest_gap / 32..longest_gap);
             let node = cluster.lurk(gap);

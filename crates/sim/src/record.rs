@@ -19,6 +19,8 @@ pub(crate) struct Record {
     written: BTreeSet<Key>,
     /// By a patch's checksum, the value that it makes of the version that it names, if it fits that.
     pub patched: BTreeMap<u64, Body>,
+    /// The values of the versions that batches copy or move.
+    pub transferred: BTreeMap<Unique, Body>,
     sums: Sums,
     pub sightings: Sightings,
     /// Each step of deleting a span is recorded as a delete of every key in it that is ever written.
@@ -63,7 +65,7 @@ fn seen(item: &Item, value: Option<&Value>, wanted: bool, sums: &mut Sums) -> Se
     Seen { version: item.version.to_string(), size_bytes, checksum, appends }
 }
 
-fn write(write: &Write, answer: &Answer, patched: &BTreeMap<u64, Body>) -> history::Write {
+pub(crate) fn write(write: &Write, answer: &Answer, patched: &BTreeMap<u64, Body>) -> history::Write {
     let outcome = match answer {
         Ok(Response::Written(outcome)) => match outcome {
             Outcome::Stored { version, .. } => history::Outcome::Stored { version: version.to_string() },
@@ -72,6 +74,7 @@ fn write(write: &Write, answer: &Answer, patched: &BTreeMap<u64, Body>) -> histo
                 history::Outcome::ConditionFailed { current: current.map(|version| version.to_string()) }
             }
             Outcome::IdempotencyMismatch => history::Outcome::IdempotencyMismatch,
+            Outcome::Batch(_) => panic!("wrong answer: a write got {outcome:?}"),
             Outcome::Unchanged => history::Outcome::Refused,
             Outcome::Misfit(Misfit::Absent) => history::Outcome::NotFound,
             Outcome::Misfit(Misfit::OutOfRange) => history::Outcome::OutOfRange,
@@ -101,7 +104,7 @@ fn write(write: &Write, answer: &Answer, patched: &BTreeMap<u64, Body>) -> histo
             assert!(made.is_none() || outcome != history::Outcome::OutOfRange, "wrong answer: {write:?} does fit");
             Some(made.copied().unwrap_or_else(|| Body::of(patch.edits.bytes())))
         }
-        Change::Delete | Change::Nothing => None,
+        Change::Delete | Change::Nothing | Change::Batch(_) => None,
     };
     // A tentative write that lost its race has not used up its idempotency key.
     let is_tentative = write.options.as_ref().is_some_and(|options| options.is_tentative);
@@ -161,13 +164,11 @@ impl Record {
             (Request::Write(Write { change: Change::Nothing, .. }), _) => {}
             (Request::Write(sent), _) if sent.key.raw()[0] == Space::User as u8 => {
                 push(Action::Write(write(sent, answer, &self.patched)));
-                if let Change::Put { value, .. } = &sent.change {
-                    self.sums.on_put(value.fingerprint().checksum);
-                }
-                if self.written.insert(sent.key.clone()) {
-                    let covering = self.span_deletions.iter().filter(|(span, _)| span.contains(&sent.key));
-                    self.operations.extend(covering.map(|(_, deletion)| for_key(deletion, &sent.key)));
-                }
+                self.note_written(&sent.key, sent.change.body().filter(|_| matches!(sent.change, Change::Put { .. })));
+            }
+            (Request::Batch(batch), _) => {
+                let (client, action) = (call.client.unwrap_or(0), Action::Batch(self.batch(batch, answer)));
+                self.operations.extend(Operation { client, sent_us, answered_us, action }.with_parts());
             }
             (Request::DeleteSpan(delete), _) => {
                 let (span, delete) = span_deletion(delete, answer);
@@ -203,6 +204,14 @@ impl Record {
                 panic!("wrong answer: {:?} got {other:?}", call.request)
             }
             _ => {}
+        }
+    }
+
+    pub fn note_written(&mut self, key: &Key, put: Option<&Value>) {
+        put.into_iter().for_each(|value| self.sums.on_put(value.fingerprint().checksum));
+        if self.written.insert(key.clone()) {
+            let covering = self.span_deletions.iter().filter(|(span, _)| span.contains(key));
+            self.operations.extend(covering.map(|(_, deletion)| for_key(deletion, key)));
         }
     }
 

@@ -18,6 +18,8 @@ struct Sighting {
 pub(crate) struct Sightings {
     /// Those of format 5.
     of_keys: BTreeMap<Key, BTreeMap<Version, Sighting>>,
+    /// A scan may show a value of these while it has the stamp of its intent, and has yet to get its last.
+    pub batched: std::collections::BTreeSet<Key>,
     /// From then on, keys may have gone back to earlier values.
     has_forced: bool,
 }
@@ -47,7 +49,9 @@ impl Sightings {
         match self.of_keys.entry(key.clone()).or_default().entry(item.version) {
             Entry::Vacant(first) => _ = first.insert(Sighting { item: item.clone(), sent, answered }),
             Entry::Occupied(first) => {
-                let [first, now] = [&first.get().item, item].map(|item| (item.stamped, item.modified_unix_ms));
+                let [first, mut now] =
+                    [&first.get().item, item].map(|item| (item.stamped.unwrap_or_default(), item.modified_unix_ms));
+                now.0.stamp = if self.batched.contains(key) { first.0.stamp } else { now.0.stamp };
                 assert!(first == now || self.has_forced, "wrong stamp: {key:?} had {first:?}, and has {item:?}");
             }
         }

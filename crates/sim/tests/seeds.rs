@@ -26,6 +26,7 @@ fn three_hundred_seeds_pass_and_reach_every_mechanism() {
         "node: damaged value found",
         "answer: unknown",
         "answer: later page",
+        "answer: batch applied",
     ] {
         assert!(summary.coverage.runs(event) >= 15, "too few runs had {event:?}:\n{}", summary.coverage);
     }

@@ -81,6 +81,22 @@ impl Items<'_> {
         self.replace(key, old, Some(Record { item, as_of, own, base }));
     }
 
+    /// Gives the blobs of `taken` to another key, whose `item` has them under its own names. They stay where they are.
+    pub fn rename(
+        &mut self,
+        (from, taken): (&Key, &Record),
+        key: &Key,
+        old: Option<&Record>,
+        item: Item,
+        as_of: Option<AsOf>,
+    ) {
+        let fingerprints = |item: &Item| item.blobs().map(|blob| blob.fingerprint);
+        assert!(from != key && fingerprints(&item).eq(fingerprints(&taken.item)), "{item:?} can't take {taken:?}");
+        taken.slots().flat_map(|slot| slot.place.extents()).for_each(|&extent| self.garbage.add_owner(extent));
+        self.replace(from, Some(taken), None);
+        self.replace(key, old, Some(Record { item, as_of, own: taken.own.clone(), base: taken.base.clone() }));
+    }
+
     /// Offers a place for one of the record's blobs.
     pub fn supply(&mut self, key: &Key, old: &Record, version: Version, place: Place) {
         let slot = self.better(old.slot(version).cloned(), place);

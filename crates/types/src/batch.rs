@@ -1,6 +1,9 @@
 //! Batches: operations on any keys, which all take effect at one point in the commit order, or none does. Format 5.
 
-use crate::{Attributes, Condition, Key, Misfit, Patch, Permit, ReceiptOptions, Space, Value, Version};
+use crate::{
+    Attributes, Change, Condition, Fingerprint, Key, Misfit, Patch, Permit, ReceiptOptions, Space, Value, Version,
+    Write,
+};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -8,6 +11,8 @@ use std::collections::BTreeSet;
 pub const MAX_BATCH_OPERATIONS: usize = 1000;
 /// The most that a batch's bodies may add up to, and also the values that it writes.
 pub const MAX_BATCH_BYTES: u64 = 64 << 20;
+/// What a receipt keeps of a batch in place of its body. No value is so long.
+pub const BATCH_BODY: Fingerprint = Fingerprint { size_bytes: u32::MAX, checksum: 0 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Batch {
@@ -168,6 +173,18 @@ impl Batch {
     }
 }
 
+impl From<Box<Batch>> for Write {
+    fn from(mut batch: Box<Batch>) -> Self {
+        let (idempotency_key, options, permit) = (batch.idempotency_key.take(), batch.options.take(), batch.permit);
+        Self {
+            idempotency_key,
+            options,
+            permit,
+            ..Self::new(batch.home().clone(), Change::Batch(batch), Condition::default())
+        }
+    }
+}
+
 /// How a batch ended. Unless it was applied, nothing changed. An `operation` is its place in the batch, from 0.
 ///
 /// If several operations fail, it names any one of them.
@@ -206,6 +223,13 @@ pub enum BatchOutcome {
     /// The idempotency key was first used for another request.
     #[n(5)]
     IdempotencyMismatch,
+}
+
+impl BatchOutcome {
+    /// Otherwise the front end may send the call again in another form.
+    pub fn leaves_receipt(self) -> bool {
+        !matches!(self, Self::Misfit { misfit: Misfit::InPieces, .. } | Self::TooLarge { .. } | Self::GuardFailed)
+    }
 }
 
 /// Names one try at a batch. The names that follow it are its operations' versions.

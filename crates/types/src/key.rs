@@ -9,6 +9,8 @@ use std::fmt;
 pub const MAX_KEY_BYTES: usize = 1024;
 /// No stored key of any space is longer. A front end's own keys may hold a client's, and an id or two.
 const MAX_RAW_BYTES: usize = 2 * MAX_KEY_BYTES;
+/// A staged key ends with a mark and a version.
+const STAGED_BYTES: usize = 17;
 
 /// In [`Space::Internal`]: the keys through which readers keep large values from being collected.
 pub const KEEP_ALIVES: &str = "large-hold/";
@@ -73,6 +75,23 @@ impl Key {
     pub fn could_be_stored(&self) -> bool {
         let most_bytes = if self.is_in(Space::User) { 1 + MAX_KEY_BYTES } else { MAX_RAW_BYTES };
         self.0.len() <= most_bytes && str::from_utf8(&self.0).is_ok()
+    }
+
+    /// Whether it is the hidden key of a value that a batch has yet to put in its place. No text has the byte that marks it.
+    pub fn is_staged(&self) -> bool {
+        self.0.last_chunk::<STAGED_BYTES>().is_some_and(|end| end[0] == 0xff)
+    }
+
+    /// The staged key for this key's next value. It follows as closely as it must to be in the span, if any can.
+    pub fn staged(&self, version: crate::Version, within: &Span) -> Option<Self> {
+        let end = [&[0xff][..], &version.boot.0.to_be_bytes(), &version.serial.to_be_bytes()].concat();
+        let after = |zeros| Self::from_raw(&[self.raw(), &vec![0; zeros], &end].concat());
+        (1..=within.end.0.len()).map(after).find(|staged| within.contains(staged))
+    }
+
+    /// For a staged key, the one that its value is for, as a rule.
+    pub fn staged_for(&self) -> Option<Self> {
+        self.is_staged().then(|| Self::from_raw(&self.0[..self.0.len().saturating_sub(STAGED_BYTES + 1)]))
     }
 
     /// A bound that is hardly longer than a stored key, and has the same ones on each side as this one.

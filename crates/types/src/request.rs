@@ -31,6 +31,9 @@ pub enum Change {
     /// Format 5. It only leaves a receipt, and so settles a call that was refused before it came to write.
     #[n(3)]
     Nothing,
+    /// Format 5. How nodes pass on a [`Request::Batch`]. Front ends leave it alone.
+    #[n(4)]
+    Batch(#[n(0)] Box<crate::Batch>),
 }
 
 impl Change {
@@ -39,20 +42,29 @@ impl Change {
         match self {
             Self::Put { value, .. } => Some(value),
             Self::Patch(patch) => Some(&patch.edits),
-            Self::Delete | Self::Nothing => None,
+            Self::Delete | Self::Nothing | Self::Batch(_) => None,
         }
+    }
+
+    /// Of its body, or of all of a batch's.
+    pub fn body_bytes(&self) -> Option<u64> {
+        if let Self::Batch(batch) = self { Some(batch.body_bytes()) } else { self.body().map(Value::size_bytes) }
     }
 
     /// Tells apart bodies that have one fingerprint, as all records of one size do that end with their own CRC.
     pub fn digest(&self) -> Option<u64> {
         match self {
             Self::Put { guard: Some(guard), .. } => guard.digest,
+            Self::Batch(batch) => Some(batch.digest),
             _ => self.body().map(|body| xxhash_rust::xxh3::xxh3_64(body.bytes())),
         }
     }
 
     /// What a receipt keeps of its body. A patch's differs from that of a put of the same bytes.
     pub fn fingerprint(&self) -> Option<crate::Fingerprint> {
+        if let Self::Batch(_) = self {
+            return Some(crate::BATCH_BODY);
+        }
         let sent = self.body()?.fingerprint();
         Some(if let Self::Patch(_) = self { crate::Fingerprint { checksum: !sent.checksum, ..sent } } else { sent })
     }
@@ -102,8 +114,9 @@ impl Write {
 
     /// The oldest format that has all of it.
     pub fn format(&self) -> Format {
-        let is_new =
-            self.options.is_some() || matches!(self.change, Change::Nothing) || self.condition.is_of_format_5();
+        let is_new = self.options.is_some()
+            || matches!(self.change, Change::Nothing | Change::Batch(_))
+            || self.condition.is_of_format_5();
         if is_new { Format::FIFTH } else { Format::FOURTH }
     }
 }
@@ -135,11 +148,14 @@ pub enum Outcome {
     /// Only for [`Change::Nothing`].
     #[n(5)]
     Unchanged,
+    /// Only for [`Change::Batch`].
+    #[n(6)]
+    Batch(#[n(0)] crate::BatchOutcome),
 }
 
 impl Outcome {
     pub fn took_effect(&self) -> bool {
-        matches!(self, Self::Stored { .. } | Self::Deleted)
+        matches!(self, Self::Stored { .. } | Self::Deleted | Self::Batch(crate::BatchOutcome::Applied(_)))
     }
 }
 
@@ -478,6 +494,9 @@ pub enum Setback {
     /// Its copies differed, and had only their times of day to order them.
     #[n(2)]
     Guessed,
+    /// Format 5. It is in a batch that was under way, and that may now be applied to only some of its keys.
+    #[n(3)]
+    Torn,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]

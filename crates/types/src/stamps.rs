@@ -78,6 +78,12 @@ pub struct Stamps {
     /// Until it has, a put of a new key is spared the look for one.
     #[cbor(n(5), default, skip_if = "is_default")]
     pub has_had_tombstones: bool,
+    /// How many intents and decisions of open batches it has. With none, no write or read looks for one.
+    #[cbor(n(6), default, skip_if = "is_default")]
+    pub intents: u64,
+    /// Until then a purge may be under way. An item that moved with its base could get behind that, so it is written anew.
+    #[n(7)]
+    pub bases_stay_until: Option<ClusterTime>,
 }
 
 impl Stamps {
@@ -107,6 +113,8 @@ impl Stamps {
             horizon: self.horizon.max(other.horizon),
             erased: self.erased.and(other.erased),
             has_had_tombstones: self.has_had_tombstones || other.has_had_tombstones,
+            bases_stay_until: self.bases_stay_until.max(other.bases_stay_until),
+            intents: self.intents + other.intents,
             covers_format_4: self.covers_format_4 && other.covers_format_4,
             latest_brief_ms: self.latest_brief_ms.max(other.latest_brief_ms),
         }

@@ -64,9 +64,10 @@ pub enum Op {
         #[n(1)]
         hold_us: u64,
     },
-    /// `Confirmed`, if none of the part's ranges has committed anything since its snapshot. Ends the hold.
+    /// `Confirmed`, if none of the part's ranges has committed anything since its snapshot. Ends the hold. From format 5 on,
+    /// the part then shows these of its batches as applied.
     #[n(6)]
-    ConfirmPart(#[n(0)] Unique),
+    ConfirmPart(#[n(0)] Unique, #[n(1)] Option<Vec<oncekv_types::BatchId>>),
     /// `PartPage`.
     #[n(7)]
     ReadPart {
@@ -220,6 +221,36 @@ pub enum Op {
     /// Not answered. The caller is [backlogged](crate::Vitals::backlogged), as its next pong will say. Format 5.
     #[n(72)]
     Backlogged,
+    /// `Prepared` or `Conflict`. Proposed at most once, and only by this run of the callee. Format 5.
+    #[n(90)]
+    Prepare {
+        #[n(0)]
+        callee: BootId,
+        #[n(1)]
+        prepare: Box<crate::Prepare>,
+    },
+    /// `Ruling`, from the leader of the batch's home. Format 5.
+    #[n(91)]
+    Ruling {
+        #[n(0)]
+        holder: crate::Holder,
+        /// If so, the answer is `Open` only while the batch is still being run.
+        #[n(1)]
+        is_final: bool,
+    },
+    /// `Client(Step)`, once the key's range has no intents of the batch, which must have ended so. Format 5.
+    #[n(92)]
+    Resolve {
+        #[n(0)]
+        batch: oncekv_types::BatchId,
+        #[n(1)]
+        is_committed: bool,
+        #[n(2)]
+        key: Key,
+    },
+    /// `Keys`, of the callee's open batches that may have a decision or intents in the span. Format 5.
+    #[n(93)]
+    OpenBatches(#[n(0)] Span),
 }
 
 /// An attempt at a write, whose leader has not said how it ended.
@@ -263,7 +294,12 @@ pub enum Reply {
     Values(#[n(0)] Vec<Option<Value>>),
     /// With the ranges that make up the spans. Release 0.4.0 leaves those out.
     #[n(3)]
-    Part(#[n(0)] Unique, #[n(1)] Vec<Span>, #[n(2)] Option<Vec<RangeStamps>>),
+    Part(
+        #[n(0)] Unique,
+        #[n(1)] Vec<Span>,
+        #[n(2)] Option<Vec<RangeStamps>>,
+        #[n(3)] Option<std::collections::BTreeSet<crate::Holder>>,
+    ),
     #[n(40)]
     Spans(#[n(0)] Vec<Span>),
     #[n(41)]
@@ -341,6 +377,16 @@ pub enum Reply {
     Report(#[n(0)] Box<Report>),
     #[n(70)]
     Verdict(#[n(0)] Verdict),
+    /// `Applied` says that the keys are locked.
+    #[n(90)]
+    Prepared(#[n(0)] oncekv_types::BatchOutcome),
+    /// Another batch has locked one of the keys, or it has changed since it was read.
+    #[n(91)]
+    Conflict,
+    #[n(92)]
+    Ruling(#[n(0)] crate::Ruling),
+    #[n(93)]
+    Keys(#[n(0)] Vec<Key>),
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode, CborLen)]

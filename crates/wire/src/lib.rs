@@ -3,12 +3,14 @@
 //! A message is a CBOR head, followed by the bytes of the values that it names, so a value is never copied
 //! on its way out.
 
+mod batch;
 mod call;
 mod frame;
 mod group;
 mod incarnation;
 mod rows;
 
+pub use batch::*;
 pub use call::*;
 pub use frame::*;
 pub use group::*;
@@ -167,8 +169,10 @@ impl Message {
             Self::Call { op: Op::ReadState(_) | Op::ReadStates(_) | Op::Locate(_), .. } => Lane::Control,
             Self::Call { op: Op::Fate(_) | Op::Withdraw(_) | Op::Backlogged, .. }
             | Self::Return { result: Ok(Reply::Verdict(_)), .. } => Lane::Control,
-            // Writes wait while a scan's cut is made.
-            Self::Call { op: Op::Leads(_) | Op::OpenPart { .. } | Op::ConfirmPart(_) | Op::ClosePart(_), .. }
+            // Writes wait while a scan's cut is made, and while a batch has locked their keys.
+            Self::Call { op: Op::Ruling { .. } | Op::Resolve { .. }, .. }
+            | Self::Return { result: Ok(Reply::Ruling(_) | Reply::Prepared(_) | Reply::Conflict), .. } => Lane::Control,
+            Self::Call { op: Op::Leads(_) | Op::OpenPart { .. } | Op::ConfirmPart(..) | Op::ClosePart(_), .. }
             | Self::Return {
                 result: Ok(Reply::Spans(_) | Reply::Part(..) | Reply::Confirmed { .. } | Reply::ReadStates(_)),
                 ..
@@ -236,8 +240,19 @@ macro_rules! values {
             Message::Call { op: Op::Write { write, .. } | Op::Client(Request::Write(write)), .. } => match write {
                 oncekv_types::Write { change: Change::Put { value, .. }, .. } => vec![value],
                 oncekv_types::Write { change: Change::Patch(oncekv_types::Patch { edits, .. }), .. } => vec![edits],
+                oncekv_types::Write { change: Change::Batch(batch), .. } => {
+                    use oncekv_types::{Action, Operation, Patch};
+                    let values = batch.operations.$iter().filter_map(|Operation { action, .. }| match action {
+                        Action::Put { value, .. } | Action::Edit(Patch { edits: value, .. }) => Some(value),
+                        Action::Delete | Action::Check | Action::Copy(_) | Action::Move(_) => None,
+                    });
+                    values.collect()
+                }
                 _ => Vec::new(),
             },
+            Message::Call { op: Op::Prepare { prepare, .. }, .. } => {
+                prepare.section.values.$iter().map(|NewValue { value, .. }| value).collect()
+            }
             Message::Return { result: Ok(reply), .. } => match reply {
                 Reply::Client(Response::Found { value, .. }) => value.$iter().collect(),
                 Reply::Client(Response::Page(oncekv_types::Page { entries, .. })) | Reply::PartPage { entries, .. } => {

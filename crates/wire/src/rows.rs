@@ -17,6 +17,9 @@ pub enum RowKind {
     /// Format 5.
     #[n(2)]
     DirtyBundle,
+    /// Format 5. A batch's decision is of this kind too.
+    #[n(3)]
+    Intent,
     #[default]
     #[n(0)]
     Receipt,
@@ -24,7 +27,7 @@ pub enum RowKind {
 
 impl RowKind {
     /// In the order in which they are copied. The last page of receipts ends a copy.
-    pub const ALL: &[Self] = &[Self::Tombstone, Self::DirtyBundle, Self::Receipt];
+    pub const ALL: &[Self] = &[Self::Tombstone, Self::DirtyBundle, Self::Intent, Self::Receipt];
 
     /// As a message names it. Format 4 has only receipts, and no field for that.
     pub fn named(self) -> Option<Self> {

@@ -40,7 +40,7 @@ pub(super) enum PageEnd {
 }
 
 impl Client {
-    fn request(&self, method: &str, path: &str) -> Builder {
+    pub(super) fn request(&self, method: &str, path: &str) -> Builder {
         let request = Request::builder().method(method).uri(format!("{}{path}", self.endpoint().http));
         self.access.token.iter().fold(request, |it, token| it.header("authorization", format!("Bearer {token}")))
     }

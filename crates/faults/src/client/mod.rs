@@ -3,12 +3,14 @@
 //! It shares no logic with the project's own client crate, whose retries and routing would hide what a node said.
 
 mod access;
+mod batches;
 mod http;
 mod reader;
 mod s3;
 mod s3_writes;
 
 pub use access::Access;
+pub use batches::BatchPlan;
 pub use http::ScanPlan;
 pub use reader::Reader;
 pub use s3::BUCKET;

@@ -20,6 +20,8 @@ pub async fn step(cx: &Cx, repair: &ValueRepair, leader: &Leader, span: Span) ->
             RowKind::Tombstone => erase_tombstones(cx, part, |_| true).await?,
             // It names only its range's bound.
             RowKind::DirtyBundle => part.end,
+            // Dropping the bases begins with a wait for these.
+            RowKind::Intent => part.end,
             RowKind::Receipt => names::drop_names(cx, part).await?,
         };
         if end == span.start {

@@ -266,7 +266,7 @@ impl CatchUp {
 fn lists_new_only(outline: &Outline, kind: RowKind) -> bool {
     match kind {
         RowKind::Tombstone => outline.deleted.is_empty(),
-        RowKind::DirtyBundle => false,
+        RowKind::DirtyBundle | RowKind::Intent => false,
         RowKind::Receipt => outline.has_new_receipts_only == Some(true),
     }
 }

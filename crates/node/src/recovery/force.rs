@@ -115,6 +115,9 @@ async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Optio
         }
     }
     gather_logs(cx, repair, &lost, &sources, &mut remains).await?;
+    for key in super::open_batches::keys(cx, &lost.span, &others).await? {
+        remains.note(key, oncekv_types::Setback::Torn);
+    }
     await_room_for_receipts(cx, &lost.span, &remains).await?;
     borrow_missing(cx, repair, &lost, &others, &mut remains).await?;
     let range = cx.with(|replicas, env| replicas::force::refound(replicas, env, &lost, latest, &mut remains))?;

@@ -3,6 +3,7 @@
 mod catch_up;
 mod contest;
 mod force;
+mod open_batches;
 mod preview;
 mod rejoin;
 mod repair;
@@ -12,6 +13,7 @@ pub mod sole;
 pub use catch_up::CatchUp;
 pub use contest::decide_contest;
 pub use force::{Forcing, list_remaining_rows, list_remains};
+pub use open_batches::list_open_batches;
 pub use preview::replica_states;
 pub use rejoin::{ask_about_leaderless_forever, awaited, awaited_keepers, later_routes, notice_pause, rejoin_forever};
 pub use repair::ValueRepair;

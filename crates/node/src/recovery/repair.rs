@@ -85,7 +85,7 @@ impl ValueRepair {
         let (held, reading) = self.cx.with(|replicas, env| -> Served<_> {
             let (mut held, mut located) = (Vec::new(), Vec::new());
             for (key, version) in &wanted {
-                let current = env.store.view().item(key)?.and_then(|record| record.locate_version(key, *version));
+                let current = crate::replicas::intents::locate(env.store.view(), key, *version)?;
                 let unapplied = || locate_unapplied(&env.store, replicas.owner(key)?.range().id, key, *version);
                 let found = current.or_else(|| env.store.locate_spare(key, *version)).or_else(unapplied);
                 held.push(found.is_some());

@@ -166,7 +166,7 @@ impl Snapshots {
                     let rest = &keys[keys.partition_point(|key| *key.raw() < *from)..];
                     rest.iter().take(limit + 1).map(|key| Bytes::copy_from_slice(key.raw())).collect()
                 }),
-                RowKind::DirtyBundle => None,
+                RowKind::DirtyBundle | RowKind::Intent => None,
                 RowKind::Receipt => receipts.map(|new| new.filed_from(&from).take(limit + 1).collect()),
             };
             match names {

@@ -6,7 +6,7 @@
 //! The follower refuses the delta while it fetches the base. If the leader turns out to lack the base too, it takes the
 //! delta after all. That key is unreadable either way, and a refusal would stop every other key of the range.
 //!
-//! An edit that joins a tail is treated alike, with all of its key's blobs as its bases.
+//! An edit that joins a tail is treated alike, with all of its key's blobs as its bases. So is each item that a batch moves.
 
 use oncekv_replication::{Bases, Command};
 use oncekv_storage::{Result, Store};
@@ -49,7 +49,11 @@ impl Absent {
     /// Whether the command is a delta that has to wait for its base. A base that is no longer the key's doesn't count:
     /// that delta will do nothing.
     pub fn awaits_base(&mut self, store: &Store, command: &Command) -> Result<bool> {
-        let Some((key, bases)) = command.footprint().bases else { return Ok(false) };
+        let mut needed = command.footprint().bases.into_iter();
+        needed.try_fold(false, |awaits, (key, bases)| Ok(self.awaits(store, key, bases)? || awaits))
+    }
+
+    fn awaits(&mut self, store: &Store, key: &Key, bases: Bases) -> Result<bool> {
         if !store.is_missing_any() {
             self.wanted.clear();
         } else if let Some(record) = store.view().item(key)? {

@@ -1,7 +1,7 @@
 //! Applies committed entries, each as its command says.
 
 use super::{
-    Replica, dirty, merge, receipts, split,
+    Replica, dirty, intents, merge, receipts, split,
     table::{Notice, Replicas, ToCheck},
     tombstones,
     watchers::Fate,
@@ -28,15 +28,18 @@ pub(super) fn apply_committed(replicas: &mut Replicas, env: &mut Env, range: Ran
         }
         let place = env.store.writable(custody).take_entry(range, position.index);
         let proposal = replica.decoded.take(position, &command);
-        // A merge brings in writes of another log, so it is left as a gap.
-        let merges = |proposal: &Proposal| proposal.command.footprint().reshapes == Some(Reshape::TakesKeysIn);
-        if replica.group.is_leader() && !proposal.as_ref().is_some_and(merges) {
+        // A merge brings in writes of another log, and a batch's versions are no entry's id. So each is left as a gap.
+        let hides_writes = |proposal: &Proposal| match &proposal.command {
+            Command::Write(write) => write.batch.is_some(),
+            other => matches!(other, Command::Resolve(_)) || other.footprint().reshapes == Some(Reshape::TakesKeysIn),
+        };
+        if replica.group.is_leader() && !proposal.as_ref().is_some_and(hides_writes) {
             replica.recent.note(position.index, proposal.as_ref().map(|proposal| proposal.id));
         }
         let Some(proposal) = proposal else { continue };
         let (id, watcher) = (proposal.id, replica.watchers.take(proposal.id));
         let fate = apply(replicas, env, range, position, proposal, place)?;
-        if is_sure {
+        if is_sure && fate != Fate::Conflict {
             replicas.fates.note(id, &fate, env.settings.remembered_fates);
         }
         if let Some(watcher) = watcher {
@@ -67,9 +70,14 @@ pub(super) fn apply(
     let as_of = AsOf { index: position.index, ..replica.as_of() };
     match command {
         Command::Write(write) => return Applying { replicas, env, range, as_of, time }.write(id, write, place),
+        Command::DeleteSpan(deletion) if intents::is_any_locked(env.store.view(), replica, &deletion.step)? => {
+            return Ok(Fate::Void);
+        }
         Command::DeleteSpan(deletion) => {
             return Applying { replicas, env, range, as_of, time }.delete_span(deletion).map(Fate::Stepped);
         }
+        Command::Resolve(resolution) => Applying { replicas, env, range, as_of, time }.resolve(resolution)?,
+        Command::EraseDecision(holder) => Applying { replicas, env, range, as_of, time }.erase_decision(&holder)?,
         Command::EraseTombstones { keys, up_to } => {
             for key in &keys {
                 let erased = tombstones::take(env.store.writable(custody), key, |it| it.stamp <= up_to)?;
@@ -83,6 +91,9 @@ pub(super) fn apply(
         Command::Anonymize(names) => {
             let (store, start) = (env.store.writable(custody), &replica.range().span.start);
             names.iter().try_for_each(|name| receipts::anonymize(store, start, name))?;
+        }
+        Command::KeepBasesInPlace(until) => {
+            replica.stamps.bases_stay_until = replica.stamps.bases_stay_until.max(Some(until))
         }
         Command::Barrier => {}
         Command::Check(span) => {

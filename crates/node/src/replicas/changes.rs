@@ -340,6 +340,7 @@ mod tests {
                 options: None,
                 changes_nothing: false,
                 brief: None,
+                batch: None,
             }),
         };
         let entry = |(index, name)| {

@@ -3,10 +3,10 @@
 use super::{
     apply,
     count::Count,
-    dirty, other_logs,
+    dirty, intents, other_logs,
     remains::{Remains, precedes},
     replica::Phase,
-    settle, spares,
+    rows, settle, spares,
     table::{NEVER_AGAIN, Replicas},
     watchers::Fate,
 };
@@ -15,10 +15,10 @@ use oncekv_placement::rescue::LEAP;
 use oncekv_replication::{Command, Proposal};
 use oncekv_storage::{Located, Place, Result};
 use oncekv_types::{
-    AsOf, Blob, Descriptor, Error, Format, Generation, LogIndex, Member, Outcome, Past, Position, RangeId, ReplicaId,
-    Role, Setback, Span, Stamp, Stamps, Term,
+    AsOf, BatchOutcome, Blob, Descriptor, Error, Format, Generation, LogIndex, Member, Outcome, Past, Position,
+    RangeId, ReplicaId, Role, Setback, Span, Stamp, Stamps, Term,
 };
-use oncekv_wire::{Merge, RangeState};
+use oncekv_wire::{Merge, RangeState, RowKind};
 use rand::RngExt;
 
 /// Whether a replica here still holds the lost range's first key, from before that range split off.
@@ -45,7 +45,8 @@ pub fn refound(
     if replicas.owners_within(&lost.span).any(outdated) || is_in_the_way(replicas, lost) {
         return Err(Error::Unavailable.into());
     }
-    if !has_complete_copy(replicas, &lost.span) {
+    let is_merged = !has_complete_copy(replicas, &lost.span);
+    if is_merged {
         remains.adopt_unreadable(replicas, env)?;
     }
     let (mut generation, mut term, mut last_index) = (latest, Term(1), LogIndex(0));
@@ -83,7 +84,10 @@ pub fn refound(
         // The system range's journal may still hold a commit index of its predecessor's.
         applied: Position { term: term.next(), index: last_index + LEAP },
         merge: Merge::None,
-        stamps: stamps_after_loss(env, remains.stamps),
+        stamps: Stamps {
+            intents: adopt_intents(replicas, env, &lost.span, remains, is_merged)?,
+            ..stamps_after_loss(env, remains.stamps)
+        },
     };
     dirty::take_over(env.store.writable(replicas.custody), &lost.span, state.stamps.last)?;
     tracing::warn!(range = %lost.id, span = ?lost.span, "an operator has forced this node to stand for a lost range");
@@ -106,7 +110,41 @@ fn stamps_after_loss(env: &Env, known: Stamps) -> Stamps {
         covers_format_4: false,
         has_had_tombstones: true,
         latest_brief_ms: known.latest_brief_ms.max(now_unix_ms),
+        ..known
     }
+}
+
+/// Returns how many the span then has. Each will be resolved as its home says, but merged copies may lack others of its batch.
+fn adopt_intents(
+    replicas: &Replicas,
+    env: &mut Env,
+    span: &Span,
+    remains: &mut Remains,
+    is_merged: bool,
+) -> Result<u64> {
+    let store = env.store.writable(replicas.custody);
+    for (name, row) in std::mem::take(&mut remains.intents) {
+        if rows::get(store.view(), RowKind::Intent, &name)?.is_none() {
+            rows::save(store, RowKind::Intent, &name, &row);
+        }
+    }
+    let all: Vec<_> = intents::within(store.view(), span).collect::<Result<_>>()?;
+    let changed = all.iter().filter(|(_, intent)| is_merged && intent.aim.changes());
+    changed.for_each(|(key, _)| remains.note(key.clone(), Setback::Torn));
+    Ok(all.len() as u64)
+}
+
+/// Whether a batch's entry is later than the merged rows of all its keys. If it is later than only some, those are named.
+fn precedes_none(env: &Env, command: &Command, entry: AsOf, remains: &mut Remains) -> Result<bool> {
+    let (keys, mut older) = (command.footprint().keys, Vec::new());
+    for &key in keys.iter() {
+        let as_of = env.store.view().item(key)?.and_then(|record| record.as_of);
+        older.extend(as_of.is_none_or(|as_of| precedes(as_of, entry)).then_some(key));
+    }
+    if older.len() < keys.len() {
+        older.iter().for_each(|&key| remains.note(key.clone(), Setback::Torn));
+    }
+    Ok(older.len() == keys.len())
 }
 
 /// Applies again those of [the other logs' writes](other_logs) that no merged row shows. Their blobs are fetched later.
@@ -117,7 +155,12 @@ fn apply_other_logs(replicas: &mut Replicas, env: &mut Env, range: RangeId, rema
         if let (Command::Write(write), Some(time)) = (&proposal.command, proposal.time)
             && other_logs::is_unchanged_since(env.store.view(), &write.key, horizon, Stamp::at(time.cluster))?
         {
-            unshown.push((position, write.clone(), proposal));
+            match write.batch {
+                None => unshown.push((position, write.clone(), proposal)),
+                Some(_) => {
+                    proposal.command.footprint().keys.iter().for_each(|&key| remains.note(key.clone(), Setback::Torn))
+                }
+            }
         }
     }
     for (position, write, proposal) in unshown {
@@ -144,9 +187,15 @@ fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, rem
         let position = position.expect("the log holds it");
         let place = env.store.writable(replicas.custody).take_entry(range, position.index);
         let Some(proposal) = proposal else { continue };
+        let entry = AsOf { generation, index: position.index };
         let is_wanted = match &proposal.command {
+            Command::Write(write) if write.batch.is_some() => {
+                precedes_none(env, &proposal.command, entry, remains)?
+                    && !remains.did_nothing(write, proposal.id, entry)
+            }
+            Command::Resolve(_) => precedes_none(env, &proposal.command, entry, remains)?,
             Command::Write(write) => {
-                let (store, entry) = (env.store.writable(replicas.custody), AsOf { generation, index: position.index });
+                let store = env.store.writable(replicas.custody);
                 let as_of = store.view().item(&write.key)?.and_then(|record| record.as_of);
                 if as_of.is_none_or(|as_of| precedes(as_of, entry)) {
                     remains.drop_expired(store, write, entry)?;
@@ -156,12 +205,12 @@ fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, rem
                     false
                 }
             }
-            Command::DeleteSpan(_) => true,
+            Command::DeleteSpan(_) | Command::EraseDecision(_) => true,
             // The writes after it did nothing.
             Command::Freeze { .. } => break,
             // No client was told of these, and the new range starts afresh.
             Command::Age { .. } | Command::Anonymize(_) | Command::EraseTombstones { .. } => false,
-            Command::Barrier | Command::Check(_) | Command::CleanBundles(_) => false,
+            Command::Barrier | Command::Check(_) | Command::CleanBundles(_) | Command::KeepBasesInPlace(_) => false,
             Command::Reconfigure { .. }
             | Command::Split { .. }
             | Command::Intend { .. }
@@ -176,7 +225,12 @@ fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, rem
         let keys = Vec::from_iter(proposal.command.footprint().keys.into_iter().cloned());
         let fate = apply::apply(replicas, env, range, position, proposal, place)?;
         // It may have been acknowledged, and depend on a row that no copy has any more.
-        if matches!(fate, Fate::Void | Fate::Written(Outcome::ConditionFailed { .. })) {
+        if matches!(
+            fate,
+            Fate::Void
+                | Fate::Conflict
+                | Fate::Written(Outcome::ConditionFailed { .. } | Outcome::Batch(BatchOutcome::ConditionFailed { .. }))
+        ) {
             keys.into_iter().for_each(|key| remains.note(key, Setback::Older));
         }
     }

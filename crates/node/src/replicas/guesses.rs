@@ -29,7 +29,8 @@ impl Certainty {
             let name = receipts::key(&write.key, text);
             loss.touches_rows(NodeTable::Receipts, &name, &[&name[..], &[0]].concat())
         });
-        Self { as_of, is_guess: reads_item && loss.touches_item(&write.key), may_be_repeat }
+        let mut judged = write.batch.iter().flat_map(|batch| batch.keys()).chain(reads_item.then_some(&write.key));
+        Self { as_of, is_guess: judged.any(|key| loss.touches_item(key)), may_be_repeat }
     }
 
     /// For the row that it makes. A guess counts as no later than the row that it rests on.

@@ -6,6 +6,7 @@
 
 mod absent;
 mod apply;
+pub mod batches;
 pub mod briefs;
 mod changes;
 pub mod contest;
@@ -20,6 +21,7 @@ pub mod force;
 mod gaps;
 mod guesses;
 mod holds;
+pub mod intents;
 mod leftovers;
 pub mod lost_receipts;
 pub mod membership;

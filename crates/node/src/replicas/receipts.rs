@@ -48,7 +48,11 @@ pub(super) fn of_write(
     outcome: Outcome,
 ) -> Option<Receipt> {
     let ReceiptOptions { request, answer, is_tentative, lasts_long, is_late: _ } = options;
-    let decides = if is_tentative { outcome.took_effect() } else { outcome != Outcome::Misfit(Misfit::InPieces) };
+    let decides = match outcome {
+        _ if is_tentative => outcome.took_effect(),
+        Outcome::Batch(outcome) => outcome.leaves_receipt(),
+        _ => outcome != Outcome::Misfit(Misfit::InPieces),
+    };
     let spare_lives = lasts_long.then_some(LONG_RECEIPT_LIVES - 1);
     decides.then(|| Receipt { body, digest, request, answer, spare_lives, ..Receipt::new(outcome) })
 }

@@ -31,6 +31,8 @@ pub struct Remains {
     /// Other copies' certain receipts. They wait, since one would keep its own write from applying, if the log here
     /// still has that.
     receipts: BTreeMap<Bytes, Receipt>,
+    /// Other copies' intents and decisions. They wait too, since one would void the log's later writes to its key.
+    pub(super) intents: Vec<NamedRow>,
     /// The guesses of the copy that is being merged.
     guesses: BTreeMap<Key, BTreeMap<Bytes, Receipt>>,
     /// Blobs that are missing here, and that another survivor has.
@@ -110,6 +112,7 @@ impl Remains {
                 RowKind::Receipt => self.set_receipts_aside(vec![(name, row.read()?)]),
                 // Collectors walk all bundles after a recovery.
                 RowKind::DirtyBundle => {}
+                RowKind::Intent => self.intents.push((name, row)),
                 // It may be a guess too, and so takes no value away. No reader of changes gets past a recovery anyway.
                 RowKind::Tombstone => {
                     let tombstone: Tombstone = row.read()?;
@@ -271,7 +274,8 @@ impl Remains {
     }
 
     /// It goes into the log at once, since the recovery may yet fail, and the next would not see it.
-    pub(super) fn note(&mut self, key: Key, setback: Setback) {
+    pub fn note(&mut self, key: Key, setback: Setback) {
+        let (key, setback) = key.staged_for().map_or((key, setback), |key| (key, Setback::Torn));
         tracing::warn!(?key, ?setback, "a forced recovery may have cost this key its last write");
         self.setbacks.insert(key, setback);
     }
@@ -348,6 +352,7 @@ mod tests {
             options: None,
             changes_nothing: false,
             brief: None,
+            batch: None,
         }
     }
 

@@ -16,6 +16,7 @@ fn table(kind: RowKind) -> NodeTable {
     match kind {
         RowKind::Tombstone => NodeTable::Tombstones,
         RowKind::DirtyBundle => NodeTable::DirtyBundles,
+        RowKind::Intent => NodeTable::Intents,
         RowKind::Receipt => NodeTable::Receipts,
     }
 }
@@ -24,14 +25,14 @@ fn table(kind: RowKind) -> NodeTable {
 fn bounds(kind: RowKind, span: &Span) -> (Vec<u8>, Vec<u8>) {
     match kind {
         RowKind::Tombstone => (span.start.raw().into(), span.end.raw().into()),
-        RowKind::DirtyBundle | RowKind::Receipt => receipts::bounds(span),
+        RowKind::DirtyBundle | RowKind::Intent | RowKind::Receipt => receipts::bounds(span),
     }
 }
 
 pub(super) fn owner(kind: RowKind, name: &[u8]) -> Key {
     match kind {
         RowKind::Tombstone => Key::from_raw(name),
-        RowKind::DirtyBundle | RowKind::Receipt => receipts::owner(name),
+        RowKind::DirtyBundle | RowKind::Intent | RowKind::Receipt => receipts::owner(name),
     }
 }
 

@@ -1,7 +1,7 @@
 //! Applies a split: the range keeps its lower part, and a new range on the same nodes takes the rest.
 
 use super::{
-    receipts,
+    intents, receipts,
     replica::{Phase, Replica},
     standing::Title,
     table::{Notice, Replicas},
@@ -9,7 +9,9 @@ use super::{
 use crate::{env::Env, records, task::Served};
 use oncekv_replication::{Command, Proposal};
 use oncekv_storage::Result;
-use oncekv_types::{Descriptor, Epoch, Generation, Key, Member, NodeId, Position, RangeId, Route, Span, Term, Unique};
+use oncekv_types::{
+    Descriptor, Epoch, Generation, Key, Member, NodeId, Position, RangeId, Route, Span, Stamps, Term, Unique,
+};
 use oncekv_wire::{Merge, RangeState};
 
 /// The splits in the log that are not known to be committed, each with its new range's first key and id.
@@ -64,6 +66,14 @@ pub(super) fn split(
     if at <= old.span.start || at >= old.span.end {
         return Ok(());
     }
+    // Between a key and the same with zero bytes added, no batch could stage a value.
+    let has_room =
+        |start: &Key, end: &Key| start.staged(Unique::default(), &Span { start: start.clone(), end: end.clone() });
+    if parent.stamps.have_begun() && has_room(&old.span.start, &at).and(has_room(&at, &old.span.end)).is_none() {
+        return Ok(());
+    }
+    let Some(upper_intents) = intents::above_split(env.store.view(), parent, &at)? else { return Ok(()) };
+    parent.stamps.intents -= upper_intents;
     let born = |node| epochs.iter().find(|(of, _)| *of == node).map_or_else(Epoch::default, |&(_, epoch)| epoch);
     let members = old.members.iter().map(|member| Member { born: born(member.node), ..*member }).collect();
     let generation = old.generation.next();
@@ -75,7 +85,7 @@ pub(super) fn split(
     let (meter, led, replica) =
         (parent.meter.split(&right.span.start), parent.group.is_leader(), parent.group.replica());
     let (is_confirmed, aged_at) = (parent.title() == Title::Confirmed, parent.aged_at());
-    let stamps = parent.stamps;
+    let stamps = Stamps { intents: upper_intents, ..parent.stamps };
     env.learn(&parent.group.route());
     env.learn(&Route { range: right.clone(), term: Term(0), leader: None });
     match replicas.get(id) {

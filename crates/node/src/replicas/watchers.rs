@@ -17,6 +17,8 @@ pub enum Fate {
     Applied,
     /// It did nothing, and never will.
     Void,
+    /// A batch's entry met another batch's lock, or a key that has changed. It did nothing, but its leader may use its id again.
+    Conflict,
     /// It was never proposed.
     Refused(Error),
     /// Nor was this, since it seems to [repeat](super::repeats) another.

@@ -5,6 +5,7 @@ use super::{
     decide::{Decision, decide},
     dirty,
     guesses::Certainty,
+    intents::{self, Aim, Intent},
     receipts,
     table::Replicas,
     tombstones,
@@ -12,7 +13,7 @@ use super::{
 };
 use crate::{env::Env, format4::past_dates, records};
 use oncekv_placement::rescue::era;
-use oncekv_replication::{SpanDeletion, WriteCommand};
+use oncekv_replication::{BatchPhase, SpanDeletion, WriteCommand};
 use oncekv_storage::{Place, Record, Result};
 use oncekv_types::{
     AsOf, EntryTime, GivenDate, Item, Key, Outcome, RangeId, Space, Stamp, Stamps, Step, Tombstone, Version,
@@ -30,7 +31,7 @@ pub(super) struct Applying<'a> {
 }
 
 impl Applying<'_> {
-    pub fn write(&mut self, version: Version, write: WriteCommand, place: Place) -> Result<Fate> {
+    pub fn write(&mut self, version: Version, mut write: WriteCommand, place: Place) -> Result<Fate> {
         let store = self.env.store.writable(self.replicas.custody);
         let replica = self.replicas.at(self.range);
         let body = write.body();
@@ -40,39 +41,24 @@ impl Applying<'_> {
             store.discard(place);
             return Ok(Fate::Written(first.first_write().answer_for(body, write.digest, write.options.as_deref())));
         }
-        replica.meter.note_write(&write.key, write.stored_bytes().unwrap_or(0));
-        let (old, certainty) = (store.replaced_by_entry(&write.key)?, Certainty::of(store, &write, self.as_of));
-        let old = old.as_deref();
-        let given = write.put.as_ref().and_then(|put| put.date).filter(|_| write.edit.is_none());
-        let WriteCommand { key, put, condition, idempotency_key, edit, digest, options, changes_nothing, brief } =
-            write;
-        let outcome = match decide(old.map(|old| &old.item), version, &condition, put, edit, changes_nothing) {
-            Decision::Void => {
-                store.discard(place);
-                return Ok(Fate::Void);
+        if write.batch.is_none() && intents::get(store.view(), replica, &write.key)?.is_some() {
+            store.discard(place);
+            return Ok(Fate::Void);
+        }
+        replica
+            .meter
+            .note_write(write.key.staged_for().as_ref().unwrap_or(&write.key), write.stored_bytes().unwrap_or(0));
+        let certainty = Certainty::of(store, &write, self.as_of);
+        let fate = match write.batch.take() {
+            None => self.change(version, &mut write, &certainty, place)?,
+            Some(batch) if batch.phase == BatchPhase::Stage => {
+                self.lock(&write.key, Intent { holder: batch.holder, aim: Aim::Discard })?;
+                self.change(version, &mut write, &certainty, place)?
             }
-            Decision::Refuse(outcome) => {
-                store.discard(place);
-                outcome
-            }
-            Decision::Store(mut item) => {
-                match old.filter(|old| old.item.version == item.version) {
-                    // A purge's rewrite is no change to a client. Nor is an entry that a forced recovery applies again.
-                    Some(Record { item: same, .. }) => {
-                        (item.stamped, item.modified_unix_ms) = (same.stamped, same.modified_unix_ms);
-                    }
-                    None => {
-                        self.replicas.client_bytes += body.map_or(0, |body| u64::from(body.size_bytes));
-                        self.date(&key, old, &mut item, given)?;
-                    }
-                }
-                self.store(&key, old, item, certainty.as_of(old), place)
-            }
-            Decision::Delete => {
-                old.into_iter().for_each(|old| self.delete(&key, old));
-                Outcome::Deleted
-            }
+            Some(batch) => self.batch(*batch, |old| certainty.as_of(old))?,
         };
+        let Fate::Written(outcome) = fate else { return Ok(fate) };
+        let WriteCommand { key, idempotency_key, digest, options, brief, .. } = write;
         if let Some(brief) = brief {
             briefs::note(self.replicas, self.env, self.range, &key, &brief, outcome);
         }
@@ -90,6 +76,48 @@ impl Applying<'_> {
         Ok(Fate::Written(outcome))
     }
 
+    /// What a write that is no repeat does to its own key. It takes the write's put and edit.
+    fn change(
+        &mut self,
+        version: Version,
+        write: &mut WriteCommand,
+        certainty: &Certainty,
+        place: Place,
+    ) -> Result<Fate> {
+        let (store, key, body) = (self.env.store.writable(self.replicas.custody), &write.key, write.body());
+        let old = store.replaced_by_entry(key)?;
+        let (old, put, edit) = (old.as_deref(), write.put.take(), write.edit.take());
+        let given = put.as_ref().and_then(|put| put.date).filter(|_| edit.is_none());
+        let decision = decide(old.map(|old| &old.item), version, &write.condition, put, edit, write.changes_nothing);
+        Ok(Fate::Written(match decision {
+            Decision::Void => {
+                store.discard(place);
+                return Ok(Fate::Void);
+            }
+            Decision::Refuse(outcome) => {
+                store.discard(place);
+                outcome
+            }
+            Decision::Store(mut item) => {
+                match old.filter(|old| old.item.version == item.version) {
+                    // A purge's rewrite is no change to a client. Nor is an entry that a forced recovery applies again.
+                    Some(Record { item: same, .. }) => {
+                        (item.stamped, item.modified_unix_ms) = (same.stamped, same.modified_unix_ms);
+                    }
+                    None => {
+                        self.replicas.client_bytes += body.map_or(0, |body| u64::from(body.size_bytes));
+                        self.date(key, old, &mut item, given)?;
+                    }
+                }
+                self.store(key, old, item, certainty.as_of(old), place)
+            }
+            Decision::Delete => {
+                old.into_iter().for_each(|old| self.delete(key, old));
+                Outcome::Deleted
+            }
+        }))
+    }
+
     pub fn delete_span(&mut self, SpanDeletion { step, found, idempotency_key }: SpanDeletion) -> Result<Step> {
         let (view, start) = (self.env.store.view().clone(), &self.replicas.at(self.range).range().span.start);
         if let Some(first) = receipts::find(&view, start, &step.start, &idempotency_key)?.and_then(|it| it.step) {
@@ -98,8 +126,10 @@ impl Applying<'_> {
         let mut done = Step { keys: 0, next: step.end };
         for row in view.items(&found) {
             let (key, record) = row?;
-            self.delete(&key, &record);
-            done.keys += 1;
+            if !key.is_staged() {
+                self.delete(&key, &record);
+                done.keys += 1;
+            }
         }
         let (origin, outcome) = (Some(Origin { as_of: self.as_of, is_guess: false }), Outcome::Deleted);
         let receipt = Receipt { step: Some(done.clone()), origin, ..Receipt::new(outcome) };
@@ -138,34 +168,48 @@ impl Applying<'_> {
 
     /// A follower may apply a change long after a reader has had it.
     fn wake_readers(&mut self, key: &Key) {
-        if self.env.change_waiters.count() > 0 && self.replicas.at(self.range).group.is_leader() {
+        if self.env.change_waiters.count() > 0 && !key.is_staged() && self.replicas.at(self.range).group.is_leader() {
             self.env.change_waiters.on_change(key);
         }
     }
 
-    /// Every entry that gives a key an item does so here.
     fn store(&mut self, key: &Key, old: Option<&Record>, item: Item, as_of: Option<AsOf>, place: Place) -> Outcome {
         let stored = Outcome::Stored { version: item.version, modified_unix_ms: item.modified_unix_ms };
-        past_dates::note_stored(self.env, &item);
-        self.flag_bundle(key, old, Some(&item));
-        self.wake_readers(key);
-        self.replicas.at(self.range).count_mut().replace(key, old.map(|old| &old.item), Some(&item));
+        self.note_stored(key, old, &item);
         self.env.store.writable(self.replicas.custody).put(key, old, item, as_of, place);
         stored
     }
 
-    /// Every entry that takes a key's item away does so here.
-    fn delete(&mut self, key: &Key, old: &Record) {
+    pub fn delete(&mut self, key: &Key, old: &Record) {
+        self.note_deleted(key, old);
+        self.env.store.writable(self.replicas.custody).delete(key, old);
+    }
+
+    pub fn rename(&mut self, taken: (&Key, &Record), key: &Key, old: Option<&Record>, item: Item, as_of: Option<AsOf>) {
+        self.note_deleted(taken.0, taken.1);
+        self.note_stored(key, old, &item);
+        self.env.store.writable(self.replicas.custody).rename(taken, key, old, item, as_of);
+    }
+
+    /// Every entry that gives a key an item comes through here.
+    fn note_stored(&mut self, key: &Key, old: Option<&Record>, item: &Item) {
+        past_dates::note_stored(self.env, item);
+        self.flag_bundle(key, old, Some(item));
+        self.wake_readers(key);
+        self.replicas.at(self.range).count_mut().replace(key, old.map(|old| &old.item), Some(item));
+    }
+
+    /// Every entry that takes a key's item away comes through here.
+    fn note_deleted(&mut self, key: &Key, old: &Record) {
         self.flag_bundle(key, Some(old), None);
         self.wake_readers(key);
         let store = self.env.store.writable(self.replicas.custody);
         let replica = self.replicas.at(self.range);
         replica.count_mut().replace(key, Some(&old.item), None);
-        store.delete(key, old);
         match self.time {
             None => past_dates::note_deleted(self.env, key, &old.item),
             // No client reads the changes or the dates of the others.
-            Some(_) if !key.is_in(Space::User) => {}
+            Some(_) if !key.is_in(Space::User) || key.is_staged() => {}
             Some(EntryTime { unix_ms, skips_tombstones, .. }) => {
                 let tombstone =
                     Tombstone { identity: old.item.identity(), ..old.item.end(replica.stamps.last, unix_ms) };

@@ -49,7 +49,8 @@ impl Requests {
         let (taken, is_settled) = cx.env(|env| (env.clock.take(sent_after), env.clock.is_settled()));
         let late = request.if_unanswered();
         self.state.with(|state| state.open.insert(id, (cx.now() + ANSWER_WITHIN, late)));
-        let caller = matches!(request, Request::Write(_)).then(|| Caller::default().with_urgency(deadline, is_bulk));
+        let caller = matches!(request, Request::Write(_) | Request::Batch(_))
+            .then(|| Caller::default().with_urgency(deadline, is_bulk));
         self.state.with(|state| state.callers.extend(caller.clone().map(|caller| (id, caller))));
         let this = self.clone();
         cx.spawn(async move {
@@ -101,7 +102,7 @@ impl Requests {
             Op::ReadState(range) => cx.with(|replicas, env| env.answer(from, id, reads::answer_state(replicas, range))),
             Op::Backlogged => cx.env(|env| env.peers.note_backlogged(from)),
             Op::Withdraw(attempt) => _ = self.caller_of(attempt).leave(),
-            Op::Write { callee, .. } if !self.is_first_arrival(from, id, callee) => {}
+            Op::Write { callee, .. } | Op::Prepare { callee, .. } if !self.is_first_arrival(from, id, callee) => {}
             op => {
                 self.state.with(|state| state.calls += 1);
                 cx.spawn(self.clone().serve(from, id, op));

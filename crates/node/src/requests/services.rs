@@ -19,10 +19,10 @@ use crate::{
     shipping::{Feeds, Inbox},
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared},
     upkeep::bundles,
-    writes::{Attempt, Forwarder, Leader, spans},
+    writes::{Attempt, Forwarder, Leader, batches, spans},
 };
 use futures_util::{FutureExt, TryFutureExt, future::BoxFuture};
-use oncekv_types::{Error, Format, Formats, Key, NodeId, Request, Response, Span};
+use oncekv_types::{BatchOutcome, Error, Format, Formats, Key, NodeId, Outcome, Request, Response, Span};
 use oncekv_wire::{Op, Reply};
 use std::{sync::Arc, time::Duration};
 
@@ -101,14 +101,21 @@ impl Services {
                 .write_taken(write, taken, caller.expect("a write has one"))
                 .map_ok(Response::Written)
                 .boxed(),
+            Request::Batch(batch) => {
+                let answer = |outcome| match outcome {
+                    Outcome::Batch(outcome) => Response::Batched(outcome),
+                    Outcome::IdempotencyMismatch => Response::Batched(BatchOutcome::IdempotencyMismatch),
+                    other => unreachable!("a batch has ended with {other:?}"),
+                };
+                self.forwarder.write_taken(batch.into(), taken, caller.expect("a batch has one")).map_ok(answer).boxed()
+            }
             other => self.route_other(other, taken).boxed(),
         }
     }
 
     async fn route_other(&self, request: Request, taken: Taken) -> Served<Response> {
         let (key, who) = match request {
-            Request::Write(_) => unreachable!("a write finds its own way"),
-            Request::Batch(_) => return Err(Error::Unavailable.into()),
+            Request::Write(_) | Request::Batch(_) => unreachable!("a write finds its own way"),
             Request::Status => return self.coordination.status().await,
             Request::Get { ref key, value: true } | Request::GetWithin { ref key, receipt: None, .. }
                 if !self.has_replica(key) =>
@@ -198,6 +205,14 @@ impl Services {
                     .await?;
                 Ok(Reply::Client(Response::Written(outcome)))
             }
+            Op::Prepare { prepare, .. } => Box::pin(self.leader.prepare(*prepare)).await,
+            Op::Ruling { holder, is_final } => {
+                Box::pin(self.leader.running.rule(&self.cx, holder, is_final)).await.map(Reply::Ruling)
+            }
+            Op::Resolve { batch, is_committed, key } => {
+                let step = Box::pin(batches::resolve::in_range(&self.cx, batch, is_committed, key)).await?;
+                Ok(Reply::Client(Response::Step(step)))
+            }
             Op::Withdraw(_) | Op::Backlogged => unreachable!("it needs no task"),
             Op::Fate(sought) => Ok(Reply::Verdict(self.cx.with(|replicas, _| fates::verdict(replicas, sought)))),
             Op::LaterRoutes(ranges) => Ok(recovery::later_routes(&self.cx, &ranges).await),
@@ -213,8 +228,10 @@ impl Services {
                 ranges.into_iter().filter_map(|range| Some((range, reads::read_state(replicas, range)?))).collect()
             }))),
             Op::Leads(span) => Ok(Reply::Spans(self.cx.with(|replicas, env| scans::led_spans(replicas, env, &span)))),
-            Op::OpenPart { span, hold_us } => self.parts.open_held(&span, Duration::from_micros(hold_us)),
-            Op::ConfirmPart(part) => self.parts.confirm(part).await,
+            Op::OpenPart { span, hold_us } => {
+                Box::pin(self.parts.open_held(&span, Duration::from_micros(hold_us))).await
+            }
+            Op::ConfirmPart(part, committed) => Box::pin(self.parts.confirm(part, committed.unwrap_or_default())).await,
             Op::ReadPart { part, span, folders, size, is_first, since } => {
                 self.parts.read(PartRead { caller: from, part, span, folders, size, is_first, since }).await
             }
@@ -233,6 +250,7 @@ impl Services {
             Op::ListUnapplied { range, after } => {
                 Ok(self.cx.with(|replicas, env| other_logs::list(replicas, env, range, after)))
             }
+            Op::OpenBatches(span) => recovery::list_open_batches(&self.cx, span).await,
             Op::ListRemains(span) => recovery::list_remains(&self.cx, span).await,
             Op::ListRemainingRows { span, from, kind } => {
                 recovery::list_remaining_rows(&self.cx, kind.unwrap_or_default(), span, from).await

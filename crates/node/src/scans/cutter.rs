@@ -14,6 +14,7 @@ use crate::{
     cx::Cx,
     routing::Router,
     task::{FIND_WITHIN, Served, Shared, survive},
+    writes::batches::rulings,
 };
 use futures_channel::oneshot::{self, Sender};
 use futures_util::{
@@ -22,7 +23,7 @@ use futures_util::{
     stream::FuturesUnordered,
 };
 use oncekv_types::{Error, Key, Moment, NodeId, RangeStamps, Span, Unique};
-use oncekv_wire::{Op, Reply};
+use oncekv_wire::{Holder, Op, Reply};
 use std::{
     collections::{BTreeMap, BTreeSet},
     pin::pin,
@@ -165,7 +166,7 @@ impl Cutter {
         let usual = leaders[(leaders.len() - 1) / 2].1.max(LEAST_ROUND_TRIP);
         let (quick, slow) = leaders.split_at(leaders.partition_point(|&(_, took)| took <= usual * SLOW_FACTOR));
         let (mut cover, mut parts, mut began) = (Cover::new(span), Vec::new(), self.cx.now());
-        let mut ranges = Vec::new();
+        let (mut ranges, mut batches) = (Vec::new(), BTreeSet::new());
         // Slow nodes go first, so that the others' writers don't wait for them.
         for nodes in [slow, quick] {
             let Some(&(_, longest)) = nodes.last() else { continue };
@@ -173,7 +174,8 @@ impl Cutter {
             began = self.cx.now();
             let open = |&(node, _): &_| self.call(node, Op::OpenPart { span: span.clone(), hold_us });
             for (&(node, _), answer) in nodes.iter().zip(join_all(nodes.iter().map(open)).await) {
-                if let Some(Reply::Part(part, spans, stamps)) = answer? {
+                if let Some(Reply::Part(part, spans, stamps, open)) = answer? {
+                    batches.extend(open.unwrap_or_default());
                     ranges.extend(stamps.unwrap_or_default());
                     parts.push((node, part));
                     cover.add(node, spans);
@@ -181,7 +183,7 @@ impl Cutter {
             }
         }
         let took = self.cx.now() - began;
-        let confirmed = if cover.gap().is_none() { self.confirm(&parts).await? } else { None };
+        let confirmed = if cover.gap().is_none() { self.confirm(&parts, batches).await? } else { None };
         if confirmed != Some(false) {
             *held += took;
         }
@@ -195,8 +197,12 @@ impl Cutter {
     }
 
     /// If all are confirmed: whether writes waited for any.
-    async fn confirm(&self, parts: &[(NodeId, Unique)]) -> Served<Option<bool>> {
-        let ask = |&(node, part): &_| self.call(node, Op::ConfirmPart(part));
+    async fn confirm(&self, parts: &[(NodeId, Unique)], batches: BTreeSet<Holder>) -> Served<Option<bool>> {
+        let Some(committed) = survive(rulings::committed_at_once(&self.cx, &self.router, batches).await)? else {
+            return Ok(None);
+        };
+        let committed = Some(committed).filter(|committed| !committed.is_empty());
+        let ask = |&(node, part): &_| self.call(node, Op::ConfirmPart(part, committed.clone()));
         let (mut answers, mut any_waited) = (parts.iter().map(ask).collect::<FuturesUnordered<_>>(), false);
         while let Some(answer) = answers.next().await {
             let Some(Reply::Confirmed { writes_waited }) = answer? else { return Ok(None) };

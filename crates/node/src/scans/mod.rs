@@ -5,10 +5,12 @@
 //! | `coordinate` | Keeps a scan open on one node, and puts its pages together |
 //! | `cutter`, `cut` | Makes and describes a *cut*: snapshots on several leaders' nodes, all current at one moment |
 //! | `parts` | Keeps and reads this node's snapshots |
+//! | `batches` | Shows the batches that have committed, where a snapshot still has their intents |
 //! | `claims` | Finds the ranges that this node leads, and proves that they have committed nothing since |
 //! | `points` | Gets the stamps of a cut ready, so that a later scan can give only what has changed |
 //! | `waits` | Tells a waiting reader of a change |
 
+mod batches;
 mod claims;
 mod coordinate;
 mod cut;

@@ -1,6 +1,7 @@
 //! This node's parts of scans: snapshots of the index, whose values stay readable until they are closed.
 
 use super::{
+    batches::{self, Decided},
     claims::{self, Claim},
     points::stamps_within,
 };
@@ -10,17 +11,17 @@ use crate::{
     memory::{Line, Memory, Need},
     reads,
     recovery::ValueRepair,
-    replicas::receive,
+    replicas::{intents::Intent, receive},
     task::{Fail, Served, Shared},
 };
 use lru::LruCache;
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Located, PinId, Record, Result, View};
 use oncekv_types::{
-    Error, Folders, Item, Key, Moment, NodeId, PageSize, RangeStamps, ScanEntry, Span, Stamp, Unique, Value,
+    BatchId, Error, Folders, Item, Key, Moment, NodeId, PageSize, RangeStamps, ScanEntry, Span, Stamp, Unique, Value,
 };
-use oncekv_wire::Reply;
-use std::{sync::Arc, time::Duration};
+use oncekv_wire::{Holder, Reply};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// Of scans, and of parts. Beyond that, the one that has been unused for longest is closed.
 pub const MAX_OPEN: usize = 1 << 16;
@@ -41,6 +42,9 @@ struct Part {
     is_followed: bool,
     /// Those that have yet to be confirmed.
     claims: Option<Vec<Claim>>,
+    /// Those that may change what it shows, until it is confirmed.
+    intents: Vec<(Key, Intent)>,
+    decided: Arc<Decided>,
 }
 
 pub struct Parts {
@@ -113,18 +117,37 @@ impl Parts {
         });
     }
 
-    /// A snapshot that is current by itself. `None` if the span reaches beyond one range.
+    /// A snapshot that is current by itself. `None` if the span reaches beyond one range, or a batch is under way there.
     pub async fn open_alone(&self, span: &Span) -> Served<Option<(Unique, Vec<RangeStamps>)>> {
         let current = reads::confirm(&self.cx, span).await?;
-        Ok((current == *span).then(|| {
-            let spans: Arc<[Span]> = [current].into();
-            self.cx.with(|replicas, env| (self.insert(env, spans.clone(), None), stamps_within(replicas, &spans)))
-        }))
+        if current != *span {
+            return Ok(None);
+        }
+        let spans: Arc<[Span]> = [current].into();
+        let (id, stamps) =
+            self.cx.with(|replicas, env| (self.insert(env, spans.clone(), None), stamps_within(replicas, &spans)));
+        if self.find_batches(id, &spans).await?.is_empty() {
+            return Ok(Some((id, stamps)));
+        }
+        self.close(id)?;
+        Ok(None)
+    }
+
+    /// Those that may change what the part shows. It must have been opened with no `await` in between.
+    async fn find_batches(&self, id: Unique, spans: &[Span]) -> Served<BTreeSet<Holder>> {
+        let mut intents = reads::intents_in_all(&self.cx, spans).await.or_else(|fail| {
+            self.close(id)?;
+            Err(fail)
+        })?;
+        intents.retain(|(_, intent)| intent.aim.changes());
+        let holders = intents.iter().map(|(_, intent)| intent.holder.clone()).collect();
+        self.open.with(|open| open.peek_mut(&id).map(|part| part.intents = intents));
+        Ok(holders)
     }
 
     /// A snapshot of all that this node leads within the span. Those ranges are held until it is confirmed.
-    pub fn open_held(&self, span: &Span, at_most: Duration) -> Served<Reply> {
-        self.cx.with(|replicas, env| {
+    pub async fn open_held(&self, span: &Span, at_most: Duration) -> Served<Reply> {
+        let (id, spans, stamps) = self.cx.with(|replicas, env| {
             let claims = claims::claims(replicas, env, span);
             let (spans, ranges) = (claims::spans(&claims), Vec::from_iter(claims.iter().map(|claim| claim.range)));
             if spans.is_empty() {
@@ -139,8 +162,10 @@ impl Parts {
             let id = self.insert(env, shared, Some(claims));
             ranges.into_iter().for_each(|range| replicas.holds.hold(range, id, env.now.moment, at_most));
             let stamps = stamps_within(replicas, &spans);
-            Ok(Reply::Part(id, spans, Some(stamps)))
-        })
+            Ok((id, spans, stamps))
+        })?;
+        let batches = self.find_batches(id, &spans).await?;
+        Ok(Reply::Part(id, spans, Some(stamps), Some(batches)))
     }
 
     fn insert(&self, env: &mut Env, spans: Arc<[Span]>, claims: Option<Vec<Claim>>) -> Unique {
@@ -149,13 +174,24 @@ impl Parts {
             if open.len() >= MAX_OPEN {
                 open.pop_lru().into_iter().for_each(|(_, part)| env.store.unpin(part.pin));
             }
-            open.put(id, Part { view, pin, used_at: env.now.moment, is_followed: false, claims });
+            open.put(
+                id,
+                Part {
+                    view,
+                    pin,
+                    used_at: env.now.moment,
+                    is_followed: false,
+                    claims,
+                    intents: Vec::new(),
+                    decided: Arc::default(),
+                },
+            );
         });
         id
     }
 
     /// Succeeds only if the snapshot was still its ranges' committed state when this call began. Ends the hold.
-    pub async fn confirm(&self, id: Unique) -> Served<Reply> {
+    pub async fn confirm(&self, id: Unique, committed: Vec<BatchId>) -> Served<Reply> {
         let claims = self.open.with(|open| open.peek_mut(&id).and_then(|part| part.claims.take())).ok_or(Fail::Lost)?;
         let (unchanged, writes_waited) = self.cx.with(|replicas, env| {
             let unchanged = claims::unchanged(replicas, env, &claims);
@@ -164,6 +200,12 @@ impl Parts {
             receive::release_holds(replicas, env, id).map(|()| (unchanged, writes_waited))
         })?;
         claims::confirm(&self.cx, unchanged.ok_or(Fail::Lost)?).await?;
+        let intents = self.open.with(|open| open.peek_mut(&id).map(|part| std::mem::take(&mut part.intents)));
+        if let Some(intents) = intents.filter(|intents| !intents.is_empty() && !committed.is_empty()) {
+            let (view, decide) = (self.keep(id)?.0, move |view: &View| batches::decided(view, intents, &committed));
+            let decided = self.cx.unless_stalled(self.cx.read_index(&view, decide)).await??;
+            self.open.with(|open| open.peek_mut(&id).map(|part| part.decided = decided.into()));
+        }
         Ok(Reply::Confirmed { writes_waited })
     }
 
@@ -179,8 +221,8 @@ impl Parts {
         let PartRead { caller, part: id, span, folders, size, is_first, since } = read;
         let need = Need { line: Line::Listings, caller, bytes: size.listed_bytes() };
         let mut reservation = self.memory.take(need, !is_first).await?;
-        let view = self.keep(id)?;
-        let listing = move |view: &View| list(view, span, folders, since.as_deref(), size);
+        let (view, decided) = self.keep(id)?;
+        let listing = move |view: &View| list(view, &decided, span, folders, since.as_deref(), size);
         let (mut entries, wanted, next) = self.cx.unless_stalled(self.cx.read_index(&view, listing)).await??;
         if wanted.is_empty() {
             return Ok(Reply::PartPage { entries, next });
@@ -223,12 +265,12 @@ impl Parts {
     }
 
     /// Counts as a use. Fails once its values may no longer be readable.
-    fn keep(&self, id: Unique) -> Served<View> {
+    fn keep(&self, id: Unique) -> Served<(View, Arc<Decided>)> {
         self.cx.env(|env| {
             self.open.with(|open| {
                 let part = open.get_mut(&id).filter(|part| env.store.is_pinned(part.pin)).ok_or(Error::ScanGone)?;
                 part.used_at = env.now.moment;
-                Ok(part.view.clone())
+                Ok((part.view.clone(), part.decided.clone()))
             })
         })
     }
@@ -250,6 +292,7 @@ fn rows<'a>(
 
 fn list(
     view: &View,
+    decided: &Decided,
     mut span: Span,
     folders: Option<Folders>,
     since: Option<&[(Span, Stamp)]>,
@@ -258,7 +301,7 @@ fn list(
     let (mut entries, mut wanted) = (Vec::<ScanEntry>::new(), Vec::new());
     let (mut value_bytes, mut listed_bytes) = (0, 0);
     'seek: loop {
-        for row in rows(view, span.clone(), since) {
+        for row in batches::amend(rows(view, span.clone(), since), decided, span.clone(), since.is_some()) {
             let (key, record) = row?;
             let size_bytes = record.as_ref().map_or(0, |record| record.item.size_bytes());
             let fits = !size.values || value_bytes + size_bytes <= size.room_bytes.into();

@@ -139,7 +139,12 @@ impl ChangeWaits {
     async fn any_has_changed(&self, view: Option<View>, parts: Vec<(Span, Stamp)>) -> Served<bool> {
         let Some(view) = view else { return Ok(false) };
         let look = move |view: &View| {
-            parts.iter().find_map(|(part, stamp)| view.changed_after(part, *stamp).next()).transpose()
+            parts
+                .iter()
+                .find_map(|(part, stamp)| {
+                    view.changed_after(part, *stamp).find(|row| !row.as_ref().is_ok_and(|(key, _)| key.is_staged()))
+                })
+                .transpose()
         };
         Ok(Box::pin(self.cx.read_index(&view, look)).await?.is_some())
     }

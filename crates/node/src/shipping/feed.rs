@@ -5,7 +5,7 @@
 
 use crate::{
     env::Env,
-    replicas::{Replica, Replicas, steer},
+    replicas::{Replica, Replicas, intents, steer},
 };
 use oncekv_replication::Proposal;
 use oncekv_storage::{Reading, Result, disk::JobId};
@@ -128,7 +128,7 @@ impl Parcel {
             let index = after.index + 1 + at as u64;
             // Once an entry has been applied, the index decides: memory also holds values that are dead.
             let located = if index <= applied {
-                store.view().item(&key)?.and_then(|record| record.locate_version(&key, version))
+                intents::locate(store.view(), &key, version)?
             } else {
                 entries[at].value = store.recent(version).cloned();
                 entries[at].value.is_none().then(|| store.locate_entry(range, index, &key, version)).flatten()

@@ -105,6 +105,9 @@ struct Middle {
 
 impl Middle {
     fn visit(&mut self, key: Key, item: &Item) -> ControlFlow<()> {
+        if key.is_staged() {
+            return ControlFlow::Continue(());
+        }
         if let Some(previous) = &self.previous {
             let here = boundary(previous, &key);
             // Before the middle, the latest gap stands in, in case a large value covers all of it.

@@ -10,7 +10,7 @@ use super::{
 use crate::{
     env::Env,
     replicas::{
-        Fate, Replica, Replicas, lost_receipts,
+        Fate, Replica, Replicas, intents, lost_receipts,
         settle::{self, Admitted},
     },
     scheduler::{self, Bounds, Exit, OVERHEAD_BYTES, Scheduled, Scheduler, Served, Ticket, Waiter},
@@ -41,7 +41,7 @@ pub struct Ready {
 struct Waiting {
     write: Ready,
     fate: Sender<Fate>,
-    /// An edit builds on the one before it, and in format 4 a put is dated after that.
+    /// An edit builds on the one before it, as a batch does on its values, and in format 4 a put is dated after that.
     is_ordered: bool,
     /// The tick in which it was last found to wait for room in an index.
     short_in_tick: Option<u64>,
@@ -54,7 +54,7 @@ impl Scheduled for Waiting {
         let Ready { range, version, command, waiter, .. } = &self.write;
         Ticket {
             id: *version,
-            ordered_by: self.is_ordered.then_some(&command.key),
+            ordered_by: self.is_ordered.then(|| command.batch.as_ref().map_or(&command.key, |it| &it.holder.home)),
             range: *range,
             value_bytes: command.stored_bytes().unwrap_or(0),
             waiter,
@@ -76,6 +76,8 @@ struct Round {
     ranges: BTreeMap<RangeId, Option<Limit>>,
     /// What holds up a put of each key. In format 4, the key's puts must commit in the order of their dates.
     keys: BTreeMap<Key, Limit>,
+    /// The same for each batch, whose last entry must follow its values.
+    batches: BTreeMap<oncekv_types::BatchId, Limit>,
 }
 
 pub struct Admission {
@@ -109,7 +111,8 @@ impl Admission {
     pub fn queue(&mut self, env: &Env, write: Ready) -> Receiver<Fate> {
         self.flushes += u64::from(write.command.condition == Condition::never());
         let (fate, receiver) = oneshot::channel();
-        let is_ordered = write.command.edit.is_some() || env.formats.active() < Format::FIFTH;
+        let is_ordered =
+            write.command.edit.is_some() || write.command.batch.is_some() || env.formats.active() < Format::FIFTH;
         let waiting = Waiting { write, fate, is_ordered, short_in_tick: None, paced_bytes: 0 };
         if let Err((refused, limit)) = self.scheduler.offer(waiting, &bounds(env), env.now.moment) {
             refused.fate.send(Fate::Refused(Error::Overloaded(limit))).ok();
@@ -194,6 +197,10 @@ fn fits_short_index(env: &mut Env, command: &WriteCommand, short: ShortIndex) ->
     /// A row of an item is longer than a receipt by at least this, but for the value and the idempotency key.
     const ITEM_BYTES: u64 = 40;
     let WriteCommand { key, condition, idempotency_key, .. } = command;
+    if let Some(batch) = &command.batch {
+        let has_room = |text: &String| env.allows_lone_receipt(key.raw().len() + text.len());
+        return !short.awaits_merge && batch.taken().next().is_none() && idempotency_key.as_ref().is_none_or(has_room);
+    }
     // An error here is met again when the entry is applied.
     let old = env.store.look_up_to_replace(key).ok().flatten();
     let deleted = old.as_ref().map(|old| &old.item).filter(|old| command.is_deletion() && condition.holds(Some(old)));
@@ -214,7 +221,14 @@ impl Round {
         if waiting.short_in_tick == tick {
             return Verdict::Wait(Limit::Space);
         }
+        let batch = command.batch.as_ref().map(|it| it.holder.batch);
+        if let Some(&limit) = batch.and_then(|batch| self.batches.get(&batch)) {
+            return Verdict::Wait(limit);
+        }
         let verdict = self.judge(replicas, env, &waiting.write);
+        if let (Some(batch), &Verdict::Wait(limit)) = (batch, &verdict) {
+            self.batches.insert(batch, limit);
+        }
         match verdict {
             Verdict::Begin { bytes } => {
                 waiting.paced_bytes = if is_bulk { bytes + OVERHEAD_BYTES } else { 0 };
@@ -247,6 +261,9 @@ impl Round {
         }
         if let Some(error) = lost_receipts::refusal_of_write(env, replica.range(), command) {
             return Verdict::End(Fate::Refused(error));
+        }
+        if intents::holds_up(env.store.view(), replica, command) {
+            return Verdict::Wait(Limit::Contention);
         }
         let short_index = env.short_index_in(replica.range()).filter(|_| *range != RangeId::SYSTEM);
         let Some(stored_bytes) = command.stored_bytes() else {

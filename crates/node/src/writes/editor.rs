@@ -91,6 +91,7 @@ impl Plan {
             options,
             changes_nothing: false,
             brief: None,
+            batch: None,
         };
         (Ready { range, term, version, command, blob, waiter, expiry, guarded_at: None }, fate)
     }
@@ -256,7 +257,7 @@ impl Editor {
     }
 }
 
-fn has_digests(value: &Value, claims: Vec<Claim>) -> bool {
+pub(super) fn has_digests(value: &Value, claims: Vec<Claim>) -> bool {
     let mut digests = Digests::new(claims);
     digests.update(value.bytes());
     digests.all_match()

@@ -78,8 +78,8 @@ impl Forwarder {
             }
             let version = self.cx.env(|env| env.unique());
             // It is kept until the leader has answered.
-            let turn = match write.change.body().filter(|_| leader != own_id) {
-                Some(body) => match self.uplinks.await_turn(lead, &write.key, version, body, &waiter).await? {
+            let turn = match write.change.body_bytes().filter(|_| leader != own_id) {
+                Some(bytes) => match self.uplinks.await_turn(lead, &write.key, version, bytes, &waiter).await? {
                     Some(turn) => Some(turn),
                     None => continue,
                 },

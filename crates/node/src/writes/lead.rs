@@ -49,9 +49,11 @@ pub struct Attempt {
 }
 
 pub struct Leader {
-    cx: Cx,
-    router: Arc<Router>,
-    encoder: Arc<Encoder>,
+    pub(super) cx: Cx,
+    pub(super) router: Arc<Router>,
+    pub(super) encoder: Arc<Encoder>,
+    pub(super) memory: Arc<Memory>,
+    pub running: super::batches::Running,
     editor: Editor,
     pub turns: Turns,
     admission: Shared<Admission>,
@@ -62,11 +64,13 @@ pub struct Leader {
 impl Leader {
     pub fn new(cx: Cx, router: Arc<Router>, repair: Arc<ValueRepair>, memory: Arc<Memory>) -> Self {
         let encoder = Arc::new(Encoder::new(cx.clone()));
-        let editor = Editor::new(cx.clone(), encoder.clone(), repair, memory);
+        let editor = Editor::new(cx.clone(), encoder.clone(), repair, memory.clone());
         Self {
             cx,
             router,
             encoder,
+            memory,
+            running: Default::default(),
             editor,
             turns: Turns::default(),
             admission: Shared::default(),
@@ -87,7 +91,10 @@ impl Leader {
         if let Some(permit) = attempt.write.permit {
             super::permits::begin(&self.cx, &self.permits, version, permit).await?;
         }
-        let outcome = self.propose(attempt).await;
+        let outcome = match attempt.write.change {
+            Change::Batch(_) => Box::pin(self.run_batch(attempt)).await,
+            _ => self.propose(attempt).await,
+        };
         self.permits.with(|permits| permits.end(version));
         outcome
     }
@@ -146,10 +153,20 @@ impl Leader {
                 let date = modified_unix_ms.or(dated.as_ref().map(|dated| GivenDate::new(dated.unix_ms)));
                 (Some(Put { fingerprint, date, attributes, form }), Some(blob))
             }
-            Change::Delete | Change::Nothing | Change::Patch(_) => (None, None),
+            Change::Delete | Change::Nothing | Change::Patch(_) | Change::Batch(_) => (None, None),
         };
-        let command =
-            WriteCommand { key, put, condition, idempotency_key, edit: None, digest, options, changes_nothing, brief };
+        let command = WriteCommand {
+            key,
+            put,
+            condition,
+            idempotency_key,
+            edit: None,
+            digest,
+            options,
+            changes_nothing,
+            brief,
+            batch: None,
+        };
         let outcome = self.submit(Ready { range, term, version, command, blob, waiter, expiry, guarded_at }).await;
         if let Some(dated) = dated {
             self.dates.with(|dates| dates.end(dated, version, &outcome));
@@ -235,15 +252,15 @@ impl Leader {
         self.outcome(&key, version, fate.ok()).await
     }
 
-    fn queue(&self, write: Ready) -> oneshot::Receiver<Fate> {
+    pub(super) fn queue(&self, write: Ready) -> oneshot::Receiver<Fate> {
         self.cx.env(|env| self.admission.with(|admission| admission.queue(env, write)))
     }
 
-    fn on_answered(&self, version: Version) {
+    pub(super) fn on_answered(&self, version: Version) {
         self.admission.with(|admission| admission.on_answered(version, self.cx.now()));
     }
 
-    async fn outcome(&self, key: &Key, version: Version, fate: Option<Fate>) -> Served<Outcome> {
+    pub(super) async fn outcome(&self, key: &Key, version: Version, fate: Option<Fate>) -> Served<Outcome> {
         match fate {
             Some(Fate::Written(outcome)) => Ok(outcome),
             Some(Fate::Void) => Err(self.cx.elsewhere(key)),

@@ -6,6 +6,7 @@
 mod admission;
 mod backlog;
 mod bases;
+pub mod batches;
 mod editor;
 mod encoder;
 mod forward;

@@ -64,6 +64,7 @@ async fn take_step(cx: &Cx, delete: DeleteSpan, permit_has_lapsed: impl Fn(Momen
         Continue(plan) => plan,
     };
     await_followers(cx, plan.range.id).await?;
+    reads::outlast_batches(cx, &plan.deletion.step).await?;
     // Nothing waits between these checks and the proposal.
     let SpanDeletion { step, idempotency_key, .. } = &plan.deletion;
     if let Some(error) = cx.env(|env| lost_receipts::refusal(env, &plan.range, &step.start, idempotency_key)) {
@@ -172,7 +173,7 @@ async fn await_followers(cx: &Cx, range: RangeId) -> Served<()> {
 /// The first step, and the part of it that has keys.
 fn measure(view: &View, mut step: Span, most_keys: usize) -> Result<(Span, Span)> {
     let (mut first, mut last) = (None, None);
-    for (number, row) in view.keys(&step.clone()).enumerate() {
+    for (number, row) in view.keys(&step.clone()).filter(|row| !row.as_ref().is_ok_and(Key::is_staged)).enumerate() {
         let key = row?;
         if number == most_keys {
             step.end = key;

@@ -9,7 +9,7 @@ use crate::{
     task::{ANSWER_WITHIN, Served, Shared},
 };
 use futures_channel::oneshot::{self, Sender};
-use oncekv_types::{Error, Key, Limit, NodeId, Value, Version};
+use oncekv_types::{Error, Key, Limit, NodeId, Version};
 use std::collections::BTreeMap;
 
 /// How many messages' worth of puts may be on their way to one leader, however little it has answered. Behind a slow
@@ -62,12 +62,11 @@ impl Uplinks {
         lead: Lead,
         key: &Key,
         version: Version,
-        value: &Value,
+        bytes: u64,
         waiter: &Waiter,
     ) -> Served<Option<Turn<'_>>> {
         let (exit, told) = oneshot::channel();
-        let waiting =
-            Waiting { lead, key: key.clone(), version, bytes: value.size_bytes(), waiter: waiter.clone(), exit };
+        let waiting = Waiting { lead, key: key.clone(), version, bytes, waiter: waiter.clone(), exit };
         self.with(lead.node, |scheduler, env| {
             scheduler.offer(waiting, &bounds(env), env.now.moment).map_err(|(_, limit)| Error::Overloaded(limit))
         })?;

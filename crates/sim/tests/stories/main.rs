@@ -3,6 +3,7 @@
 //! Every story ends with the checks of a random run: the history, health, replicas that agree, and no leaked blocks.
 
 mod ageing;
+mod batches;
 mod brief_keys;
 mod catch_up;
 mod changes;

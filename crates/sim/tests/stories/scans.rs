@@ -123,7 +123,7 @@ fn a_hold_that_nobody_ends_lapses_and_voids_the_cut() {
         let ((leader, key), lost) = (a_leader(cluster), Rc::new(Cell::new(false)));
         let has_been_lost = lost.clone();
         cluster.script.censor = Some(Box::new(move |_, to, message| {
-            to == leader && matches!(message, Message::Call { op: Op::ConfirmPart(_), .. }) && !lost.replace(true)
+            to == leader && matches!(message, Message::Call { op: Op::ConfirmPart(..), .. }) && !lost.replace(true)
         }));
         let scan = cluster.submit(0, first_page());
         assert!(cluster.run_until(secs(1), |_| has_been_lost.get()));

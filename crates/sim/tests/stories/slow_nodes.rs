@@ -28,6 +28,7 @@ fn start_load(cluster: &mut Cluster) {
         delete_percent: 0,
         scan_percent: 0,
         edit_percent: 0,
+        batch_percent: 0,
         value_bytes: VALUE_BYTES..VALUE_BYTES + 1,
     }));
     cluster.sleep(secs(10));

@@ -168,6 +168,7 @@ fn stamps_begin_while_ranges_split_merge_and_fail_over() {
             write_percent,
             delete_percent,
             edit_percent,
+            batch_percent: 0,
             scan_percent,
             value_bytes,
         }));
@@ -226,6 +227,8 @@ fn a_paused_node_that_repair_has_replaced_need_not_have_a_deleted_key_s_next_val
         assert!(cluster.deleted_by(follower, &Key::user("k").unwrap()).is_some());
         let ranges = cluster.eventually("not verified", |cluster| cluster.verify_via(leader));
         cluster.check_tombstones(&ranges);
+        // The last checks may ask any node, and would wait out the pause.
+        cluster.kill(follower);
     });
 }
 

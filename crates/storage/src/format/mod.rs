@@ -10,6 +10,7 @@
 //! | `k` | key | its item, and where its blobs are |
 //! | `m` | key | nothing: one of its blobs waits for repair |
 //! | `n` | any | the node's own state |
+//! | `o` | any | the node's intents and decisions of open batches |
 //! | `p` | any | the node's flags on bundles of pieces |
 //! | `q` | key | the node's tombstone for it |
 //! | `r` | any | the node's receipts for idempotent writes |
@@ -45,7 +46,8 @@ pub enum Table {
     Items = b'k' as isize,
     Damaged = b'm' as isize,
     Node = b'n' as isize,
-    /// These two follow the node's state. So while they are empty, damage that spans them costs no more for that.
+    /// These three follow the node's state. So while they are empty, damage that spans them costs no more for that.
+    Intents = b'o' as isize,
     DirtyBundles = b'p' as isize,
     Tombstones = b'q' as isize,
     Receipts = b'r' as isize,
@@ -60,6 +62,7 @@ pub enum Table {
 #[derive(Clone, Copy, Debug)]
 pub enum NodeTable {
     State,
+    Intents,
     DirtyBundles,
     Tombstones,
     Receipts,
@@ -69,6 +72,7 @@ impl From<NodeTable> for Table {
     fn from(table: NodeTable) -> Self {
         match table {
             NodeTable::State => Self::Node,
+            NodeTable::Intents => Self::Intents,
             NodeTable::DirtyBundles => Self::DirtyBundles,
             NodeTable::Tombstones => Self::Tombstones,
             NodeTable::Receipts => Self::Receipts,

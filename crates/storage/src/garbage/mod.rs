@@ -16,7 +16,11 @@ use crate::{
 use oncekv_types::{Key, Moment, Span};
 pub use pins::PinId;
 use pins::Pins;
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 const SIFT_EVERY: Duration = Duration::from_secs(1);
 
@@ -33,6 +37,7 @@ pub struct Garbage {
     most_pinned_bytes: u64,
     pins_broken_total: u64,
     sifted_at: Moment,
+    extra_owners: ExtraOwners,
     /// For the next checkpoint.
     buried: Vec<Extent>,
     buried_bytes: u64,
@@ -44,12 +49,31 @@ pub struct Garbage {
     freed: Freed,
 }
 
+/// An extent that has moved to another key dies once under each, as pins may need it under any. Only its last death counts.
+#[derive(Clone, Default)]
+struct ExtraOwners(BTreeMap<Extent, u32>);
+
+impl ExtraOwners {
+    fn is_last_death(&mut self, extent: &Extent) -> bool {
+        let Some(owners) = self.0.remove(extent) else { return true };
+        self.0.extend((owners > 1).then_some((*extent, owners - 1)));
+        false
+    }
+}
+
 impl Garbage {
+    /// For a live extent that is about to die under one key, and go to another.
+    pub fn add_owner(&mut self, extent: Extent) {
+        *self.extra_owners.0.entry(extent).or_default() += 1;
+    }
+
     /// For extents that the index never pointed at.
     pub fn bury(&mut self, extents: &[Extent]) {
-        self.buried.extend(extents);
-        self.buried_bytes += total_bytes(extents);
-        self.dying_bytes += total_bytes(extents);
+        for extent in extents.iter().filter(|extent| self.extra_owners.is_last_death(extent)) {
+            self.buried.push(*extent);
+            self.buried_bytes += u64::from(extent.len_bytes);
+            self.dying_bytes += u64::from(extent.len_bytes);
+        }
     }
 
     /// For an extent that the index has pointed at since `since_batch`.
@@ -79,7 +103,9 @@ impl Garbage {
 
     pub fn extents(&self) -> impl Iterator<Item = Extent> {
         let unread = self.unread.iter().flat_map(|(_, extents)| extents);
-        self.buried.iter().chain(&self.in_checkpoint).chain(unread).copied().chain(self.pins.extents())
+        let mut owners = self.extra_owners.clone();
+        let pinned = self.pins.extents().filter(move |extent| owners.is_last_death(extent));
+        self.buried.iter().chain(&self.in_checkpoint).chain(unread).copied().chain(pinned)
     }
 
     pub fn pin(&mut self, spans: Arc<[Span]>, batch: u64, footprint: Footprint) -> PinId {

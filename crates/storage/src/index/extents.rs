@@ -19,23 +19,32 @@ use std::{
 /// An extent, and whose it is.
 pub type Live = (Extent, Key);
 
-/// By offset: an extent's length and key, or `None` if it has died.
-type InSegment = foldhash::HashMap<u32, Option<(u32, Key)>>;
+/// By offset.
+type InSegment = foldhash::HashMap<u32, Change>;
+
+#[derive(Clone, Default)]
+struct Change {
+    /// The extent's length and key, or `None` if it has died.
+    listed: Option<(u32, Key)>,
+    /// An earlier checkpoint lists it, perhaps under the key that it has moved from.
+    hides_row: bool,
+}
 
 #[derive(Clone, Default)]
 pub struct ExtentChanges(foldhash::HashMap<SegmentId, InSegment>);
 
 impl ExtentChanges {
     pub fn list(&mut self, extent: Extent, key: &Key) {
-        self.0.entry(extent.segment).or_default().insert(extent.offset_bytes, Some((extent.len_bytes, key.clone())));
+        let change = self.0.entry(extent.segment).or_default().entry(extent.offset_bytes).or_default();
+        change.listed = Some((extent.len_bytes, key.clone()));
     }
 
     /// An extent is written again only after a checkpoint without it. So one that comes and goes between two
     /// checkpoints is in neither, and needs no tombstone.
     pub fn unlist(&mut self, extent: Extent) {
         match self.0.entry(extent.segment).or_default().entry(extent.offset_bytes) {
-            Entry::Occupied(listed) => _ = listed.remove(),
-            Entry::Vacant(unchanged) => _ = unchanged.insert(None),
+            Entry::Occupied(listed) if !listed.get().hides_row => _ = listed.remove(),
+            other => _ = other.insert_entry(Change { listed: None, hides_row: true }),
         }
     }
 
@@ -65,7 +74,7 @@ impl ExtentChanges {
                 let row =
                     |(len_bytes, key): &(u32, Key)| encode(&ExtentRow { len_bytes: *len_bytes, key: key.raw().into() });
                 let key = ShortBytes::concat(&[Table::Extents as u8], &format::extent_key(segment, offset_bytes));
-                changes.insert(key, change.as_ref().map(row));
+                changes.insert(key, change.listed.as_ref().map(row));
             }
         }
     }
@@ -99,7 +108,7 @@ impl SegmentView {
         });
         let mut extents = rows.collect::<Result<BTreeMap<_, _>>>()?;
         for changes in self.frozen.0.get(&self.segment).into_iter().chain([&self.fresh]) {
-            extents.extend(changes.iter().map(|(&offset_bytes, change)| (offset_bytes, change.clone())));
+            extents.extend(changes.iter().map(|(&offset_bytes, change)| (offset_bytes, change.listed.clone())));
         }
         let live = |(offset_bytes, listed): (_, Option<_>)| {
             listed.map(|(len_bytes, key)| (Extent { segment: self.segment, offset_bytes, len_bytes }, key))

@@ -142,6 +142,11 @@ impl Store {
         self.items().supply(key, old, version, place);
     }
 
+    /// Deletes the first key, and points `key` at `item`, which gets the blobs that the first had.
+    pub fn rename(&mut self, taken: (&Key, &Record), key: &Key, old: Option<&Record>, item: Item, as_of: Option<AsOf>) {
+        self.items().rename(taken, key, old, item, as_of);
+    }
+
     pub fn delete(&mut self, key: &Key, old: &Record) {
         self.items().replace(key, Some(old), None);
     }

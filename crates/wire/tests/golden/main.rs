@@ -1,5 +1,6 @@
 //! Pins the bytes of every message, and of all the vocabulary that messages hold. `oncekv_golden` has the rules.
 
+mod batches;
 mod messages;
 mod placement;
 mod requests;

@@ -91,7 +91,7 @@ fn calls() {
         Op::ReadState(range),
         Op::Fetch(vec![(key(), id)]),
         Op::OpenPart { span: span(), hold_us: 8000 },
-        Op::ConfirmPart(id),
+        Op::ConfirmPart(id, None),
         Op::ReadPart { part: id, span: span(), folders: folders(), size: PAGE_SIZE, is_first: true, since: None },
         Op::KeepPart(id),
         Op::ClosePart(id),
@@ -121,6 +121,10 @@ fn calls() {
         Op::RaiseStamps { span: span(), least: oncekv_types::Stamp(3) },
         Op::AwaitChange { wait: id, span: span(), led: vec![(span(), oncekv_types::Stamp(3))] },
         Op::EndWait(id),
+        Op::Prepare { callee: BootId(1), prepare: crate::batches::prepare() },
+        Op::Ruling { holder: crate::batches::holder(), is_final: true },
+        Op::Resolve { batch: oncekv_types::BatchId(UNIQUE), is_committed: true, key: key() },
+        Op::OpenBatches(span()),
     ]);
     insta::assert_snapshot!(golden);
 }
@@ -152,7 +156,7 @@ fn replies() {
             incarnations: incarnations(),
         }),
         Reply::Values(vec![Some(value()), None]),
-        Reply::Part(UNIQUE, vec![span()], None),
+        Reply::Part(UNIQUE, vec![span()], None, None),
         Reply::Spans(vec![span()]),
         Reply::ReadStates(vec![(
             RangeId(7),
@@ -182,6 +186,10 @@ fn replies() {
         },
         Reply::Report(report()),
         Reply::Verdict(Verdict::Void),
+        Reply::Prepared(oncekv_types::BatchOutcome::GuardFailed),
+        Reply::Conflict,
+        Reply::Ruling(oncekv_wire::Ruling::Open),
+        Reply::Keys(vec![key()]),
     ]);
     golden.variants([Merge::None, Merge::Absorbing(descriptor()), Merge::Frozen(POSITION)]);
     golden.variants([Refusal::Elsewhere(Some(route().into())), Refusal::Failed(Error::NoSpace)]);
@@ -269,7 +277,7 @@ fn remains_without_values_and_what_became_of_keys() {
     use oncekv_types::Setback;
     let (mut golden, unreadable) = (Golden::default(), Some(vec![(key(), item(), None)]));
     golden.record(Reply::Items { items: Vec::new(), next: None, as_of: None, unreadable, deleted: None });
-    golden.variants([Setback::Removed, Setback::Older, Setback::Guessed]);
+    golden.variants([Setback::Removed, Setback::Older, Setback::Guessed, Setback::Torn]);
     insta::assert_snapshot!(golden);
 }
 
@@ -304,6 +312,7 @@ fn stamps_and_tombstones() {
         covers_format_4: true,
         has_had_tombstones: false,
         latest_brief_ms: 0,
+        ..Stamps::default()
     };
     golden.record(RangeState { range: descriptor(), applied: POSITION, merge: Merge::None, stamps });
     golden.record(Stamps { has_had_tombstones: true, ..stamps });

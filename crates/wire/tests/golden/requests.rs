@@ -104,6 +104,7 @@ fn requests() {
             Patch::new("1 2 3\nabc".into(), vec![Claim { algorithm: Algorithm::Sha256, digest: vec![4] }]).unwrap(),
         ),
         Change::Nothing,
+        Change::Batch(crate::batches::batch()),
     ]);
     golden.variants([
         Request::Write(write()),
@@ -132,6 +133,7 @@ fn requests() {
         Request::Flush(key()),
         Request::DirtyBundles(vec![1]),
         Request::CleanBundles(vec![DIRTY]),
+        Request::Batch(crate::batches::batch()),
         Request::DropBases(span()),
         Request::Purge { node, purge: 1 },
         Request::Vouch { node, absent: vec![node] },
@@ -154,7 +156,7 @@ fn point() -> Point {
 fn a_scan_of_changes() {
     let (mut golden, since) = (Golden::default(), Some(vec![(span(), Stamp(3))]));
     golden.record(Page { point: Some(point()), ..Page::default() });
-    golden.record(Reply::Part(UNIQUE, vec![span()], Some(vec![range_stamps(3)])));
+    golden.record(Reply::Part(UNIQUE, vec![span()], Some(vec![range_stamps(3)]), None));
     golden.record(Op::ReadPart { part: UNIQUE, span: span(), folders: None, size: PAGE_SIZE, is_first: true, since });
     insta::assert_snapshot!(golden);
 }
@@ -169,6 +171,7 @@ fn answers() {
         Outcome::IdempotencyMismatch,
         Outcome::Misfit(Misfit::OutOfRange),
         Outcome::Unchanged,
+        Outcome::Batch(oncekv_types::BatchOutcome::GuardFailed),
     ]);
     golden.variants([
         ScanEntry::Item { key: key(), item: item(), value: Some(value()) },
@@ -199,6 +202,7 @@ fn answers() {
         Response::Table(TableReport { serial: 2, finishing: true, copy: Some(table()), process: None }),
         Response::Step(Step { keys: 1, next: key() }),
         Response::Purge(PurgeProgress::Finished),
+        Response::Batched(oncekv_types::BatchOutcome::GuardFailed),
         Response::DirtyBundles(oncekv_types::DirtyBundles {
             flags: vec![DIRTY],
             next: vec![4],

@@ -6,7 +6,7 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 48] = [
+pub const BUGS: [Bug; 58] = [
     Bug {
         name: "point-outlives-horizon",
         edit: ("crates/types/src/points.rs", "horizon <= stamp)", "horizon <= stamp.max(range.last))"),
@@ -274,5 +274,65 @@ pub const BUGS: [Bug; 48] = [
     Bug {
         name: "forget-a-refusal",
         edit: ("crates/s3/src/once/refusals.rs", "if is_open && KEPT", "if false && is_open && KEPT"),
+    },
+    Bug {
+        name: "get-ignores-intent",
+        edit: (
+            "crates/node/src/reads.rs",
+            "if let Some(batch) = changer(cx, &key)? {",
+            "if let Some(batch) = changer(cx, &key)?.filter(|_| false) {",
+        ),
+    },
+    Bug {
+        name: "scan-ignores-decision",
+        edit: ("crates/node/src/scans/batches.rs", "committed.contains(", "false && committed.contains("),
+    },
+    Bug {
+        name: "write-ignores-lock",
+        edit: ("crates/node/src/replicas/write.rs", "if write.batch.is_none() &&", "if false &&"),
+    },
+    Bug {
+        name: "batch-ignores-lock",
+        edit: (
+            "crates/node/src/replicas/batches.rs",
+            "intent.holder.batch != batch",
+            "false && intent.holder.batch != batch",
+        ),
+    },
+    Bug {
+        name: "batch-ignores-changed-source",
+        edit: ("crates/node/src/replicas/batches.rs", "old.version != read", "false && old.version != read"),
+    },
+    Bug {
+        name: "rule-out-running-batch",
+        edit: (
+            "crates/node/src/writes/batches/rulings.rs",
+            "running.contains(&holder.batch)",
+            "false && running.contains(&holder.batch)",
+        ),
+    },
+    Bug {
+        name: "rule-without-barrier",
+        edit: (
+            "crates/node/src/writes/batches/rulings.rs",
+            "if fate.await != Ok(Fate::Applied) ||",
+            "if (false && fate.await != Ok(Fate::Applied)) ||",
+        ),
+    },
+    Bug {
+        name: "erase-decision-early",
+        edit: (
+            "crates/node/src/writes/batches/resolve.rs",
+            "everywhere(cx, router, holder.batch, true, spans).await?;",
+            "drop(spans);",
+        ),
+    },
+    Bug {
+        name: "split-forgets-intents",
+        edit: ("crates/node/src/replicas/split.rs", "intents: upper_intents,", "intents: 0,"),
+    },
+    Bug {
+        name: "move-frees-blocks",
+        edit: ("crates/storage/src/items.rs", "self.garbage.add_owner(extent)", "_ = extent"),
     },
 ];

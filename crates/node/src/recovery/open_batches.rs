@@ -1,0 +1,35 @@
+//! Finds the batches that a forced recovery may leave half applied: the lost range may have had their decision, or their intents.
+
+use crate::{
+    cx::Cx,
+    reads,
+    replicas::intents::{Aim, Intent},
+    task::{Served, survive},
+};
+use futures_util::future::try_join_all;
+use oncekv_types::{Error, Format, Key, NodeId, Span};
+use oncekv_wire::{Op, Reply};
+
+/// Keys of those batches, as far as this node and the `others` know them. It fails unless all answer.
+pub(super) async fn keys(cx: &Cx, lost: &Span, others: &[NodeId]) -> Served<Vec<Key>> {
+    let (own_id, active) = cx.env(|env| (env.id, env.formats.active()));
+    let nodes = Vec::from_iter(others.iter().copied().chain([own_id]).filter(|_| active >= Format::FIFTH));
+    let calls = Vec::from_iter(nodes.into_iter().map(|node| cx.ask(node, Op::OpenBatches(lost.clone()))));
+    let replies = survive(try_join_all(calls).await)?.ok_or(Error::Unavailable)?;
+    Ok(replies.into_iter().flat_map(|reply| if let Reply::Keys(keys) = reply { keys } else { Vec::new() }).collect())
+}
+
+/// Serves [`Op::OpenBatches`].
+pub async fn list_open_batches(cx: &Cx, lost: Span) -> Served<Reply> {
+    let mut keys = Vec::new();
+    for (key, Intent { holder, aim }) in reads::intents(cx, &Span::all()).await? {
+        match aim {
+            Aim::Committed(spans) => {
+                keys.extend(spans.into_iter().filter(|it| it.overlaps(&lost)).flat_map(|it| [it.start, key.clone()]));
+            }
+            aim if aim.changes() && lost.contains(&holder.home) => keys.extend([key, holder.home]),
+            _ => {}
+        }
+    }
+    Ok(Reply::Keys(keys))
+}

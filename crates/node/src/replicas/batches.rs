@@ -1,0 +1,159 @@
+//! Applies a batch's entries. None reads or writes a value: an item only moves from one key of the range to another.
+
+use super::{
+    intents::{self, Aim, Intent, Taking},
+    tombstones,
+    watchers::Fate,
+    write::Applying,
+};
+use oncekv_replication::{BatchCommand, BatchPhase, Resolution};
+use oncekv_storage::{Record, Result};
+use oncekv_types::{AsOf, BatchId, BatchOutcome, Item, Key, Misfit, Outcome, PIECES, Tombstone};
+use oncekv_wire::{Clause, Deed, Holder};
+
+/// Why the key's item keeps the batch from being applied, if it does.
+pub fn objection(clause: &Clause, item: Option<&Item>) -> Option<BatchOutcome> {
+    let current = item.map(|item| item.version);
+    if !clause.condition.holds(item) || (clause.is_source && item.is_none()) {
+        return Some(clause.failure(current));
+    }
+    let is_unshared = matches!(clause.deed, Deed::Give(shared) if shared != current);
+    let misfit = BatchOutcome::Misfit { operation: clause.operation?, misfit: Misfit::InPieces };
+    (is_unshared && item?.attributes.contains_key(PIECES)).then_some(misfit)
+}
+
+impl Applying<'_> {
+    /// For any phase but the staging. `as_of` is for the row that replaces a given one.
+    pub fn batch(&mut self, command: BatchCommand, as_of: impl Fn(Option<&Record>) -> Option<AsOf>) -> Result<Fate> {
+        let BatchCommand { holder, phase, clauses } = command;
+        let mut aims = Vec::with_capacity(clauses.len());
+        for clause in &clauses {
+            match self.judge(holder.batch, clause)? {
+                Ok(aim) => aims.push((&clause.key, aim)),
+                Err(fate) => return Ok(fate),
+            }
+        }
+        match phase {
+            BatchPhase::Stage => unreachable!("a staged value is applied as a put"),
+            BatchPhase::Refuse(outcome) => return Ok(Fate::Written(Outcome::Batch(outcome))),
+            BatchPhase::Prepare { .. } => {
+                aims.into_iter().try_for_each(|(key, aim)| self.lock(key, Intent { holder: holder.clone(), aim }))?;
+            }
+            BatchPhase::Commit { prepared, .. } => {
+                for (key, aim) in aims {
+                    self.unlock(key, holder.batch)?;
+                    self.carry_out(holder.batch, key, &aim, &as_of)?;
+                }
+                if !prepared.is_empty() {
+                    self.add_intent(&holder.home, &Intent { holder: holder.clone(), aim: Aim::Committed(prepared) });
+                }
+            }
+        }
+        Ok(Fate::Written(Outcome::Batch(BatchOutcome::Applied(holder.batch))))
+    }
+
+    pub fn resolve(&mut self, Resolution { batch, is_committed, keys, .. }: Resolution) -> Result<()> {
+        let as_of = Some(self.as_of);
+        for key in &keys {
+            if let Some(aim) = self.unlock(key, batch)?.filter(|aim| is_committed || *aim == Aim::Discard) {
+                self.carry_out(batch, key, &aim, |_| as_of)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn erase_decision(&mut self, holder: &Holder) -> Result<()> {
+        if let Some(decision) = intents::decision(self.env.store.view(), holder)? {
+            self.remove_intent(&holder.home, &decision);
+        }
+        Ok(())
+    }
+
+    /// It changes nothing. With an error, the entry has that fate.
+    fn judge(&mut self, batch: BatchId, clause: &Clause) -> Result<std::result::Result<Aim, Fate>> {
+        let (view, replica) = (self.env.store.view(), self.replicas.at(self.range));
+        let old = view.item(&clause.key)?.map(|record| record.item);
+        if intents::get(view, replica, &clause.key)?.is_some_and(|intent| intent.holder.batch != batch) {
+            return Ok(Err(Fate::Conflict));
+        }
+        if clause.read.is_some_and(|read| old.as_ref().is_none_or(|old| old.version != read)) {
+            return Ok(Err(Fate::Conflict));
+        }
+        if let Some(outcome) = objection(clause, old.as_ref()) {
+            return Ok(Err(Fate::Written(Outcome::Batch(outcome))));
+        }
+        let bases_stay = self.time.map(|time| time.cluster) < replica.stamps.bases_stay_until;
+        let from = match &clause.deed {
+            Deed::Keep => return Ok(Ok(Aim::Keep)),
+            Deed::Delete => return Ok(Ok(Aim::Delete)),
+            Deed::Give(_) if bases_stay && old.as_ref().is_some_and(Item::keeps_earlier) => {
+                return Ok(Err(Fate::Conflict));
+            }
+            Deed::Give(_) => return Ok(Ok(Aim::Give)),
+            Deed::Take(from) => from.clone(),
+        };
+        // A source's own clause comes first. So this is a staged value, whose entry was refused or void.
+        let Some((Record { mut item, .. }, time)) = view.item(&from)?.zip(self.time) else {
+            return Ok(Err(Fate::Conflict));
+        };
+        let erased = Tombstone { past: replica.stamps.erased, ..Tombstone::default() };
+        let before = match old {
+            Some(old) => old.end(old.stamp(), time.unix_ms),
+            None => tombstones::get(view, &clause.key)?.unwrap_or(erased),
+        };
+        item.begin(&before, replica.stamps.last, time.unix_ms);
+        let version = batch.version(clause.operation.expect("a guard takes nothing").into());
+        let (modified_unix_ms, stamped) = (item.modified_unix_ms, item.stamped.expect("it has just begun"));
+        Ok(Ok(Aim::Take(Taking { from, version, modified_unix_ms, stamped })))
+    }
+
+    fn carry_out(
+        &mut self,
+        batch: BatchId,
+        key: &Key,
+        aim: &Aim,
+        as_of: impl Fn(Option<&Record>) -> Option<AsOf>,
+    ) -> Result<()> {
+        match aim {
+            Aim::Keep | Aim::Give | Aim::Committed(_) => {}
+            Aim::Discard | Aim::Delete => self.env.store.view().item(key)?.iter().for_each(|old| self.delete(key, old)),
+            Aim::Take(taking) => {
+                self.unlock(&taking.from, batch)?;
+                let store = self.env.store.writable(self.replicas.custody);
+                // Only damage or a forced recovery takes an item that is locked.
+                let Some(taken) = store.view().item(&taking.from)? else { return Ok(()) };
+                let old = store.view().item(key)?;
+                if old.is_none() {
+                    tombstones::take(store, key, |_| true)?;
+                }
+                let item = taking.item(&taken.item, self.replicas.at(self.range).stamps.last);
+                self.rename((&taking.from, &taken), key, old.as_ref(), item, as_of(old.as_ref()));
+            }
+        }
+        Ok(())
+    }
+
+    /// It takes the place of the batch's earlier intent, if any.
+    pub fn lock(&mut self, key: &Key, intent: Intent) -> Result<()> {
+        self.unlock(key, intent.holder.batch)?;
+        self.add_intent(key, &intent);
+        Ok(())
+    }
+
+    /// Removes the key's intent, if it is this batch's.
+    fn unlock(&mut self, key: &Key, batch: BatchId) -> Result<Option<Aim>> {
+        let found = intents::get(self.env.store.view(), self.replicas.at(self.range), key)?;
+        let own = found.filter(|intent| intent.holder.batch == batch);
+        Ok(own.inspect(|intent| self.remove_intent(key, intent)).map(|intent| intent.aim))
+    }
+
+    fn add_intent(&mut self, key: &Key, intent: &Intent) {
+        let store = self.env.store.writable(self.replicas.custody);
+        intents::add(store, &mut self.replicas.at(self.range).stamps, key, intent);
+    }
+
+    fn remove_intent(&mut self, key: &Key, intent: &Intent) {
+        let store = self.env.store.writable(self.replicas.custody);
+        intents::remove(store, &mut self.replicas.at(self.range).stamps, key, intent);
+    }
+}

@@ -1,0 +1,186 @@
+//! The table of what open batches have left in a range: an *intent* on each key that one has locked, and *decisions*.
+//!
+//! Invariant: no entry changes a key that has an intent, but for those of the intent's own batch.
+//!
+//! A range [counts](Stamps::intents) these rows. While it has none, nothing looks here.
+
+use super::{
+    Replica, Replicas,
+    receipts::{bounds, filed_under, owner},
+};
+use minicbor::{CborLen, Decode, Encode};
+use oncekv_replication::WriteCommand;
+use oncekv_storage::{Located, NodeTable, Result, Store, View};
+use oncekv_types::{BatchId, Item, Key, Span, Stamp, Stamped, Stamps, Version, format};
+use oncekv_wire::Holder;
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct Intent {
+    #[n(0)]
+    pub holder: Holder,
+    #[n(1)]
+    pub aim: Aim,
+}
+
+/// What becomes of a key if its intent's batch commits.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+#[cbor(flat)]
+pub enum Aim {
+    #[n(0)]
+    Keep,
+    /// A staged key. Its item goes with the intent, unless another key has taken it.
+    #[n(1)]
+    Discard,
+    #[n(2)]
+    Delete,
+    /// Another key takes its item.
+    #[n(3)]
+    Give,
+    #[n(4)]
+    Take(#[n(0)] Taking),
+    /// This row is the decision, filed under the home, and locks nothing. It stays until these spans have no intents of the batch.
+    #[n(5)]
+    Committed(#[n(0)] Vec<Span>),
+}
+
+/// It is dated beforehand, so that a scan which shows it early shows the date that it will have.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct Taking {
+    #[n(0)]
+    pub from: Key,
+    #[n(1)]
+    pub version: Version,
+    #[n(2)]
+    pub modified_unix_ms: u64,
+    #[n(3)]
+    pub stamped: Stamped,
+}
+
+impl Taking {
+    /// What the `taken` item becomes.
+    pub fn item(&self, taken: &Item, stamp: Stamp) -> Item {
+        let stamped = Some(Stamped { stamp, ..self.stamped });
+        Item { version: self.version, modified_unix_ms: self.modified_unix_ms, stamped, ..taken.clone() }
+    }
+}
+
+impl Aim {
+    /// Whether what a client reads depends on the decision.
+    pub fn changes(&self) -> bool {
+        matches!(self, Self::Delete | Self::Give | Self::Take(_))
+    }
+}
+
+impl Intent {
+    fn name(&self, key: &Key) -> Vec<u8> {
+        if let Aim::Committed(_) = self.aim { decision_name(&self.holder) } else { filed_under(key, &[]) }
+    }
+}
+
+fn decision_name(holder: &Holder) -> Vec<u8> {
+    filed_under(&holder.home, &format::encode(&holder.batch))
+}
+
+/// `replica` has the key.
+pub fn get(view: &View, replica: &Replica, key: &Key) -> Result<Option<Intent>> {
+    if replica.stamps.intents == 0 { Ok(None) } else { view.row(NodeTable::Intents, &filed_under(key, &[])) }
+}
+
+pub fn decision(view: &View, holder: &Holder) -> Result<Option<Intent>> {
+    view.row(NodeTable::Intents, &decision_name(holder))
+}
+
+/// With the decisions.
+pub fn within<'a>(view: &'a View, span: &Span) -> impl Iterator<Item = Result<(Key, Intent)>> + use<'a> {
+    let (start, end) = bounds(span);
+    view.rows(NodeTable::Intents, &start, &end).map(|row| row.map(|(name, intent)| (owner(&name), intent)))
+}
+
+/// The parts of the span in which this node's replicas may have any.
+pub fn spans_with_any(replicas: &Replicas, span: &Span) -> Vec<Span> {
+    let ranges = replicas.owners_within(span).filter(|it| replicas.get(it.id).is_some_and(|it| it.stamps.intents > 0));
+    ranges.map(|range| range.span.intersection(span)).collect()
+}
+
+pub(super) fn is_any_locked(view: &View, replica: &Replica, span: &Span) -> Result<bool> {
+    let locks =
+        |row: &Result<(Key, Intent)>| !matches!(row, Ok((_, Intent { aim: Aim::Discard | Aim::Committed(_), .. })));
+    Ok(replica.stamps.intents > 0 && within(view, span).find(locks).transpose()?.is_some())
+}
+
+/// Whether the write should wait for a batch. An error here is met again when the entry is applied.
+pub fn holds_up(view: &View, replica: &Replica, write: &WriteCommand) -> bool {
+    let is_locked =
+        |key, own: Option<BatchId>| matches!(get(view, replica, key), Ok(Some(it)) if Some(it.holder.batch) != own);
+    replica.stamps.intents > 0
+        && match &write.batch {
+            None => is_locked(&write.key, None),
+            Some(own) => own.may_wait() && own.clauses.iter().any(|it| is_locked(&it.key, Some(own.holder.batch))),
+        }
+}
+
+pub(super) fn add(store: &mut Store, stamps: &mut Stamps, key: &Key, intent: &Intent) {
+    stamps.intents += 1;
+    store.put_row(NodeTable::Intents, &intent.name(key), intent);
+}
+
+pub(super) fn remove(store: &mut Store, stamps: &mut Stamps, key: &Key, intent: &Intent) {
+    // Damage may have brought back a row that was counted out.
+    stamps.intents = stamps.intents.saturating_sub(1);
+    store.delete_row(NodeTable::Intents, &intent.name(key));
+}
+
+/// How many of the replica's rows a split would give away. `None` if it would part a key from the item that it is to take.
+pub(super) fn above_split(view: &View, replica: &Replica, at: &Key) -> Result<Option<u64>> {
+    let mut count = 0;
+    for row in within(view, &replica.range().span).take(replica.stamps.intents as usize) {
+        let (key, intent) = row?;
+        if matches!(intent.aim, Aim::Take(taking) if (taking.from < *at) != (key < *at)) {
+            return Ok(None);
+        }
+        count += u64::from(key >= *at);
+    }
+    Ok(Some(count))
+}
+
+/// Finds a key's blob for a peer. If it is a batch's, one of the two may still have it under its staged key.
+pub fn locate(view: &View, key: &Key, version: Version) -> Result<Option<Located>> {
+    let under = |key: &Key| Ok(view.item(key)?.and_then(|record| record.locate_version(key, version)));
+    match under(key)? {
+        None => key.staged_for().or_else(|| key.staged(version, &Span::all())).map_or(Ok(None), |other| under(&other)),
+        found => Ok(found),
+    }
+}
+
+/// Checks that a complete replica counts its rows rightly, and that each staged item has the intent that will remove it.
+pub fn audit(view: &View, replica: &Replica) -> std::result::Result<(), String> {
+    let (span, counted) = (&replica.range().span, replica.stamps.intents);
+    let is_stray = |key: &Key| key.is_staged() && get(view, replica, key) == Ok(None);
+    match (within(view, span).count() as u64, view.keys(span).flatten().find(is_stray)) {
+        _ if !replica.is_complete() => Ok(()),
+        (found, _) if found != counted => Err(format!("{span:?} has {found} intents, and counts {counted}")),
+        (_, stray) => stray.map_or(Ok(()), |key| Err(format!("{key:?} is staged for no batch"))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use oncekv_golden::{Golden, samples::*};
+
+    #[test]
+    fn intents_and_decisions_keep_their_bytes() {
+        let (mut golden, holder) = (Golden::default(), Holder { batch: BatchId(UNIQUE), home: key() });
+        let taking = Taking { from: key(), version: UNIQUE, modified_unix_ms: 1, stamped: Stamped::default() };
+        golden.record(minicbor::bytes::ByteVec::from(decision_name(&holder))).record(Intent { holder, aim: Aim::Keep });
+        golden.variants([
+            Aim::Keep,
+            Aim::Discard,
+            Aim::Delete,
+            Aim::Give,
+            Aim::Take(taking),
+            Aim::Committed(vec![span()]),
+        ]);
+        insta::assert_snapshot!(golden);
+    }
+}

@@ -1,0 +1,209 @@
+//! Turns a batch's operations into clauses, divides those among the ranges, and makes the values that copies and edits store.
+
+use super::entry_bytes;
+use crate::{
+    env::Env,
+    memory::{Line, Need, Reservation},
+    replicas::batches::objection,
+    routing::{Who, response},
+    task::{FIND_WITHIN, Fail, Served},
+    writes::{Leader, editor::has_digests},
+};
+use futures_util::{StreamExt, stream};
+use oncekv_types::{
+    Action, Attributes, Batch, BatchOutcome, Error, Form, Item, Key, MAX_BATCH_BYTES, Misfit, Operation, PIECES, Patch,
+    RangeId, Request, Response, Value, is_derived,
+};
+use oncekv_wire::{Clause, Deed, NewValue, Op, Section};
+use std::collections::BTreeSet;
+
+const READS_AT_ONCE: usize = 64;
+
+/// Why a try ends before its commit.
+pub enum Halt {
+    Refused(BatchOutcome),
+    /// It met another batch, or a key changed after it was read.
+    Conflict,
+    Failed(Fail),
+}
+
+impl<T: Into<Fail>> From<T> for Halt {
+    fn from(fail: T) -> Self {
+        Self::Failed(fail.into())
+    }
+}
+
+/// Clauses that must be in one entry, and the value that the last one stores.
+type Unit = (Vec<Clause>, Option<(Value, Attributes)>);
+
+/// An operation whose value is made from one that has to be read.
+struct Derived<'a> {
+    action: &'a Action,
+    /// For an edit, it is the target's.
+    read: Clause,
+    target: Option<Clause>,
+}
+
+fn range_of(env: &Env, key: &Key) -> Option<RangeId> {
+    env.routes.find(key).map(|route| route.range.id)
+}
+
+/// Sections that only lock the batch's keys, in their order.
+pub fn locks(env: &Env, batch: &Batch) -> Vec<Section> {
+    let keys = batch.keys().chain(batch.guards.iter().map(|(key, _)| key));
+    divide(env, keys.map(|key| (vec![Clause::new(key.clone())], None)).collect())
+}
+
+/// By the routes that this node knows. An entry for keys that are in several ranges after all is void.
+fn divide(env: &Env, mut units: Vec<Unit>) -> Vec<Section> {
+    units.sort_by(|(one, _), (other, _)| one[0].key.cmp(&other[0].key));
+    let (mut sections, mut last_range, mut bytes) = (Vec::<Section>::new(), None, 0);
+    for (clauses, value) in units {
+        let range = range_of(env, &clauses[0].key);
+        if range.is_none() || range != last_range || bytes > entry_bytes(env) {
+            sections.push(Section::default());
+            (last_range, bytes) = (range, 0);
+        }
+        bytes += minicbor::len(&clauses) * if value.is_some() { 2 } else { 1 };
+        let section = sections.last_mut().expect("one has been begun");
+        section.clauses.extend(clauses);
+        let clause = section.clauses.len() - 1;
+        section.values.extend(value.map(|(value, attributes)| NewValue { clause, value, attributes }));
+    }
+    sections
+}
+
+/// Whether the item can move as it is stored. A prefix may be excepted from compression or deltas.
+fn moves_in_place(env: &Env, from: &Key, to: &Key) -> bool {
+    range_of(env, from).is_some_and(|range| range_of(env, to) == Some(range))
+        && env.settings.compression.treats_alike(from, to)
+}
+
+/// The sources that are `rewritten` don't move in place.
+fn sort<'a>(env: &Env, batch: &'a Batch, rewritten: &BTreeSet<&Key>) -> (Vec<Unit>, Vec<Derived<'a>>) {
+    let guards = batch.guards.iter().cloned().map(|(key, condition)| Clause { condition, ..Clause::new(key) });
+    let (mut units, mut derived) = (Vec::from_iter(guards.map(|clause| (vec![clause], None))), Vec::new());
+    for (number, Operation { key, condition, action }) in (0..).zip(&batch.operations) {
+        let target = Clause { operation: Some(number), condition: condition.clone(), ..Clause::new(key.clone()) };
+        match action {
+            Action::Put { value, attributes } => units.push((vec![target], Some((value.clone(), attributes.clone())))),
+            Action::Edit(_) => derived.push(Derived { action, read: target, target: None }),
+            Action::Delete => units.push((vec![Clause { deed: Deed::Delete, ..target }], None)),
+            Action::Check => units.push((vec![target], None)),
+            Action::Copy(source) | Action::Move(source) => {
+                let (from, condition) = (source.key.clone(), source.condition.clone());
+                let (is_move, read) = (matches!(action, Action::Move(_)), Clause::new(from.clone()));
+                let read = Clause { operation: Some(number), is_source: true, condition, ..read };
+                if is_move && !rewritten.contains(&from) && moves_in_place(env, &from, key) {
+                    let giver = Clause { deed: Deed::Give(source.shared), ..read };
+                    units.push((vec![giver, Clause { deed: Deed::Take(from), ..target }], None));
+                } else {
+                    let read = Clause { deed: if is_move { Deed::Delete } else { Deed::Keep }, ..read };
+                    derived.push(Derived { action, read, target: Some(target) });
+                }
+            }
+        }
+    }
+    (units, derived)
+}
+
+impl Derived<'_> {
+    fn operation(&self) -> u16 {
+        self.read.operation.expect("a guard has no value")
+    }
+
+    fn misfit(&self, misfit: Misfit) -> Halt {
+        Halt::Refused(BatchOutcome::Misfit { operation: self.operation(), misfit })
+    }
+
+    /// Judges the item that its value will be made from, and returns that value's size.
+    fn settle_on(&mut self, item: Option<Item>) -> Result<u64, Halt> {
+        objection(&self.read, item.as_ref()).map_or(Ok(()), |outcome| Err(Halt::Refused(outcome)))?;
+        let item = item.ok_or_else(|| self.misfit(Misfit::Absent))?;
+        self.read.read = Some(item.version);
+        if item.attributes.contains_key(PIECES) && self.action.source().and_then(|it| it.shared) != self.read.read {
+            return Err(self.misfit(Misfit::InPieces));
+        }
+        match self.action {
+            Action::Edit(patch) => patch.reach.size_after(&item).map_err(|misfit| self.misfit(misfit)),
+            _ => Ok(item.size_bytes()),
+        }
+    }
+}
+
+/// Each is awaited to its end, whatever becomes of the others.
+async fn some_at_once<T>(reads: Vec<impl Future<Output = T>>) -> Vec<T> {
+    stream::iter(reads).buffered(READS_AT_ONCE).collect().await
+}
+
+impl Leader {
+    /// The batch's sections, and the memory for the values that have been made.
+    pub(super) async fn plan(
+        &self,
+        batch: &Batch,
+        leaves_bases: bool,
+    ) -> Result<(Vec<Section>, Option<Reservation<'_>>), Halt> {
+        let rewritten = if leaves_bases { self.sources_with_bases(batch).await? } else { BTreeSet::new() };
+        let (mut units, mut derived) = self.cx.env(|env| sort(env, batch, &rewritten));
+        let found = some_at_once(derived.iter().map(|it| self.get(it.read.key.clone(), None)).collect()).await;
+        let puts = units.iter().flat_map(|(_, value)| value);
+        let (put_bytes, mut bytes) = (puts.map(|(value, _)| value.size_bytes()).sum::<u64>(), 0);
+        let mut sizes = Vec::new();
+        for (derived, found) in derived.iter_mut().zip(found) {
+            let item = found?.map(|(item, _)| item);
+            sizes.push(item.as_ref().map_or(0, |item| item.fingerprint.size_bytes));
+            bytes += derived.settle_on(item)?.max(sizes[sizes.len() - 1].into());
+            if put_bytes + bytes > MAX_BATCH_BYTES {
+                return Err(Halt::Refused(BatchOutcome::TooLarge { operation: derived.operation() }));
+            }
+        }
+        let need = Need { line: Line::Batches, caller: self.cx.env(|env| env.id), bytes };
+        let reservation = if bytes > 0 { Some(self.memory.take(need, false).await?) } else { None };
+        for made in some_at_once(derived.into_iter().zip(sizes).map(|(it, size)| self.make(it, size)).collect()).await {
+            units.extend(made?);
+        }
+        Ok((self.cx.env(|env| divide(env, units)), reservation))
+    }
+
+    async fn sources_with_bases<'a>(&self, batch: &'a Batch) -> Served<BTreeSet<&'a Key>> {
+        let look = |key: &'a Key| async move {
+            Ok(self.get(key.clone(), None).await?.filter(|(item, _)| item.keeps_earlier()).map(|_| key))
+        };
+        let looks = Vec::from_iter(batch.operations.iter().filter_map(|it| Some(look(&it.action.source()?.key))));
+        some_at_once(looks).await.into_iter().filter_map(Result::transpose).collect()
+    }
+
+    async fn make(&self, derived: Derived<'_>, size_bytes: u32) -> Result<Vec<Unit>, Halt> {
+        let found = self.get(derived.read.key.clone(), Some(size_bytes)).await?;
+        let Some((mut item, Some(mut value))) = found.filter(|(item, _)| Some(item.version) == derived.read.read)
+        else {
+            return Err(Halt::Conflict);
+        };
+        let mut attributes = std::mem::take(&mut item.attributes);
+        if let Action::Edit(patch) = derived.action {
+            attributes.retain(|name, _| !is_derived(name));
+            let plain = Item { fingerprint: value.fingerprint(), form: Form::Plain, tail: None, ..item };
+            let Patch { edits, claims, .. } = patch.clone();
+            let work =
+                move || oncekv_codec::patch(&plain, &[value], edits.bytes()).map(|it| (has_digests(&it, claims), it));
+            value = match self.cx.compute(work).await.ok_or(Error::Unreadable)? {
+                (true, edited) => edited,
+                (false, _) => return Err(derived.misfit(Misfit::WrongDigest)),
+            };
+        }
+        Ok(match derived.target {
+            Some(target) => vec![(vec![derived.read], None), (vec![target], Some((value, attributes)))],
+            None => vec![(vec![derived.read], Some((value, attributes)))],
+        })
+    }
+
+    async fn get(&self, key: Key, room_bytes: Option<u32>) -> Served<Option<(Item, Option<Value>)>> {
+        let get =
+            Request::GetWithin { key: key.clone(), room_bytes: room_bytes.unwrap_or(0), range: None, receipt: None };
+        match response(self.router.call(&key, Who::Reader, self.cx.now() + FIND_WITHIN, Op::Client(get)).await?.1)? {
+            Response::Found { item, value } => Ok(Some((item, value))),
+            Response::Absent => Ok(None),
+            _ => Err(Fail::Lost),
+        }
+    }
+}

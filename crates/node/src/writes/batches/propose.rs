@@ -1,0 +1,128 @@
+//! A leader's part for one section of a batch: it stages the values, and proposes the entry that takes them.
+
+use crate::{
+    replicas::Fate,
+    scheduler::{Caller, OVERHEAD_BYTES, Waiter},
+    task::{Fail, Served},
+    writes::{Leader, admission::Ready},
+};
+use futures_util::future::join_all;
+use oncekv_codec::Encoded;
+use oncekv_replication::{BatchCommand, BatchPhase, Put, WriteCommand};
+use oncekv_types::{ClusterTime, Error, Key, Limit, Outcome, RangeId, Term, Value, Version};
+use oncekv_wire::{Clause, Deed, Holder, NewValue, Prepare, Reply, Section};
+
+/// What all of a section's entries have in common.
+pub struct Proposer {
+    pub range: RangeId,
+    pub term: Term,
+    pub holder: Holder,
+    pub waiter: Waiter,
+    pub expiry: Option<ClusterTime>,
+}
+
+impl Proposer {
+    pub fn command(&self, phase: BatchPhase, clauses: Vec<Clause>) -> Option<Box<BatchCommand>> {
+        Some(Box::new(BatchCommand { holder: self.holder.clone(), phase, clauses }))
+    }
+}
+
+/// Its id, its command and its blob.
+type Entry = (Version, WriteCommand, Option<Value>);
+
+/// A write that does nothing by itself.
+pub fn carrier(key: Key) -> WriteCommand {
+    WriteCommand { changes_nothing: true, ..WriteCommand::deletion(key) }
+}
+
+impl Leader {
+    /// Serves [`oncekv_wire::Op::Prepare`].
+    pub async fn prepare(&self, prepare: Prepare) -> Served<Reply> {
+        let Prepare { range, term, holder, section, waits, expiry, tenant, is_bulk } = prepare;
+        let waiter = Waiter { caller: Caller::default().with_urgency(None, is_bulk), tenant, since: self.cx.now() };
+        let (proposer, key) = (Proposer { range, term, holder, waiter, expiry }, section.clauses[0].key.clone());
+        let last = (self.cx.env(|env| env.unique()), carrier(key.clone()));
+        match self.propose_section(&proposer, section, BatchPhase::Prepare { waits }, last).await? {
+            Some(Fate::Written(Outcome::Batch(outcome))) => Ok(Reply::Prepared(outcome)),
+            Some(Fate::Conflict) => Ok(Reply::Conflict),
+            Some(Fate::Refused(error)) => Err(error.into()),
+            Some(_) => Err(self.cx.elsewhere(&key)),
+            None => Err(Fail::Lost),
+        }
+    }
+
+    /// The fate of the last entry, which gets this id and is carried by this write, if it is known. With an error, it had no effect.
+    pub(super) async fn propose_section(
+        &self,
+        proposer: &Proposer,
+        Section { mut clauses, values }: Section,
+        phase: BatchPhase,
+        (id, carrier): (Version, WriteCommand),
+    ) -> Served<Option<Fate>> {
+        self.cx.warm(Vec::from_iter(clauses.iter().map(|clause| &clause.key))).await?;
+        let (mut values, mut entries) = (values.into_iter().peekable(), Vec::new());
+        while values.peek().is_some() {
+            for fate in self.propose_all(proposer, std::mem::take(&mut entries)).await {
+                self.check_staged(&carrier.key, fate)?;
+            }
+            // A large batch takes only a part of the scheduler's memory at a time.
+            let (mut room_bytes, mut stages) = (self.cx.env(|env| env.settings.waiting_bytes) / 8, Vec::new());
+            while let Some(new) = values.next_if(|_| room_bytes > 0) {
+                room_bytes = room_bytes.saturating_sub(new.value.size_bytes() + OVERHEAD_BYTES);
+                let (key, version) = self.take_staged(proposer, &mut clauses[new.clause])?;
+                stages.push(self.stage(proposer, key, version, new));
+            }
+            entries = join_all(stages).await.into_iter().collect::<Served<_>>()?;
+        }
+        let key = carrier.key.clone();
+        entries.push((id, WriteCommand { batch: proposer.command(phase, clauses), ..carrier }, None));
+        let mut fates = self.propose_all(proposer, entries).await;
+        let fate = fates.pop().flatten();
+        if fate == Some(Fate::Conflict) {
+            fates.into_iter().try_for_each(|fate| self.check_staged(&key, fate))?;
+        }
+        Ok(fate)
+    }
+
+    /// Has the clause take a staged key. Returns that, and the version to put there.
+    fn take_staged(&self, proposer: &Proposer, clause: &mut Clause) -> Served<(Key, Version)> {
+        let span = self.cx.with(|replicas, _| replicas.serving(&clause.key).map(|own| own.range().span.clone()));
+        let span = span.ok_or_else(|| self.cx.elsewhere(&clause.key))?;
+        let version = proposer.holder.batch.version(clause.operation.expect("a guard has no value").into());
+        let staged = clause.key.staged(version, &span).or_else(|| span.start.staged(version, &span));
+        let key = staged.ok_or(Error::Overloaded(Limit::RangeChange))?;
+        clause.deed = Deed::Take(key.clone());
+        Ok((key, version))
+    }
+
+    async fn stage(&self, proposer: &Proposer, key: Key, version: Version, new: NewValue) -> Served<Entry> {
+        let fingerprint = new.value.fingerprint();
+        let Encoded { blob, form } = self.encoder.encode_if_suited(proposer.range, &key, version, new.value).await?;
+        let put = Some(Put { fingerprint, date: None, attributes: new.attributes, form });
+        let batch = proposer.command(BatchPhase::Stage, Vec::new());
+        Ok((version, WriteCommand { put, batch, ..WriteCommand::deletion(key) }, Some(blob)))
+    }
+
+    fn check_staged(&self, key: &Key, fate: Option<Fate>) -> Served<()> {
+        match fate {
+            Some(Fate::Written(_)) => Ok(()),
+            Some(Fate::Refused(error)) => Err(error.into()),
+            _ => Err(self.cx.elsewhere(key)),
+        }
+    }
+
+    /// They keep their order, and share a round of syncs if the scheduler has room.
+    async fn propose_all(&self, proposer: &Proposer, entries: Vec<Entry>) -> Vec<Option<Fate>> {
+        let &Proposer { range, term, expiry, .. } = proposer;
+        let queue = |(version, command, blob)| {
+            let waiter = Waiter { since: self.cx.now(), ..proposer.waiter.clone() };
+            (version, self.queue(Ready { range, term, version, command, blob, waiter, expiry, guarded_at: None }))
+        };
+        let mut fates = Vec::with_capacity(entries.len());
+        for (version, fate) in Vec::from_iter(entries.into_iter().map(queue)) {
+            fates.push(fate.await.ok());
+            self.on_answered(version);
+        }
+        fates
+    }
+}

@@ -1,0 +1,146 @@
+//! Removes the intents of batches that have ended, and then their decisions.
+//!
+//! A batch's own leader sees to that at once. In case it has died, each leader also asks about the rows that stay in its ranges.
+
+use super::{entry_bytes, rulings};
+use crate::{
+    TICK,
+    cx::Cx,
+    reads,
+    replicas::{
+        Fate,
+        intents::{Aim, Intent},
+    },
+    routing::{Router, Who},
+    task::{FIND_WITHIN, Fail, Served, Shared},
+};
+use futures_util::future::join_all;
+use oncekv_replication::{Command, Resolution};
+use oncekv_types::{BatchId, Key, Response, Span, Step};
+use oncekv_wire::{Holder, Op, Reply, Ruling};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+/// Once it succeeds, the spans have none of the intents that the batch had left before the call.
+pub(super) async fn everywhere(
+    cx: &Cx,
+    router: &Router,
+    batch: BatchId,
+    is_committed: bool,
+    mut spans: Vec<Span>,
+) -> Served<()> {
+    // One call covers a whole range.
+    spans.sort_by(|one, other| one.start.cmp(&other.start));
+    spans.dedup_by(|next, last| {
+        let shares_range =
+            cx.env(|env| env.routes.find(&last.start).is_some_and(|it| it.range.span.contains(&next.start)));
+        last.end = if shares_range { (&last.end).max(&next.end) } else { &last.end }.clone();
+        shares_range
+    });
+    let walk = |mut span: Span| async move {
+        while !span.is_empty() {
+            let op = Op::Resolve { batch, is_committed, key: span.start.clone() };
+            match router.call(&span.start, Who::Leader, cx.now() + FIND_WITHIN, op).await? {
+                (_, Reply::Client(Response::Step(step))) => span.start = step.next,
+                _ => return Err(Fail::Lost),
+            }
+        }
+        Ok(())
+    };
+    join_all(Vec::from_iter(spans.into_iter().map(walk))).await.into_iter().collect()
+}
+
+/// Serves [`Op::Resolve`].
+pub async fn in_range(cx: &Cx, batch: BatchId, is_committed: bool, key: Key) -> Served<Step> {
+    let span = cx.with(|replicas, _| replicas.serving(&key).map(|own| own.range().span.clone()));
+    // All of the range, or a staged value could be seen without the intent that takes it.
+    let span = reads::confirm(cx, &Span { end: Key::END, ..span.ok_or_else(|| cx.elsewhere(&key))? }).await?;
+    if !span.contains(&key) || cx.with(|replicas, _| replicas.serving(&key).is_none_or(|own| own.range().span != span))
+    {
+        return Err(cx.elsewhere(&key));
+    }
+    let mut own = reads::intents(cx, &span).await?;
+    own.retain(|(_, intent)| intent.holder.batch == batch && !matches!(intent.aim, Aim::Committed(_)));
+    let count = own.len() as u64;
+    for resolution in resolutions(batch, is_committed, own, cx.env(|env| entry_bytes(env))) {
+        propose(cx, &key, Command::Resolve(resolution)).await?;
+    }
+    Ok(Step { keys: count, next: span.end })
+}
+
+/// The intent of a key that is taken goes only with that of its taker.
+fn resolutions(batch: BatchId, is_committed: bool, own: Vec<(Key, Intent)>, most_bytes: usize) -> Vec<Resolution> {
+    let taken_by = |intent: &Intent| match &intent.aim {
+        Aim::Take(taking) if is_committed => Some(taking.from.clone()),
+        _ => None,
+    };
+    let all_taken = BTreeSet::from_iter(own.iter().filter_map(|(_, intent)| taken_by(intent)));
+    let (mut resolutions, mut bytes) = (Vec::new(), most_bytes);
+    for (key, intent) in own.into_iter().filter(|(key, _)| !all_taken.contains(key)) {
+        if bytes >= most_bytes {
+            resolutions.push(Resolution { batch, is_committed, keys: Vec::new(), taken: Vec::new() });
+            bytes = 0;
+        }
+        let (last, taken) = (resolutions.last_mut().expect("one has been begun"), taken_by(&intent));
+        bytes += minicbor::len((&key, &taken));
+        last.keys.push(key);
+        last.taken.extend(taken);
+    }
+    resolutions
+}
+
+/// The batch must have no intents left.
+pub(super) async fn erase_decision(cx: &Cx, holder: Holder) -> Served<()> {
+    propose(cx, &holder.home.clone(), Command::EraseDecision(holder)).await
+}
+
+async fn propose(cx: &Cx, key: &Key, command: Command) -> Served<()> {
+    let proposed = cx.with(|replicas, env| {
+        // What can't commit would only pile up in the log.
+        let range = replicas.serving(key).filter(|own| own.majority_takes_entries(&env.peers))?.range().id;
+        replicas.propose(env, range, command)
+    });
+    let (_, fate) = proposed.ok_or_else(|| cx.elsewhere(key))?;
+    if fate.await == Ok(Fate::Applied) { Ok(()) } else { Err(cx.elsewhere(key)) }
+}
+
+/// A row that two looks in a row have found is taken for abandoned. That only decides when to ask.
+pub async fn sweep_forever(cx: Cx, router: Arc<Router>) -> Served<()> {
+    let (mut earlier, under_way) = (BTreeSet::new(), Arc::<Shared<BTreeSet<_>>>::default());
+    loop {
+        cx.sleep(2 * TICK).await;
+        let spans = cx.with(|replicas, _| {
+            let led = replicas.iter().filter(|own| own.stamps().intents > 0 && own.group().is_leader());
+            Vec::from_iter(led.map(|own| (own.range().id, own.range().span.clone())))
+        });
+        let mut found = BTreeMap::new();
+        for (range, span) in spans {
+            let name = |intent: &Intent| (range, intent.holder.batch, matches!(intent.aim, Aim::Committed(_)));
+            found.extend(reads::intents(&cx, &span).await?.into_iter().map(|row| (name(&row.1), row)));
+        }
+        let stayed = std::mem::replace(&mut earlier, found.keys().copied().collect());
+        for (name, (key, intent)) in found {
+            if stayed.contains(&name) && under_way.with(|names| names.insert(name)) {
+                let (task_cx, router, under_way) = (cx.clone(), router.clone(), under_way.clone());
+                cx.spawn(async move {
+                    let swept = sweep(&task_cx, &router, key, intent).await;
+                    under_way.with(|names| names.remove(&name));
+                    swept
+                });
+            }
+        }
+    }
+}
+
+async fn sweep(cx: &Cx, router: &Router, key: Key, Intent { holder, aim }: Intent) -> Served<()> {
+    if let Aim::Committed(spans) = aim {
+        everywhere(cx, router, holder.batch, true, spans).await?;
+        return erase_decision(cx, holder).await;
+    }
+    match rulings::ask(cx, router, &holder, true).await? {
+        Ruling::Open => Ok(()),
+        ruling => in_range(cx, holder.batch, ruling == Ruling::Committed, key).await.map(drop),
+    }
+}

@@ -1,0 +1,80 @@
+//! A batch's entries. All of them are format 5.
+
+use minicbor::{CborLen, Decode, Encode};
+use oncekv_types::{BatchId, BatchOutcome, Generation, Key, Span};
+use oncekv_wire::{Clause, Holder};
+
+/// Makes a [write](crate::WriteCommand) a part of a batch. So it is scheduled, and has its receipt, as any write.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct BatchCommand {
+    #[n(0)]
+    pub holder: Holder,
+    #[n(1)]
+    pub phase: BatchPhase,
+    /// It does nothing unless all of them hold, and no other batch has locked their keys.
+    #[n(2)]
+    pub clauses: Vec<Clause>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+#[cbor(flat)]
+pub enum BatchPhase {
+    /// The write is a put to a [staged key](Key::is_staged).
+    #[n(0)]
+    Stage,
+    /// Locks each clause's key with an intent.
+    #[n(1)]
+    Prepare {
+        /// As in [`oncekv_wire::Prepare`].
+        #[n(0)]
+        waits: bool,
+    },
+    /// Carries out the clauses. This is the batch's point in the commit order.
+    #[n(2)]
+    Commit {
+        /// Where it has been prepared. If anywhere, the entry also leaves a decision.
+        #[n(0)]
+        prepared: Vec<Span>,
+        /// It is then void unless the range still has this one. Another range may have had the home, and ruled it aborted.
+        #[n(1)]
+        generation: Generation,
+    },
+    /// It only leaves a receipt.
+    #[n(3)]
+    Refuse(#[n(0)] BatchOutcome),
+}
+
+impl BatchCommand {
+    /// Those whose items its clauses take.
+    pub fn taken(&self) -> impl Iterator<Item = &Key> {
+        self.clauses.iter().filter_map(Clause::taken)
+    }
+
+    /// Its clauses', and the staged ones that they take.
+    pub fn keys(&self) -> impl Iterator<Item = &Key> {
+        self.clauses.iter().map(|clause| &clause.key).chain(self.taken().filter(|key| key.is_staged()))
+    }
+
+    /// Whether it can wait for another batch's locks with no risk of a deadlock.
+    pub fn may_wait(&self) -> bool {
+        match &self.phase {
+            BatchPhase::Prepare { waits } => *waits,
+            BatchPhase::Commit { prepared, .. } => prepared.is_empty(),
+            BatchPhase::Stage | BatchPhase::Refuse(_) => false,
+        }
+    }
+}
+
+/// Removes a batch's intents, in this order. If it has committed, it carries them out.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct Resolution {
+    #[n(0)]
+    pub batch: BatchId,
+    #[n(1)]
+    pub is_committed: bool,
+    #[n(2)]
+    pub keys: Vec<Key>,
+    /// The keys whose items those take. Their intents go too.
+    #[n(3)]
+    pub taken: Vec<Key>,
+}

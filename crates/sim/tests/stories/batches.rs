@@ -1,0 +1,256 @@
+//! Batches, in one range and across ranges.
+
+mod faults;
+
+use crate::{fill, in_format_4, members, route, tell, version};
+use oncekv_sim::{Cluster, Load, Shape, ms, secs};
+use oncekv_types::{
+    Action, Answer, Batch, BatchId, BatchOutcome, Condition, Error, Key, Operation, Page, PageSize, Request, Response,
+    Scan, Space, Span, Write,
+};
+
+const KEYS: usize = 96;
+
+fn key(name: &str) -> Key {
+    Key::new(Space::User, name)
+}
+
+fn batch(operations: Vec<Operation>) -> Request {
+    Request::Batch(Batch::new(operations).into())
+}
+
+fn keyed(operations: Vec<Operation>, digest: u64) -> Request {
+    Request::Batch(Batch { idempotency_key: Some("once".into()), digest, ..Batch::new(operations) }.into())
+}
+
+fn put(cluster: &mut Cluster, name: &str, size_bytes: usize) -> Operation {
+    let write = cluster.write(name, Some(size_bytes));
+    cluster.batched(write)
+}
+
+/// A move of the value that `from` has now.
+fn rename(cluster: &mut Cluster, from: &str, to: &str) -> Operation {
+    let via = cluster.any_node();
+    let Ok(Response::Found { item, value: Some(value) }) = cluster.get(via, from) else { panic!("{from} is absent") };
+    cluster.transfer(Action::Move, &key(from), (item.version, value.bytes()), &key(to))
+}
+
+#[track_caller]
+fn applied(answer: Answer) -> BatchId {
+    let Ok(Response::Batched(BatchOutcome::Applied(id))) = answer else { panic!("the batch got {answer:?}") };
+    id
+}
+
+fn saved_bytes(cluster: &Cluster) -> u64 {
+    cluster.nodes().map(|node| cluster.metrics(node).disk.saved_bytes_total).sum()
+}
+
+/// On six nodes and a dozen ranges or more, which then stay as they are.
+fn tell_on_many_ranges(story: impl Fn(&mut Cluster)) {
+    tell(Shape { nodes: 6, founders: 6, ..Shape::tiny() }, |cluster| {
+        fill(cluster, 0, 0..KEYS, 8000);
+        cluster.sleep(secs(30));
+        cluster.script.orders = Some(Vec::new());
+        cluster.sleep(secs(5));
+        story(cluster);
+        cluster.set_load(None);
+        cluster.script = Default::default();
+    });
+}
+
+/// Two keys with different leaders. The second is the greater, and so the home of a batch of both.
+fn far_apart(cluster: &mut Cluster) -> [String; 2] {
+    let home = Load::key(KEYS - 1);
+    let leader = members(cluster, &home)[0];
+    [(0..KEYS).map(Load::key).find(|other| members(cluster, other)[0] != leader).unwrap(), home]
+}
+
+#[test]
+fn a_batch_in_one_range_takes_one_round_of_syncs_and_writes_each_value_once() {
+    tell(Shape { disk_time: ms(20)..ms(21), ..Shape::default() }, |cluster| {
+        fill(cluster, 0, 0..4, 9000);
+        cluster.sleep(secs(5));
+        let operations = Vec::from_iter((0..20).map(|number| put(cluster, &Load::key(number), 9000)));
+        let (began, saved_before) = (cluster.now, saved_bytes(cluster));
+        let id = applied(cluster.call(0, batch(operations)));
+        assert!(cluster.now - began < ms(39), "it took {:?}", cluster.now - began);
+        cluster.sleep(secs(1));
+        assert_eq!(saved_bytes(cluster) - saved_before, 3 * 20 * 9000);
+        assert_eq!(version(cluster.get(1, &Load::key(7))), id.version(7));
+    });
+}
+
+#[test]
+fn a_thousand_moves_in_one_range_write_no_value_whatever_their_forms() {
+    tell(Shape::default(), |cluster| {
+        for number in 0..1000 {
+            let name = format!("old/{number}");
+            let writes =
+                [cluster.save_draft(&name, Some(6000)), cluster.save_draft(&name, None), cluster.append(&name, 20)];
+            writes
+                .into_iter()
+                .take(1 + number % 3)
+                .for_each(|write| _ = version(cluster.call(0, Request::Write(write))));
+        }
+        let moves = Vec::from_iter((0..1000).map(|it| rename(cluster, &format!("old/{it}"), &format!("new/{it}"))));
+        let saved_before = saved_bytes(cluster);
+        applied(cluster.call(0, batch(moves)));
+        cluster.sleep(secs(1));
+        assert_eq!(saved_bytes(cluster), saved_before);
+        cluster.nodes().for_each(|node| cluster.cut_power(node));
+        cluster.nodes().for_each(|node| cluster.start(node));
+        let entries = cluster.eventually("no scan", |cluster| cluster.scan_all(0));
+        assert!(entries.len() == 1000 && entries.iter().all(|entry| entry.key().name().starts_with("new/")));
+    });
+}
+
+#[test]
+fn a_batch_whose_keys_fill_several_entries_is_still_atomic() {
+    let mut shape = Shape::tiny();
+    (shape.settings.range_max_bytes, shape.settings.placement.heavy_load_bytes_per_s) = (1 << 30, 1 << 40);
+    tell(shape, |cluster| {
+        let name = |folder, number| format!("{folder}/{number:0900}");
+        let puts = Vec::from_iter((0..40).map(|number| put(cluster, &name("a", number), 2000)));
+        applied(cluster.call(0, batch(puts)));
+        let moves = Vec::from_iter((0..40).map(|number| rename(cluster, &name("a", number), &name("b", number))));
+        let sent = cluster.submit(0, batch(moves));
+        while cluster.answer(sent).is_none() {
+            assert_eq!(cluster.scan_all(1).unwrap().len(), 40);
+        }
+        applied(cluster.wait(sent));
+    });
+}
+
+#[test]
+fn a_scan_keeps_a_value_that_is_moved_out_of_its_span_and_then_deleted() {
+    let mut shape = Shape::tiny();
+    (shape.settings.range_max_bytes, shape.settings.placement.heavy_load_bytes_per_s) = (1 << 30, 1 << 40);
+    tell(shape, |cluster| {
+        ["a/1", "a/2"].iter().for_each(|name| _ = version(cluster.put(0, name, 9000)));
+        let scan = Scan { span: Span::prefix(key("a/")), folders: None };
+        let page = PageSize { entries: 1, values: true, room_bytes: u32::MAX };
+        let Ok(Response::Page(Page { cursor: Some(cursor), .. })) = cluster.call(0, Request::Scan { scan, page })
+        else {
+            panic!("there is no second page")
+        };
+        let moved = rename(cluster, "a/2", "b/2");
+        applied(cluster.call(0, batch(vec![moved])));
+        cluster.delete(0, "b/2").unwrap();
+        for _ in 0..100 {
+            version(cluster.put(0, "c", 9000));
+            cluster.sleep(ms(100));
+        }
+        let second = cluster.call(0, Request::NextPage { cursor, page });
+        assert!(matches!(&second, Ok(Response::Page(page)) if page.entries.len() == 1), "{second:?}");
+    });
+}
+
+#[test]
+fn a_failed_condition_in_any_range_changes_nothing_and_a_repeat_gets_the_same_answer() {
+    tell_on_many_ranges(|cluster| {
+        let [other, home] = far_apart(cluster);
+        let [current, at_home] = [&other, &home].map(|name| version(cluster.get(0, name)));
+        let operations =
+            vec![put(cluster, &home, 3000), Operation { condition: Condition::absent(), ..put(cluster, &other, 3000) }];
+        let failed = BatchOutcome::ConditionFailed { operation: 1, is_source: false, current: Some(current) };
+        assert_eq!(cluster.call(0, keyed(operations.clone(), 1)), Ok(Response::Batched(failed)));
+        cluster.delete(0, &other).unwrap();
+        assert_eq!(cluster.call(1, keyed(operations.clone(), 1)), Ok(Response::Batched(failed)));
+        assert_eq!(cluster.call(2, keyed(operations, 2)), Ok(Response::Batched(BatchOutcome::IdempotencyMismatch)));
+        assert_eq!(version(cluster.get(0, &home)), at_home);
+    });
+}
+
+#[test]
+fn a_guard_that_fails_leaves_no_receipt() {
+    tell_on_many_ranges(|cluster| {
+        let record = Key::new(Space::Internal, "record");
+        let write = |cluster: &mut Cluster, size_bytes| {
+            let write = Write { key: record.clone(), ..cluster.write("", size_bytes) };
+            cluster.call(0, Request::Write(write)).unwrap();
+        };
+        write(cluster, Some(20));
+        let Request::Batch(mut batch) = keyed(vec![put(cluster, "z", 3000)], 1) else { unreachable!() };
+        batch.guards.push((record.clone(), Condition::absent()));
+        assert_eq!(cluster.call(0, Request::Batch(batch.clone())), Ok(Response::Batched(BatchOutcome::GuardFailed)));
+        write(cluster, None);
+        applied(cluster.call(0, Request::Batch(batch)));
+    });
+}
+
+#[test]
+fn batches_that_all_edit_the_same_keys_of_several_ranges_all_succeed() {
+    tell_on_many_ranges(|cluster| {
+        let names = [0, 30, 60, 90].map(Load::key);
+        let sent = Vec::from_iter((0..24).map(|number| {
+            let appends = [0, 1, 2].map(|at| cluster.append(&names[(number + at) % 4], 20));
+            let operations = appends.map(|append| cluster.batched(append));
+            cluster.submit(number % 6, batch(operations.into()))
+        }));
+        sent.into_iter().for_each(|id| _ = applied(cluster.wait(id)));
+    });
+}
+
+#[test]
+fn scans_of_all_ranges_succeed_under_a_stream_of_batches() {
+    tell_on_many_ranges(|cluster| {
+        let (gap, value_bytes) = (ms(2)..ms(10), 8..2000);
+        cluster.set_load(Some(Load { gap, keys: 0..KEYS, batch_percent: 100, value_bytes, ..Load::default() }));
+        for _ in 0..10 {
+            cluster.sleep(ms(100));
+            cluster.scan_all(0).unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_key_takes_a_batch_though_its_range_ends_just_after_it() {
+    tell(Shape::tiny(), |cluster| {
+        ["k", "k\0z"].iter().for_each(|name| _ = version(cluster.put(0, name, 40_000)));
+        cluster.eventually("no split", |cluster| {
+            (route(cluster, &key("k")).range.span.end == key("k\0")).then_some(()).ok_or("none".into())
+        });
+        let puts = vec![put(cluster, "k", 40_000), put(cluster, "k\0z", 40_000)];
+        applied(cluster.call(0, batch(puts)));
+    });
+}
+
+#[test]
+fn a_full_disk_refuses_a_batch_of_puts_whole_and_takes_moves_and_deletes() {
+    let mut shape = Shape::tiny();
+    (shape.settings.range_max_bytes, shape.settings.placement.heavy_load_bytes_per_s) = (1 << 30, 1 << 40);
+    tell(shape, |cluster| {
+        let count = (0..).find(|&number| cluster.put(0, &Load::key(number), 60_000) == Err(Error::NoSpace)).unwrap();
+        let puts = vec![put(cluster, "x", 100), put(cluster, "y", 200_000)];
+        assert_eq!(cluster.call(0, batch(puts)), Err(Error::NoSpace));
+        assert_eq!(cluster.get(0, "x"), Ok(Response::Absent));
+        let moved = rename(cluster, &Load::key(0), "x");
+        applied(cluster.call(0, batch(vec![moved])));
+        let deletes = (1..count).map(|number| Operation::new(key(&Load::key(number)), Action::Delete));
+        applied(cluster.call(0, batch(deletes.collect())));
+    });
+}
+
+#[test]
+fn no_move_takes_a_base_to_a_key_that_a_purge_has_passed() {
+    tell(Shape::default(), |cluster| {
+        let keeps_earlier = |answer| matches!(answer, Ok(Response::Found { item, .. }) if item.keeps_earlier());
+        for new_bytes in [Some(20_000), None] {
+            let draft = cluster.save_draft("z", new_bytes);
+            version(cluster.call(0, Request::Write(draft)));
+        }
+        assert!(keeps_earlier(cluster.get(0, "z")));
+        cluster.call(0, Request::DropBases(Span { start: key("a"), end: key("m") })).unwrap();
+        let moved = rename(cluster, "z", "b");
+        applied(cluster.call(0, batch(vec![moved])));
+        assert!(!keeps_earlier(cluster.get(0, "b")));
+    });
+}
+
+#[test]
+fn format_4_takes_no_batch() {
+    tell(in_format_4(Shape::default()), |cluster| {
+        let operations = vec![put(cluster, "k", 100)];
+        assert_eq!(cluster.call(0, batch(operations)), Err(Error::Unavailable));
+    });
+}

@@ -1,0 +1,174 @@
+//! Batches across ranges that are stopped between two steps.
+
+use super::{applied, batch, far_apart, key, put, rename, tell_on_many_ranges};
+use crate::{members, route, time_to_write, version};
+use oncekv_sim::{Cluster, ms, secs};
+use oncekv_types::{BatchOutcome, DeleteSpan, Order, Request, Response, ScanEntry, Setback, Span};
+use oncekv_wire::{Message, Op, Reply};
+use std::{cell::Cell, rc::Rc};
+
+/// Sends a move from the first key to the second, or back, and loses the news that the first is prepared.
+fn prepare_only(cluster: &mut Cluster, from: &str, to: &str) {
+    let (is_prepared, moved) = (Rc::new(Cell::new(false)), rename(cluster, from, to));
+    let seen = is_prepared.clone();
+    cluster.script.censor = Some(Box::new(move |_, _, message| {
+        let is_news = matches!(message, Message::Return { result: Ok(Reply::Prepared(BatchOutcome::Applied(_))), .. });
+        is_news && !seen.replace(true)
+    }));
+    let leader = members(cluster, from.max(to))[0];
+    cluster.submit(leader, batch(vec![moved]));
+    assert!(cluster.run_until(secs(1), |_| is_prepared.get()));
+}
+
+/// Commits a move from the home to a new key of another range, which then keeps its intent. Returns that key, and the home.
+fn commit_only(cluster: &mut Cluster) -> [String; 2] {
+    let [other, home] = far_apart(cluster);
+    let target = format!("{other}/new");
+    cluster.script.censor = Some(Box::new(|_, _, message| {
+        matches!(message, Message::Call { op: Op::Resolve { .. } | Op::Ruling { is_final: true, .. }, .. })
+    }));
+    let moved = rename(cluster, &home, &target);
+    applied(cluster.call(0, batch(vec![moved])));
+    [target, home]
+}
+
+fn lists(cluster: &mut Cluster, name: &str) -> bool {
+    let via = cluster.any_node();
+    cluster.scan_all(via).unwrap().iter().map(ScanEntry::key).any(|listed| *listed == key(name))
+}
+
+#[test]
+fn a_leader_that_dies_before_it_commits_blocks_no_key_for_longer_than_a_failover() {
+    tell_on_many_ranges(|cluster| {
+        let [other, home] = far_apart(cluster);
+        let [dead, via] = [&home, &other].map(|name| members(cluster, name)[0]);
+        prepare_only(cluster, &other, &home);
+        cluster.cut_power(dead);
+        time_to_write(cluster, via, &home);
+        let waited = time_to_write(cluster, via, &other);
+        assert!(waited < ms(300), "the key was blocked for {waited:?} after the failover");
+    });
+}
+
+#[test]
+fn a_leader_that_dies_after_it_commits_leaves_the_whole_batch() {
+    tell_on_many_ranges(|cluster| {
+        let [target, home] = commit_only(cluster);
+        let [dead, via] = [&home, &target].map(|name| members(cluster, name)[0]);
+        cluster.cut_power(dead);
+        cluster.script.censor = None;
+        version(cluster.get(via, &target));
+        assert_eq!(cluster.get(via, &home), Ok(Response::Absent));
+    });
+}
+
+#[test]
+fn a_slow_commit_is_not_ruled_out_while_its_leader_still_runs_it() {
+    tell_on_many_ranges(|cluster| {
+        let [other, home] = far_apart(cluster);
+        let [leader, prepared] = [&home, &other].map(|name| members(cluster, name)[0]);
+        let slow = (0..super::KEYS)
+            .map(oncekv_sim::Load::key)
+            .find(|it| ![leader, prepared].contains(&members(cluster, it)[0]))
+            .unwrap();
+        let puts = [&other, &slow, &home].map(|name| put(cluster, name, 3000));
+        let slow_leader = members(cluster, &slow)[0];
+        cluster.pause(slow_leader, ms(900), false);
+        let id = applied(cluster.call(leader, batch(puts.into())));
+        assert_eq!(version(cluster.get(leader, &other)), id.version(0));
+    });
+}
+
+#[test]
+fn a_scan_shows_a_committed_batch_while_a_range_still_has_its_intent() {
+    tell_on_many_ranges(|cluster| {
+        let [target, home] = commit_only(cluster);
+        assert!(lists(cluster, &target) && !lists(cluster, &home));
+        let get = cluster.submit(0, Request::Get { key: key(&target), value: true });
+        cluster.sleep(ms(100));
+        assert_eq!(cluster.answer(get), None, "a get waits for the intent");
+    });
+}
+
+#[test]
+fn a_write_and_a_prefix_delete_come_after_a_batch_that_has_committed() {
+    for deletes_span in [false, true] {
+        tell_on_many_ranges(|cluster| {
+            let [target, _] = commit_only(cluster);
+            let span = Span::prefix(key(&target));
+            let delete = match deletes_span {
+                true => {
+                    Request::DeleteSpan(DeleteSpan { span, idempotency_key: "d".into(), permit: None, expiry: None })
+                }
+                false => Request::Write(cluster.write(&target, None)),
+            };
+            cluster.after(ms(500), |cluster| cluster.script.censor = None);
+            cluster
+                .eventually("no delete", |cluster| cluster.call(0, delete.clone()).map_err(|error| error.to_string()));
+            cluster.sleep(secs(10));
+            assert!(!lists(cluster, &target));
+        });
+    }
+}
+
+#[test]
+fn an_intent_and_its_value_outlast_a_merge_splits_and_the_replacement_of_each_disk() {
+    tell_on_many_ranges(|cluster| {
+        let [target, _] = commit_only(cluster);
+        (0..16).for_each(|number| _ = cluster.put(0, &format!("{target}{number}"), 9000));
+        (0..16).for_each(|number| _ = cluster.put(0, &target.replace("new", &number.to_string()), 9000));
+        cluster.sleep(secs(3));
+        let upper = route(cluster, &key(&target)).range;
+        let lower = cluster.routes(0).into_iter().find(|it| it.range.span.end == upper.span.start).unwrap().range;
+        cluster.script.orders =
+            Some(vec![Order::Merge { range: lower.id, generation: lower.generation, right: upper }]);
+        cluster.sleep(secs(3));
+        cluster.script.orders = Some(Vec::new());
+        for node in members(cluster, &target) {
+            cluster.cut_power(node);
+            cluster.swap_disk(node, None);
+            cluster.start(node);
+            cluster.sleep(secs(3));
+            cluster.wait_until_healthy();
+        }
+        assert!(lists(cluster, &target));
+    });
+}
+
+#[test]
+fn a_follower_that_missed_a_batch_copies_its_intent() {
+    tell_on_many_ranges(|cluster| {
+        let [other, home] = far_apart(cluster);
+        let leader = members(cluster, &home)[0];
+        let Some(&away) = members(cluster, &other)[1..].iter().find(|node| ![0, leader].contains(node)) else { return };
+        cluster.kill(away);
+        cluster.sleep(secs(3));
+        let [target, _] = commit_only(cluster);
+        (0..100).for_each(|_| _ = cluster.put(0, &other, 100));
+        cluster.start(away);
+        cluster.wait_until_healthy();
+        cluster.eventually("not verified", Cluster::verify);
+        assert!(lists(cluster, &target));
+    });
+}
+
+#[test]
+fn recover_names_the_keys_of_a_batch_whose_decision_may_be_lost() {
+    tell_on_many_ranges(|cluster| {
+        let [target, home] = commit_only(cluster);
+        let survivor = members(cluster, &target)[0];
+        for node in members(cluster, &home).into_iter().filter(|&node| node != survivor).take(2) {
+            cluster.destroy(node);
+        }
+        cluster.script = Default::default();
+        cluster.sleep(secs(15));
+        let (rescues, mut named) = (cluster.eventually("no preview", Cluster::preview_recovery), Vec::new());
+        for rescue in &rescues {
+            if let Response::Setbacks(setbacks) = cluster.call(survivor, rescue.request()).unwrap() {
+                named.extend(setbacks.keys);
+            }
+        }
+        assert!([target, home].iter().all(|name| named.contains(&(key(name), Setback::Torn))), "{named:?}");
+        cluster.accept_losses_of(&rescues);
+    });
+}

@@ -1,0 +1,123 @@
+//! What the leader that runs a batch tells the ranges that have its keys. All of it is format 5.
+
+use minicbor::{CborLen, Decode, Encode};
+use oncekv_types::{
+    Attributes, BatchId, BatchOutcome, ClusterTime, Condition, Key, NameHash, RangeId, Term, Value, Version,
+};
+
+/// One try at a batch, and where to ask how it ended.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode, CborLen)]
+pub struct Holder {
+    #[n(0)]
+    pub batch: BatchId,
+    #[n(1)]
+    pub home: Key,
+}
+
+/// What a batch demands of one key, and does to it.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct Clause {
+    #[n(0)]
+    pub key: Key,
+    /// `None` for a guard.
+    #[n(1)]
+    pub operation: Option<u16>,
+    /// A source must exist.
+    #[n(2)]
+    pub is_source: bool,
+    #[n(3)]
+    pub condition: Condition,
+    #[n(4)]
+    pub deed: Deed,
+    /// The version from which a new value was made. If the key has another, the batch must be tried again.
+    #[n(5)]
+    pub read: Option<Version>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+#[cbor(flat)]
+pub enum Deed {
+    #[n(0)]
+    Keep,
+    #[n(1)]
+    Delete,
+    /// Another clause takes its item. That may be a manifest only if it has this version.
+    #[n(2)]
+    Give(#[n(0)] Option<Version>),
+    /// It takes the item of this key in the same range: a source, or a [staged](Key::is_staged) one.
+    #[n(3)]
+    Take(#[n(0)] Key),
+}
+
+impl Clause {
+    /// It demands and does nothing.
+    pub fn new(key: Key) -> Self {
+        Self { key, operation: None, is_source: false, condition: Condition::default(), deed: Deed::Keep, read: None }
+    }
+
+    pub fn taken(&self) -> Option<&Key> {
+        if let Deed::Take(from) = &self.deed { Some(from) } else { None }
+    }
+
+    /// What the batch is told if the condition fails.
+    pub fn failure(&self, current: Option<Version>) -> BatchOutcome {
+        let failed = |operation| BatchOutcome::ConditionFailed { operation, is_source: self.is_source, current };
+        self.operation.map_or(BatchOutcome::GuardFailed, failed)
+    }
+}
+
+/// Clauses for one entry of one range, and the values that they store.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct Section {
+    #[n(0)]
+    pub clauses: Vec<Clause>,
+    #[n(1)]
+    pub values: Vec<NewValue>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct NewValue {
+    /// The place of the clause that takes it, once the range's leader has staged it.
+    #[n(0)]
+    pub clause: usize,
+    #[n(1)]
+    pub value: Value,
+    #[n(2)]
+    pub attributes: Attributes,
+}
+
+/// Only the leader of this range in this term may propose it.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct Prepare {
+    #[n(0)]
+    pub range: RangeId,
+    #[n(1)]
+    pub term: Term,
+    #[n(2)]
+    pub holder: Holder,
+    #[n(3)]
+    pub section: Section,
+    /// Whether it may wait for another batch's locks. It may if its own batch has locked only lesser keys.
+    #[n(4)]
+    pub waits: bool,
+    #[n(5)]
+    pub expiry: Option<ClusterTime>,
+    #[n(6)]
+    pub tenant: Option<NameHash>,
+    #[n(7)]
+    pub is_bulk: bool,
+}
+
+/// How a try at a batch stands in its home's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+#[cbor(index_only)]
+pub enum Ruling {
+    #[n(0)]
+    Committed,
+    /// It has not committed yet, or has no intents left.
+    #[n(1)]
+    Open,
+    /// It never will commit, or has no intents left.
+    #[n(2)]
+    Aborted,
+}
