@@ -50,12 +50,12 @@ impl ExtentChanges {
 
     /// For a place at which the tables may have a row, whatever has been listed there since.
     pub fn strike(&mut self, extent: Extent) {
-        self.0.entry(extent.segment).or_default().insert(extent.offset_bytes, None);
+        self.0.entry(extent.segment).or_default().insert(extent.offset_bytes, Change { listed: None, hides_row: true });
     }
 
     /// The change at the place where the extent begins, if there is one.
     pub fn at(&self, extent: Extent) -> Option<Option<(u32, Key)>> {
-        self.0.get(&extent.segment)?.get(&extent.offset_bytes).cloned()
+        self.0.get(&extent.segment)?.get(&extent.offset_bytes).map(|change| change.listed.clone())
     }
 
     /// Takes over the changes that followed these.
