@@ -52,6 +52,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [The fence](fence.md) | Incarnations shut out a disk that was replaced. **Partly superseded:** for disks that were given up, see [given-up nodes](given-up-nodes.md) |
 | [Reboots](reboots.md) | Suspension and parking, so that a reboot doesn't wait for a dead node |
 | [Retirement](retirement.md) | A committed entry bars a replaced folder once its successor is whole; what ranks could not do |
+| [Keys first](keys-first.md) | A stand-in restores a range's third vote before its values are copied. **Not shipped** |
 | [Vouching](vouching.md) | One command ends the wait for a machine that doesn't boot after a power cut |
 | [Given-up nodes](given-up-nodes.md) | `recover` waits 65 s, and a node that was away for a minute asks before it takes part; what only the operator can vouch for |
 | [Late changes](late-changes.md) | Changes expire by the cluster's time, and manifests are guarded |

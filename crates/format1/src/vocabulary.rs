@@ -100,7 +100,13 @@ impl From<Member> for today::Member {
             Role::Outgoing => today::Role::Outgoing,
             Role::Retired => today::Role::Retired,
         };
-        Self { node: today::NodeId(node), replica: today::ReplicaId(replica), role, born: today::Epoch(born) }
+        Self {
+            node: today::NodeId(node),
+            replica: today::ReplicaId(replica),
+            role,
+            born: today::Epoch(born),
+            stand_in: None,
+        }
     }
 }
 

@@ -5,7 +5,8 @@ use oncekv_types::{Generation, LogIndex, Term, *};
 pub const FINGERPRINT: Fingerprint = Fingerprint { size_bytes: 11, checksum: 12 };
 pub const POSITION: Position = Position { term: Term(13), index: LogIndex(14) };
 pub const UNIQUE: Unique = Unique { boot: BootId(15), serial: 16 };
-pub const MEMBER: Member = Member { node: NodeId(17), replica: ReplicaId(18), role: Role::Voter, born: Epoch(19) };
+pub const MEMBER: Member =
+    Member { node: NodeId(17), replica: ReplicaId(18), role: Role::Voter, born: Epoch(19), stand_in: None };
 pub const FORMATS: Formats = Formats { required: Format(3), active: Format(2) };
 pub const COMPRESSED: Form = Form::Compressed { stored: Fingerprint { size_bytes: 20, checksum: 21 } };
 

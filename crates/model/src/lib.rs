@@ -12,6 +12,7 @@
 
 mod disk;
 mod members;
+pub mod values;
 mod world;
 
 pub use members::Changes;

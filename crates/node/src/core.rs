@@ -246,6 +246,7 @@ impl Core {
         services.forwarder.on_tick(env);
         services.snapshots.on_tick(env);
         services.repair.on_tick(replicas, env, services.reports.is_hurried(now));
+        services.fills.on_tick(replicas);
         services.coordination.on_tick(replicas, env)?;
         self.requests.on_tick(now);
         env.waiters.on_tick(now);

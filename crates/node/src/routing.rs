@@ -15,7 +15,7 @@ use std::{collections::BTreeSet, time::Duration};
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Who {
     Leader,
-    /// Any replica at first, this node's if it has one, and then the leader.
+    /// Any replica but a stand-in at first, this node's if it has one, and then the leader.
     Reader,
 }
 
@@ -169,10 +169,10 @@ fn informant(env: &mut Env, key: &Key) -> Option<NodeId> {
 }
 
 fn any_reader(replicas: &Replicas, env: &mut Env, key: &Key) -> Option<NodeId> {
-    if replicas.serving(key).is_some() && env.peers.is_prompt(env.id) {
+    if replicas.serving(key).is_some_and(|own| !own.group().is_standing_in()) && env.peers.is_prompt(env.id) {
         return Some(env.id);
     }
-    let voters: Vec<_> = env.routes.find(key)?.range.voters().filter(|&node| node != env.id).collect();
+    let voters: Vec<_> = env.routes.find(key)?.range.full_voters().filter(|&node| node != env.id).collect();
     voters.iter().for_each(|&node| env.peers.watch(node));
     voters.into_iter().filter(|&node| env.peers.is_prompt(node)).choose(&mut env.rng)
 }

@@ -47,7 +47,9 @@ impl Nodes {
         footprint.homes.iter().for_each(|&slot| self.all[slot].holds.replace(old, new));
         footprint.leader.inspect(|&slot| self.all[slot].leads.replace(old, new));
         footprint.sender.inspect(|&slot| self.all[slot].sending.replace(old, new));
-        footprint.receiver.inspect(|&slot| self.all[slot].receiving.replace(old, new));
+        footprint.receivers.iter().for_each(|&slot| self.all[slot].receiving.replace(old, new));
+        footprint.waiters.iter().for_each(|&slot| self.all[slot].waiting.replace(old, new));
+        footprint.learner.inspect(|&slot| self.all[slot].learning.replace(old, new));
         footprint.shedder.inspect(|&slot| self.all[slot].shedding.replace(old, new));
         for &slot in &footprint.laggards {
             self.all[slot].behind.replace(old, new);

@@ -317,8 +317,10 @@ impl Coordinator {
         if !self.informed || !self.atlas.nodes.all[leader].is_synced() {
             return Vec::new();
         }
+        let has_stand_ins = self.formats.active >= Format::FIFTH;
         let (is_paused, Self { atlas, settings, outlook, agenda, .. }) = (self.holds.marks.is_paused, self);
-        Planner { atlas, settings, outlook, agenda, is_paused, now, leader, orders: Vec::new() }.run(changed)
+        Planner { atlas, settings, outlook, agenda, is_paused, has_stand_ins, now, leader, orders: Vec::new() }
+            .run(changed)
     }
 }
 

@@ -76,6 +76,10 @@ pub struct Node {
     pub sending: Sum,
     pub receiving: Sum,
     pub shedding: Sum,
+    /// The ranges in which it stands in, and whose values it may have to receive later.
+    pub waiting: Sum,
+    /// Those in which it is a learner, of either kind.
+    pub learning: Sum,
     /// When a copy to it was last given up.
     pub turned_back: Option<Moment>,
     /// The ranges in which it has a vote and lags, or has lost its vote.
@@ -140,11 +144,11 @@ impl Node {
 
     /// Whether its last report counts every replica that it should have, and all whole but those being sent to it.
     pub fn looks_whole(&self) -> bool {
-        self.metrics.replicas_recovering <= self.receiving.count && !self.lacks_replicas()
+        self.metrics.replicas_recovering <= self.learning.count && !self.lacks_replicas()
     }
 
     pub fn lacks_replicas(&self) -> bool {
-        self.metrics.replicas + self.receiving.count < self.holds.count
+        self.metrics.replicas + self.learning.count < self.holds.count
     }
 
     /// Whether it can take `bytes` more, and keep `spare_bytes` free.

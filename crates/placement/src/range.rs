@@ -1,7 +1,7 @@
 //! What placement knows of one range.
 
 use crate::node::{Slot, Sum};
-use oncekv_types::{Moment, NodeId, Order, REPLICAS, RangeId, RangeReport, Role, Route, Tally};
+use oncekv_types::{Moment, NodeId, Order, REPLICAS, RangeId, RangeReport, Role, Route, StandIn, Tally};
 use std::time::Duration;
 
 /// What a request costs beside its bytes, in bytes: a block for a write, and a guess at a small value for a read.
@@ -54,7 +54,11 @@ pub struct Footprint {
     pub homes: Vec<Slot>,
     pub leader: Option<Slot>,
     pub sender: Option<Slot>,
-    pub receiver: Option<Slot>,
+    /// Those that values are being copied to.
+    pub receivers: Vec<Slot>,
+    /// The other stand-ins.
+    pub waiters: Vec<Slot>,
+    pub learner: Option<Slot>,
     pub shedder: Option<Slot>,
     pub laggards: Vec<Slot>,
     pub measured: bool,
@@ -171,7 +175,9 @@ impl Range {
         }
         let answered = |pending: &mut Pending| match pending.order {
             // Removing a dead member comes first, and is not the end of the order.
-            Order::Move { add: Some((node, _)), .. } => route.range.member(node).is_some(),
+            Order::Move { add: Some((node, _)), .. } | Order::StandIn { node, .. } => {
+                route.range.member(node).is_some()
+            }
             Order::Lead { .. } => false,
             _ => route.range.generation != self.route.range.generation,
         };
@@ -192,28 +198,44 @@ impl Range {
     pub fn trace(&self, mut slot: impl FnMut(NodeId) -> Slot) -> Footprint {
         let members = &self.route.range.members;
         let (mut leader, mut added, mut removed) = (self.route.leader, None, None);
+        let (mut receiver, mut waiters, mut filled) = (None, Vec::new(), None);
         match self.pending.as_ref().map(|pending| &pending.order) {
-            Some(&Order::Move { add, remove, .. }) => (added, removed) = (add.map(|(node, _)| node), remove),
+            Some(&Order::Move { add, remove, .. }) => {
+                added = add.map(|(node, _)| node);
+                (receiver, removed) = (added, remove);
+            }
+            Some(&Order::StandIn { node, .. }) => waiters.push(*added.insert(node)),
+            Some(&Order::Fill { node, .. }) => filled = Some(node),
             Some(&Order::Lead { to, .. }) => leader = Some(to),
             _ => {}
         }
-        let mut receiver = added;
+        let learner = self.route.range.nodes().find(|&node| self.route.range.is_learner(node)).or(added);
         for member in members {
             match member.role {
+                Role::Learner { .. } if member.stand_in.is_some() => {}
                 Role::Learner { replaces } => (receiver, removed) = (Some(member.node), replaces.or(removed)),
                 Role::Outgoing | Role::Retired => removed = Some(member.node),
                 Role::Voter | Role::Incoming | Role::Suspended => {}
             }
         }
+        let mut receivers = Vec::from_iter(receiver);
+        for member in self.route.range.stand_ins() {
+            let is_ordered = member.stand_in == Some(StandIn::Fetching) || filled == Some(member.node);
+            // One that has nobody to fetch from must not keep other repairs waiting.
+            let fetches = is_ordered && member.role.votes() && self.route.range.full_voters().next().is_some();
+            if fetches { &mut receivers } else { &mut waiters }.push(member.node);
+        }
         let homes = self.route.range.nodes().chain(added).filter(|&node| Some(node) != removed);
-        let caught_up = self.route.range.voters().filter(|node| !self.lagging.contains(node)).count();
+        let caught_up = self.route.range.full_voters().filter(|node| !self.lagging.contains(node)).count();
         Footprint {
             size: self.size(),
             lacks: REPLICAS.saturating_sub(caught_up) as u64,
             homes: homes.map(&mut slot).collect(),
             leader: leader.map(&mut slot),
-            sender: receiver.and(self.route.leader).map(&mut slot),
-            receiver: receiver.map(&mut slot),
+            sender: receivers.first().and(self.route.leader).map(&mut slot),
+            receivers: receivers.into_iter().map(&mut slot).collect(),
+            waiters: waiters.into_iter().map(&mut slot).collect(),
+            learner: learner.map(&mut slot),
             shedder: removed.map(&mut slot),
             laggards: (self.route.range.voters().filter(|node| self.lagging.contains(node)))
                 .chain(self.route.range.suspended())

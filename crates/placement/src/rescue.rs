@@ -29,6 +29,8 @@ pub struct Rescue {
     /// The keys of writes that a survivor has logged and not applied. Nobody may be left who knows what their clients were
     /// told, so one that was refused may take effect, and one that was acknowledged may not.
     pub unapplied: Vec<Span>,
+    /// Whether only stand-ins are left of it, so that the keys whose values they lack will be removed.
+    pub lacks_values: bool,
     /// The nodes that answered.
     survivors: Vec<NodeId>,
 }
@@ -115,7 +117,10 @@ pub async fn plan<E: From<String>>(
         let node = up.iter().find(|name| fits(NodeId::of(name))).unwrap_or(first_up).clone();
         let merged = best.is_none() && holder.is_some();
         let unapplied = survivors::unapplied(&range.span, &found);
-        Rescue { node, kept: best.map(|it| it.state.tally), merged, unapplied, range, survivors: survivors.clone() }
+        let has_values = |it: &Survivor| it.state.whole && it.state.range.span.covers(&range.span) && !it.stands_in();
+        let lacks_values = holder.is_some_and(Survivor::stands_in) && !found.iter().any(has_values);
+        let kept = best.filter(|_| !lacks_values).map(|it| it.state.tally);
+        Rescue { node, kept, merged, unapplied, lacks_values, range, survivors: survivors.clone() }
     };
     Ok(Plan { rescues: stuck.into_iter().map(rescue).collect(), unreachable, partial, too_few, written_off })
 }

@@ -111,7 +111,7 @@ impl<'a> Row<'a> {
             ..NodeStatus::default()
         };
         // A learner's node may report it before its leader does, and after.
-        let in_flux = node.receiving.count > 0 || node.turned_back.is_some_and(|at| now - at < SETTLING_TIME);
+        let in_flux = node.learning.count > 0 || node.turned_back.is_some_and(|at| now - at < SETTLING_TIME);
         Some(Self { node, status, in_flux })
     }
 
@@ -161,11 +161,14 @@ impl<'a> Census<'a> {
         let led = leader.is_some_and(|leader| self.rows[leader.row].status.up);
         let awaited = range.claimant.is_none() && range.unclaimed.is_some_and(|since| now - since < HAND_OVER_GRACE);
         let in_flux = range.unconfirmed_since(now).is_some() || range.merging || !descriptor.is_settled();
-        let serves = (led || awaited) && descriptor.has_quorum(|node| of(node).is_some_and(|replica| replica.present));
+        // Stand-ins can make a majority, but have to fetch the older values from another member.
+        let has_values = replicas.iter().any(|it| self.rows[it.row].status.up && !descriptor.is_stand_in(it.node));
+        let has_majority = descriptor.has_quorum(|node| of(node).is_some_and(|replica| replica.present));
+        let serves = (led || awaited) && has_majority && has_values;
 
         // A range may have more replicas than there are hosts, if disks were moved together.
         let wanted = self.voters_wanted.max(descriptor.voters().chain(descriptor.suspended()).count().min(REPLICAS));
-        let missing = wanted.saturating_sub(descriptor.voters().filter(|&node| is_sound(node)).count());
+        let missing = wanted.saturating_sub(descriptor.full_voters().filter(|&node| is_sound(node)).count());
         // In a joint configuration, three sound voters may still not be enough to lose one.
         let is_vital = |voter| !descriptor.has_quorum(|node| node != voter && is_sound(node));
         let at_risk = missing > 0 || (self.voters_wanted == REPLICAS && descriptor.voters().any(is_vital));
@@ -187,7 +190,8 @@ impl<'a> Census<'a> {
         let leads_without = |leader, gone| {
             descriptor.has_quorum(|node| node != gone && staying.contains(&node) && !are_apart(leader, node))
         };
-        let spare = |&gone: &NodeId| staying.iter().any(|&leader| leader != gone && leads_without(leader, gone));
+        let copies = || staying.iter().filter(|&&node| !descriptor.is_stand_in(node));
+        let spare = |&gone: &NodeId| copies().any(|&leader| leader != gone && leads_without(leader, gone));
         let spare = Vec::from_iter(descriptor.nodes().filter(spare));
         for replica in &replicas {
             let Row { status, in_flux: node_in_flux, .. } = &mut self.rows[replica.row];
@@ -199,8 +203,12 @@ impl<'a> Census<'a> {
                 continue;
             }
             status.replicas += 1;
-            status.live_bytes += tally.bytes;
-            status.stored_bytes += tally.stored_bytes;
+            if descriptor.is_stand_in(replica.node) {
+                *status.stand_ins.get_or_insert(0) += 1;
+            } else {
+                status.live_bytes += tally.bytes;
+                status.stored_bytes += tally.stored_bytes;
+            }
             status.leaders += u64::from(led && range.route.leader == Some(replica.node));
         }
         self.all_led &= led || in_flux;
@@ -208,7 +216,7 @@ impl<'a> Census<'a> {
         status.ranges += 1;
         status.ranges_at_risk += u64::from(serves && at_risk);
         status.ranges_refusing_puts += u64::from(serves && !takes_puts);
-        status.ranges_moving += u64::from(!descriptor.is_settled());
+        status.ranges_moving += u64::from(!descriptor.is_settled() || descriptor.has_stand_in());
         status.keys += tally.visible_keys();
         status.live_bytes += tally.bytes;
         status.stored_bytes += tally.stored_bytes;

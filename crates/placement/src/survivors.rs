@@ -11,6 +11,13 @@ pub struct Survivor {
     pub state: ReplicaState,
 }
 
+impl Survivor {
+    /// If so, it has to get the older values from the other survivors.
+    pub fn stands_in(&self) -> bool {
+        self.state.range.is_stand_in(self.node)
+    }
+}
+
 /// The latest known bounds and members of every range, in key order.
 ///
 /// With `fill_gaps`, keys of which no range is known get a new one. Ask for that only if every node that may hold one was asked.
@@ -46,13 +53,13 @@ pub fn ranges(routes: &[Route], survivors: &[Survivor], fill_gaps: bool) -> Vec<
 
 pub fn best<'a>(range: &Descriptor, survivors: &'a [Survivor]) -> Option<&'a Survivor> {
     let copies = survivors.iter().filter(|it| it.state.range.id == range.id && it.state.whole);
-    copies.max_by_key(|it| (it.state.last, it.state.range.generation, it.node))
+    copies.max_by_key(|it| (it.state.last, it.state.range.generation, !it.stands_in(), it.node))
 }
 
 /// For a range of which no survivor has a replica: the latest whole copy from before it split off.
 pub fn best_ancestor<'a>(range: &Descriptor, survivors: &'a [Survivor]) -> Option<&'a Survivor> {
     let copies = survivors.iter().filter(|it| it.state.whole && it.state.range.span.covers(&range.span));
-    copies.max_by_key(|it| (it.state.range.generation, it.state.last, it.node))
+    copies.max_by_key(|it| (it.state.range.generation, it.state.last, !it.stands_in(), it.node))
 }
 
 /// The copy with the most recent log, complete or not. Forcing the range there merges what its members have.

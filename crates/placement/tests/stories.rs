@@ -21,8 +21,13 @@ fn id(node: usize) -> NodeId {
 
 /// The first of `nodes` leads.
 fn range(number: u64, span: Span, term: u64, nodes: &[usize]) -> RangeReport {
-    let member =
-        |&node: &usize| Member { node: id(node), replica: ReplicaId(node as u64), role: Role::Voter, born: Epoch(1) };
+    let member = |&node: &usize| Member {
+        node: id(node),
+        replica: ReplicaId(node as u64),
+        role: Role::Voter,
+        born: Epoch(1),
+        stand_in: None,
+    };
     let range = Descriptor {
         id: RangeId(100 + number),
         span,
@@ -231,7 +236,13 @@ fn a_first_load_is_split_at_once_and_a_move_is_given_up_when_one_part_gets_it_al
     let (range, learner, replaces) = moves[0];
     let mut moving = part(range.0 - 101, 500 << 20);
     let role = Role::Learner { replaces };
-    moving.route.range.members.push(Member { node: learner, replica: ReplicaId(3), role, born: Epoch(7) });
+    moving.route.range.members.push(Member {
+        node: learner,
+        replica: ReplicaId(3),
+        role,
+        born: Epoch(7),
+        stand_in: None,
+    });
     moving.route.range.generation = Generation(3);
     story.reporters[0].set_range(moving);
     let give_up = Order::Move { range, generation: Generation(3), add: None, remove: Some(learner) };
@@ -563,7 +574,7 @@ fn a_slow_node_hands_over_a_range_that_is_moving_but_not_to_its_learner() {
     let mut moving = even_range(0, 10 << 20);
     let range = &mut moving.route.range;
     let role = Role::Learner { replaces: Some(id(2)) };
-    range.members.insert(0, Member { node: id(3), replica: ReplicaId(9), role, born: Epoch(1) });
+    range.members.insert(0, Member { node: id(3), replica: ReplicaId(9), role, born: Epoch(1), stand_in: None });
     range.generation = range.generation.next();
     let expected = Order::Lead { range: range.id, to: id(1) };
     story.reporters[0].set_range(moving);

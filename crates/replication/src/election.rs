@@ -40,11 +40,11 @@ pub fn ticket(range: RangeId, node: NodeId) -> u64 {
     (node.0 ^ range.0).wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }
 
-/// How many voters that are able go before this one.
+/// How many voters that are able go before this one. Stand-ins go last.
 fn turn(raft: &Consensus, around: &impl Surroundings) -> u64 {
     let range = raft.range();
-    let own = ticket(range.id, raft.node());
-    range.voters().filter(|&node| around.is_able(node) && ticket(range.id, node) < own).count() as u64
+    let place = |node| (range.is_stand_in(node), ticket(range.id, node));
+    range.voters().filter(|&node| around.is_able(node) && place(node) < place(raft.node())).count() as u64
 }
 
 impl Election {

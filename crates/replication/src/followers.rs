@@ -62,22 +62,23 @@ impl Followers {
         self.all.retain(|&replica, _| keep(replica));
     }
 
-    /// Whether the member is able, in that state, and at most a moment behind.
-    pub fn is_current(&self, raft: &Consensus, node: NodeId, state: FollowerState, around: &impl Surroundings) -> bool {
-        let current = |follower: &Follower| follower.state == Some(state) && raft.matched(node) >= follower.commits[0];
-        around.is_able(node) && (node == raft.node() || self.get(raft, node).is_some_and(current))
+    /// Another member's state, if it is at most a moment behind.
+    pub fn current_state(&self, raft: &Consensus, node: NodeId) -> Option<FollowerState> {
+        self.get(raft, node).filter(|follower| raft.matched(node) >= follower.commits[0])?.state
     }
 
-    /// Whether the member is able and lacks nothing but recent entries, however many.
+    /// Whether the member is able and lacks nothing but recent entries, however many, and what a stand-in may lack.
     pub fn is_sound(&self, raft: &Consensus, node: NodeId, around: &impl Surroundings) -> bool {
-        let sound = |follower: &Follower| follower.state == Some(FollowerState::Sound);
-        around.is_able(node) && (node == raft.node() || self.get(raft, node).is_some_and(sound))
+        let state = self.get(raft, node).and_then(|follower| follower.state);
+        around.is_able(node)
+            && (node == raft.node() || matches!(state, Some(FollowerState::Sound | FollowerState::StandingIn)))
     }
 
     /// Whether the member's process has said that it takes entries.
     pub fn is_following(&self, raft: &Consensus, node: NodeId) -> bool {
         let state = self.get(raft, node).and_then(|follower| follower.state);
-        node == raft.node() || matches!(state, Some(FollowerState::Sound | FollowerState::Repairing))
+        node == raft.node()
+            || matches!(state, Some(FollowerState::Sound | FollowerState::Repairing | FollowerState::StandingIn))
     }
 
     /// Whether it is sound, and [near](Lag::is_near).
@@ -231,8 +232,8 @@ impl Followers {
             FollowerState::InDoubt => {}
             // Probing sends nothing but empty appends, which it will ignore.
             FollowerState::CatchingUp => raft.probe(from),
-            FollowerState::Repairing | FollowerState::Sound if applied > matched => self.count_ack(raft, from, applied),
-            FollowerState::Repairing | FollowerState::Sound => {
+            _ if applied > matched => self.count_ack(raft, from, applied),
+            FollowerState::Repairing | FollowerState::Sound | FollowerState::StandingIn => {
                 if lacks.is_some_and(|lacks| lacks <= matched) {
                     self.forget_progress(raft, from);
                 }
@@ -252,7 +253,8 @@ impl Followers {
         willing: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
         let staying = raft.others().into_iter().filter(|member| member.role.stays()).map(|member| member.node);
-        let fit = staying.filter(|&node| self.is_current(raft, node, FollowerState::Sound, around) && willing(node));
+        let has_all = |node| self.current_state(raft, node) == Some(FollowerState::Sound);
+        let fit = staying.filter(|&node| around.is_able(node) && has_all(node) && willing(node));
         fit.max_by_key(|&node| (raft.matched(node), ticket(raft.range().id, node)))
     }
 

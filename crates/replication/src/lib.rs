@@ -41,6 +41,7 @@ mod members;
 mod next_format;
 mod outbox;
 mod read;
+mod stand_ins;
 mod trust;
 mod unreadable;
 

@@ -6,10 +6,10 @@
 //!
 //! A voter that stays silent is *suspended* in the same way, but not removed. Every commit then needs both of the
 //! other two, so each can vouch for the other after a reboot. The price is that if one of them fails before the third
-//! has its vote back, the range waits for that one.
+//! has its vote back, or a [stand-in](crate::stand_ins) has taken its place, the range waits for that one.
 
 use crate::{Command, Group, Surroundings};
-use oncekv_types::{Descriptor, Epoch, LogIndex, Member, NodeId, REPLICAS, ReplicaId, Role};
+use oncekv_types::{Descriptor, Epoch, LogIndex, Member, NodeId, REPLICAS, ReplicaId, Role, StandIn};
 
 /// What a leader should do next about its members.
 #[expect(clippy::large_enum_variant, reason = "one is made at a time, and used at once")]
@@ -28,20 +28,28 @@ impl Group {
         around: &impl Surroundings,
     ) -> Option<Step> {
         match (add, remove) {
-            (Some((node, born)), replaces) if self.range().member(node).is_none() => {
-                // Generations only rise, so a later replica of a range always has a higher id.
-                let learner = Member {
-                    node,
-                    replica: ReplicaId(self.range().generation.next().0),
-                    role: Role::Learner { replaces },
-                    born,
-                };
-                Some(self.step_to(self.range().members.iter().copied().chain([learner]).collect()))
-            }
             (None, Some(node)) if self.range().is_learner(node) => Some(self.without(node)),
+            (_, Some(node)) if !self.may_go(node, around) => None,
+            (Some((node, born)), replaces) if !self.range().has_stand_in() => {
+                self.add_learner(node, born, replaces, None)
+            }
             (None, Some(node)) if self.range().member(node).is_some() => self.swap(None, Some(node), around),
             _ => None,
         }
+    }
+
+    pub(crate) fn add_learner(
+        &self,
+        node: NodeId,
+        born: Epoch,
+        replaces: Option<NodeId>,
+        stand_in: Option<StandIn>,
+    ) -> Option<Step> {
+        let range = self.range();
+        // Generations only rise, so a later replica of a range always has a higher id.
+        let replica = ReplicaId(range.generation.next().0);
+        let learner = Member { node, replica, role: Role::Learner { replaces }, born, stand_in };
+        range.member(node).is_none().then(|| self.step_to(range.members.iter().copied().chain([learner]).collect()))
     }
 
     /// The next change of members, if one is due and can be made. `is_absent` says that a node has been silent or stalled for
@@ -62,7 +70,7 @@ impl Group {
             let is_missed = !is_replaced && range.voters().count() <= REPLICAS;
             return Some(self.step_to(self.with_roles(|member| match member.role {
                 Role::Incoming => Role::Voter,
-                Role::Outgoing if is_missed => Role::Suspended,
+                Role::Outgoing if is_missed || !self.may_go(member.node, around) => Role::Suspended,
                 Role::Outgoing => Role::Retired,
                 role => role,
             })));
@@ -70,13 +78,18 @@ impl Group {
         if let Some(retired) = members.iter().find(|member| member.role == Role::Retired) {
             return Some(self.without(retired.node));
         }
-        // It need not have caught up: it is then a voter that lags, as it would be had it never been suspended.
-        let restore = range.suspended().find(|&node| around.is_able(node)).map(|node| (Some(node), None));
-        let absent = range.voters().find(|&node| is_absent(node)).filter(|_| range.voters().count() >= REPLICAS);
+        // It need not have caught up: it is then a voter that lags, as it would be had it never been suspended. But
+        // beside three voters, a fourth that takes no entries would make each of them vital.
+        let is_short = range.voters().count() < REPLICAS;
+        let is_back = |&node: &NodeId| around.is_able(node) && (is_short || self.is_following(node));
+        let restore = range.suspended().find(is_back).map(|node| (Some(node), None));
+        let is_away = |&node: &NodeId| is_absent(node) || (range.has_stand_in() && is_gone(node));
+        let absent = range.voters().find(is_away).filter(|_| !is_short);
         let change = restore.or(absent.map(|node| (None, Some(node))));
         change
             .and_then(|(incoming, outgoing)| self.swap(incoming, outgoing, around))
             .or_else(|| self.move_on(around, is_gone))
+            .or_else(|| self.end_standing_in(around))
     }
 
     /// The next step for a learner.
@@ -96,6 +109,8 @@ impl Group {
         let only_adds = replaces.is_none_or(is_idle) && self.only_lacks_values(learner, around);
         if is_gone(learner) || misdirected {
             Some(self.without(learner))
+        } else if range.is_stand_in(learner) && !self.has_seat_for_stand_in(around) {
+            None
         } else if only_adds || self.keeps_up(learner, around) {
             self.swap(Some(learner), replaces, around)
         } else {
@@ -125,8 +140,8 @@ impl Group {
         // A working replica is not given up while another lacks something. But one that is only behind need not be
         // waited for if a replica that keeps up comes in: on an overloaded node it might never catch up.
         let is_safe = |node| if incoming.is_some() { self.is_sound(node, around) } else { self.keeps_up(node, around) };
-        let needless_risk =
-            outgoing.is_some_and(|node| self.keeps_up(node, around)) && !staying.all(|member| is_safe(member.node));
+        let is_working_copy = |node| self.keeps_up(node, around) && !self.range().is_stand_in(node);
+        let needless_risk = outgoing.is_some_and(is_working_copy) && !staying.all(|member| is_safe(member.node));
         let works = joint.has_quorum(|node| around.is_able(node) && self.matched(node) > LogIndex(0));
         (works && !needless_risk).then(|| self.step_to(members))
     }
@@ -140,7 +155,7 @@ impl Group {
         self.range().members.iter().map(|member| Member { role: role(member), ..*member }).collect()
     }
 
-    fn step_to(&self, members: Vec<Member>) -> Step {
+    pub(crate) fn step_to(&self, members: Vec<Member>) -> Step {
         Step::Propose(Command::Reconfigure { generation: self.range().generation, members })
     }
 }

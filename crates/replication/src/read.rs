@@ -27,7 +27,8 @@ mod tests {
 
     #[test]
     fn a_leader_confirms_no_read_with_a_follower_that_knows_of_its_successor() {
-        let member = |n| Member { node: NodeId(n), replica: ReplicaId(n), role: Role::Voter, born: Epoch(1) };
+        let member =
+            |n| Member { node: NodeId(n), replica: ReplicaId(n), role: Role::Voter, born: Epoch(1), stand_in: None };
         let members = (1..=3).map(member).collect();
         let range = Descriptor { id: RangeId(2), span: Span::all(), generation: Generation(3), members };
         let (commit, first) = (Position { term: Term(2), index: LogIndex(9) }, Incarnation::first(Epoch(1)));

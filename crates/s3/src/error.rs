@@ -25,13 +25,12 @@ pub fn failed(error: Error) -> S3Error {
             refusal.set_headers([reason, content_type].into_iter().collect());
             return refusal;
         }
-        Error::Unavailable | Error::ScanGone | Error::PointGone => {
+        Error::Unavailable | Error::ScanGone | Error::PointGone | Error::Unreadable => {
             (StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailable")
         }
         Error::OutcomeUnknown | Error::OutcomeForgotten => (StatusCode::GATEWAY_TIMEOUT, "InternalError"),
         Error::NoSpace => (StatusCode::INSUFFICIENT_STORAGE, "InsufficientStorage"),
         Error::Revoked => (StatusCode::FORBIDDEN, "InvalidAccessKeyId"),
-        Error::Unreadable => (StatusCode::INTERNAL_SERVER_ERROR, "InternalError"),
     };
     custom(status, code, error)
 }

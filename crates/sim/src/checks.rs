@@ -273,7 +273,7 @@ impl Cluster {
         self.write_each(&few, Some(5000));
     }
 
-    fn write_each(&mut self, keys: &[String], size_bytes: Option<usize>) {
+    pub(crate) fn write_each(&mut self, keys: &[String], size_bytes: Option<usize>) {
         for key in keys {
             self.eventually("no progress", |cluster| {
                 let (node, write) = (cluster.any_node(), cluster.write(key, size_bytes));

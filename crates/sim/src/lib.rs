@@ -4,6 +4,7 @@
 //! tests that tell a particular story drive a [`Cluster`] themselves. A check that fails panics, with its name first.
 
 mod absence;
+mod attrition;
 mod batches;
 mod calls;
 mod checks;

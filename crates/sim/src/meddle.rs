@@ -20,13 +20,16 @@ impl Cluster {
         let member = led.members[self.dice.within(0..led.members.len())].node;
         let living = self.machines.iter().filter(|machine| machine.is_in_service()).map(|machine| machine.id);
         let stranger = self.dice.pick_any(living.filter(|&id| led.member(id).is_none()));
-        update.orders.extend(match self.dice.within(0..10) {
+        update.orders.extend(match self.dice.within(0..12) {
             0..6 => {
                 routes.find(&led.span.end).map(|right| Order::Merge { range, generation, right: right.range.clone() })
             }
             choice @ (6 | 7) => Some(Order::Split { range, generation, parts: (choice == 7).then_some(5) }),
             8 if led.is_learner(member) => Some(Order::Move { range, generation, add: None, remove: Some(member) }),
             8 => Some(Order::Lead { range, to: member }),
+            9 if led.is_stand_in(member) => Some(Order::Fill { range, generation, node: member }),
+            9 => stranger.map(|node| Order::StandIn { range, generation, node, born: Epoch::default() }),
+            10 => led.has_stand_in().then_some(Order::Move { range, generation, add: None, remove: Some(member) }),
             _ => stranger.map(|to| Order::Move {
                 range,
                 generation,

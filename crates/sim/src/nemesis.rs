@@ -228,6 +228,7 @@ impl Nemesis {
                 cluster
                     .coverage
                     .add("range: a voter suspended", (new.suspended().count() > old.suspended().count()).into());
+                cluster.coverage.add("range: a stand-in votes", new.stand_ins().any(|it| it.role.votes()).into());
                 self.routes.insert(new.id, route.clone());
             }
         }

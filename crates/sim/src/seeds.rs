@@ -82,6 +82,9 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
             shape.settings.scan_life = Shape::default().settings.scan_life;
             shape.settings.storage.capacity_bytes = 8 << 20;
         }
+        if kind == 15 {
+            shape.suit_attrition();
+        }
         shape.finds_namesakes = seed.is_multiple_of(2);
         tracing::info!("{shape:?}");
         let mut cluster = Cluster::new(seed, shape);
@@ -95,6 +98,7 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
             5 => cluster.suffer_successions(),
             _ if has_front_ends(seed) => cluster.rampage_with_front_ends(),
             7 => cluster.suffer_hidden_damage(),
+            15 => cluster.suffer_attrition(),
             _ => Nemesis::default().rampage(&mut cluster),
         }
         cluster.finish();

@@ -229,6 +229,10 @@ pub struct NodeStatus {
     /// Copies that were on their way to it when it went down. `replicas` leaves them out. Absent if there are none.
     #[n(15)]
     pub copies_cut_short: Option<u64>,
+    /// How many of its replicas are [stand-ins](crate::StandIn). Its bytes leave those out. Absent if there are none.
+    #[n(20)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stand_ins: Option<u64>,
 }
 
 /// One node's own figures. Totals count from the start of its process.

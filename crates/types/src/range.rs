@@ -54,6 +54,22 @@ pub struct Member {
     /// The node's epoch before this replica existed. A node still in that epoch can't have forgotten the replica.
     #[n(3)]
     pub born: Epoch,
+    /// Format 5. While it is set, the member counts as a vote, and not as a copy.
+    #[cbor(n(4), decode_with = "crate::format::strict")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stand_in: Option<StandIn>,
+}
+
+/// A member that has copied only the keys, so as to vote in an absent one's place. It stores each new value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[cbor(index_only)]
+pub enum StandIn {
+    /// The absent member may yet return, or other ranges are repaired first.
+    #[n(0)]
+    Waiting,
+    /// It fetches the older values, and is then a member like any other.
+    #[n(1)]
+    Fetching,
 }
 
 /// A range's bounds and members, as of some applied entry.
@@ -92,6 +108,23 @@ impl Descriptor {
     /// Whether no change of members is under way.
     pub fn is_settled(&self) -> bool {
         self.members.iter().all(|member| matches!(member.role, Role::Voter | Role::Suspended))
+    }
+
+    /// The voters that are no stand-ins.
+    pub fn full_voters(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.voters().filter(|&node| !self.is_stand_in(node))
+    }
+
+    pub fn stand_ins(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(|member| member.stand_in.is_some())
+    }
+
+    pub fn has_stand_in(&self) -> bool {
+        self.stand_ins().next().is_some()
+    }
+
+    pub fn is_stand_in(&self, node: NodeId) -> bool {
+        self.member(node).is_some_and(|member| member.stand_in.is_some())
     }
 
     pub fn is_learner(&self, node: NodeId) -> bool {

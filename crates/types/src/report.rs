@@ -81,6 +81,28 @@ pub enum Order {
         #[n(1)]
         generation: Generation,
     },
+    /// Format 5. Adds the node as a [stand-in](crate::StandIn).
+    #[n(10)]
+    StandIn {
+        #[n(0)]
+        range: RangeId,
+        #[n(1)]
+        generation: Generation,
+        #[n(2)]
+        node: NodeId,
+        #[n(3)]
+        born: Epoch,
+    },
+    /// Format 5. Has that stand-in fetch the values.
+    #[n(11)]
+    Fill {
+        #[n(0)]
+        range: RangeId,
+        #[n(1)]
+        generation: Generation,
+        #[n(2)]
+        node: NodeId,
+    },
 }
 
 impl Order {
@@ -89,7 +111,9 @@ impl Order {
         | Self::Lead { range, .. }
         | Self::Split { range, .. }
         | Self::Merge { range, .. }
-        | Self::Halve { range, .. }) = self;
+        | Self::Halve { range, .. }
+        | Self::StandIn { range, .. }
+        | Self::Fill { range, .. }) = self;
         *range
     }
 }

@@ -58,6 +58,9 @@ pub enum FollowerState {
     Repairing,
     #[n(3)]
     Sound,
+    /// Format 5. It takes entries, as a [stand-in](oncekv_types::StandIn) that has yet to store the older values.
+    #[n(10)]
+    StandingIn,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]

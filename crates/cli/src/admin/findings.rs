@@ -227,10 +227,13 @@ fn slow(node: &NodeStatus) -> Finding {
     Some((format!("{name} is slow: {sign}. It gets its work back once it is well"), step))
 }
 
-fn damaged(NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding {
-    let (found, left) = (counted(metrics.disk.damaged_values_total, "damaged value"), metrics.disk.missing_values);
+fn damaged(NodeStatus { name, metrics, stand_ins, .. }: &NodeStatus) -> Finding {
+    let found = counted(metrics.disk.damaged_values_total, "damaged value");
+    // The count takes in what stand-ins lack.
+    let left =
+        if stand_ins.is_none() { format!("; {} still to repair", metrics.disk.missing_values) } else { "".into() };
     (metrics.disk.damaged_values_total > 0)
-        .then(|| (format!("{name} has found {found} since it started; {left} still to repair"), suspect_disk(name)))
+        .then(|| (format!("{name} has found {found} since it started{left}"), suspect_disk(name)))
 }
 
 fn short_of_space(NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding {
@@ -291,6 +294,9 @@ fn catching_up(node @ NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding 
     let problem = match (metrics.replicas_recovering, metrics.disk.missing_values) {
         _ if has_lost_keys(node) => {
             format!("{name} has lost keys to damage in its index, and needs an intact copy of them")
+        }
+        (0, _) if let Some(ranges) = node.stand_ins => {
+            format!("{name} stands in for absent nodes in {}, and lacks their older values", counted(ranges, "range"))
         }
         (0, 0) => return None,
         (0, _) if metrics.disk.damaged_values_total > 0 => return None,

@@ -43,6 +43,9 @@ struct Step {
     kept: Option<Tally>,
     /// Whether incomplete copies are merged instead.
     merged: bool,
+    /// Whether only stand-ins are left.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    lacks_values: bool,
     /// Whether none of the range's members is left.
     orphaned: bool,
 }
@@ -169,6 +172,7 @@ impl Plan {
                 node: rescue.node,
                 kept: rescue.kept,
                 merged: rescue.merged,
+                lacks_values: rescue.lacks_values,
             }
         };
         let unapplied = plan.rescues.iter().flat_map(|rescue| &rescue.unapplied).map(Unapplied::of).collect();
@@ -192,7 +196,10 @@ impl Plan {
             "PREVIEW: {} can't serve. Nothing has changed yet.",
             counted(self.steps.len() as u64, "range")
         )];
-        lines.extend(self.steps.iter().map(|Step { keys, node, kept, merged, .. }| match kept {
+        lines.extend(self.steps.iter().map(|Step { keys, node, kept, merged, lacks_values, .. }| match kept {
+            _ if *lacks_values => format!(
+                "  {keys}: NO COPY OF THE OLDER VALUES IS LEFT; keep the keys whose values the stand-in on {node} has"
+            ),
             Some(kept) => {
                 format!("  {keys}: keep the copy on {node} ({}, {})", counted(kept.keys, "key"), bytes(kept.bytes))
             }

@@ -59,7 +59,7 @@ struct Verifier<'a> {
 
 /// What each voter made of the part of a span that one range holds.
 struct Check {
-    range: RangeId,
+    range: Descriptor,
     span: Span,
     readings: Vec<(NodeId, Result<CheckProgress>)>,
 }
@@ -199,7 +199,7 @@ impl Verifier<'_> {
             other => bail!("expected a check of this span, and got {other:?}"),
         };
         let readings = join_all(holders(&range).map(async |node| (node, self.reading(node, check).await))).await;
-        Ok(Check { range: range.id, span: range.span.intersection(span), readings })
+        Ok(Check { span: range.span.intersection(span), range, readings })
     }
 
     async fn reading(&self, node: NodeId, check: Unique) -> Result<CheckProgress> {
@@ -224,6 +224,12 @@ impl Verifier<'_> {
             let name = self.map.name(*node);
             match reading {
                 Ok(reading) if reading.damaged == 0 => intact.push((name, reading)),
+                Ok(reading) if check.range.is_stand_in(*node) => {
+                    let values = counted(reading.damaged, "value");
+                    problems
+                        .push(format!("{name} stands in for an absent node, and lacks {values}; see `oncekv status`"));
+                    intact.push((name, reading));
+                }
                 Ok(reading) => problems.push(format!(
                     "{name} could not read {}, and is fetching good copies; verify again later",
                     counted(reading.damaged, "value")
@@ -237,7 +243,7 @@ impl Verifier<'_> {
         }
         found.ranges += 1;
         found.nodes.extend(check.readings.iter().map(|(node, _)| node));
-        if let Some((_, reading)) = intact.first().filter(|_| check.range != RangeId::SYSTEM) {
+        if let Some((_, reading)) = intact.first().filter(|_| check.range.id != RangeId::SYSTEM) {
             (found.keys, found.bytes) = (found.keys + reading.read.visible_keys(), found.bytes + reading.read.bytes);
         }
         found.problems.extend(problems.iter().map(|problem| format!("{}: {problem}", describe(&check.span))));

@@ -3,7 +3,7 @@
 use super::delays::Stopwatch;
 use crate::{
     cx::Cx,
-    recovery::{CatchUp, ValueRepair},
+    recovery::{CatchUp, Fills, ValueRepair},
     replicas::{Replica, lost_receipts, tick::Elections},
     scans::Parts,
     task::Shared,
@@ -15,6 +15,7 @@ use std::sync::Arc;
 pub struct Metrics {
     cx: Cx,
     catch_up: Arc<CatchUp>,
+    fills: Arc<Fills>,
     repair: Arc<ValueRepair>,
     parts: Arc<Parts>,
     elections: Shared<Elections>,
@@ -23,10 +24,11 @@ pub struct Metrics {
 }
 
 impl Metrics {
-    pub fn new(cx: Cx, catch_up: Arc<CatchUp>, repair: Arc<ValueRepair>, parts: Arc<Parts>) -> Self {
+    pub fn new(cx: Cx, catch_up: Arc<CatchUp>, fills: Arc<Fills>, repair: Arc<ValueRepair>, parts: Arc<Parts>) -> Self {
         Self {
             cx,
             catch_up,
+            fills,
             repair,
             parts,
             elections: Shared::default(),
@@ -52,7 +54,7 @@ impl Metrics {
 
     pub fn gather(&self) -> NodeMetrics {
         let elections = self.elections.with(|total| *total);
-        let front_ends = self.front_ends.with(|last| last.clone());
+        let mut front_ends = self.front_ends.with(|last| last.clone());
         self.cx.with(|replicas, env| {
             let count = |counts: fn(&Replica) -> bool| replicas.iter().filter(|it| counts(it)).count() as u64;
             let placement_leader = env.routes.find(&Key::default()).and_then(|route| route.leader);
@@ -63,6 +65,8 @@ impl Metrics {
             let open_batch = env.store.waiting_since().map(|since| env.now.moment - since).unwrap_or_default();
             let led = replicas.iter().filter(|replica| replica.group().is_leader());
             let with_caveat = led.filter(|replica| lost_receipts::has_caveat(env, replica.range())).count() as u64;
+            front_ends.leaving = front_ends.leaving.or(env.peers.own().stopping.then_some(true));
+            let unreadable = self.repair.unreadable_values() + self.fills.unreadable_values(replicas);
             NodeMetrics {
                 ready: reaches_a_leader && !env.peers.own().stopping,
                 backlogged: env.peers.own().backlogged,
@@ -80,7 +84,7 @@ impl Metrics {
                 delays: Some(self.stopwatch.with(|watch| watch.read(open_batch))),
                 client_bytes_total: Some(replicas.client_bytes()),
                 has_lost_keys: Some(env.store.keeps_unlisted()),
-                unreadable_values: Some(self.repair.unreadable_values()).filter(|&count| count > 0),
+                unreadable_values: Some(unreadable).filter(|&count| count > 0),
                 ranges_with_lost_outcomes: Some(with_caveat).filter(|&count| count > 0),
                 names_no_peer: env.settings.names_no_peer.then_some(true),
                 apart_from: env.peers.apart_from(),

@@ -65,7 +65,9 @@ impl Reports {
         loop {
             self.cx.tick().await;
             let urgent = self.state.with(|state| std::mem::take(&mut state.due_now) || state.reporter.is_behind());
-            if urgent || self.cx.now() >= due {
+            // Placement may be moving off this very node, and has to hear that the stop is clean.
+            let is_stopping = self.cx.env(|env| env.peers.own().stopping);
+            if urgent || is_stopping || self.cx.now() >= due {
                 due = self.cx.now() + EVERY;
                 let Some(lead) = survive(self.router.find_leader(&system, due).await)? else {
                     survive(self.meet_coordinator().await)?;

@@ -24,9 +24,9 @@ use bytes::Bytes;
 use oncekv_storage::{Result, Room, View};
 use oncekv_types::{AsOf, Format, Generation, Item, Key, NodeId, RangeId, Span, Unique};
 use oncekv_wire::{Op, Outline, Reply, RowKind};
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-/// How many ranges one node copies at a time.
+/// How many ranges one node copies at a time, and of how many more it copies the keys alone.
 const AT_ONCE: usize = 4;
 const REST_AFTER_NO_ROOM: Duration = Duration::from_secs(3);
 /// The index's room is looked at again after this much of attributes and tails.
@@ -35,7 +35,8 @@ const STEP_BYTES: usize = 64 << 10;
 pub struct CatchUp {
     cx: Cx,
     repair: Arc<ValueRepair>,
-    copying: Shared<BTreeSet<RangeId>>,
+    /// Each with whether it is a stand-in.
+    copying: Shared<BTreeMap<RangeId, bool>>,
     listed_bytes: Shared<u64>,
 }
 
@@ -45,6 +46,8 @@ struct Copy {
     leader: NodeId,
     source: Unique,
     span: Span,
+    /// A stand-in leaves the values to its [fill](super::fill).
+    is_keys_only: bool,
     /// The index had no room for some row, so the copy can't be finished. It goes on to remove what the leader no longer
     /// has, as that is what makes room.
     is_partial: Shared<bool>,
@@ -65,12 +68,14 @@ impl CatchUp {
         let start = &replica.range().span.start;
         // Its parent here has yet to split. That will either make this replica, or give up the keys.
         let blocked = replicas.owner_below(start).is_some_and(|lower| lower.range().span.contains(start));
-        if blocked
-            || !replica.may_copy()
-            || !self.copying.with(|copying| copying.len() < AT_ONCE && copying.insert(range))
-        {
+        let stands_in = replica.range().is_stand_in(replica.group().node());
+        let has_turn = self.copying.with(|copying| {
+            !copying.contains_key(&range) && copying.values().filter(|&&other| other == stands_in).count() < AT_ONCE
+        });
+        if blocked || !replica.may_copy() || !has_turn {
             return;
         }
+        self.copying.with(|copying| copying.insert(range, stands_in));
         let (this, shape) = (self.clone(), replica.shape());
         self.cx.spawn(async move {
             let copied = this.copy(range, shape, leader).await;
@@ -99,7 +104,8 @@ impl CatchUp {
         })?;
         let as_of = AsOf { generation: state.range.generation, index: state.applied.index };
         let (target, span) = (Target { range, shape, as_of }, state.range.span.clone());
-        let copy = Copy { target, leader, source, span, is_partial: Shared::default() };
+        let is_keys_only = state.range.is_stand_in(self.cx.env(|env| env.id));
+        let copy = Copy { target, leader, source, span, is_keys_only, is_partial: Shared::default() };
         let count = match &changes_only {
             Some(outline) => self.copy_changes(&copy, outline).await?,
             None => self.copy_items(&copy, &copy.span).await?,
@@ -193,6 +199,7 @@ impl CatchUp {
             let step = self.those_that_fit(copy, step, takes_room).await?;
             needed.extend(self.cx.with(|replicas, env| copy.target.adopt_items(replicas, env, step))?);
         }
+        needed.retain(|_| !copy.is_keys_only);
         let still_wanted = || self.cx.with(|replicas, _| copy.target.span(replicas).map(drop));
         // What finds no room is repaired later.
         self.repair.copy(copy.leader, needed, still_wanted).await.map(drop)

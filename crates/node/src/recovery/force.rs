@@ -119,6 +119,7 @@ async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Optio
         remains.note(key, oncekv_types::Setback::Torn);
     }
     await_room_for_receipts(cx, &lost.span, &remains).await?;
+    super::older_values::gather(cx, repair, &lost.span, &others, &mut remains).await?;
     borrow_missing(cx, repair, &lost, &others, &mut remains).await?;
     let range = cx.with(|replicas, env| replicas::force::refound(replicas, env, &lost, latest, &mut remains))?;
     if let Some(survivors) = &survivors {

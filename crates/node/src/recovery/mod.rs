@@ -2,7 +2,9 @@
 
 mod catch_up;
 mod contest;
+mod fill;
 mod force;
+mod older_values;
 mod open_batches;
 mod preview;
 mod rejoin;
@@ -12,6 +14,7 @@ pub mod sole;
 
 pub use catch_up::CatchUp;
 pub use contest::decide_contest;
+pub use fill::Fills;
 pub use force::{Forcing, list_remaining_rows, list_remains};
 pub use open_batches::list_open_batches;
 pub use preview::replica_states;

@@ -70,7 +70,9 @@ impl ValueRepair {
                 let range = owner.range();
                 owner.is_complete() && range.generation >= generation && range.span.end >= span.end
             });
-            if current && env.store.needing_repair(span, 1)?.is_empty() {
+            // What a stand-in has fetched may not be durable yet.
+            let stands_in = replicas.owner(&span.start).is_some_and(|owner| owner.group().is_standing_in());
+            if current && !stands_in && env.store.needing_repair(span, 1)?.is_empty() {
                 return Ok(());
             }
             self.state.with(|state| state.former_members.insert(former, env.now.moment + FORMER_MEMBERS_LEND_FOR));
@@ -124,7 +126,7 @@ impl ValueRepair {
     /// The same, from a node that may be no member. Returns the blobs that it has, whether or not they found room.
     pub(super) async fn borrow(&self, from: NodeId, wanted: Vec<Located>) -> Served<Vec<Version>> {
         let mut lent = Vec::new();
-        self.copy_noting(from, wanted, || Ok(()), |version| lent.push(version)).await?;
+        self.copy_noting(from, wanted, || Ok(()), |blob| lent.push(blob.version)).await?;
         if !lent.is_empty() {
             let until = self.cx.now() + FORMER_MEMBERS_LEND_FOR;
             self.state.with(|state| state.former_members.insert(from, until));
@@ -132,12 +134,12 @@ impl ValueRepair {
         Ok(lent)
     }
 
-    async fn copy_noting(
+    pub(super) async fn copy_noting(
         &self,
         from: NodeId,
         mut wanted: Vec<Located>,
         still_wanted: impl Fn() -> Served<()>,
-        mut note_arrival: impl FnMut(Version),
+        mut note_arrival: impl FnMut(&Located),
     ) -> Served<Stored> {
         let mut stored = Stored::All;
         while !wanted.is_empty() {
@@ -151,7 +153,7 @@ impl ValueRepair {
             let copied = async {
                 self.fetch(from, &chunk, &mut values).await?;
                 let arrived = chunk.iter().zip(&values).filter(|(_, value)| value.is_some());
-                arrived.for_each(|(blob, _)| note_arrival(blob.version));
+                arrived.for_each(|(blob, _)| note_arrival(blob));
                 self.store(chunk, values).await
             };
             let copied = copied.await;
@@ -166,7 +168,7 @@ impl ValueRepair {
     pub async fn repair_forever(self: Arc<Self>) -> Served<()> {
         loop {
             self.cx.sleep(Duration::from_millis(500)).await;
-            let (mut from, mut unfound) = (Key::default(), 0);
+            let (mut from, mut unfound, mut has_repaired) = (Key::default(), 0, false);
             while let Some(mut wanted) = self.cx.with(|replicas, env| next_to_repair(replicas, env, &mut from))? {
                 if !wanted.is_empty() {
                     let chunk = self.next_chunk(&mut wanted);
@@ -180,11 +182,15 @@ impl ValueRepair {
                     {
                         unfound += values.iter().filter(|value| value.is_none()).count() as u64;
                     }
-                    self.store(chunk, values).await?;
+                    has_repaired |= self.store(chunk, values).await? == Stored::All && found_any;
                     if !found_any {
                         self.cx.tick().await;
                     }
                 }
+            }
+            // Its leaders now hear that it lacks nothing, and may let another copy go.
+            if has_repaired {
+                self.cx.env(|env| env.store.secure_repairs());
             }
             self.state.with(|state| state.unfound = [state.unfound[1], unfound]);
         }
@@ -195,10 +201,13 @@ impl ValueRepair {
         self.state.with(|state| state.unfound[0].min(state.unfound[1]))
     }
 
-    fn lenders(&self, key: &Key) -> Vec<NodeId> {
+    /// The nodes that are up and may have the key's value, the likeliest first.
+    pub(super) fn lenders(&self, key: &Key) -> Vec<NodeId> {
         let former: Vec<_> = self.state.with(|state| state.former_members.keys().copied().collect());
         self.cx.env(|env| {
-            let members = env.routes.find(key).into_iter().flat_map(|route| route.range.nodes());
+            let mut members = env.routes.find(key).map_or(Vec::new(), |route| route.range.members.clone());
+            members.sort_by_key(|member| member.stand_in.is_some());
+            let members = members.iter().map(|member| member.node);
             members.chain(former).filter(|&node| node != env.id && env.peers.is_up(node)).collect()
         })
     }
@@ -291,8 +300,8 @@ fn next_to_repair(replicas: &Replicas, env: &Env, from: &mut Key) -> Served<Opti
         return Ok(Some(wanted));
     };
     *from = owner.range().span.end.clone();
-    // Catch-up fetches its own values, and with no room there is nowhere to put any.
-    if owner.is_complete() && env.store.has_room_for_repairs() {
+    // A catch-up or a fill fetches its own values, and with no room there is nowhere to put any.
+    if owner.is_complete() && !owner.group().is_standing_in() && env.store.has_room_for_repairs() {
         for key in keys.iter().filter(|key| owner.range().span.contains(key)) {
             wanted.extend(env.store.view().item(key)?.iter().flat_map(|record| record.locate_missing(key)));
             *from = key.successor();

@@ -102,6 +102,13 @@ impl Target {
     }
 }
 
+/// A stand-in has made the older values durable. It fails if the replica has had to copy keys again meanwhile.
+pub fn finish_fill(replicas: &mut Replicas, range: RangeId, shape: Unique) -> Served<()> {
+    replicas.in_shape(range, shape)?;
+    replicas.at(range).group.note_fetched();
+    Ok(())
+}
+
 fn save_all(store: &mut Store, kind: RowKind, span: &Span, listed: impl IntoIterator<Item = NamedRow>) {
     for (name, row) in listed {
         let key = rows::owner(kind, &name);

@@ -78,7 +78,7 @@ pub fn refound(
         replicas.remove(env, lost.id, if id == lost.id { replica } else { NEVER_AGAIN });
     }
     give_up_missing_values(replicas, env, &lost.span, remains)?;
-    let members = vec![Member { node: env.id, replica, role: Role::Voter, born: env.store.epoch() }];
+    let members = vec![Member { node: env.id, replica, role: Role::Voter, born: env.store.epoch(), stand_in: None }];
     let state = RangeState {
         range: Descriptor { id, span: lost.span.clone(), generation, members },
         // The system range's journal may still hold a commit index of its predecessor's.
@@ -264,7 +264,13 @@ fn give_up_missing_values(replicas: &mut Replicas, env: &mut Env, span: &Span, r
     let store = env.store.writable(replicas.custody);
     for key in store.needing_repair(span, usize::MAX)? {
         let record = store.view().item(&key)?.expect("it waits for repair");
-        if !record.locate_missing(&key).all(|blob| remains.elsewhere.contains(&blob.version)) {
+        if record.locate_missing(&key).all(|blob| remains.elsewhere.contains(&blob.version)) {
+            continue;
+        }
+        if let Some(older) = remains.older.remove(&key) {
+            store.put(&key, Some(&record), older, record.as_of, Place::default());
+            remains.note(key, Setback::Older);
+        } else {
             store.delete(&key, &record);
             remains.note(key, Setback::Removed);
         }

@@ -103,6 +103,7 @@ fn make_first_ranges(replicas: &mut Replicas, env: &mut Env, genesis: &Genesis) 
             replica: ReplicaId(replica),
             role: Role::Voter,
             born: Epoch(boot.0),
+            stand_in: None,
         })
         .collect();
     let system = Span::system();

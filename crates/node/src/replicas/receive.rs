@@ -29,6 +29,8 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
     if is_silent && !message.body.is_inquiry() {
         return Ok(());
     }
+    // A base is on two other members' disks, as any older value is. To wait for it would hold up every first delta.
+    let stands_in = replicas.get(range).is_some_and(|replica| replica.group.is_standing_in());
     let mut offered = VecDeque::new();
     if let Body::Append { after, commit, entries } = &mut message.body {
         offered.reserve(entries.len());
@@ -37,7 +39,7 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
             match Proposal::check(&entry.command) {
                 Ok(Some(Proposal { command, id, time })) => {
                     let committed = index <= *commit;
-                    let lacks_base = !committed && replicas.absent.awaits_base(&env.store, &command)?;
+                    let lacks_base = !committed && !stands_in && replicas.absent.awaits_base(&env.store, &command)?;
                     if lacks_base || !merge::may_take(replicas, env, range, &command, committed) {
                         break;
                     }
@@ -65,11 +67,10 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
         }
         return Ok(());
     };
-    let repairing = match message.body {
-        Body::Heartbeat { .. } => !env.store.needing_repair(&replica.range().span, 1)?.is_empty(),
-        _ => false,
-    };
-    match replica.group.receive(from, message, &env.peers, repairing) {
+    if matches!(message.body, Body::Heartbeat { .. }) {
+        replica.note_repairs(&env.store)?;
+    }
+    match replica.group.receive(from, message, &env.peers) {
         Received::Done => {}
         Received::MustCopy => replicas.notify(Notice::Behind { range, leader: from }),
         Received::Diverged => contest::on_divergence(replicas, env, range),

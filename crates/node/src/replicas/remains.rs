@@ -37,6 +37,8 @@ pub struct Remains {
     guesses: BTreeMap<Key, BTreeMap<Bytes, Receipt>>,
     /// Blobs that are missing here, and that another survivor has.
     pub elsewhere: BTreeSet<Version>,
+    /// What each key goes back to, should its blobs be nowhere. Another survivor has that item's.
+    pub older: BTreeMap<Key, Item>,
     pub other_logs: super::other_logs::OtherLogs,
     /// They cover the other copies' items and tombstones.
     pub(super) stamps: Stamps,

@@ -10,6 +10,7 @@ use super::{
     watchers::Watchers,
 };
 use oncekv_replication::{Group, Surroundings};
+use oncekv_storage::{Result, Store};
 use oncekv_types::{
     AsOf, Descriptor, Few, Generation, Key, LogIndex, Moment, NodeId, Order, Position, Role, Route, Span, Stamps, Term,
     Unique, Version,
@@ -364,6 +365,13 @@ impl Replica {
 
     pub(super) fn merge_changed_at(&self) -> Moment {
         self.merge_changed_at
+    }
+
+    /// Tells its group whether some of its values wait for repair.
+    pub(super) fn note_repairs(&mut self, store: &Store) -> Result<()> {
+        let repairing = self.group.is_standing_in() || !store.needing_repair(&self.range().span, 1)?.is_empty();
+        self.group.set_repairing(repairing);
+        Ok(())
     }
 
     pub(super) fn note_applied(&mut self) {

@@ -8,7 +8,7 @@ use super::{
 };
 use crate::env::Env;
 use oncekv_replication::{Command, Proposal, Step, Surroundings};
-use oncekv_types::{Epoch, Generation, Key, LogIndex, Member, NodeId, Order, RangeId};
+use oncekv_types::{Epoch, Format, Generation, Key, LogIndex, Member, NodeId, Order, RangeId};
 use oncekv_wire::{Merge, Vitals};
 use rand::RngExt;
 use std::time::Duration;
@@ -68,12 +68,14 @@ pub(super) fn steer(replicas: &mut Replicas, env: &mut Env, range: RangeId) {
     }
 }
 
-/// Hands over to a member that more nodes can reach, or that can finish a merge. Placement may be out of reach too.
+/// Hands over to a member that more nodes can reach, that can finish a merge, or that has the values which a stand-in must
+/// fetch for each read. Placement may be out of reach too.
 fn yield_to_better(replicas: &mut Replicas, env: &Env, range: RangeId) {
     let (replica, peers) = (replicas.at(range), &env.peers);
     let own = peers.broken_links(env.id);
-    let merger = better_merger(replica, env).filter(|&node| is_as_reachable(env, node));
-    let to = successor_among(replica, env, |node| peers.broken_links(node) < own || Some(node) == merger);
+    let merger = better_merger(replica, env);
+    let does_better = |node| (Some(node) == merger || replica.group.is_standing_in()) && is_as_reachable(env, node);
+    let to = successor_among(replica, env, |node| peers.broken_links(node) < own || does_better(node));
     if let Some(to) = to.filter(|_| replica.may_steer(env.now.moment)) {
         replica.group.hand_over(to, peers);
         replicas.touch(range);
@@ -304,6 +306,17 @@ fn carry_out(replicas: &mut Replicas, env: &mut Env, order: Order) {
             let step = replica.group.begin_move(add, remove, &env.peers);
             step.into_iter().for_each(|step| take_step(replicas, env, range, step));
         }
+        // Placement and the front ends read the cluster's own records straight from a member's disk.
+        Order::StandIn { generation, node, born, .. }
+            if generation == descriptor.generation
+                && range != RangeId::SYSTEM
+                && env.formats.active() >= Format::FIFTH =>
+        {
+            replica.group.add_stand_in(node, born).into_iter().for_each(|step| take_step(replicas, env, range, step));
+        }
+        Order::Fill { generation, node, .. } if generation == descriptor.generation => {
+            replica.group.begin_fill(node).into_iter().for_each(|step| take_step(replicas, env, range, step));
+        }
         Order::Split { generation, parts, .. } if generation == descriptor.generation => {
             let copies = receipts::affordable_splits(env.store.view(), &descriptor.span.start, replica.count().tally());
             let cuts = replica.meter.cuts((parts.unwrap_or(2) as usize).min(copies.saturating_add(1)));
@@ -314,7 +327,10 @@ fn carry_out(replicas: &mut Replicas, env: &mut Env, order: Order) {
             let same_nodes = right.members.len() == descriptor.members.len()
                 && right.nodes().all(|node| descriptor.member(node).is_some());
             let fits = same_nodes && right.is_settled() && right.span.start == descriptor.span.end;
+            // The merged range would forget which members lack whose values.
+            let has_stand_in = descriptor.has_stand_in() || right.has_stand_in();
             if fits
+                && !has_stand_in
                 && lost_receipts::may_absorb(env, descriptor, &right)
                 && receipts::may_be_absorbed(env.store.view(), &right.span.start)
                 && dirty::are_few(env.store.view(), &right.span)

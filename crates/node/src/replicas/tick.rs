@@ -70,6 +70,9 @@ impl Ticker {
                 let route = env.routes.find(&replica.range().span.start).filter(|route| route.range.id == range);
                 route.into_iter().for_each(|route| replica.group.learn_members(&route.range));
             }
+            if replica.group.is_leader() && replica.range().has_stand_in() {
+                replica.note_repairs(&env.store)?;
+            }
             busy.extend(replica.group.has_news().then_some(range));
             led.extend(replica.group.is_leader().then_some(range));
             retained_bytes += replica.group.retained_bytes();

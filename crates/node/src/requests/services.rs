@@ -10,7 +10,7 @@ use crate::{
     memory::Memory,
     purge::{self, Purges},
     reads,
-    recovery::{self, CatchUp, Forcing, Snapshots, ValueRepair},
+    recovery::{self, CatchUp, Fills, Forcing, Snapshots, ValueRepair},
     replicas::other_logs,
     replicas::{fates, steer},
     routing::{Router, Who, response},
@@ -37,6 +37,7 @@ pub struct Services {
     pub feeds: Shared<Feeds>,
     pub repair: Arc<ValueRepair>,
     pub catch_up: Arc<CatchUp>,
+    pub fills: Arc<Fills>,
     forcing: Forcing,
     pub snapshots: Snapshots,
     pub leader: Arc<Leader>,
@@ -58,10 +59,12 @@ impl Services {
         let repair = Arc::new(ValueRepair::new(cx.clone()));
         let catch_up = Arc::new(CatchUp::new(cx.clone(), repair.clone()));
         let memory = Arc::new(Memory::new(cx.clone()));
+        let fills = Arc::new(Fills::new(cx.clone(), repair.clone()));
         let leader = Arc::new(Leader::new(cx.clone(), router.clone(), repair.clone(), memory.clone()));
         let forwarder = Arc::new(Forwarder::new(cx.clone(), router.clone(), leader.clone(), inbox.clone()));
         let parts = Arc::new(Parts::new(cx.clone(), repair.clone(), memory.clone()));
-        let metrics = Arc::new(Metrics::new(cx.clone(), catch_up.clone(), repair.clone(), parts.clone()));
+        let metrics =
+            Arc::new(Metrics::new(cx.clone(), catch_up.clone(), fills.clone(), repair.clone(), parts.clone()));
         let checks = Arc::new(Checks::new(cx.clone()));
         Self {
             feeds: Shared::default(),
@@ -80,6 +83,7 @@ impl Services {
             inbox,
             repair,
             catch_up,
+            fills,
             leader,
             forwarder,
             parts,

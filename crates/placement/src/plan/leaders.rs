@@ -68,10 +68,11 @@ impl Planner<'_> {
     pub(super) fn successors(&self, range: &Range) -> impl Iterator<Item = &Node> {
         let homes = if self.may_hand_over(range) { &range.footprint.homes[..] } else { &[] };
         let limit = self.successor_limit(range);
-        let is_other_voter = |slot: Slot| slot != self.leader && range.footprint.receiver != Some(slot);
+        let is_other_voter = |slot: Slot| slot != self.leader && range.footprint.learner != Some(slot);
         let others = homes.iter().filter(move |&&slot| is_other_voter(slot)).map(|&slot| self.node(slot));
         others.filter(move |node| {
-            self.weight(node.leads) < limit && self.may_lead(node) && !range.lagging.contains(&node.id)
+            let has_all = !range.lagging.contains(&node.id) && !range.route.range.is_stand_in(node.id);
+            self.weight(node.leads) < limit && self.may_lead(node) && has_all
         })
     }
 

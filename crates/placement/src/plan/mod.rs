@@ -9,6 +9,7 @@ mod merge;
 mod precedence;
 mod repair;
 mod split;
+mod stand_ins;
 mod target;
 
 use crate::{
@@ -18,7 +19,7 @@ use crate::{
     range::{Pending, Range},
     shares::Outlook,
 };
-use oncekv_types::{Moment, NodeId, Order, RangeId};
+use oncekv_types::{Epoch, Moment, NodeId, Order, RangeId};
 use precedence::Precedence;
 pub use split::cold_load;
 use std::{collections::BTreeSet, time::Duration};
@@ -57,6 +58,8 @@ pub struct Planner<'a> {
     pub agenda: &'a mut Agenda,
     /// Whether the operator has paused repair.
     pub is_paused: bool,
+    /// Whether the cluster's format has them.
+    pub has_stand_ins: bool,
     pub now: Moment,
     pub leader: Slot,
     pub orders: Vec<Order>,
@@ -65,6 +68,7 @@ pub struct Planner<'a> {
 /// The ranges for which each kind of order is worth a closer look.
 #[derive(Default)]
 struct Shortlist {
+    exposed: Vec<(RangeId, Slot)>,
     flawed: Vec<(repair::Flaw, RangeId)>,
     warm: Vec<RangeId>,
     to_turn_back: Vec<(RangeId, NodeId)>,
@@ -77,11 +81,15 @@ struct Shortlist {
 impl Planner<'_> {
     pub fn run(mut self, changed: Vec<RangeId>) -> Vec<Order> {
         let shortlist = self.shortlist(changed);
-        let found =
-            shortlist.flawed.len() + shortlist.to_split.len() + shortlist.to_hand_over.len() + shortlist.to_move.len();
+        let found = shortlist.exposed.len()
+            + shortlist.flawed.len()
+            + shortlist.to_split.len()
+            + shortlist.to_hand_over.len()
+            + shortlist.to_move.len();
         for id in shortlist.warm {
             self.atlas.ranges.get_mut(&id).expect("just looked at").warm = self.now;
         }
+        self.add_stand_ins(shortlist.exposed);
         self.repair(shortlist.flawed);
         shortlist.to_turn_back.into_iter().for_each(|(id, learner)| self.turn_back(id, learner));
         // A range takes one order at a time, so what copies nothing goes first.
@@ -127,17 +135,20 @@ impl Planner<'_> {
                 shortlist.warm.push(id);
             }
             shortlist.to_hand_over.extend(self.successors(range).next().map(|_| id));
-            shortlist.to_turn_back.extend(self.hopeless_learner(range).map(|learner| (id, learner)));
+            let needless = self.hopeless_learner(range).or_else(|| self.needless_learner(range));
+            shortlist.to_turn_back.extend(needless.map(|learner| (id, learner)));
             if !range.is_free() {
                 continue;
             }
+            shortlist.exposed.extend(self.vacancy(range).map(|absent| (id, absent)));
             let flaw = self.flaw(range);
             shortlist.flawed.extend(flaw.map(|flaw| (flaw, id)));
             if id == RangeId::SYSTEM {
                 continue;
             }
             shortlist.to_split.extend(self.should_split(range).then_some(id));
-            if flaw.is_none() && range.footprint.homes.iter().all(|&slot| !self.is_ailing(range, slot)) {
+            let is_sound = flaw.is_none() && !range.route.range.has_stand_in();
+            if is_sound && range.footprint.homes.iter().all(|&slot| !self.is_ailing(range, slot)) {
                 shortlist.to_merge.extend(self.may_merge(range).then_some(id));
                 if may_balance && !self.is_too_busy_to_move(range) {
                     shortlist.to_move.extend(self.candidates(range));
@@ -184,8 +195,13 @@ impl Planner<'_> {
         self.order(Order::Move { range: id, generation, add: None, remove: Some(learner) });
     }
 
+    fn newcomer(&self, slot: Slot) -> (NodeId, Epoch) {
+        let node = self.node(slot);
+        (node.id, node.contact.expect("a target has reported").epoch)
+    }
+
     fn order_move(&mut self, id: RangeId, to: Option<Slot>, from: Option<Slot>) {
-        let add = to.map(|to| self.node(to)).map(|node| (node.id, node.contact.expect("a target has reported").epoch));
+        let add = to.map(|to| self.newcomer(to));
         let remove = from.map(|from| self.node(from).id);
         let range = self.atlas.ranges.get_mut(&id).expect("just looked at");
         range.moves_for_balance = false;

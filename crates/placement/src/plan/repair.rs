@@ -11,7 +11,7 @@ use oncekv_types::{REPLICAS, RangeId};
 use std::{cmp::Reverse, time::Duration};
 
 /// The most searches that come to nothing, for one report.
-const VAIN_SEARCHES: usize = 4;
+pub(super) const VAIN_SEARCHES: usize = 4;
 /// A leader's next report, which would show it again, comes well within this time.
 const NO_ROOM_LASTS: Duration = Duration::from_secs(3);
 
@@ -32,6 +32,8 @@ pub struct Flaw {
     sound: usize,
     kind: Kind,
     remove: Option<Slot>,
+    /// The stand-in that is to get the values. Any other copy has yet to find its node.
+    fill: Option<Slot>,
 }
 
 impl Planner<'_> {
@@ -49,8 +51,15 @@ impl Planner<'_> {
         let dead = find(&|node| lags(node) && node.is_dead(self.now, self.settings));
         let draining = find(&|node| node.draining);
 
-        let (kind, remove) = if homes.len() > REPLICAS {
-            let worst = dead.or(draining).or(find(&lags)).or(sharing(|node| node.host));
+        let (descriptor, mut fill) = (&range.route.range, None);
+        let (kind, remove) = if let Some(slot) = self.spare_stand_in(range) {
+            (Kind::Surplus, Some(slot))
+        } else if descriptor.has_stand_in() {
+            fill = Some(self.stand_in_to_fill(range)?);
+            (Kind::Short, None)
+        } else if homes.len() > REPLICAS {
+            let suspended = find(&|node| descriptor.suspended().any(|it| it == node.id));
+            let worst = dead.or(suspended).or(draining).or(find(&lags)).or(sharing(|node| node.host));
             (Kind::Surplus, worst.or(sharing(|node| node.zone)).or(homes.last().copied()))
         } else if dead.is_some() || (homes.len() < REPLICAS && self.has_spare_host(homes) && !self.is_paused) {
             (Kind::Short, dead)
@@ -65,11 +74,14 @@ impl Planner<'_> {
         } else {
             return None;
         };
-        let sound = homes.iter().map(|&slot| self.node(slot)).filter(|node| !lags(node) && !node.draining).count();
+        let is_sound = |node: &&Node| !lags(node) && !node.draining && !descriptor.is_stand_in(node.id);
+        let sound = homes.iter().map(|&slot| self.node(slot)).filter(is_sound).count();
         // While a member that stays is away, the one that would go may be all that makes a majority.
-        let can_spare =
-            kind == Kind::Short || homes.iter().all(|&slot| Some(slot) == remove || !self.is_ailing(range, slot));
-        can_spare.then_some(Flaw { sound, kind, remove })
+        let is_full_voter = |slot| descriptor.full_voters().any(|node| node == self.node(slot).id);
+        let can_spare = kind == Kind::Short
+            || !remove.is_some_and(is_full_voter)
+            || homes.iter().all(|&slot| Some(slot) == remove || !self.is_ailing(range, slot));
+        can_spare.then_some(Flaw { sound, kind, remove, fill })
     }
 
     /// Whether a slow node can't keep up with the range. A slow leader hands over first, so that it sends no copy.
@@ -93,6 +105,7 @@ impl Planner<'_> {
     }
 
     pub(super) fn repair(&mut self, mut flawed: Vec<(Flaw, RangeId)>) {
+        flawed.retain(|&(_, id)| self.range(id).is_free());
         flawed.sort_by_key(|&(flaw, id)| {
             // A slow node is relieved soonest by losing the most load for the bytes copied.
             let Sum { load, bytes, .. } = self.range(id).size();
@@ -103,7 +116,7 @@ impl Planner<'_> {
             (flaw.kind != Kind::Short, Reverse(relief), flaw.sound, flaw.kind, Reverse(urgency))
         });
         let mut vain = 0;
-        for (Flaw { kind, remove, .. }, id) in flawed {
+        for (Flaw { kind, remove, fill, .. }, id) in flawed {
             if kind == Kind::Surplus {
                 self.order_move(id, None, remove);
                 continue;
@@ -118,8 +131,8 @@ impl Planner<'_> {
                 Kind::Outpaced => Haste::Brisk,
                 _ => Haste::Patient,
             };
-            if vain == VAIN_SEARCHES {
-                return;
+            if vain >= VAIN_SEARCHES && fill.is_none() {
+                continue;
             }
             if haste == Haste::Patient && self.agenda.precedence.is_repairing(self.now) {
                 continue;
@@ -131,7 +144,7 @@ impl Planner<'_> {
                 Kind::Outpaced => remove.is_some_and(|from| clashes(node) <= clashes(self.node(from))),
                 _ => true,
             };
-            let Some(to) = self.best_target(range, remove, haste, helps) else {
+            let Some(to) = fill.or_else(|| self.best_target(range, remove, haste, helps)) else {
                 let is_spare = |node: &Node| stayers.iter().all(|stayer| stayer.host != node.host);
                 if kind == Kind::Short && self.atlas.nodes.all.iter().any(|it| is_spare(it) && self.could_repair_to(it))
                 {
@@ -146,9 +159,11 @@ impl Planner<'_> {
                 _ => self.agenda.precedence.on_evacuation(self.now),
             }
             match (can_send, can_receive) {
+                (true, true) if fill.is_some() => self.order_fill(id, to),
                 (true, true) => self.order_move(id, Some(to), remove),
-                (true, false) => vain += 1,
-                (false, _) => return,
+                (true, false) => vain += usize::from(fill.is_none()),
+                // What copies nothing can still be ordered.
+                (false, _) => vain = VAIN_SEARCHES,
             }
         }
     }

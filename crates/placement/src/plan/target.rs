@@ -70,7 +70,8 @@ impl Planner<'_> {
         let disk = &node.metrics.disk;
         let (spare_bytes, able) = if haste == Haste::Urgent {
             let members = range.footprint.homes.iter().map(|&home| self.node(home));
-            let fellows = members.filter(|member| member.is_up(self.now, self.settings));
+            let fellows =
+                members.filter(|it| it.is_up(self.now, self.settings) && !range.route.range.is_stand_in(it.id));
             // A range that is short of members, as after `recover`, gets back what the cluster has had room for.
             let spare_bytes = match range.id() == RangeId::SYSTEM || range.footprint.homes.len() < REPLICAS {
                 true => disk.least_spare_bytes(),
@@ -87,7 +88,9 @@ impl Planner<'_> {
         // Values are padded to whole blocks. A node that this would fill would only have to shed the range again.
         let padding_bytes =
             if haste == Haste::Urgent { 0 } else { (range.tally.keys * BLOCK_BYTES).min(range.tally.stored_bytes) };
-        able && node.has_room(range.tally.stored_bytes + padding_bytes, spare_bytes)
+        // Room is kept for what its stand-ins lack. Among those, the first to be filled gets it.
+        let kept_bytes = if range.route.range.is_stand_in(node.id) { 0 } else { node.waiting.bytes };
+        able && node.has_room(range.tally.stored_bytes + padding_bytes + kept_bytes, spare_bytes)
     }
 
     /// Room apart. A node that is being drained takes nothing, since its operator may stop it at any moment.
@@ -95,9 +98,18 @@ impl Planner<'_> {
         node.is_working(self.now, self.settings) && !node.draining && !node.is_apart_from(self.node(self.leader))
     }
 
-    /// The range's homes, but for `from`.
+    /// The range's homes, but for `from`, and for those that stand-ins have come for.
     pub(super) fn stayers(&self, range: &Range, from: Option<Slot>) -> Vec<&Node> {
-        range.footprint.homes.iter().filter(|&&slot| Some(slot) != from).map(|&slot| self.node(slot)).collect()
+        let descriptor = &range.route.range;
+        let stays = |node: &&Node| !descriptor.has_stand_in() || descriptor.suspended().all(|it| it != node.id);
+        range
+            .footprint
+            .homes
+            .iter()
+            .filter(|&&slot| Some(slot) != from)
+            .map(|&slot| self.node(slot))
+            .filter(stays)
+            .collect()
     }
 
     /// How many pairs of nodes would share a range for the first time, though one of them has peers enough.
@@ -120,6 +132,8 @@ impl Planner<'_> {
         let stayers = self.stayers(range, from);
         let (patient, urgent) = (haste == Haste::Patient, haste == Haste::Urgent);
         let is_repairing = self.agenda.precedence.is_repairing(self.now);
+        // A stand-in's node is chosen long before its copy.
+        let stands_in = urgent && self.has_stand_ins && from.is_some() && range.id() != RangeId::SYSTEM;
         let mut best: Option<(Rank, Slot)> = None;
         let count = self.atlas.nodes.all.len();
         let peers = stayers.iter().filter(|_| count > STRANGERS).flat_map(|stayer| stayer.peers.keys().copied());
@@ -140,8 +154,13 @@ impl Planner<'_> {
                 slow: !patient && node.pace.is_slow(),
                 overfills: patient && node.excess_bytes() > 0.0,
                 awaited_peers: if patient { surplus_peers } else { 0 },
-                busy: !self.can_receive(node, range, haste) || (urgent && self.now < node.hurried_until),
-                rivals: if urgent || (is_repairing && !patient) { node.receiving.count } else { 0 },
+                busy: !stands_in
+                    && (!self.can_receive(node, range, haste) || (urgent && self.now < node.hurried_until)),
+                rivals: if urgent || (is_repairing && !patient) {
+                    node.receiving.count + node.waiting.count
+                } else {
+                    0
+                },
                 loaded: urgent && self.outlook.heavy && node.excess_load() > 0.0,
                 surplus_peers,
                 strain: self.strain(node, range),

@@ -5,3 +5,4 @@ mod load;
 mod model;
 mod repair;
 mod reports;
+mod stand_ins;

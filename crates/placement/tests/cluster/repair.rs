@@ -46,7 +46,7 @@ fn approve(cluster: &mut Cluster, zone: &str) {
 }
 
 /// At rest, with disks that are about this full.
-fn filled(layout: Layout, percent: u64) -> Cluster {
+pub fn filled(layout: Layout, percent: u64) -> Cluster {
     let mut cluster = layout.build();
     cluster.settle(300);
     let mean_bytes = cluster.nodes.values().map(|node| node.bytes).sum::<u64>() / cluster.nodes.len() as u64;
@@ -56,7 +56,7 @@ fn filled(layout: Layout, percent: u64) -> Cluster {
     cluster
 }
 
-fn fullest_percent(cluster: &Cluster) -> u64 {
+pub fn fullest_percent(cluster: &Cluster) -> u64 {
     cluster.nodes.values().filter(|node| node.up).map(|node| node.bytes * 100 / node.capacity_bytes).max().unwrap()
 }
 

@@ -38,9 +38,17 @@ impl Consensus {
             _ => old.member(member.node).is_none().then(|| single(ConfChangeType::AddLearnerNode, member)),
         });
         let removed = old.members.iter().filter(|member| new.member(member.node).is_none());
-        let changes = changed.chain(removed.map(|member| single(ConfChangeType::RemoveNode, member))).collect();
+        let changes: Vec<_> = changed.chain(removed.map(|member| single(ConfChangeType::RemoveNode, member))).collect();
+        // Only a member's mark has changed. The library would take no changes for the end of a joint configuration.
+        if changes.is_empty() && !old.is_joint() {
+            return self.set_range(new);
+        }
         let transition = if new.is_joint() { ConfChangeTransition::Explicit } else { ConfChangeTransition::Auto };
-        let applied = self.raft.apply_conf_change(&ConfChangeV2 { transition, changes, ..ConfChangeV2::default() });
+        let applied = self.raft.apply_conf_change(&ConfChangeV2 {
+            transition,
+            changes: changes.into(),
+            ..ConfChangeV2::default()
+        });
         applied.unwrap_or_else(|error| panic!("{old:?} can't become {new:?}: {error}"));
         self.set_range(new);
     }

@@ -46,14 +46,7 @@ impl Group {
         Ticked::Quietly
     }
 
-    /// `repairing` says that some of the range's values wait for repair.
-    pub fn receive(
-        &mut self,
-        node: NodeId,
-        message: GroupMessage,
-        around: &impl Surroundings,
-        repairing: bool,
-    ) -> Received {
+    pub fn receive(&mut self, node: NodeId, message: GroupMessage, around: &impl Surroundings) -> Received {
         let GroupMessage { from, term, descriptor, body, incarnations, .. } = message;
         self.raft.note_address(from, node);
         let yields = self.yields_to_successor(&incarnations, around);
@@ -98,7 +91,7 @@ impl Group {
                 self.raft.step(from, term, body);
                 let leads = term == self.term() && self.note_leader(from, around);
                 if leads {
-                    return self.reply_to_heartbeat(from, commit, trimmed, repairing);
+                    return self.reply_to_heartbeat(from, commit, trimmed);
                 }
             }
             Body::AskRelay { .. } if self.whole => {}
@@ -336,21 +329,11 @@ impl Group {
         }
     }
 
-    fn reply_to_heartbeat(
-        &mut self,
-        leader: ReplicaId,
-        commit: Position,
-        trimmed: Position,
-        repairing: bool,
-    ) -> Received {
+    fn reply_to_heartbeat(&mut self, leader: ReplicaId, commit: Position, trimmed: Position) -> Received {
         // A heartbeat comes behind every entry sent before it, so what the log lacks now is not on its way.
         let can_follow = self.learn_commit(trimmed) && self.whole;
         let lacks = (!self.learn_commit(commit)).then_some(commit.index);
-        let state = match can_follow {
-            false => FollowerState::CatchingUp,
-            true if repairing => FollowerState::Repairing,
-            true => FollowerState::Sound,
-        };
+        let state = if can_follow { self.own_state() } else { FollowerState::CatchingUp };
         let applied = if can_follow { self.committed().min(self.raft.persisted()) } else { LogIndex(0) };
         let commit = self.known_commit().max(self.snapshot);
         self.raft.say(leader, Body::HeartbeatReply { state, applied, lacks, commit });

@@ -22,6 +22,10 @@ pub struct Group {
     unreadable: Unreadable,
     /// While false, it only votes.
     whole: bool,
+    /// As the node last said: whether some of the range's values wait for repair.
+    repairing: bool,
+    /// For a stand-in: whether it has made the older values durable, since it last copied the keys.
+    has_fetched: bool,
     /// The last applied entry of the latest snapshot that it has begun to copy.
     snapshot: Position,
 }
@@ -80,6 +84,8 @@ impl Group {
             fence,
             unreadable: Unreadable::default(),
             whole: false,
+            repairing: true,
+            has_fetched: false,
             snapshot: Position::default(),
         }
     }
@@ -195,6 +201,33 @@ impl Group {
             self.resign();
         }
         self.whole = whole;
+        self.has_fetched &= whole;
+    }
+
+    /// Whether some of the range's values wait for repair. Say so before each heartbeat that it gets, and before it steers
+    /// a range that has a stand-in.
+    pub fn set_repairing(&mut self, repairing: bool) {
+        self.repairing = repairing;
+    }
+
+    /// Whether it is a stand-in that has yet to store the older values.
+    pub fn is_standing_in(&self) -> bool {
+        !self.has_fetched && self.range().is_stand_in(self.node())
+    }
+
+    /// The older values are durable, but for any that no member can give.
+    pub fn note_fetched(&mut self) {
+        assert!(self.whole, "it has fetched the values of keys that it lacks: {self:?}");
+        self.has_fetched = true;
+    }
+
+    /// For a replica that takes entries.
+    fn own_state(&self) -> FollowerState {
+        match (self.is_standing_in(), self.repairing) {
+            (true, _) => FollowerState::StandingIn,
+            (false, true) => FollowerState::Repairing,
+            (false, false) => FollowerState::Sound,
+        }
     }
 
     /// The value of this uncommitted entry is damaged here.
@@ -420,9 +453,16 @@ impl Group {
         self.raft.matched(node)
     }
 
+    /// `None` unless the member is able, and at most a moment behind.
+    pub(crate) fn state_of(&self, node: NodeId, around: &impl Surroundings) -> Option<FollowerState> {
+        let state =
+            if node == self.node() { Some(self.own_state()) } else { self.followers.current_state(&self.raft, node) };
+        state.filter(|_| around.is_able(node))
+    }
+
     /// Whether the member is able, sound, and at most a moment behind.
     pub fn keeps_up(&self, node: NodeId, around: &impl Surroundings) -> bool {
-        self.followers.is_current(&self.raft, node, FollowerState::Sound, around)
+        self.is_sound(node, around) && self.state_of(node, around).is_some()
     }
 
     /// Whether the member would keep up, but that it may be a second or so behind.
@@ -447,7 +487,7 @@ impl Group {
 
     /// Whether it would keep up, but that some of its values wait for repair.
     pub(crate) fn only_lacks_values(&self, node: NodeId, around: &impl Surroundings) -> bool {
-        self.followers.is_current(&self.raft, node, FollowerState::Repairing, around)
+        self.state_of(node, around) == Some(FollowerState::Repairing)
     }
 
     /// Whether the member has said that it takes no entries until it has copied the range.
@@ -455,9 +495,14 @@ impl Group {
         self.followers.is_catching_up(&self.raft, node)
     }
 
+    /// Whether the member has said, since it last started, that it takes entries.
+    pub(crate) fn is_following(&self, node: NodeId) -> bool {
+        self.followers.is_following(&self.raft, node)
+    }
+
     /// Whether a majority is able, and has said since it last started that it takes entries.
     pub fn is_followed(&self, around: &impl Surroundings) -> bool {
-        self.range().has_quorum(|node| around.is_able(node) && self.followers.is_following(&self.raft, node))
+        self.range().has_quorum(|node| around.is_able(node) && self.is_following(node))
     }
 
     /// Whether enough members are up, and not in doubt, for an entry to commit sooner or later.

@@ -66,7 +66,8 @@ fn id(name: &str) -> NodeId {
 
 impl Cluster {
     pub fn new() -> Self {
-        let member = |n| Member { node: NodeId(n), replica: ReplicaId(n), role: Role::Voter, born: Epoch(1) };
+        let member =
+            |n| Member { node: NodeId(n), replica: ReplicaId(n), role: Role::Voter, born: Epoch(1), stand_in: None };
         let range = Descriptor {
             id: RangeId(2),
             span: Span::all(),
@@ -234,7 +235,8 @@ impl Cluster {
         if let Some(range) = message.descriptor.as_ref().filter(|_| node.group.is_none()) {
             node.open(to, (**range).clone());
         }
-        if node.holds(message.to) && self.group(to).receive(from, message, &view, false) == Received::MustCopy {
+        node.group.iter_mut().for_each(|group| group.set_repairing(false));
+        if node.holds(message.to) && self.group(to).receive(from, message, &view) == Received::MustCopy {
             let (range, applied) = (self.group(from).range().clone(), self.group(from).applied());
             self.output.push(format!("n{to} copies n{from}'s snapshot at {}", show::position(applied)));
             self.nodes.get_mut(&to).unwrap().install(range, applied);

@@ -38,6 +38,7 @@ mod scans;
 mod slow_nodes;
 mod sole_voters;
 mod spans;
+mod stand_ins;
 mod tombstones;
 mod two_histories;
 #[cfg(feature = "next-format")]

@@ -4,6 +4,7 @@
 
 mod changed;
 mod extents;
+mod intact;
 mod layer;
 
 use crate::{
@@ -248,6 +249,7 @@ pub struct Index {
     committed_bytes_total: u64,
     freezes: u64,
     changes: u64,
+    intact: std::cell::RefCell<intact::Intact>,
 }
 
 impl Index {
@@ -265,6 +267,7 @@ impl Index {
             committed_bytes_total: 0,
             freezes: 0,
             changes: 0,
+            intact: Default::default(),
         }
     }
 
@@ -368,8 +371,16 @@ impl Index {
         SegmentView::new(id, self.view.tables.clone(), &self.frozen_extents, &self.fresh_extents)
     }
 
+    /// Like [`View::needing_repair`], but it searches no stretch twice in vain.
+    pub fn needing_repair(&self, span: &Span, limit: usize) -> Result<Vec<Key>> {
+        self.intact.borrow_mut().find(span, limit, |part, limit| self.view.needing_repair(part, limit))
+    }
+
     /// Adds a key that is absent, or removes one that is present, in a table without values.
     pub fn flip(&mut self, table: Table, key: &[u8], present: bool) {
+        if present && matches!(table, Table::Damaged) {
+            self.intact.get_mut().note_missing(&Key::from_raw(key));
+        }
         let key = tagged(table, key);
         if self.view.fresh.remove(&key).is_none() {
             self.change(key, present.then(Bytes::new));

@@ -62,7 +62,7 @@ impl Store {
             }
             missing.extend(record.needs_repair().then_some(key));
         }
-        let listed = self.view().needing_repair(&Span::all(), usize::MAX).map_err(|error| error.to_string())?;
+        let listed = self.index.needing_repair(&Span::all(), usize::MAX).map_err(|error| error.to_string())?;
         match missing == listed && missing.len() as u64 == self.health.missing_keys() {
             true => Ok(live),
             false => Err(format!("{missing:?} need repair, not {} keys: {listed:?}", self.health.missing_keys())),

@@ -268,7 +268,7 @@ impl Store {
 
     /// Like [`View::needing_repair`], but it reads nothing while no blob is missing.
     pub fn needing_repair(&self, span: &Span, limit: usize) -> Result<Vec<Key>> {
-        if self.is_missing_any() { self.view().needing_repair(span, limit) } else { Ok(Vec::new()) }
+        if self.is_missing_any() { self.index.needing_repair(span, limit) } else { Ok(Vec::new()) }
     }
 
     /// Stores blobs, in key order, that wait for repair. Others are ignored. The job ends as

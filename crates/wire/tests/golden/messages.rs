@@ -52,7 +52,7 @@ fn groups() {
     let entries = vec![Entry { term: Term(1), command: "c".into(), value: Some(value()), kept: true }];
     let asker_was = Incarnation::first(Epoch(4));
     let log = LogState { last, commit, changing: vec![ReplicaId(3)], asker_was, has_gap: false };
-    golden.variants([InDoubt, CatchingUp, Repairing, Sound]).variants([
+    golden.variants([InDoubt, CatchingUp, Repairing, Sound, StandingIn]).variants([
         Body::Append { after: last, commit: LogIndex(3), entries },
         Body::Appended { index: LogIndex(3), rejected: Some(last) },
         Body::Heartbeat { commit, trimmed: last },

@@ -60,6 +60,7 @@ pub fn status() -> ClusterStatus {
     let [name, host, zone, http_url] = ["n", "h", "z", "u"].map(String::from);
     let node = NodeStatus {
         copies_cut_short: None,
+        stand_ins: None,
         stored_bytes: 77,
         slow: None,
         name,
@@ -164,6 +165,8 @@ fn orders_and_verdicts() {
         Order::Split { range, generation, parts: None },
         Order::Merge { range, generation, right: descriptor() },
         Order::Halve { range, generation },
+        Order::StandIn { range, generation, node: NodeId(3), born: Epoch(4) },
+        Order::Fill { range, generation, node: NodeId(3) },
     ]);
     golden.variants([Health::Healthy, Health::Degraded, Health::Unavailable]);
     golden.variants([Affected::ClusterRecords, Affected::Pieces, Affected::Keys]);
@@ -220,5 +223,14 @@ fn lossy_links_and_a_wrong_clock() {
     let lossy_links = Some(oncekv_types::LossyLinks { peers: vec!["n2".into()], are_most: true });
     let mut golden = Golden::default();
     golden.record(NodeMetrics { lossy_links, clock_error_seconds: Some(-3), ..NodeMetrics::default() });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn stand_ins() {
+    let mut golden = Golden::default();
+    golden.variants([StandIn::Waiting, StandIn::Fetching]);
+    golden.record(Member { stand_in: Some(StandIn::Fetching), ..MEMBER });
+    golden.record(NodeStatus { stand_ins: Some(3), ..NodeStatus::default() });
     insta::assert_snapshot!(golden);
 }

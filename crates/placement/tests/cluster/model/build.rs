@@ -100,7 +100,7 @@ impl Cluster {
     }
 
     pub(super) fn member(&mut self, node: NodeId, role: Role) -> Member {
-        Member { node, replica: ReplicaId(self.fresh()), role, born: Epoch(1) }
+        Member { node, replica: ReplicaId(self.fresh()), role, born: Epoch(1), stand_in: None }
     }
 
     pub fn add_nodes(&mut self, count: usize) -> Vec<NodeId> {
@@ -120,6 +120,7 @@ impl Cluster {
                 bytes: 0,
                 load: 0.0,
                 copies_in: 0,
+                learners: 0,
                 copied_bytes: 0,
                 led: BTreeSet::new(),
                 next_report: self.now + STEP * self.rng.random_range(0..10),

@@ -8,8 +8,9 @@ impl Cluster {
         for range in self.ranges.values() {
             for id in range.route.range.nodes() {
                 let node = self.nodes.get_mut(&id).expect("a member is a node");
+                let bytes = if range.route.range.is_stand_in(id) { 0 } else { range.bytes };
                 (node.replicas, node.bytes, node.load) =
-                    (node.replicas + 1, node.bytes + range.bytes, node.load + range.load);
+                    (node.replicas + 1, node.bytes + bytes, node.load + range.load);
             }
         }
     }
@@ -39,10 +40,10 @@ impl Cluster {
         self.spread(|node| node.led.len() as f64)
     }
 
-    /// Whether every range has three voters on nodes that are up, in at least so many zones.
+    /// Whether every range has three full copies on nodes that are up, in at least so many zones.
     pub fn is_protected(&self, zones: usize) -> bool {
         self.ranges.values().map(|range| &range.route.range).all(|range| {
-            let up = || range.voters().map(|node| &self.nodes[&node]).filter(|node| node.up);
+            let up = || range.full_voters().map(|node| &self.nodes[&node]).filter(|node| node.up);
             up().count() == REPLICAS && up().map(|node| &node.info.zone).collect::<BTreeSet<_>>().len() >= zones
         })
     }

@@ -39,6 +39,7 @@ pub struct Node {
     pub bytes: u64,
     pub load: f64,
     copies_in: u64,
+    learners: u64,
     copied_bytes: u64,
     reporter: Reporter,
     led: BTreeSet<RangeId>,
@@ -55,6 +56,7 @@ pub struct Range {
 /// What the cluster has been made to do, and what that cost the coordinator.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Costs {
+    pub stand_ins: u64,
     pub moves: u64,
     pub moved_bytes: u64,
     pub hand_overs: u64,
@@ -79,8 +81,8 @@ pub struct Cluster {
     pub traffic: Option<Traffic>,
     pub costs: Costs,
     pub coordinator: Coordinator,
-    /// Bytes still to send, for each range with a learner.
-    copies: BTreeMap<RangeId, u64>,
+    /// Where each range is being copied to, and the bytes still to send.
+    copies: BTreeMap<RangeId, (NodeId, u64)>,
     in_flight: BTreeMap<(Moment, u64), Message>,
     serial: u64,
     rng: StdRng,
@@ -106,7 +108,7 @@ impl Cluster {
     /// Runs until nothing has been ordered for ten seconds. Returns the seconds before those.
     #[track_caller]
     pub fn settle(&mut self, most_seconds: u64) -> u64 {
-        let work = |costs: Costs| costs.moves + costs.hand_overs + costs.splits + costs.merges;
+        let work = |costs: Costs| costs.stand_ins + costs.moves + costs.hand_overs + costs.splits + costs.merges;
         let mut last_busy = 0;
         for seconds in 1..=most_seconds + 10 {
             let before = work(self.costs);
@@ -128,6 +130,7 @@ impl Cluster {
         self.now = self.now + STEP;
         self.advance_copies();
         if self.now.0.subsec_millis() == 0 {
+            self.restore();
             self.elect();
             self.serve_traffic();
             self.count();
@@ -202,7 +205,7 @@ impl Cluster {
         node.reporter.report(NodeMetrics {
             ready: true,
             replicas: node.replicas,
-            replicas_recovering: node.recovering + node.copies_in,
+            replicas_recovering: node.recovering + node.learners,
             leaders: node.led.len() as u64,
             catch_up_bytes_total: node.copied_bytes,
             disk,

@@ -14,8 +14,7 @@ impl Cluster {
             && (actual, generation) == (Some(leader), range.generation)
             && range.is_learner(node)
         {
-            self.copies.remove(&range.id);
-            self.node(node).copies_in -= 1;
+            self.end_copy(range.id, node);
             return self.change(range.id, |range| range.members.retain(|member| member.node != node));
         }
         if actual != Some(leader) || !range.is_settled() {
@@ -25,6 +24,18 @@ impl Cluster {
             Order::Move { generation, add, remove, .. } if generation == range.generation => {
                 self.start_move(&range, add.map(|(node, _)| node), remove);
             }
+            // The keys take no time to copy.
+            Order::StandIn { generation, node, .. } if generation == range.generation => {
+                let shares_host = |other| self.nodes[&other].info.host == self.nodes[&node].info.host;
+                assert!(range.id != RangeId::SYSTEM && !range.nodes().any(|it| self.nodes[&it].up && shares_host(it)));
+                let member = Member { stand_in: Some(StandIn::Waiting), ..self.member(node, Role::Voter) };
+                self.suspend_in(range.id);
+                self.change(range.id, |range| range.members.push(member));
+                self.node(node).replicas += 1;
+                self.costs.stand_ins += 1;
+            }
+            Order::Fill { generation, node, .. } if generation == range.generation => self.start_fill(&range, node),
+            Order::Lead { to, .. } if range.is_stand_in(to) => {}
             Order::Lead { to, .. } if range.member(to).is_some() && self.nodes[&to].up && to != leader => {
                 self.costs.hand_overs += 1;
                 self.set_leader(range.id, Some(to));
@@ -38,8 +49,52 @@ impl Cluster {
         }
     }
 
+    /// Takes the votes of the nodes that are down, as leaders do after a while.
+    pub fn suspend(&mut self) {
+        Vec::from_iter(self.ranges.keys().copied()).into_iter().for_each(|id| self.suspend_in(id));
+    }
+
+    fn suspend_in(&mut self, id: RangeId) {
+        let down = self.ranges[&id].route.range.voters().find(|node| !self.nodes[node].up);
+        down.into_iter().for_each(|node| self.change_member(id, node, |member| member.role = Role::Suspended));
+    }
+
+    /// Gives the nodes that are back their votes.
+    pub(super) fn restore(&mut self) {
+        let suspended = self.ranges.iter().flat_map(|(&id, it)| it.route.range.suspended().map(move |node| (id, node)));
+        for (id, node) in Vec::from_iter(suspended.filter(|(_, node)| self.nodes[node].up)) {
+            self.change_member(id, node, |member| member.role = Role::Voter);
+        }
+    }
+
+    fn start_fill(&mut self, range: &Descriptor, node: NodeId) {
+        assert!(range.is_stand_in(node), "{node} was ordered to fill {range:?}");
+        if !self.copies.contains_key(&range.id) {
+            self.change_member(range.id, node, |member| member.stand_in = Some(StandIn::Fetching));
+            self.start_copy(range.id, node);
+        }
+    }
+
+    fn start_copy(&mut self, id: RangeId, to: NodeId) {
+        self.copies.insert(id, (to, self.ranges[&id].bytes));
+        self.node(to).copies_in += 1;
+        self.costs.moves += 1;
+    }
+
+    /// Does nothing unless the range is being copied to that node.
+    fn end_copy(&mut self, id: RangeId, node: NodeId) {
+        if self.copies.get(&id).is_some_and(|&(to, _)| to == node) {
+            self.copies.remove(&id);
+            self.node(node).copies_in -= 1;
+            self.node(node).learners -= u64::from(self.ranges[&id].route.range.is_learner(node));
+        }
+    }
+
     fn start_move(&mut self, range: &Descriptor, add: Option<NodeId>, remove: Option<NodeId>) {
+        let keeps_copies = add.is_none() && remove.is_some_and(|node| range.is_stand_in(node));
+        assert!(keeps_copies || !range.has_stand_in(), "{range:?} was ordered to move");
         let Some(add) = add else {
+            remove.into_iter().for_each(|node| self.end_copy(range.id, node));
             assert!(range.members.len() > REPLICAS, "{range:?} was ordered to shrink");
             return self.change(range.id, |range| range.members.retain(|member| Some(member.node) != remove));
         };
@@ -51,20 +106,20 @@ impl Cluster {
             range.members.retain(|member| Some(member.node) != dead);
             range.members.push(learner);
         });
-        self.copies.insert(range.id, self.ranges[&range.id].bytes);
-        self.node(add).copies_in += 1;
+        self.start_copy(range.id, add);
+        self.node(add).learners += 1;
         self.node(add).replicas += 1;
-        self.costs.moves += 1;
     }
 
     /// Copies share their sender's and their receiver's speed. One to a node that is down is given up.
     pub(super) fn advance_copies(&mut self) {
         let mut sending = BTreeMap::<_, u64>::new();
         self.copies.keys().for_each(|id| *sending.entry(self.ranges[id].route.leader).or_default() += 1);
-        for (id, left) in self.copies.clone() {
+        for (id, (to, left)) in self.copies.clone() {
             let Route { range, leader, .. } = &self.ranges[&id].route;
-            let Some(&Member { node: to, role: Role::Learner { replaces }, .. }) = range.members.last() else {
-                panic!("{range:?} has a copy and no learner");
+            let replaces = match range.member(to).expect("it is being copied to").role {
+                Role::Learner { replaces } => replaces,
+                _ => None,
             };
             let Some(leader) = leader.filter(|leader| self.nodes[leader].up) else { continue };
             let sharers = sending[&Some(leader)].max(self.nodes[&to].copies_in);
@@ -73,15 +128,12 @@ impl Cluster {
             self.node(to).copied_bytes += sent;
             let gone = if self.nodes[&to].up { replaces } else { Some(to) };
             if sent < left && gone != Some(to) {
-                self.copies.insert(id, left - sent);
+                self.copies.insert(id, (to, left - sent));
                 continue;
             }
-            self.copies.remove(&id);
-            self.node(to).copies_in -= 1;
-            self.change(id, |range| {
-                range.members.retain(|member| Some(member.node) != gone);
-                range.members.iter_mut().for_each(|member| member.role = Role::Voter);
-            });
+            self.end_copy(id, to);
+            self.change_member(id, to, |member| (member.role, member.stand_in) = (Role::Voter, None));
+            self.change(id, |range| range.members.retain(|member| Some(member.node) != gone));
             if gone == Some(leader) {
                 self.set_leader(id, Some(to));
             }
@@ -108,7 +160,8 @@ impl Cluster {
     pub(super) fn split(&mut self, id: RangeId, parts: Option<u64>) {
         assert_ne!(id, RangeId::SYSTEM);
         let keys = self.ranges[&id].keys.clone();
-        if keys.end - keys.start < 2 {
+        // A real range may split during a fill, and each half then goes on with it.
+        if keys.end - keys.start < 2 || self.copies.contains_key(&id) {
             return;
         }
         let lost = 1.0 / parts.unwrap_or(2) as f64;
@@ -153,6 +206,10 @@ impl Cluster {
         route.range.generation = route.range.generation.next();
         let leader = route.leader;
         self.hasten(leader);
+    }
+
+    fn change_member(&mut self, id: RangeId, node: NodeId, change: impl Fn(&mut Member)) {
+        self.change(id, |range| range.members.iter_mut().filter(|member| member.node == node).for_each(change));
     }
 
     pub(super) fn set_leader(&mut self, id: RangeId, leader: Option<NodeId>) {

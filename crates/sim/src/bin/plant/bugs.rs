@@ -6,7 +6,7 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 58] = [
+pub const BUGS: [Bug; 59] = [
     Bug {
         name: "point-outlives-horizon",
         edit: ("crates/types/src/points.rs", "horizon <= stamp)", "horizon <= stamp.max(range.last))"),
@@ -208,6 +208,14 @@ pub const BUGS: [Bug; 58] = [
             "let first = store.view().items(span).flatten().next();
             first.into_iter().for_each(|(key, record)| store.delete(&key, &record));
             for key in store.needing_repair(span, usize::MAX)? {",
+        ),
+    },
+    Bug {
+        name: "fill-gives-up-on-absent-values",
+        edit: (
+            "crates/node/src/recovery/fill.rs",
+            "has_heard_all && proves_loss(&range, &asked)",
+            "unfound > 0 || proves_loss(&range, &asked)",
         ),
     },
     Bug {
