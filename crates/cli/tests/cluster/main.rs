@@ -6,6 +6,7 @@ mod backup_faults;
 mod backups;
 mod bad_input;
 mod changes;
+mod batches;
 mod client;
 mod commands;
 mod damage;

@@ -5,6 +5,7 @@
 use super::{
     PREFIX,
     client::{Answer, Client, Exchange, Pause},
+    copies,
 };
 use crate::{ms, secs};
 use bytes::Bytes;
@@ -27,7 +28,13 @@ struct Values {
     keys: RefCell<BTreeMap<String, Option<(String, Bytes)>>>,
 }
 
-fn url(key: &str) -> String {
+pub(super) fn put_in_parts(key: &str, value: &[u8], parts: usize) -> (http::request::Builder, Bytes) {
+    let sizes = value.chunks(value.len().div_ceil(parts)).map(|part| (part.len() as u64).to_be_bytes());
+    let head = Request::put(url(key)).header("oncekv-restore", format!("parts={}", sizes.len()));
+    (head, sizes.flatten().chain(value.iter().copied()).collect())
+}
+
+pub(super) fn url(key: &str) -> String {
     format!("/v1/kv/{key}")
 }
 
@@ -37,7 +44,7 @@ fn version(answer: &Answer) -> Option<String> {
 
 pub(super) async fn use_large_values(client: Client) {
     let values = Values { client, keys: RefCell::default() };
-    join_all([(); 3].map(|()| values.use_at_random())).await;
+    join(join_all([(); 3].map(|()| values.use_at_random())), copies::copy_and_move(&values.client)).await;
     if values.client.chance(40) {
         values.read_slowly_while_replaced().await;
     }
@@ -77,9 +84,7 @@ impl Values {
     /// Gives the value, if it is known to have been stored.
     async fn put(&self, key: &str, parts: usize, condition: Condition, pause: Option<Duration>) -> Option<Bytes> {
         let value = self.client.fresh_body(parts * 200);
-        let sizes = value.chunks(value.len().div_ceil(parts)).map(|part| (part.len() as u64).to_be_bytes());
-        let head = Request::put(url(key)).header("oncekv-restore", format!("parts={}", sizes.len()));
-        let body = sizes.flatten().chain(value.iter().copied()).collect();
+        let (head, body) = put_in_parts(key, &value, parts);
         let pause = pause.map_or(Pause::Never, Pause::Uploading);
         let answer = self.write(key, Some(&value), condition, head, body, pause).await?;
         (answer.status == 200).then(|| self.client.hit("large: stored"))?;

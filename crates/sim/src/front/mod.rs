@@ -9,6 +9,7 @@
 
 mod access;
 mod client;
+mod copies;
 mod large;
 mod objects;
 mod retries;
