@@ -40,7 +40,7 @@ pub(super) async fn copy_and_move(client: &Client) {
     }
     for number in 0..NAMES {
         let get = Exchange::http(Request::get(url(&name(number))), Bytes::new());
-        let answer = client.insist(async || client.send(get.clone()).await).await;
+        let answer = client.insist_on(&get).await;
         let answer = answer.unwrap_or_else(|| panic!("pieces lost: {} can't be read whole", name(number)));
         let is_right =
             if holders.contains(&number) { answer.body.as_ref() == Some(&value) } else { answer.status == 404 };
