@@ -1,0 +1,162 @@
+"""Every request, written once for both clients."""
+
+import os
+from collections.abc import Iterable, Mapping
+from datetime import timedelta
+from functools import partial
+from pathlib import Path
+
+from . import _native
+from ._calls import Call
+from ._operations import Operation, WriteOptions, described
+from ._results import Deleted, Download, Folder, Object, Record, Scan, record, scan_with
+
+
+class Base:
+    def __init__(
+        self,
+        endpoint: str | Iterable[str] = "http://127.0.0.1:7400",
+        *,
+        token: str | None = None,
+        ca_file: str | os.PathLike[str] | None = None,
+        timeout: float = 30,
+        deadline: float | None = None,
+        bulk: bool = False,
+    ) -> None:
+        """Checks the settings, and connects to nothing yet.
+
+        `endpoint` is any node's URL, or those of several. `ca_file` has certificates to trust in place of the system's.
+        No new attempt at a request begins after `timeout` seconds, and `deadline` also ends one that is under way.
+        The requests of a `bulk` client get only what others leave.
+        """
+        urls = [endpoint] if isinstance(endpoint, str) else list(endpoint)
+        pem = None if ca_file is None else Path(ca_file).read_bytes()
+        limit = None if deadline is None else timedelta(seconds=deadline)
+        self._new = partial(_native.Client, urls, token and token.strip(), pem, timedelta(seconds=timeout), limit, bulk)
+        self._made = os.getpid(), self._new()
+
+    @property
+    def _native(self) -> _native.Client:
+        # A forked process must not share its parent's connections.
+        if self._made[0] != os.getpid():
+            self._made = os.getpid(), self._new()
+        return self._made[1]
+
+
+def get(self: Base, key: str) -> Call[Object | None]:
+    """The key's latest value, or `None` if it has none."""
+    return Call(self._native.get(key), lambda found: Object(*found) if found else None)
+
+
+def download(self: Base, key: str) -> Call[Download | None]:
+    """As `get`, for a value that may be too large for memory."""
+    return Call(self._native.download(key), lambda found: Download(*found) if found else None)
+
+
+def put(
+    self: Base,
+    key: str,
+    value: bytes | os.PathLike[str],
+    *,
+    if_version: str | None = None,
+    if_absent: bool = False,
+    content_type: str | None = None,
+    attributes: Mapping[str, str] | None = None,
+    idempotency_key: str | None = None,
+) -> Call[str]:
+    """Stores some bytes, or the file at a `Path`, and gives the new version.
+
+    Every write is tried again safely. With your own `idempotency_key`, you can repeat it too, for five minutes.
+    """
+    options = WriteOptions(
+        if_version=if_version,
+        if_absent=if_absent,
+        attributes=described(content_type, attributes),
+        idempotency_key=idempotency_key,
+    )
+    if isinstance(value, os.PathLike):
+        return Call(self._native.put_file(key, value, options), str)
+    return Call(self._native.put(key, value, options), str)
+
+
+def save(
+    self: Base, key: str, version: str, old: bytes, new: bytes, *, idempotency_key: str | None = None
+) -> Call[str]:
+    """Sends only the edits that turn `old`, which must be the bytes of `version`, into `new`. Gives the new version.
+
+    It raises `ConditionFailed` if the key has another version by now.
+    """
+    return Call(self._native.save(key, version, old, new, WriteOptions(idempotency_key=idempotency_key)), str)
+
+
+def append(self: Base, key: str, added: bytes, *, idempotency_key: str | None = None) -> Call[str]:
+    """Adds bytes to the end of a value, which must exist, and gives the new version."""
+    return Call(self._native.append(key, added, WriteOptions(idempotency_key=idempotency_key)), str)
+
+
+def delete(self: Base, key: str, *, if_version: str | None = None, idempotency_key: str | None = None) -> Call[None]:
+    """Deletes a key. It succeeds also if the key was absent."""
+    options = WriteOptions(if_version=if_version, idempotency_key=idempotency_key)
+    return Call(self._native.delete(key, options), lambda _: None)
+
+
+def delete_prefix(self: Base, prefix: str) -> Call[int]:
+    """Deletes the keys that begin with a text, which may not be empty, in steps. Gives their number."""
+    return Call(self._native.delete_prefix(prefix), int)
+
+
+def batch(self: Base, operations: Iterable[Operation], *, idempotency_key: str | None = None) -> Call[list[str | None]]:
+    """Applies all of up to 1,000 operations at one moment, or none. Gives each one's new version, if it has one."""
+    return Call(
+        self._native.batch([it._native for it in operations], WriteOptions(idempotency_key=idempotency_key)), list
+    )
+
+
+def scan(
+    self: Base,
+    prefix: str,
+    *,
+    start: str | None = None,
+    end: str | None = None,
+    limit: int | None = None,
+    values: bool = False,
+    attributes: bool = False,
+) -> Call[Scan[Record]]:
+    """The keys that begin with `prefix`, from `start` and before `end`."""
+    options = {"prefix": prefix, "start": start, "end": end, "limit": limit, "values": values, "attributes": attributes}
+    return Call(self._native.scan(options), lambda native: Scan(native, record))
+
+
+def list_folder(
+    self: Base,
+    prefix: str,
+    *,
+    delimiter: str = "/",
+    limit: int | None = None,
+    values: bool = False,
+    attributes: bool = False,
+) -> Call[Scan[Record | Folder]]:
+    """As `scan`, but each subfolder is one entry."""
+    options = {"prefix": prefix, "delimiter": delimiter, "limit": limit, "values": values, "attributes": attributes}
+    return Call(self._native.scan(options), scan_with(Folder))
+
+
+def resume(
+    self: Base, cursor: str, *, limit: int | None = None, values: bool = False, attributes: bool = False
+) -> Call[Scan[Record | Folder]]:
+    """Goes on from a scan's `cursor`, at the same point in the commit order. A cursor lasts for a minute unused."""
+    if not cursor:
+        raise ValueError("there is no cursor, so the scan has ended")
+    options = {"cursor": cursor, "limit": limit, "values": values, "attributes": attributes}
+    return Call(self._native.scan(options), scan_with(Folder))
+
+
+def changes(
+    self: Base, prefix: str, since: str | None, *, wait: float = 0, values: bool = False, attributes: bool = False
+) -> Call[Scan[Record | Deleted]]:
+    """The keys that have changed since the `point` of a scan of this prefix, or for `None` all. Some may be repeats.
+
+    If there is none, it waits for up to `wait` seconds. It raises `PointGone` once the point is too old.
+    """
+    options = {"prefix": prefix, "values": values, "attributes": attributes}
+    return Call(self._native.changes(since, timedelta(seconds=wait), options), scan_with(Deleted))

@@ -1,0 +1,210 @@
+//! Turns Python's arguments into the Rust client's requests.
+
+use crate::{
+    call::{Call, exception},
+    process::Local,
+    streams::{Source, Stream},
+};
+use bytes::Bytes;
+use oncekv_client::{self as rust, Attributes, Edits, Write};
+use pyo3::prelude::*;
+use std::{fs::File, path::PathBuf, time::Duration};
+use tokio_util::io::ReaderStream;
+
+const READ_BYTES: usize = 256 << 10;
+
+#[pyclass(frozen)]
+pub struct Client(Local<rust::Client>);
+
+#[derive(FromPyObject)]
+struct WriteOptions {
+    if_version: Option<String>,
+    if_source_version: Option<String>,
+    if_absent: bool,
+    idempotency_key: Option<String>,
+    attributes: Option<Attributes>,
+}
+
+impl WriteOptions {
+    fn for_any<T>(&self, write: Write<T>) -> Write<T> {
+        let write = self.idempotency_key.as_deref().into_iter().fold(write, Write::idempotency_key);
+        self.if_version.as_deref().into_iter().fold(write, Write::if_version)
+    }
+
+    fn call(self, write: Write<String>) -> Call {
+        let write = self.attributes.iter().fold(self.for_any(write), Write::attributes);
+        Call::new(if self.if_absent { write.if_absent() } else { write }.into_future())
+    }
+}
+
+#[derive(FromPyObject)]
+#[pyo3(from_item_all)]
+struct ScanOptions {
+    #[pyo3(default)]
+    prefix: String,
+    #[pyo3(default)]
+    start: Option<String>,
+    #[pyo3(default)]
+    end: Option<String>,
+    values: bool,
+    attributes: bool,
+    #[pyo3(default)]
+    delimiter: Option<String>,
+    #[pyo3(default)]
+    limit: Option<u64>,
+    #[pyo3(default)]
+    cursor: Option<String>,
+}
+
+impl ScanOptions {
+    fn scan(self, client: &rust::Client) -> rust::Scan {
+        let mut scan = self.cursor.map_or_else(|| client.scan(&self.prefix), |cursor| client.resume(&cursor));
+        scan = self.start.as_deref().into_iter().fold(scan, rust::Scan::start);
+        scan = self.end.as_deref().into_iter().fold(scan, rust::Scan::end);
+        scan = self.delimiter.as_deref().into_iter().fold(scan, rust::Scan::delimiter);
+        scan = self.limit.into_iter().fold(scan, rust::Scan::limit);
+        scan = if self.values { scan.values() } else { scan };
+        // A Python program may well take minutes over one page.
+        if self.attributes { scan.attributes() } else { scan }.read_ahead()
+    }
+}
+
+#[pymethods]
+impl Client {
+    #[new]
+    fn new(
+        endpoints: Vec<String>,
+        token: Option<&str>,
+        ca_pem: Option<Vec<u8>>,
+        timeout: Duration,
+        deadline: Option<Duration>,
+        bulk: bool,
+    ) -> PyResult<Self> {
+        let mut urls = endpoints.iter().map(String::as_str);
+        let mut builder = rust::Client::builder(urls.next().unwrap_or_default()).timeout(timeout);
+        builder = urls.fold(builder, rust::Builder::endpoint);
+        builder = token.into_iter().fold(builder, rust::Builder::token);
+        builder = ca_pem.into_iter().fold(builder, rust::Builder::ca_pem);
+        builder = deadline.into_iter().fold(builder, rust::Builder::deadline);
+        Ok(Self(Local::new(if bulk { builder.bulk() } else { builder }.build().map_err(exception)?)))
+    }
+
+    fn get(&self, key: String) -> PyResult<Call> {
+        let client = self.0.get()?.clone();
+        Ok(Call::new(async move {
+            Ok(client.get(&key).await?.map(|it| (it.value, it.version, it.modified, it.attributes)))
+        }))
+    }
+
+    fn download(&self, key: String) -> PyResult<Call> {
+        let client = self.0.get()?.clone();
+        let parts = |it: rust::Download| {
+            (it.size, it.version.clone(), it.modified, it.attributes.clone(), Stream::new(Source::Download(it)))
+        };
+        Ok(Call::new(async move { Ok(client.download(&key).await?.map(parts)) }))
+    }
+
+    fn put(&self, key: &str, value: &[u8], options: WriteOptions) -> PyResult<Call> {
+        Ok(options.call(self.0.get()?.put(key, Bytes::copy_from_slice(value))))
+    }
+
+    fn put_file(&self, key: &str, path: PathBuf, options: WriteOptions) -> PyResult<Call> {
+        let metadata = path.metadata()?;
+        // A second attempt would get only the rest of a pipe.
+        if !metadata.is_file() {
+            return Err(exception(rust::Error::Invalid(format!("{} is not a regular file", path.display()))));
+        }
+        let open = move || Ok(ReaderStream::with_capacity(tokio::fs::File::from_std(File::open(&path)?), READ_BYTES));
+        Ok(options.call(self.0.get()?.put_stream(key, Some(metadata.len()), open)))
+    }
+
+    fn save(
+        &self,
+        py: Python<'_>,
+        key: &str,
+        version: &str,
+        old: &[u8],
+        new: &[u8],
+        options: WriteOptions,
+    ) -> PyResult<Call> {
+        Ok(options.call(self.0.get()?.patch(key, version, py.detach(|| Edits::between(old, new)))))
+    }
+
+    fn append(&self, key: &str, added: &[u8], options: WriteOptions) -> PyResult<Call> {
+        Ok(options.call(self.0.get()?.append(key, added)))
+    }
+
+    fn delete(&self, key: &str, options: WriteOptions) -> PyResult<Call> {
+        Ok(Call::new(options.for_any(self.0.get()?.delete(key)).into_future()))
+    }
+
+    fn delete_prefix(&self, prefix: &str) -> PyResult<Call> {
+        Ok(Call::new(self.0.get()?.delete_prefix(prefix).into_future()))
+    }
+
+    fn batch(&self, operations: Vec<PyRef<'_, Operation>>, options: WriteOptions) -> PyResult<Call> {
+        Ok(Call::new(options.for_any(self.0.get()?.batch(operations.iter().map(|it| it.0.clone()))).into_future()))
+    }
+
+    fn scan(&self, options: ScanOptions) -> PyResult<Call> {
+        let scan = options.scan(self.0.get()?);
+        Ok(Call::new(async { Ok(Stream::new(Source::Scan(scan.await?))) }))
+    }
+
+    fn changes(&self, since: Option<&str>, wait: Duration, options: ScanOptions) -> PyResult<Call> {
+        let changes = match (options.scan(self.0.get()?), since) {
+            (scan, Some(point)) => scan.since(point).wait(wait),
+            (scan, None) => scan.changes(),
+        };
+        Ok(Call::new(async { Ok(Stream::new(Source::Changes(changes.await?))) }))
+    }
+}
+
+#[pyclass(frozen)]
+pub struct Operation(rust::Operation);
+
+#[pymethods]
+impl Operation {
+    #[staticmethod]
+    fn put(key: &str, value: &[u8]) -> Self {
+        Self(rust::Operation::put(key, Bytes::copy_from_slice(value)))
+    }
+
+    #[staticmethod]
+    fn save(key: &str, version: &str, old: &[u8], new: &[u8]) -> Self {
+        Self(rust::Operation::patch(key, version, Edits::between(old, new)))
+    }
+
+    #[staticmethod]
+    fn append(key: &str, added: &[u8]) -> Self {
+        Self(rust::Operation::append(key, added))
+    }
+
+    #[staticmethod]
+    fn delete(key: &str) -> Self {
+        Self(rust::Operation::delete(key))
+    }
+
+    #[staticmethod]
+    fn check(key: &str) -> Self {
+        Self(rust::Operation::check(key))
+    }
+
+    #[staticmethod]
+    fn copy(source: &str, key: &str) -> Self {
+        Self(rust::Operation::copy(source, key))
+    }
+
+    #[staticmethod]
+    fn rename(source: &str, key: &str) -> Self {
+        Self(rust::Operation::rename(source, key))
+    }
+
+    fn with_options(&self, options: WriteOptions) -> Self {
+        let mut operation = options.attributes.iter().fold(self.0.clone(), rust::Operation::attributes);
+        operation = options.if_version.as_deref().into_iter().fold(operation, rust::Operation::if_version);
+        operation =
+            options.if_source_version.as_deref().into_iter().fold(operation, rust::Operation::if_source_version);
+        Self(if options.if_absent { operation.if_absent() } else { operation })
+    }
+}

@@ -1,0 +1,42 @@
+//! Makes a fork safe. A child has none of its parent's threads, and shares its sockets, so it must touch nothing of that one's.
+
+use pyo3::{exceptions::PyRuntimeError, prelude::*};
+use std::{process, sync::Mutex};
+use tokio::runtime::{Builder, Runtime};
+
+/// Python itself keeps about one core busy, and these do less for each request.
+const THREADS: usize = 2;
+
+/// This process's. Python forks only while no other thread is attached, so no child finds the lock held.
+pub fn runtime(_: Python<'_>) -> PyResult<&'static Runtime> {
+    static RUNTIME: Mutex<Option<(u32, &Runtime)>> = Mutex::new(None);
+    let mut current = RUNTIME.lock().expect("nothing panics under this lock");
+    if let Some((_, runtime)) = current.filter(|(id, _)| *id == process::id()) {
+        return Ok(runtime);
+    }
+    let runtime = Builder::new_multi_thread().worker_threads(THREADS).thread_name("oncekv").enable_all().build()?;
+    Ok(current.insert((process::id(), Box::leak(runtime.into()))).1)
+}
+
+/// What only the process that made it may use, or drop.
+pub struct Local<T> {
+    process: u32,
+    value: Option<T>,
+}
+
+impl<T> Local<T> {
+    pub fn new(value: T) -> Self {
+        Self { process: process::id(), value: Some(value) }
+    }
+
+    pub fn get(&self) -> PyResult<&T> {
+        let own = self.value.as_ref().filter(|_| self.process == process::id());
+        own.ok_or_else(|| PyRuntimeError::new_err("this began before a fork; begin it again"))
+    }
+}
+
+impl<T> Drop for Local<T> {
+    fn drop(&mut self) {
+        std::mem::forget(self.value.take_if(|_| self.process != process::id()));
+    }
+}

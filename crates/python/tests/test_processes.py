@@ -1,0 +1,75 @@
+"""Forks, signals, and nodes that die."""
+
+import json
+import multiprocessing
+import os
+import signal
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from oncekv import Client, Unavailable
+
+
+def test_forked_processes_share_a_client_that_has_been_used(client, folder):
+    def append(letter):
+        with pytest.raises(RuntimeError, match="fork"):
+            next(scan)
+        for _ in range(50):
+            client.append(folder, letter)
+
+    client.put(folder, b"")
+    scan = client.scan(folder)
+    children = [multiprocessing.get_context("fork").Process(target=append, args=[it]) for it in (b"a", b"b")]
+    for child in children:
+        child.start()
+    for child in children:
+        child.join(timeout=300)
+        child.kill()
+    assert [child.exitcode for child in children] == [0, 0]
+    assert (next(scan).size, sorted(client.get(folder).value)) == (0, sorted(b"ab" * 50))
+
+
+def test_a_signal_ends_a_wait(client, folder):
+    everything = client.changes(folder, None)
+    assert list(everything) == []
+    earlier = signal.signal(signal.SIGALRM, signal.default_int_handler)
+    with pytest.raises(KeyboardInterrupt):
+        signal.alarm(1)
+        list(client.changes(folder, everything.point, wait=3600))
+    signal.signal(signal.SIGALRM, earlier)
+
+
+def test_every_append_applies_once_though_its_leader_dies(own_cluster):
+    def kill(node):
+        os.kill(int((own_cluster.folder / f"n{node + 1}.pid").read_text()), signal.SIGKILL)
+
+    def append(number):
+        if number == 100:
+            kill(nodes[-1])
+        client.append("log", b"%d " % number)
+
+    urls = [f"http://127.0.0.1:{own_cluster.port + node}" for node in range(3)]
+    client = Client(urls)
+    client.put("log", b"")
+    leader = json.loads(own_cluster.http("GET", "/v1/routes?prefix=log").body)["routes"][0]["leader"]
+    nodes = sorted(range(3), key=lambda node: urls[node] == leader)
+    with ThreadPoolExecutor(8) as threads:
+        list(threads.map(append, range(400)))
+    assert sorted(map(int, client.get("log").value.split())) == list(range(400))
+    kill(nodes[0])
+    with pytest.raises(Unavailable):
+        Client(urls, deadline=1).get("log")
+
+
+def test_the_example_backend_runs(own_cluster):
+    example = Path(__file__).parents[3] / "examples/documents.py"
+    output = subprocess.check_output([sys.executable, example, f"http://127.0.0.1:{own_cluster.port}"], text=True)
+    assert output.splitlines() == [
+        "After an autosave: {'plan/drafts/first': b'Write it once.', 'plan/text': b'Write it twice.'}",
+        "A save under the old name was refused",
+        "After a restore and a rename: {'final/drafts/first': b'Write it once.', 'final/text': b'Write it once.'}",
+    ]

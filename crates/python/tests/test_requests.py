@@ -1,0 +1,108 @@
+"""Each request, against a real cluster."""
+
+import asyncio
+import os
+import pickle
+from datetime import UTC, datetime, timedelta
+
+import pytest
+
+from oncekv import AsyncClient, Client, ConditionFailed, Deleted, Folder, Operation, Refused, ScanBroken
+
+
+def test_a_value_is_put_saved_appended_to_and_deleted(client, folder):
+    key = f"{folder}née/../文書 +%2F"
+    first = client.put(key, b"one two", content_type="text/plain", attributes={"owner": "ann"}, if_absent=True)
+    second = client.save(key, first, b"one two", b"one, two")
+    with pytest.raises(ConditionFailed) as stale:
+        client.save(key, first, b"one two", b"lost")
+    assert pickle.loads(pickle.dumps(stale.value)).current == second
+    assert client.append(key, b"!", idempotency_key="once") == client.append(key, b"!", idempotency_key="once")
+    found = client.get(key)
+    assert (found.value, found.attributes) == (b"one, two!", {"content-type": "text/plain", "owner": "ann"})
+    assert abs(found.modified - datetime.now(UTC)) < timedelta(minutes=10)
+    for write in (lambda: client.delete(key, if_version=first), lambda: client.put(key, b"", if_absent=True)):
+        with pytest.raises(ConditionFailed):
+            write()
+    assert client.delete(key, if_version=found.version) is None
+    assert client.get(key) is client.download(key) is None
+
+
+def test_a_large_file_is_streamed_both_ways(client, folder, tmp_path):
+    (tmp_path / "film").write_bytes(value := os.urandom(20 << 20))
+    version = client.put(folder, tmp_path / "film")
+    download = client.download(folder)
+    assert (download.version, download.size) == (version, len(value))
+    assert b"".join(download) == value
+
+
+def test_wrong_input_names_its_cause(client, settings, tmp_path):
+    for error, words, request in [
+        (ValueError, "key", lambda: client.put("", b"")),
+        (TypeError, "bytes", lambda: client.put("a", "text")),
+        (ValueError, "regular file", lambda: client.put("a", tmp_path)),
+        (FileNotFoundError, "No such file", lambda: client.put("a", tmp_path / "absent")),
+        (ValueError, "cursor", lambda: client.resume(None)),
+        (Refused, "empty", lambda: client.delete_prefix("")),
+        (ValueError, "endpoint", lambda: Client("localhost:7400")),
+    ]:
+        with pytest.raises(error, match=words):
+            request()
+    with pytest.raises(Refused) as refusal:
+        Client(**settings | {"token": "wrong.token"}).get("a")
+    assert (refusal.value.status, refusal.value.code) == (401, "unauthorized")
+
+
+def test_a_batch_applies_whole_or_names_the_key_that_failed(client, folder):
+    a, b, c, d, e, f = (folder + name for name in "abcdef")
+    versions = client.batch(Operation.put(key, key[-1].encode(), content_type="text/plain") for key in (a, b, c))
+    with pytest.raises(ConditionFailed) as failed:
+        client.batch([Operation.delete(a), Operation.check(b, None)])
+    assert (failed.value.key, failed.value.current) == (b, versions[1])
+    moves = [Operation.move(a, d, if_source_version=versions[0]), Operation.copy(b, e, if_absent=True)]
+    assert client.batch([*moves, Operation.append(c, b"!"), Operation.check(f, None)])[3] is None
+    records = list(client.scan(folder, values=True, attributes=True))
+    assert {it.key: it.value for it in records} == {b: b"b", c: b"c!", d: b"a", e: b"b"}
+    assert all(it.attributes == {"content-type": "text/plain"} for it in records)
+
+
+def test_a_scan_goes_on_from_its_cursor_at_the_same_point(client, folder):
+    keys = [f"{folder}sub/{number:04}" for number in range(1000)]
+    client.batch(Operation.put(key, b"") for key in keys)
+    first = client.scan(folder, limit=600)
+    with pytest.raises(RuntimeError):
+        _ = first.cursor
+    listed = list(first)
+    assert list(client.list_folder(folder)) == [Folder(f"{folder}sub/")]
+    assert [it.key for it in client.scan(folder, start=keys[1], end=keys[3])] == keys[1:3]
+    assert client.delete_prefix(folder) == 1000
+    assert [it.key for it in [*listed, *client.resume(first.cursor)]] == keys
+
+
+def test_a_waiting_reader_hears_of_a_change_while_its_loop_goes_on(settings, folder):
+    async def run():
+        client = AsyncClient(**settings)
+        await asyncio.gather(*(client.put(f"{folder}{number}", b"") for number in range(200)))
+        everything = await client.changes(folder, None)
+        assert len([it async for it in everything]) == 200
+        reader = asyncio.create_task(anext(await client.changes(folder, everything.point, wait=600)))
+        await client.delete(f"{folder}7")
+        assert await reader == Deleted(f"{folder}7")
+        with pytest.raises(ConditionFailed):
+            await client.put(f"{folder}8", b"", if_absent=True)
+
+    asyncio.run(run())
+
+
+def test_a_scan_whose_read_was_cancelled_gives_no_more(settings, folder):
+    async def run():
+        client = AsyncClient(**settings)
+        everything = await client.changes(folder, None)
+        assert [it async for it in everything] == []
+        changes = await client.changes(folder, everything.point, wait=600)
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(anext(changes), 0.2)
+        with pytest.raises(ScanBroken):
+            await anext(changes)
+
+    asyncio.run(run())
