@@ -136,6 +136,12 @@ pub struct Folder {
     _lock: File,
 }
 
+/// Whether the node is among the founders, and its folder has been in no cluster. One that can't be read may have been.
+pub fn is_new_founder(config: &Config) -> bool {
+    let is_unused = read_identity(&config.dir).is_ok_and(|found| found.is_none_or(|it| it.charter.is_none()));
+    is_unused && config.founders.contains(&config.peer_address())
+}
+
 impl Folder {
     fn new(path: &Path, identity: Identity, _lock: File) -> Self {
         let (latest, stored) = (identity.clone().into(), identity.clone().into());

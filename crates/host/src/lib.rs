@@ -22,6 +22,7 @@ mod uptime;
 mod write_off;
 
 pub use config::Config;
+pub use folder::is_new_founder;
 pub use inspect::{FolderReport, Saved, inspect, save_remnants, witness_path};
 pub use secrets::{make_secrets, renew_certificates};
 pub use tls::Certificates;

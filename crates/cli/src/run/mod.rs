@@ -8,6 +8,7 @@ mod logging;
 pub mod rescue;
 pub mod secrets;
 pub mod serve;
+mod settings;
 
 use anyhow::{Context, Result};
 use oncekv_command::told_to_stop;

@@ -3,7 +3,7 @@
 //! A clean stop first tells any balancer, then finishes the clients' requests while the node can still serve them, and
 //! then hands over leadership. So a rolling restart fails no request.
 
-use super::{bind, logging, told_to_stop};
+use super::{bind, logging, settings::Settings, told_to_stop};
 use anyhow::{Context, Result};
 use futures_util::FutureExt;
 use oncekv_access::{Access, Credentials};
@@ -11,10 +11,7 @@ use oncekv_gate::{Gate, Limits};
 use oncekv_host::{Certificates, Config};
 use oncekv_http::Api;
 use oncekv_s3::S3;
-use std::{
-    path::PathBuf,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Every answer begins within this time.
@@ -22,9 +19,8 @@ const DRAIN_TIME: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// The node's settings, in TOML
-    #[arg(long, value_name = "FILE")]
-    config: PathBuf,
+    #[command(flatten)]
+    settings: Settings,
     /// Threads for clients' and peers' connections [default: a quarter of the cores, from 2 to 8]
     #[arg(long, env = "ONCEKV_THREADS")]
     pub threads: Option<std::num::NonZero<usize>>,
@@ -33,7 +29,8 @@ pub struct Options {
 impl Options {
     pub async fn run(self) -> Result<()> {
         let mut hang_ups = signal(SignalKind::hangup())?;
-        let config = Config::load(&self.config)?;
+        let config = self.settings.load()?;
+        oncekv_host::disk::check_witness_folder()?;
         let _log = logging::start(&config.log);
         let stop = told_to_stop()?;
         let admin = admin_key(&config)?;

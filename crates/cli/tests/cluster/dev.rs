@@ -197,3 +197,17 @@ fn a_node_that_a_balancer_watches_says_that_it_stops_while_it_still_serves() {
     }
     until("the port closes", || TcpStream::connect(("127.0.0.1", node.port)).is_err());
 }
+
+#[test]
+fn a_time_to_found_that_is_far_ahead_and_a_witness_outside_memory_are_refused() {
+    let cluster = Cluster::unstarted();
+    let refusal = |line| {
+        let settings = "name = 'n1'\ncluster = 'c'\ndir = 'data'\nfounders = ['127.0.0.1:9400']";
+        let mut command = cluster.command(line);
+        command.envs([("ONCEKV_SETTINGS", settings), ("ONCEKV_WITNESS_DIR", "/proc")]);
+        String::from_utf8(command.output().unwrap().stderr).unwrap()
+    };
+    assert!(refusal("init --if-new-before 2999-01-01T00:00:00Z").contains("at most a day ahead"));
+    assert!(refusal("serve").contains("must be on a tmpfs"));
+    assert!(!cluster.path("data").exists());
+}

@@ -11,6 +11,7 @@ use crate::{
     seal::{PREFIX_BYTES, body, seal},
     uptime::booted_at_unix_ms,
 };
+use anyhow::Context;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_storage::disk::{DiskError, Witness};
 use oncekv_types::format;
@@ -27,6 +28,8 @@ use std::{
 
 /// The two clocks are not read at the same instant.
 const LEAST_STEP_MS: u64 = 1000;
+const FOLDER_VARIABLE: &str = "ONCEKV_WITNESS_DIR";
+const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 const FLAGS: i32 = OFlags::NOFOLLOW.union(OFlags::NONBLOCK).bits() as i32;
 
 /// Drawn at random when a folder is first used.
@@ -42,7 +45,21 @@ pub struct WitnessFile {
 }
 
 pub fn path_of(disk: DiskId) -> PathBuf {
-    format!("/dev/shm/oncekv-{:032x}", disk.0).into()
+    chosen_folder().unwrap_or("/dev/shm".into()).join(format!("oncekv-{:032x}", disk.0))
+}
+
+/// It is not among the settings, since `inspect` needs it too, and has none.
+fn chosen_folder() -> Option<PathBuf> {
+    std::env::var_os(FOLDER_VARIABLE).map(PathBuf::from)
+}
+
+/// A witness on a disk would outlive a reboot, and could come back with an old copy of the node's folder.
+pub fn check_witness_folder() -> anyhow::Result<()> {
+    let Some(folder) = chosen_folder() else { return Ok(()) };
+    let named = || format!("{FOLDER_VARIABLE}: {}", folder.display());
+    let is_in_memory = rustix::fs::statfs(&folder).with_context(named)?.f_type == TMPFS_MAGIC;
+    anyhow::ensure!(is_in_memory, "{} must be on a tmpfs, which a reboot empties", named());
+    Ok(())
 }
 
 fn claim(path: &Path) -> io::Result<File> {
