@@ -143,7 +143,7 @@ fn a_batch_is_refused_until_the_upgrade_is_finished() {
     let cluster = start_on_sample(include_bytes!("../formats/4.tar.gz"));
     let send = || batch(cluster.node(1), &[], &[r#"{"check":"absent","if_none_match":"*"}"#]);
     assert_eq!((send().status, &send().json()["error"]), (409, &json!("old_format")));
-    cluster.run("finish-upgrade --yes").text();
+    cluster.run("finish-upgrade").text();
     assert_eq!(send().status, 200);
 }
 
@@ -232,7 +232,7 @@ fn mv_moves_a_folder_of_more_keys_than_one_batch_takes() {
     puts.chunks(1000).for_each(|puts| assert_eq!(batch(node, &[], &[&puts.join("\n")]).status, 200));
     node.put("ab", "beside it");
     assert_eq!(cluster.run("mv -r a b --json").json(), json!({"moved": 2001}));
-    assert_eq!(cluster.run("mv -r b z").text(), "Moved 2001 keys\n");
+    assert_eq!(cluster.run("mv -r b z").text(), "Moved 2,001 keys\n");
     let others = keys(node).into_iter().filter(|key| !key.starts_with('m'));
     assert_eq!(Vec::from_iter(others), [vec!["ab".into()], names("z")].concat());
     assert_eq!(cluster.node(2).get(&kv("z/1999")).text(), "a/1999");

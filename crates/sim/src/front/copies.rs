@@ -56,5 +56,11 @@ async fn once(client: &Client, head: Builder, body: Bytes) -> Answer {
         true => join(client.send(exchange.clone()), client.send(exchange.clone())).await.0,
         false => client.send(exchange.clone()).await,
     };
-    client.insist(attempt).await.unwrap_or_else(|| panic!("no progress: {:?} never got its answer", exchange.request))
+    loop {
+        let was_calm = client.is_calm();
+        if let Some(answer) = client.insist(&attempt).await {
+            return answer;
+        }
+        assert!(!was_calm, "no progress: {:?} got no answer, though the faults have ended", exchange.request);
+    }
 }
