@@ -22,6 +22,7 @@ mod gaps;
 mod guesses;
 mod holds;
 pub mod intents;
+mod latest;
 mod leftovers;
 pub mod lost_receipts;
 pub mod membership;
