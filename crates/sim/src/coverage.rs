@@ -56,7 +56,7 @@ impl Coverage {
             |run: &Run| run.region.file.segment().is_some() && run.region.len_bytes > 0 && run.parts.is_empty();
         self.hit(match job {
             Job::Write(runs) if runs.iter().all(is_priming) => "disk: zeros ahead of the log",
-            Job::Write(_) => "disk: write",
+            Job::Write(_) | Job::HashAndWrite(_) => "disk: write",
             Job::Read(_) | Job::Warm(_) | Job::Work(_) => "disk: read",
             Job::Create { file: FileId::Segment(id), .. } if id.kind == SegmentKind::Sorted => "disk: new sorted file",
             Job::Create { .. } => "disk: new log file",
