@@ -8,12 +8,9 @@ use crate::{
 };
 use futures_util::future::join_all;
 use oncekv_node::{Effect, Event};
-use oncekv_types::{Answer, NodeId, NodeInfo};
+use oncekv_types::{NodeId, NodeInfo};
 use std::{collections::BTreeMap, io, sync::Arc, thread, time::Duration};
-use tokio::{
-    sync::{mpsc::UnboundedReceiver, oneshot},
-    time::timeout,
-};
+use tokio::{sync::mpsc::UnboundedReceiver, time::timeout};
 
 /// How long the last messages of a clean stop may take.
 const FAREWELL_PATIENCE: Duration = Duration::from_millis(300);
@@ -58,7 +55,7 @@ impl Courier {
         for effect in effects {
             match effect {
                 Effect::Reply { answer, .. } => {
-                    _ = callers.next().expect("each reply has one").map(|it| it.send(answer))
+                    _ = callers.next().expect("each reply has one").map(|it| it.send(answer).is_ok())
                 }
                 Effect::Send { to, message } => self.links.get(&to).expect("a peer is met first").1.send(message),
                 Effect::Meet(peer) => self.meet(peer),

@@ -45,6 +45,8 @@ const LOSS_LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A connection that fails sooner was closed, and has not lost the frame.
 const LARGE_FRAME_PATIENCE: Duration = Duration::from_secs(2);
 const LOSES_LARGE: &str = "small packets reach it and large ones don't; check the MTU along the way";
+/// A small part of a feed's window. The follower's answer to so much wakes the node soon enough.
+const FEW_BYTES: u64 = 64 << 10;
 const BATCH_MESSAGES: usize = 128;
 const BATCH_BYTES: u64 = 1 << 20;
 
@@ -83,9 +85,12 @@ impl PlaceInQueue {
 impl Drop for PlaceInQueue {
     fn drop(&mut self) {
         self.backlog.bytes.fetch_sub(self.bytes, Relaxed);
-        let bytes = self.counted_bytes;
-        if bytes > 0 {
-            self.backlog.inbox.post(Event::Drained { peer: self.backlog.peer, lane: self.backlog.lane, bytes });
+        let (bytes, Backlog { peer, lane, inbox, .. }) = (self.counted_bytes, &*self.backlog);
+        let drained = Event::Drained { peer: *peer, lane: *lane, bytes };
+        match (lane, bytes) {
+            (_, 0) => {}
+            (Lane::Log, ..=FEW_BYTES) => inbox.leave(drained),
+            _ => inbox.post(drained),
         }
     }
 }
