@@ -135,12 +135,15 @@ pub async fn get(
 ) -> Served<Response> {
     let mut awaited: Option<Reservation> = None;
     let (record, _reservation) = loop {
-        cx.warm([&key]).await?;
+        let glimpse = cx.env(|env| env.store.glimpse(&key)).transpose()?;
+        if glimpse.is_none() {
+            cx.warm([&key]).await?;
+        }
         confirm(cx, &Span { start: key.clone(), end: key.successor() }).await?;
         if let Some(batch) = changer(cx, &key)? {
             Box::pin(confirm_after(cx, &key, batch)).await?;
         }
-        let Some(record) = cx.env(|env| env.store.view().item(&key))? else { return Ok(Response::Absent) };
+        let Some(record) = cx.env(|env| env.store.item_after(&key, glimpse))? else { return Ok(Response::Absent) };
         let wanted = range.take().and_then(|range| excerpts::wanted(&record.item, range));
         if let Some(wanted) = wanted.filter(|wanted| room_bytes >= Some(wanted.len() as u32)) {
             // Boxed, so that other gets don't carry its state about.

@@ -54,6 +54,10 @@ impl Router {
         Self { cx, located: Shared::default() }
     }
 
+    pub fn reads_here(&self, key: &Key) -> bool {
+        self.cx.with(|replicas, env| reads_here(replicas, env, key))
+    }
+
     pub fn on_tick(&self) {
         self.located.with(BTreeSet::clear);
     }
@@ -151,6 +155,10 @@ pub fn response(reply: Reply) -> Served<Response> {
     if let Reply::Client(response) = reply { Ok(response) } else { Err(Fail::Lost) }
 }
 
+fn reads_here(replicas: &Replicas, env: &Env, key: &Key) -> bool {
+    replicas.serving(key).is_some_and(|own| !own.group().is_standing_in()) && env.peers.is_prompt(env.id)
+}
+
 fn known_leader(replicas: &Replicas, env: &mut Env, key: &Key) -> Option<Lead> {
     let lead = Lead::of(env.routes.find(key)?)?;
     env.peers.watch(lead.node);
@@ -169,7 +177,7 @@ fn informant(env: &mut Env, key: &Key) -> Option<NodeId> {
 }
 
 fn any_reader(replicas: &Replicas, env: &mut Env, key: &Key) -> Option<NodeId> {
-    if replicas.serving(key).is_some_and(|own| !own.group().is_standing_in()) && env.peers.is_prompt(env.id) {
+    if reads_here(replicas, env, key) {
         return Some(env.id);
     }
     let voters: Vec<_> = env.routes.find(key)?.range.full_voters().filter(|&node| node != env.id).collect();

@@ -50,7 +50,7 @@ mod work;
 pub use budget::Duty;
 pub use format::NodeTable;
 pub use garbage::PinId;
-pub use index::View;
+pub use index::{Glimpse, View};
 pub use inspect::{Inspection, view_of};
 pub use model::{Located, Place, Record};
 pub use read::Reading;

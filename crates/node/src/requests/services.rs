@@ -113,8 +113,22 @@ impl Services {
                 };
                 self.forwarder.write_taken(batch.into(), taken, caller.expect("a batch has one")).map_ok(answer).boxed()
             }
+            Request::GetWithin { key, room_bytes, range, receipt: None } if self.router.reads_here(&key) => {
+                self.get_here(key, room_bytes, range).boxed()
+            }
             other => self.route_other(other, taken).boxed(),
         }
+    }
+
+    /// As the router would have it, but with no call to this very node, and no second task.
+    async fn get_here(&self, key: Key, room_bytes: u32, range: Option<oncekv_types::ByteRange>) -> Served<Response> {
+        let (own, deadline) = self.cx.env(|env| (env.id, env.now.moment + FIND_WITHIN));
+        match reads::get(&self.cx, &self.repair, &self.memory, own, key.clone(), Some(room_bytes), range).await {
+            Err(Fail::Lost | Fail::Refused(oncekv_wire::Refusal::Elsewhere(_))) => {}
+            served => return served,
+        }
+        let op = || Ok(Op::Client(Request::GetWithin { key: key.clone(), room_bytes, range, receipt: None }));
+        response(Box::pin(self.router.call_leader(&key, deadline, op)).await?.1)
     }
 
     async fn route_other(&self, request: Request, taken: Taken) -> Served<Response> {

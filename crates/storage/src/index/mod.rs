@@ -212,6 +212,9 @@ pub struct Footprint {
     pub changes: u64,
 }
 
+/// What the tables had for a key, and in which [generation](Footprint::generation). `None` if memory had a change to it.
+pub struct Glimpse(Option<(u64, Option<Record>)>);
+
 /// The changes that a checkpoint commits.
 pub struct Frozen {
     rows: Changes,
@@ -296,6 +299,22 @@ impl Index {
     /// Whether the key's item can be looked up without waiting for the disk.
     pub fn is_cached(&self, key: &Key) -> bool {
         self.has_in_memory(key) || self.view.tables.get_without_waiting(&tagged(Table::Items, key.raw())).is_some()
+    }
+
+    /// `None` if it would wait for the disk.
+    pub fn glimpse(&self, key: &Key) -> Option<Result<Glimpse>> {
+        if self.has_in_memory(key) {
+            return Some(Ok(Glimpse(None)));
+        }
+        Some(self.view.item_in_cached_tables(key)?.map(|record| Glimpse(Some((self.freezes, record)))))
+    }
+
+    /// As [`View::item`]. Any change since the glimpse is in the fresh layer, until the next generation.
+    pub fn item_after(&self, key: &Key, glimpse: Option<Glimpse>) -> Result<Option<Record>> {
+        match glimpse.and_then(|glimpse| glimpse.0) {
+            Some((generation, record)) if generation == self.freezes && !self.view.fresh_items.has(key) => Ok(record),
+            _ => self.view.item(key),
+        }
     }
 
     /// Gives up the memory that only saves lookups. Dropping it takes a while.

@@ -121,6 +121,16 @@ impl Store {
         self.index.is_cached(key)
     }
 
+    /// Looks the key up, unless that would wait for the disk, so that [`Store::item_after`] need not.
+    pub fn glimpse(&self, key: &Key) -> Option<Result<crate::Glimpse>> {
+        self.index.glimpse(key)
+    }
+
+    /// The key's record as it is now.
+    pub fn item_after(&self, key: &Key, glimpse: Option<crate::Glimpse>) -> Result<Option<Record>> {
+        self.index.item_after(key, glimpse)
+    }
+
     /// Whether the index's changes are piling up faster than checkpoints take them.
     pub fn is_behind(&self) -> bool {
         self.index.fresh_bytes() > 2 * self.settings.memtable_bytes
