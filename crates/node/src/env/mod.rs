@@ -187,6 +187,7 @@ impl Env {
 
     /// `is_clear` says whether the node has replicas, and none is in doubt.
     pub fn tick_progress(&mut self, is_clear: impl FnOnce() -> bool) {
+        self.heard_progress.tick(&mut self.store.0, self.now.moment, self.settings.storage.checkpoint_age);
         self.peers.progress.tick(&mut self.store.0, || self.formats.active() >= Format::FIFTH && is_clear());
     }
 

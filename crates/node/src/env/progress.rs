@@ -10,7 +10,7 @@
 
 use crate::records::{self, SettledEpoch};
 use oncekv_storage::{Result, Store};
-use oncekv_types::{Epoch, NodeId};
+use oncekv_types::{Epoch, Moment, NodeId};
 use oncekv_wire::{Judgement, Progress};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -86,11 +86,12 @@ pub struct HeardProgress {
     /// One for each epoch, in the order in which they were first heard.
     by_node: BTreeMap<NodeId, Vec<Progress>>,
     unsaved: BTreeSet<NodeId>,
+    unsaved_since: Option<Moment>,
 }
 
 impl HeardProgress {
     pub fn load(store: &Store) -> Result<Self> {
-        Ok(Self { by_node: records::load_heard_progress(store.view())?, unsaved: BTreeSet::new() })
+        Ok(Self { by_node: records::load_heard_progress(store.view())?, unsaved: BTreeSet::new(), unsaved_since: None })
     }
 
     pub fn on_ping(&mut self, from: NodeId, said: Progress) -> Option<Judgement> {
@@ -111,8 +112,16 @@ impl HeardProgress {
         None
     }
 
+    /// A ping may come just after the last checkpoint that an idle node would have made.
+    pub(super) fn tick(&mut self, store: &mut Store, now: Moment, save_within: std::time::Duration) {
+        if !self.unsaved.is_empty() && now - *self.unsaved_since.get_or_insert(now) >= save_within {
+            store.request_checkpoint();
+        }
+    }
+
     /// For a checkpoint that is about to start. It drops the nodes that are no longer known.
     pub(super) fn save(&mut self, store: &mut Store, is_known: impl Fn(NodeId) -> bool) {
+        self.unsaved_since = None;
         self.unsaved.extend(self.by_node.extract_if(.., |node, _| !is_known(*node)).map(|(node, _)| node));
         for node in std::mem::take(&mut self.unsaved) {
             records::save_heard_progress(store, node, self.by_node.get(&node));
