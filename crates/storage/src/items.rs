@@ -92,9 +92,19 @@ impl Items<'_> {
     ) {
         let fingerprints = |item: &Item| item.blobs().map(|blob| blob.fingerprint);
         assert!(from != key && fingerprints(&item).eq(fingerprints(&taken.item)), "{item:?} can't take {taken:?}");
-        taken.slots().flat_map(|slot| slot.place.extents()).for_each(|&extent| self.garbage.add_owner(extent));
+        let (own, base) = (self.pass_on(from, &taken.own), taken.base.as_ref().map(|base| self.pass_on(from, base)));
         self.replace(from, Some(taken), None);
-        self.replace(key, old, Some(Record { item, as_of, own: taken.own.clone(), base: taken.base.clone() }));
+        self.replace(key, old, Some(Record { item, as_of, own, base }));
+    }
+
+    /// Has the slot outlive its key's record. One that damage has brought back is left behind, as its blocks may be another's.
+    fn pass_on(&mut self, key: &Key, slot: &Slot) -> Slot {
+        let extents = slot.place.extents();
+        if self.mender.as_mut().is_some_and(|mender| !extents.iter().all(|&it| mender.is_own(self.index, it, key))) {
+            return Slot::default();
+        }
+        extents.iter().for_each(|&extent| self.garbage.add_owner(extent));
+        slot.clone()
     }
 
     /// Offers a place for one of the record's blobs.

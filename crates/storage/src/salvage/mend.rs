@@ -145,10 +145,14 @@ impl Mender {
         self.doubt.items().is_some_and(|spans| spans.contains(key.raw()))
     }
 
-    /// Takes an extent that the key's item has off the list. Returns `false` if the item is from the past, and the extent
-    /// has died already.
+    /// For an extent that the key's item has. It is `false` if the item is from the past, and the extent has died already.
+    pub fn is_own(&mut self, index: &Index, extent: Extent, key: &Key) -> bool {
+        !(self.has_lost_items() && self.doubts(extent, key)) || self.holds(index.lists(extent, key))
+    }
+
+    /// Takes the extent off the list if it is the key's own, and says whether it was.
     pub fn unlist(&mut self, index: &mut Index, extent: Extent, key: &Key) -> bool {
-        let is_own = !(self.has_lost_items() && self.doubts(extent, key)) || self.holds(index.lists(extent, key));
+        let is_own = self.is_own(index, extent, key);
         if is_own {
             index.strike_extent(extent);
         }

@@ -187,9 +187,9 @@ pub const BUGS: [Bug; 59] = [
     Bug {
         name: "ship-no-base",
         edit: (
-            "crates/node/src/recovery/repair.rs",
-            "record.locate_version(key, *version)",
-            "Some(record.locate(key)).filter(|own| own.version == *version)",
+            "crates/node/src/replicas/intents.rs",
+            "record.locate_version(key, version)",
+            "Some(record.locate(key)).filter(|own| own.version == version)",
         ),
     },
     Bug {
