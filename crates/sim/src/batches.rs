@@ -147,7 +147,7 @@ impl Record {
             | Err(Error::Overloaded(_) | Error::Unavailable | Error::NoSpace | Error::Unreadable) => {
                 history::BatchOutcome::Refused
             }
-            Err(Error::OutcomeUnknown) => history::BatchOutcome::Unknown,
+            Err(Error::OutcomeUnknown | Error::OutcomeForgotten) => history::BatchOutcome::Unknown,
             ref other => panic!("wrong answer: {batch:?} got {other:?}"),
         };
         history::Batch { parts, idempotency_key: batch.idempotency_key.clone(), outcome }

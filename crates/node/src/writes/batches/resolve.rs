@@ -12,7 +12,7 @@ use crate::{
         intents::{Aim, Intent},
     },
     routing::{Router, Who},
-    task::{FIND_WITHIN, Fail, Served, Shared},
+    task::{FIND_WITHIN, Fail, Served, Shared, survive},
 };
 use futures_util::future::join_all;
 use oncekv_replication::{Command, Resolution};
@@ -118,7 +118,9 @@ pub async fn sweep_forever(cx: Cx, router: Arc<Router>) -> Served<()> {
         let mut found = BTreeMap::new();
         for (range, span) in spans {
             let name = |intent: &Intent| (range, intent.holder.batch, matches!(intent.aim, Aim::Committed(_)));
-            found.extend(reads::intents(&cx, &span).await?.into_iter().map(|row| (name(&row.1), row)));
+            found.extend(
+                survive(reads::intents(&cx, &span).await)?.into_iter().flatten().map(|row| (name(&row.1), row)),
+            );
         }
         let stayed = std::mem::replace(&mut earlier, found.keys().copied().collect());
         for (name, (key, intent)) in found {

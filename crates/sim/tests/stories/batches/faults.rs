@@ -63,6 +63,26 @@ fn a_leader_that_dies_after_it_commits_leaves_the_whole_batch() {
 }
 
 #[test]
+fn a_leader_goes_on_asking_about_intents_after_its_disk_has_stalled() {
+    tell_on_many_ranges(|cluster| {
+        let [target, _] = commit_only(cluster);
+        // Each stall may bring other leaders.
+        for _ in 0..8 {
+            let until = cluster.now + secs(5);
+            cluster.machines.iter_mut().for_each(|machine| machine.stalled_until = until);
+            for number in 0..super::KEYS {
+                let write = cluster.write(&oncekv_sim::Load::key(number), Some(100));
+                cluster.submit(0, Request::Write(write));
+            }
+            cluster.sleep(secs(15));
+        }
+        cluster.script.censor = None;
+        cluster.sleep(secs(10));
+        version(cluster.get(0, &target));
+    });
+}
+
+#[test]
 fn a_slow_commit_is_not_ruled_out_while_its_leader_still_runs_it() {
     tell_on_many_ranges(|cluster| {
         let [other, home] = far_apart(cluster);
