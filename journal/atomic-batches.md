@@ -63,7 +63,7 @@ A move within a range gives the item's places to the other key. Its own blob tak
 
 ## Limits
 
-An entry must fit the shortest journal, and 1,000 moves can have 3 MB of keys. Clauses beyond 256 KiB form another section, which is prepared as if it were in another range.
+An entry must fit an eighth of the shortest journal, and 1,000 moves can have 3 MB of keys. Clauses beyond 128 KiB form another section, which is prepared as if it were in another range.
 
 A copy, and a move between ranges, read the value and compress it again. The leader holds those values, so they count towards the 64 MiB.
 

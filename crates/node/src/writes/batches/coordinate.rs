@@ -5,6 +5,7 @@
 //! fails too, a purge must be [keeping bases in place](oncekv_types::Stamps::bases_stay_until), and the next moves none.
 
 use super::{
+    entry_bytes,
     plan::{self, Halt},
     propose::{Proposer, carrier},
     resolve,
@@ -21,7 +22,8 @@ use futures_channel::oneshot;
 use futures_util::future::{Either, join_all, select};
 use oncekv_replication::{BatchPhase, WriteCommand};
 use oncekv_types::{
-    Batch, BatchId, BatchOutcome, Change, Error, Generation, Key, Limit, Moment, Outcome, Span, Version, Write,
+    Batch, BatchId, BatchOutcome, Change, Error, Generation, Key, Limit, MAX_KEY_BYTES, Moment, Outcome, Span, Version,
+    Write,
 };
 use oncekv_wire::{Holder, Op, Prepare, Refusal, Reply, Section};
 use std::{pin::pin, sync::Arc, time::Duration};
@@ -49,10 +51,10 @@ fn span_of(section: &Section) -> Span {
 }
 
 /// A few spans that cover all of these, so that a decision stays short.
-fn outline(spans: &[Span]) -> Vec<Span> {
-    const MOST_SPANS: usize = 32;
+fn outline(spans: &[Span], most_bytes: usize) -> Vec<Span> {
+    let most_spans = (most_bytes / (2 * MAX_KEY_BYTES)).max(1);
     let cover = |one: Span, other: Span| Span { start: one.start.min(other.start), end: one.end.max(other.end) };
-    spans.chunks(spans.len() / MOST_SPANS + 1).filter_map(|run| run.iter().cloned().reduce(cover)).collect()
+    spans.chunks(spans.len() / most_spans + 1).filter_map(|run| run.iter().cloned().reduce(cover)).collect()
 }
 
 impl Leader {
@@ -126,7 +128,10 @@ impl Leader {
             Err(Halt::Failed(fail)) => return Err(fail),
         };
         this.touched.extend((!section.values.is_empty()).then(|| span_of(&section)));
-        let phase = BatchPhase::Commit { prepared: outline(&prepared), generation: this.generation };
+        let phase = BatchPhase::Commit {
+            prepared: outline(&prepared, self.cx.env(|env| entry_bytes(env)) / 4),
+            generation: this.generation,
+        };
         let fate = self.propose_section(&this.proposer, section, phase, this.last.clone()).await?;
         let committed = Fate::Written(Outcome::Batch(BatchOutcome::Applied(this.proposer.holder.batch)));
         if fate == Some(committed) {

@@ -22,7 +22,7 @@ pub use rulings::Running;
 
 use crate::env::Env;
 
-/// Clauses and keys that take more than this go into several entries, each of which must fit the shortest journal.
+/// Clauses and keys that take more than this go into several entries. With all else in it, each must fit an eighth of the shortest journal.
 fn entry_bytes(env: &Env) -> usize {
-    env.settings.storage.least_journal_bytes as usize / 8
+    env.settings.storage.least_journal_bytes as usize / 16
 }
