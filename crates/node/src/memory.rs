@@ -145,7 +145,16 @@ impl Memory {
 
     /// A forwarded value is here already, so it can't wait. Small ones are left to the leader's queue.
     pub async fn take_for_write(&self, caller: NodeId, write: Write) -> Served<(Write, Option<Reservation<'_>>)> {
-        let bytes = self.cx.env(|env| leading_bytes(env, &write));
+        self.take_for_arrived(caller, self.cx.env(|env| leading_bytes(env, &write)), write).await
+    }
+
+    /// The same for anything that has come with so many bytes of values.
+    pub async fn take_for_arrived<T>(
+        &self,
+        caller: NodeId,
+        bytes: u64,
+        write: T,
+    ) -> Served<(T, Option<Reservation<'_>>)> {
         if bytes <= SMALL_BYTES {
             return Ok((write, None));
         }

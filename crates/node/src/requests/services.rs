@@ -223,7 +223,7 @@ impl Services {
                     .await?;
                 Ok(Reply::Client(Response::Written(outcome)))
             }
-            Op::Prepare { prepare, .. } => Box::pin(self.leader.prepare(*prepare)).await,
+            Op::Prepare { prepare, .. } => Box::pin(self.leader.prepare(from, *prepare)).await,
             Op::Ruling { holder, is_final } => {
                 Box::pin(self.leader.running.rule(&self.cx, holder, is_final)).await.map(Reply::Ruling)
             }

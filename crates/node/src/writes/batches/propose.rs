@@ -9,7 +9,7 @@ use crate::{
 use futures_util::future::join_all;
 use oncekv_codec::Encoded;
 use oncekv_replication::{BatchCommand, BatchPhase, Put, WriteCommand};
-use oncekv_types::{ClusterTime, Error, Key, Limit, Outcome, RangeId, Term, Value, Version};
+use oncekv_types::{ClusterTime, Error, Key, Limit, NodeId, Outcome, RangeId, Term, Value, Version};
 use oncekv_wire::{Clause, Deed, Holder, NewValue, Prepare, Reply, Section};
 
 /// What all of a section's entries have in common.
@@ -37,7 +37,10 @@ pub fn carrier(key: Key) -> WriteCommand {
 
 impl Leader {
     /// Serves [`oncekv_wire::Op::Prepare`].
-    pub async fn prepare(&self, prepare: Prepare) -> Served<Reply> {
+    pub async fn prepare(&self, caller: NodeId, prepare: Prepare) -> Served<Reply> {
+        let sent = prepare.section.values.iter().filter(|_| caller != self.cx.env(|env| env.id));
+        let bytes = sent.map(|new| new.value.size_bytes()).sum();
+        let (prepare, _reservation) = self.memory.take_for_arrived(caller, bytes, prepare).await?;
         let Prepare { range, term, holder, section, waits, expiry, tenant, is_bulk } = prepare;
         let waiter = Waiter { caller: Caller::default().with_urgency(None, is_bulk), tenant, since: self.cx.now() };
         let (proposer, key) = (Proposer { range, term, holder, waiter, expiry }, section.clauses[0].key.clone());
