@@ -165,7 +165,7 @@ fn main() -> Result<()> {
             let (position, value) =
                 (Position { term: Term(1), index: LogIndex(index) }, Some((version, value.clone())));
             let entry =
-                NewEntry { position, commit: LogIndex(index), command: Bytes::new(), key: Some(key.clone()), value };
+                NewEntry { position, commit: LogIndex(index), command: Bytes::new(), keys: key.clone().into(), value };
             unapplied.push_back((store.append_entry(RANGE, entry), index, key, item));
         }
         if ticked.elapsed() > Duration::from_millis(100) {

@@ -80,7 +80,7 @@ impl Killed {
             let position = Position { term: Term(1), index: LogIndex(index.into()) };
             store.append_entry(
                 RANGE,
-                NewEntry { position, commit: LogIndex(0), command: Bytes::new(), key: None, value },
+                NewEntry { position, commit: LogIndex(0), command: Bytes::new(), keys: Default::default(), value },
             );
             work(&mut store);
         }

@@ -78,3 +78,23 @@ pub struct Resolution {
     #[n(3)]
     pub taken: Vec<Key>,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Command, WriteCommand};
+    use oncekv_golden::samples::{UNIQUE, descriptor, span};
+
+    #[test]
+    fn a_commit_of_an_earlier_generation_is_void_only_if_other_ranges_depend_on_it() {
+        let (range, home) = (descriptor(), descriptor().span.start);
+        let applies = |prepared, generation| {
+            let (holder, phase) =
+                (Holder { batch: BatchId(UNIQUE), home: home.clone() }, BatchPhase::Commit { prepared, generation });
+            let batch = Some(BatchCommand { holder, phase, clauses: Vec::new() }.into());
+            Command::Write(WriteCommand { batch, ..WriteCommand::deletion(home.clone()) }).is_for(&range)
+        };
+        assert!(applies(vec![span()], range.generation) && applies(Vec::new(), Generation(0)));
+        assert!(!applies(vec![span()], Generation(0)));
+    }
+}

@@ -71,8 +71,9 @@ impl Applying<'_> {
 
     /// It changes nothing. With an error, the entry has that fate.
     fn judge(&mut self, batch: BatchId, clause: &Clause) -> Result<std::result::Result<Aim, Fate>> {
+        let mut look = |key| Result::Ok(self.env.store.look_up_to_replace(key)?.map(|record| record.item.clone()));
+        let (old, taken) = (look(&clause.key)?, clause.taken().map(look).transpose()?.flatten());
         let (view, replica) = (self.env.store.view(), self.replicas.at(self.range));
-        let old = view.item(&clause.key)?.map(|record| record.item);
         if intents::get(view, replica, &clause.key)?.is_some_and(|intent| intent.holder.batch != batch) {
             return Ok(Err(Fate::Conflict));
         }
@@ -93,7 +94,7 @@ impl Applying<'_> {
             Deed::Take(from) => from.clone(),
         };
         // A source's own clause comes first. So this is a staged value, whose entry was refused or void.
-        let Some((Record { mut item, .. }, time)) = view.item(&from)?.zip(self.time) else {
+        let Some((mut item, time)) = taken.zip(self.time) else {
             return Ok(Err(Fate::Conflict));
         };
         let erased = Tombstone { past: replica.stamps.erased, ..Tombstone::default() };
@@ -116,18 +117,24 @@ impl Applying<'_> {
     ) -> Result<()> {
         match aim {
             Aim::Keep | Aim::Give | Aim::Committed(_) => {}
-            Aim::Discard | Aim::Delete => self.env.store.view().item(key)?.iter().for_each(|old| self.delete(key, old)),
+            Aim::Discard | Aim::Delete => self
+                .env
+                .store
+                .writable(self.replicas.custody)
+                .replaced_by_entry(key)?
+                .iter()
+                .for_each(|old| self.delete(key, old)),
             Aim::Take(taking) => {
                 self.unlock(&taking.from, batch)?;
                 let store = self.env.store.writable(self.replicas.custody);
                 // Only damage or a forced recovery takes an item that is locked.
-                let Some(taken) = store.view().item(&taking.from)? else { return Ok(()) };
-                let old = store.view().item(key)?;
+                let Some(taken) = store.replaced_by_entry(&taking.from)? else { return Ok(()) };
+                let old = store.replaced_by_entry(key)?;
                 if old.is_none() {
                     tombstones::take(store, key, |_| true)?;
                 }
                 let item = taking.item(&taken.item, self.replicas.at(self.range).stamps.last);
-                self.rename((&taking.from, &taken), key, old.as_ref(), item, as_of(old.as_ref()));
+                self.rename((&taking.from, &taken), key, old.as_deref(), item, as_of(old.as_deref()));
             }
         }
         Ok(())

@@ -128,6 +128,9 @@ fn adopt_intents(
             rows::save(store, RowKind::Intent, &name, &row);
         }
     }
+    if is_merged {
+        intents::mend_staged(store, span)?;
+    }
     let all: Vec<_> = intents::within(store.view(), span).collect::<Result<_>>()?;
     let changed = all.iter().filter(|(_, intent)| is_merged && intent.aim.changes());
     changed.for_each(|(key, _)| remains.note(key.clone(), Setback::Torn));

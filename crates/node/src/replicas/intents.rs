@@ -9,10 +9,11 @@ use super::{
     receipts::{bounds, filed_under, owner},
 };
 use minicbor::{CborLen, Decode, Encode};
-use oncekv_replication::WriteCommand;
+use oncekv_replication::{BatchPhase, WriteCommand};
 use oncekv_storage::{Located, NodeTable, Result, Store, View};
-use oncekv_types::{BatchId, Item, Key, Span, Stamp, Stamped, Stamps, Version, format};
+use oncekv_types::{BatchId, Item, Key, LogIndex, Span, Stamp, Stamped, Stamps, Version, format};
 use oncekv_wire::Holder;
+use std::collections::BTreeMap;
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct Intent {
@@ -108,15 +109,36 @@ pub(super) fn is_any_locked(view: &View, replica: &Replica, span: &Span) -> Resu
     Ok(replica.stamps.intents > 0 && within(view, span).find(locks).transpose()?.is_some())
 }
 
+/// The keys that a leader's entries are about to lock, each with the last such entry. A write that followed it would be void.
+#[derive(Default)]
+pub struct ComingLocks(BTreeMap<Key, (LogIndex, BatchId)>);
+
+impl ComingLocks {
+    pub(super) fn note(&mut self, write: &WriteCommand, index: LogIndex) {
+        if let Some(batch) = write.batch.as_ref().filter(|_| locks(write)) {
+            self.0.extend(batch.clauses.iter().map(|clause| (clause.key.clone(), (index, batch.holder.batch))));
+        }
+    }
+
+    pub(super) fn forget_applied(&mut self, applied: LogIndex) {
+        self.0.retain(|_, (index, _)| applied < *index);
+    }
+}
+
+pub(super) fn locks(write: &WriteCommand) -> bool {
+    write.batch.as_ref().is_some_and(|batch| matches!(batch.phase, BatchPhase::Prepare { .. }))
+}
+
 /// Whether the write should wait for a batch. An error here is met again when the entry is applied.
 pub fn holds_up(view: &View, replica: &Replica, write: &WriteCommand) -> bool {
-    let is_locked =
-        |key, own: Option<BatchId>| matches!(get(view, replica, key), Ok(Some(it)) if Some(it.holder.batch) != own);
-    replica.stamps.intents > 0
-        && match &write.batch {
-            None => is_locked(&write.key, None),
-            Some(own) => own.may_wait() && own.clauses.iter().any(|it| is_locked(&it.key, Some(own.holder.batch))),
-        }
+    let is_locked = |key, own: Option<BatchId>| {
+        let holder = get(view, replica, key).ok().flatten().map(|intent| intent.holder.batch);
+        holder.or_else(|| Some(replica.coming_locks.0.get(key)?.1)).is_some_and(|batch| Some(batch) != own)
+    };
+    match &write.batch {
+        None => is_locked(&write.key, None),
+        Some(own) => own.may_wait() && own.clauses.iter().any(|it| is_locked(&it.key, Some(own.holder.batch))),
+    }
 }
 
 pub(super) fn add(store: &mut Store, stamps: &mut Stamps, key: &Key, intent: &Intent) {
@@ -141,6 +163,24 @@ pub(super) fn above_split(view: &View, replica: &Replica, at: &Key) -> Result<Op
         count += u64::from(key >= *at);
     }
     Ok(Some(count))
+}
+
+/// For merged copies, in which a staged item may have lost its intent. It gets one again if a key is to take it, and otherwise goes.
+pub(super) fn mend_staged(store: &mut Store, span: &Span) -> Result<()> {
+    let (view, mut takers) = (store.view().clone(), BTreeMap::new());
+    for row in within(&view, span) {
+        if let (_, Intent { holder, aim: Aim::Take(taking) }) = row? {
+            takers.insert(taking.from, holder);
+        }
+    }
+    for key in view.keys(span).filter(|key| key.as_ref().map_or(true, Key::is_staged)) {
+        let key = key?;
+        match takers.remove(&key) {
+            Some(holder) => add(store, &mut Stamps::default(), &key, &Intent { holder, aim: Aim::Discard }),
+            None => view.item(&key)?.iter().for_each(|record| store.delete(&key, record)),
+        }
+    }
+    Ok(())
 }
 
 /// Finds a key's blob for a peer. If it is a batch's, one of the two may still have it under its staged key.

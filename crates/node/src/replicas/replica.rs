@@ -63,6 +63,7 @@ impl Phase {
 pub struct Replica {
     pub(super) group: Group,
     pub(super) changes: Changes,
+    pub(super) coming_locks: super::intents::ComingLocks,
     pub(super) decoded: Decoded,
     pub(super) meter: Meter,
     pub(super) recent: Recent,
@@ -106,6 +107,7 @@ impl Replica {
         Self {
             group,
             changes: Changes::default(),
+            coming_locks: Default::default(),
             decoded: Decoded::default(),
             meter: Meter::default(),
             recent: Recent::default(),

@@ -1,7 +1,7 @@
 //! Carries a group's work to the log, the index and the network.
 
 use super::{
-    apply, repeats,
+    apply, intents, repeats,
     replica::Replica,
     table::{Notice, Replicas},
     watchers::Fate,
@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures_channel::oneshot::Sender;
 use oncekv_replication::{Command, Durable, Proposal, WriteCommand};
 use oncekv_storage::{Result, log::NewEntry};
-use oncekv_types::{EntryTime, Format, Position, RangeId, Span, Value, Version};
+use oncekv_types::{EntryTime, Format, LogIndex, Position, RangeId, Span, Value, Version};
 use oncekv_wire::Message;
 use std::collections::VecDeque;
 
@@ -46,7 +46,11 @@ pub(super) fn entry_time(replica: &Replica, env: &Env) -> Option<EntryTime> {
 }
 
 /// The replica must take proposals.
-pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, writes: Vec<Admitted>) {
+pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, mut writes: Vec<Admitted>) {
+    // Or batches that queue for a key could keep its other writes out for good.
+    if writes.iter().any(|write| intents::locks(&write.command)) {
+        writes.sort_by_key(|write| intents::locks(&write.command));
+    }
     let replica = replicas.at(range);
     let (term, last) = (replica.group.term(), replica.group.last().index);
     let (mut offered, time) = (VecDeque::with_capacity(writes.len()), entry_time(replica, env));
@@ -55,10 +59,12 @@ pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, wr
             fate.send(repeat).ok();
             continue;
         }
+        let replica = replicas.at(range);
+        replica.coming_locks.note(&command, last + (offered.len() as u64 + 1));
         // A resend has needed it only for that.
         command.brief.take_if(|_| command.idempotency_key.is_some());
         command.brief.iter_mut().for_each(|brief| brief.text = Box::default());
-        replicas.at(range).watchers.add(version, term, env.now.moment + ANSWER_WITHIN, fate);
+        replica.watchers.add(version, term, env.now.moment + ANSWER_WITHIN, fate);
         let proposal = Box::new(Proposal { command: Command::Write(command), id: version, time });
         offered.push_back(Offered { command: proposal.encode(env.formats.active()), proposal, value });
     }
@@ -90,6 +96,11 @@ pub(super) fn settle(replicas: &mut Replicas, env: &mut Env, range: RangeId) -> 
     apply::apply_committed(replicas, env, range)?;
     persist(replicas, env, range, VecDeque::new());
     let replica = replicas.at(range);
+    replica.coming_locks.forget_applied(if replica.group.is_leader() {
+        replica.group.applied().index
+    } else {
+        LogIndex::MAX
+    });
     let (synced, leads) = (replica.group.is_synced(), replica.group.is_leader());
     let (messages, route) = (replica.group.take_messages(), replica.take_new_route());
     if !synced {
@@ -137,11 +148,11 @@ pub(super) fn persist(replicas: &mut Replicas, env: &mut Env, range: RangeId, mu
             let at = offered.iter().position(|offered| offered.command == command);
             let found = at.and_then(|at| offered.drain(..=at).next_back());
             let (proposal, value) = found.map(|found| (found.proposal, found.value)).unzip();
-            let key = proposal.as_ref().and_then(|it| it.command.footprint().keys.first().copied().cloned());
+            let keys = proposal.iter().flat_map(|it| it.command.footprint().keys).cloned().collect();
             let value = proposal.as_ref().map(|proposal| proposal.id).zip(value.flatten());
             decoded.note(position, proposal);
             env.clock.take_note().into_iter().for_each(|time| records::append_time(store, time));
-            store.append_entry(range, NewEntry { position, commit, command, key, value })
+            store.append_entry(range, NewEntry { position, commit, command, keys, value })
         }
     });
 }

@@ -192,6 +192,27 @@ fn batches_that_all_edit_the_same_keys_of_several_ranges_all_succeed() {
 }
 
 #[test]
+fn a_put_waits_for_one_batch_though_many_queue_for_its_key() {
+    tell_on_many_ranges(|cluster| {
+        let names = far_apart(cluster);
+        // Small, so that all the batches fit the scheduler's memory.
+        names.iter().for_each(|name| _ = version(cluster.put(0, name, 100)));
+        for number in 0..60 {
+            let appends = names.each_ref().map(|name| cluster.append(name, 20));
+            let operations = appends.map(|append| cluster.batched(append));
+            cluster.submit(number % 6, batch(operations.into()));
+        }
+        for _ in 0..10 {
+            let pause = cluster.dice.spread(ms(1)..ms(20));
+            cluster.sleep(pause);
+            let began = cluster.now;
+            let answer = cluster.put(0, &names[0], 100);
+            assert!(answer.is_ok() && cluster.now - began < ms(80), "{answer:?} took {:?}", cluster.now - began);
+        }
+    });
+}
+
+#[test]
 fn scans_of_all_ranges_succeed_under_a_stream_of_batches() {
     tell_on_many_ranges(|cluster| {
         let (gap, value_bytes) = (ms(2)..ms(10), 8..2000);

@@ -253,7 +253,7 @@ impl Log {
             self.queue.take_batch(self.journal.header_bytes().saturating_sub(20 * riders.len() as u64));
         let (appended, value_bytes) = (queued.len(), queued_before - self.queued_bytes());
 
-        let keys = Vec::from_iter(queued.iter().filter_map(|queued| queued.key.as_ref()));
+        let keys = Vec::from_iter(queued.iter().flat_map(|queued| queued.keys.iter()));
         let jobs_left = 1 + look_ahead(&keys, jobs, Task::Batch(number));
 
         let riders = Vec::from_iter(riders.into_iter().map(|(range, index)| Note::Applied { range, index }));

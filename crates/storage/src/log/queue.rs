@@ -7,7 +7,7 @@ use crate::{
     model::{Entry, Note, Place, Placed},
 };
 use bytes::Bytes;
-use oncekv_types::{Key, LogIndex, Lsn, Position, RangeId, Value, Version};
+use oncekv_types::{Few, Key, LogIndex, Lsn, Position, RangeId, Value, Version};
 use std::collections::VecDeque;
 
 /// A Raft entry. It replaces the group's entries from its index on.
@@ -16,15 +16,15 @@ pub struct NewEntry {
     /// The group's commit index, at most this entry's.
     pub commit: LogIndex,
     pub command: Bytes,
-    /// The key that applying it will look up.
-    pub key: Option<Key>,
+    /// The keys that applying it will look up.
+    pub keys: Few<Key>,
     /// Its blob. The room for it must have been checked with [`crate::Store::room`].
     pub value: Option<(Version, Value)>,
 }
 
 pub struct Queued {
     note: Note,
-    pub key: Option<Key>,
+    pub keys: Few<Key>,
     /// A blob that still needs its blocks.
     pub unplaced: Option<Bytes>,
 }
@@ -79,10 +79,10 @@ impl Queue {
     }
 
     pub fn push_ballot(&mut self, range: RangeId, ballot: Bytes) -> Lsn {
-        self.push(Queued { note: Note::Ballot { range, ballot }, key: None, unplaced: None })
+        self.push(Queued { note: Note::Ballot { range, ballot }, keys: Few::default(), unplaced: None })
     }
 
-    pub fn push_entry(&mut self, range: RangeId, NewEntry { position, commit, command, key, value }: NewEntry) -> Lsn {
+    pub fn push_entry(&mut self, range: RangeId, NewEntry { position, commit, command, keys, value }: NewEntry) -> Lsn {
         let mut unplaced = None;
         let value = value.map(|(version, value)| {
             self.saved_bytes_total += value.size_bytes();
@@ -97,7 +97,7 @@ impl Queue {
         });
         self.push(Queued {
             note: Note::Entry { range, commit, entry: Entry { position, command, value } },
-            key,
+            keys,
             unplaced,
         })
     }

@@ -321,7 +321,7 @@ impl Rig {
                 position,
                 commit: LogIndex(0),
                 command: Bytes::new(),
-                key: None,
+                keys: Default::default(),
                 value: Some((version, value)),
             };
             self.store.append_entry(RANGE, entry);

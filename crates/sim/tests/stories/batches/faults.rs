@@ -4,7 +4,7 @@ use super::{applied, batch, far_apart, key, put, rename, tell_on_many_ranges};
 use crate::{members, route, time_to_write, version};
 use oncekv_sim::{Cluster, ms, secs};
 use oncekv_types::{BatchOutcome, DeleteSpan, Order, Request, Response, ScanEntry, Setback, Span};
-use oncekv_wire::{Message, Op, Reply};
+use oncekv_wire::{Message, Op, Reply, Ruling};
 use std::{cell::Cell, rc::Rc};
 
 /// Sends a move from the first key to the second, or back, and loses the news that the first is prepared.
@@ -20,13 +20,17 @@ fn prepare_only(cluster: &mut Cluster, from: &str, to: &str) {
     assert!(cluster.run_until(secs(1), |_| is_prepared.get()));
 }
 
+fn withhold_resolutions(cluster: &mut Cluster) {
+    cluster.script.censor = Some(Box::new(|_, _, message| {
+        matches!(message, Message::Call { op: Op::Resolve { .. } | Op::Ruling { is_final: true, .. }, .. })
+    }));
+}
+
 /// Commits a move from the home to a new key of another range, which then keeps its intent. Returns that key, and the home.
 fn commit_only(cluster: &mut Cluster) -> [String; 2] {
     let [other, home] = far_apart(cluster);
     let target = format!("{other}/new");
-    cluster.script.censor = Some(Box::new(|_, _, message| {
-        matches!(message, Message::Call { op: Op::Resolve { .. } | Op::Ruling { is_final: true, .. }, .. })
-    }));
+    withhold_resolutions(cluster);
     let moved = rename(cluster, &home, &target);
     applied(cluster.call(0, batch(vec![moved])));
     [target, home]
@@ -169,6 +173,47 @@ fn a_follower_that_missed_a_batch_copies_its_intent() {
         cluster.wait_until_healthy();
         cluster.eventually("not verified", Cluster::verify);
         assert!(lists(cluster, &target));
+    });
+}
+
+#[test]
+fn no_split_parts_a_prepared_move_from_its_source() {
+    tell_on_many_ranges(|cluster| {
+        let [from, home] = far_apart(cluster);
+        withhold_resolutions(cluster);
+        let operations = vec![rename(cluster, &from, &format!("{from}/z")), put(cluster, &home, 100)];
+        applied(cluster.call(0, batch(operations)));
+        (0..30).for_each(|number| _ = version(cluster.put(0, &format!("{from}/{number}"), 9000)));
+        cluster.sleep(secs(5));
+        let is_whole =
+            |cluster: &mut Cluster| route(cluster, &key(&from)).range.span.contains(&key(&format!("{from}/z")));
+        assert!(is_whole(cluster));
+        cluster.script.censor = None;
+        cluster.sleep(secs(15));
+        assert!(!is_whole(cluster));
+    });
+}
+
+/// The first batch commits just after the scan has asked about it, and a second that depends on it just before.
+#[test]
+fn a_scan_that_shows_a_batch_shows_one_that_committed_earlier() {
+    tell_on_many_ranges(|cluster| {
+        let [near, home] = far_apart(cluster);
+        let names = ["a", "b"].map(|name| (format!("{near}/{name}"), format!("{home}/{name}")));
+        withhold_resolutions(cluster);
+        let ids = names.each_ref().map(|(near, home)| {
+            let puts = [near, home].map(|name| put(cluster, name, 100));
+            applied(cluster.call(0, batch(puts.into())))
+        });
+        let mut first_question = None;
+        cluster.script.alter = Some(Box::new(move |_, message| match message {
+            Message::Call { id, op: Op::Ruling { holder, .. } } if holder.batch == ids[0] => {
+                _ = first_question.get_or_insert(*id)
+            }
+            Message::Return { id, result } if first_question == Some(*id) => *result = Ok(Reply::Ruling(Ruling::Open)),
+            _ => {}
+        }));
+        assert!(lists(cluster, &names[0].0));
     });
 }
 
