@@ -1,9 +1,11 @@
-//! `recover` gives up no node whose address for clients may still have it running.
+//! `recover` gives up no node whose address for clients may still have it running, and its preview says what is at risk.
 
 use crate::{
     harness::{Cluster, until},
+    http::kv,
     relay::{Relay, Verdict},
 };
+use rustix::process::{Signal, kill_process};
 use serde_json::json;
 use std::{
     io::{self, Write},
@@ -25,6 +27,23 @@ fn the_preview_says_that_a_revoked_key_may_return() {
     let cluster = Cluster::start("");
     lose_two(&cluster, "--timeout 1s");
     assert!(cluster.run("recover --timeout 1s").text().contains("revoked may work again"));
+}
+
+#[test]
+fn the_preview_names_a_put_that_only_the_survivor_has_logged() {
+    let cluster = Cluster::start("");
+    cluster.node(1).put("settled", "");
+    cluster.run("verify").text();
+    let url = |node| format!("http://127.0.0.1:{}", cluster.node(node).port);
+    let leads = |&node: &u16| cluster.node(node).get("/v1/routes?prefix=k").json()["routes"][0]["leader"] == url(node);
+    let leader = (1..=3).find(leads).unwrap();
+    let lost = (1..=3).filter(|&node| node != leader);
+    lost.clone().for_each(|node| kill_process(cluster.pid(node), Signal::STOP).unwrap());
+    assert_eq!(cluster.node(leader).send("PUT", &kv("k"), &[], b"").status, 504);
+    lost.for_each(|node| cluster.kill(node));
+    let preview = format!("recover --timeout 1s --endpoint {}", url(leader));
+    assert_eq!(cluster.run(&format!("{preview} --json")).json()["unapplied"], json!([{ "key": "k" }]));
+    assert!(cluster.run(&preview).text().contains("whatever their clients were told:\n  k\n"));
 }
 
 #[test]
