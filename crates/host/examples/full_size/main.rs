@@ -5,7 +5,7 @@
 //! cargo run --release -p oncekv-host --features phantom --example full_size -- DIR KEYS [TRIAL]...
 //! ```
 //!
-//! It makes the nodes in `DIR` unless they are there, and then runs the trials: by default all but `mass-delete`.
+//! It makes the nodes in `DIR` unless they are there, and then runs the trials: by default all but `salvage-all` and `mass-delete`.
 
 mod cluster;
 mod load;
@@ -36,8 +36,9 @@ async fn main() -> Result<()> {
             "overwrite" => trials::overwrite(&cluster).await?,
             "restart" => trials::restart(&mut cluster).await?,
             "catch-up" => trials::catch_up(&mut cluster).await?,
-            "salvage" => trials::salvage(&mut cluster, Harm::ItemsLost).await?,
-            "salvage-extents" => trials::salvage(&mut cluster, Harm::ExtentsLost).await?,
+            "salvage" => trials::salvage(&mut cluster, Harm::Items).await?,
+            "salvage-extents" => trials::salvage(&mut cluster, Harm::Extents).await?,
+            "salvage-all" => trials::salvage(&mut cluster, Harm::Newest).await?,
             "mass-delete" => trials::mass_delete(&cluster).await?,
             _ => bail!("there is no trial {trial:?}"),
         }

@@ -18,6 +18,8 @@ const LOAD: f64 = 0.8;
 const PUTS_PER_S: f64 = LOAD * DISK_BYTES_PER_S as f64 / MEAN_BYTES as f64;
 const ROUND_S: f64 = 5.0;
 const OUTAGE_S: f64 = 20.0;
+/// The goal for ranges that damage to the index has spared.
+const SERVE_WITHIN: Duration = Duration::from_secs(10);
 /// The node that is taken down.
 const VICTIM: usize = 2;
 
@@ -109,9 +111,11 @@ fn folder_bytes(folder: &Path) -> u64 {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Harm {
     /// The largest table that begins among the items is removed.
-    ItemsLost,
+    Items,
     /// The same for the list of extents.
-    ExtentsLost,
+    Extents,
+    /// The newest table, which spans all keys, so that no range is spared.
+    Newest,
 }
 
 pub async fn salvage(cluster: &mut Cluster, harm: Harm) -> Result<()> {
@@ -123,10 +127,13 @@ pub async fn salvage(cluster: &mut Cluster, harm: Harm) -> Result<()> {
         File::open(&path)?.take(64).read_to_end(&mut head)?;
         // An item has its key after the table's tag, and an extent has it in its row.
         let first_key = head.windows(11).find(|bytes| bytes.ends_with(b"accounts/"));
-        let fits = first_key.is_some_and(|bytes| (bytes[0] == b'k') == (harm == Harm::ItemsLost));
-        tables.extend(fits.then_some((path.metadata()?.len(), path)));
+        let fits = first_key.is_some_and(|bytes| (bytes[0] == b'k') == (harm == Harm::Items));
+        let is_table = path.extension().is_some_and(|it| it == "table");
+        tables.extend((is_table && (fits || harm == Harm::Newest)).then_some((path.metadata()?.len(), path)));
     }
-    let (before_bytes, (lost_bytes, lost)) = (folder_bytes(&index), tables.into_iter().max().context("no table fits")?);
+    let worst =
+        tables.into_iter().max_by_key(|(bytes, path)| (if harm == Harm::Newest { 0 } else { *bytes }, path.clone()));
+    let (before_bytes, (lost_bytes, lost)) = (folder_bytes(&index), worst.context("no table fits")?);
     fs::remove_file(lost)?;
 
     let began = Instant::now();
@@ -142,9 +149,12 @@ pub async fn salvage(cluster: &mut Cluster, harm: Harm) -> Result<()> {
         "salvage: {harm:?}, {lost_mb} of {before_mb} MB; it answers after {took:.1?}, with an index of up to {peak_mb} MB"
     );
     drop(starting);
+    tokio::time::sleep(SERVE_WITHIN.saturating_sub(took)).await;
+    let at_risk = cluster.until(|_| true).await?.ranges_at_risk;
+    println!("  after {:.0?}, {at_risk} ranges are at risk", began.elapsed());
     let p99 = overwrite_for(cluster, 4.0 * ROUND_S).await;
     let at_risk = cluster.until(|_| true).await?.ranges_at_risk;
-    println!("  puts then have a p99 of {p99:.0?}, with {at_risk} ranges at risk");
+    println!("  puts then have a p99 of {p99:.0?}, and leave {at_risk} at risk");
     cluster.until(|it| it.health == Health::Healthy && it.nodes[VICTIM].metrics.has_lost_keys != Some(true)).await?;
     println!("  healthy after {:.0?}, with an index of {} MB", began.elapsed(), folder_bytes(&index) / 1_000_000);
     Ok(())
