@@ -8,6 +8,7 @@ from urllib.request import urlopen
 
 from backups import backup
 from catch_up import catch_up
+from changes import changes
 from cluster import Cluster, Figures, Results
 from deaths import stand_in
 from disk import run
@@ -240,6 +241,7 @@ CASES: dict[str, Callable[[Cluster], Results]] = {
     **{f"{s}-cold": partial(cold_scans, s) for s in SHAPES},
     **{f"{s}-delete": partial(delete, s) for s in SHAPES},
     **{f"{s}-uncapped-{n}x{w}": partial(uncapped, s, n, w) for s in RATES for n in (1, 3) for w in (32, 256)},
+    "changes": changes,
     **{f"{case.__name__}-{n}": partial(case, n) for case in (scale, loss, backup) for n in (3, 12, 40, 120)},
     **{f"catch-up-{n}k": partial(catch_up, n * 1000) for n in (200, 1000, 2000, 10_000)},
     **{f"stand-in-{n}k": partial(stand_in, n * 1000) for n in (200, 2500, 10_000)},

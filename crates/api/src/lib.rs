@@ -106,6 +106,9 @@ pub struct Record {
     /// An earlier value of the key may have had the same second, so that proves nothing. It comes only with values and attributes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub modified_shared: bool,
+    /// Its put gave that date, as a restore's does. It comes only if it is asked for, and from format 5.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub modified_given: bool,
     /// Only if they were asked for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub attributes: Option<Attributes>,
@@ -185,6 +188,17 @@ pub struct RestoreRegistries {
     /// Add them also to a cluster that has had access keys, and so may have revoked these.
     #[serde(default)]
     pub add_access_keys: bool,
+}
+
+/// The body of `GET` and `PUT /v1/last-restore`: what was last restored in full into a prefix.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LastRestore {
+    /// The backup's id.
+    pub backup: String,
+    /// Of one in parts, which keeps its id if it is made anew from its plan.
+    pub checksum: Option<String>,
+    /// A checksum of the prefix that those keys have in it.
+    pub from: String,
 }
 
 /// How many of each the cluster now has, of those in the backup.

@@ -1,9 +1,14 @@
 //! Proves that a chain has a value for each key of its last listing.
 //!
-//! A key that a backup lists must be in its archive, or be listed with the same version by the backup before. So, going
+//! A key that a backup lists must be in its archive, or be listed with the same version by the backups before. So, going
 //! back from the last one, every key is found in some archive. Only what still counts at the chain's end has to be.
 
-use crate::{listing::Walk, source::Backup};
+use crate::{
+    archive::Listed,
+    chain::{listing, still_needed},
+    listing::Walk,
+    source::Backup,
+};
 use anyhow::{Result, ensure};
 
 /// Of one archive, for the keys with a prefix.
@@ -19,13 +24,19 @@ pub struct Audit<'a> {
 impl<'a> Audit<'a> {
     /// `None` if there is nothing to go by: the chain begins with changes, or is one archive, which checks itself.
     pub fn new(chain: &'a [Backup], number: usize, archive: usize, prefix: &'a str) -> Result<Option<Self>> {
-        let (backup, before) = (&chain[number], chain[..number].last());
-        if !backup.has_listing() || (before.is_none() && !backup.is_full()) {
+        let (backup, span) = (&chain[number], &chain[number].spans[archive]);
+        let knows_keys_before =
+            chain[0].is_full() || chain[..number].iter().any(|before| !before.has_any(Listed::Changes));
+        if !backup.has_listing() || !knows_keys_before {
             return Ok(None);
         }
-        let walk = |of: &'a Backup| Walk::new(of.listing(&backup.spans[archive]));
-        let (before, last) = (before.map(walk).transpose()?, chain[number + 1..].last().map(walk).transpose()?);
-        Ok(Some(Self { name: &backup.name, prefix, listed: walk(backup)?, before, last }))
+        // An archive of changes alone holds all that it lists.
+        let before = (backup.listed(archive) != Listed::Changes)
+            .then(|| Walk::new(listing(&chain[..number], span)))
+            .transpose()?;
+        let last = (number + 1 < chain.len()).then(|| still_needed(&chain[number..], span)).transpose()?;
+        let listed = Walk::new(backup.lines(archive, span.clone())?)?;
+        Ok(Some(Self { name: &backup.name, prefix, listed, before, last }))
     }
 
     /// For each of the archive's values that counts, in order.

@@ -1,14 +1,16 @@
 //! A backup and the later ones that hold its changes. Together they stand for the last one's point in time.
 //!
-//! The last listing says which values still count, so each key is handed over once, in no need of any order.
+//! Their listings, each laid over those before, say which values still count. So each key is handed over once, in no need of any order.
 
 use crate::{
-    archive::{Saved, Summary, Value},
+    archive::{Listed, Saved, Summary, Value},
     audit::Audit,
-    listing::Walk,
+    listing::{Line, Lines, Walk, overlay},
     source::{Backup, Settings, Use},
+    span::Span,
 };
 use anyhow::{Result, ensure};
+use itertools::Itertools;
 use std::path::PathBuf;
 
 pub struct Chain(Vec<Backup>);
@@ -18,6 +20,22 @@ pub struct Chain(Vec<Backup>);
 pub struct Place {
     pub backup: usize,
     archive: usize,
+}
+
+/// What these backups, in order, say of the span's keys. It lacks those that are unchanged since before the first.
+pub fn listing<'a>(backups: &'a [Backup], span: &Span) -> Lines<'a> {
+    let Some((last, before)) = backups.split_last() else { return Box::new(std::iter::empty()) };
+    let of_archive = move |(archive, part): (usize, Span)| match last.listed(archive) {
+        Listed::Changes if !before.is_empty() => Ok(overlay(listing(before, &part), last.lines(archive, part)?)),
+        Listed::All | Listed::AllButDeletes | Listed::Changes => last.lines(archive, part),
+    };
+    Box::new(last.archives_within(span).into_iter().map(of_archive).flatten_ok().map(Result::flatten))
+}
+
+/// Along the keys that count after these backups, but for those that a later one than the first holds as a change. That may be a
+/// repeat of the first one's value.
+pub fn still_needed<'a>(backups: &'a [Backup], span: &Span) -> Result<Walk<'a>> {
+    Walk::new(listing(backups, span).filter_ok(|line| !line.is_change))
 }
 
 impl Chain {
@@ -33,6 +51,14 @@ impl Chain {
                 "{} was not made with `--since {}`; name the backups in order, and leave none out",
                 later.name,
                 earlier.name
+            );
+            // A whole listing is checked key by key instead.
+            let contents = later.header.as_ref().and_then(|header| header.since_checksum.clone());
+            ensure!(
+                !later.has_any(Listed::Changes) || contents == Some(earlier.checksum()),
+                "{} has been made anew since {} saved the changes to it",
+                earlier.name,
+                later.name
             );
         }
         Ok(Self(backups))
@@ -70,8 +96,8 @@ impl Chain {
         if place.backup + 1 == self.0.len() {
             return backup.each_value(place.archive, each);
         }
-        let mut last = Walk::new(self.last().listing(&backup.spans[place.archive]))?;
-        backup.each_value(place.archive, |saved, value| match last.version_of(&saved.key)? {
+        let mut needed = still_needed(&self.0[place.backup..], self.span(place))?;
+        backup.each_value(place.archive, |saved, value| match needed.version_of(&saved.key)? {
             Some(version) if version == saved.version => each(saved, value),
             _ => Ok(()),
         })
@@ -96,20 +122,41 @@ impl Chain {
 
     /// Hands over the keys that the archive has as deleted, unless a later backup has them again.
     pub fn each_deleted(&self, place: Place, mut each: impl FnMut(String) -> Result<()>) -> Result<()> {
-        let backup = &self.0[place.backup];
-        // Only there is the listing in a file of its own, which reading the archive doesn't check.
-        if place.backup == 0 {
-            let lines = backup.is_in_parts().then(|| backup.listing(&backup.spans[place.archive]));
-            return lines.into_iter().flatten().next().transpose().map(drop);
+        let (backup, span) = (&self.0[place.backup], self.span(place));
+        if backup.is_full() {
+            // Only in parts is the listing in a file of its own, which reading the archive doesn't check.
+            return backup.is_in_parts().then(|| backup.lines(place.archive, span.clone())).transpose().map(drop);
         }
-        let span = &backup.spans[place.archive];
-        let mut last = Walk::new(self.last().listing(span))?;
-        for line in backup.listing(span) {
-            let line = line?;
-            if line.version.is_none() && last.version_of(&line.key)?.is_none() {
-                each(line.key)?;
+        let own = backup.lines(place.archive, span.clone())?;
+        let lines = match backup.listed(place.archive) {
+            // A key from before is deleted, unless it has a line of its own.
+            Listed::AllButDeletes => {
+                let before = listing(&self.0[..place.backup], span).filter_ok(|line| line.version.is_some());
+                overlay(Box::new(before.map_ok(|line| Line::new(line.key, None))), own)
+            }
+            Listed::All | Listed::Changes => own,
+        };
+        let mut last = self.walk_from(place)?;
+        for line in lines.filter_ok(|line| line.version.is_none()) {
+            let key = line?.key;
+            if last.version_of(&key)?.is_none() {
+                each(key)?;
             }
         }
         Ok(())
+    }
+
+    pub fn span(&self, place: Place) -> &Span {
+        &self.0[place.backup].spans[place.archive]
+    }
+
+    /// Whether the archive lacks deletes that the chain can't work out either.
+    pub fn lacks_deletes(&self, place: Place) -> bool {
+        !self.begins_with_full_backup() && self.0[place.backup].listed(place.archive) == Listed::AllButDeletes
+    }
+
+    /// Along the keys of the archive's span that it and the later backups list, and that count at the chain's end.
+    pub fn walk_from(&self, place: Place) -> Result<Walk<'_>> {
+        Walk::new(listing(&self.0[place.backup..], self.span(place)))
     }
 }

@@ -1,7 +1,7 @@
 //! `backup`. Whatever its kind, a backup that has not been finished is never taken for one that has.
 
 use crate::{
-    archive::{FORMAT, Header, Summary},
+    archive::{FORMAT, FORMAT_SINCE_POINTS, Header, Summary},
     input::BUFFER_BYTES,
     manifest::{MANIFEST, PLAN},
     parts::{LOOK_EVERY, Worker},
@@ -96,7 +96,9 @@ impl Options {
             );
         }
         let (id, since) = (format!("{:032x}", rand::random::<u128>()), before.map(|header| header.id.clone()));
-        let header = Header { format: FORMAT, id, since, prefix: self.prefix.clone(), registries: None };
+        let since_checksum = earlier.as_ref().filter(|earlier| earlier.has_points()).map(Backup::checksum);
+        let format = if since_checksum.is_some() { FORMAT_SINCE_POINTS } else { FORMAT };
+        let header = Header { format, id, since, since_checksum, prefix: self.prefix.clone(), registries: None };
         wait(client.load_routes(&self.prefix))?;
         Ok(Job {
             client: client.clone(),
@@ -158,7 +160,8 @@ impl Options {
         let repository = Repository::create(&self.file, cluster.ca.as_deref())?;
         let plan = self.plan(&repository, &job, jobs)?;
         plan.header.check_format()?;
-        let is_same = plan.header.prefix == job.header.prefix && plan.header.since == job.header.since;
+        let [planned, given] = [&plan.header, &job.header].map(|it| (&it.prefix, &it.since, &it.since_checksum));
+        let is_same = planned == given;
         ensure!(is_same, "it holds a backup that was begun with another prefix or another --since");
         plan.check_cluster(&job.client)?;
         job.header = plan.header.of_part();

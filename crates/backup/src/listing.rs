@@ -1,10 +1,13 @@
-//! What a backup knows of every key in its span: the version that it stands for, or that the key has been deleted
+//! What a backup says of the keys in its span: the version that it stands for, or that the key has been deleted
 //! since the backup before. It is JSON lines in key order, compressed with zstd.
 
 use crate::spool::Spool;
 use anyhow::{Context, Result, ensure};
+use itertools::Itertools;
+use oncekv_client::Change;
 use serde::{Deserialize, Serialize};
 use std::{
+    cmp::Ordering,
     fs::File,
     io::{BufRead, BufReader, BufWriter, Read, Write},
 };
@@ -18,6 +21,38 @@ pub struct Line {
     pub key: String,
     /// `None` if it has been deleted.
     pub version: Option<String>,
+    /// It is from a listing of changes, and so the value is in that archive.
+    #[serde(skip)]
+    pub is_change: bool,
+}
+
+impl Line {
+    pub fn new(key: String, version: Option<String>) -> Self {
+        Self { key, version, is_change: false }
+    }
+}
+
+impl From<&Change> for Line {
+    fn from(change: &Change) -> Self {
+        match change {
+            Change::Stored(record, _) => Self::new(record.key.clone(), Some(record.version.clone())),
+            Change::Deleted(key) => Self::new(key.clone(), None),
+        }
+    }
+}
+
+/// In key order.
+pub type Lines<'a> = Box<dyn Iterator<Item = Result<Line>> + 'a>;
+
+/// Each key's line from `changes`, or else from `earlier`.
+pub fn overlay<'a>(earlier: Lines<'a>, changes: Lines<'a>) -> Lines<'a> {
+    let order = |earlier: &Result<Line>, change: &Result<Line>| match (earlier, change) {
+        (Ok(earlier), Ok(change)) => earlier.key.cmp(&change.key),
+        (Err(_), _) => Ordering::Less,
+        (_, Err(_)) => Ordering::Greater,
+    };
+    let changes = changes.map_ok(|line| Line { is_change: true, ..line });
+    Box::new(earlier.merge_join_by(changes, order).map(|pair| pair.into_right()))
 }
 
 pub struct Writer(BufWriter<zstd::Encoder<'static, File>>);
@@ -32,6 +67,10 @@ impl Writer {
     pub fn add(&mut self, line: &Line) -> Result<()> {
         serde_json::to_writer(&mut self.0, line)?;
         Ok(self.0.write_all(b"\n")?)
+    }
+
+    pub fn into_lines(self) -> Result<Lines<'static>> {
+        Ok(Box::new(lines(self.finish()?.open()?)?))
     }
 
     pub fn finish(self) -> Result<Spool> {
@@ -65,7 +104,7 @@ pub fn copy(compressed: impl Read) -> Result<Spool> {
 
 /// Walks along the keys that have a value, beside other keys that come in order.
 pub struct Walk<'a> {
-    lines: Box<dyn Iterator<Item = Result<Line>> + 'a>,
+    lines: Lines<'a>,
     next: Option<Line>,
 }
 

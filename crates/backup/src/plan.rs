@@ -1,14 +1,17 @@
 //! Cuts a backup into parts. Each lies within one range, so that it is read from one node's own disk.
+//!
+//! A point is tied to its span. So a backup of changes keeps each part of the earlier one, unless its changes are too many.
 
 use crate::{
     archive::Header,
+    earlier::unless_gone,
     save::Job,
     span::Span,
     threads::{for_each, retrying, wait},
 };
 use anyhow::{Result, ensure};
 use oncekv_api::{RouteHint, RouteHints, encode, unescape};
-use oncekv_client::{Client, Entry, MAX_KEY_BYTES, Method};
+use oncekv_client::{Change, Client, Entry, MAX_KEY_BYTES, Method};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashSet};
 
@@ -35,9 +38,16 @@ pub struct Planned {
 impl Plan {
     pub fn new(job: &Job, part_bytes: u64, jobs: usize) -> Result<Self> {
         let (client, header) = (&job.client, job.header.clone());
-        let cut = |range: &Planned| retrying(|| cut(client, &header.prefix, range, part_bytes));
+        let earlier = job.earlier.as_ref().map_or(&[][..], |earlier| &earlier.spans);
+        let kept =
+            for_each(jobs, earlier, |span| Ok(retrying(|| can_keep(job, span, part_bytes))?.then(|| span.clone())))?;
+        let kept = BTreeMap::from_iter(kept.into_iter().flatten().map(|span| (span.start.clone(), span)));
+        let cut = |range: &Planned| match kept.contains_key(&range.span.start) {
+            true => Ok(vec![(range.span.start.clone(), range.nodes.clone())]),
+            false => retrying(|| cut(client, &header.prefix, range, part_bytes)),
+        };
         let hints = routes(client, &header.prefix)?;
-        let starts = for_each(jobs, &ranges(hints.routes, &header.prefix)?, cut)?;
+        let starts = for_each(jobs, &around(ranges(hints.routes, &header.prefix)?, &kept), cut)?;
         let buckets = job.registries()?.unwrap_or_default().buckets;
         Ok(Self { parts: spans(starts.into_iter().flatten().collect()), header, cluster: hints.cluster, buckets })
     }
@@ -81,6 +91,33 @@ fn ranges(routes: Vec<RouteHint>, prefix: &str) -> Result<Vec<Planned>> {
         starts.insert(if *start > *prefix { start } else { String::new() }, route.replicas);
     }
     Ok(spans(starts))
+}
+
+/// Whether the cluster knows the changes to this part of the earlier backup, and they fit into one.
+fn can_keep(job: &Job, span: &Span, part_bytes: u64) -> Result<bool> {
+    let Some(point) = job.earlier_point(span) else { return Ok(false) };
+    let fits = wait(async {
+        let (mut changes, mut bytes) = (span.scan(&job.client, &job.header.prefix).since(point).await?, 0);
+        while let Some(change) = changes.next().await? {
+            match change {
+                Change::Stored(record, _) if bytes > 0 && bytes + record.size > part_bytes => return Ok(false),
+                Change::Stored(record, _) => bytes += record.size,
+                Change::Deleted(_) => {}
+            }
+        }
+        Ok(true)
+    });
+    Ok(unless_gone(fits)? == Some(true))
+}
+
+/// The spans in `kept`, which has them by their starts, and what they leave of the ranges.
+fn around(ranges: Vec<Planned>, kept: &BTreeMap<String, Span>) -> Vec<Planned> {
+    let is_kept =
+        |key: &String| kept.range::<String, _>(..=key).next_back().is_some_and(|(_, span)| span.contains(key));
+    let starts = ranges.iter().map(|range| &range.span.start).filter(|start| !is_kept(start));
+    let nodes = |key: &String| ranges[ranges.partition_point(|range| range.span.start <= *key) - 1].nodes.clone();
+    let starts = starts.chain(kept.values().flat_map(|span| [&span.start, &span.end]));
+    spans(starts.map(|start| (start.clone(), nodes(start))).collect())
 }
 
 /// A range's own size doesn't count its large objects, so its keys are listed.

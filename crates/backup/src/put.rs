@@ -3,7 +3,7 @@
 use crate::{archive::Saved, threads::wait};
 use anyhow::Result;
 use bytes::Bytes;
-use oncekv_client::{Attributes, Client, Download, Entry, Error, Record, Write};
+use oncekv_client::{Attributes, Client, Download, Entry, Error, Record, Scan, Write};
 use oncekv_command::stream::put_reader;
 use std::{
     io::Read,
@@ -17,19 +17,47 @@ const LAST_UNIX_MS: u64 = 253_402_300_799_999;
 #[derive(Clone, Copy, PartialEq)]
 pub enum Existing {
     Compare,
+    /// Replace it if a restore stored it, and otherwise compare it.
+    Update,
     Keep,
     Overwrite,
 }
 
 /// A scan tells the attributes exactly. A get's headers don't: they always have a content type.
-pub async fn look_up(client: &Client, key: &str) -> Result<Option<Record>, Error> {
-    let mut scanner = client.scan(key).end(&format!("{key}\0")).attributes().await?;
+async fn look_up(client: &Client, key: &str) -> Result<Option<Record>, Error> {
+    only_record(client.scan(key).attributes(), key).await
+}
+
+async fn only_record(scan: Scan, key: &str) -> Result<Option<Record>, Error> {
+    let mut scanner = scan.end(&format!("{key}\0")).await?;
     let mut found = None;
     // To its end, which frees the connection for the next.
     while let Some(Entry::Key(record, _)) = scanner.next().await? {
         found = Some(record);
     }
     Ok(found)
+}
+
+/// The version of the key's value, if a restore stored that.
+async fn restored_version(client: &Client, key: &str) -> Result<Option<String>, Error> {
+    Ok(only_record(client.scan(key).modified_given(), key)
+        .await?
+        .filter(|record| record.modified_given)
+        .map(|record| record.version))
+}
+
+/// Says whether the key now has no value.
+pub async fn delete(client: Client, key: String, existing: Existing) -> Result<bool, Error> {
+    let outdated = match existing {
+        Existing::Overwrite => return client.delete(&key).exactly_once().await.map(|()| true),
+        Existing::Update => restored_version(&client, &key).await?,
+        Existing::Compare | Existing::Keep => None,
+    };
+    let Some(version) = outdated else { return Ok(look_up(&client, &key).await?.is_none()) };
+    match client.delete(&key).if_version(&version).await {
+        Err(Error::ConditionFailed { current }) => Ok(current.is_none()),
+        deleted => deleted.map(|()| true),
+    }
 }
 
 /// A plain list of parts may have been restored as an attribute, or as the parts themselves.
@@ -41,13 +69,27 @@ fn without_parts(attributes: Attributes) -> Attributes {
 
 /// Its public methods say whether the key now has the saved value.
 pub struct Put {
-    pub client: Client,
-    pub saved: Saved,
-    pub existing: Existing,
+    client: Client,
+    saved: Saved,
+    existing: Existing,
+    /// The version that it may replace.
+    outdated: Option<String>,
 }
 
 impl Put {
+    pub fn new(client: Client, saved: Saved, existing: Existing) -> Self {
+        Self { client, saved, existing, outdated: None }
+    }
+
+    async fn find_outdated(&mut self) -> Result<(), Error> {
+        if self.existing == Existing::Update {
+            self.outdated = restored_version(&self.client, &self.saved.key).await?;
+        }
+        Ok(())
+    }
+
     pub async fn whole(mut self, bytes: Bytes) -> Result<bool, Error> {
+        self.find_outdated().await?;
         let size = bytes.len() as u64;
         let list = if self.saved.attributes_fit() { Vec::new() } else { self.take_list(size) };
         let body = if list.is_empty() { bytes.clone() } else { [&list[..], &bytes].concat().into() };
@@ -66,7 +108,9 @@ impl Put {
     /// The value can be read only once, so we look first.
     pub fn streamed(mut self, size: u64, source: &mut dyn Read) -> Result<bool> {
         let list = self.take_list(size);
-        let record = (self.existing != Existing::Overwrite).then(|| wait(look_up(&self.client, &self.saved.key)));
+        wait(self.find_outdated())?;
+        let replaces = self.existing == Existing::Overwrite || self.outdated.is_some();
+        let record = (!replaces).then(|| wait(look_up(&self.client, &self.saved.key)));
         let Some(record) = record.transpose()?.flatten() else { return self.store(size, &list, source) };
         let Some(mut found) = wait(self.download_if_alike(record, size))? else { return Ok(false) };
         let (mut is_same, mut saved) = (true, Vec::new());
@@ -98,13 +142,17 @@ impl Put {
         let put = put.attributes(&self.saved.attributes).modified(modified);
         let put = if self.saved.is_modified_shared { put.modified_shared() } else { put };
         let put = if list.is_empty() { put.restoring() } else { put.restoring_parts(list.len() / size_of::<u64>()) };
-        if self.existing == Existing::Overwrite { put.exactly_once() } else { put.if_absent() }
+        match &self.outdated {
+            Some(version) => put.if_version(version),
+            None if self.existing == Existing::Overwrite => put.exactly_once(),
+            None => put.if_absent(),
+        }
     }
 
     /// The value of `record`, if it is to be compared, and only its bytes could differ.
     async fn download_if_alike(&self, record: Record, size: u64) -> Result<Option<Download>, Error> {
         let [found, saved] = [record.attributes.unwrap_or_default(), self.saved.attributes.clone()].map(without_parts);
-        if self.existing != Existing::Compare || record.size != size || found != saved {
+        if self.existing == Existing::Keep || record.size != size || found != saved {
             return Ok(None);
         }
         Ok(self.client.download(&self.saved.key).await?.filter(|found| found.version == record.version))

@@ -1,18 +1,20 @@
-//! `restore`. It replaces no value unless told to, and a damaged backup changes nothing.
+//! `restore`. It replaces no value that a client wrote unless told to, and a damaged backup changes nothing.
 
 use crate::{
     archive::{Saved, Value},
     chain::{Chain, Place},
     check::{check, check_storable},
     foreign::Naming,
-    put::{Existing, Put, look_up},
+    last_restore::Note,
+    put::{Existing, Put, delete},
     source::Settings,
+    span::Span,
     threads::{for_each, retrying, run_blocking, wait},
 };
 use anyhow::{Context, Result, ensure};
 use oncekv_access::Credentials;
 use oncekv_api::{Registries, RegistriesRestored, RestoreRegistries};
-use oncekv_client::{Client, Error, Method};
+use oncekv_client::{Client, Entry, Error, Method};
 use oncekv_command::{
     connect::Cluster,
     output::{counted, warn},
@@ -26,7 +28,8 @@ const MOST_JOBS: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// A full backup and then its later ones, in order: files, folders, `s3://BUCKET/PATH`, or `-` for standard input
+    /// A full backup and then its later ones, in order: files, folders, `s3://BUCKET/PATH`, or `-` for standard input.
+    /// Those that were restored last time may be left out
     #[arg(value_name = "BACKUP", default_value = "-")]
     backups: Vec<PathBuf>,
     /// Only the keys that begin with this
@@ -42,6 +45,9 @@ pub struct Options {
     /// Skip a key that has a value, and don't fail for it
     #[arg(long)]
     keep_existing: bool,
+    /// If a backup of changes lacks some deletes, delete every key of its prefix that it doesn't list
+    #[arg(long)]
+    delete_unlisted: bool,
     /// The first admin key of the cluster that was backed up, if this cluster has another. It opens the access keys
     #[arg(long, value_name = "FILE")]
     old_admin_key: Option<PathBuf>,
@@ -96,7 +102,23 @@ impl Options {
             "{} had a value other than the backup's, and kept it; choose --overwrite or --keep-existing",
             counted(totals.skipped, "key")
         );
-        Ok(())
+        self.note(client, &chain)
+            .map_or(Ok(()), |note| note.set(chain.last()))
+            .context("all is restored, but the cluster could not note that; run it again")
+    }
+
+    /// That of the keys which are restored, as the backups have them. `None` if there can be none.
+    fn source_prefix<'a>(&'a self, chain: &'a Chain) -> Option<&'a str> {
+        let saved = chain.last().header.as_ref()?.prefix.as_str();
+        [(saved, self.prefix.as_str()), (&self.prefix, saved)]
+            .into_iter()
+            .find(|(long, short)| long.starts_with(short))
+            .map(|it| it.0)
+    }
+
+    fn note<'a>(&self, client: &'a Client, chain: &Chain) -> Option<Note<'a>> {
+        let from = self.source_prefix(chain)?;
+        Some(Note::new(client, from, &self.target(from)?))
     }
 
     /// Reads the backups through once first, so that a damaged one changes nothing. A pipe can't be read twice.
@@ -107,8 +129,16 @@ impl Options {
         if let Some((path, key)) = chain.last().foreign_names().and_then(|names| names.changed.as_ref()) {
             warn(format_args!("Names are taken as `tar -x` takes them, so {path:?} is {key:?}; see --exact-names"));
         }
-        let name = &chain.backups()[0].name;
-        ensure!(chain.begins_with_full_backup(), "{name} holds only changes; name the backups before it first");
+        if !chain.begins_with_full_backup() {
+            self.note(&cluster.client, &chain).map_or(Ok(()), |note| note.check(&chain))?;
+        }
+        if let Some(place) = chain.places(&self.prefix).into_iter().find(|&place| chain.lacks_deletes(place)) {
+            ensure!(
+                self.delete_unlisted,
+                "{} lacks some deletes, as its cluster had forgotten them; name the backups before it too, or give --delete-unlisted",
+                chain.backups()[place.backup].name
+            );
+        }
         if !chain.last().is_pipe() {
             check(&chain, &self.prefix, |saved, size| {
                 self.target_of_value(&saved.key, size).map_or(Ok(()), |key| check_storable(&key, saved, size))
@@ -150,6 +180,7 @@ impl Options {
     fn restore_archive(&self, client: &Client, chain: &Chain, place: Place, meter: &Meter) -> Result<Totals> {
         let existing = match (self.overwrite, self.keep_existing) {
             (true, _) => Existing::Overwrite,
+            _ if !chain.begins_with_full_backup() => Existing::Update,
             (_, true) => Existing::Keep,
             _ => Existing::Compare,
         };
@@ -160,8 +191,7 @@ impl Options {
             if saved.attributes.remove(PIECES).is_some() {
                 warn(format_args!("Left out the attribute {PIECES:?} of {key:?}, which is now the store's own"));
             }
-            let (size, put) =
-                (value.size(), Put { client: client.clone(), saved: Saved { key: key.clone(), ..saved }, existing });
+            let (size, put) = (value.size(), Put::new(client.clone(), Saved { key: key.clone(), ..saved }, existing));
             match value {
                 Value::Whole(bytes) => wait(puts.start(key, size, put.whole(bytes))),
                 Value::Streamed { source, .. } => {
@@ -171,12 +201,42 @@ impl Options {
             }
         })?;
         let mut deletes = Uploads::new(meter.sibling());
-        chain.each_deleted(place, |key| {
+        let delete = |key: String| {
             let Some(key) = self.target(&key).filter(|key| Key::user(key).is_ok()) else { return Ok(()) };
             wait(deletes.start(key.clone(), 0, delete(client.clone(), key, existing)))
-        })?;
+        };
+        match chain.lacks_deletes(place) {
+            true => self.each_unlisted(client, chain, place, delete)?,
+            false => chain.each_deleted(place, delete)?,
+        }
         let (puts, deletes) = (wait(puts.finish())?, wait(deletes.finish())?);
         Ok(Totals { deleted: deletes.keys, skipped: puts.skipped + deletes.skipped, ..puts })
+    }
+
+    /// Hands over the cluster's keys that belong into the archive's span and that the chain doesn't have, by their names there.
+    fn each_unlisted(
+        &self,
+        client: &Client,
+        chain: &Chain,
+        place: Place,
+        mut each: impl FnMut(String) -> Result<()>,
+    ) -> Result<()> {
+        let Some((from, into)) = self.source_prefix(chain).and_then(|from| Some((from, self.target(from)?))) else {
+            return Ok(());
+        };
+        // A bound without the prefix lies beyond all the keys that have it.
+        let [start, end] = [&chain.span(place).start, &chain.span(place).end]
+            .map(|bound| self.target(bound).filter(|_| !bound.is_empty()));
+        let span = Span { start: start.unwrap_or_default(), end: end.unwrap_or_default() };
+        let (mut scanner, mut listed) = (wait(span.scan(client, &into).read_ahead())?, chain.walk_from(place)?);
+        while let Some(Entry::Key(record, _)) = wait(scanner.next())? {
+            let key = format!("{from}{}", &record.key[into.len()..]);
+            assert!(chain.span(place).contains(&key), "{key:?} is not in {:?}", chain.span(place));
+            if listed.version_of(&key)?.is_none() {
+                each(key)?;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -205,12 +265,4 @@ fn report(cluster: &Cluster, totals: Totals, registries: RegistriesRestored) -> 
     let more: String =
         counts.iter().filter(|it| it.0 > 0).map(|(count, noun)| format!("; {}", counted(*count, noun))).collect();
     cluster.report(Report { totals, registries }, format_args!("Restored {totals}{more}"))
-}
-
-/// Says whether the key now has no value.
-async fn delete(client: Client, key: String, existing: Existing) -> Result<bool, Error> {
-    match existing {
-        Existing::Overwrite => client.delete(&key).exactly_once().await.map(|()| true),
-        _ => Ok(look_up(&client, &key).await?.is_none()),
-    }
 }

@@ -1,10 +1,12 @@
 //! Saves a span of keys into one archive, as of one point in the commit order.
 //!
-//! Changes are found by comparing versions with the earlier backup's listing, so no clock is trusted. Their values are
-//! read through the cursor of the scan that listed them, and so belong to the same point.
+//! Changes come from a scan since the earlier archive's point. Without one, they are found by comparing every key's version with
+//! the earlier backup's. Their values are then read through the cursor of the scan that listed them, and so belong to the
+//! same point. Neither way trusts a clock.
 
 use crate::{
-    archive::{self, Ending, Header, Saved, Summary, Value},
+    archive::{self, Ending, Header, Listed, Saved, Summary, Value},
+    earlier::{Earlier, unless_gone},
     listing::{self, Line, Walk},
     source::Backup,
     span::Span,
@@ -15,7 +17,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use oncekv_api::Registries;
-use oncekv_client::{Client, Entry, Error, MAX_VALUE_BYTES, Method, Record, Scan, Scanner};
+use oncekv_client::{Change, Changes, Client, Entry, Error, MAX_VALUE_BYTES, Method, Record, Scan, Scanner};
 use oncekv_command::{stream::ScannedValue, transfer::Meter};
 use oncekv_types::Cursor;
 use std::{io::Write, time::SystemTime};
@@ -61,6 +63,13 @@ impl Job {
         self.save(&self.header, now(), span, node, out)
     }
 
+    /// That of the earlier backup's archive for just these keys.
+    pub fn earlier_point(&self, span: &Span) -> Option<&str> {
+        let earlier = self.earlier.as_ref()?;
+        let (archive, _) = earlier.archives_within(span).pop()?;
+        earlier.point(archive).filter(|_| earlier.spans[archive] == *span)
+    }
+
     fn save(
         &self,
         header: &Header,
@@ -69,17 +78,26 @@ impl Job {
         node: &str,
         out: &mut dyn Write,
     ) -> Result<(Ending, Spool)> {
-        let earlier = self.earlier.as_ref().map(|earlier| Walk::new(earlier.listing(span))).transpose()?;
         let (archive, listing) = (archive::Writer::new(out, header, self.began)?, listing::Writer::new()?);
         let mut saver =
             Saver { client: &self.client, node, archive, listing, meter: self.meter.sibling(), opened: None };
         let scan = || span.scan(&self.client, &self.header.prefix).via(node);
-        match earlier {
-            Some(earlier) => saver.changes(scan, earlier)?,
-            None => saver.everything(scan())?,
-        }
+        let since = self.earlier_point(span).map(|point| unless_gone(saver.open(with_values(scan()).since(point))));
+        let (point, listed) = match (since.transpose()?.flatten(), &self.earlier) {
+            (Some(changes), _) => (saver.add_all(changes)?, Listed::Changes),
+            (None, Some(backup)) => {
+                let earlier =
+                    Earlier { client: &self.client, prefix: &header.prefix, backup, lacks_deletes: false.into() };
+                let point = saver.compare(scan, earlier.walk(span)?)?;
+                (point, if earlier.lacks_deletes.get() { Listed::AllButDeletes } else { Listed::All })
+            }
+            (None, None) => {
+                let everything = saver.open(with_values(scan()).changes())?;
+                (saver.add_all(everything)?, Listed::All)
+            }
+        };
         let to = saver.opened.expect("a scan was opened");
-        saver.archive.finish(saver.listing, Summary { totals: saver.meter.finish(), from, to })
+        saver.archive.finish(saver.listing, Summary { totals: saver.meter.finish(), from, to }, point, listed)
     }
 }
 
@@ -124,43 +142,55 @@ async fn keep_open(scan: impl Fn() -> Scan) {
 
 /// Empty at the scan's end. It stops at a value that is streamed. A task of its own spares a change of threads for each
 /// piece that arrives, which would cost more than all else.
-async fn read_batch(mut scanner: Scanner) -> Result<(Scanner, Entries), Error> {
-    let (mut entries, mut bytes) = (Vec::new(), 0);
+async fn read_batch(mut changes: Changes) -> Result<(Changes, Vec<Change>), Error> {
+    let (mut batch, mut bytes) = (Vec::new(), 0);
     while bytes < RUN_BYTES
-        && let Some(Entry::Key(record, value)) = scanner.next().await?
+        && let Some(change) = changes.next().await?
     {
-        bytes += record.size.max(RUN_BYTES / PAGE_KEYS);
-        entries.push((record, value));
+        let size = if let Change::Stored(record, _) = &change { record.size } else { 0 };
+        bytes += size.max(RUN_BYTES / PAGE_KEYS);
+        batch.push(change);
     }
-    Ok((scanner, entries))
+    Ok((changes, batch))
 }
 
 impl Saver<'_> {
-    fn open(&mut self, scan: Scan) -> Result<Scanner> {
+    fn open<T>(&mut self, scan: impl IntoFuture<Output = Result<T, Error>>) -> Result<T> {
         let scanner = wait(scan)?;
         self.opened = Some(now());
         Ok(scanner)
     }
 
-    fn everything(&mut self, scan: Scan) -> Result<()> {
-        let mut reading = tokio::spawn(read_batch(self.open(with_values(scan))?));
+    /// Lists and adds all that the scan gives. Returns its point.
+    fn add_all(&mut self, changes: Changes) -> Result<Option<String>> {
+        let mut reading = tokio::spawn(read_batch(changes));
         loop {
-            let (mut scanner, batch) = wait(reading)??;
-            let Some((_, last_value)) = batch.last() else { return Ok(()) };
-            for (Record { key, version, .. }, _) in &batch {
-                self.listing.add(&Line { key: key.clone(), version: Some(version.clone()) })?;
+            let (mut changes, batch) = wait(reading)??;
+            if batch.is_empty() {
+                return Ok(changes.point().map(String::from));
             }
-            if last_value.is_some() {
-                reading = tokio::spawn(read_batch(scanner));
-                self.add_whole(batch)?;
+            let mut stored = Entries::new();
+            for change in batch {
+                self.listing.add(&Line::from(&change))?;
+                match change {
+                    Change::Stored(record, value) => stored.push((record, value)),
+                    Change::Deleted(_) => self.meter.count_deleted(),
+                }
+            }
+            if stored.last().is_none_or(|(_, value)| value.is_some()) {
+                reading = tokio::spawn(read_batch(changes));
+                self.add_whole(stored)?;
             } else {
-                batch.into_iter().try_for_each(|(record, value)| self.add_scanned(record, value, &mut scanner))?;
-                reading = tokio::spawn(read_batch(scanner));
+                stored
+                    .into_iter()
+                    .try_for_each(|(record, value)| self.add_scanned(record, value, changes.scanner()))?;
+                reading = tokio::spawn(read_batch(changes));
             }
         }
     }
 
-    fn changes(&mut self, scan: impl Fn() -> Scan, mut earlier: Walk) -> Result<()> {
+    /// Lists every key, and adds those that have changed. Returns the scan's point.
+    fn compare(&mut self, scan: impl Fn() -> Scan, mut earlier: Walk) -> Result<Option<String>> {
         // A cursor comes only after a first entry, so that one's value can't be asked for later. It is left out only
         // if it is known not to be needed.
         let mut first = self.open(scan().limit(1))?;
@@ -179,7 +209,7 @@ impl Saver<'_> {
             }
         }
         wait(collect(&mut first))?;
-        let mut next = first.cursor().map(String::from);
+        let (mut next, mut point) = (first.cursor().map(String::from), first.point().map(String::from));
         let _kept_open = next.clone().map(|cursor| {
             let client = self.client.clone();
             AbortOnDropHandle::new(tokio::spawn(keep_open(move || client.resume(&cursor))))
@@ -190,14 +220,14 @@ impl Saver<'_> {
             let records = wait(collect(&mut page))?.into_iter().map(|(record, _)| record);
             let runs = self.list_page(records, &mut earlier)?;
             self.add_runs(&cursor, runs)?;
-            next = page.cursor().map(String::from);
+            (next, point) = (page.cursor().map(String::from), page.point().map(String::from));
         }
-        self.list_deleted(None, &mut earlier)
+        self.list_deleted(None, &mut earlier).map(|()| point)
     }
 
     fn list_deleted(&mut self, before: Option<&str>, earlier: &mut Walk) -> Result<()> {
         while let Some(Line { key, .. }) = earlier.next_before(before)? {
-            self.listing.add(&Line { key, version: None })?;
+            self.listing.add(&Line::new(key, None))?;
             self.meter.count_deleted();
         }
         Ok(())
@@ -206,7 +236,7 @@ impl Saver<'_> {
     /// Says whether the key has changed.
     fn list(&mut self, record: &Record, earlier: &mut Walk) -> Result<bool> {
         self.list_deleted(Some(&record.key), earlier)?;
-        let line = Line { key: record.key.clone(), version: Some(record.version.clone()) };
+        let line = Line::new(record.key.clone(), Some(record.version.clone()));
         self.listing.add(&line)?;
         Ok(earlier.version_of(&record.key)? != line.version)
     }

@@ -1,10 +1,10 @@
 //! Opens a backup of any kind, wherever it is, as a list of archives.
 
 use crate::{
-    archive::{self, EMPTY_TAR_BYTES, Header, Reader, Saved, Summary, Value},
+    archive::{self, EMPTY_TAR_BYTES, Ending, Header, Listed, Reader, Saved, Summary, Value},
     foreign::{self, Naming},
     input::Input,
-    listing::{self, Line},
+    listing::{self, Lines},
     manifest::{self, MANIFEST, Manifest, PLAN},
     members::{Members, is_zero},
     repository::Repository,
@@ -12,7 +12,6 @@ use crate::{
     spool::{Recorder, Spool},
 };
 use anyhow::{Context, Result, bail, ensure};
-use itertools::Itertools;
 use oncekv_command::output::warn;
 use std::{
     fs::File,
@@ -27,7 +26,9 @@ const EMPTY_BACKUP_BYTES: usize = 1024;
 /// What a backup is opened for.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Use {
+    /// And its listing too, if it has only changes.
     Values,
+    /// As the backup before a new one.
     Listing,
     Both,
 }
@@ -49,8 +50,10 @@ pub struct Backup {
     /// One for each archive, in key order.
     pub spans: Vec<Span>,
     archives: Archives,
-    /// Of a backup in one archive.
-    listing: Option<Spool>,
+    /// One for each archive, unless it is one archive that was opened only for its values.
+    endings: Vec<Ending>,
+    /// Of a backup in one archive. A file's may be read only once it is needed.
+    listing: Mutex<Option<Spool>>,
 }
 
 enum Archives {
@@ -93,7 +96,8 @@ impl Backup {
             header: None,
             spans: vec![Span::default()],
             archives: Archives::Pipe(Box::default()),
-            listing: None,
+            endings: Vec::new(),
+            listing: Mutex::default(),
         };
         match Repository::is_at(location) {
             true => backup.open_parts(location, settings.ca),
@@ -112,6 +116,7 @@ impl Backup {
         header.check_format()?;
         manifest::check_spans(&parts)?;
         (self.header, self.spans) = (Some(header), parts.iter().map(|part| part.span.clone()).collect());
+        self.endings = parts.iter().map(|part| part.ending.clone()).collect();
         self.archives = Archives::Parts(repository, parts);
         Ok(())
     }
@@ -129,32 +134,40 @@ impl Backup {
         let input = refuse_zeros(input, settings.takes_empty_archive)?;
         let is_ours = archive::begins_as_ours(&input.start);
         ensure!(is_ours || purpose == Use::Values, "it is not an archive that `oncekv backup` wrote");
-        let mut copy = None;
-        match recorder {
-            Some(recorder) if !is_ours || purpose == Use::Both => copy = Some(recorder.keep()?),
-            Some(recorder) => recorder.stop(),
-            None => {}
-        }
-        let (mut foreign, mut unread) = (None, None);
+        let (mut foreign, mut unread, mut copy) = (None, None, None);
         if is_ours {
             let reader = Reader::new(Members::new(input))?;
             self.header = reader.header.clone();
-            if purpose == Use::Values {
-                unread = Some(reader);
-            } else {
-                ensure!(
-                    self.header.is_some(),
-                    "it is from release 0.1, which kept no versions; no backup can follow it"
-                );
-                self.listing = Some(reader.listing()?);
+            let purpose = if purpose == Use::Values && !self.is_full() { Use::Both } else { purpose };
+            match recorder {
+                Some(recorder) if purpose == Use::Both => copy = Some(recorder.keep()?),
+                other => other.into_iter().for_each(Recorder::stop),
+            }
+            match purpose {
+                Use::Values => unread = Some(reader),
+                Use::Listing if !is_pipe => self.read_ending(reader, Some(File::open(location)?))?,
+                Use::Listing | Use::Both => self.read_ending(reader, None)?,
             }
         } else {
+            copy = recorder.map(Recorder::keep).transpose()?;
             foreign = Some(foreign::Names::read(Members::new(input), settings.naming)?);
         }
         self.archives = match copy {
             None if is_pipe => Archives::Pipe(Box::new(Mutex::new(unread))),
             _ => Archives::File { path: copy.as_ref().map_or(location.into(), Spool::path), foreign, _copy: copy },
         };
+        Ok(())
+    }
+
+    /// With its listing, unless the ending can be had from the file's last bytes.
+    fn read_ending(&mut self, reader: Reader, file: Option<File>) -> Result<()> {
+        let header =
+            self.header.as_ref().context("it is from release 0.1, which kept no versions; no backup can follow it")?;
+        let (listing, ending) = match file.map(|file| archive::ending_of_file(&file, header)).transpose()?.flatten() {
+            Some(ending) => (None, ending),
+            None => reader.listing().map(|(listing, ending)| (Some(listing), ending))?,
+        };
+        (self.listing, self.endings) = (listing.into(), vec![ending]);
         Ok(())
     }
 
@@ -175,7 +188,36 @@ impl Backup {
     }
 
     pub fn has_listing(&self) -> bool {
-        self.listing.is_some() || self.is_in_parts()
+        !self.endings.is_empty()
+    }
+
+    /// That of the archive's scan, if it has one.
+    pub fn point(&self, archive: usize) -> Option<&str> {
+        self.endings[archive].point.as_deref()
+    }
+
+    /// Of all that it holds.
+    pub fn checksum(&self) -> String {
+        self.endings.iter().fold(String::new(), |sum, ending| archive::chained(&sum, &ending.checksum))
+    }
+
+    pub fn has_points(&self) -> bool {
+        self.endings.iter().any(|ending| ending.point.is_some())
+    }
+
+    pub fn listed(&self, archive: usize) -> Listed {
+        self.endings[archive].listed
+    }
+
+    pub fn has_any(&self, listed: Listed) -> bool {
+        self.endings.iter().any(|ending| ending.listed == listed)
+    }
+
+    /// The archives that have keys of the span, each with its part of that.
+    pub fn archives_within(&self, span: &Span) -> Vec<(usize, Span)> {
+        let first = self.spans.partition_point(|own| own.start <= span.start) - 1;
+        let numbers = (first..self.spans.len()).take_while(|&number| self.spans[number].overlaps(span));
+        numbers.map(|number| (number, self.spans[number].intersection(span))).collect()
     }
 
     pub fn is_in_parts(&self) -> bool {
@@ -203,7 +245,14 @@ impl Backup {
                         "it is a part of another backup"
                     );
                     let ending = reader.each_value(each)?;
-                    ensure!(ending.as_ref() == Some(&part.ending), "it is not the archive that {MANIFEST} names");
+                    // A command of release 0.4.0 that finishes the backup leaves these out.
+                    let as_named = |own: Ending| {
+                        if part.ending.id.is_some() { own } else { Ending { id: None, point: None, ..own } }
+                    };
+                    ensure!(
+                        ending.clone().map(as_named).as_ref() == Some(&part.ending),
+                        "it is not the archive that {MANIFEST} names"
+                    );
                     Ok(ending)
                 };
                 read().with_context(|| part.archive())
@@ -214,7 +263,13 @@ impl Backup {
 
     fn listing_of(&self, number: usize) -> Result<Box<dyn Read>> {
         let Archives::Parts(repository, parts) = &self.archives else {
-            return Ok(Box::new(self.listing.as_ref().expect("it was opened for its listing").open()?));
+            let mut listing = self.listing.lock().expect("nothing panics under this lock");
+            if let (None, Archives::File { path, .. }) = (&*listing, &self.archives) {
+                let (spool, ending) = Reader::new(members(path)?)?.listing()?;
+                ensure!(self.endings == [ending], "it has been replaced meanwhile");
+                *listing = Some(spool);
+            }
+            return Ok(Box::new(listing.as_ref().expect("it was opened for its listing").open()?));
         };
         let (part, mut bytes) = (&parts[number], Vec::new());
         repository.read(&part.listing())?.read_to_end(&mut bytes)?;
@@ -222,13 +277,11 @@ impl Backup {
         Ok(Box::new(Cursor::new(bytes)))
     }
 
-    /// The lines for the keys within `span`.
-    pub fn listing<'a>(&'a self, span: &'a Span) -> impl Iterator<Item = Result<Line>> + 'a {
-        let numbers = self.spans.iter().positions(|own| own.overlaps(span));
-        let listings =
-            numbers.map(|number| listing::lines(self.listing_of(number).with_context(|| self.name.clone())?));
-        let lines = listings.flatten_ok().map(Result::flatten);
-        let from_start = lines.skip_while(|line| line.as_ref().is_ok_and(|line| line.key < span.start));
-        from_start.take_while(|line| line.as_ref().map_or(true, |line| span.contains(&line.key)))
+    /// The archive's own lines, for the keys within `span`.
+    pub fn lines(&self, archive: usize, span: Span) -> Result<Lines<'static>> {
+        let (lines, start) =
+            (listing::lines(self.listing_of(archive).with_context(|| self.name.clone())?)?, span.start.clone());
+        let from_start = lines.skip_while(move |line| line.as_ref().is_ok_and(|line| line.key < start));
+        Ok(Box::new(from_start.take_while(move |line| line.as_ref().map_or(true, |line| span.contains(&line.key)))))
     }
 }

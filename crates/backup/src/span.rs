@@ -19,6 +19,12 @@ impl Span {
         self.contains(&other.start) || other.contains(&self.start)
     }
 
+    /// For two that overlap.
+    pub fn intersection(&self, other: &Self) -> Self {
+        let end = [&self.end, &other.end].into_iter().filter(|end| !end.is_empty()).min();
+        Self { start: (&self.start).max(&other.start).clone(), end: end.cloned().unwrap_or_default() }
+    }
+
     pub fn scan(&self, client: &Client, prefix: &str) -> Scan {
         let scan = client.scan(prefix).start(&self.start);
         if self.end.is_empty() { scan } else { scan.end(&self.end) }

@@ -38,6 +38,11 @@ impl ChangeScan {
         Self { wait: at_most, ..self }
     }
 
+    /// Does without the deletes that the cluster has forgotten. Then only a forced recovery ends the point, however old it is.
+    pub fn may_miss_deletes(self) -> Self {
+        Self { scan: self.scan.with("may_miss_deletes", true), ..self }
+    }
+
     async fn begin(&self, waited: Duration) -> Result<Scanner, Error> {
         match self.wait.saturating_sub(waited).min(WAIT_AT_ONCE) {
             Duration::ZERO => self.scan.clone().await,
@@ -95,9 +100,9 @@ impl Changes {
         }
     }
 
-    /// As [`Scanner::next_bytes`].
-    pub async fn next_bytes(&mut self) -> Result<Option<Bytes>, Error> {
-        self.scanner.next_bytes().await
+    /// The scan below it, whose [`Scanner::next_bytes`] gives a value that is streamed.
+    pub fn scanner(&mut self) -> &mut Scanner {
+        &mut self.scanner
     }
 
     /// As [`Scanner::cursor`]. Resume it with [`Scan::changes`].

@@ -70,6 +70,11 @@ impl Scan {
         self.with("attributes", true)
     }
 
+    /// Sets [`Record::modified_given`].
+    pub fn modified_given(self) -> Self {
+        self.with("modified_given", true)
+    }
+
     /// Asks this node, unless it fails or no route has named it. A node reads from its own disk what it has there.
     pub fn via(self, url: &str) -> Self {
         Self { via: Some(url.into()), ..self }

@@ -11,6 +11,7 @@ mod delete_many;
 mod delete_prefix;
 mod failure;
 mod kv;
+mod last_restore;
 mod metrics;
 mod page;
 mod patch;
@@ -144,7 +145,7 @@ impl Api {
             began: tokio::time::Instant::now(),
         };
         call.caller().answer_under(&call.grant);
-        if !matches!(path, "/v1/scan" | "/v1/routes" | "/v1/status" | "/v1/delete-prefix") {
+        if !matches!(path, "/v1/scan" | "/v1/routes" | "/v1/status" | "/v1/delete-prefix" | "/v1/last-restore") {
             call.query.finish()?;
         }
         match (path.strip_prefix("/v1/kv/"), method.as_str()) {
@@ -174,7 +175,9 @@ impl Api {
             }
             (["v1", "registries"], "GET") => self.export_registries(&call).await,
             (["v1", "registries"], "PUT") => self.restore_registries(&call, upload).await,
-            (["v1", "registries"], _) => Err(Failure::method("GET, PUT")),
+            (["v1", "last-restore"], "GET") => self.last_restore(call).await,
+            (["v1", "last-restore"], "PUT") => self.note_restore(call, upload).await,
+            (["v1", "registries" | "last-restore"], _) => Err(Failure::method("GET, PUT")),
             (["v1", "keys"], "GET") => self.list_keys(&call).await,
             (["v1", "keys"], "POST") => self.create_key(&call, upload).await,
             (["v1", "keys"], _) => Err(Failure::method("GET, POST")),

@@ -32,6 +32,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(600);
 impl Api {
     pub(crate) async fn scan(&self, mut call: Call) -> Result<Reply, Failure> {
         let (values, attributes) = (call.query.flag("values")?, call.query.flag("attributes")?);
+        let modified_given = call.query.flag("modified_given")?;
         let limit = call.query.parsed::<NonZeroU64>("limit", "a number above 0")?.map(u64::from);
         let (start, span, cohort) = start(&mut call.query, &call.grant)?;
         let (start, scope) = self.with_points(start, &span, &mut call.query).await?;
@@ -58,6 +59,7 @@ impl Api {
             cohort,
             allowed,
             attributes,
+            modified_given,
             count: 0,
             retained: None,
             page_keep_alive,
@@ -96,7 +98,12 @@ impl Api {
                 return Err(Failure::new(StatusCode::CONFLICT, "old_format", message));
             }
             (Some(_), true) if scan.folders.is_some() => return Err(bad_query("`since` can't go with a `delimiter`")),
-            (since, true) => Start::Changes(scan, since.map(|text| scope.decode(&text)).transpose()?),
+            (None, true) => Start::Changes(scan, None),
+            (Some(text), true) => {
+                let mut point = scope.decode(&text)?;
+                point.may_miss_deletes = query.flag("may_miss_deletes")? && point != Point::NOW;
+                Start::Changes(scan, Some(point))
+            }
         };
         Ok((start, scope))
     }
@@ -187,6 +194,7 @@ struct Writer {
     cohort: Cohort,
     allowed: Span,
     attributes: bool,
+    modified_given: bool,
     count: u64,
     /// For the batch that is being sent.
     retained: Option<KeepAlive>,
@@ -256,6 +264,7 @@ impl Writer {
                 size: size_bytes(&item),
                 modified: humantime::format_rfc3339_millis(modified(&item)).to_string(),
                 modified_shared: stored.is_some() && item.stamped.is_some_and(|stamped| stamped.shares_date),
+                modified_given: self.modified_given && item.stamped.is_some_and(|stamped| stamped.is_date_given),
                 attributes: self.attributes.then(shown),
                 parts,
             };

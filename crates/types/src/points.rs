@@ -22,6 +22,13 @@ pub struct RangeStamps {
     pub era: u64,
 }
 
+impl RangeStamps {
+    /// Its part of a point. Zero is behind every horizon.
+    fn stamp(&self) -> Stamp {
+        self.horizon.map_or(Stamp(0), |_| self.last)
+    }
+}
+
 /// The default is that of a span with no keys.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Point {
@@ -34,6 +41,9 @@ pub struct Point {
     /// In key order. Each stamp holds from its key to the next.
     #[n(2)]
     steps: Vec<(Key, Stamp)>,
+    /// Its reader can do without the deletes that have been forgotten, and so no horizon ends it.
+    #[cbor(n(3), default, skip_if = "format::is_default")]
+    pub may_miss_deletes: bool,
 }
 
 impl Point {
@@ -41,13 +51,13 @@ impl Point {
     pub const MAX_BYTES: usize = 3600;
 
     /// Nothing has changed since. So a scan since it costs next to nothing, and gives the current point.
-    pub const NOW: Self = Self { eras: 0, first: Stamp(u64::MAX), steps: Vec::new() };
+    pub const NOW: Self = Self { eras: 0, first: Stamp(u64::MAX), steps: Vec::new(), may_miss_deletes: false };
 
     /// `ranges` are in key order, and make up the span. It may not [fit](Self::fits).
     pub fn exact(ranges: &[RangeStamps]) -> Self {
-        let runs = ranges.chunk_by(|one, next| one.last == next.last).skip(1);
-        let steps = runs.map(|run| (run[0].span.start.clone(), run[0].last)).collect();
-        Self { eras: digest_of_eras(ranges), first: ranges[0].last, steps }
+        let runs = ranges.chunk_by(|one, next| one.stamp() == next.stamp()).skip(1);
+        let steps = runs.map(|run| (run[0].span.start.clone(), run[0].stamp())).collect();
+        Self { eras: digest_of_eras(ranges), first: ranges[0].stamp(), steps, may_miss_deletes: false }
     }
 
     pub fn fits(&self) -> bool {
@@ -100,7 +110,8 @@ impl Point {
     /// Whether these ranges, which now make up its span, still have a row for each key that has changed since.
     pub fn is_kept_by(&self, ranges: &[RangeStamps]) -> bool {
         let has_tombstones = |range: &RangeStamps| {
-            range.horizon.is_some_and(|horizon| self.within(&range.span).iter().all(|&(_, stamp)| horizon <= stamp))
+            let horizon = range.horizon.map(|horizon| if self.may_miss_deletes { Stamp(1) } else { horizon });
+            horizon.is_some_and(|horizon| self.within(&range.span).iter().all(|&(_, stamp)| horizon <= stamp))
         };
         *self == Self::NOW || (self.eras == digest_of_eras(ranges) && ranges.iter().all(has_tombstones))
     }
@@ -142,6 +153,15 @@ mod tests {
         assert!(!point.is_kept_by(&[RangeStamps { horizon: Some(Stamp(6)), ..merged.clone() }]));
         assert!(!point.is_kept_by(&[RangeStamps { horizon: None, ..merged.clone() }]));
         assert!(!point.is_kept_by(&[RangeStamps { era: 1, ..merged }]));
+    }
+
+    #[test]
+    fn a_point_that_may_miss_deletes_outlasts_any_horizon_but_no_era_and_no_change_without_a_stamp() {
+        let point = |range| Point { may_miss_deletes: true, ..Point::exact(&[range]) };
+        let (then, now) = (range(span(0, 2), 7, 1), [range(span(0, 2), 30, 20)]);
+        assert!(point(then.clone()).is_kept_by(&now));
+        assert!(!point(RangeStamps { era: 1, ..then.clone() }).is_kept_by(&now));
+        assert!(!point(RangeStamps { horizon: None, ..then }).is_kept_by(&now));
     }
 
     #[test]

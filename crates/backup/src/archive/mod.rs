@@ -10,13 +10,14 @@
 //! Each member has a checksum among its extended attributes. That of a member too large to hold in memory is known
 //! only afterwards, so it is in an empty member that follows, `.oncekv/checksum`.
 //!
-//! Format 1 has only the keys' files, with no versions, and the last one's `count` says how many there are.
+//! Format 1 has only the keys' files, with no versions, and the last one's `count` says how many there are. Format 3 is for a
+//! backup of changes whose listings need not be [whole](Listed::All), which release 0.4.0 would take them for.
 
 mod paths;
 mod read;
 mod write;
 
-pub use read::{Reader, begins_as_ours, is_ours};
+pub use read::{Reader, begins_as_ours, ending_of_file, is_ours};
 pub use write::Writer;
 
 use anyhow::{Result, ensure};
@@ -29,6 +30,7 @@ use serde::{Deserialize, Serialize};
 use std::{fmt, io::Read};
 
 pub const FORMAT: u32 = 2;
+pub const FORMAT_SINCE_POINTS: u32 = 3;
 /// What `tar` writes for no files, all zeros. No backup is of this size, so that one which was wiped is refused.
 pub const EMPTY_TAR_BYTES: u64 = 10_240;
 /// Begins the names of our extended attributes.
@@ -46,6 +48,9 @@ pub struct Header {
     pub id: String,
     /// The id of the backup before, if this one holds only the changes since.
     pub since: Option<String>,
+    /// In format 3, that of the backup before. One in parts keeps its id if it is made anew from its plan.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub since_checksum: Option<String>,
     pub prefix: String,
     /// Only in a backup of the whole cluster.
     pub registries: Option<Registries>,
@@ -55,11 +60,15 @@ impl Header {
     /// With an id of its own, so that one part's archive can't stand for the backup in a chain.
     pub fn of_part(&self) -> Self {
         let (id, since, prefix) = (format!("{}-part", self.id), self.since.clone(), self.prefix.clone());
-        Self { format: self.format, id, since, prefix, registries: None }
+        Self { format: self.format, id, since, since_checksum: self.since_checksum.clone(), prefix, registries: None }
     }
 
     pub fn check_format(&self) -> Result<()> {
-        ensure!(self.format == FORMAT, "it has format {}, which needs a later release of oncekv", self.format);
+        ensure!(
+            matches!(self.format, FORMAT | FORMAT_SINCE_POINTS),
+            "it has format {}, which needs a later release of oncekv",
+            self.format
+        );
         Ok(())
     }
 }
@@ -92,6 +101,27 @@ pub struct Ending {
     #[serde(flatten)]
     pub summary: Summary,
     pub checksum: String,
+    /// That of its header. Releases before 0.5.0 leave it out, as they do the rest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub id: Option<String>,
+    /// That of its scan, if the cluster was in format 5.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub point: Option<String>,
+    #[serde(default)]
+    pub listed: Listed,
+}
+
+/// What an archive's listing has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Listed {
+    /// Every key, and every delete since the backup before.
+    #[default]
+    All,
+    /// Every key. The cluster had forgotten some of the deletes, so those show only as keys that it lacks.
+    AllButDeletes,
+    /// The keys whose values it holds, and every delete. All others are as in the backup before.
+    Changes,
 }
 
 /// All that is kept of a key, but its value.
@@ -141,7 +171,7 @@ impl Saved {
 }
 
 /// The checksum of some checksums, and one more.
-fn chained(earlier: &str, next: &str) -> String {
+pub fn chained(earlier: &str, next: &str) -> String {
     format!("{:016x}", checksum([earlier, next].concat().as_bytes()))
 }
 
@@ -182,13 +212,20 @@ mod tests {
     type Contents = Vec<(Saved, Vec<u8>)>;
 
     fn write(contents: &Contents) -> Vec<u8> {
-        let header = Header { format: FORMAT, id: "id".into(), since: None, prefix: "".into(), registries: None };
+        let header = Header {
+            format: FORMAT,
+            id: "id".into(),
+            since: None,
+            since_checksum: None,
+            prefix: "".into(),
+            registries: None,
+        };
         let mut archive = Vec::new();
         let mut writer = Writer::new(&mut archive, &header, SystemTime::UNIX_EPOCH).unwrap();
         for (saved, value) in contents {
             writer.add(saved, Value::read(&mut &value[..], value.len() as u64).unwrap()).unwrap();
         }
-        writer.finish(crate::listing::Writer::new().unwrap(), Summary::default()).unwrap();
+        writer.finish(crate::listing::Writer::new().unwrap(), Summary::default(), None, Listed::All).unwrap();
         archive
     }
 

@@ -2,6 +2,7 @@
 
 use super::{Ending, FIELD, HEADER, Header, LATE_CHECKSUM, LISTING, MAX_HEADER_BYTES, SUMMARY, Saved, Value, chained};
 use crate::{
+    input::Input,
     listing,
     members::{Member, Members},
     spool::Spool,
@@ -11,10 +12,17 @@ use crc_fast::{CrcAlgorithm, Digest};
 use oncekv_api::{decode_pairs, decode_text};
 use oncekv_types::{MAX_VALUE_BYTES, checksum};
 use serde::de::DeserializeOwned;
-use std::io::{self, Read};
+use std::{
+    fs::File,
+    io::{self, Cursor, Read},
+    os::unix::fs::FileExt,
+};
 use tar_core::HEADER_SIZE;
 
 const INCOMPLETE: &str = "the backup is incomplete";
+
+/// The summary with the longest point, its headers and the end mark take less.
+const TAIL_BYTES: u64 = 16 << 10;
 
 /// Judges by the first two blocks: an extended header, with one of our attributes.
 pub fn begins_as_ours(start: &[u8]) -> bool {
@@ -27,6 +35,22 @@ pub fn begins_as_ours(start: &[u8]) -> bool {
 pub fn is_ours(member: &Member, is_first: bool) -> bool {
     member.extended_attributes.keys().any(|name| name.starts_with(FIELD.as_bytes()))
         || (is_first && member.path == SUMMARY)
+}
+
+/// The ending of an uncompressed archive, found without going through its members. `None` unless it has the header's id, as
+/// an archive that was cut short may end in a value that is itself a backup.
+pub fn ending_of_file(file: &File, header: &Header) -> Result<Option<Ending>> {
+    let len_bytes = file.metadata()?.len();
+    let mut tail = vec![0; len_bytes.min(TAIL_BYTES) as usize];
+    file.read_exact_at(&mut tail, len_bytes.saturating_sub(TAIL_BYTES))?;
+    let ending_at = |start: usize| {
+        let mut reader = Reader::new(Members::new(Input::from_stream(Cursor::new(tail[start..].to_vec()))?))?;
+        let ending = reader.ending()?;
+        ensure!(reader.members.next()?.is_none() && ending.id.as_ref() == Some(&header.id), INCOMPLETE);
+        Ok(ending)
+    };
+    let last_start = (0..tail.len()).step_by(HEADER_SIZE).rfind(|&start| begins_as_ours(&tail[start..]));
+    Ok(last_start.and_then(|start| ending_at(start).ok()))
 }
 
 fn field<'a>(member: &'a Member, name: &str) -> Option<&'a str> {
@@ -73,7 +97,7 @@ impl Reader {
         Ok(reader)
     }
 
-    /// Checks everything. Only format 2 has an ending.
+    /// Checks everything. Format 1 has no ending.
     pub fn each_value(mut self, mut each: impl FnMut(Saved, Value) -> Result<()>) -> Result<Option<Ending>> {
         let mut count = 0u64;
         let ending = loop {
@@ -81,9 +105,7 @@ impl Reader {
             count += 1;
             if self.header.is_some() && is_named(&member, LISTING) {
                 self.open(&member, |_, _| Ok(()))?;
-                let (expected, member) = (self.checksum.clone(), self.next()?);
-                ensure!(is_named(&member, SUMMARY), INCOMPLETE);
-                let ending: Ending = self.json(&member)?;
+                let (expected, ending) = (self.checksum.clone(), self.ending()?);
                 ensure!(ending.checksum == expected, "files are missing from the backup, or have changed places");
                 break Some(ending);
             }
@@ -101,7 +123,7 @@ impl Reader {
     }
 
     /// Goes through the archive to its end, but skips the values.
-    pub fn listing(mut self) -> Result<Spool> {
+    pub fn listing(mut self) -> Result<(Spool, Ending)> {
         let mut member = self.next()?;
         while !is_named(&member, LISTING) {
             member = self.next()?;
@@ -110,8 +132,15 @@ impl Reader {
             Value::Whole(bytes) => listing::copy(&bytes[..]),
             Value::Streamed { source, .. } => listing::copy(source),
         })?;
+        let ending = self.ending()?;
         while self.members.next()?.is_some() {}
-        Ok(listing)
+        Ok((listing, ending))
+    }
+
+    fn ending(&mut self) -> Result<Ending> {
+        let member = self.next()?;
+        ensure!(is_named(&member, SUMMARY), INCOMPLETE);
+        self.json(&member)
     }
 
     fn next(&mut self) -> Result<Member> {

@@ -1,8 +1,8 @@
 //! Writes an archive. One that is not finished has neither a summary nor an end mark.
 
 use super::{
-    EMPTY_TAR_BYTES, Ending, FIELD, HEADER, Header, LATE_CHECKSUM, LISTING, MAX_HEADER_BYTES, SUMMARY, Saved, Summary,
-    Value, chained, paths::Paths,
+    EMPTY_TAR_BYTES, Ending, FIELD, HEADER, Header, LATE_CHECKSUM, LISTING, Listed, MAX_HEADER_BYTES, SUMMARY, Saved,
+    Summary, Value, chained, paths::Paths,
 };
 use crate::{listing, spool::Spool};
 use anyhow::{Result, ensure};
@@ -41,6 +41,7 @@ impl Write for Counted<'_> {
 pub struct Writer<'a> {
     /// Dropping it would write the end mark.
     tar: ManuallyDrop<Builder<Counted<'a>>>,
+    id: String,
     paths: Paths,
     checksum: String,
     /// The time of the members that are not keys.
@@ -51,6 +52,7 @@ impl<'a> Writer<'a> {
     pub fn new(out: &'a mut dyn Write, header: &Header, made: SystemTime) -> Result<Self> {
         let mut writer = Self {
             tar: ManuallyDrop::new(Builder::new(Counted { out, bytes: 0 })),
+            id: header.id.clone(),
             paths: Paths::default(),
             checksum: "".into(),
             made_unix_s: made.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs(),
@@ -68,11 +70,17 @@ impl<'a> Writer<'a> {
     }
 
     /// Gives the listing back, as it is in the archive.
-    pub fn finish(mut self, listing: listing::Writer, summary: Summary) -> Result<(Ending, Spool)> {
+    pub fn finish(
+        mut self,
+        listing: listing::Writer,
+        summary: Summary,
+        point: Option<String>,
+        listed: Listed,
+    ) -> Result<(Ending, Spool)> {
         let listing = listing.finish()?;
         let (size, mut file) = (listing.open()?.metadata()?.len(), listing.open()?);
         self.append(LISTING, &Saved::default(), Value::read(&mut file, size)?)?;
-        let ending = Ending { summary, checksum: self.checksum.clone() };
+        let ending = Ending { summary, checksum: self.checksum.clone(), id: Some(self.id.clone()), point, listed };
         self.append(SUMMARY, &Saved::default(), Value::Whole(serde_json::to_vec(&ending)?.into()))?;
         let mut out = ManuallyDrop::into_inner(self.tar).into_inner()?;
         if out.bytes == EMPTY_TAR_BYTES {

@@ -77,12 +77,36 @@ fn a_part_of_another_backup_fails_the_check() {
     cluster.run("check-backup all").fails_with("part of another backup");
 }
 
+/// The next backup of changes then lists every key.
+fn end_all_points(cluster: &Cluster) {
+    put_all(cluster, "brief", "text");
+    cluster.run("rm brief").text();
+    cluster.run("purge").text();
+}
+
+#[test]
+fn a_chain_whose_full_backup_was_made_anew_after_its_changes_is_refused() {
+    let cluster = Cluster::start("--nodes 1");
+    put_all(&cluster, "a b", "monday");
+    cluster.run("backup '' monday/").text();
+    cluster.run("backup '' tuesday.tar --since monday").text();
+    put_all(&cluster, "b", "wednesday");
+    fs::remove_file(cluster.path("monday/backup.json")).unwrap();
+    fs::remove_dir_all(cluster.path("monday/parts")).unwrap();
+    cluster.run("backup '' monday/").text();
+    cluster.run("check-backup monday tuesday.tar").fails_with("made anew");
+    cluster.run("restore monday tuesday.tar --into copy/").fails_with("nothing was restored");
+    cluster.run("restore monday --into copy/").text();
+    cluster.run("restore tuesday.tar --into copy/").fails_with("nothing was restored");
+}
+
 #[test]
 fn a_chain_that_lacks_a_listed_value_is_refused() {
     let cluster = Cluster::start("--nodes 1");
     put_all(&cluster, "a b/1 b/2", "monday");
     cluster.run("backup '' monday/").text();
     put_all(&cluster, "a", "tuesday");
+    end_all_points(&cluster);
     cluster.run("backup '' tuesday.tar --since monday").text();
     put_all(&cluster, "b/2", "wednesday");
 
@@ -285,6 +309,7 @@ fn a_backup_of_changes_keeps_its_scan_while_its_destination_is_slow() {
     put_all(&cluster, "a b c", "text");
     cluster.run("backup '' monday.tar").text();
     cluster.node(1).put("b", vec![1; 4 << 20]);
+    end_all_points(&cluster);
     let uses = Arc::new(AtomicUsize::new(0));
     let counted = uses.clone();
     relay.set(move |line| {

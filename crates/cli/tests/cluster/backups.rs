@@ -16,7 +16,7 @@ use std::{
 };
 
 /// Each key's record, value and attributes, but not its version.
-fn contents(cluster: &Cluster) -> Vec<(Value, Vec<u8>)> {
+pub fn contents(cluster: &Cluster) -> Vec<(Value, Vec<u8>)> {
     let mut records = cluster.node(1).get("/v1/scan?attributes=true").lines();
     records.pop();
     let with_value = |mut record: Value| {

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use std::{
     io::{BufRead, BufReader, Write},
     net::TcpStream,
-    process::Stdio,
+    process::{Child, Stdio},
     time::Duration,
 };
 
@@ -20,6 +20,15 @@ fn scan(node: &Node, query: &str) -> (Vec<String>, Value) {
 
 fn point(end: &Value) -> &str {
     end["point"].as_str().unwrap()
+}
+
+/// A command that would outlive its cluster.
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _it_may_have_ended = self.0.kill().and_then(|()| self.0.wait());
+    }
 }
 
 /// A reader whose answer has begun.
@@ -170,8 +179,8 @@ async fn the_client_waits_for_changes_and_gets_their_values_of_any_size() {
 fn watch_prints_each_change_across_the_loss_of_a_node_and_goes_on_from_a_point() {
     let cluster = Cluster::start("");
     cluster.node(1).put("a/1", "");
-    let mut watch = cluster.command("watch a/").stdout(Stdio::piped()).spawn().unwrap();
-    let mut lines = BufReader::new(watch.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let mut watch = Running(cluster.command("watch a/").stdout(Stdio::piped()).spawn().unwrap());
+    let mut lines = BufReader::new(watch.0.stdout.take().unwrap()).lines().map(Result::unwrap);
     let mut next = || (lines.next().unwrap(), lines.next().unwrap().strip_prefix("point  ").unwrap().to_owned());
     let (line, first) = next();
     assert_eq!(line, "put    a/1");
@@ -180,8 +189,6 @@ fn watch_prints_each_change_across_the_loss_of_a_node_and_goes_on_from_a_point()
     cluster.kill(1);
     cluster.pipe(b"value", &format!("put a/2 --endpoint http://127.0.0.1:{}", cluster.node(2).port)).text();
     assert_eq!(next().0, "put    a/2");
-    watch.kill().unwrap();
-    watch.wait().unwrap();
 
     let again = cluster
         .run(&format!("watch a/ --once --json --since {first} --endpoint http://127.0.0.1:{}", cluster.node(2).port));

@@ -2,6 +2,7 @@
 
 mod access;
 mod api;
+mod backup_changes;
 mod backup_faults;
 mod backups;
 mod bad_input;

@@ -138,8 +138,12 @@ fn a_forced_recovery_ends_every_point_even_one_whose_stamps_are_ahead() {
         fill(cluster, 0, 0..4, 100);
         let [mut reader, mut ahead] = [(); 2].map(|()| reader_of(cluster, ""));
         // As from nodes that were given up, and went on serving.
-        ahead.point =
-            Some(Point::exact(&[RangeStamps { span: prefix(""), last: Stamp(1 << 62), horizon: None, era: 0 }]));
+        ahead.point = Some(Point::exact(&[RangeStamps {
+            span: prefix(""),
+            last: Stamp(1 << 62),
+            horizon: Some(Stamp(1)),
+            era: 0,
+        }]));
         assert!(matches!(cluster.call(0, ahead.wait()), Ok(Response::Done)));
         for dead in [1, 2] {
             cluster.destroy(dead);

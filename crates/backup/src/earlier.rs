@@ -1,0 +1,98 @@
+//! The keys of the backup before a new one, for a new archive that lists them all, and so compares every version.
+//!
+//! An earlier archive that lists only changes doesn't have them, and the backups before it need not be at hand. The cluster
+//! stands in: a key that it has, and that has not changed since that archive's point, is in the chain with that version.
+
+use crate::{
+    archive::Listed,
+    listing::{self, Line, Lines, Walk, overlay},
+    source::Backup,
+    span::Span,
+    threads::wait,
+};
+use anyhow::Result;
+use itertools::Itertools;
+use oncekv_client::{ChangeScan, Client, Error, Scan};
+use std::cell::Cell;
+
+pub struct Earlier<'a> {
+    pub client: &'a Client,
+    pub prefix: &'a str,
+    pub backup: &'a Backup,
+    /// Set once a walk has come to keys of which it may lack some that have been deleted since.
+    pub lacks_deletes: Cell<bool>,
+}
+
+impl Earlier<'_> {
+    pub fn walk(&self, span: &Span) -> Result<Walk<'_>> {
+        let of_archive = |(archive, part)| match self.backup.listed(archive) {
+            Listed::All | Listed::AllButDeletes => self.backup.lines(archive, part),
+            Listed::Changes => self.stand_in(archive, &part),
+        };
+        let lines = self.backup.archives_within(span).into_iter().map(of_archive).flatten_ok().map(Result::flatten);
+        if !self.backup.has_any(Listed::Changes) {
+            return Walk::new(lines);
+        }
+        // The new archive's own scan would expire while these are made.
+        let mut all = listing::Writer::new()?;
+        lines.into_iter().try_for_each(|line| all.add(&line?))?;
+        Walk::new(all.into_lines()?)
+    }
+
+    /// The keys come first. So one that changes meanwhile is among the changes, or has a version that is gone for good.
+    fn stand_in(&self, archive: usize, part: &Span) -> Result<Lines<'static>> {
+        let point = self.backup.point(archive).expect("an archive of changes has a point");
+        let present = self.list(part.scan(self.client, self.prefix), Scan::changes, part, true)?;
+        let changed = |since: &dyn Fn(Scan) -> ChangeScan| {
+            unless_gone(self.list(self.backup.spans[archive].scan(self.client, self.prefix), since, part, false))
+        };
+        if let Some(changed) = changed(&|scan| scan.since(point))? {
+            return Ok(overlay(present, changed));
+        }
+        self.lacks_deletes.set(true);
+        Ok(match changed(&|scan| scan.since(point).may_miss_deletes())? {
+            Some(changed) => overlay(present, changed),
+            // After a forced recovery, or in another cluster, no key is known to be unchanged.
+            None => Box::new(std::iter::empty()),
+        })
+    }
+
+    /// The scan's keys within `part`. Unless `with_versions`, each gets one that no value has, and so counts as changed.
+    fn list(
+        &self,
+        scan: Scan,
+        begin: impl Fn(Scan) -> ChangeScan,
+        part: &Span,
+        with_versions: bool,
+    ) -> Result<Lines<'static>> {
+        let mut lines = listing::Writer::new()?;
+        wait(async {
+            // Only a cursor can skip ahead without changing the span, to which a point is tied.
+            let mut next = Some(begin(scan.limit(1)));
+            while let Some(page) = next {
+                let mut changes = page.await?;
+                while let Some(change) = changes.next().await? {
+                    let Line { key, version, .. } = Line::from(&change);
+                    if part.contains(&key) {
+                        lines.add(&Line::new(key, version.filter(|_| with_versions).or(Some(String::new()))))?;
+                    } else if key > part.start {
+                        return Ok(());
+                    }
+                }
+                next = changes.cursor().map(|cursor| self.client.resume(cursor).start(&part.start).changes());
+            }
+            anyhow::Ok(())
+        })?;
+        lines.into_lines()
+    }
+}
+
+/// `None` if it has failed because its point is gone.
+pub fn unless_gone<T>(scanned: Result<T>) -> Result<Option<T>> {
+    match scanned {
+        // A cluster that is not in format 5 is not the one that gave the point.
+        Err(error) if matches!(error.downcast_ref(), Some(Error::Refused { status: 409, .. })) => Ok(None),
+        Err(error) if error.downcast_ref().is_some_and(Error::is_point_gone) => Ok(None),
+        other => other.map(Some),
+    }
+}
