@@ -154,7 +154,7 @@ fn listing_need(page: &Page, wanted: u32) -> Need {
 /// Where a scan's pages begin.
 pub enum Start {
     New(Scan),
-    /// Format 5. It ends with a point. With one, it gives only what has changed since.
+    /// From format 5 it ends with a point. With one, it gives only what has changed since.
     Changes(Scan, Option<Point>),
     /// The scan stays open whatever happens, so that a client can try the same cursor again.
     Resume(Cursor),

@@ -44,7 +44,7 @@ impl Api {
         let content_type = if values { "application/octet-stream" } else { "application/x-ndjson" };
         let is_new = !matches!(start, Start::Resume(_));
         if is_new && span.is_empty() {
-            let point = matches!(start, Start::Changes(..)).then(|| scope.encode(&Point::default()));
+            let point = (self.gate.format() >= Format::FIFTH).then(|| scope.encode(&Point::default()));
             return Ok(body::text(content_type, end_line(0, None, point)));
         }
         let (large, allowed) = (self.large(&call), call.grant.span());
@@ -85,20 +85,19 @@ impl Api {
 
     /// From format 5, a new scan ends with a point, and may begin from one.
     async fn with_points(&self, start: Start, span: &Span, query: &mut Query) -> Result<(Start, Scope), Failure> {
-        if self.gate.format() < Format::FIFTH {
-            // A node that is starting knows its format and its cluster only once it answers.
+        if self.service.cluster_id().is_none() {
+            // A node that is starting knows it by the time that it answers.
             self.service.call(Request::Routes(Span::system())).await?;
         }
         let scope = Scope::new(self.service.cluster_id(), span);
         let Start::New(scan) = start else { return Ok((start, scope)) };
         let start = match (query.text("since"), self.gate.format() >= Format::FIFTH) {
-            (None, false) => Start::New(scan),
             (Some(_), false) => {
                 let message = "`since` needs format 5; run `oncekv finish-upgrade`";
                 return Err(Failure::new(StatusCode::CONFLICT, "old_format", message));
             }
             (Some(_), true) if scan.folders.is_some() => return Err(bad_query("`since` can't go with a `delimiter`")),
-            (None, true) => Start::Changes(scan, None),
+            (None, _) => Start::Changes(scan, None),
             (Some(text), true) => {
                 let mut point = scope.decode(&text)?;
                 point.may_miss_deletes = query.flag("may_miss_deletes")? && point != Point::NOW;

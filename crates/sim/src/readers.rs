@@ -102,10 +102,14 @@ impl Cluster {
         }
     }
 
+    fn gives_points(&self, node: usize) -> bool {
+        self.machines[node].process.as_ref().is_some_and(|process| process.node.outlook().format >= Format::FIFTH)
+    }
+
     fn read_on(&mut self, at: usize, may_wait: bool) {
         let (node, page) = (self.any_node(), self.draw_page());
         let Some(reader) = self.readers.all.get(at) else { return };
-        if !self.has_load() || !self.machines[node].is_up() {
+        if !self.has_load() || !self.gives_points(node) {
             return self.after(ms(500), move |cluster| cluster.read_on(at, false));
         }
         let request = if may_wait && self.dice.chance(40) { reader.wait() } else { reader.next_page(page) };
@@ -140,7 +144,7 @@ impl Cluster {
 
     /// A write in doubt may still land between the pass and the scan, so a difference is an error only if it lasts.
     pub(crate) fn check_readers(&mut self) {
-        let has_points = self.machines.iter().any(|machine| machine.media().formats.active >= Format::FIFTH);
+        let has_points = self.nodes().any(|node| self.gives_points(node));
         for mut reader in std::mem::take(&mut self.readers.all).into_iter().filter(|_| has_points) {
             self.eventually("reader differs", |cluster| {
                 let node = cluster.any_node();

@@ -211,7 +211,7 @@ pub enum Request {
         #[n(1)]
         page: PageSize,
     },
-    /// Format 5. As `Scan`, and its last page has a point. With `since`, it gives only the keys that have changed.
+    /// As `Scan`. From format 5, its last page has a point. With `since`, it gives only the keys that have changed.
     #[n(80)]
     ScanChanges {
         #[n(0)]

@@ -7,6 +7,7 @@ use std::{
     io::{BufRead, BufReader, Write},
     net::TcpStream,
     process::{Child, Stdio},
+    thread,
     time::Duration,
 };
 
@@ -94,6 +95,22 @@ fn a_point_is_refused_for_other_keys_in_another_cluster_and_after_a_purge() {
     cluster.run("purge").text();
     assert_eq!(refusal(&cluster, "prefix=a/&since=POINT&wait=1m"), r#"410 "point_gone""#);
     cluster.run(&format!("watch a/ --since {}", point(&end))).fails_with("no longer known");
+}
+
+#[test]
+fn a_node_that_is_still_starting_takes_a_point_and_gives_a_good_one() {
+    let mut cluster = Cluster::start("--nodes 1");
+    let (node, (_, mut end)) = (cluster.node(1), scan(&cluster.node(1), ""));
+    for _ in 0..5 {
+        assert!(cluster.stop());
+        thread::scope(|scope| {
+            scope.spawn(|| cluster.try_start("--nodes 1").unwrap());
+            while TcpStream::connect(("127.0.0.1", node.port)).is_err() {
+                thread::sleep(Duration::from_micros(100));
+            }
+            (_, end) = scan(&node, &format!("since={}", point(&end)));
+        });
+    }
 }
 
 #[test]

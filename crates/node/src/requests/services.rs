@@ -147,9 +147,10 @@ impl Services {
                 let read = Op::Client(self.cx.env(|env| format4::receipts::read(env, key.clone(), idempotency_key)));
                 return response(self.router.call(&key, Who::Reader, self.cx.now() + FIND_WITHIN, read).await?.1);
             }
-            Request::ScanChanges { .. } | Request::AwaitChange { .. }
-                if self.cx.env(|env| env.formats.active() < Format::FIFTH) =>
-            {
+            Request::ScanChanges { scan, since: None, page } if !self.has_points() => {
+                return self.route(Request::Scan { scan, page }, taken, None).await;
+            }
+            Request::ScanChanges { .. } | Request::AwaitChange { .. } if !self.has_points() => {
                 return Err(Error::Unavailable.into());
             }
             Request::Scan { ref scan, .. } | Request::ScanChanges { ref scan, .. } | Request::List { ref scan, .. }
@@ -190,6 +191,10 @@ impl Services {
 
     async fn call_replica(&self, key: &Key, who: Who, request: Request) -> Served<Response> {
         response(self.router.call(key, who, self.cx.now() + FIND_WITHIN, Op::Client(request)).await?.1)
+    }
+
+    fn has_points(&self) -> bool {
+        self.cx.env(|env| env.formats.active() >= Format::FIFTH)
     }
 
     fn has_replica(&self, key: &Key) -> bool {
