@@ -12,6 +12,7 @@ from changes import changes
 from cluster import Cluster, Figures, Results
 from deaths import stand_in
 from disk import run
+from overload import TRIALS
 from scale import loss, scale
 
 # Gigabytes of live values on a 4 GiB disk, by the percentage that they fill.
@@ -246,4 +247,5 @@ CASES: dict[str, Callable[[Cluster], Results]] = {
     **{f"catch-up-{n}k": partial(catch_up, n * 1000) for n in (200, 1000, 2000, 10_000)},
     **{f"stand-in-{n}k": partial(stand_in, n * 1000) for n in (200, 2500, 10_000)},
     **{f"fio-{n}": partial(fio, n) for n in (1, 3)},
+    **TRIALS,
 }

@@ -69,6 +69,7 @@ def main() -> None:
     parser.add_argument(
         "--disk-mib-s", type=int, default=REFERENCE_MIB_PER_S, help="each disk's cap on reads, and on writes"
     )
+    parser.add_argument("--nodes", type=int, default=3, help="for the trials of overload")
     parser.add_argument("--endpoint", help="for the scale and loss cases: a running, empty cluster with such disks")
     parser.add_argument("--clients", type=int, default=1, help="with --endpoint: how many machines run this at once")
     parser.add_argument("--rate", type=int, help="for saves, edits and losses: an open loop, in operations a second")

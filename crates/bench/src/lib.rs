@@ -48,6 +48,9 @@ pub struct Options {
     /// In the steady phase, callers give up this long after an operation was due. That counts as a miss, not an error
     #[arg(long, value_name = "TIME")]
     deadline: Option<humantime::Duration>,
+    /// Callers don't tell the store of their --deadline
+    #[arg(long, requires = "deadline")]
+    unannounced: bool,
     /// Send the steady phase as bulk work, which gets only what others leave
     #[arg(long)]
     bulk: bool,

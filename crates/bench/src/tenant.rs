@@ -65,7 +65,8 @@ impl Tenant {
         let mut client = cluster.client.clone();
         if key.is_some() || deadline.is_some() || options.bulk {
             let builder = key.iter().fold(cluster.builder()?, |builder, [_, token]| builder.token(token));
-            let builder = deadline.into_iter().fold(builder, |builder, deadline| builder.deadline(deadline));
+            let announced = deadline.filter(|_| !options.unannounced);
+            let builder = announced.into_iter().fold(builder, |builder, deadline| builder.deadline(deadline));
             client = if options.bulk { builder.bulk() } else { builder }.build()?;
         }
         let tenant = (number > 0).then_some(number);
