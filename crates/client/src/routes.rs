@@ -61,7 +61,7 @@ pub(crate) struct Routes {
 
 pub(crate) struct Choice {
     pub url: Url,
-    /// What a write must pass. There is none for a stand-in, which keeps writes waiting until their range has a leader.
+    /// What a write must pass. A stand-in keeps writes waiting until their range has a leader, so it has one only while it is overloaded.
     pub window: Option<Arc<Window>>,
     _reader: Option<Arc<()>>,
 }
@@ -111,7 +111,7 @@ impl Routes {
         }
         let url = replicas.iter().find(|url| self.is_well(url)).cloned().unwrap_or_else(|| self.any_node());
         let is_first_choice = replicas.first().is_none_or(|leader| *leader == url);
-        let window = (!reads && is_first_choice).then(|| self.node(&url).window.clone());
+        let window = Some(&self.node(&url).window).filter(|it| !reads && (is_first_choice || it.is_overloaded())).cloned();
         Choice { url, window, _reader: reader }
     }
 

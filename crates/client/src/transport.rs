@@ -37,6 +37,8 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 /// An overloaded node refuses at once, so quick retries would only take its time.
 const BUSY_PAUSES: RangeInclusive<Duration> = Duration::from_millis(40)..=Duration::from_millis(500);
 
+const CROWD_LOOKS_EVERY: Duration = Duration::from_millis(500);
+
 /// A larger write passes no window: its time says little of the node, and small ones would wait behind it.
 const SMALL_BYTES: u64 = 1 << 20;
 
@@ -197,12 +199,12 @@ impl Transport {
                 () = until_too_old(earlier) => return Err(Error::OutcomeUnknown(TOO_OLD.into())),
                 answer = self.attempt(&choice.url, call, began, earlier, brief, &finish) => answer,
             };
-            if let Some(pass) = pass {
-                match &answer {
-                    Ok(_) => pass.answered(),
-                    Err(Setback::Busy(_)) => pass.refused(),
-                    Err(_) => pass.failed(),
-                }
+            match (pass, &answer) {
+                (Some(pass), Ok(_)) => pass.answered(),
+                (Some(pass), Err(Setback::Busy(_))) => pass.refused(),
+                (Some(pass), Err(_)) => pass.failed(),
+                (None, Err(Setback::Busy(_))) if !call.reads() => self.routes().heard_from(&choice.url).note_refusal(),
+                (None, _) => {}
             }
             let setback = match answer {
                 Ok(answer) => return Ok(answer),
@@ -258,13 +260,18 @@ impl Transport {
         while let Some(window) = choice.window.clone().filter(|_| is_small_write) {
             let (mut entering, since) = (pin!(window.clone().enter(began)), Instant::now());
             loop {
-                if let Ok(pass) = timeout(LOOK_EVERY, &mut entering).await {
+                // Thousands may wait then, and looking would take all of the client's time.
+                let is_overloaded = window.is_overloaded();
+                let caller = scopeguard::guard((), |()| window.note_departure());
+                let entered = timeout(if is_overloaded { CROWD_LOOKS_EVERY } else { LOOK_EVERY }, &mut entering).await;
+                scopeguard::ScopeGuard::into_inner(caller);
+                if let Ok(pass) = entered {
                     return (choice, Some(pass));
                 }
                 if window.is_stuck(since) || began.elapsed() >= self.timeout {
                     return (choose(), None);
                 }
-                self.refresh_route(call, Some(&choice.url));
+                self.refresh_route(call, (!is_overloaded).then_some(&choice.url));
                 let earlier = std::mem::replace(&mut choice, choose());
                 if earlier.url != choice.url {
                     break;

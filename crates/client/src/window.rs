@@ -16,7 +16,8 @@ use tokio::sync::oneshot;
 const FIRST_WIDTH: f64 = 16.0;
 const LEAST_WIDTH: f64 = 4.0;
 /// However narrow it is, no more than this many writes wait for each that is open. So a node that is late for some other
-/// reason makes a write only a few times later.
+/// reason makes a write only a few times later. An overloaded node would refuse those, and they would come again when they
+/// are older, and begin too late for their callers.
 const WAITING_PER_OPEN: usize = 3;
 /// An answer is late if it takes this much longer than the node's quickest, to a request of any kind.
 const LATE_BY: Duration = Duration::from_millis(250);
@@ -32,7 +33,11 @@ struct State {
     open: usize,
     quickest: Duration,
     answered: Option<Instant>,
+    /// When a caller last gave up on a write that was open, and on one that was in line.
     gave_up: Option<Instant>,
+    left_line: Option<Instant>,
+    /// When the node last said that it is overloaded. It is kept for as long as writes wait.
+    refused: Option<Instant>,
     /// The oldest write first, wherever it has waited before.
     line: BTreeMap<Place, oneshot::Sender<Pass>>,
     last_ticket: u64,
@@ -59,6 +64,8 @@ impl Default for Window {
             quickest: Duration::MAX,
             answered: None,
             gave_up: None,
+            left_line: None,
+            refused: None,
             line,
             last_ticket: 0,
         }))
@@ -75,6 +82,19 @@ impl Window {
         state.quickest = state.quickest.min(took);
     }
 
+    pub fn note_refusal(&self) {
+        self.state().refused = Some(Instant::now());
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.state().is_overloaded()
+    }
+
+    /// A caller has given up on a write that was in line.
+    pub fn note_departure(&self) {
+        self.state().left_line = Some(Instant::now());
+    }
+
     /// Whether a write that has waited since then should go without a pass.
     pub fn is_stuck(&self, since: Instant) -> bool {
         self.state().answered.map_or(since, |answered| answered.max(since)).elapsed() >= STUCK_AFTER
@@ -86,6 +106,7 @@ impl Window {
             let mut state = self.state();
             if state.line.is_empty() && state.has_room() {
                 state.open += 1;
+                state.refused.take_if(|at| at.elapsed() >= LONG_WAIT);
                 return Pass { window: self.clone(), since: Instant::now(), is_in_use: true };
             }
             let (sender, turn) = oneshot::channel();
@@ -110,9 +131,17 @@ impl Window {
     }
 }
 
+fn is_recent(event: Option<Instant>) -> bool {
+    event.is_some_and(|at| at.elapsed() < LONG_WAIT)
+}
+
 impl State {
+    fn is_overloaded(&self) -> bool {
+        is_recent(self.gave_up) || is_recent(self.refused) || (self.refused.is_some() && !self.line.is_empty())
+    }
+
     fn has_room(&self) -> bool {
-        self.open < (self.width as usize).max(self.line.len() / WAITING_PER_OPEN)
+        self.open < self.width as usize || (!self.is_overloaded() && self.open < self.line.len() / WAITING_PER_OPEN)
     }
 
     fn on_answer(&mut self, took: Duration) {
@@ -130,8 +159,8 @@ impl State {
 
     fn admit_next(&mut self) -> Option<oneshot::Sender<Pass>> {
         let (&(oldest, _), _) = self.line.first_key_value().filter(|_| self.has_room())?;
-        let is_overloaded = oldest.elapsed() > LONG_WAIT || self.gave_up.is_some_and(|at| at.elapsed() < LONG_WAIT);
-        let (_, next) = if is_overloaded { self.line.pop_last() } else { self.line.pop_first() }?;
+        let is_hopeless = oldest.elapsed() > LONG_WAIT || is_recent(self.gave_up.max(self.left_line));
+        let (_, next) = if is_hopeless { self.line.pop_last() } else { self.line.pop_first() }?;
         self.open += 1;
         Some(next)
     }
@@ -147,6 +176,7 @@ impl Pass {
     pub fn refused(mut self) {
         self.is_in_use = false;
         self.window.state().narrow();
+        self.window.note_refusal();
     }
 
     pub fn failed(mut self) {
@@ -203,6 +233,16 @@ mod tests {
         let mut crowd: Vec<_> = (0..400).map(|_| window.clone().enter(Instant::now()).boxed()).collect();
         let at_once: Vec<_> = crowd.iter_mut().filter_map(|write| write.now_or_never()).collect();
         assert_eq!((at_once.len() >= FIRST_WIDTH as usize, window.state().open), (true, 100));
+    }
+
+    #[test]
+    fn a_refusal_lets_no_more_of_the_crowd_in() {
+        let window = Arc::new(Window::default());
+        let mut crowd: Vec<_> = (0..400).map(|_| window.clone().enter(Instant::now()).boxed()).collect();
+        let at_once: Vec<_> = crowd.iter_mut().filter_map(|write| write.now_or_never()).collect();
+        let (refusals, open_before) = (at_once.len(), window.state().open);
+        at_once.into_iter().for_each(Pass::refused);
+        assert_eq!(window.state().open, open_before - refusals);
     }
 
     #[test]
