@@ -1,5 +1,7 @@
 """Callers that speak plain HTTP or S3, with no routes, window or retries. Several processes share each crowd."""
 
+# mypy: disable-error-code="import-untyped"
+
 import asyncio
 import multiprocessing
 import random
@@ -9,6 +11,13 @@ from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple
 
+from botocore.auth import S3SigV4Auth
+from botocore.awsrequest import AWSRequest
+from botocore.config import Config
+from botocore.credentials import Credentials
+
+DEV_KEY = Credentials("oncekv", "oncekv")
+UNSIGNED_BODY = Config(s3={"payload_signing_enabled": False})
 PROCESSES = 6
 GAVE_UP = 0
 Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
@@ -30,7 +39,7 @@ class Crowd:
     value_bytes: int
     get_share: float = 0
     patience_s: float = 30
-    headers: str = ""
+    is_s3: bool = False
 
     def at_times(self, unix_s: list[float]) -> list[Call]:
         """An open loop."""
@@ -48,18 +57,28 @@ class Crowd:
             return [call for calls in pool.map(partial(run_part, self), parts) for call in calls]
 
 
+def signature(method: str, port: int, path: str) -> dict[str, str]:
+    request = AWSRequest(method, f"http://127.0.0.1:{port}{path}")
+    request.context["client_config"] = UNSIGNED_BODY
+    S3SigV4Auth(DEV_KEY, "s3", "us-east-1").add_auth(request)
+    return dict(request.headers)
+
+
 def run_part(crowd: Crowd, spans: list[list[float]]) -> list[Call]:
     return asyncio.run(Callers(crowd).run(spans))
 
 
 class Callers:
-    """One process's part of a crowd. A key is always given the same value, so every get can be checked."""
+    """One process's part of a crowd. A value is cut from noise and begins by saying where, so a get can be checked."""
 
     def __init__(self, crowd: Crowd) -> None:
         self.crowd = crowd
-        self.noise = memoryview(random.Random(1).randbytes(crowd.value_bytes + crowd.keys))
+        self.noise = memoryview(random.Random(1).randbytes(4 * crowd.value_bytes + (16 << 20)))
         self.idle: dict[int, list[Connection]] = {port: [] for port in crowd.ports}
         self.calls: list[Call] = []
+
+    def value(self, offset: int) -> bytes:
+        return offset.to_bytes(8) + self.noise[offset : offset + self.crowd.value_bytes - 8]
 
     async def put_each_key(self) -> None:
         for key in range(self.crowd.keys):
@@ -87,14 +106,19 @@ class Callers:
 
     async def exchange(self, kind: str, key: int) -> int:
         """The status. S3's `SlowDown` is given as 429."""
-        port, value = random.choice(self.crowd.ports), self.noise[key : key + self.crowd.value_bytes]
-        idle, body = self.idle[port], value if kind == "put" else b""
+        port = random.choice(self.crowd.ports)
+        body = self.value(random.randrange(len(self.noise) - self.crowd.value_bytes)) if kind == "put" else b""
+        idle = self.idle[port]
         while idle and idle[-1][0].at_eof():
             idle.pop()[1].close()
         reader, writer = idle.pop() if idle else await asyncio.open_connection("127.0.0.1", port, limit=1 << 20)
         try:
-            head = f"{kind.upper()} {self.crowd.path}{key} HTTP/1.1\r\nHost: 127.0.0.1\r\n{self.crowd.headers}"
-            writer.write(f"{head}Content-Length: {len(body)}\r\n\r\n".encode())
+            path = f"{self.crowd.path}{key}"
+            sent = signature(kind.upper(), port, path) if self.crowd.is_s3 else {}
+            sent |= {"Host": f"127.0.0.1:{port}", "Content-Length": str(len(body))}
+            writer.write(
+                "\r\n".join([f"{kind.upper()} {path} HTTP/1.1", *map(": ".join, sent.items()), "", ""]).encode()
+            )
             writer.write(body)
             first, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().lower().strip().split("\r\n")
             status, headers = int(first.split()[1]), dict(line.split(": ", 1) for line in lines)
@@ -102,7 +126,7 @@ class Callers:
         except asyncio.CancelledError:
             writer.transport.abort()
             raise
-        if kind == "get" and status == 200 and answer != bytes(value):
+        if kind == "get" and status == 200 and answer != self.value(int.from_bytes(answer[:8])):
             raise RuntimeError(f"a wrong value for {self.crowd.path}{key}")
         if headers.get("connection") == "close":
             writer.close()

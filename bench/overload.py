@@ -8,7 +8,7 @@ from functools import partial
 from urllib.request import Request, urlopen
 
 from cluster import Cluster, Figures, Results
-from crowd import Call, Crowd
+from crowd import Call, Crowd, signature
 from disk import run
 
 S3_PORT_OFFSET = 1000
@@ -93,12 +93,16 @@ def surge(times: int, interface: str, cluster: Cluster) -> Results:
         path = "/v1/kv/saves/"
         if interface == "s3":
             ports, path = [port + S3_PORT_OFFSET for port in ports], "/saves/"
-            urlopen(Request(f"http://127.0.0.1:{ports[0]}/saves", method="PUT")).close()
+            urlopen(
+                Request(f"http://127.0.0.1:{ports[0]}/saves", None, signature("PUT", ports[0], "/saves"), method="PUT")
+            ).close()
         due = evenly(time.time() + 2, CALM_S, calm_per_s)
         due += evenly(due[0] + CALM_S, SURGE_S, times * most) + evenly(due[0] + CALM_S + SURGE_S, CALM_S, calm_per_s)
-        calls = Crowd(ports, path, 1000, size, patience_s=PATIENCE_S).at_times(due)
+        calls = Crowd(ports, path, 1000, size, patience_s=PATIENCE_S, is_s3=interface == "s3").at_times(due)
     began = min(call.due_unix_s for call in calls) + CALM_S
-    during = {"capacity_per_s": round(most)} | latency([it for it in between(calls, began, SURGE_S) if it.status == 200])
+    during = {"capacity_per_s": round(most)} | latency(
+        [it for it in between(calls, began, SURGE_S) if it.status == 200]
+    )
     during["succeeded_percent_of_capacity"] = percent(successes_per_s(calls, began + 1, SURGE_S - 1), most)
     if interface != "client":
         failed = [call for call in between(calls, began, SURGE_S) if call.status != 200]
@@ -149,11 +153,11 @@ def stalling_disk(cluster: Cluster) -> Results:
     return beside_saves(cluster, CALM_LOAD * capacity(cluster, "--workload=drafts --zipf=0"), trouble)
 
 
-def beside_large(large_mib: int, get_share: float, headers: str, cluster: Cluster) -> Results:
+def beside_large(large_mib: int, get_share: float, cluster: Cluster) -> Results:
     """Small puts and gets share a folder with large ones, which come as fast as they are served."""
     ports = start(cluster)
     small = Crowd(ports, "/v1/kv/user/folder/note", 1000, 8000, get_share=0.5)
-    large = Crowd(ports, "/v1/kv/user/folder/video", 256 // large_mib, large_mib << 20, get_share, headers=headers)
+    large = Crowd(ports, "/v1/kv/user/folder/video", 256 // large_mib, large_mib << 20, get_share)
     small.load()
     large.load()
     began = time.time() + 5
@@ -180,8 +184,8 @@ TRIALS: dict[str, Callable[[Cluster], Results]] = {
     **{f"surge-{times}-{it}": partial(surge, times, it) for times in (2, 5) for it in ("client", "http", "s3")},
     "import": partial(beside_import, ""),
     "import-bulk": partial(beside_import, "--bulk"),
-    **{f"beside-puts-{mib}MiB": partial(beside_large, mib, 0, "") for mib in (2, 16)},
-    **{f"beside-gets-{mib}MiB": partial(beside_large, mib, 1, "") for mib in (2, 16)},
+    **{f"beside-puts-{mib}MiB": partial(beside_large, mib, 0) for mib in (2, 16)},
+    **{f"beside-gets-{mib}MiB": partial(beside_large, mib, 1) for mib in (2, 16)},
     **{f"open-{name}": partial(open_loop, name) for name in LOADS},
     "stalling-disk": stalling_disk,
 }

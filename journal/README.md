@@ -79,6 +79,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Catching up under load](catch-up-pace.md) | A node that is behind gets all spare speed, and leads nothing |
 | [The peak](peak.md) | Autosaves and edits on 24 and 120 machines, beside a replicator with no logic |
 | [The scheduler](scheduler.md) | What is refused in an overload, who goes next, how bulk work is paced, and a hand-over at a stall |
+| [Rations](rations.md) | How an import or large values are kept out of the disks' queues |
 | [A first load](first-load.md) | One range splits into many at once, and queues form in clients |
 | [Hot values](hot-values.md) | Nodes and the client keep a much read value, and check only its version |
 | [Brief keys](brief-keys.md) | A plain put can be sent again, and only a resend leaves a receipt |

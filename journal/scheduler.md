@@ -17,8 +17,17 @@ The figures below are from those two trials, on disks capped at 4 MiB/s and a bu
 made callers that wait 2 s leave, and at 1.2 s a stall of 1.2 s had puts refused. Counting an old line as overloaded sooner, for after a hand-over, changed nothing. Nor did measuring answers in place of beginnings.
 
 The scheduler alone left the surge at 4 saves a second: the queue was in the client's own window, and the node never heard that a caller had left. With both mended, 267 and 271 of 295 a second succeeded during the surge,
-and none failed afterwards. At five times capacity only 195 did, and the p99 was still 0.6 s from 15 to 60 s after. That is not traced: the nine nodes and the client, which sends each refused value again, shared four cores.
-In the simulator, 97% succeed at two and five times capacity.
+and none failed afterwards.
+
+At five times capacity only 206 did, though every disk was busy. So a third of the writes were for callers that had left. The node can't know a write's age, and the client sent refused ones again until their callers gave up.
+
+| The client | Of 295 a second |
+|---|---|
+| Lets a quarter of its line in, whatever the node says | 206 |
+| Keeps to its window once the node has refused | 194, 200. Most attempts went to stand-ins, which had no window: the client was so busy that its leaders looked dead |
+| The same for stand-ins. A crowd looks at its routes twice a second, not ten times, and doesn't ask for them again | **280** |
+
+In the simulator 3% of the refusals came late. A hand-over was blamed, wrongly. Those writes had been let in, and were then passed for ever by flows that had sent less. Now such a write is taken only into half of the line, and under 0.3% are late.
 
 ## Who goes next
 
@@ -36,7 +45,7 @@ The trial's import is not marked, and has no access key.
 | How it is told from the others | Others' p99 | The import, of 196 spare puts a second | Cost |
 |---|---|---|---|
 | It isn't: release 0.4.0 | 2.1 to 2.6 s | About half | |
-| It isn't: the scheduler as it is | 2.1 s | 78 | 2 of the others' 12,593 saves failed |
+| It isn't: the scheduler alone | 2.1 s | 78 | 2 of the others' 12,593 saves failed |
 | A range has eight times the median's open writes | 0.8 and 1.1 s | 76, 79 | **A healthy, uneven load lost 40%, and its p99 went from 56 to 366 ms** |
 | It isn't, but followers share their disks fairly among ranges, and quiet ranges go first on the leader | 2.5 s | 84 | |
 | A range has three open writes, while quiet ranges are slow | 1.9 s | 71 | |
@@ -46,11 +55,7 @@ The trial's import is not marked, and has no access key.
 The wrong guess was that an import shows in its ranges. Placement splits it into sixty, each of which then writes *less* than the others' ranges do. As a tenant it writes less than the others too.
 Only its backlog sets it apart.
 
-The last row is the most promising, and is not in the product yet. A leader takes the tenant with the most open writes. It treats that one's writes as bulk work for 10 s at a time, if a tenth of all writes take
-over 100 ms, the others have a tenth of the writes, and it has 1.2 times as many open for each answer. If the others' line stands for 2 s all the same, nobody gives way for 10 s. That last rule comes too late to keep shares equal.
-A rest of 40 s kept them above 35%, but took the trial to a p99 of 7.3 s and 42 failures. The likely cause is that the rule fires there too, and half of a busy leader is less than the others need.
-
-The goal of 100 ms and 80% of what is spare is met in the simulator by a marked import, and missed in the trial. There the import begins on three disks, and its ranges are being copied throughout.
+None of the ways to tell it was kept. [Rations](rations.md) took their place. The pace of bulk work stays, since it also sees links and processors.
 
 ## A disk that stalls
 

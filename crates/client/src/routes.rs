@@ -111,7 +111,8 @@ impl Routes {
         }
         let url = replicas.iter().find(|url| self.is_well(url)).cloned().unwrap_or_else(|| self.any_node());
         let is_first_choice = replicas.first().is_none_or(|leader| *leader == url);
-        let window = Some(&self.node(&url).window).filter(|it| !reads && (is_first_choice || it.is_overloaded())).cloned();
+        let window =
+            Some(&self.node(&url).window).filter(|it| !reads && (is_first_choice || it.is_overloaded())).cloned();
         Choice { url, window, _reader: reader }
     }
 

@@ -93,10 +93,16 @@ impl Core {
     pub fn wake_at(&self) -> Option<oncekv_types::Moment> {
         self.cx.with(|replicas, env| {
             let stall = self.stalls.with(|stalls| stalls.wake_at(env));
-            [env.store.wake_at(), env.waiters.next_timer(), replicas.holds.next_lapse(), stall]
-                .into_iter()
-                .flatten()
-                .min()
+            [
+                env.store.wake_at(),
+                env.waiters.next_timer(),
+                replicas.holds.next_lapse(),
+                stall,
+                self.services.leader.wake_at(),
+            ]
+            .into_iter()
+            .flatten()
+            .min()
         })
     }
 
@@ -173,6 +179,7 @@ impl Core {
             }
             Message::Group(message) if message.body.is_ordered() => {
                 self.services.inbox.with(|inbox| inbox.push(from, message));
+                self.services.leader.on_entries(from);
             }
             Message::Group(message) => self.cx.with(|replicas, env| receive::receive(replicas, env, from, message))?,
             Message::Call { id, op } => {
@@ -180,6 +187,7 @@ impl Core {
                 self.requests.on_call(from, id, op);
             }
             Message::Return { id, result } => self.cx.env(|env| env.on_return(id, result)),
+            Message::DiskQueue(queue) => self.services.leader.on_disk_queue(from, queue),
             Message::Route(route) => self.cx.env(|env| env.learn(&route)),
         }
         Ok(())

@@ -29,7 +29,8 @@ pub(crate) struct Life {
 pub(crate) enum Happening {
     Tick(Life),
     Wake(Life),
-    Perform(Life, JobId),
+    /// With when the job began.
+    Perform(Life, JobId, Duration),
     Tell(Life, Box<Event>),
     Arrive(Box<Packet>),
     Action(Box<dyn FnOnce(&mut Cluster)>),
@@ -145,7 +146,7 @@ impl Cluster {
             match happening {
                 Happening::Tick(life) => self.tick(life),
                 Happening::Wake(life) => self.wake(life),
-                Happening::Perform(life, job) => self.perform(life, job),
+                Happening::Perform(life, job, began) => self.perform(life, job, began),
                 Happening::Tell(life, event) => self.tell(life, *event),
                 Happening::Arrive(packet) => self.arrive(*packet),
                 Happening::Action(action) => action(self),

@@ -72,6 +72,10 @@ impl Machine {
         self.disk_bytes_per_s = bytes_per_s;
     }
 
+    pub(crate) fn is_capped(&self) -> bool {
+        self.disk_bytes_per_s.is_some()
+    }
+
     /// How long the cap holds the job up.
     pub(crate) fn throttle(&mut self, now: Duration, job: &Job) -> Duration {
         let (Job::Write(runs), Some(bytes_per_s)) = (job, self.disk_bytes_per_s) else { return Duration::ZERO };

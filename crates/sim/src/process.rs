@@ -221,7 +221,7 @@ impl Cluster {
                 let drag = drag + self.machines[life.node].throttle(self.now, &job);
                 self.process(life).expect("it was just found").jobs.insert(id, job);
                 let time = self.dice.spread(self.machines[life.node].disk_time.clone()) * slowness + drag;
-                self.plan(self.now + time, Happening::Perform(life, id));
+                self.plan(self.now + time, Happening::Perform(life, id, self.now));
             }
             Effect::Footing(footing) => process.footing = footing,
             Effect::StoreForgotten(folders) => self.store_forgotten(life, folders),
@@ -243,12 +243,12 @@ impl Cluster {
         }
     }
 
-    pub(crate) fn perform(&mut self, life: Life, id: JobId) {
+    pub(crate) fn perform(&mut self, life: Life, id: JobId, began: Duration) {
         let stalled_until = self.machines[life.node].stalled_until;
         if stalled_until > self.now {
             // The stall may be called off.
             let at = stalled_until.min(self.now + secs(1)) + self.dice.spread(self.shape.disk_time.clone());
-            return self.plan(at, Happening::Perform(life, id));
+            return self.plan(at, Happening::Perform(life, id, began));
         }
         let Some(job) = self.process(life).and_then(|process| process.jobs.remove(&id)) else { return };
         self.coverage.add_job(&job);
@@ -262,7 +262,11 @@ impl Cluster {
             machine.media().lose_power(&mut self.dice);
             Done::Failed(DiskError::Io("a simulated sync failed".into()))
         } else {
-            machine.media().perform(job)
+            let is_timed = machine.is_capped() && matches!(job, Job::Write(_));
+            match machine.media().perform(job) {
+                Done::Ok if is_timed => Done::Written { took: self.now - began },
+                done => done,
+            }
         };
         if let Done::Failed(DiskError::Full) = done {
             self.coverage.hit("disk: job refused for lack of space");

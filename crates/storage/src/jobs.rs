@@ -64,7 +64,9 @@ pub struct Written {
 
 #[derive(Default)]
 pub struct Jobs {
-    running: BTreeMap<JobId, (Task, Written)>,
+    /// Each with what all writes had left to do as it began.
+    running: BTreeMap<JobId, (Task, Written, u64)>,
+    running_bytes: u64,
     unsent: Vec<(JobId, Job)>,
     started: u64,
     written: Written,
@@ -86,7 +88,8 @@ impl Jobs {
         self.started_operations += writes.operations;
         self.started += 1;
         let id = JobId(self.started);
-        self.running.insert(id, (task, writes));
+        self.running_bytes += writes.bytes;
+        self.running.insert(id, (task, writes, self.running_bytes));
         self.unsent.push((id, job));
         id
     }
@@ -119,6 +122,16 @@ impl Jobs {
         self.started_operations
     }
 
+    /// Of the writes.
+    pub fn running_bytes(&self) -> u64 {
+        self.running_bytes
+    }
+
+    /// The same, just after a job that is still running began.
+    pub fn load_bytes(&self, job: JobId) -> u64 {
+        self.running[&job].2
+    }
+
     /// Runs the closure off the loop.
     pub fn work<T: Send + 'static>(
         &mut self,
@@ -134,7 +147,8 @@ impl Jobs {
     }
 
     pub fn finish(&mut self, job: JobId) -> Task {
-        let (task, writes) = self.running.remove(&job).unwrap_or_else(|| panic!("{job:?} ended twice"));
+        let (task, writes, _) = self.running.remove(&job).unwrap_or_else(|| panic!("{job:?} ended twice"));
+        self.running_bytes -= writes.bytes;
         self.written.bytes += writes.bytes;
         self.written.operations += writes.operations;
         task
@@ -154,7 +168,7 @@ impl Jobs {
     }
 
     pub fn any(&self, wanted: impl Fn(Task) -> bool) -> bool {
-        self.running.values().any(|&(task, _)| wanted(task))
+        self.running.values().any(|&(task, ..)| wanted(task))
     }
 
     /// By the jobs that have ended.

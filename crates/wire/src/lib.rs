@@ -8,6 +8,7 @@ mod call;
 mod frame;
 mod group;
 mod incarnation;
+mod queues;
 mod rows;
 
 pub use batch::*;
@@ -17,6 +18,7 @@ pub use group::*;
 pub use incarnation::*;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{BootId, Change, ClusterTime, Epoch, NodeId, Request, Response, Route, ScanEntry, Unique, Value};
+pub use queues::{DiskQueue, Party, PartyKind};
 pub use rows::{RawRow, RowKind};
 
 /// Each pair of nodes has one ordered connection for each lane, each way.
@@ -159,13 +161,18 @@ pub enum Message {
     /// Tells a node that acts on an old descriptor of a later one.
     #[n(5)]
     Route(#[n(0)] Route),
+    /// From format 5 on.
+    #[n(20)]
+    DiskQueue(#[n(0)] DiskQueue),
 }
 
 impl Message {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Group(message) if message.body.is_ordered() => Lane::Log,
-            Self::Ping { .. } | Self::Pong { .. } | Self::Group(_) | Self::Route(_) => Lane::Control,
+            Self::Ping { .. } | Self::Pong { .. } | Self::Group(_) | Self::Route(_) | Self::DiskQueue(_) => {
+                Lane::Control
+            }
             Self::Call { op: Op::ReadState(_) | Op::ReadStates(_) | Op::Locate(_), .. } => Lane::Control,
             Self::Call { op: Op::Fate(_) | Op::Withdraw(_) | Op::Backlogged, .. }
             | Self::Return { result: Ok(Reply::Verdict(_)), .. } => Lane::Control,

@@ -36,6 +36,10 @@ impl StoreHandle {
         self.0.tick(now, unix_ms, tidy)
     }
 
+    pub fn set_rationed(&mut self, is_rationed: bool) {
+        self.0.set_rationed(is_rationed);
+    }
+
     pub fn flush(&mut self, now: Moment) -> Result<Vec<(JobId, Job)>> {
         self.0.flush(now)
     }

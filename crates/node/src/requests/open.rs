@@ -10,7 +10,7 @@ use crate::{
 use oncekv_types::{Arrival, Error, Moment, NodeId, Request, Unique, Version};
 use oncekv_wire::{Op, Refusal, Reply};
 use rustc_hash::FxHashMap;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 pub struct Requests {
     services: Arc<Services>,
@@ -52,8 +52,13 @@ impl Requests {
         let caller = matches!(request, Request::Write(_) | Request::Batch(_))
             .then(|| Caller::default().with_urgency(deadline, is_bulk));
         self.state.with(|state| state.callers.extend(caller.clone().map(|caller| (id, caller))));
+        let gives_way = is_bulk && matches!(request, Request::Get { .. } | Request::GetWithin { .. });
+        let delay = if gives_way { cx.env(|env| env.store.bulk_read_delay(env.now.moment)) } else { Duration::ZERO };
         let this = self.clone();
         cx.spawn(async move {
+            if !delay.is_zero() {
+                this.services.cx.sleep(delay).await;
+            }
             let must_refuse = !is_settled && request.may_change() && !this.keeps_its_time(sent_after).await;
             let served = match must_refuse {
                 true => Err(Error::Unavailable.into()),

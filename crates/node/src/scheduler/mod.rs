@@ -10,6 +10,7 @@
 
 mod caller;
 mod pressure;
+mod rations;
 mod shares;
 #[cfg(test)]
 mod tests;
@@ -17,7 +18,9 @@ mod window;
 
 pub use caller::Caller;
 use oncekv_types::{Key, Limit, Moment, RangeId, Version, checksum};
+use oncekv_wire::Party;
 use pressure::Pressure;
+pub use rations::{Rations, party};
 use rustc_hash::FxHashMap;
 pub use shares::Tenant;
 use shares::{Flow, Shares};
@@ -60,7 +63,7 @@ pub trait Scheduled {
 pub struct Bounds {
     /// The memory for writes that wait.
     pub waiting_bytes: u64,
-    /// See [`Window::is_full`].
+    /// See [`Window::is_full_for`].
     pub least_open_bytes: RangeInclusive<u64>,
     /// A write that is under way for longer no longer holds others up.
     pub counts_for: Duration,
@@ -76,6 +79,8 @@ pub enum Verdict<E> {
     },
     /// Others may pass it.
     Wait(Limit),
+    /// Others may pass it, but not bulk work. It waits for room, so it is a sign of overload.
+    Hold(Limit),
     /// No write may begin now, nor any behind it.
     Stop(Limit),
     End(E),
@@ -99,6 +104,7 @@ pub struct Served<T, E> {
 struct Account {
     is_bulk: bool,
     flow: Flow,
+    party: Party,
     bytes: u64,
     waiter: Waiter,
 }
@@ -184,7 +190,8 @@ impl<T: Scheduled> Scheduler<T> {
         }
         self.arrivals += 1;
         line.waiting_bytes += bytes;
-        let account = Account { is_bulk, flow, bytes, waiter: waiter.clone() };
+        let party = party(waiter.tenant, value_bytes, waiter.caller.is_bulk);
+        let account = Account { is_bulk, flow, party, bytes, waiter: waiter.clone() };
         let waiting = Waiting { write, account, key_hash, follows, queued_at: now, waits_for: None };
         line.waiting.insert((start, self.arrivals), Box::new(waiting));
         Ok(())
@@ -217,18 +224,22 @@ impl<T: Scheduled> Scheduler<T> {
                 if line.pressure.has_outlasted(&waiting.account.waiter, now) {
                     continue;
                 }
-                let may_overtake = || self.window.dwarfs(waiting.account.bytes) && !(waiting.follows && overtaken > 0);
-                if self.window.is_full(&bounds.least_open_bytes) && !may_overtake() {
+                let Account { party, bytes, .. } = waiting.account;
+                let has_room = !self.window.is_full_for(party, &bounds.least_open_bytes) || self.window.dwarfs(bytes);
+                if !has_room || (waiting.follows && overtaken > 0) {
                     (self.limit, line.stands, overtaken) = (bounds.limit, true, overtaken + 1);
                     continue;
                 }
                 match judge(&mut waiting.write, waiting.account.is_bulk) {
-                    Verdict::Begin { bytes } => exits.push((place, Exit::Begun, Some(self.window.begin(bytes, now)))),
+                    Verdict::Begin { bytes } => {
+                        exits.push((place, Exit::Begun, Some(self.window.begin(waiting.account.party, bytes, now))))
+                    }
                     Verdict::End(end) => exits.push((place, Exit::Ended(end), None)),
                     Verdict::Wait(limit) => {
                         (self.limit, waiting.waits_for) = (limit, Some(limit));
                         line.passed_bytes += waiting.account.bytes;
                     }
+                    Verdict::Hold(limit) => (self.limit, line.stands) = (limit, true),
                     Verdict::Stop(limit) => (self.limit, line.stands, is_stopped) = (limit, true, true),
                 }
             }
@@ -263,6 +274,9 @@ impl<T: Scheduled> Scheduler<T> {
             self.lines[usize::from(account.is_bulk)].end_begun(&account, now);
         }
         self.window.on_tick(now);
+        if self.has_waiting() {
+            self.window.weigh(self.begun.values().map(|(_, slot)| slot));
+        }
         for line in &mut self.lines {
             line.pressure.on_tick(line.stands && !line.waiting.is_empty(), self.window.moves(now));
             line.shares.on_tick();
@@ -323,6 +337,8 @@ impl<T> Line<T> {
         // One that has waited elsewhere was let in there, and has only changed its leader or come the next step.
         let timely_bytes =
             patience.filter(|_| now - waiter.since < PROMPTLY).and_then(|time| self.pressure.bytes_in(time));
+        // Flows that have sent less will pass it.
+        let ahead_bytes = ahead_bytes * if self.pressure.has_refused() && self.shares.is_ahead(flow) { 2 } else { 1 };
         fits(self.waiting_bytes, memory_bytes) && timely_bytes.is_none_or(|most_bytes| fits(ahead_bytes, most_bytes))
     }
 

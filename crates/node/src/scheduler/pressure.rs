@@ -79,6 +79,11 @@ impl Pressure {
         if self.has_refused { LATER_PATIENCE } else { FIRST_PATIENCE }
     }
 
+    /// In this overload.
+    pub fn has_refused(&self) -> bool {
+        self.has_refused
+    }
+
     pub fn patience(&self) -> Option<Duration> {
         self.patience
     }

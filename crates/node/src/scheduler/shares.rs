@@ -3,14 +3,29 @@
 //! A write starts, in a virtual time that counts bytes, where its flow's last one finished. So a flow that has sent
 //! little lately goes first, and a large write is paid for by those that follow it in its flow.
 
-use oncekv_types::{NameHash, RangeId};
+use oncekv_types::{Key, NameHash, Permit, RangeId, Space};
 use rustc_hash::FxHashMap;
 
 /// A flow with nothing open is forgotten after this many ticks.
 const REMEMBERED_TICKS: u8 = 20;
 
-/// An access key. `None` if none is asked for, and for the cluster's own writes.
-pub type Tenant = Option<NameHash>;
+/// A write's access key. If the cluster asks for none, it is its key's name up to the first slash, such as a bucket.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Tenant(pub NameHash);
+
+impl Tenant {
+    pub fn of(permit: Option<Permit>, key: &Key) -> Self {
+        let folder = || key.name().split_once('/').filter(|_| key.is_in(Space::User)).map(|it| NameHash::of(it.0));
+        permit.map(|permit| permit.record).or_else(folder).map_or_else(Self::default, Self)
+    }
+}
+
+/// That of the cluster's own writes.
+impl Default for Tenant {
+    fn default() -> Self {
+        Self(NameHash::of(""))
+    }
+}
 
 /// One tenant's writes to one range, of about one size.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -80,6 +95,11 @@ impl Shares {
     /// Every write that could begin has, so no flow owes anything.
     pub fn on_idle(&mut self) {
         self.time = self.last_finish;
+    }
+
+    /// Whether the flow's next write would start later than a new flow's.
+    pub fn is_ahead(&self, flow: Flow) -> bool {
+        self.flows.get(&flow).is_some_and(|state| state.finish > self.time)
     }
 
     /// Whether the tenant, or else the flow, would stay within its part of `all_bytes`.

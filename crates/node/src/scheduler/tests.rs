@@ -34,7 +34,7 @@ impl Bench {
 
     fn write(&mut self, tenant: &str, range: u64, bytes: u64) -> Write {
         self.offered += 1;
-        let waiter = Waiter { caller: Caller::default(), tenant: Some(NameHash::of(tenant)), since: self.now };
+        let waiter = Waiter { caller: Caller::default(), tenant: Tenant(NameHash::of(tenant)), since: self.now };
         let key = Key::new(Space::User, &self.offered.to_string());
         Write { id: Version { serial: self.offered, ..Version::default() }, key, range, bytes, waiter }
     }
@@ -71,7 +71,7 @@ impl Bench {
             }
             begun.extend(self.serve(20));
         }
-        let is_of = |write: &Write, tenant| write.waiter.tenant == Some(NameHash::of(tenant));
+        let is_of = |write: &Write, tenant| write.waiter.tenant == Tenant(NameHash::of(tenant));
         offers.map(|(tenant, ..)| begun.iter().rev().take(1000).filter(|write| is_of(write, tenant)).count())
     }
 }

@@ -3,7 +3,7 @@
 //! Every wait has a [`Limit`] as its reason, which a refusal names and the metrics count.
 
 use super::{
-    pace::Pace,
+    pace::{Pace, awaited},
     permits::Permits,
     preconditions::{Unflushed, has_expired},
 };
@@ -13,18 +13,24 @@ use crate::{
         Fate, Replica, Replicas, intents, lost_receipts,
         settle::{self, Admitted},
     },
-    scheduler::{self, Bounds, Exit, OVERHEAD_BYTES, Scheduled, Scheduler, Served, Ticket, Waiter},
+    scheduler::{self, Bounds, Exit, OVERHEAD_BYTES, Rations, Scheduled, Scheduler, Served, Ticket, Waiter},
     task::ANSWER_WITHIN,
 };
 use futures_channel::oneshot::{self, Receiver, Sender};
 use oncekv_replication::{Surroundings, WriteCommand};
 use oncekv_storage::Room;
 use oncekv_types::{
-    BLOCK_BYTES, ClusterTime, Condition, Error, Format, KEEP_ALIVES, Key, Limit, Moment, RangeId, Space, Term, Value,
-    Version,
+    BLOCK_BYTES, ClusterTime, Condition, Error, Format, KEEP_ALIVES, Key, Limit, Moment, NodeId, RangeId, Space, Term,
+    Value, Version,
 };
-use oncekv_wire::ShortIndex;
-use std::collections::BTreeMap;
+use oncekv_wire::{DiskQueue, Message, Party, ShortIndex};
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::{collections::BTreeMap, time::Duration};
+
+/// About what a write without blocks of its own costs a disk, in the journal and the index.
+const ENTRY_BYTES: u64 = 2048;
+/// How soon a write that is held for its ration is looked at again.
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(4);
 
 /// A write in its stored form, which only the leader of this range in this term may propose.
 pub struct Ready {
@@ -41,6 +47,7 @@ pub struct Ready {
 struct Waiting {
     write: Ready,
     fate: Sender<Fate>,
+    party: Party,
     /// An edit builds on the one before it, as a batch does on its values, and in format 4 a put is dated after that.
     is_ordered: bool,
     /// The tick in which it was last found to wait for room in an index.
@@ -78,18 +85,23 @@ struct Round {
     keys: BTreeMap<Key, Limit>,
     /// The same for each batch, whose last entry must follow its values.
     batches: BTreeMap<oncekv_types::BatchId, Limit>,
+    /// These have spent their rations at a member of that range.
+    held: FxHashSet<(Party, RangeId)>,
 }
 
 pub struct Admission {
     scheduler: Scheduler<Waiting>,
     pace: Pace,
+    rations: Rations,
+    wake_at: Option<Moment>,
     /// How many flushes it has taken, of any key.
     flushes: u64,
 }
 
 impl Default for Admission {
     fn default() -> Self {
-        Self { scheduler: Scheduler::new(Limit::Disk), pace: Pace::default(), flushes: 0 }
+        let (pace, rations) = Default::default();
+        Self { scheduler: Scheduler::new(Limit::Disk), pace, rations, wake_at: None, flushes: 0 }
     }
 }
 
@@ -113,7 +125,12 @@ impl Admission {
         let (fate, receiver) = oneshot::channel();
         let is_ordered =
             write.command.edit.is_some() || write.command.batch.is_some() || env.formats.active() < Format::FIFTH;
-        let waiting = Waiting { write, fate, is_ordered, short_in_tick: None, paced_bytes: 0 };
+        let Waiter { caller, tenant, .. } = &write.waiter;
+        let party = scheduler::party(*tenant, write.command.stored_bytes().unwrap_or(0), caller.is_bulk);
+        if write.command.key.is_in(Space::User) && env.formats.active() >= Format::FIFTH {
+            self.rations.on_write(party, env.now.moment);
+        }
+        let waiting = Waiting { write, fate, party, is_ordered, short_in_tick: None, paced_bytes: 0 };
         if let Err((refused, limit)) = self.scheduler.offer(waiting, &bounds(env), env.now.moment) {
             refused.fate.send(Fate::Refused(Error::Overloaded(limit))).ok();
         }
@@ -124,28 +141,54 @@ impl Admission {
         self.scheduler.on_answer(version, now);
     }
 
+    /// Another leader has sent this node entries.
+    pub fn on_entries(&mut self, env: &mut Env, leader: NodeId) {
+        let now = env.now.moment;
+        let queue = env.store.virtual_queue(now).filter(|_| env.formats.active() >= Format::FIFTH);
+        if let Some(report) = queue.and_then(|queue| self.rations.report(leader, queue, now)) {
+            env.peers.send(leader, Message::DiskQueue(report));
+        }
+    }
+
+    pub fn on_disk_queue(&mut self, node: NodeId, report: DiskQueue, now: Moment) {
+        self.rations.on_report(node, report, now);
+    }
+
+    pub fn wake_at(&self) -> Option<Moment> {
+        self.wake_at
+    }
+
     pub fn on_tick(&mut self, replicas: &Replicas, env: &mut Env) {
         self.pace.on_tick();
-        // Behind a stalled disk its turn would never come.
-        let ends = |waiting: &Waiting| leading(replicas, env, &waiting.write).is_none().then_some(Fate::Void);
+        let mut parties = FxHashMap::default();
+        let ends = |waiting: &Waiting| {
+            *parties.entry(waiting.party).or_default() += waiting.ticket().value_bytes + OVERHEAD_BYTES;
+            // Behind a stalled disk its turn would never come.
+            leading(replicas, env, &waiting.write).is_none().then_some(Fate::Void)
+        };
         for served in self.scheduler.on_tick(&bounds(env), env.now.moment, ends) {
             assert!(dismiss(env, served).is_none(), "a write has begun outside of a round");
         }
+        self.rations.on_tick(&parties, env.now.moment);
+        env.store.set_rationed(self.rations.are_in_use());
     }
 
     pub fn admit(&mut self, replicas: &mut Replicas, env: &mut Env, permits: &Permits) {
         env.publish_index_room();
         self.pace.update(replicas, env);
+        self.wake_at = None;
         if !self.scheduler.has_waiting() {
             return;
         }
         let (now, mut round) = (env.now.moment, Round { flushes: self.flushes, ..Round::default() });
+        env.store.virtual_queue(now).into_iter().for_each(|queue| self.rations.set_queue(env.id, queue, now));
         let served = self.scheduler.round(&bounds(env), now, |waiting, is_bulk| match is_bulk {
             _ if env.store.is_backlogged(round.admitted_bytes) => Verdict::Stop(Limit::Disk),
             true if self.pace.is_full(round.paced_bytes, now) => Verdict::Stop(Limit::Disk),
             _ if permits.has_lapsed(waiting.write.version, now) => Verdict::End(Fate::Refused(Error::Unavailable)),
-            _ => round.take_turn(replicas, env, waiting, is_bulk),
+            _ => round.take_turn(replicas, env, &mut self.rations, waiting, is_bulk),
         });
+        self.wake_at = (!round.held.is_empty()).then(|| now + LOOK_AGAIN_AFTER);
         let mut batches = BTreeMap::<RangeId, (Vec<_>, u64)>::new();
         for Waiting { write, fate, paced_bytes, .. } in served.into_iter().filter_map(|served| dismiss(env, served)) {
             let batch = batches.entry(write.range).or_default();
@@ -215,22 +258,38 @@ fn fits_short_index(env: &mut Env, command: &WriteCommand, short: ShortIndex) ->
 }
 
 impl Round {
-    fn take_turn(&mut self, replicas: &Replicas, env: &mut Env, waiting: &mut Waiting, is_bulk: bool) -> Verdict {
+    fn take_turn(
+        &mut self,
+        replicas: &Replicas,
+        env: &mut Env,
+        rations: &mut Rations,
+        waiting: &mut Waiting,
+        is_bulk: bool,
+    ) -> Verdict {
         let (command, tick) = (&waiting.write.command, Some(env.peers.tick()));
         // Judging it takes a lookup, and the room in an index changes only from tick to tick.
         if waiting.short_in_tick == tick {
             return Verdict::Wait(Limit::Space);
         }
+        let (party, range, now) = (waiting.party, waiting.write.range, env.now.moment);
         let batch = command.batch.as_ref().map(|it| it.holder.batch);
-        if let Some(&limit) = batch.and_then(|batch| self.batches.get(&batch)) {
-            return Verdict::Wait(limit);
-        }
-        let verdict = self.judge(replicas, env, &waiting.write);
-        if let (Some(batch), &Verdict::Wait(limit)) = (batch, &verdict) {
+        let is_held =
+            self.held.contains(&(party, range)) || !rations.allows(party, env.id, awaited(replicas, env, range), now);
+        let verdict = match batch.and_then(|batch| self.batches.get(&batch)) {
+            _ if is_held => Verdict::Hold(Limit::Disk),
+            Some(&limit) => return Verdict::Wait(limit),
+            None => self.judge(replicas, env, &waiting.write),
+        };
+        if let (Some(batch), &(Verdict::Wait(limit) | Verdict::Hold(limit))) = (batch, &verdict) {
             self.batches.insert(batch, limit);
         }
         match verdict {
+            Verdict::Hold(limit) => {
+                self.held.insert((party, range));
+                self.keys.extend(waiting.is_ordered.then(|| (command.key.clone(), limit)));
+            }
             Verdict::Begin { bytes } => {
+                rations.spend(party, awaited(replicas, env, range), bytes.max(ENTRY_BYTES), now);
                 waiting.paced_bytes = if is_bulk { bytes + OVERHEAD_BYTES } else { 0 };
                 self.paced_bytes += waiting.paced_bytes;
                 self.admitted_bytes += bytes;

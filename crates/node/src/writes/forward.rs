@@ -11,7 +11,7 @@ use crate::{
     format4,
     replicas::Fate,
     routing::{Lead, Router, Who, response},
-    scheduler::{Caller, WAIT_AT_MOST, Waiter},
+    scheduler::{Caller, Tenant, WAIT_AT_MOST, Waiter},
     shipping::Inbox,
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared},
 };
@@ -63,7 +63,7 @@ impl Forwarder {
         if write.format() > self.cx.env(|env| env.formats.active()) {
             return Err(Error::Unavailable.into());
         }
-        let waiter = Waiter { caller, tenant: write.permit.map(|permit| permit.record), since: began };
+        let waiter = Waiter { caller, tenant: Tenant::of(write.permit, &write.key), since: began };
         let mut find_by = began + FIND_WITHIN;
         let mut refused_by = None;
         loop {

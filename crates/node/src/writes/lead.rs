@@ -19,7 +19,7 @@ use crate::{
     replicas::briefs,
     replicas::{Fate, Replicas},
     routing::Router,
-    scheduler::{Caller, WAIT_AT_MOST, Waiter},
+    scheduler::{Caller, Tenant, WAIT_AT_MOST, Waiter},
     task::{Fail, Served, Shared},
 };
 use futures_channel::oneshot;
@@ -27,10 +27,10 @@ use futures_util::FutureExt;
 use oncekv_codec::Encoded;
 use oncekv_replication::{Command, Put, WriteCommand};
 use oncekv_types::{
-    Blob, Change, ClusterTime, Condition, Error, Form, GivenDate, Guard, Item, Key, Limit, Moment, Outcome, RangeId,
-    Response, Term, Value, Version, Write,
+    Blob, Change, ClusterTime, Condition, Error, Form, GivenDate, Guard, Item, Key, Limit, Moment, NodeId, Outcome,
+    RangeId, Response, Term, Value, Version, Write,
 };
-use oncekv_wire::Refusal;
+use oncekv_wire::{DiskQueue, Refusal};
 use std::{sync::Arc, time::Duration};
 
 /// The most edits of one key that are proposed together.
@@ -105,7 +105,7 @@ impl Leader {
         // Earlier tries count towards a write's wait, but it still gets some time here.
         let waited = Duration::from_millis(waited_ms.into()).min(WAIT_AT_MOST / 2);
         let since = Moment(self.cx.now().0.saturating_sub(waited));
-        let waiter = Waiter { caller, tenant: permit.map(|permit| permit.record), since };
+        let waiter = Waiter { caller, tenant: Tenant::of(permit, &key), since };
         let is_plain = matches!(change, Change::Put { .. } | Change::Delete)
             && condition == Condition::default()
             && options.is_none();
@@ -233,7 +233,11 @@ impl Leader {
             Put { fingerprint, date: Some(GivenDate::new(item.modified_unix_ms)), attributes: item.attributes, form };
         let condition = Condition::version(item.version);
         let command = WriteCommand { put: Some(put), condition, ..WriteCommand::deletion(key.clone()) };
-        let waiter = Waiter { caller: Caller::default().with_urgency(None, true), tenant: None, since: self.cx.now() };
+        let waiter = Waiter {
+            caller: Caller::default().with_urgency(None, true),
+            tenant: Tenant::default(),
+            since: self.cx.now(),
+        };
         let expiry = Some(self.cx.env(|env| env.clock.expiry()));
         self.submit(Ready { range, term, version, command, blob: Some(blob), waiter, expiry, guarded_at: None }).await
     }
@@ -301,6 +305,18 @@ impl Leader {
 
     pub fn on_removed(&self, range: RangeId) {
         self.encoder.forget(range);
+    }
+
+    pub fn on_entries(&self, leader: NodeId) {
+        self.cx.env(|env| self.admission.with(|admission| admission.on_entries(env, leader)));
+    }
+
+    pub fn on_disk_queue(&self, node: NodeId, queue: DiskQueue) {
+        self.admission.with(|admission| admission.on_disk_queue(node, queue, self.cx.now()));
+    }
+
+    pub fn wake_at(&self) -> Option<Moment> {
+        self.admission.with(|admission| admission.wake_at())
     }
 
     /// Proposes the writes that need wait no longer.

@@ -4,7 +4,7 @@
 //! come, first served. A commit doesn't show the third replica's queue, so a write counts until that has it too.
 
 use crate::{env::Env, replicas::Replicas};
-use oncekv_types::{LogIndex, Moment, RangeId};
+use oncekv_types::{LogIndex, Moment, NodeId, RangeId};
 use std::{collections::VecDeque, time::Duration};
 
 /// Each tick.
@@ -18,6 +18,14 @@ const PROBE_EVERY: Duration = Duration::from_secs(1);
 const PROBES_KEPT: usize = 8;
 /// A replica that takes longer is stalled or slow, and other rules deal with it.
 const COUNTS_FOR: Duration = Duration::from_millis(500);
+
+/// The voters whose speed a range's writes keep to. Other rules deal with one that is stalled, slow or far behind.
+pub fn awaited(replicas: &Replicas, env: &Env, range: RangeId) -> impl Iterator<Item = NodeId> {
+    std::iter::once(range).filter_map(|range| replicas.get(range)).flat_map(|replica| {
+        let counts = |&node: &_| env.peers.is_prompt(node) && replica.group().is_near(node, &env.peers);
+        replica.range().voters().filter(counts)
+    })
+}
 
 struct Batch {
     range: RangeId,
@@ -59,10 +67,8 @@ impl Pace {
         let has_spread = |batch: &mut Batch| {
             let group = replicas.get(batch.range).map(|replica| replica.group()).filter(|group| group.is_leader());
             now - batch.since > COUNTS_FOR
-                || group.is_none_or(|group| {
-                    let counts = |&node: &_| env.peers.is_prompt(node) && group.is_near(node, &env.peers);
-                    group.range().voters().filter(counts).all(|node| group.matched(node) >= batch.last)
-                })
+                || group
+                    .is_none_or(|group| awaited(replicas, env, batch.range).all(|it| group.matched(it) >= batch.last))
         };
         for Batch { bytes, since, is_probe, .. } in self.batches.extract_if(.., has_spread) {
             (self.open_bytes, self.done_bytes) = (self.open_bytes - bytes, self.done_bytes + bytes as f64);

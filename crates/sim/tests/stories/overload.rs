@@ -16,6 +16,8 @@ const DISK_BYTES_PER_S: u64 = CAPACITY as u64 * 41_500;
 struct Crowd {
     prefix: &'static str,
     rate: u32,
+    /// Unless they are the usual.
+    value_bytes: Option<usize>,
     urgency: Urgency,
     /// How often a caller tries again after a refusal or after leaving.
     retries: u32,
@@ -41,7 +43,8 @@ impl Attempt {
 impl Crowd {
     fn send(&mut self, cluster: &mut Cluster, retries: u32) {
         self.sent += 1;
-        let write = cluster.write(&format!("{}{}", self.prefix, Load::key(self.sent % 500)), Some(VALUE_BYTES));
+        let write = cluster
+            .write(&format!("{}{}", self.prefix, Load::key(self.sent % 500)), self.value_bytes.or(Some(VALUE_BYTES)));
         let id = cluster.submit_with(self.sent % cluster.machines.len(), Request::Write(write), self.urgency);
         self.open.push((id, cluster.now, retries));
     }
@@ -112,8 +115,7 @@ fn surge(times: u32, urgency: Urgency, retries: u32) {
         let failed = Vec::from_iter(crowd.sent_since(settled).filter(|it| !it.succeeded()));
         let is_prompt = |it: &&&Attempt| matches!(it.answer, Err(Error::Overloaded(_))) && it.took < ms(100);
         let prompt = failed.iter().filter(is_prompt).count();
-        // After a hand-over, the new leader takes half a second to see that it is overloaded.
-        assert!(prompt * 100 >= failed.len() * 95, "only {prompt} of {} failures were prompt refusals", failed.len());
+        assert!(prompt * 100 >= failed.len() * 99, "only {prompt} of {} failures were prompt refusals", failed.len());
 
         crowd.rate = CAPACITY * 6 / 10;
         run(cluster, secs(5), &mut [crowd]);
@@ -199,9 +201,7 @@ fn bulk_work_gets_what_others_leave_and_does_not_slow_them() {
         let began = cluster.now;
         run(cluster, secs(10), &mut [import, others]);
         let imported = import.successes(cluster, began);
-        others.assert_served_since(began, ms(200));
-        let slow = others.ended.iter().filter(|it| it.took >= ms(100)).count();
-        assert!(slow * 100 <= others.ended.len(), "{slow} of the others' puts took over 100 ms");
+        others.assert_served_since(began, ms(100));
         assert!(imported >= 0.8 * f64::from(CAPACITY / 2), "the import got {imported} puts a second");
     });
 }
@@ -242,19 +242,46 @@ fn a_put_does_not_wait_behind_bulk_puts_of_its_key() {
     });
 }
 
-/// An open bug: see `journal/bugs/unmarked-import-slows-others.md`.
 #[test]
-#[should_panic(expected = "of the others' puts were slow")]
 fn an_import_that_is_not_marked_as_bulk_gives_way_once_it_has_slowed_others() {
+    for (percent, p99) in [(40, ms(100)), (50, ms(200))] {
+        tell_on_slow_disks(|cluster| {
+            let import = &mut Crowd { prefix: "import/", rate: 3 * CAPACITY, ..Crowd::default() };
+            let others = &mut Crowd { prefix: "user/", rate: CAPACITY * percent / 100, ..Crowd::default() };
+            run(cluster, secs(8), &mut [import, others]);
+            let found = cluster.now;
+            run(cluster, secs(15), &mut [import, others]);
+            others.assert_served_since(found, secs(1));
+            let slow = others.sent_since(found).filter(|it| it.took >= p99).count();
+            assert!(slow * 100 <= others.sent_since(found).count(), "{slow} of the others' puts were slow");
+            let imported = import.successes(cluster, found);
+            assert!(imported >= 0.8 * f64::from(CAPACITY - others.rate), "the import got {imported} puts a second");
+        });
+    }
+}
+
+#[test]
+fn small_puts_wait_for_few_of_the_large_ones_in_their_folder() {
     tell_on_slow_disks(|cluster| {
-        let import = &mut Crowd { prefix: "import/", rate: 3 * CAPACITY, ..Crowd::default() };
-        let others = &mut Crowd { prefix: "user/", rate: CAPACITY * 4 / 10, ..Crowd::default() };
-        run(cluster, secs(8), &mut [import, others]);
+        cluster.machines.iter_mut().for_each(|machine| machine.cap_disk(Some(5 * DISK_BYTES_PER_S)));
+        let large = &mut Crowd { prefix: "user/a", rate: 30, value_bytes: Some(1 << 20), ..Crowd::default() };
+        let small = &mut Crowd { prefix: "user/b", rate: 50, value_bytes: Some(8000), ..Crowd::default() };
+        run(cluster, secs(5), &mut [large, small]);
         let found = cluster.now;
-        run(cluster, secs(15), &mut [import, others]);
-        let slow = others.sent_since(found).filter(|it| it.answer.is_err() || it.took >= ms(300)).count();
-        assert!(slow * 100 <= others.sent_since(found).count(), "{slow} of the others' puts were slow");
-        let imported = import.successes(cluster, found);
-        assert!(imported >= 0.8 * 0.6 * f64::from(CAPACITY), "the import got {imported} puts a second");
+        run(cluster, secs(3), &mut [large, small]);
+        small.assert_served_since(found, ms(200));
+        assert!(large.successes(cluster, found) >= 0.8 * 19.0, "{} large a second", large.successes(cluster, found));
+    });
+}
+
+#[test]
+fn two_tenants_that_each_want_it_all_both_get_a_good_part() {
+    tell_on_slow_disks(|cluster| {
+        let larger = &mut Crowd { prefix: "larger/", rate: 4 * CAPACITY, ..Crowd::default() };
+        let smaller = &mut Crowd { prefix: "smaller/", rate: CAPACITY * 12 / 10, ..Crowd::default() };
+        let began = cluster.now;
+        run(cluster, secs(25), &mut [larger, smaller]);
+        let parts = [larger, smaller].map(|crowd| crowd.successes(cluster, began) / f64::from(CAPACITY));
+        assert!(parts[0].min(parts[1]) >= 0.35 && parts[0] + parts[1] >= 0.9, "they got {parts:?}");
     });
 }

@@ -32,13 +32,26 @@ struct PerSecond {
 }
 
 #[derive(Default)]
+pub struct Promptness {
+    quickest: Option<Duration>,
+}
+
+impl Promptness {
+    /// By how much a job that took so long has stalled.
+    pub fn excess(&mut self, took: Duration) -> Duration {
+        let quickest = *self.quickest.insert(self.quickest.map_or(took, |quickest| quickest.min(took)));
+        took.saturating_sub(STALL + 2 * quickest)
+    }
+}
+
+#[derive(Default)]
 pub struct Limits {
     /// The time since the start, and the totals at the last few ticks.
     now: Duration,
     history: VecDeque<(Duration, Written)>,
     recent: PerSecond,
     most: PerSecond,
-    quickest: Option<Duration>,
+    promptness: Promptness,
     stalled: bool,
     /// A bit for each of the last ticks, the latest lowest.
     stalls: u16,
@@ -55,9 +68,11 @@ impl Limits {
         Self { given_operations_per_s: operations_per_s.map(f64::from), ..Self::default() }
     }
 
-    pub fn on_batch(&mut self, took: Duration) {
-        let quickest = *self.quickest.insert(self.quickest.map_or(took, |quickest| quickest.min(took)));
-        self.stalled |= took > STALL + 2 * quickest;
+    /// Returns by how much it has stalled.
+    pub fn on_batch(&mut self, took: Duration) -> Duration {
+        let excess = self.promptness.excess(took);
+        self.stalled |= !excess.is_zero();
+        excess
     }
 
     pub fn tick(&mut self, elapsed: Duration, written: Written) {

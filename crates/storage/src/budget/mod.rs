@@ -4,8 +4,8 @@
 //!
 //! | Who | May use |
 //! |---|---|
-//! | Clients | All of it. What they may have waiting is the [`window`] |
-//! | Copies from peers | What clients leave of half the disk, or of all of it while the node is behind. At least an eighth of what clients write |
+//! | Clients | All of it. What they may have waiting is the [`window`]. They share it by the [`virtual_queue`] |
+//! | Copies from peers | What clients leave of half the disk, or of all of it while the node is behind. At least an eighth of what clients write. A third of the disk at most, while clients keep to rations |
 //! | Joining holes | What clients leave of 85% of the disk, but never far from what [`thrift`] asks for |
 //! | Sorting | What clients leave of 70% of the disk, and at least a third of their traffic. Nothing beside copies, or while the disk stalls |
 //! | [`priming`] | Half as much again as the log's blobs take. Nothing while the disk stalls for lack of bytes |
@@ -18,9 +18,11 @@
 mod limits;
 mod pace;
 mod priming;
+mod reads;
 #[cfg(test)]
 mod tests;
 mod thrift;
+mod virtual_queue;
 mod window;
 
 use crate::{Settings, jobs::Written};
@@ -29,8 +31,10 @@ use oncekv_types::Moment;
 use pace::Pace;
 pub use priming::BatchSize;
 use priming::Priming;
+pub use reads::ReadLine;
 use std::time::Duration;
 pub use thrift::{Joining, Thrift};
+use virtual_queue::VirtualQueue;
 use window::Window;
 
 /// No client waits for a node that leads nothing, as long as the other replicas are well.
@@ -43,6 +47,10 @@ const TRIAL: Duration = Duration::from_millis(500);
 const BETWEEN_TRIALS: Duration = Duration::from_secs(120);
 /// Clients' writes queue behind a chunk, so during a trial it is no more than they write in this time.
 const CHUNK_OF_TRAFFIC: Duration = Duration::from_millis(40);
+/// How much of the virtual queue copies may take, while clients keep to rations.
+const COPIES_RATION: Duration = Duration::from_millis(30);
+/// The most that batches are spaced for that.
+const RATIONED_SPACING: Duration = Duration::from_millis(20);
 const TICK_S: f64 = 0.1;
 
 /// Those who wait their turn.
@@ -110,10 +118,13 @@ pub struct Budget {
     busy_at: Moment,
     limits: Limits,
     window: Window,
+    virtual_queue: VirtualQueue,
     thrift: Thrift,
     pace: Pace,
     priming: Priming,
     duty: Duty,
+    is_rationed: bool,
+    is_backlogged: bool,
     shares: [Share; 5],
     copies_under_way: u32,
     /// Until when sorting stands back.
@@ -133,10 +144,13 @@ impl Budget {
             traffic: Rate::default(),
             busy_at: now,
             window: Window::default(),
+            virtual_queue: VirtualQueue::default(),
             thrift: Thrift::default(),
             pace: Pace::default(),
             priming: Priming::default(),
             duty: Duty::default(),
+            is_rationed: false,
+            is_backlogged: false,
             shares: Default::default(),
             copies_under_way: 0,
             crowded_until: now,
@@ -161,9 +175,28 @@ impl Budget {
         self.window.on_batch(load_bytes, took, self.settings.backlog_bytes);
     }
 
-    /// How long the device took over a batch.
-    pub fn on_write(&mut self, took: Duration) {
-        self.limits.on_batch(took);
+    /// How long the device took over a batch. It had `load_bytes` to write when that began.
+    pub fn on_write(&mut self, now: Moment, load_bytes: u64, took: Duration) {
+        let excess = self.limits.on_batch(took);
+        self.virtual_queue.on_done(now, load_bytes, excess);
+    }
+
+    /// Writes of `bytes_total` have been begun since the start.
+    pub fn on_flush(&mut self, now: Moment, bytes_total: u64, is_backlogged: bool) {
+        self.is_backlogged = is_backlogged;
+        self.virtual_queue.fill(now, bytes_total);
+    }
+
+    /// Its [length](VirtualQueue::length), and its bytes a second.
+    pub fn virtual_queue(&self, now: Moment, running_bytes: u64, more_bytes: u64) -> Option<(Duration, u64)> {
+        let bytes_per_s = self.virtual_queue.bytes_per_s()?;
+        Some((self.virtual_queue.length(now, running_bytes, more_bytes), bytes_per_s))
+    }
+
+    fn ration_of(&self, user: User) -> Option<f64> {
+        let (length, bytes_per_s) = self.virtual_queue(self.ticked_at, 0, 0)?;
+        let part = COPIES_RATION.div_duration_f64(length).clamp(1.0 / 8.0, 1.0 / 3.0);
+        (self.is_rationed && user == User::Copies).then_some(bytes_per_s as f64 * part)
     }
 
     /// Call after jobs have been started. `operations_total` are those of all so far.
@@ -173,7 +206,13 @@ impl Budget {
 
     /// How long after the last batch, which `began` then, one that is not large may begin.
     pub fn spacing(&self, began: Moment) -> Duration {
-        self.pace.spacing(began).max(self.thrift.spacing())
+        self.pace.spacing(began).max(self.thrift.spacing()).max(self.least_spacing())
+    }
+
+    /// Rations let writes through one by one, where a real queue would have gathered them into cheap batches.
+    pub fn least_spacing(&self) -> Duration {
+        let queue = self.virtual_queue.length(self.ticked_at, 0, 0);
+        if self.is_rationed && !self.is_backlogged { RATIONED_SPACING.min(queue / 6) } else { Duration::ZERO }
     }
 
     /// How fast the index may write. In one burst, a checkpoint would spend a whole slice of a capped disk's bytes.
@@ -187,12 +226,17 @@ impl Budget {
         self.duty = duty;
     }
 
+    pub fn set_rationed(&mut self, is_rationed: bool) {
+        self.is_rationed = is_rationed;
+    }
+
     pub fn tick(&mut self, now: Moment, written: Written) {
         let elapsed = (now - std::mem::replace(&mut self.ticked_at, now)).max(Duration::from_millis(1));
         self.saves.tick(elapsed);
         self.traffic.tick(elapsed);
         self.priming.tick(elapsed);
         self.limits.tick(elapsed, written);
+        self.virtual_queue.tick(now, self.is_backlogged);
         if self.traffic.per_s > self.settings.idle_bytes_per_s {
             self.busy_at = now;
         }
@@ -202,7 +246,7 @@ impl Budget {
         }
         self.time_trial(elapsed);
         for user in [User::Copies, User::Joining, User::Sorting, User::Priming, User::Scrub] {
-            let bytes_per_s = self.share_of(user);
+            let bytes_per_s = self.share_of(user).into_iter().chain(self.ration_of(user)).reduce(f64::min);
             self.shares[user as usize].renew(bytes_per_s);
         }
     }
@@ -315,6 +359,6 @@ impl Budget {
 
 impl std::fmt::Debug for Budget {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        write!(f, "{:?}, {:?}", self.thrift, self.limits)
+        write!(f, "{:?}, {:?}, virtual queue {:?}", self.thrift, self.limits, self.virtual_queue(self.ticked_at, 0, 0))
     }
 }

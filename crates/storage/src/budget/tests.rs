@@ -12,13 +12,13 @@ struct Watched {
 impl Watched {
     fn new() -> Self {
         let mut budget = Budget::new(Settings::new(4 << 30), Moment::default());
-        budget.on_write(Duration::from_millis(1));
+        budget.on_write(Moment::default(), 0, Duration::from_millis(1));
         Self { budget, now: Moment::default(), written: Written::default() }
     }
 
     fn tick(&mut self, saved_bytes: u64, written: Written, stalled: bool) {
         self.budget.on_save(saved_bytes);
-        self.budget.on_write(Duration::from_millis(if stalled { 40 } else { 1 }));
+        self.budget.on_write(Moment::default(), 0, Duration::from_millis(if stalled { 40 } else { 1 }));
         self.written.bytes += written.bytes;
         self.written.operations += written.operations;
         self.now = self.now + TICK;

@@ -59,6 +59,17 @@ impl Store {
         self.log.is_backlogged(more_bytes, self.budget.window_bytes())
     }
 
+    /// How long the disk would take to write what it has been given, at a speed that it keeps up without delay, and
+    /// that speed in bytes a second. `None` until the disk has been saturated.
+    pub fn virtual_queue(&self, now: oncekv_types::Moment) -> Option<(std::time::Duration, u64)> {
+        self.budget.virtual_queue(now, self.jobs.running_bytes(), self.log.queued_bytes())
+    }
+
+    /// How long a read for bulk work should wait, so that it leaves the disk to others.
+    pub fn bulk_read_delay(&self, now: oncekv_types::Moment) -> std::time::Duration {
+        self.read_line.delay(now)
+    }
+
     /// When the oldest batch that is not durable yet began.
     pub fn waiting_since(&self) -> Option<oncekv_types::Moment> {
         self.log.waiting_since()
@@ -312,6 +323,11 @@ impl Store {
     /// Call each tick. It sets the share of the disk that copies from peers get.
     pub fn set_duty(&mut self, duty: Duty) {
         self.budget.set_duty(duty);
+    }
+
+    /// Whether clients' writes keep to rations of the [virtual queue](Store::virtual_queue). Copies then do too.
+    pub fn set_rationed(&mut self, is_rationed: bool) {
+        self.budget.set_rationed(is_rationed);
     }
 
     /// A chunk of a copy should end with the blob that brings it to this size.

@@ -12,7 +12,7 @@ mod open;
 
 use crate::{
     Result, Settings,
-    budget::Budget,
+    budget::{Budget, ReadLine},
     checkpoint::{Checkpoints, Pressure},
     checkup::Checkups,
     cleanup::{Cleanup, Tools},
@@ -55,6 +55,7 @@ pub struct Store {
     present_at_unix_ms: Option<u64>,
     jobs: Jobs,
     budget: Budget,
+    read_line: ReadLine,
     index: Index,
     checkpoints: Checkpoints,
     /// When the first batch was synced that no checkpoint has begun to cover.
@@ -94,6 +95,7 @@ impl Store {
         }
         self.index.renew_filter(&mut self.jobs);
         self.budget.tick(now, self.written());
+        self.read_line.tick(now);
         self.space.tick(self.disk.usage(), self.budget.thrift());
         self.disk.pace_index(self.budget.index_bytes_per_s().filter(|_| !self.awaits_checkpoint()));
         self.keep_index_in_its_room();
@@ -127,7 +129,8 @@ impl Store {
         self.limit_pins();
         self.reads.flush(&mut self.jobs);
         self.waiters.on_flush(self.prospects());
-        Ok(self.jobs.take_unsent())
+        self.budget.on_flush(now, self.written().bytes + self.jobs.running_bytes(), self.is_backlogged(0));
+        Ok(self.read_line.pass(now, self.jobs.take_unsent()))
     }
 
     /// The record of a key that is about to be written, unless looking it up would wait for the disk. Asking again is
@@ -138,7 +141,11 @@ impl Store {
 
     /// When to flush again, even if nothing has happened by then.
     pub fn wake_at(&self) -> Option<Moment> {
-        self.log.next_batch_at(&self.budget).filter(|&at| at > self.now)
+        [self.log.next_batch_at(&self.budget), self.read_line.due_at(self.now)]
+            .into_iter()
+            .flatten()
+            .filter(|&at| at > self.now)
+            .min()
     }
 
     /// An error is fatal. In particular, a failed sync is never tried again as if it might have worked.
@@ -156,6 +163,8 @@ impl Store {
     }
 
     fn finish(&mut self, job: JobId, done: Done) -> Result<Option<Finished>> {
+        let load_bytes = self.jobs.load_bytes(job);
+        self.read_line.on_done(self.now, job);
         let task = self.jobs.finish(job);
         match task {
             Task::Read => return Ok(Some(Finished::Read(self.finish_read(job, done)?.values))),
@@ -189,7 +198,7 @@ impl Store {
             Task::Sift => done.into_result().map(|()| self.garbage.on_sift())?,
             Task::Batch(number) => {
                 if let Done::Written { took } = done {
-                    self.budget.on_write(took);
+                    self.budget.on_write(self.now, load_bytes, took);
                 }
                 done.into_result().and_then(|()| self.lookahead.on_job(job, &self.index))?;
                 self.finish_batch(number)?;

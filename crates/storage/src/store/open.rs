@@ -132,6 +132,7 @@ impl Store {
             unix_ms: 0,
             present_at_unix_ms: witness.filter(|_| current).and_then(|witness| witness.present_at_unix_ms),
             jobs: Default::default(),
+            read_line: Default::default(),
             budget: Budget::new(settings.clone(), now),
             index,
             waiters: Default::default(),

@@ -40,7 +40,14 @@ fn envelopes() {
         Message::Return { id, result: Ok(Reply::Client(Response::Done)) },
         Message::Return { id, result: Err(Refusal::Elsewhere(None)) },
         Message::Route(route()),
+        Message::DiskQueue(DiskQueue {
+            length_ms: 60,
+            bytes_per_s: 100_000_000,
+            small_writer: Some(oncekv_types::NameHash::of("users")),
+            hungriest: Some((Party { tenant: oncekv_types::NameHash::of("import"), kind: PartyKind::Large }, 150)),
+        }),
     ]);
+    golden.variants([PartyKind::Small, PartyKind::Large, PartyKind::Bulk]);
     golden.record(Vitals { backlogged: true, stopping: false, ..vitals }).variants(Lane::ALL);
     insta::assert_snapshot!(golden);
 }

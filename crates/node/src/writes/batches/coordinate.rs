@@ -14,7 +14,7 @@ use crate::{
     memory::Reservation,
     replicas::{Fate, receipts},
     routing::Lead,
-    scheduler::{WAIT_AT_MOST, Waiter},
+    scheduler::{Tenant, WAIT_AT_MOST, Waiter},
     task::{FIND_WITHIN, Fail, Served},
     writes::{Attempt, Leader},
 };
@@ -67,7 +67,7 @@ impl Leader {
         let last =
             (version, WriteCommand { idempotency_key, digest: Some(batch.digest), options, ..carrier(home.clone()) });
         let began = self.cx.now();
-        let waiter = Waiter { caller, tenant: permit.map(|permit| permit.record), since: began };
+        let waiter = Waiter { caller, tenant: Tenant::of(permit, &home), since: began };
         let mut conflicts = 0;
         loop {
             let (id, generation) = self.cx.with(|replicas, env| {
@@ -187,7 +187,7 @@ impl Leader {
         let lead @ Lead { range, term, node, .. } = self.router.find_leader(&key, this.deadline).await?;
         let callee = self.cx.env(|env| env.peers.vitals(node).expect("it was just found up").boot);
         let Proposer { holder, waiter: Waiter { caller, tenant, .. }, expiry, .. } = &this.proposer;
-        let (holder, expiry, tenant, is_bulk) = (holder.clone(), *expiry, *tenant, caller.is_bulk);
+        let (holder, expiry, tenant, is_bulk) = (holder.clone(), *expiry, Some(tenant.0), caller.is_bulk);
         let prepare = Box::new(Prepare { range, term, holder, section, waits, expiry, tenant, is_bulk });
         let deposed = async {
             while self.cx.env(|env| env.routes.find(&key).is_none_or(|it| it.range.id != range || it.term <= term)) {

@@ -2,7 +2,7 @@
 
 use crate::{
     replicas::Fate,
-    scheduler::{Caller, OVERHEAD_BYTES, Waiter},
+    scheduler::{Caller, OVERHEAD_BYTES, Tenant, Waiter},
     task::{Fail, Served},
     writes::{Leader, admission::Ready},
 };
@@ -42,6 +42,7 @@ impl Leader {
         let bytes = sent.map(|new| new.value.size_bytes()).sum();
         let (prepare, _reservation) = self.memory.take_for_arrived(caller, bytes, prepare).await?;
         let Prepare { range, term, holder, section, waits, expiry, tenant, is_bulk } = prepare;
+        let tenant = tenant.map_or_else(Tenant::default, Tenant);
         let waiter = Waiter { caller: Caller::default().with_urgency(None, is_bulk), tenant, since: self.cx.now() };
         let (proposer, key) = (Proposer { range, term, holder, waiter, expiry }, section.clauses[0].key.clone());
         let last = (self.cx.env(|env| env.unique()), carrier(key.clone()));

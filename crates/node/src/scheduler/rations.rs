@@ -1,0 +1,181 @@
+//! Keeps one party's backlog out of the disks' queues, where every other write would wait behind it.
+//!
+//! A fair order at the leader is not enough, since links and disks are first come, first served. So each member tells
+//! its leaders of its disk's virtual queue, and a party may have only its *ration* of that from one leader. A ration
+//! shrinks for as long as its party is *hungry*: it wants more, here or on a peer. So whoever asks for less than there
+//! is goes at once, and those who want it all share the rest equally. See `journal/rations.md`.
+
+use super::Tenant;
+use oncekv_types::{Moment, NameHash, NodeId};
+use oncekv_wire::{DiskQueue, Party, PartyKind};
+use rustc_hash::FxHashMap;
+use std::time::Duration;
+
+/// In time of the disk.
+const FULL_RATION: Duration = Duration::from_millis(150);
+/// With more than this, one follower alone doesn't hold up small writes. It may be working off a stall, and a majority
+/// can do without it.
+const MODEST_RATION: Duration = Duration::from_millis(40);
+const BULK_RATION: Duration = Duration::from_millis(5);
+const MOST_HUNGRY_TICKS: f64 = 250.0;
+/// Each tick in which a party has had all that it wanted.
+const FADE: f64 = 0.95;
+const LARGE_BYTES: u64 = 1 << 20;
+/// How long a small write shows that there is someone to leave room for, and how long a disk's speed is remembered.
+const REMEMBERED_FOR: Duration = Duration::from_secs(2);
+/// A shorter queue holds up nobody. It is also the least time between two reports to a leader.
+const WORTH_TELLING: Duration = Duration::from_millis(10);
+/// A leader hears so many times in the time that the queue takes.
+const REPORTS_A_QUEUE: u32 = 4;
+
+pub fn party(tenant: Tenant, value_bytes: u64, is_bulk: bool) -> Party {
+    let by_size = if value_bytes < LARGE_BYTES { PartyKind::Small } else { PartyKind::Large };
+    Party { tenant: tenant.0, kind: if is_bulk { PartyKind::Bulk } else { by_size } }
+}
+
+struct Queue {
+    empty_at: Moment,
+    bytes_per_s: u64,
+}
+
+/// What a party had in a queue, as of some moment.
+struct Used {
+    time: Duration,
+    at: Moment,
+}
+
+#[derive(Default)]
+struct Hunger {
+    ticks: f64,
+    is_held_in_tick: bool,
+}
+
+#[derive(Default)]
+pub struct Rations {
+    queues: FxHashMap<NodeId, Queue>,
+    used: FxHashMap<(Party, NodeId), Used>,
+    hungry: FxHashMap<Party, Hunger>,
+    /// As of the last tick.
+    hungriest: Option<(Party, u8)>,
+    /// The last two tenants with small writes, here or on a peer, the later first.
+    small_writers: [Option<(NameHash, Moment)>; 2],
+    own_small_writer: Option<(NameHash, Moment)>,
+    reports_due_at: FxHashMap<NodeId, Moment>,
+}
+
+impl Rations {
+    /// A client's write has come to this leader.
+    pub fn on_write(&mut self, party: Party, now: Moment) {
+        if party.kind == PartyKind::Small {
+            self.own_small_writer = Some((party.tenant, now));
+            self.note_small_writer(party.tenant, now);
+        }
+    }
+
+    fn note_small_writer(&mut self, tenant: NameHash, now: Moment) {
+        let [last, other] = &mut self.small_writers;
+        *other = last.replace((tenant, now)).filter(|&(before, _)| before != tenant).or(*other);
+    }
+
+    pub fn set_queue(&mut self, node: NodeId, (length, bytes_per_s): (Duration, u64), now: Moment) {
+        self.queues.insert(node, Queue { empty_at: now + length, bytes_per_s: bytes_per_s.max(1) });
+    }
+
+    /// What to tell a leader that has sent entries, if anything.
+    pub fn report(&mut self, leader: NodeId, (length, bytes_per_s): (Duration, u64), now: Moment) -> Option<DiskQueue> {
+        let due_at = self.reports_due_at.entry(leader).or_default();
+        if length < WORTH_TELLING || now < *due_at {
+            return None;
+        }
+        *due_at = now + WORTH_TELLING.max(length / REPORTS_A_QUEUE);
+        Some(DiskQueue {
+            length_ms: length.as_millis() as u16,
+            bytes_per_s,
+            small_writer: self.own_small_writer.filter(|&(_, at)| now - at < REMEMBERED_FOR).map(|(tenant, _)| tenant),
+            hungriest: self.hungriest,
+        })
+    }
+
+    pub fn on_report(&mut self, node: NodeId, report: DiskQueue, now: Moment) {
+        self.set_queue(node, (Duration::from_millis(report.length_ms.into()), report.bytes_per_s), now);
+        report.small_writer.into_iter().for_each(|tenant| self.note_small_writer(tenant, now));
+        if let Some((party, ticks)) = report.hungriest {
+            // Unfaded, it could go back and forth for ever.
+            let hunger = self.hungry.entry(party).or_default();
+            hunger.ticks = hunger.ticks.max(f64::from(ticks) * FADE);
+        }
+    }
+
+    /// A party that is alone may fill the queues, which gets the most out of the disks.
+    fn has_neighbours(&self, party: Party, now: Moment) -> bool {
+        let is_other = |tenant| party != Party { tenant, kind: PartyKind::Small };
+        self.small_writers.iter().flatten().any(|&(tenant, at)| now - at < REMEMBERED_FOR && is_other(tenant))
+    }
+
+    /// A party that the hungriest has only just pushed into a backlog must get more than that one, or it would never
+    /// get out.
+    fn ration(&self, party: Party) -> Duration {
+        match (party.kind, self.hungry.get(&party)) {
+            (PartyKind::Bulk, _) => BULK_RATION,
+            (_, Some(&Hunger { ticks, .. })) => {
+                let most_ticks = ticks.max(self.hungriest.map_or(0.0, |(_, ticks)| ticks.into()));
+                FULL_RATION.div_f64(((1.0 + ticks) / (1.0 + most_ticks).sqrt()).max(1.0))
+            }
+            (_, None) => FULL_RATION,
+        }
+    }
+
+    /// Whether the party may begin another write to these members.
+    pub fn allows(&mut self, party: Party, leader: NodeId, members: impl Iterator<Item = NodeId>, now: Moment) -> bool {
+        if self.queues.is_empty() || !self.has_neighbours(party, now) {
+            return true;
+        }
+        let ration = self.ration(party);
+        let (mut is_held, mut may_pass_one) = (false, party.kind == PartyKind::Small && ration > MODEST_RATION);
+        for node in members {
+            let Some((used, queue)) = self.used.get_mut(&(party, node)).zip(self.queues.get(&node)) else { continue };
+            // A ration gets through in the time that the queue takes.
+            let length = (queue.empty_at - now).max(Duration::from_micros(1));
+            let drained = ration.mul_f64((now - used.at).div_duration_f64(length));
+            *used = Used { time: used.time.saturating_sub(drained).min(length), at: now };
+            is_held |= used.time > ration && (node == leader || !std::mem::take(&mut may_pass_one));
+        }
+        if is_held {
+            self.hungry.entry(party).or_default().is_held_in_tick = true;
+        }
+        !is_held
+    }
+
+    pub fn spend(&mut self, party: Party, members: impl Iterator<Item = NodeId>, bytes: u64, now: Moment) {
+        if self.queues.is_empty() || !self.has_neighbours(party, now) {
+            return;
+        }
+        for node in members {
+            let Some(queue) = self.queues.get_mut(&node) else { continue };
+            let time = Duration::from_nanos(bytes * 1_000_000_000 / queue.bytes_per_s);
+            queue.empty_at = queue.empty_at.max(now) + time;
+            self.used.entry((party, node)).or_insert(Used { time: Duration::ZERO, at: now }).time += time;
+        }
+    }
+
+    pub fn are_in_use(&self) -> bool {
+        !self.used.is_empty()
+    }
+
+    /// `waiting` has each party's bytes in line.
+    pub fn on_tick(&mut self, waiting: &FxHashMap<Party, u64>, now: Moment) {
+        // It has made the line, even if it is alone so far, or the disks' speeds are not known yet.
+        let all_bytes: u64 = waiting.values().sum();
+        if let Some((&party, _)) = waiting.iter().find(|&(_, &bytes)| bytes > all_bytes / 4 * 3) {
+            self.hungry.entry(party).or_default().is_held_in_tick = true;
+        }
+        self.hungry.retain(|party, Hunger { ticks, is_held_in_tick }| {
+            let wants_more = std::mem::take(is_held_in_tick) && waiting.contains_key(party);
+            *ticks = if wants_more { MOST_HUNGRY_TICKS.min(*ticks + 1.0) } else { *ticks * FADE };
+            *ticks >= 0.5 && party.kind != PartyKind::Bulk
+        });
+        self.hungriest = self.hungry.iter().map(|(&party, hunger)| (party, hunger.ticks as u8)).max_by_key(|it| it.1);
+        self.queues.retain(|_, queue| now - queue.empty_at < REMEMBERED_FOR);
+        self.used.retain(|_, used| now - used.at < REMEMBERED_FOR);
+    }
+}

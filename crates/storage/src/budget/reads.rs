@@ -1,0 +1,108 @@
+//! Keeps large reads out of the disk's queue while there are small ones, which would wait behind them.
+//!
+//! Reads have a [virtual queue](super::virtual_queue) of their own. A large one goes to the disk once that is nearly
+//! empty, or once it has been first in line for [`LONGEST_TURN`].
+
+use super::{limits::Promptness, virtual_queue::VirtualQueue};
+use crate::disk::{Job, JobId, Region};
+use oncekv_types::Moment;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+const LARGE_BYTES: u64 = 512 << 10;
+/// A disk that caps its operations counts a shorter read as about this much.
+const OPERATION_BYTES: u64 = 32 << 10;
+/// The disk has a backlog if this much is running, and some of it for this long.
+const BACKLOG_BYTES: u64 = 1 << 20;
+const SLOW_READ: Duration = Duration::from_millis(10);
+const NEARLY_EMPTY: Duration = Duration::from_millis(5);
+const LONGEST_TURN: Duration = Duration::from_millis(50);
+const SMALL_READS_COUNT_FOR: Duration = Duration::from_secs(2);
+
+struct Running {
+    since: Moment,
+    bytes: u64,
+    /// With those that were running before it.
+    load_bytes: u64,
+}
+
+#[derive(Default)]
+pub struct ReadLine {
+    queue: VirtualQueue,
+    promptness: Promptness,
+    held: VecDeque<(JobId, Vec<Region>)>,
+    running: BTreeMap<JobId, Running>,
+    running_bytes: u64,
+    bytes_total: u64,
+    small_reads_until: Moment,
+    /// When the first in line goes at the latest.
+    turn_ends_at: Moment,
+}
+
+fn cost_bytes(regions: &[Region]) -> u64 {
+    regions.iter().map(|region| region.len_bytes).sum::<u64>().max(regions.len() as u64 * OPERATION_BYTES)
+}
+
+impl ReadLine {
+    /// Returns those of the jobs that may begin now, and of those that it has held back before.
+    pub fn pass(&mut self, now: Moment, jobs: Vec<(JobId, Job)>) -> Vec<(JobId, Job)> {
+        let mut passed = Vec::with_capacity(jobs.len());
+        for (id, job) in jobs {
+            match job {
+                Job::Read(regions) if cost_bytes(&regions) >= LARGE_BYTES => {
+                    if self.held.is_empty() {
+                        self.turn_ends_at = self.turn_ends_at.max(now + LONGEST_TURN);
+                    }
+                    self.held.push_back((id, regions));
+                }
+                Job::Read(regions) => {
+                    self.small_reads_until = now + SMALL_READS_COUNT_FOR;
+                    passed.push(self.begin(now, id, regions));
+                }
+                other => passed.push((id, other)),
+            }
+        }
+        while self.due_at(now).is_some_and(|at| at <= now) {
+            let (id, regions) = self.held.pop_front().expect("one is due");
+            self.turn_ends_at = now + LONGEST_TURN + 2 * self.queue.time_for(cost_bytes(&regions));
+            passed.push(self.begin(now, id, regions));
+        }
+        passed
+    }
+
+    fn begin(&mut self, now: Moment, id: JobId, regions: Vec<Region>) -> (JobId, Job) {
+        let bytes = cost_bytes(&regions);
+        (self.running_bytes, self.bytes_total) = (self.running_bytes + bytes, self.bytes_total + bytes);
+        self.queue.fill(now, self.bytes_total);
+        self.running.insert(id, Running { since: now, bytes, load_bytes: self.running_bytes });
+        (id, Job::Read(regions))
+    }
+
+    /// When the first that it holds may begin.
+    pub fn due_at(&self, now: Moment) -> Option<Moment> {
+        self.held.front().map(|_| self.turn_ends_at.min(now + self.delay(now)))
+    }
+
+    /// How long a read that gives way to small ones should wait.
+    pub fn delay(&self, now: Moment) -> Duration {
+        match now < self.small_reads_until {
+            true => self.queue.length(now, self.running_bytes, 0).saturating_sub(NEARLY_EMPTY),
+            false => Duration::ZERO,
+        }
+    }
+
+    /// For any job.
+    pub fn on_done(&mut self, now: Moment, job: JobId) {
+        if let Some(Running { since, bytes, load_bytes }) = self.running.remove(&job) {
+            self.running_bytes -= bytes;
+            self.queue.on_done(now, load_bytes, self.promptness.excess(now - since));
+        }
+    }
+
+    pub fn tick(&mut self, now: Moment) {
+        let is_slow = self.running.values().next().is_some_and(|oldest| now - oldest.since > SLOW_READ);
+        self.queue.tick(now, is_slow && self.running_bytes >= BACKLOG_BYTES);
+    }
+}

@@ -1,0 +1,58 @@
+# Rations of a virtual queue
+
+**The problem.** With [a fair scheduler](scheduler.md) on each leader, an import still took the others' p99 to 2 s or more on twelve slow disks, and to 290 ms on three reference disks.
+Small gets beside gets of 2 MiB had a median of 52 ms and a p99 of 292.
+
+## Where a small save waited
+
+Not in the leader's line. It waited behind what leaders had let through: half a second of writes from each, in the followers' sockets and inboxes, then 200 ms for the disk's batch, then the kernel's throttle.
+The throttle lets a slice of 100 ms through at once, and holds every write for the rest of that slice. So no window is small enough: a writer with one write under way also spends the slice in a few milliseconds.
+Only a *rate* under the cap keeps that queue empty.
+
+So each node keeps a virtual queue, which all of its writes fill, and which drains at about the disk's speed. Followers tell their leaders its length. A party's ration is a window on that queue, where waiting costs nobody anything.
+
+| Option | Verdict |
+|---|---|
+| Fair queues on the followers | [Tried](scheduler.md#neighbours): 2.5 s. Entries of one range can't pass each other, and the throttle is still shared |
+| Followers grant tokens | Not built. It needs each entry's tenant on the wire, and timers and lost grants on both sides |
+| **Followers tell one number** | Chosen. A lost report costs nothing, and a disk with time to spare sends none |
+
+## Who gives way
+
+Equal shares are not enough: the others use half of the disks, which is more than half of 96%. Nor does the size of a backlog tell an import from the others, since in one queue it only follows the rate.
+What sets the import apart is that it has wanted more *for longer*. So a ration shrinks with that time.
+
+Each row is one run of the trial on twelve nodes at 4 MiB/s, on four cores of a busy machine. The import has 256 puts open, and no key or mark.
+
+| Step | Others' p99 | Failed | The import, a second |
+|---|---|---|---|
+| No rations | 2.1 s; 8.9 s in a later run | 2; 110 | 78; 63 |
+| Each leader finds out by itself who is hungry | 2.9 s | 8 | 53 |
+| Copies keep to a ration too, and one follower alone holds no modest party | 6.6 s | 81 | 67 |
+| Reports name the hungriest party | 3.3 s | 18 | 57 |
+| A ration is relative to the hungriest party's | 482 ms | 0 | 60 |
+| The speed follows what the disk did in 2 s | 228 ms | 0 | 64 |
+| No bytes are counted for ext4's commits, a backlog counts as lateness, and one party can't fill a window for the others | 141 ms | 0 | 61 |
+
+The first three looked well for most of a minute, and then failed in one way. The others were held for a moment on some leader, counted as hungry, got an equal share, and never got out again.
+**To hold the wrong party is worse than to hold none.** In the simulator, two tenants that both want it all get 42 to 44% and 48 to 51% of the disks.
+
+That import gets a third of the 196 puts a second that look spare. It begins on three disks, its ranges are copied throughout, and at this speed each lone write also costs a commit of the file system.
+
+## The disk's speed
+
+| Guess | What happened |
+|---|---|
+| It rises whenever the queue is not empty, and falls 3% when the disk is late | It reached twice the cap, and later swung by 20% each way |
+| Each commit of ext4 counts as 16 KiB | On a disk that has none, the speed seemed to change by 60% with the size of the batches |
+| A batch is late if it takes longer than its own bytes | A disk without a cap was always late, as its batches wait for each other. Two tenants got 74% of it |
+| Late ticks show saturation | After a stall the speed was tiny. Now only a backlog that moves does |
+
+On reference disks the import first got **25 to 34%** of what was spare. Rations let writes through one by one, and so spent the cap on *operations*, which a real queue had saved by making batches large.
+With batches spaced by a sixth of the virtual queue it got 84%, and the others' median rose from 4 to 11 ms.
+
+A party with no neighbour has no ration, so one tenant alone still gets all of the disks.
+
+## Reads
+
+They have the same throttle, and so a virtual queue of their own, which reads of over 512 KiB wait for. It needs no messages, and has no tenants.
