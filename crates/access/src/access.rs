@@ -4,9 +4,13 @@ use crate::{Credentials, Grant, Registry, Role, Secret, browser, holder::Holder}
 use http::{HeaderMap, header};
 use oncekv_types::{MAX_KEY_BYTES, NameHash, Service};
 use serde::{Deserialize, Serialize};
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    num::NonZeroU32,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::{SystemTime, UNIX_EPOCH},
 };
 
 pub const MAX_ACCESS_KEYS: usize = 1000;
@@ -18,7 +22,7 @@ pub enum AccessError {
     #[error("credentials are required: send `Authorization: Bearer TOKEN`")]
     NoCredentials,
     /// 401.
-    #[error("the access key is unknown or revoked, or its secret is wrong")]
+    #[error("the access key is unknown, expired or revoked, or its secret is wrong")]
     BadCredentials,
     /// 403.
     #[error("this needs a key with the role {0}")]
@@ -55,6 +59,9 @@ pub struct KeySpec {
     /// All its requests get only what others leave. Format 5.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub bulk: bool,
+    /// Format 5.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expires_in_seconds: Option<NonZeroU32>,
 }
 
 /// All there is to know about a key, but its secret.
@@ -69,6 +76,11 @@ pub struct KeyInfo {
     pub bulk: bool,
     /// `None` for the key that comes from the configuration.
     pub created_unix_ms: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expires_unix_ms: Option<u64>,
+    /// Up to an hour before the true time. Only a list has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_used_unix_ms: Option<u64>,
 }
 
 /// The secret itself is kept, because checking an S3 signature takes it.
@@ -87,6 +99,7 @@ pub struct Access {
     open_to_names: Option<Arc<[String]>>,
     pub(crate) keys: Arc<Registry<Record>>,
     pub(crate) service: Arc<dyn Service>,
+    time_of_day: Arc<dyn Fn() -> SystemTime + Send + Sync>,
 }
 
 impl Access {
@@ -97,12 +110,22 @@ impl Access {
             open_to_names: None,
             keys: Registry::start(service.clone(), "access-keys"),
             service,
+            time_of_day: Arc::new(oncekv_runtime::time_of_day),
         }
     }
 
     /// Anyone but a web page may do anything. `own_names` are the DNS names, without ports, that clients may use.
     pub fn open(service: Arc<dyn Service>, own_names: Vec<String>) -> Self {
         Self { open_to_names: Some(own_names.into()), ..Self::required(service, Credentials::well_known()) }
+    }
+
+    /// With the cluster's time, one node's wrong clock ends no key early, and lets none go on.
+    pub fn with_clock(self, time_of_day: impl Fn() -> SystemTime + Send + Sync + 'static) -> Self {
+        Self { time_of_day: Arc::new(time_of_day), ..self }
+    }
+
+    pub(crate) fn now_unix_ms(&self) -> u64 {
+        (self.time_of_day)().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
     }
 
     pub fn is_open(&self) -> bool {
@@ -117,7 +140,7 @@ impl Access {
     /// Screens an HTTP request and checks its bearer token. An open cluster ignores the token.
     pub async fn authenticate(&self, headers: &HeaderMap) -> Result<Grant, AccessError> {
         if self.is_open() {
-            return self.screen(headers).map(|()| Grant::EVERYTHING);
+            return self.screen(headers).map(|()| Grant::everything(&self.first.id));
         }
         let authorization = headers.get(header::AUTHORIZATION).ok_or(AccessError::NoCredentials)?;
         let given: Credentials = match authorization.to_str().ok().and_then(|text| text.split_once(' ')) {
@@ -133,11 +156,14 @@ impl Access {
     /// The grant is only for a client that goes on to prove that it has the secret.
     pub async fn look_up(&self, id: &str) -> Result<(Secret, Grant), AccessError> {
         if id == self.first.id {
-            return Ok((self.first.secret.clone(), Grant::EVERYTHING));
+            return Ok((self.first.secret.clone(), Grant::everything(id)));
         }
         let Record { info, secret } = self.keys.get(id).await?.ok_or(AccessError::BadCredentials)?;
+        if info.expires_unix_ms.is_some_and(|ms| ms <= self.now_unix_ms()) {
+            return Err(AccessError::BadCredentials);
+        }
         let holder = Some(Holder { key: NameHash::of(id), keys: self.keys.clone() });
-        Ok((secret, Grant { role: info.role, prefix: info.prefix, is_bulk: info.bulk, holder }))
+        Ok((secret, Grant { key_id: id.into(), role: info.role, prefix: info.prefix, is_bulk: info.bulk, holder }))
     }
 
     /// The only time that the secret is given out.
@@ -145,15 +171,17 @@ impl Access {
         caller.require(Role::Admin)?;
         self.check(&spec)?;
         let credentials = Credentials::generate();
-        let now = oncekv_runtime::unix_time();
-        let KeySpec { name, role, prefix, bulk } = spec;
+        let now_ms = self.now_unix_ms();
+        let KeySpec { name, role, prefix, bulk, expires_in_seconds } = spec;
         let info = KeyInfo {
             id: credentials.id.clone(),
             name,
             role,
             prefix,
             bulk,
-            created_unix_ms: Some(now.as_millis() as u64),
+            created_unix_ms: Some(now_ms),
+            expires_unix_ms: expires_in_seconds.map(|seconds| now_ms + 1000 * u64::from(seconds.get())),
+            last_used_unix_ms: None,
         };
         let record = Record { info: info.clone(), secret: credentials.secret.clone() };
         let insert = |keys: &mut crate::Records<Record>| {
@@ -178,8 +206,12 @@ impl Access {
             prefix: String::new(),
             bulk: false,
             created_unix_ms: None,
+            expires_unix_ms: None,
+            last_used_unix_ms: None,
         };
-        Ok([first].into_iter().chain(self.keys.all().await?.into_values().map(|record| record.info)).collect())
+        let (stored, (uses, _)) = (self.keys.all().await?.into_values().map(|record| record.info), self.uses().await?);
+        let with_use = |info: KeyInfo| KeyInfo { last_used_unix_ms: uses.get(&info.id).copied(), ..info };
+        Ok([first].into_iter().chain(stored).map(with_use).collect())
     }
 
     /// Returns once the key does nothing on any node. So does `NoSuchKey`, since an earlier attempt may have removed it.

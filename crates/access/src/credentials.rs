@@ -48,6 +48,11 @@ impl Credentials {
         }
     }
 
+    /// No generated secret has this shape.
+    pub fn is_generated_id(text: &str) -> bool {
+        text.strip_prefix("OK").is_some_and(|digits| digits.len() == 18 && hex::decode(digits).is_ok())
+    }
+
     /// What S3 clients sign with where no credentials are asked for.
     pub(crate) fn well_known() -> Self {
         Self { id: "oncekv".into(), secret: Secret("oncekv".into()) }

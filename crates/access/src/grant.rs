@@ -39,6 +39,7 @@ impl FromStr for Role {
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Grant {
+    pub key_id: Arc<str>,
     pub role: Role,
     /// The role applies to the keys that begin with this. Empty for all keys.
     pub prefix: String,
@@ -49,7 +50,9 @@ pub struct Grant {
 }
 
 impl Grant {
-    pub(crate) const EVERYTHING: Self = Self { role: Role::Admin, prefix: String::new(), is_bulk: false, holder: None };
+    pub(crate) fn everything(key_id: &str) -> Self {
+        Self { key_id: key_id.into(), role: Role::Admin, prefix: String::new(), is_bulk: false, holder: None }
+    }
 
     /// What a request must make its calls through. They fail with [`Error::Revoked`] once the key is.
     pub fn guard(&self, service: &Arc<dyn Service>) -> Arc<dyn Service> {

@@ -16,6 +16,7 @@ mod holder;
 mod peers;
 mod registry;
 mod sealed;
+mod uses;
 mod vouchers;
 
 pub use access::{Access, AccessError, KeyInfo, KeySpec, MAX_ACCESS_KEYS};

@@ -32,7 +32,7 @@ impl Cluster {
 }
 
 fn spec(role: Role, prefix: &str) -> KeySpec {
-    KeySpec { name: "test".into(), role, prefix: prefix.into(), bulk: false }
+    KeySpec { name: "test".into(), role, prefix: prefix.into(), bulk: false, expires_in_seconds: None }
 }
 
 fn headers(pairs: &[(&'static str, &str)]) -> HeaderMap {

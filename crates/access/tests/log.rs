@@ -13,7 +13,13 @@ async fn a_revocation_is_logged_though_a_range_has_no_majority() {
     let access = Access::required(store.clone(), first.clone());
     let headers = HeaderMap::from_iter([(AUTHORIZATION, format!("Bearer {}", first.expose_token()).parse().unwrap())]);
     let admin = access.authenticate(&headers).await.unwrap();
-    let spec = KeySpec { name: "test".into(), role: Role::ReadWrite, prefix: String::new(), bulk: false };
+    let spec = KeySpec {
+        name: "test".into(),
+        role: Role::ReadWrite,
+        prefix: String::new(),
+        bulk: false,
+        expires_in_seconds: None,
+    };
     let (_, key) = access.create_key(&admin, spec).await.unwrap();
 
     store.fail_span(Span::prefix(Key::user("docs/").unwrap()), Error::Unavailable);

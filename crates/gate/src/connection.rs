@@ -70,9 +70,35 @@ pub struct Caller {
     pub(crate) clock: Clock,
 }
 
+/// What is known of a request beyond its head, for the audit log and the metrics.
+#[derive(Default)]
+pub struct Note {
+    pub address: Option<std::net::IpAddr>,
+    /// Once its sender has proved to have it.
+    pub access_key: Option<Arc<str>>,
+    pub remark: Option<String>,
+}
+
 impl Caller {
+    pub fn remark(&self, text: String) {
+        self.link.note().remark = Some(text);
+    }
+
+    /// For a request whose body names the keys that it deletes.
+    pub fn remark_deletes(&self, mut names: impl ExactSizeIterator<Item: std::fmt::Debug>) {
+        let count = names.len();
+        self.link.note().remark = names.next().map(|first| format!("deletes {count}, from {first:?}"));
+    }
+
+    /// Call it once the request has its answer.
+    pub fn take_note(&self) -> Note {
+        let mut note = self.link.note();
+        Note { address: note.address, access_key: note.access_key.take(), remark: note.remark.take() }
+    }
+
     /// If the request is a read, its answer is broken off when the grant's key is revoked.
     pub fn answer_under(&self, grant: &Grant) {
+        self.link.note().access_key = Some(grant.key_id.clone());
         if grant.is_revocable() {
             self.link.set_grant(Some(Arc::new(grant.clone())));
         }

@@ -30,7 +30,7 @@ mod urgency;
 mod waiting;
 
 pub use budget::Reservation;
-pub use connection::Caller;
+pub use connection::{Caller, Note};
 pub use deadline::in_time;
 pub use download::{Download, sandbox};
 pub use gather::UploadError;

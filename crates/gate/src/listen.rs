@@ -88,6 +88,7 @@ impl Gate {
         B: Body<Error: Into<Box<dyn Error + Send + Sync>>> + 'static,
     {
         let link = Arc::new(Link::default());
+        link.note().address = socket.peer_addr().ok().map(|address| address.ip().to_canonical());
         let seat = if self.is_swamped() { None } else { self.seats.open(&link).await };
         let _until_refused = seat.is_none().then_some(in_lobby);
         let attend = pin!(self.attend(socket, tls, handler, &link, seat.is_some()));

@@ -49,6 +49,8 @@ pub(crate) struct Link {
     pub haste: Alarm,
     /// For what a front end does now and then while a body arrives.
     pub chores: Alarm,
+    /// Of the request that is being answered.
+    note: Mutex<crate::Note>,
     moved_bytes: AtomicUsize,
     answered: AtomicBool,
     /// An earlier request was answered on it.
@@ -80,6 +82,10 @@ impl crate::Caller {
 }
 
 impl Link {
+    pub fn note(&self) -> impl std::ops::DerefMut<Target = crate::Note> {
+        self.note.lock().expect("nothing panics under this lock")
+    }
+
     /// Both ways.
     pub fn moved_bytes(&self) -> usize {
         self.moved_bytes.load(Relaxed)

@@ -35,12 +35,13 @@ impl Api {
     pub(crate) async fn create_key(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
         call.grant.require(Role::Admin)?;
         let spec: KeySpec = self.read_json(call, upload).await?;
-        // A node of release 0.4.0 would drop the mark when it next wrote the keys.
-        if spec.bulk && self.gate.format() < Format::FIFTH {
-            let message = "a bulk key needs format 5; run `oncekv finish-upgrade`";
+        // A node of release 0.4.0 would drop these when it next wrote the keys.
+        if (spec.bulk || spec.expires_in_seconds.is_some()) && self.gate.format() < Format::FIFTH {
+            let message = "a key that is bulk or expires needs format 5; run `oncekv finish-upgrade`";
             return Err(Failure::new(StatusCode::CONFLICT, "old_format", message));
         }
         let (key, credentials) = self.access.create_key(&call.grant, spec).await?;
+        call.caller().remark(format!("created {}", key.id));
         Ok(body::json(&json!({ "key": key, "secret": credentials.secret, "token": credentials.expose_token() })))
     }
 
@@ -156,6 +157,7 @@ impl Api {
             }
             _ => return Err(Failure::bad("bad_body", "this is no request for maintenance")),
         }
+        call.caller().remark(format!("{request:?}").chars().take_while(char::is_ascii_alphabetic).collect());
         Ok(body::json(&call.service.call(request).await?))
     }
 

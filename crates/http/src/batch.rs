@@ -20,6 +20,8 @@ use oncekv_types::{
 };
 use std::fmt::Display;
 
+/// A batch with so many is in the audit log by default.
+const MANY_DELETES: usize = 10;
 /// Room for two keys and all attributes, with every character escaped.
 const MAX_LINE_BYTES: usize = 128 << 10;
 
@@ -36,6 +38,10 @@ impl Api {
         };
         let batch = Batch { idempotency_key: receive::idempotency_key(call)?, ..batch? };
         batch.operations.iter().try_for_each(|operation| allow(&call.grant, operation))?;
+        let deletes = Vec::from_iter(batch.operations.iter().filter(|it| it.action == Action::Delete));
+        if deletes.len() >= MANY_DELETES {
+            call.caller().remark_deletes(deletes.iter().map(|it| it.key.name()));
+        }
         let outcome = self.large(call).batch(batch.clone()).await.map_err(|error| match error {
             ShareError::TooMany => too_large(error),
             ShareError::Store(error) => error.into(),

@@ -45,6 +45,7 @@ impl Api {
             }))
         };
         let deletes: Vec<_> = keys.iter().enumerate().map(delete).collect::<Result<_, Failure>>()?;
+        call.caller().remark_deletes(keys.iter());
         let _under_way = self.gate.reserve(deletes.len() * WRITE_BYTES).await?;
         let answers = join_all(deletes.into_iter().map(|request| call.service.call(request))).await;
         match answers.iter().find_map(|answer| answer.as_ref().err()) {

@@ -43,6 +43,7 @@ impl Api {
                 break;
             }
         }
+        call.caller().remark(format!("deleted {deleted}"));
         let cursor = (!rest.is_empty()).then(|| cursor::seal(rest.start.raw().into()));
         Ok(body::json(&PrefixDeleted { deleted, done: cursor.is_none(), cursor }))
     }

@@ -3,6 +3,7 @@
 //! This file routes requests. Every handler but those of the probes and the page's own files is given a [`Grant`].
 
 mod admin;
+mod audit;
 mod batch;
 mod body;
 mod conditions;
@@ -25,17 +26,24 @@ mod routes;
 mod scan;
 mod traffic;
 
+pub use audit::{Audit, AuditLevel};
 pub use pieces::SweepParts;
 
+use audit::Asked;
 use body::Reply;
 use failure::Failure;
 use http::{Method, StatusCode, request::Parts};
+use hyper::body::Body as _;
 use oncekv_access::{Access, Exported, Grant};
 use oncekv_gate::{Caller, Gate, PartlyFailed, Upload, Urgency};
 use oncekv_large::ScanKeepAlives;
 use oncekv_types::{ClusterStatus, Error, NodeMetrics, RecentRequests, Request, Response, Service};
 use query::Query;
-use std::{convert::Infallible, sync::Arc, time::Instant};
+use std::{
+    convert::Infallible,
+    sync::{Arc, OnceLock},
+    time::Instant,
+};
 use traffic::Traffic;
 
 pub struct Api {
@@ -44,6 +52,7 @@ pub struct Api {
     access: Access,
     buckets: Arc<dyn Exported>,
     traffic: Traffic,
+    audit: OnceLock<Audit>,
     watchers: readiness::Watchers,
     scan_keep_alives: Arc<ScanKeepAlives>,
     collections: pieces::Collections,
@@ -82,6 +91,7 @@ impl Api {
             access,
             buckets,
             traffic: Traffic::new(),
+            audit: OnceLock::new(),
             watchers: Default::default(),
             scan_keep_alives,
             collections: pieces::Collections::new(sweep_parts),
@@ -91,21 +101,51 @@ impl Api {
     /// The handler for [`Gate::listen`].
     pub async fn answer(self: Arc<Self>, request: http::Request<Upload>) -> Reply {
         let operation = traffic::operation(request.method(), request.uri().path());
-        let began = Instant::now();
-        let routed = oncekv_gate::in_time(request, |request| self.route(request)).await;
-        let mut reply = routed.unwrap_or_else(|late| Err(late.into())).unwrap_or_else(Failure::into_reply);
-        self.name_cluster(&mut reply);
-        self.count(operation, began, &reply);
-        reply
+        self.observe(operation, request, async |request| {
+            let routed = oncekv_gate::in_time(request, |request| self.route(request)).await;
+            let mut reply = routed.unwrap_or_else(|late| Err(late.into())).unwrap_or_else(Failure::into_reply);
+            self.name_cluster(&mut reply);
+            reply
+        })
+        .await
     }
 
-    /// Counts an answer in this node's metrics, whichever API gives it.
-    pub fn count<B>(&self, operation: &str, began: Instant, reply: &http::Response<B>) {
+    /// Call it once, before any request.
+    pub fn keep_audit(&self, audit: Audit) {
+        assert!(self.audit.set(audit).is_ok(), "a node has one audit log");
+    }
+
+    /// Has `answer` answer a request of either API, and puts that in this node's metrics and its audit log.
+    pub async fn observe<B, F: Future<Output = http::Response<B>>>(
+        &self,
+        operation: &'static str,
+        request: http::Request<Upload>,
+        answer: impl FnOnce(http::Request<Upload>) -> F,
+    ) -> http::Response<B> {
+        let caller: Caller = request.extensions().get().cloned().expect("the gate names the caller");
+        let (asked, began, received_bytes) =
+            (Asked::of(operation, &request), Instant::now(), request.body().size_hint().lower());
+        let reply = answer(request).await;
         let status = reply.extensions().get().map_or(reply.status(), |&PartlyFailed(status)| status);
         if let Some(reason) = reply.headers().get(oncekv_api::OVERLOAD).and_then(|reason| reason.to_str().ok()) {
             self.traffic.record_overload(reason);
         }
         self.traffic.record(operation, status, began.elapsed());
+        let note = caller.take_note();
+        if let Some(id) = note.access_key.as_ref().filter(|_| !self.access.is_open()) {
+            let stated = reply.headers().get(http::header::CONTENT_LENGTH).filter(|_| asked.method != Method::HEAD);
+            let sent_bytes = stated.and_then(|text| text.to_str().ok()?.parse().ok()).unwrap_or(0);
+            self.traffic.record_for_key(id, status, received_bytes, sent_bytes);
+        }
+        if let Some(audit) = self.audit.get() {
+            audit.record(&asked, note, status);
+        }
+        reply
+    }
+
+    /// Stores when each access key was last used.
+    pub async fn keep_uses(&self) -> Infallible {
+        self.access.keep_uses(|| self.traffic.requests_by_key()).await
     }
 
     /// Hands `publish` the recent requests of both APIs several times a second, and logs refusals.

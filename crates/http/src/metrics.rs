@@ -61,6 +61,12 @@ impl Page {
         self.figure("disk_available_bytes", disk.available_bytes, "What new values can still take");
         self.figure("disk_full", disk.refuses_puts(), "1 while puts are refused for lack of space");
         self.figure("disk_stalled", disk.stalled, "1 while a sync is taking too long");
+        let sync_us = node.delays.unwrap_or_default().sync_us;
+        self.figure(
+            "sync_microseconds",
+            sync_us,
+            "How long the log's current batch takes, lately. An idle disk counts as 0",
+        );
         self.figure("disk_files", disk.files, "Files that hold values");
         self.figure("disk_sorted_files", disk.sorted_files, "Files that hold values in key order");
         self.figure("index_bytes", disk.index_bytes, "The index's size on disk");
@@ -102,6 +108,7 @@ impl Api {
             waited.with_label_values(&[reason]).inc_by(microseconds as f64 / 1e6);
         }
         page.add(waited);
+        page.add(prometheus::process_collector::ProcessCollector::for_self());
         if let Some(node) = node {
             page.node(&node);
         }

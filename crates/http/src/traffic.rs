@@ -36,6 +36,8 @@ pub struct Traffic {
     requests: IntCounterVec,
     seconds: HistogramVec,
     overloads: IntCounterVec,
+    key_requests: IntCounterVec,
+    key_bytes: IntCounterVec,
     totals: Totals<AtomicU64>,
     refusals: AtomicU64,
 }
@@ -64,7 +66,12 @@ impl Traffic {
         let seconds = HistogramOpts::new("oncekv_http_request_seconds", "Time until the answer began");
         let overloads =
             Opts::new("oncekv_overload_refusals_total", "Requests refused for overload, by what they waited for");
+        let key_requests = Opts::new("oncekv_access_key_requests_total", "Requests answered, by access key");
+        let key_bytes =
+            Opts::new("oncekv_access_key_bytes_total", "The stated lengths of bodies, by access key. Scans state none");
         Self {
+            key_requests: IntCounterVec::new(key_requests, &["access_key", "outcome"]).expect(VALID),
+            key_bytes: IntCounterVec::new(key_bytes, &["access_key", "direction"]).expect(VALID),
             overloads: IntCounterVec::new(overloads, &["reason"]).expect(VALID),
             requests: IntCounterVec::new(requests, &["operation", "status"]).expect(VALID),
             seconds: HistogramVec::new(seconds.buckets(LATENCY_BOUNDS_S.into()), &["operation"]).expect(VALID),
@@ -73,8 +80,32 @@ impl Traffic {
         }
     }
 
-    pub fn collectors(&self) -> [Box<dyn Collector>; 3] {
-        [Box::new(self.requests.clone()), Box::new(self.seconds.clone()), Box::new(self.overloads.clone())]
+    pub fn collectors(&self) -> impl Iterator<Item = Box<dyn Collector>> {
+        let counters = [&self.requests, &self.overloads, &self.key_requests, &self.key_bytes];
+        counters.into_iter().map(|it| Box::new(it.clone()) as _).chain([Box::new(self.seconds.clone()) as _])
+    }
+
+    pub fn record_for_key(&self, id: &str, status: StatusCode, received_bytes: u64, sent_bytes: u64) {
+        let outcome = match status {
+            StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => "forbidden",
+            _ if is_failure(status) => "failed",
+            _ => "answered",
+        };
+        self.key_requests.with_label_values(&[id, outcome]).inc();
+        for (direction, bytes) in [("received", received_bytes), ("sent", sent_bytes)] {
+            if bytes > 0 && status.is_success() {
+                self.key_bytes.with_label_values(&[id, direction]).inc_by(bytes);
+            }
+        }
+    }
+
+    pub fn requests_by_key(&self) -> BTreeMap<String, u64> {
+        let mut counts = BTreeMap::new();
+        for counter in self.key_requests.collect().iter().flat_map(|family| family.get_metric()) {
+            *counts.entry(counter.get_label()[0].value().into()).or_default() +=
+                counter.get_counter().get_value() as u64;
+        }
+        counts
     }
 
     pub fn record_overload(&self, reason: &str) {

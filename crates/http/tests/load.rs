@@ -50,7 +50,13 @@ impl Server {
             .date_calls(Arc::new(Spy { node: Embedded::new(), writes: sender }), watch::channel(Default::default()).1);
         let admin = Credentials::generate();
         let access = Access::required(node.clone(), admin.clone());
-        let spec = KeySpec { name: "import".into(), role: Role::ReadWrite, prefix: String::new(), bulk: true };
+        let spec = KeySpec {
+            name: "import".into(),
+            role: Role::ReadWrite,
+            prefix: String::new(),
+            bulk: true,
+            expires_in_seconds: None,
+        };
         let (_, bulk) = access.create_key(&access.look_up(&admin.id).await.unwrap().1, spec).await.unwrap();
         Self { address: common::serve(node, &gate, access).await, writes, admin, bulk }
     }

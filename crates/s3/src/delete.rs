@@ -7,7 +7,7 @@ use crate::{
 };
 use futures_util::future::join_all;
 use oncekv_access::Role;
-use oncekv_types::Change;
+use oncekv_types::{Change, MAX_KEY_BYTES};
 use s3s::{S3ErrorCode, S3Response, S3Result, dto::*, s3_error};
 
 pub const MAX_BATCH_KEYS: usize = 1000;
@@ -29,6 +29,7 @@ impl Call<'_> {
             return Err(s3_error!(MalformedXML, "a batch may name at most {MAX_BATCH_KEYS} objects"));
         }
         self.refuse_if_unwatched()?;
+        self.caller.remark_deletes(objects.iter().map(|it| &it.key[..it.key.floor_char_boundary(MAX_KEY_BYTES)]));
 
         let outcomes = join_all(objects.iter().map(|object| self.delete_listed(bucket, object))).await;
         let statuses = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()?.status_code());

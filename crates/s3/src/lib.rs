@@ -110,6 +110,7 @@ impl S3 {
             (true, "DELETE") => "s3_delete",
             (false, "GET") => "s3_list",
             (false, "POST") => "s3_delete_many",
+            (false, "PUT" | "DELETE") => "s3_bucket",
             _ => "s3_other",
         }
     }

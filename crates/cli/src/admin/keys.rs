@@ -4,12 +4,15 @@ use crate::{
     connect::Cluster,
     output::{printable, table},
 };
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use oncekv_access::{KeyInfo, KeySpec, Role};
 use oncekv_client::Method;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use std::time::{Duration, SystemTime};
+use std::{
+    num::NonZeroU32,
+    time::{Duration, SystemTime},
+};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -27,6 +30,9 @@ pub enum Command {
         /// Give its requests only what others leave, as suits an import
         #[arg(long)]
         bulk: bool,
+        /// Let it work only for this long, such as `90d` [default: until it is revoked]
+        #[arg(long, value_name = "TIME")]
+        expires: Option<humantime::Duration>,
     },
     /// List the access keys, without their secrets
     List,
@@ -49,10 +55,13 @@ struct Listed {
 impl Command {
     pub async fn run(self, cluster: &Cluster) -> Result<()> {
         match self {
-            Self::Create { name, role, prefix, bulk } => {
+            Self::Create { name, role, prefix, bulk, expires } => {
                 // As when a script's variable is not set.
                 ensure!(prefix.as_deref() != Some(""), "the prefix is empty; to allow all keys, leave --prefix out");
-                let spec = KeySpec { name, role, prefix: prefix.unwrap_or_default(), bulk };
+                let seconds = |time: humantime::Duration| NonZeroU32::new(time.as_secs().try_into().ok()?);
+                let expires_in_seconds =
+                    expires.map(|it| seconds(it).context("--expires takes 1 s to 136 years")).transpose()?;
+                let spec = KeySpec { name, role, prefix: prefix.unwrap_or_default(), bulk, expires_in_seconds };
                 let created: Created = cluster.client.call_json(Method::POST, "/v1/keys", Some(&spec)).await?;
                 let Created { key: KeyInfo { id, .. }, secret, token } = &created;
                 let text = format!(
@@ -63,8 +72,14 @@ impl Command {
             }
             Self::List => {
                 let listed: Listed = cluster.client.call_json(Method::GET, "/v1/keys", None::<&()>).await?;
-                cluster
-                    .report(&listed, table(["ID", "ROLE", "PREFIX", "CREATED", "NAME"], 5, listed.keys.iter().map(row)))
+                cluster.report(
+                    &listed,
+                    table(
+                        ["ID", "ROLE", "PREFIX", "CREATED", "EXPIRES", "USED", "NAME"],
+                        7,
+                        listed.keys.iter().map(row),
+                    ),
+                )
             }
             Self::Revoke { id } => {
                 cluster.call(Method::DELETE, &format!("/v1/keys/{}", oncekv_api::encode(&id))).await?;
@@ -74,9 +89,10 @@ impl Command {
     }
 }
 
-fn row(key: &KeyInfo) -> [String; 5] {
+fn row(key: &KeyInfo) -> [String; 7] {
     let date = |ms| humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(ms)).to_string();
-    let created = key.created_unix_ms.map(date).unwrap_or_default();
+    let [created, expires, used] =
+        [key.created_unix_ms, key.expires_unix_ms, key.last_used_unix_ms].map(|ms| ms.map(date).unwrap_or_default());
     let role = format!("{}{}", key.role, if key.bulk { ", bulk" } else { "" });
-    [key.id.clone(), role, printable(&key.prefix).into(), created, printable(&key.name).into()]
+    [key.id.clone(), role, printable(&key.prefix).into(), created, expires, used, printable(&key.name).into()]
 }

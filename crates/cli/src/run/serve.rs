@@ -11,7 +11,7 @@ use oncekv_gate::{Gate, Limits};
 use oncekv_host::{Certificates, Config};
 use oncekv_http::Api;
 use oncekv_s3::S3;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Every answer begins within this time.
@@ -31,7 +31,7 @@ impl Options {
         let mut hang_ups = signal(SignalKind::hangup())?;
         let config = self.settings.load()?;
         oncekv_host::disk::check_witness_folder()?;
-        let _log = logging::start(&config.log);
+        let (_log, audit) = logging::start(&config);
         let stop = told_to_stop()?;
         let admin = admin_key(&config)?;
         // This comes first, since it waits for a killed process to let go of the folder, and so of the ports.
@@ -48,6 +48,8 @@ impl Options {
             Some(admin) => Access::required(service.clone(), admin),
             None => Access::open(service.clone(), vec![config.http_address().host().into()]),
         };
+        let clock = gate.clone();
+        let access = access.with_clock(move || clock.time_of_day());
         oncekv_large::start_collecting(service.clone(), config.info().id());
         let names =
             oncekv_s3::Names { domain: config.s3.domain.clone(), own: Some(config.http_address().host().into()) };
@@ -55,15 +57,11 @@ impl Options {
         let sweeper = s3.clone();
         let sweep_parts = Box::new(move || sweeper.clone().sweep_parts().boxed());
         let api = Api::new(service.clone(), gate.clone(), access, s3.buckets(), sweep_parts);
+        audit.into_iter().for_each(|audit| api.keep_audit(audit));
         let counter = api.clone();
         gate.listen(s3_listener, tls.clone(), move |request| {
             let (counter, s3) = (counter.clone(), s3.clone());
-            async move {
-                let (operation, began) = (s3.operation(&request), Instant::now());
-                let reply = s3.handle(request).await;
-                counter.count(operation, began, &reply);
-                reply
-            }
+            async move { counter.observe(s3.operation(&request), request, |request| s3.handle(request)).await }
         });
         let answering = api.clone();
         gate.listen(http_listener, tls, move |request| answering.clone().answer(request));
@@ -84,6 +82,7 @@ impl Options {
         tokio::select! {
             () = reload => unreachable!("signals never end"),
             never = api.watch_traffic(|requests| host.report_requests(requests)) => match never {},
+            never = api.keep_uses() => match never {},
             error = host.failed() => return Err(error),
             () = leave => {}
         }

@@ -3,6 +3,7 @@
 mod access;
 mod api;
 mod backup_changes;
+mod audit;
 mod backup_faults;
 mod backups;
 mod bad_input;

@@ -187,6 +187,19 @@ pub struct Limits {
 pub struct Log {
     pub level: LogLevel,
     pub format: LogFormat,
+    /// Left out of a written file, which release 0.4.0 can then still read.
+    #[serde(skip_serializing_if = "is_default")]
+    pub audit: Audited,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Audited {
+    Off,
+    #[default]
+    Admin,
+    Writes,
+    All,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

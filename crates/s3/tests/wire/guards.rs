@@ -78,7 +78,8 @@ async fn a_key_stays_within_its_role_and_prefix() {
     let server = Server::start(Some(Credentials::generate()), None).await;
     let (_, admin) = server.access.look_up(&server.admin.as_ref().unwrap().id).await.unwrap();
     let key = async |role| {
-        let spec = KeySpec { name: String::new(), role, prefix: "docs/ann/".into(), bulk: false };
+        let spec =
+            KeySpec { name: String::new(), role, prefix: "docs/ann/".into(), bulk: false, expires_in_seconds: None };
         server.access.create_key(&admin, spec).await.unwrap().1
     };
     let (reader, writer) = (key(Role::ReadOnly).await, key(Role::ReadWrite).await);

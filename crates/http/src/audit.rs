@@ -1,0 +1,156 @@
+//! Says who did what, in one line of JSON for each request that matters. No line has a secret or a signature.
+
+use http::{HeaderValue, Method, StatusCode, Uri, header};
+use oncekv_access::Credentials;
+use oncekv_gate::Note;
+use serde::Serialize;
+use std::{
+    collections::HashSet,
+    net::IpAddr,
+    sync::Mutex,
+    time::{Duration, Instant},
+};
+
+/// A line that anyone can cause, or that a command causes again and again, is written once in this time.
+const WINDOW: Duration = Duration::from_secs(10);
+const MOST_REFUSALS_IN_A_WINDOW: usize = 100;
+/// The only query parameters that are shown.
+const PARAMETERS: [&str; 8] = ["all", "cors", "delete", "end", "prefix", "renameObject", "start", "uploads"];
+/// Room for any key, percent-encoded.
+const MOST_TARGET_BYTES: usize = 4096;
+
+/// Each has all the requests of those before it.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub enum AuditLevel {
+    /// Admins' requests, changes of buckets, refused access keys, and deletes of many keys.
+    Admin,
+    Writes,
+    All,
+}
+
+pub struct Audit {
+    node: String,
+    level: AuditLevel,
+    state: Mutex<State>,
+}
+
+struct State {
+    write: Box<dyn FnMut(String) + Send>,
+    serial: u64,
+    window_began: Instant,
+    written: HashSet<Event>,
+}
+
+/// What is kept of a request until its answer.
+pub(crate) struct Asked {
+    operation: &'static str,
+    pub method: Method,
+    uri: Uri,
+    host: Option<HeaderValue>,
+    authorization: Option<HeaderValue>,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash, Serialize)]
+struct Event {
+    access_key: Option<String>,
+    address: Option<IpAddr>,
+    operation: &'static str,
+    method: String,
+    host: String,
+    target: String,
+    status: u16,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    remark: Option<String>,
+}
+
+#[derive(Serialize)]
+struct Line<'a> {
+    audit: u64,
+    time: String,
+    node: &'a str,
+    #[serde(flatten)]
+    event: &'a Event,
+}
+
+fn text(value: &Option<HeaderValue>) -> &str {
+    value.as_ref().and_then(|value| value.to_str().ok()).unwrap_or_default()
+}
+
+fn shortened(text: &str) -> String {
+    text[..text.floor_char_boundary(MOST_TARGET_BYTES)].into()
+}
+
+impl Asked {
+    pub fn of<B>(operation: &'static str, request: &http::Request<B>) -> Self {
+        let [host, authorization] = [header::HOST, header::AUTHORIZATION].map(|it| request.headers().get(it).cloned());
+        Self { operation, method: request.method().clone(), uri: request.uri().clone(), host, authorization }
+    }
+
+    /// `None` for probes, metrics, routes and the status.
+    fn level(&self, note: &Note) -> Option<AuditLevel> {
+        let shows_keys = matches!(self.uri.path(), "/v1/keys" | "/v1/registries");
+        match (self.operation, self.method.is_safe()) {
+            ("other", true) => shows_keys.then_some(AuditLevel::Admin),
+            (_, true) => Some(AuditLevel::All),
+            ("other" | "delete_many" | "s3_delete_many" | "s3_bucket", false) => Some(AuditLevel::Admin),
+            ("batch", false) if note.remark.is_some() => Some(AuditLevel::Admin),
+            (_, false) => Some(AuditLevel::Writes),
+        }
+    }
+
+    /// The id that a refused request gave. Only its shape tells it from a secret, since clients mix the two up.
+    fn claimed_key(&self) -> Option<String> {
+        let places = [text(&self.authorization), self.uri.query().unwrap_or_default()];
+        let mut words = places.into_iter().flat_map(|place| place.split(|it: char| !it.is_ascii_alphanumeric()));
+        words.find(|word| Credentials::is_generated_id(word)).map(String::from)
+    }
+
+    fn target(&self) -> String {
+        // A token or a secret may have been given in the id's place.
+        if self.uri.path().strip_prefix("/v1/keys/").is_some_and(|id| !Credentials::is_generated_id(id)) {
+            return "/v1/keys/".into();
+        }
+        let is_shown = |pair: &&str| PARAMETERS.contains(&pair.split('=').next().unwrap_or_default());
+        let query = Vec::from_iter(self.uri.query().unwrap_or_default().split('&').filter(is_shown)).join("&");
+        shortened(format!("{}?{query}", self.uri.path()).trim_end_matches('?'))
+    }
+}
+
+impl Audit {
+    /// `write` gets each line with its newline, and must not block.
+    pub fn new(node: String, level: AuditLevel, write: impl FnMut(String) + Send + 'static) -> Self {
+        let state = State { write: Box::new(write), serial: 0, window_began: Instant::now(), written: HashSet::new() };
+        Self { node, level, state: state.into() }
+    }
+
+    pub(crate) fn record(&self, asked: &Asked, note: Note, status: StatusCode) {
+        let is_refused = matches!(status, StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN);
+        if !is_refused && asked.level(&note).is_none_or(|level| level > self.level) {
+            return;
+        }
+        let is_unproved = is_refused || note.access_key.is_none();
+        let event = Event {
+            access_key: note.access_key.map(|id| id.to_string()).or_else(|| asked.claimed_key()),
+            address: note.address,
+            operation: asked.operation,
+            method: shortened(asked.method.as_str()),
+            host: shortened(text(&asked.host)),
+            target: asked.target(),
+            status: status.as_u16(),
+            remark: note.remark,
+        };
+        let mut state = self.state.lock().expect("nothing panics under this lock");
+        if state.window_began.elapsed() >= WINDOW {
+            (state.window_began, state.written) = (Instant::now(), HashSet::new());
+        }
+        let may_repeat = is_unproved || (asked.operation == "other" && event.target.starts_with("/v1/maintenance"));
+        let is_flood = is_unproved && state.written.len() >= MOST_REFUSALS_IN_A_WINDOW;
+        if is_flood || (may_repeat && !state.written.insert(event.clone())) {
+            return;
+        }
+        state.serial += 1;
+        let time = humantime::format_rfc3339_millis(oncekv_runtime::time_of_day()).to_string();
+        let line = Line { audit: state.serial, time, node: &self.node, event: &event };
+        (state.write)(serde_json::to_string(&line).expect("it is only text and numbers") + "\n");
+    }
+}
