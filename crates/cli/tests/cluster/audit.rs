@@ -77,7 +77,7 @@ fn by_default_it_names_who_administered_was_refused_or_deleted_many_keys_and_no_
     let brief = |it: &Value| json!([it["audit"], it["access_key"], it["target"], it["status"], it["remark"]]);
     let expected = json!([
         [1, admin.split('.').next(), "/v1/keys", 200, format!("created {id}")],
-        [2, id, "/docs", 200, null],
+        [2, id, "/docs/", 200, null],
         [3, id, "/docs/a", 403, null],
         [4, id, "/v1/kv/other", 403, null],
         [5, id, "/v1/kv/docs/b", 401, null],

@@ -2,8 +2,8 @@
 
 mod access;
 mod api;
-mod backup_changes;
 mod audit;
+mod backup_changes;
 mod backup_faults;
 mod backups;
 mod bad_input;

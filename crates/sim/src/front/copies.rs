@@ -23,6 +23,9 @@ pub(super) async fn copy_and_move(client: &Client) {
     let value = client.fresh_body(600);
     let (head, body) = put_in_parts(&name(0), &value, 3);
     assert_eq!(once(client, head, body).await.status, 200, "wrong answer: a put was refused");
+    // An upgrade can't be finished while a node is dead.
+    let check = Exchange::http(Request::post("/v1/batch"), format!(r#"{{"check":"{}"}}"#, name(0)).into());
+    while client.goes_on(ms(100)..secs(1)).await && client.send(check.clone()).await.status != 200 {}
     let mut holders = BTreeSet::from([0]);
     while client.goes_on(ms(100)..secs(12)).await {
         let from = client.dice().pick(&Vec::from_iter(holders.clone()));
@@ -30,11 +33,8 @@ pub(super) async fn copy_and_move(client: &Client) {
         let verb = client.dice().pick(&["copy", "move", "move"]);
         let line = format!(r#"{{"{verb}":"{}","to":"{}"}}"#, name(from), name(to));
         let answer = once(client, Request::post("/v1/batch"), line.clone().into()).await;
-        match answer.status {
-            409 if answer.text().contains("old_format") => continue,
-            200 => client.hit("large: copied or moved"),
-            _ => panic!("wrong answer: {line} got {answer:?}, though {holders:?} have the value"),
-        }
+        assert!(answer.status == 200, "wrong answer: {line} got {answer:?}, though {holders:?} have the value");
+        client.hit("large: copied or moved");
         holders.retain(|holder| verb == "copy" || *holder != from);
         holders.insert(to);
     }
@@ -52,9 +52,13 @@ pub(super) async fn copy_and_move(client: &Client) {
 /// Sends a write until it has its answer, and at times twice at once.
 async fn once(client: &Client, head: Builder, body: Bytes) -> Answer {
     let exchange = Exchange::http(head.header("idempotency-key", client.serial().to_string()), body);
-    let attempt = async || match client.chance(20) {
-        true => join(client.send(exchange.clone()), client.send(exchange.clone())).await.0,
-        false => client.send(exchange.clone()).await,
+    let attempt = async || {
+        let answer = match client.chance(20) {
+            true => join(client.send(exchange.clone()), client.send(exchange.clone())).await.0,
+            false => client.send(exchange.clone()).await,
+        };
+        // Like a 503, it speaks only for its attempt: another node may have heard that the upgrade is finished.
+        if answer.text().contains("old_format") { Answer { status: 503, ..answer } } else { answer }
     };
     loop {
         let was_calm = client.is_calm();
