@@ -10,7 +10,7 @@ from backups import backup
 from catch_up import catch_up
 from changes import changes
 from cluster import Cluster, Figures, Results
-from deaths import stand_in
+from deaths import silent_deaths, stand_in
 from disk import run
 from overload import TRIALS
 from scale import loss, scale
@@ -245,6 +245,7 @@ CASES: dict[str, Callable[[Cluster], Results]] = {
     "changes": changes,
     **{f"{case.__name__}-{n}": partial(case, n) for case in (scale, loss, backup) for n in (3, 12, 40, 120)},
     **{f"catch-up-{n}k": partial(catch_up, n * 1000) for n in (200, 1000, 2000, 10_000)},
+    "silent-deaths": silent_deaths,
     **{f"stand-in-{n}k": partial(stand_in, n * 1000) for n in (200, 2500, 10_000)},
     **{f"fio-{n}": partial(fio, n) for n in (1, 3)},
     **TRIALS,

@@ -1,11 +1,20 @@
 """How soon a cluster gets over the death of a node."""
 
+import os
+import random
+import signal
 import time
 from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from urllib.request import Request, urlopen
 
+from catch_up import PREFIX, key
 from cluster import Cluster, Figures, Results
 
 VALUE_BYTES = 32
+DRAFTS, DRAFT_BYTES = 4000, 40_000
+# The seconds at which the first three nodes fall silent, and for how long.
+DEATHS, SILENCE_S = (10, 25, 40), 5
 
 
 def until(cluster: Cluster, holds: Callable[[Figures], bool]) -> tuple[float, float]:
@@ -43,4 +52,39 @@ def stand_in(keys: int, cluster: Cluster) -> Results:
             "slowest_ping_ms": keys_ping_ms,
         },
         "three-copies": {"seconds": round(repaired - votes, 1), "slowest_ping_ms": values_ping_ms},
+    }
+
+
+def timed_put(endpoint: str, delay_s: float) -> float:
+    """In ms. It fails unless the answer is 200."""
+    time.sleep(delay_s)
+    began, url = time.monotonic(), f"{endpoint}/v1/kv/{key(random.randrange(DRAFTS))}.plain"
+    with urlopen(Request(url, random.randbytes(DRAFT_BYTES), method="PUT")):
+        return 1000 * (time.monotonic() - began)
+
+
+def silent_deaths(cluster: Cluster) -> Results:
+    """Three of six nodes freeze in turn, which closes no connection. Saves go through the Rust client, and plain HTTP."""
+    plain: list[Future[float]] = []
+
+    def each_second(figures: Figures) -> None:
+        if figures["phase"] == "steady":
+            plain.extend(pool.submit(timed_put, cluster.endpoint.split(",")[-1], at / 50) for at in range(50))
+            for pid, death in zip(cluster.pids, DEATHS, strict=False):
+                if figures["second"] in (death, death + SILENCE_S):
+                    os.kill(pid, signal.SIGSTOP if figures["second"] == death else signal.SIGCONT)
+
+    cluster.start(6, setting=("range.max_size=8MiB",))
+    for pid in cluster.pids:
+        cluster.callback(os.kill, pid, signal.SIGCONT)
+    with ThreadPoolExecutor(200) as pool:
+        sizes = f"--size={DRAFT_BYTES} --load={DRAFTS * DRAFT_BYTES} --steady=100GB --duration={DEATHS[-1] + 15}s"
+        load = f"--prefix={PREFIX} --mix=put=70,get=30 --rate={cluster.options.rate or 500} --workers=512"
+        results = cluster.bench(f"{sizes} {load}", each_second)
+    slowest = {f"{kind}_ms": figures["max_ms"] for kind, figures in results["steady"]["latency"].items()}
+    status = cluster.status()
+    failovers = sum(node["metrics"]["failovers_total"] for node in status["nodes"])
+    return results | {
+        "slowest": slowest | {"plain_put_ms": round(max(put.result() for put in plain))},
+        "elections": {"ranges": status["ranges"], "failovers": failovers},
     }

@@ -55,7 +55,8 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [The fence](fence.md) | Incarnations shut out a disk that was replaced. **Partly superseded:** for disks that were given up, see [given-up nodes](given-up-nodes.md) |
 | [Reboots](reboots.md) | Suspension and parking, so that a reboot doesn't wait for a dead node |
 | [Retirement](retirement.md) | A committed entry bars a replaced folder once its successor is whole; what ranks could not do |
-| [Keys first](keys-first.md) | A stand-in restores a range's third vote before its values are copied. **Not shipped** |
+| [Keys first](keys-first.md) | A stand-in restores a range's third vote before its values are copied |
+| [Silent deaths](silent-deaths.md) | Followers replace a leader after half a second, unless nodes have lately been late |
 | [Vouching](vouching.md) | One command ends the wait for a machine that doesn't boot after a power cut |
 | [Given-up nodes](given-up-nodes.md) | `recover` waits 65 s, and a node that was away for a minute asks before it takes part; what only the operator can vouch for |
 | [Late changes](late-changes.md) | Changes expire by the cluster's time, and manifests are guarded |
@@ -96,7 +97,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [S3](s3-on-s3s.md) | How much to leave to the `s3s` crate |
 | [Access keys](access-keys.md) | One table, copied to every node under a lease |
 | [Verdicts](verdicts.md) | A node asks the members what became of a write whose leader died or stalled |
-| [Silent nodes](silent-nodes.md) | The Rust client gives up on a node after about a second |
+| [Silent nodes](silent-nodes.md) | The Rust client probes a quiet node beside another, and soon gives up on it |
 | [Backups](backups.md) | Backups in parts, and since an earlier one |
 | [Backups' limits](backup-limits.md) | What a restore refuses, and what a backup must carry |
 

@@ -32,7 +32,7 @@
 //! remembered for five minutes. Attempts that follow one with an unknown outcome end four minutes after that began, since
 //! a later one could take effect a second time.
 //!
-//! A node that goes silent, as when its machine is destroyed, is given up on after about a second. What was waiting for
+//! A node that goes silent, as when its machine is destroyed, is given up on after about 0.6 s. What was waiting for
 //! it is then tried again or fails, by those same rules.
 
 #![warn(missing_docs)]

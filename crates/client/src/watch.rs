@@ -19,9 +19,9 @@ use tokio::time::{sleep, timeout};
 
 pub const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A node is probed once it has answered nothing for this long.
-const QUIET_FOR: Duration = Duration::from_millis(300);
+const QUIET_FOR: Duration = Duration::from_millis(200);
 /// A node is given this long after the other's answer, and [`SLOWER_BY`] times as long as that took.
-const GRACE: Duration = Duration::from_millis(500);
+const GRACE: Duration = Duration::from_millis(400);
 const SLOWER_BY: u32 = 4;
 const PROBE_TIME: Duration = Duration::from_secs(5);
 /// A silent node is probed this many times more, and is then forgotten.

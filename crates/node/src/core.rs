@@ -154,6 +154,7 @@ impl Core {
     }
 
     fn on_message(&self, from: NodeId, message: Message) -> Result<()> {
+        self.cx.env(|env| env.peers.on_message(from));
         match message {
             Message::Ping { id, time, missed, is_empty, progress } => self.cx.env(|env| {
                 env.peers.set_empty(from, is_empty == Some(true));
@@ -239,7 +240,10 @@ impl Core {
         let entries_wait = !self.wants_log() && env.store.is_backlogged(0);
         env.peers.set_empty(env.id, replicas.iter().len() == 0);
         env.peers.on_tick(env.store.is_stalled(), env.store.spare_bytes(), entries_wait);
-        services.metrics.time(|watch| watch.on_tick(now, env.peers.tick(), env.peers.own().backlogged));
+        let late = services.metrics.time(|watch| watch.on_tick(now, env.peers.tick(), env.peers.own().backlogged));
+        if env.formats.active() >= oncekv_types::Format::FIFTH {
+            env.peers.note_lateness(late);
+        }
         self.spread_peer_news(replicas, env);
         let needed_after = |range| services.snapshots.needed_after(range);
         services.metrics.count(self.ticker.with(|ticker| ticker.tick(replicas, env, needed_after))?);

@@ -8,7 +8,7 @@ use crate::{
     atlas::Atlas,
     bulletin::{self, Subject},
     estimate::RepairClock,
-    events, formats,
+    events, flaps, formats,
     history::History,
     holds::{Holds, RepairMarks},
     node::{Contact, Node, Slot},
@@ -193,6 +193,7 @@ impl Coordinator {
         let elapsed = now - std::mem::replace(&mut self.ticked, now);
         self.take_seeds(now);
         self.agenda.expire_orders(&mut self.atlas, now);
+        flaps::judge(&mut self.atlas.nodes.all, now);
         self.formats = formats::of_cluster(&self.atlas.nodes.all);
         // Before that, `oncekv repair resume` is refused, since placement may move to a node that wouldn't heed it.
         if self.formats.active >= Format::FIFTH {
@@ -282,6 +283,9 @@ impl Coordinator {
         let same_boot = node.contact.is_some_and(|contact| contact.boot == report.boot);
         let is_continuous = same_boot && node.is_up(now, &self.settings);
         node.recovered &= is_continuous;
+        if node.contact.is_some() && node.metrics.front_ends.leaving != Some(true) {
+            node.flaps.on_report(now, now - node.heard, !same_boot);
+        }
         let copied_bytes = report.metrics.catch_up_bytes_total.saturating_sub(node.metrics.catch_up_bytes_total);
         if same_boot && copied_bytes > 0 {
             self.repair_clock.on_copy(now, copied_bytes);

@@ -11,6 +11,7 @@ mod bulletin;
 mod coordinator;
 mod estimate;
 mod events;
+mod flaps;
 mod formats;
 mod history;
 mod holds;

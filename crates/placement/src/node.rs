@@ -1,6 +1,6 @@
 //! What placement knows of one node.
 
-use crate::{Settings, events::Logged, pace::Pace, streak::Streak};
+use crate::{Settings, events::Logged, flaps::Flaps, pace::Pace, streak::Streak};
 use oncekv_types::{BootId, Epoch, Moment, NodeId, NodeInfo, NodeMetrics, RangeId};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -66,6 +66,9 @@ pub struct Node {
     /// When it last had replicas and was not `recovered`.
     pub recovered_at: Moment,
     pub pace: Pace,
+    pub flaps: Flaps,
+    /// By its flaps, unless most nodes have had as many. The fault is then not its own.
+    pub is_flapping: bool,
     /// The ranges whose latest figures came from this node, and that it still claims to lead.
     pub claims: BTreeSet<RangeId>,
 

@@ -105,6 +105,7 @@ impl<'a> Row<'a> {
             silent_seconds: if up { 0 } else { (now - node.heard).as_secs() },
             draining: node.draining,
             slow: node.pace.slowness().filter(|_| up),
+            flapping: node.is_flapping.then_some(true),
             safe_to_stop: true,
             used_bytes: node.metrics.disk.used_bytes,
             metrics,

@@ -44,7 +44,10 @@ pub fn ticket(range: RangeId, node: NodeId) -> u64 {
 fn turn(raft: &Consensus, around: &impl Surroundings) -> u64 {
     let range = raft.range();
     let place = |node| (range.is_stand_in(node), ticket(range.id, node));
-    range.voters().filter(|&node| around.is_able(node) && place(node) < place(raft.node())).count() as u64
+    range
+        .voters()
+        .filter(|&node| around.is_able(node) && !around.is_overdue(node) && place(node) < place(raft.node()))
+        .count() as u64
 }
 
 impl Election {

@@ -65,6 +65,10 @@ pub trait Surroundings {
     fn is_up(&self, node: NodeId) -> bool;
     /// Whether it is up, and its disk has not stalled.
     fn is_able(&self, node: NodeId) -> bool;
+    /// Whether it has been silent for far longer than usual. It may still count as up.
+    fn is_overdue(&self, _: NodeId) -> bool {
+        false
+    }
     /// Whether it is down, and an operator has just vouched that the nodes which are up have their current disks.
     fn is_excused(&self, _: NodeId) -> bool {
         false

@@ -233,6 +233,10 @@ pub struct NodeStatus {
     #[n(20)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub stand_ins: Option<u64>,
+    /// Set while it leads nothing, because it has failed again and again.
+    #[n(21)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub flapping: Option<bool>,
 }
 
 /// One node's own figures. Totals count from the start of its process.

@@ -73,7 +73,7 @@ impl Findings {
     fn nodes(&mut self, status: &ClusterStatus) {
         let (up, down): (Vec<_>, Vec<_>) = status.nodes.iter().partition(|node| node.up);
         self.each(&down, |node| unreachable(node, status.health));
-        for trouble in [apart, stalled, slow, damaged, short_of_space, certificate, wrong_clock] {
+        for trouble in [apart, stalled, slow, flapping, damaged, short_of_space, certificate, wrong_clock] {
             self.each(&up, trouble);
         }
         self.each(&Vec::from_iter(&status.nodes), |node| lossy(status, node));
@@ -225,6 +225,11 @@ fn slow(node: &NodeStatus) -> Finding {
         Slowness::Behind => ("it falls behind", Some(format!("check the network, processors and disk of {name}"))),
     };
     Some((format!("{name} is slow: {sign}. It gets its work back once it is well"), step))
+}
+
+fn flapping(NodeStatus { name, flapping, .. }: &NodeStatus) -> Finding {
+    let problem = format!("{name} has failed repeatedly, so it leads nothing until it has been up for five minutes");
+    flapping.map(|_| (problem, None))
 }
 
 fn damaged(NodeStatus { name, metrics, stand_ins, .. }: &NodeStatus) -> Finding {

@@ -40,8 +40,8 @@ pub struct Stopwatch {
 }
 
 impl Stopwatch {
-    /// `backlogged` says that entries queue for the disk, so that its batches are as long as they may be.
-    pub fn on_tick(&mut self, now: Moment, number: u64, backlogged: bool) {
+    /// `backlogged` says that entries queue for the disk, so that its batches are as long as they may be. Returns how late the tick is.
+    pub fn on_tick(&mut self, now: Moment, number: u64, backlogged: bool) -> Duration {
         let late = self.ticks.back().map_or(Duration::ZERO, |last| (now - last.at).saturating_sub(TICK));
         self.lateness = self.lateness.mul_f64(1.0 - TICK_PULL) + late.min(LONGEST_WAIT).mul_f64(TICK_PULL);
         if self.ticks.len() == TICKS {
@@ -50,6 +50,7 @@ impl Stopwatch {
         self.ticks.push_back(Tick { number, at: now, quickest_batch: backlogged.then_some(Duration::ZERO) });
         self.sync = self.sync.mul_f64(1.0 - TICK_PULL);
         self.round_trips.retain(|_, trip| now - trip.at < FRESH);
+        late
     }
 
     pub fn on_batch(&mut self, now: Moment, began: Moment) {

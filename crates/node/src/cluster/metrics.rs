@@ -48,8 +48,8 @@ impl Metrics {
         self.front_ends.with(|last| *last = figures);
     }
 
-    pub fn time(&self, note: impl FnOnce(&mut Stopwatch)) {
-        self.stopwatch.with(note);
+    pub fn time<T>(&self, note: impl FnOnce(&mut Stopwatch) -> T) -> T {
+        self.stopwatch.with(note)
     }
 
     pub fn gather(&self) -> NodeMetrics {

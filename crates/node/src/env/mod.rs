@@ -11,6 +11,7 @@ mod peers;
 mod progress;
 mod roll;
 mod routes;
+mod silence;
 mod store;
 mod time_of_day;
 mod trial;
@@ -202,7 +203,11 @@ impl Env {
     }
 
     pub fn learn(&mut self, route: &Route) {
+        let old_leader = self.routes.find(&route.range.span.start).and_then(|old| old.leader);
         if self.routes.learn(route) {
+            if let Some(deposed) = old_leader.filter(|&old| route.leader.is_some_and(|new| new != old)) {
+                self.peers.on_deposed(deposed);
+            }
             self.lasting_routes.learn(&mut self.store.0, &route.range);
             self.waiters.on_news();
         }

@@ -3,7 +3,11 @@
 //! A peer is up while it answers pings, which proves the link in both directions. Only peers that share a range or
 //! a request with this node are pinged. Time is counted in ticks, so a node that was paused doesn't blame its peers.
 
-use super::{links::Links, progress::OwnProgress};
+use super::{
+    links::Links,
+    progress::OwnProgress,
+    silence::{Delays, Silence},
+};
 use crate::{Effect, TICK};
 use oncekv_replication::Surroundings;
 use oncekv_types::{BootId, ClusterTime, Epoch, LossyLinks, NodeId, NodeInfo, Unique};
@@ -14,7 +18,7 @@ use std::{
 };
 
 const PING_TICKS: u64 = 3;
-const DOWN_AFTER_TICKS: u64 = 16;
+pub(super) const DOWN_AFTER_TICKS: u64 = 16;
 /// How long a peer is still pinged after it was last needed.
 const WATCH_TICKS: u64 = 100;
 /// Enough for a round of questions about every range, and short enough to cover only the wait that the operator has seen.
@@ -51,6 +55,7 @@ struct Peer {
     least_serial: u64,
     /// What is to be sent to it waits for this node's disk.
     awaits_read: bool,
+    silence: Silence,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,6 +82,8 @@ pub struct Peers {
     is_empty: bool,
     all: BTreeMap<NodeId, Peer>,
     links: Links,
+    /// How late this node's ticks have come. It is `None` before format 5, where a needless election would leave writes in doubt.
+    lateness: Option<Delays>,
     pub progress: OwnProgress,
     /// Dead nodes that an operator is draining, as placement last said.
     given_up: Vec<NodeId>,
@@ -111,6 +118,10 @@ impl Surroundings for Peers {
         self.vitals(node).is_some_and(|vitals| !vitals.stalled)
     }
 
+    fn is_overdue(&self, node: NodeId) -> bool {
+        self.all.get(&node).zip(self.lateness).is_some_and(|(peer, own)| peer.silence.is_overdue(self.tick, own))
+    }
+
     fn is_excused(&self, node: NodeId) -> bool {
         self.excused.get(&node).is_some_and(|&until| self.tick < until) && !self.is_up(node)
     }
@@ -141,6 +152,7 @@ impl Peers {
             is_empty: false,
             all,
             links: Links::default(),
+            lateness: None,
             progress: OwnProgress::default(),
             given_up: Vec::new(),
             excused: BTreeMap::new(),
@@ -228,9 +240,9 @@ impl Peers {
         &self.slow
     }
 
-    /// Whether it is up, and is neither stalled nor slow. It may be this node.
+    /// Whether it is up, and is not stalled, quiet or slow. It may be this node.
     pub fn is_prompt(&self, node: NodeId) -> bool {
-        self.is_able(node) && !self.slow.contains(&node)
+        self.is_able(node) && !self.is_quiet(node) && !self.slow.contains(&node)
     }
 
     pub fn is_silent_for(&self, node: NodeId, time: Duration) -> bool {
@@ -395,6 +407,9 @@ impl Peers {
         let now = self.tick;
         let peer = self.all.get_mut(&node).expect("only known peers are pinged");
         peer.ping_at = now + if peer.up { PING_TICKS } else { 1 + (now - peer.answered).min(40) / 20 };
+        if peer.up {
+            peer.silence.on_ping(now);
+        }
         let is_missed = |peer: &Peer| !peer.up && now < peer.needed_until && now - peer.answered >= DOWN_AFTER_TICKS;
         let missed = if_any(self.all.iter().filter(|(_, peer)| is_missed(peer)).map(|(&node, _)| node));
         let (id, is_empty) = (Unique { boot: self.own.boot, serial: now }, self.is_empty.then_some(true));
@@ -532,8 +547,30 @@ impl Peers {
         self.set_visitor(from, false);
     }
 
+    /// See [`super::silence`].
+    pub fn is_quiet(&self, node: NodeId) -> bool {
+        self.lateness.is_some() && self.all.get(&node).is_some_and(|peer| peer.silence.is_quiet(self.tick))
+    }
+
+    /// Call each tick, from format 5 on.
+    pub fn note_lateness(&mut self, late: Duration) {
+        self.lateness.get_or_insert_default().note(self.tick, late.div_duration_f64(TICK) as u64);
+    }
+
+    pub fn on_message(&mut self, from: NodeId) {
+        self.all.entry(from).and_modify(|peer| peer.silence.on_message(self.tick));
+    }
+
+    /// One of its ranges has another leader. If it is quiet here too, nothing need wait for it any longer.
+    pub(super) fn on_deposed(&mut self, node: NodeId) {
+        if self.is_up(node) && self.is_quiet(node) {
+            self.lose(node);
+        }
+    }
+
     pub fn on_link_down(&mut self, node: NodeId) {
         if let Some(peer) = self.all.get_mut(&node) {
+            peer.silence.on_link_down();
             (peer.least_serial, peer.ping_at) = (self.tick + 1, if peer.up { 0 } else { peer.ping_at });
         }
         self.lose(node);

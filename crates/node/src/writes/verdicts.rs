@@ -58,10 +58,14 @@ pub async fn settle(
     }
 }
 
-/// Whether the leader is stalled or has been replaced. In format 4 there is nobody to ask, so it never counts as that.
+fn answers(env: &Env, node: NodeId) -> bool {
+    env.peers.is_able(node) && !env.peers.is_quiet(node)
+}
+
+/// Whether the leader is silent, is stalled or has been replaced. In format 4 there is nobody to ask, so it never counts as that.
 fn is_troubled(env: &Env, key: &Key, leader: NodeId, Sought { range, term, .. }: Sought) -> bool {
     let is_replaced = env.routes.find(key).is_some_and(|it| it.range.id == range && it.term > term);
-    (is_replaced || !env.peers.is_able(leader)) && env.formats.active() >= Format::FIFTH
+    (is_replaced || !answers(env, leader)) && env.formats.active() >= Format::FIFTH
 }
 
 /// It fails with `Elsewhere` only if the attempt will never apply, and gives up once no member that works will ever know.
@@ -74,7 +78,7 @@ async fn ask_members(cx: &Cx, key: &Key, sought: Sought, deadline: Moment) -> Se
             members.iter().for_each(|&node| env.peers.watch(node));
             members.iter().any(|&node| !env.peers.is_up(node) && !env.peers.is_silent_for(node, ROUND))
         });
-        let able = members.into_iter().filter(|&node| cx.env(|env| env.peers.is_able(node)));
+        let able = members.into_iter().filter(|&node| cx.env(|env| answers(env, node)));
         let mut answers = FuturesUnordered::from_iter(able.map(|it| cx.call(it, Op::Fate(sought), cx.now() + ROUND)));
         while let Some(answer) = answers.next().await {
             match answer {

@@ -30,12 +30,17 @@ impl Planner<'_> {
         let is_as_reachable = node.broken_links() <= self.node(self.leader).broken_links();
         // Its copies need all of its disk, and no client should wait for that.
         let is_current = node.behind.count == 0 || node.pace.has_caught_up() || self.must_leave();
-        node.recovered && is_current && !node.pace.is_slow() && node.is_fit(self.now, self.settings) && is_as_reachable
+        node.recovered
+            && is_current
+            && !node.pace.is_slow()
+            && !node.is_flapping
+            && node.is_fit(self.now, self.settings)
+            && is_as_reachable
     }
 
     fn must_leave(&self) -> bool {
         let leader = self.node(self.leader);
-        leader.draining || leader.pace.is_slow()
+        leader.draining || leader.pace.is_slow() || leader.is_flapping
     }
 
     fn may_hand_over(&self, range: &Range) -> bool {

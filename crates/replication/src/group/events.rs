@@ -31,7 +31,7 @@ impl Group {
             self.adopt_commit(self.trust.proven());
             self.followers.tick(&mut self.raft, around);
         }
-        if self.is_leader() || self.has_able_leader(around) {
+        if self.is_leader() || self.keeps_leader(around) {
             self.election.tick_with_leader(&self.raft);
             return Ticked::Quietly;
         }
@@ -342,6 +342,11 @@ impl Group {
 
     // Elections.
 
+    /// Otherwise it stands, and supports others that do.
+    fn keeps_leader(&self, around: &impl Surroundings) -> bool {
+        self.has_able_leader(around) && !self.leader().is_some_and(|leader| around.is_overdue(leader))
+    }
+
     /// Stands now, if it may and could win.
     pub fn stand(&mut self, around: &impl Surroundings) -> bool {
         let stands = self.is_eligible() && self.election.stand(&mut self.raft, around);
@@ -381,7 +386,7 @@ impl Group {
             *last = self.last().max(*last);
         }
         match body {
-            Body::Vote { pre: true, .. } if self.has_able_leader(around) => {
+            Body::Vote { pre: true, .. } if self.keeps_leader(around) => {
                 self.followers.heartbeat_soon(&self.raft, from);
                 self.election.ignore_pre_vote(around.tick(), from, term, body);
             }

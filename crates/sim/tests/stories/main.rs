@@ -35,6 +35,7 @@ mod requests;
 mod reshaping;
 mod retirement;
 mod scans;
+mod silent_deaths;
 mod slow_nodes;
 mod sole_voters;
 mod spans;

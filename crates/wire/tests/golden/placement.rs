@@ -61,6 +61,7 @@ pub fn status() -> ClusterStatus {
     let node = NodeStatus {
         copies_cut_short: None,
         stand_ins: None,
+        flapping: None,
         stored_bytes: 77,
         slow: None,
         name,
@@ -232,5 +233,12 @@ fn stand_ins() {
     golden.variants([StandIn::Waiting, StandIn::Fetching]);
     golden.record(Member { stand_in: Some(StandIn::Fetching), ..MEMBER });
     golden.record(NodeStatus { stand_ins: Some(3), ..NodeStatus::default() });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn a_flapping_node() {
+    let mut golden = Golden::default();
+    golden.record(NodeStatus { flapping: Some(true), ..NodeStatus::default() });
     insta::assert_snapshot!(golden);
 }

@@ -1,0 +1,89 @@
+//! A machine that loses power closes no connections, and a busy one looks much the same for a moment.
+
+use crate::{fill, members, tell, version};
+use oncekv_sim::{Cluster, Load, Shape, ms, secs};
+use oncekv_types::Request;
+use std::time::Duration;
+
+const KEYS: usize = 24;
+
+fn many_ranges() -> Shape {
+    let mut shape = Shape { nodes: 5, ..Shape::default() };
+    (shape.settings.range_max_bytes, shape.settings.placement.merge_after) = (64 << 10, secs(3600));
+    shape
+}
+
+fn spread(cluster: &mut Cluster) {
+    fill(cluster, 0, 0..KEYS, 30_000);
+    cluster.sleep(secs(20));
+    cluster.wait_until_healthy();
+}
+
+/// Puts a key every 20 ms for two seconds, through each of the nodes in turn. Every put must succeed.
+fn slowest_save(cluster: &mut Cluster, nodes: &[usize]) -> Duration {
+    let (mut open, mut slowest) = (Vec::new(), Duration::ZERO);
+    for turn in 0.. {
+        if turn < 100 {
+            let write = cluster.write(&Load::key(turn % KEYS), Some(30_000));
+            open.push((cluster.now, cluster.submit(nodes[turn % nodes.len()], Request::Write(write))));
+        }
+        cluster.sleep(ms(20));
+        let Some(&(oldest, _)) = open.first() else { break };
+        slowest = slowest.max(cluster.now - oldest);
+        open.retain(|&(_, id)| cluster.answer(id).cloned().map(version).is_none());
+    }
+    slowest
+}
+
+fn failovers(cluster: &Cluster) -> u64 {
+    cluster.nodes().map(|node| cluster.metrics(node).failovers_total).sum()
+}
+
+#[test]
+fn no_save_through_a_live_node_waits_a_second_for_a_machine_that_has_lost_power() {
+    tell(many_ranges(), |cluster| {
+        spread(cluster);
+        let [dead, ..] = members(cluster, &Load::key(0));
+        let delay = cluster.dice.within(ms(300)..ms(700));
+        cluster.after(delay, move |cluster| cluster.cut_power(dead));
+        let slowest = slowest_save(cluster, &Vec::from_iter(cluster.nodes().filter(|&node| node != dead)));
+        assert!((ms(200)..secs(1)).contains(&slowest), "{slowest:?}");
+    });
+}
+
+#[test]
+fn nodes_that_keep_pausing_for_up_to_a_second_soon_cause_no_more_elections() {
+    tell(many_ranges(), |cluster| {
+        spread(cluster);
+        let stutter = |cluster: &mut Cluster, pauses| {
+            for turn in 0..pauses {
+                let time = cluster.dice.within(ms(600)..secs(1));
+                cluster.pause(turn % 5, time, false);
+                cluster.sleep(secs(2));
+            }
+            failovers(cluster)
+        };
+        assert_eq!(stutter(cluster, 5), stutter(cluster, 60));
+    });
+}
+
+#[test]
+fn a_node_that_fails_twice_leads_nothing_until_it_has_been_up_for_five_minutes() {
+    tell(many_ranges(), |cluster| {
+        spread(cluster);
+        let [coordinator, ..] = crate::members_of(cluster, &Default::default());
+        let node = (coordinator + 1) % 5;
+        let leaders_after = |cluster: &mut Cluster, fail: fn(&mut Cluster, usize)| {
+            fail(cluster, node);
+            cluster.sleep(secs(5));
+            cluster.start(node);
+            cluster.sleep(secs(30));
+            cluster.metrics(node).leaders
+        };
+        assert!(leaders_after(cluster, Cluster::cut_power) > 0 && leaders_after(cluster, Cluster::stop) > 0);
+        assert_eq!(leaders_after(cluster, Cluster::cut_power), 0);
+        assert_eq!(cluster.wait_until_healthy().nodes[node].flapping, Some(true));
+        cluster.sleep(secs(290));
+        assert!(cluster.metrics(node).leaders > 0);
+    });
+}
