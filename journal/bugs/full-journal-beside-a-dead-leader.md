@@ -1,11 +1,13 @@
-# Ranges refuse reads when their leader dies beside a node with a full journal (open)
+# Ranges refused reads when their leader died beside a node with a full journal
 
-**Found by** the round's last check of a record of requests against the promises. Release 0.3.0 has it too.
+**Found by** a check of a record of requests against the promises. Release 0.3.0 has it too.
 
-**How it shows.** Another program kept one node's file system full, and 6,000 deletes filled its journal. Another node was killed. The ranges that it had led refused gets, in 4 of 4 runs, until there was room.
+**How it showed.** Another program kept one node's file system full, and 6,000 deletes filled its journal. Another node was killed. The ranges that it had led refused gets, in 4 of 4 runs, until there was room.
 
-**The cause** was not traced. Probably the full node can't store a vote.
+**Cause.** A vote goes into the journal, behind the entries that wait for it. And a leader stood aside every few seconds for a full follower that took no entry, though nobody else could lead.
 
-**A lead.** Once in five runs of that state, gets alone left 6 of 143 keys refused, after orders to split. The split may have filled the journal before the node counted as stalled.
+**Fix.** While checkpoints fail, a node takes no more entries once its journal is two thirds full, and counts as stalled. That leaves a twelfth of it for votes: at least 40 batches. A leader doesn't stand aside for a stalled follower.
 
-**No fix was tried,** as it was found too late for a change to the core. It has no test yet.
+**What stays.** After 50 s the stalled node loses its vote, and the range then needs both others until it has a stand-in. That is the price of any suspension.
+
+**Tests.** The two stories in `index_room.rs` with `journal_has_filled` in their names. The first fails without either half of the fix. It first failed with both, since the simulator's smallest journal leaves only two blocks.

@@ -27,6 +27,9 @@ A delete has to be durable on two nodes, and n3 is the only second one. We thoug
 | n3 drops the row, if it has it | Its copy lacks rows anyway, so that proves nothing to n1 |
 | n3 keeps the entries until n1 has them | Safe, but only for as many as its reserve takes, since deleting a key that it lacks frees nothing there. It also needs a replica with a log and no state, which elections, inquiries, splits and `recover` all assume not to exist |
 | n2 becomes the only voter | That change needs a commit too, and one disk would then hold every write |
+| A [stand-in](../keys-first.md) for n1 | Adding it needs a commit too. And n3 lacks room for the keys themselves |
+
+Where there is a spare node, the state no longer lasts: placement moves such a replica as in a drain. Before, it mostly left because its node was taken for slow, but not on every seed of the story.
 
 **Cost.** While one member is down and another is catching up, a delete gets 429 after 3 s, as a put does. It used to wait longer, and might then get 504.
 

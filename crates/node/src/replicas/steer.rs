@@ -119,8 +119,8 @@ fn unstick(replica: &mut Replica, env: &Env) -> bool {
         split.into_iter().for_each(|position| replica.group.adopt_commit(position));
     }
     let is_full = |node| node != env.id && peers.vitals(node).is_some_and(|vitals| vitals.spare_bytes == 0);
-    // One that is catching up would take no other leader's entries either.
-    let blocks = |node| is_full(node) && !replica.group.is_catching_up(node);
+    // One that is stalled or catching up would take no other leader's entries either.
+    let blocks = |node| is_full(node) && peers.is_able(node) && !replica.group.is_catching_up(node);
     let blocked = replica.stuck_as_leader_for(now) > FULL_PATIENCE && replica.range().voters().any(blocks);
     // Under another leader, the entry that they have no room for is dropped, and deletes get through.
     let aside_ticks =

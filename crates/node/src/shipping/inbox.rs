@@ -71,6 +71,10 @@ impl Inbox {
 
 /// Cuts the entries down to what the disk will ever have room for. Returns false if they should wait instead.
 fn fit(store: &mut StoreHandle, entries: &mut Vec<Entry>, committed: u64) -> bool {
+    if store.takes_only_ballots() {
+        entries.clear();
+        return true;
+    }
     if store.is_backlogged(0) {
         return false;
     }

@@ -67,8 +67,8 @@ impl Planner<'_> {
             (Kind::SharedHost, Some(slot))
         } else if let Some(slot) = find(&|node| self.is_outpaced(range, node)) {
             (Kind::Outpaced, Some(slot))
-        } else if draining.is_some() {
-            (Kind::Draining, draining)
+        } else if let Some(slot) = draining.or_else(|| find(&|node| self.lacks_room_to_catch_up(range, node))) {
+            (Kind::Draining, Some(slot))
         } else if self.zones_of(homes) < self.outlook.zones.min(homes.len()) && range.pairing(self.now).is_none() {
             (Kind::SharedZone, sharing(|node| node.zone))
         } else {
@@ -82,6 +82,12 @@ impl Planner<'_> {
             || !remove.is_some_and(is_full_voter)
             || homes.iter().all(|&slot| Some(slot) == remove || !self.is_ailing(range, slot));
         can_spare.then_some(Flaw { sound, kind, remove, fill })
+    }
+
+    /// Such a replica stores no write, so its range would stop if another node died.
+    fn lacks_room_to_catch_up(&self, range: &Range, node: &Node) -> bool {
+        let is_stuck = node.metrics.disk.full && node.metrics.replicas_recovering > 0;
+        is_stuck && node.is_up(self.now, self.settings) && range.is_known_to_lag(node.id, self.now)
     }
 
     /// Whether a slow node can't keep up with the range. A slow leader hands over first, so that it sends no copy.

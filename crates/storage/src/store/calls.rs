@@ -77,7 +77,13 @@ impl Store {
 
     pub fn is_stalled(&self) -> bool {
         let mut waits = self.log.waiting_since().into_iter().chain(self.cleanup.blocked_since());
-        waits.any(|since| self.now - since > self.settings.stall_after)
+        waits.any(|since| self.now - since > self.settings.stall_after) || self.takes_only_ballots()
+    }
+
+    /// Whether it can't make a checkpoint, and keeps the rest of its journal for votes. A range whose leader dies then
+    /// still gets another, which serves reads.
+    pub fn takes_only_ballots(&self) -> bool {
+        self.checkpoints.has_failed() && self.log.journal().is_nearly_full()
     }
 
     /// What is durable of each group, less the entries that have been taken.

@@ -396,6 +396,67 @@ fn nor_is_a_change_of_members() {
     }
 }
 
+#[test]
+fn a_replica_with_no_room_to_catch_up_moves_to_a_spare_node_so_that_its_range_outlives_a_death() {
+    tell(shape(), |cluster| {
+        cluster.kill(2);
+        shrink_disk(cluster, 2);
+        cluster.sleep(secs(3));
+        (0..500).for_each(|number| put_long_row(cluster, number));
+        cluster.start(2);
+        cluster.sleep(secs(10));
+        cluster.join();
+        cluster.sleep(secs(30));
+        cluster.kill(0);
+        cluster.sleep(secs(5));
+        cluster.delete(1, &Load::key(0)).unwrap();
+    });
+}
+
+/// Another program takes all of n2's file system, and deletes then fill its journal.
+fn fill_journal(cluster: &mut Cluster, via: usize) {
+    cluster.machines[2].media().room_bytes = 0;
+    cluster.machines[2].may_fail = true;
+    let mut has_stalled = |number| {
+        _ = cluster.delete(via, &Load::key(number));
+        cluster.metrics(2).disk.stalled
+    };
+    assert!((0..2000).any(&mut has_stalled));
+}
+
+#[track_caller]
+fn assert_prompt_reads(cluster: &mut Cluster, via: usize, stored: Version) {
+    for _ in 0..40 {
+        cluster.sleep(secs(3));
+        let began = cluster.now;
+        assert_eq!(version(cluster.get(via, "kept")), stored);
+        assert!(cluster.now - began < ms(100), "a get took {:?}", cluster.now - began);
+    }
+}
+
+#[test]
+fn a_node_whose_journal_has_filled_helps_to_replace_a_dead_leader_which_then_serves_reads() {
+    tell(Shape::default(), |cluster| {
+        let stored = version(cluster.put(0, "kept", 5000));
+        fill_journal(cluster, 0);
+        cluster.sleep(secs(3));
+        let [leader, ..] = members(cluster, "kept");
+        cluster.kill(leader);
+        assert_prompt_reads(cluster, 1 - leader, stored);
+    });
+}
+
+#[test]
+fn a_leader_beside_a_dead_node_goes_on_serving_reads_once_the_third_s_journal_has_filled() {
+    tell(Shape::default(), |cluster| {
+        let stored = version(cluster.put(0, "kept", 5000));
+        cluster.kill(1);
+        cluster.sleep(secs(3));
+        fill_journal(cluster, 0);
+        assert_prompt_reads(cluster, 0, stored);
+    });
+}
+
 /// A known issue. Only the one whole replica could store it.
 #[test]
 #[should_panic(expected = "Overloaded(Followers)")]
