@@ -6,6 +6,7 @@ from collections.abc import Callable
 from functools import partial
 from urllib.request import urlopen
 
+import zones
 from backups import backup
 from catch_up import catch_up
 from changes import changes
@@ -156,9 +157,9 @@ def outage(shape: str, cluster: Cluster) -> Results:
     def each_second(figures: Figures) -> None:
         second = figures["second"] if figures["phase"] == "steady" else 0
         if second == 10:
-            cluster.kill_first()
+            cluster.kill(0)
         elif second == 20:
-            cluster.restart_first()
+            cluster.restart(0)
         elif second > 21 and not back and cluster.status()["health"] == "healthy":
             back["caught_up_s"] = second - 20
 
@@ -244,6 +245,9 @@ CASES: dict[str, Callable[[Cluster], Results]] = {
     **{f"{s}-uncapped-{n}x{w}": partial(uncapped, s, n, w) for s in RATES for n in (1, 3) for w in (32, 256)},
     "changes": changes,
     **{f"{case.__name__}-{n}": partial(case, n) for case in (scale, loss, backup) for n in (3, 12, 40, 120)},
+    **{f"loss-in-zones-{n}": partial(loss, n, zones=3) for n in (12, 30, 60)},
+    "zone-returns": partial(zones.under_load, zones.returns),
+    "zone-is-rebuilt": partial(zones.under_load, zones.is_rebuilt),
     **{f"catch-up-{n}k": partial(catch_up, n * 1000) for n in (200, 1000, 2000, 10_000)},
     "silent-deaths": silent_deaths,
     **{f"stand-in-{n}k": partial(stand_in, n * 1000) for n in (200, 2500, 10_000)},

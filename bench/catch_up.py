@@ -52,13 +52,13 @@ def catch_up(keys: int, cluster: Cluster) -> Results:
     )
     cluster.until_healthy()
     changed, ranges = list(map(key, random.sample(range(keys), CHANGED_KEYS))), cluster.status()["ranges"]
-    cluster.kill_first()
+    cluster.kill(0)
     time.sleep(5)
     address = cluster.endpoint.split(",")[1].removeprefix("http://")
     with ThreadPoolExecutor(WRITERS) as pool:
         list(pool.map(lambda writer: overwrite(address, changed[writer::WRITERS]), range(WRITERS)))
     before = [(0.0, 0), *map(costs, cluster.pids[1:])]
-    cluster.restart_first()
+    cluster.restart(0)
     seconds = cluster.until_healthy(600)
     used = [(now[0] - then[0], now[1] - then[1]) for then, now in zip(before, map(costs, cluster.pids), strict=True)]
     status = cluster.status()

@@ -44,12 +44,31 @@ class Cluster(ExitStack):
         made = (make_disk(self.dir / f"n{n + 1}", size_bytes, self.options.fs, mib_per_s) for n in range(nodes))
         self.disks = [self.enter_context(disk) for disk in made]
 
-    def start(self, nodes: int = 3, capped: bool = True, setting: tuple[str, ...] = ()) -> None:
+    def start(self, nodes: int = 3, capped: bool = True, setting: tuple[str, ...] = (), zones: int = 0) -> None:
         if self.options.endpoint:
             self.endpoint = self.options.endpoint
             return
         self.make_disks(nodes, capped)
+        if zones:
+            self.assign_zones(nodes, zones)
         self.launch(nodes, setting)
+
+    def assign_zones(self, nodes: int, zones: int) -> None:
+        """A first run writes the nodes' settings, and later ones keep them."""
+        dev = self.run_dev(nodes, ())
+        dev.terminate()
+        dev.wait()
+        for n in range(nodes):
+            path = self.dir / f"n{n + 1}.toml"
+            others = [line for line in path.read_text().splitlines(keepends=True) if not line.startswith("zone ")]
+            path.write_text("".join([f'zone = "z{n % zones}"\n', *others]))
+
+    def run_dev(self, nodes: int, setting: tuple[str, ...]) -> subprocess.Popen[str]:
+        settings = [f"--set={it}" for it in (*setting, *self.options.set)]
+        dev = self.spawn("dev", f"--nodes={nodes}", f"--dir={self.dir}", f"--port={self.options.port}", *settings)
+        if not dev.stdout or not dev.stdout.readline().startswith("ready"):
+            raise RuntimeError("the cluster did not start")
+        return dev
 
     def start_in_memory(self, nodes: int = 3) -> None:
         self.dir = Path(self.enter_context(tempfile.TemporaryDirectory(prefix="oncekv-", dir="/dev/shm")))
@@ -57,10 +76,7 @@ class Cluster(ExitStack):
 
     def launch(self, nodes: int, setting: tuple[str, ...]) -> None:
         limits = [self.enter_context(memory_limit(gib)) for gib in [self.options.memory_gib] * nodes if gib]
-        settings = [f"--set={it}" for it in (*setting, *self.options.set)]
-        dev = self.spawn("dev", f"--nodes={nodes}", f"--dir={self.dir}", f"--port={self.options.port}", *settings)
-        if not dev.stdout or not dev.stdout.readline().startswith("ready"):
-            raise RuntimeError("the cluster did not start")
+        self.run_dev(nodes, setting)
         self.endpoint = ",".join(f"http://127.0.0.1:{self.options.port + n}" for n in range(nodes))
         self.pids = [int((self.dir / f"n{n + 1}.pid").read_text()) for n in range(nodes)]
         for limit, pid in zip(limits, self.pids, strict=False):
@@ -73,11 +89,11 @@ class Cluster(ExitStack):
         self.callback(process.terminate)
         return process
 
-    def kill_first(self) -> None:
-        os.kill(self.pids[0], signal.SIGKILL)
+    def kill(self, node: int) -> None:
+        os.kill(self.pids[node], signal.SIGKILL)
 
-    def restart_first(self) -> None:
-        self.pids[0] = self.spawn("serve", f"--config={self.dir}/n1.toml").pid
+    def restart(self, node: int) -> None:
+        self.pids[node] = self.spawn("serve", f"--config={self.dir}/n{node + 1}.toml").pid
 
     def command(self, *words: str) -> str:
         """With the nodes' own build, since another may not read their status."""

@@ -34,7 +34,7 @@ def stand_in(keys: int, cluster: Cluster) -> Results:
     cluster.command("node", "drain", "n4")
     results = cluster.bench(f"--size={VALUE_BYTES} --load={keys * VALUE_BYTES} --steady=0 --workers=512")
     cluster.until_healthy()
-    cluster.kill_first()
+    cluster.kill(0)
     killed = time.monotonic()
     time.sleep(5)
     cluster.command("node", "undrain", "n4")

@@ -1,6 +1,7 @@
 """A disk of its own for one node: a loop device that the kernel caps and counts. Needs root and cgroup v1 blkio."""
 
 import os
+import shutil
 import subprocess
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
@@ -35,6 +36,11 @@ class Disk:
             for unit, limit in (("bps", mib_per_s << 20), ("iops", CAP_OPS_PER_S)):
                 rule = Path(f"/sys/fs/cgroup/blkio/blkio.throttle.{way}_{unit}_device")
                 rule.write_text(f"{self._attribute('dev')} {limit if mib_per_s else 0}")
+
+    def used_percent(self) -> float:
+        """As `df` gives it."""
+        space = shutil.disk_usage(self.path)
+        return 100 * space.used / (space.used + space.free)
 
     def counts(self) -> dict[str, int]:
         stat = [int(number) for number in self._attribute("stat").split()]

@@ -27,14 +27,16 @@ MEASURE_S = 60
 # How much later than another one client may finish loading.
 SKEW_S = 170
 REPAIR_AFTER_S = 10
+# A full-size node has 15 TB and takes 400 MB/s, and its zone has 39 others.
+FULL_SIZE_HOURS_AT_CLIENTS_PACE = 15e12 / (39 * 400e6) / 3600
 
 
 class Run(threading.Thread):
     """One client's part. Its thread takes the cluster's status over and over, once every client has loaded."""
 
-    def __init__(self, nodes: int, cluster: Cluster) -> None:
+    def __init__(self, nodes: int, cluster: Cluster, zones: int = 0) -> None:
         super().__init__(daemon=True)
-        cluster.start(nodes, setting=(f"repair.after={REPAIR_AFTER_S}s",))
+        cluster.start(nodes, setting=(f"repair.after={REPAIR_AFTER_S}s",), zones=zones)
         self.nodes, self.cluster, self.ended = nodes, cluster, threading.Event()
         self.seen: list[tuple[float, Figures]] = []
         self.loaded_at = self.settled_at = 0.0
@@ -56,7 +58,9 @@ class Run(threading.Thread):
                 down = {node["http_url"] for node in status["nodes"] if not node["up"]}
                 if down:
                     voters = [set(route["replicas"]) for route in json.loads(self.ask("routes"))["routes"]]
-                    status["ranges_short"] = sum(len(urls - down) < 3 for urls in voters)
+                    left = sum(node["replicas"] for node in status["nodes"] if not node["up"])
+                    status["ranges_short"] = max(left, sum(len(urls - down) < 3 for urls in voters))
+                    status["most_peers"] = most_peers([urls - down for urls in voters])
                 if status["complete"]:
                     self.seen.append((time.time(), status))
 
@@ -85,6 +89,11 @@ class Run(threading.Thread):
         return results
 
 
+def most_peers(ranges: list[set[str]]) -> int:
+    """The most other nodes that one shares a range with."""
+    return max(len(set().union(*(it for it in ranges if node in it))) - 1 for node in set().union(*ranges))
+
+
 def scale(nodes: int, cluster: Cluster) -> Results:
     """Of several clients' figures, take the mean."""
     run = Run(nodes, cluster)
@@ -107,9 +116,9 @@ def scale(nodes: int, cluster: Cluster) -> Results:
     return results | {"settled": figures}
 
 
-def loss(nodes: int, cluster: Cluster) -> Results:
+def loss(nodes: int, cluster: Cluster, zones: int = 0) -> Results:
     """In an open loop, the fullest node goes silent. With `--endpoint`, destroy the machine that it names."""
-    run = Run(nodes, cluster)
+    run = Run(nodes, cluster, zones)
     lost: list[int] = []
 
     def each_second() -> None:
@@ -123,7 +132,7 @@ def loss(nodes: int, cluster: Cluster) -> Results:
             cluster.callback(os.kill, cluster.pids[lost[0]], signal.SIGKILL)
 
     with tempfile.NamedTemporaryFile("r") as trace:
-        more = f"--rate={cluster.options.rate} --exactly-once --trace={trace.name} --read-back=0s"
+        more = f"--rate={cluster.options.rate} --exactly-once --timeout=60s --trace={trace.name} --read-back=0s"
         results = run.bench(MEASURE_S + (cluster.options.seconds or MEASURE_S), more, each_second)
         puts = [
             (float(it["began_unix_s"]), float(it["seconds"])) for it in csv.DictReader(trace) if it["kind"] == "put"
@@ -165,4 +174,32 @@ def judge_loss(seen: list[tuple[float, Figures]], puts: list[tuple[float, float]
             "pace_KB_per_s": round(statistics.median(paces) / 1000),
             "times_one_peer": round(lost["live_bytes"] / statistics.median(paces) / (end - start), 1),
         }
+        figures |= judge_pace([it for it in seen if start <= it[0] <= end], lost["zone"])
+        figures["most_peers"] = [status["most_peers"] for at, status in seen if at >= end][::20]
     return figures
+
+
+def judge_pace(seen: list[tuple[float, Figures]], zone: str) -> Figures:
+    """From the looks during a repair. Overwrites spare it a third of its bytes at this size, which doesn't count."""
+
+    def total(status: Figures) -> tuple[int, int]:
+        nodes = [node["metrics"] for node in status["nodes"] if node["zone"] == zone]
+        return sum(it["catch_up_bytes_total"] for it in nodes), sum(it["disk"]["saved_bytes_total"] for it in nodes)
+
+    copied, saved = (last - first for first, last in zip(total(seen[0][1]), total(seen[-1][1]), strict=True))
+    per_saved_byte = copied / saved
+    return {
+        "copied_per_saved_byte": round(per_saved_byte, 3),
+        "full_size_hours": round(FULL_SIZE_HOURS_AT_CLIENTS_PACE / per_saved_byte, 2),
+    } | judge_estimates(seen)
+
+
+def judge_estimates(seen: list[tuple[float, Figures]]) -> Figures:
+    """Each time that `status` gave, over the true one. The last tenth is left out, where a second makes a factor."""
+    (start, _), *_, (end, _) = seen
+    looks = [(end - at, status.get("repair_seconds_left")) for at, status in seen if end - at > (end - start) / 10]
+    ratios = [given / left for left, given in looks if given is not None]
+    return {
+        "looks_with_estimate": f"{len(ratios)}/{len(looks)}",
+        "estimate_over_truth": [round(pick(ratios, default=0), 2) for pick in (min, max)],
+    }
