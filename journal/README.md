@@ -78,6 +78,8 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Lost zones](lost-zones.md) | When a repair waits for the operator, how full it may make a disk, and hot ranges meanwhile |
 | [Pacing](pacing.md) | Queues and copies follow the disk's measured speed. Its figures are of release 0.1.0, and **superseded** |
 | [Catching up under load](catch-up-pace.md) | A node that is behind gets all spare speed, and leads nothing |
+| [Repair in an hour](repair-pace.md) | Senders get slots by what they owe, receivers a third of their clients' writes, and peers are gathered afterwards |
+| [The time left](estimates.md) | Leaders count the bytes that a member has missed |
 | [The peak](peak.md) | Autosaves and edits on 24 and 120 machines, beside a replicator with no logic |
 | [The scheduler](scheduler.md) | What is refused in an overload, who goes next, how bulk work is paced, and a hand-over at a stall |
 | [Rations](rations.md) | How an import or large values are kept out of the disks' queues |

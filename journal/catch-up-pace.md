@@ -22,7 +22,7 @@ The third row was a wrong guess: after an outage of over 50 s a node has no vote
 **The estimate is still wrong, and a better one failed.** `status` goes by the ranges that are done. If they are copied in turn, each takes longer than the last, and it said a quarter of the truth.
 In theory the forecast of the whole time then grows linearly, so we fitted that line, and solved for its end. On the formula it was true to a factor of two. On real nodes it
 gave 0.35 to 12, and 0.3 to 35 times the truth. Ranges that follow the log all end together, and that looks like a catch-up that never ends. It was taken out again.
-A true estimate needs the bytes that a node has missed, which only each range's leader could count.
+A true estimate needs the bytes that a node has missed, which only each range's leader could count. **Superseded** by [the time left](estimates.md).
 
 **Seen on the way.** After a clean stop of all three nodes in turn, a fifth to a half of the ranges have a replica that lacks the last leader's empty entry. No log survives the restart,
 so each compared all its keys: 20 to 50 s at 10 million. That is [fixed](bugs/full-stop-compares-every-key.md).

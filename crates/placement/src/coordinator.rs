@@ -214,7 +214,7 @@ impl Coordinator {
         let up = nodes.iter().filter(|node| node.is_up(now, settings));
         self.history.tick(now, up.map(|node| &node.metrics.front_ends.requests));
         let waiting = self.awaited(now, &[]).next().is_some();
-        self.repair_clock.tick(now, &self.atlas.nodes, waiting);
+        self.repair_clock.tick(now, &self.atlas.nodes, &self.settings, waiting);
     }
 
     /// Call it after each tick. `hearsay` is as for the status.
@@ -255,7 +255,7 @@ impl Coordinator {
                 status.repair_starts_in_seconds = Some(self.settings.repair_after.saturating_sub(silent).as_secs());
             }
             None if status.repair_bytes > 0 && !no_room => {
-                status.repair_seconds_left = self.repair_clock.seconds_left(now)
+                status.repair_seconds_left = self.repair_clock.seconds_left()
             }
             _ => {}
         }
@@ -286,12 +286,8 @@ impl Coordinator {
         if node.contact.is_some() && node.metrics.front_ends.leaving != Some(true) {
             node.flaps.on_report(now, now - node.heard, !same_boot);
         }
-        let copied_bytes = report.metrics.catch_up_bytes_total.saturating_sub(node.metrics.catch_up_bytes_total);
-        if same_boot && copied_bytes > 0 {
-            self.repair_clock.on_copy(now, copied_bytes);
-        }
         node.contact = Some(Contact { boot: report.boot, epoch: report.epoch, serial: report.serial, synced });
-        (node.heard, node.metrics) = (now, report.metrics);
+        (node.heard, node.metrics, node.backlog) = (now, report.metrics, report.backlog);
         if !node.recovered {
             // Of a node that is in no range, no leader has said anything that a restart could have outdated.
             let is_blank = self.informed && node.holds.count + node.shedding.count == 0;

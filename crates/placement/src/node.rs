@@ -1,7 +1,7 @@
 //! What placement knows of one node.
 
 use crate::{Settings, events::Logged, flaps::Flaps, pace::Pace, streak::Streak};
-use oncekv_types::{BootId, Epoch, Moment, NodeId, NodeInfo, NodeMetrics, RangeId};
+use oncekv_types::{Backlog, BootId, Epoch, Moment, NodeId, NodeInfo, NodeMetrics, RangeId};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -60,6 +60,7 @@ pub struct Node {
     pub hurried_until: Moment,
     pub contact: Option<Contact>,
     pub metrics: NodeMetrics,
+    pub backlog: Option<Backlog>,
     /// Whether it has looked whole since it last started or was down. Its counts trail every move and split, so the
     /// latest alone would often say no.
     pub recovered: bool,

@@ -152,7 +152,8 @@ impl Range {
     }
 
     fn next_change(&self, now: Moment) -> Option<PlannedChange> {
-        let is_sound = self.measured && self.route.range.voters().all(|node| !self.lagging.contains(&node));
+        let mut members = self.route.range.voters().chain(self.route.range.suspended());
+        let is_sound = self.measured && members.all(|node| !self.lagging.contains(&node));
         let began = if is_sound { Some(now) } else { self.unconfirmed_since(now) };
         began.map(|began| PlannedChange { began, last_step: now })
     }

@@ -5,7 +5,8 @@
 
 use crate::range::load_of;
 use oncekv_types::{
-    BootId, BulletinCursor, Descriptor, Epoch, NodeInfo, NodeMetrics, RangeId, RangeReport, Report, Unique, Update,
+    Backlog, BootId, BulletinCursor, Descriptor, Epoch, NodeInfo, NodeMetrics, RangeId, RangeReport, Report, Unique,
+    Update,
 };
 use std::collections::BTreeMap;
 
@@ -32,6 +33,7 @@ pub struct Reporter {
     led: BTreeMap<RangeId, Led>,
     dropped_in: BTreeMap<RangeId, u64>,
     unled: Vec<Descriptor>,
+    backlog: Backlog,
 }
 
 impl Reporter {
@@ -48,6 +50,7 @@ impl Reporter {
             led: BTreeMap::new(),
             dropped_in: BTreeMap::new(),
             unled: Vec::new(),
+            backlog: Backlog::default(),
         }
     }
 
@@ -78,6 +81,11 @@ impl Reporter {
     /// The ranges that the node holds, and knows no working leader of. Call it before each report.
     pub fn set_unled(&mut self, ranges: Vec<Descriptor>) {
         self.unled = ranges;
+    }
+
+    /// Call it before each report.
+    pub fn set_backlog(&mut self, backlog: Backlog) {
+        self.backlog = backlog;
     }
 
     pub fn report(&mut self, metrics: NodeMetrics) -> Report {
@@ -114,6 +122,7 @@ impl Reporter {
             tallies,
             dropped: self.dropped_in.keys().copied().collect(),
             unled: self.unled.clone(),
+            backlog: Some(self.backlog),
         }
     }
 

@@ -33,7 +33,7 @@ pub struct RangeReport {
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 #[cbor(flat)]
 pub enum Order {
-    /// The leader drives every step, and hands over first if it is `remove`. If `remove` is down, it goes first.
+    /// The leader drives every step, and hands over first if it is `remove`. If `remove` is dead, it is suspended meanwhile.
     #[n(0)]
     Move {
         #[n(0)]
@@ -161,6 +161,29 @@ pub struct Report {
     /// All the ranges that it holds and that have no working leader. Nobody else may ever report them.
     #[cbor(n(10), skip_if = "Vec::is_empty", decode_with = "format::strict")]
     pub unled: Vec<Descriptor>,
+    /// `None` from release 0.4.0.
+    #[n(11)]
+    pub backlog: Option<Backlog>,
+}
+
+/// How far the members of one leader's ranges are with catching up and copying.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct Backlog {
+    /// What the voters and suspended members that are up still lack.
+    #[n(0)]
+    pub missed_bytes: u64,
+    /// What it has sent to new members that are still copying.
+    #[n(1)]
+    pub sent_bytes: u64,
+}
+
+impl std::iter::Sum for Backlog {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        parts.fold(Self::default(), |sum, part| Self {
+            missed_bytes: sum.missed_bytes + part.missed_bytes,
+            sent_bytes: sum.sent_bytes + part.sent_bytes,
+        })
+    }
 }
 
 /// Placement's answer to one [`Report`].

@@ -10,7 +10,7 @@ use crate::{
 };
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Duty, Located, Room, Store};
-use oncekv_types::{Generation, Key, Moment, NodeId, RangeId, Role, Span, Value, Version};
+use oncekv_types::{Generation, Key, Moment, NodeId, REPLICAS, RangeId, Role, Span, Value, Version};
 use oncekv_wire::{Op, Reply};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -56,7 +56,10 @@ impl ValueRepair {
         let is_learner =
             |it: &Replica| it.range().member(env.id).is_none_or(|me| matches!(me.role, Role::Learner { .. }));
         let is_behind = replicas.iter().any(|it| !it.is_complete() && !is_learner(it));
-        env.store.set_duty(Duty { leads, is_behind, hurry });
+        let lacks_copy = |it: &Replica| it.range().voters().filter(|&node| env.peers.is_up(node)).count() < REPLICAS;
+        let is_repairing =
+            replicas.iter().any(|it| it.group().is_standing_in() || (!it.is_complete() && lacks_copy(it)));
+        env.store.set_duty(Duty { leads, is_behind, is_repairing, hurry });
     }
 
     pub fn fetched_bytes(&self) -> u64 {
@@ -91,6 +94,7 @@ impl ValueRepair {
                 let unapplied = || locate_unapplied(&env.store, replicas.owner(key)?.range().id, key, *version);
                 let found = current.or_else(|| env.store.locate_spare(key, *version)).or_else(unapplied);
                 held.push(found.is_some());
+                replicas.note_lent(key, found.as_ref().map_or(0, |blob| blob.fingerprint.size_bytes.into()));
                 located.extend(found);
             }
             Ok((held, env.store.read(located)))

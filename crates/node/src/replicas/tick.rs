@@ -66,6 +66,7 @@ impl Ticker {
                 }
                 replica.meter.roll(replica.is_live());
                 replica.changes.each_second(&replica.group, &env.peers);
+                replica.missed.each_second(&replica.group, replica.stamps.last, &env.peers);
                 partners.extend(replica.group.partners());
                 let route = env.routes.find(&replica.range().span.start).filter(|route| route.range.id == range);
                 route.into_iter().for_each(|route| replica.group.learn_members(&route.range));

@@ -197,6 +197,7 @@ impl Applying<'_> {
         self.flag_bundle(key, old, Some(item));
         self.wake_readers(key);
         self.replicas.at(self.range).count_mut().replace(key, old.map(|old| &old.item), Some(item));
+        self.replicas.at(self.range).missed.replace(old.map(|old| &old.item), Some(item));
     }
 
     /// Every entry that takes a key's item away comes through here.
@@ -206,6 +207,7 @@ impl Applying<'_> {
         let store = self.env.store.writable(self.replicas.custody);
         let replica = self.replicas.at(self.range);
         replica.count_mut().replace(key, Some(&old.item), None);
+        replica.missed.replace(Some(&old.item), None);
         match self.time {
             None => past_dates::note_deleted(self.env, key, &old.item),
             // No client reads the changes or the dates of the others.

@@ -4,7 +4,10 @@
 //! traffic stay as they are, no series of moves can return to where it began. A move also needs a node to be outside
 //! its tolerance, so noise moves nothing.
 
-use super::{Planner, target::Haste};
+use super::{
+    Planner,
+    target::{Haste, zone_clashes},
+};
 use crate::{
     node::{Node, Slot},
     range::Range,
@@ -101,6 +104,14 @@ impl Planner<'_> {
         (range.tally.stored_bytes > 0 && bytes) || (range.load > 0 && from.load > 1.0 && to.load < 0.0)
     }
 
+    /// Whether balance would find nothing to mend after this move.
+    pub(super) fn stays_balanced(&self, range: &Range, from: &Node, to: &Node) -> bool {
+        let (bytes, load) = (range.tally.stored_bytes as f64, range.load as f64);
+        from.excess_bytes() - bytes >= -self.bytes_tolerance(from)
+            && to.excess_bytes() + bytes <= self.bytes_tolerance(to)
+            && to.excess_load() + load <= self.load_tolerance(to)
+    }
+
     fn haste(&self, from: Slot) -> Haste {
         let node = self.node(from);
         let overloaded = node.excess_load() > self.load_tolerance(node) * OVERLOAD_TOLERANCES;
@@ -149,7 +160,7 @@ impl Planner<'_> {
         let source = self.node(from);
         let (excess, relief, sheds) = (self.excess(source), self.relief(source, range), self.must_shed(source, range));
         let stayers = self.stayers(range, Some(from));
-        let clashes = |node: &Node| stayers.iter().filter(|stayer| stayer.zone == node.zone).count();
+        let clashes = |node: &Node| zone_clashes(&stayers, node);
         let shunned = range.left.filter(|&(_, when)| self.now - when < self.settings.move_rest).map(|(slot, _)| slot);
         self.best_target(range, Some(from), self.haste(from), |slot, node| {
             let helps = || Self::is_lopsided(excess, self.excess(node), range) && self.strain(node, range) < relief;

@@ -6,6 +6,7 @@
 mod balance;
 mod leaders;
 mod merge;
+mod peers;
 mod precedence;
 mod repair;
 mod split;
@@ -76,6 +77,7 @@ struct Shortlist {
     to_hand_over: Vec<RangeId>,
     to_merge: Vec<RangeId>,
     to_move: Vec<balance::Candidate>,
+    strays: Vec<(RangeId, Slot)>,
 }
 
 impl Planner<'_> {
@@ -96,6 +98,7 @@ impl Planner<'_> {
         self.split(shortlist.to_split);
         self.hand_over(shortlist.to_hand_over);
         self.balance(shortlist.to_move);
+        self.gather(shortlist.strays);
         self.merge(shortlist.to_merge);
         self.atlas.nodes.all[self.leader].calm = found == 0 && self.orders.is_empty();
         self.orders
@@ -152,6 +155,7 @@ impl Planner<'_> {
                 shortlist.to_merge.extend(self.may_merge(range).then_some(id));
                 if may_balance && !self.is_too_busy_to_move(range) {
                     shortlist.to_move.extend(self.candidates(range));
+                    shortlist.strays.extend(self.strays(range));
                 }
             }
         }

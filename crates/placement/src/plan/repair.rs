@@ -2,7 +2,10 @@
 //!
 //! A member is removed only along with a replacement, unless the range has more than it needs.
 
-use super::{Planner, target::Haste};
+use super::{
+    Planner,
+    target::{Haste, zone_clashes},
+};
 use crate::{
     node::{Node, Slot, Sum},
     range::Range,
@@ -144,7 +147,7 @@ impl Planner<'_> {
                 continue;
             }
             let stayers = self.stayers(range, remove);
-            let clashes = |node: &Node| stayers.iter().filter(|other| other.zone == node.zone).count();
+            let clashes = |node: &Node| zone_clashes(&stayers, node);
             let helps = |_, node: &Node| match kind {
                 Kind::SharedZone => clashes(node) == 0,
                 Kind::Outpaced => remove.is_some_and(|from| clashes(node) <= clashes(self.node(from))),

@@ -12,6 +12,10 @@ use oncekv_types::{BLOCK_BYTES, MOVE_SPARE_PARTS, REPLICAS, RangeId};
 /// A search looks at the peers of the members that stay, and at this many other nodes.
 const STRANGERS: usize = 128;
 const BRISK_COPIES: u64 = 4;
+/// A wider repair makes so many new pairs of peers that much of its data would have to move again.
+const MOST_RECEIVERS: usize = 40;
+/// So that a leader reads no faster for a repair than this many nodes write.
+const MOST_RECEIVERS_OF_ONE_SENDER: u64 = 4;
 /// How many small copies may take the place of one.
 const SMALL_COPIES: u64 = 8;
 
@@ -40,16 +44,22 @@ struct Rank {
     rivals: u64,
     loaded: bool,
     surplus_peers: usize,
+    stand_ins: u64,
     strain: f64,
+}
+
+/// How many of the members that stay are in the node's zone.
+pub(super) fn zone_clashes(stayers: &[&Node], node: &Node) -> usize {
+    stayers.iter().filter(|stayer| stayer.zone == node.zone).count()
 }
 
 impl Planner<'_> {
     /// Whether a node with these copies under way may start another.
-    fn has_slot(&self, copies: Sum, range: &Range, haste: Haste) -> bool {
+    fn has_slot(&self, copies: Sum, range: &Range, haste: Haste, repair_copies: u64) -> bool {
         let limit = match haste {
             // Cold ranges keep every node's slots taken for as long as the repair lasts.
-            Haste::Urgent if self.overloads_a_member(range) => self.settings.repair_copies + BRISK_COPIES,
-            Haste::Urgent => self.settings.repair_copies,
+            Haste::Urgent if self.overloads_a_member(range) => repair_copies + BRISK_COPIES,
+            Haste::Urgent => repair_copies,
             Haste::Brisk => BRISK_COPIES,
             Haste::Patient => 1,
         };
@@ -58,11 +68,25 @@ impl Planner<'_> {
     }
 
     pub(super) fn can_send(&self, range: &Range, haste: Haste) -> bool {
-        self.has_slot(self.node(self.leader).sending, range, haste)
+        self.has_slot(self.node(self.leader).sending, range, haste, self.repair_sends())
+    }
+
+    /// How many nodes share the repair of one.
+    fn repair_receivers(&self) -> u64 {
+        (self.outlook.nodes / if self.outlook.zones == REPLICAS { REPLICAS } else { 1 }).clamp(1, MOST_RECEIVERS) as u64
+    }
+
+    /// The leader's part of all the copies that one zone can receive. A dead node has fewer peers than its zone has nodes, and some lead
+    /// far more of its ranges than others. This way all end together.
+    fn repair_sends(&self) -> u64 {
+        let (each, nodes) = (self.settings.repair_copies, &self.atlas.nodes);
+        let part = self.node(self.leader).owed_bytes as f64 / nodes.lacking_bytes.max(1) as f64;
+        (((each * self.repair_receivers()) as f64 * part).ceil() as u64)
+            .clamp(each, each * MOST_RECEIVERS_OF_ONE_SENDER)
     }
 
     pub(super) fn can_receive(&self, node: &Node, range: &Range, haste: Haste) -> bool {
-        self.has_slot(node.receiving, range, haste)
+        self.has_slot(node.receiving, range, haste, self.settings.repair_copies)
             && (haste == Haste::Urgent || node.pace.takes_a_copy(self.now, node.receiving.count))
     }
 
@@ -132,8 +156,9 @@ impl Planner<'_> {
         let stayers = self.stayers(range, from);
         let (patient, urgent) = (haste == Haste::Patient, haste == Haste::Urgent);
         let is_repairing = self.agenda.precedence.is_repairing(self.now);
-        // A stand-in's node is chosen long before its copy.
+        // A stand-in's node is chosen long before its copy. Any will do that gets no more than an even part.
         let stands_in = urgent && self.has_stand_ins && from.is_some() && range.id() != RangeId::SYSTEM;
+        let even_part_bytes = self.atlas.nodes.lacking_bytes / self.repair_receivers();
         let mut best: Option<(Rank, Slot)> = None;
         let count = self.atlas.nodes.all.len();
         let peers = stayers.iter().filter(|_| count > STRANGERS).flat_map(|stayer| stayer.peers.keys().copied());
@@ -150,19 +175,21 @@ impl Planner<'_> {
             let surplus_peers = self.surplus_peers(&stayers, slot);
             let rank = Rank {
                 apart: stayers.iter().any(|stayer| stayer.is_apart_from(node)),
-                zone_clashes: stayers.iter().filter(|stayer| stayer.zone == node.zone).count(),
+                zone_clashes: zone_clashes(&stayers, node),
                 slow: !patient && node.pace.is_slow(),
                 overfills: patient && node.excess_bytes() > 0.0,
                 awaited_peers: if patient { surplus_peers } else { 0 },
                 busy: !stands_in
                     && (!self.can_receive(node, range, haste) || (urgent && self.now < node.hurried_until)),
-                rivals: if urgent || (is_repairing && !patient) {
-                    node.receiving.count + node.waiting.count
-                } else {
-                    0
+                rivals: match stands_in {
+                    true => (node.receiving.bytes + node.waiting.bytes + range.tally.stored_bytes)
+                        .saturating_sub(even_part_bytes),
+                    false if urgent || (is_repairing && !patient) => node.receiving.count + node.waiting.count,
+                    false => 0,
                 },
-                loaded: urgent && self.outlook.heavy && node.excess_load() > 0.0,
+                loaded: urgent && !stands_in && self.outlook.heavy && node.excess_load() > 0.0,
                 surplus_peers,
+                stand_ins: if stands_in { node.receiving.count + node.waiting.count } else { 0 },
                 strain: self.strain(node, range),
             };
             if best.as_ref().is_none_or(|(best, _)| rank < *best) {

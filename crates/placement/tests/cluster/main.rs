@@ -1,6 +1,7 @@
 //! Placement against a model cluster.
 
 mod balance;
+mod full_size;
 mod load;
 mod model;
 mod repair;

@@ -15,6 +15,7 @@ mod dates_ahead;
 mod deltas;
 mod discoveries;
 mod edits;
+mod estimates;
 mod failover;
 mod forced;
 mod former_nodes;

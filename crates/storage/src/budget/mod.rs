@@ -6,6 +6,7 @@
 //! |---|---|
 //! | Clients | All of it. What they may have waiting is the [`window`]. They share it by the [`virtual_queue`] |
 //! | Copies from peers | What clients leave of half the disk, or of all of it while the node is behind. At least an eighth of what clients write. A third of the disk at most, while clients keep to rations |
+//! | Copies for a repair | The same, or a third of what clients write, within 85% of a disk that isn't stalling |
 //! | Joining holes | What clients leave of 85% of the disk, but never far from what [`thrift`] asks for |
 //! | Sorting | What clients leave of 70% of the disk, and at least a third of their traffic. Nothing beside copies, or while the disk stalls |
 //! | [`priming`] | Half as much again as the log's blobs take. Nothing while the disk stalls for lack of bytes |
@@ -41,6 +42,9 @@ use window::Window;
 const FOLLOWER_HASTE: f64 = 3.0;
 /// A little more than the disk has been seen to do, so that a limit which is too low rises. Much more would starve the log.
 const WHOLE_DISK: f64 = 1.05;
+/// A repair may add this part to what clients write, while both take no more than that part of the disk.
+const REPAIR_SAVES_PART: f64 = 1.0 / 3.0;
+const REPAIR_DISK_PART: f64 = 0.85;
 /// Now and then copies run flat out for this long, to show what the disk can do.
 const TRIAL: Duration = Duration::from_millis(500);
 /// A trial delays clients, so the next comes only once copies have been held back for this long.
@@ -70,6 +74,8 @@ pub struct Duty {
     pub leads: bool,
     /// It is copying a range in which it has, or is to get back, a vote. That range is at risk meanwhile.
     pub is_behind: bool,
+    /// It is copying a range in the place of a member that is lost.
+    pub is_repairing: bool,
     /// Clients are held up elsewhere until the copies are done.
     pub hurry: bool,
 }
@@ -222,6 +228,10 @@ impl Budget {
             .then(|| (2.0 * self.limits.index_bytes_per_s()).max(least) as u64)
     }
 
+    pub fn is_repairing(&self) -> bool {
+        self.duty.is_repairing
+    }
+
     pub fn set_duty(&mut self, duty: Duty) {
         self.duty = duty;
     }
@@ -270,11 +280,18 @@ impl Budget {
             let spare = self.limits.bytes_per_s() * part_of_disk - used;
             (used > 0.0).then(|| spare.max(used * least_part).max(least))
         };
+        let any_copy = beside(&self.saves, 0.5, 1.0 / 8.0);
         match user {
             User::Copies if self.duty.hurry || self.next_trial_in.is_zero() => None,
+            // A node that leads nothing gets no more, since it may have handed over because these copies held up its log.
+            User::Copies if self.duty.is_repairing && !self.duty.is_behind => {
+                let spare = beside(&self.saves, REPAIR_DISK_PART, 0.0).filter(|_| !self.limits.is_saturated());
+                let wanted = spare.unwrap_or(0.0).min(self.saves.per_s as f64 * REPAIR_SAVES_PART);
+                Some(any_copy?.max(wanted))
+            }
             User::Copies => {
                 let haste = if self.duty.leads { 1.0 } else { FOLLOWER_HASTE };
-                let usual = beside(&self.saves, 0.5, 1.0 / 8.0)? * haste;
+                let usual = any_copy? * haste;
                 // Whatever waits falls further behind, so anything less than all that is spare can take days.
                 let spare = beside(&self.saves, WHOLE_DISK, 0.0).filter(|_| self.duty.is_behind);
                 Some(usual.max(spare.unwrap_or(0.0)))

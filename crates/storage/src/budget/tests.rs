@@ -59,9 +59,17 @@ fn copies_take_what_clients_can_spare() {
 }
 
 #[test]
+fn a_repair_adds_a_third_to_what_clients_write_if_the_disk_has_that_to_spare() {
+    for (saves_mb, leads, least, most) in [(55, true, 17.0, 19.0), (55, false, 17.0, 19.0), (80, true, 9.5, 10.5)] {
+        let got = copied(saves_mb, Duty { leads, is_repairing: true, ..Duty::default() });
+        assert!((least..=most).contains(&got), "{got} MB/s beside {saves_mb}");
+    }
+}
+
+#[test]
 fn a_node_that_is_behind_copies_with_all_that_clients_leave() {
     for (saves_mb, leads) in [(10, true), (60, false), (60, true), (80, true)] {
-        let got = copied(saves_mb, Duty { leads, is_behind: true, hurry: false });
+        let got = copied(saves_mb, Duty { leads, is_behind: true, ..Duty::default() });
         assert!(got >= 0.9 * (100 - saves_mb) as f64, "{got} MB/s beside {saves_mb}");
     }
 }

@@ -127,6 +127,7 @@ pub fn report() -> Box<Report> {
     Box::new(Report {
         info: node_info(),
         boot: BootId(1),
+        backlog: None,
         epoch: Epoch(2),
         serial: 3,
         base: Some((UNIQUE, 4)),
@@ -183,6 +184,13 @@ fn broken_links_and_shared_zones() {
         ranges_uncounted: None,
         ..ClusterStatus::default()
     });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn a_report_with_a_backlog() {
+    let mut golden = Golden::default();
+    golden.record(Report { backlog: Some(Backlog { missed_bytes: 1, sent_bytes: 2 }), ..*report() });
     insta::assert_snapshot!(golden);
 }
 

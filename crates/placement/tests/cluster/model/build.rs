@@ -14,8 +14,9 @@ pub struct Layout {
     /// Ranges start with between half of this and all of it.
     pub range_bytes: u64,
     pub range_max_bytes: u64,
-    /// What a node can send, and receive, for copies.
+    /// What a node can receive for copies, and what it can send.
     pub copy_bytes_per_s: u64,
+    pub send_bytes_per_s: u64,
     /// The chance of a message being lost, of its being repeated, and of its being late.
     pub fault_rate: f64,
     pub keeps_routes: bool,
@@ -33,6 +34,7 @@ impl Layout {
             range_bytes: 64 * MIB,
             range_max_bytes: 64 * MIB,
             copy_bytes_per_s: 50 * MIB,
+            send_bytes_per_s: 50 * MIB,
             fault_rate: 0.03,
             keeps_routes: false,
             seed: 1,
@@ -121,7 +123,6 @@ impl Cluster {
                 load: 0.0,
                 copies_in: 0,
                 learners: 0,
-                copied_bytes: 0,
                 led: BTreeSet::new(),
                 next_report: self.now + STEP * self.rng.random_range(0..10),
                 info,

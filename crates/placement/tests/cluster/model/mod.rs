@@ -40,7 +40,6 @@ pub struct Node {
     pub load: f64,
     copies_in: u64,
     learners: u64,
-    copied_bytes: u64,
     reporter: Reporter,
     led: BTreeSet<RangeId>,
     next_report: Moment,
@@ -192,8 +191,11 @@ impl Cluster {
             };
             self.node(id).reporter.set_range(report);
         }
+        let sending = self.copies.iter().filter(|(range, _)| self.nodes[&id].led.contains(range));
+        let sent_bytes = sending.map(|(range, (_, left))| self.ranges[range].bytes.saturating_sub(*left)).sum();
         let now = self.now;
         let node = self.node(id);
+        node.reporter.set_backlog(Backlog { missed_bytes: 0, sent_bytes });
         node.next_report = now + Duration::from_secs(1);
         let disk = DiskMetrics {
             capacity_bytes: node.capacity_bytes,
@@ -207,7 +209,6 @@ impl Cluster {
             replicas: node.replicas,
             replicas_recovering: node.recovering + node.learners,
             leaders: node.led.len() as u64,
-            catch_up_bytes_total: node.copied_bytes,
             disk,
             formats: Formats::at(Format::NEWEST),
             ..NodeMetrics::default()

@@ -122,10 +122,9 @@ impl Cluster {
                 _ => None,
             };
             let Some(leader) = leader.filter(|leader| self.nodes[leader].up) else { continue };
-            let sharers = sending[&Some(leader)].max(self.nodes[&to].copies_in);
-            let sent = (self.layout.copy_bytes_per_s / 10 / sharers).min(left);
+            let sent_per_s = self.layout.send_bytes_per_s / sending[&Some(leader)];
+            let sent = (sent_per_s.min(self.layout.copy_bytes_per_s / self.nodes[&to].copies_in) / 10).min(left);
             self.costs.moved_bytes += sent;
-            self.node(to).copied_bytes += sent;
             let gone = if self.nodes[&to].up { replaces } else { Some(to) };
             if sent < left && gone != Some(to) {
                 self.copies.insert(id, (to, left - sent));

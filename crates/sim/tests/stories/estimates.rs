@@ -1,0 +1,101 @@
+//! The time that the status gives for a catch-up or a repair is true to a factor of two.
+
+use crate::{fill, tell};
+use oncekv_sim::{Cluster, Load, Shape, ms, secs};
+use oncekv_types::Health;
+use std::{cell::RefCell, ops::Range, time::Duration};
+
+const KEYS: usize = 2000;
+const VALUE_BYTES: usize = 16_000;
+
+fn with_many_ranges(nodes: usize, retained_log_bytes: u64) -> Shape {
+    let mut shape = Shape { nodes, ..Shape::default() };
+    (shape.settings.range_max_bytes, shape.settings.retained_log_bytes) = (2 << 20, retained_log_bytes);
+    shape.settings.repair_after = secs(10);
+    // In proportion to the disks.
+    (shape.settings.message_bytes, shape.settings.storage.least_copy_bytes_per_s) = (32 << 10, 16 << 10);
+    shape
+}
+
+/// Clients then write half or more of what the disks can.
+fn fill_and_overwrite(cluster: &mut Cluster, keys: Range<usize>) {
+    cluster.machines.iter_mut().for_each(|machine| machine.cap_disk(Some(800_000)));
+    fill(cluster, 0, 0..KEYS, VALUE_BYTES);
+    cluster.sleep(secs(20));
+    let (gap, value_bytes) = (ms(30)..ms(50), VALUE_BYTES..VALUE_BYTES + 1);
+    cluster.set_load(Some(Load { gap, keys, value_bytes, write_percent: 100, delete_percent: 0, ..Load::default() }));
+    cluster.sleep(secs(5));
+}
+
+/// Looks each second until the cluster is healthy. Gives the true and the given seconds.
+fn watch(cluster: &mut Cluster) -> Vec<(u64, Option<u64>)> {
+    let mut looks = Vec::new();
+    loop {
+        let status = cluster.eventually("no status", |cluster| cluster.status(0).ok_or("placement is away".into()));
+        if status.health == Health::Healthy {
+            assert!(
+                looks.len() > 15,
+                "it is healthy after {} s, before the disks can have written it all",
+                looks.len()
+            );
+            return looks.into_iter().map(|(at, given): (Duration, _)| ((cluster.now - at).as_secs(), given)).collect();
+        }
+        looks.push((cluster.now, status.repair_seconds_left));
+        assert!(looks.len() < 600, "it never ends");
+        cluster.sleep(secs(1));
+    }
+}
+
+/// With so few ranges, one that splits or waits for a stalled disk upsets some looks. So four in five must hold.
+fn assert_estimates_hold(shape: Shape, written_keys: Range<usize>, fault: fn(&mut Cluster)) {
+    let looks = RefCell::new(Vec::new());
+    tell(shape, |cluster| {
+        fill_and_overwrite(cluster, written_keys.clone());
+        fault(cluster);
+        looks.borrow_mut().extend(watch(cluster));
+    });
+    let pairs = Vec::from_iter(looks.borrow().iter().filter_map(|&(left, given)| Some((left, given?))));
+    assert!(2 * pairs.len() > looks.borrow().len(), "most looks have no estimate: {looks:?}");
+    // A range is reported to be whole a few seconds after its last byte.
+    let wrong = Vec::from_iter(pairs.iter().filter(|&&(left, given)| given > 2 * left + 4 || left > 2 * given + 4));
+    println!("{} of {} estimates are wrong", wrong.len(), pairs.len());
+    assert!(5 * wrong.len() <= pairs.len(), "the true and the given seconds differ: {wrong:?}");
+}
+
+fn return_after_a_minute(cluster: &mut Cluster) {
+    cluster.kill(2);
+    cluster.sleep(secs(60));
+    cluster.start(2);
+}
+
+#[test]
+fn a_catch_up_from_the_log_is_estimated_to_a_factor_of_two() {
+    assert_estimates_hold(with_many_ranges(3, 64 << 20), 0..KEYS, return_after_a_minute);
+}
+
+#[test]
+fn a_catch_up_that_copies_ranges_in_turn_is_estimated_to_a_factor_of_two() {
+    assert_estimates_hold(with_many_ranges(3, 16 << 10), 0..KEYS, return_after_a_minute);
+}
+
+#[test]
+fn a_catch_up_of_ranges_that_keep_splitting_is_estimated_to_a_factor_of_two() {
+    assert_estimates_hold(with_many_ranges(3, 16 << 10), KEYS..4 * KEYS, return_after_a_minute);
+}
+
+#[test]
+fn the_refill_of_an_empty_disk_is_estimated_to_a_factor_of_two() {
+    assert_estimates_hold(with_many_ranges(3, 16 << 10), 0..KEYS, |cluster| {
+        cluster.swap_disk(2, None);
+        cluster.sleep(secs(5));
+        cluster.start(2);
+    });
+}
+
+#[test]
+fn a_repair_under_load_is_estimated_to_a_factor_of_two() {
+    assert_estimates_hold(with_many_ranges(4, 16 << 10), 0..KEYS, |cluster| {
+        cluster.kill(2);
+        cluster.sleep(secs(10));
+    });
+}

@@ -1,0 +1,25 @@
+# The time left for a catch-up or a repair
+
+**The problem.** `status` went by the ranges that were done, and was [up to five times off](catch-up-pace.md). A range that is behind needs only a part of its bytes,
+that part grows while it waits, and ranges that follow the log all end together.
+
+## What is left
+
+| Option | Verdict |
+|---|---|
+| Placement adds up each lagging range's load | Not built. It counts every overwrite, and a new placement leader would start from nothing |
+| The record of changed keys | Not built. It is dropped after a long outage, which is when the time matters |
+| Each replica counts the current values that were stored since a member went down, by their stamps | On real nodes that followed the log it gave 0.2 to 0.66 of the truth. It took all entries for equal, but early ones have mostly been overwritten |
+| **The same, in up to 16 stretches of the log** | Chosen |
+
+Senders also count what they have sent for unfinished copies, since four copies at a time are much of a small catch-up.
+
+## The pace
+
+We tried 96 settings on 19 simulated catch-ups and repairs, of 30 to 100 s. The guess was that the recent pace would beat the mean, since a catch-up slows down. It didn't:
+a stalled disk gave ten times the truth. The mean since the peak was best, times 1.4, once a fifth is done. That left 47 of 713 looks wrong by over a factor of two and 4 s.
+
+Each range that is done takes all its writes again, where a waiting one needs only each key's last. With overwrites at 80% of the disk, the pace falls to a fifth.
+The factor stands in for that. Leaders could count the overwrites instead, but the final pace would then be a small difference of two noisy rates.
+
+**What is left.** In `stories/estimates.rs`, 0 to 10% of the looks are wrong, most where ranges keep splitting: each half is given half of the count. The stories allow a fifth.
