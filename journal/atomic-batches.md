@@ -37,7 +37,7 @@ A batch travels as a write, and its entries are writes with one more field. So f
 
 ## Readers
 
-A get waits for the intent, which is a few milliseconds. Asking the home would be quicker only for long batches, and needs the staged value read in another way.
+At first a get just waited for the intent. That is a few milliseconds as a rule, but seconds for a large batch, or while another of its ranges fails over. So it asks the home, and waits only for a batch that has committed.
 
 A scan can't wait: under a stream of batches, a wide one would never find a moment with none. Adding the homes to the cut takes snapshots of ranges that the scan doesn't read, and those have intents too. But the cut's snapshots
 are current from the last one taken to the first confirmation, so it is enough to *ask* the homes in between. One round of questions is not: it could miss a batch, and then find a later one that builds on it. It asks until a round finds nothing new.

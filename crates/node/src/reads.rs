@@ -7,26 +7,24 @@
 //! A new leader need not commit anything first, unless it has inherited an entry that touches the keys. So reads go on
 //! where a majority answers, but can't store a write.
 //!
-//! A batch may have committed elsewhere while a key here still has its intent. So a get waits until that is resolved.
+//! A batch may have committed elsewhere while a key here still has its intent. So a get asks, and if so waits until that is resolved.
+
+pub mod locks;
 
 use crate::{
     cx::Cx,
     excerpts,
     memory::{Line, Memory, Need, Reservation},
     recovery::ValueRepair,
-    replicas::{
-        Replicas,
-        intents::{self, Intent},
-        lost_receipts, receipts, settle,
-    },
+    replicas::{Replicas, lost_receipts, receipts, settle},
+    routing::Router,
     task::{FIND_WITHIN, Served, survive},
 };
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use oncekv_replication::{Surroundings, confirmed_commit};
 use oncekv_storage::Located;
-use oncekv_types::{BatchId, ByteRange, Error, Item, Key, Limit, NodeId, RangeId, Response, Span, Value};
+use oncekv_types::{ByteRange, Error, Item, Key, NodeId, RangeId, Response, Span, Value};
 use oncekv_wire::{Op, ReadState, Refusal, Reply};
-use std::{collections::BTreeSet, time::Duration};
 
 /// This node's part in confirming a read.
 pub fn read_state(replicas: &Replicas, range: RangeId) -> Option<ReadState> {
@@ -66,68 +64,17 @@ pub async fn confirm(cx: &Cx, span: &Span) -> Served<Span> {
     }
 }
 
-/// The batch that may be about to change the key.
-fn changer(cx: &Cx, key: &Key) -> Served<Option<BatchId>> {
-    cx.with(|replicas, env| {
-        let replica = replicas.owner(key).ok_or_else(|| env.elsewhere(key))?;
-        Ok(intents::get(env.store.view(), replica, key)?.filter(|it| it.aim.changes()).map(|it| it.holder.batch))
-    })
-}
-
-/// As [`confirm`], once the batch has been resolved. If another has locked the key by then, its item was current in between.
-async fn confirm_after(cx: &Cx, key: &Key, batch: BatchId) -> Served<()> {
-    let began = cx.now();
-    while changer(cx, key)? == Some(batch) {
-        while changer(cx, key)? == Some(batch) {
-            pause_for_batch(cx, began).await.ok_or_else(|| cx.elsewhere(key))?;
-        }
-        confirm(cx, &Span { start: key.clone(), end: key.successor() }).await?;
-    }
-    Ok(())
-}
-
-/// `None` once it has waited long enough.
-async fn pause_for_batch(cx: &Cx, began: oncekv_types::Moment) -> Option<()> {
-    let waited = cx.now() - began;
-    cx.sleep_exactly((waited / 4).clamp(Duration::from_micros(500), crate::TICK / 2)).await;
-    (waited < FIND_WITHIN / 2).then_some(())
-}
-
-/// The intents and decisions that this node has in the span now.
-pub async fn intents(cx: &Cx, span: &Span) -> Served<Vec<(Key, Intent)>> {
-    intents_in_all(cx, std::slice::from_ref(span)).await
-}
-
-pub async fn intents_in_all(cx: &Cx, spans: &[Span]) -> Served<Vec<(Key, Intent)>> {
-    let spans =
-        cx.with(|replicas, _| Vec::from_iter(spans.iter().flat_map(|span| intents::spans_with_any(replicas, span))));
-    if spans.is_empty() {
-        return Ok(Vec::new());
-    }
-    let view = cx.env(|env| env.store.view().clone());
-    let list = move |view: &oncekv_storage::View| {
-        spans.iter().flat_map(|span| intents::within(view, span)).collect::<Result<_, _>>()
-    };
-    Ok(cx.unless_stalled(cx.read_index(&view, list)).await??)
-}
-
-/// Waits until the batches that now have rows in the span have none there.
-pub async fn outlast_batches(cx: &Cx, span: &Span) -> Served<()> {
-    let open =
-        || async { Served::Ok(BTreeSet::from_iter(intents(cx, span).await?.iter().map(|it| it.1.holder.batch))) };
-    let (began, mut left) = (cx.now(), open().await?);
-    while !left.is_empty() {
-        pause_for_batch(cx, began).await.ok_or(Error::Overloaded(Limit::Contention))?;
-        left = &left & &open().await?;
-    }
-    Ok(())
+/// What a get draws on.
+pub struct Sources<'a> {
+    pub cx: &'a Cx,
+    pub router: &'a Router,
+    pub repair: &'a ValueRepair,
+    pub memory: &'a Memory,
 }
 
 /// With the value, or just the range of it, if there is room for that.
 pub async fn get(
-    cx: &Cx,
-    repair: &ValueRepair,
-    memory: &Memory,
+    Sources { cx, router, repair, memory }: Sources<'_>,
     caller: NodeId,
     key: Key,
     room_bytes: Option<u32>,
@@ -140,8 +87,8 @@ pub async fn get(
             cx.warm([&key]).await?;
         }
         confirm(cx, &Span { start: key.clone(), end: key.successor() }).await?;
-        if let Some(batch) = changer(cx, &key)? {
-            Box::pin(confirm_after(cx, &key, batch)).await?;
+        if let Some(holder) = locks::changer(cx, &key)? {
+            Box::pin(locks::pass(cx, router, &key, holder)).await?;
         }
         let Some(record) = cx.env(|env| env.store.item_after(&key, glimpse))? else { return Ok(Response::Absent) };
         let wanted = range.take().and_then(|range| excerpts::wanted(&record.item, range));

@@ -33,7 +33,7 @@ async fn keep_in_place(cx: &Cx, span: &Span) -> Served<()> {
             own.filter(|(range, _)| range.span.covers(span)).ok_or_else(|| cx.elsewhere(&span.start))?;
         let has_batches = stamps.have_begun() || cx.env(|env| env.formats.active()) >= Format::FIFTH;
         if !has_batches || stamps.bases_stay_until > Some(in_days(LONGEST_PURGE_DAYS)) {
-            return reads::outlast_batches(cx, span).await;
+            return reads::locks::outlast(cx, span).await;
         }
         let command = Command::KeepBasesInPlace(in_days(LONGEST_PURGE_DAYS + 1));
         let proposed = cx.with(|replicas, env| replicas.propose(env, range.id, command));

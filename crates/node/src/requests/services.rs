@@ -123,7 +123,7 @@ impl Services {
     /// As the router would have it, but with no call to this very node, and no second task.
     async fn get_here(&self, key: Key, room_bytes: u32, range: Option<oncekv_types::ByteRange>) -> Served<Response> {
         let (own, deadline) = self.cx.env(|env| (env.id, env.now.moment + FIND_WITHIN));
-        match reads::get(&self.cx, &self.repair, &self.memory, own, key.clone(), Some(room_bytes), range).await {
+        match reads::get(self.sources(), own, key.clone(), Some(room_bytes), range).await {
             Err(Fail::Lost | Fail::Refused(oncekv_wire::Refusal::Elsewhere(_))) => {}
             served => return served,
         }
@@ -195,6 +195,10 @@ impl Services {
 
     fn has_points(&self) -> bool {
         self.cx.env(|env| env.formats.active() >= Format::FIFTH)
+    }
+
+    fn sources(&self) -> reads::Sources<'_> {
+        reads::Sources { cx: &self.cx, router: &self.router, repair: &self.repair, memory: &self.memory }
     }
 
     fn has_replica(&self, key: &Key) -> bool {
@@ -301,13 +305,13 @@ impl Services {
                 Err(self.cx.elsewhere(&Key::END))
             }
             Request::Get { key, value } => {
-                reads::get(&self.cx, &self.repair, &self.memory, caller, key, value.then_some(u32::MAX), None).await
+                reads::get(self.sources(), caller, key, value.then_some(u32::MAX), None).await
             }
             Request::Receipt { key, idempotency_key: text } | Request::GetWithin { key, receipt: Some(text), .. } => {
                 Box::pin(reads::receipt(&self.cx, key, text)).await
             }
             Request::GetWithin { key, room_bytes, range, receipt: None } => {
-                reads::get(&self.cx, &self.repair, &self.memory, caller, key, Some(room_bytes), range).await
+                reads::get(self.sources(), caller, key, Some(room_bytes), range).await
             }
             Request::Scan { scan, page } => self.scans.start(caller, scan, page).await.map(Response::Page),
             Request::ScanChanges { scan, since, page } => {

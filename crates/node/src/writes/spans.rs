@@ -64,7 +64,7 @@ async fn take_step(cx: &Cx, delete: DeleteSpan, permit_has_lapsed: impl Fn(Momen
         Continue(plan) => plan,
     };
     await_followers(cx, plan.range.id).await?;
-    reads::outlast_batches(cx, &plan.deletion.step).await?;
+    reads::locks::outlast(cx, &plan.deletion.step).await?;
     // Nothing waits between these checks and the proposal.
     let SpanDeletion { step, idempotency_key, .. } = &plan.deletion;
     if let Some(error) = cx.env(|env| lost_receipts::refusal(env, &plan.range, &step.start, idempotency_key)) {

@@ -2,12 +2,13 @@
 
 mod faults;
 
-use crate::{fill, in_format_4, members, route, tell, version};
+use crate::{fill, in_format_4, members, route, spoil, tell, version};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_types::{
     Action, Answer, Batch, BatchId, BatchOutcome, Condition, Error, Key, Operation, Page, PageSize, Request, Response,
     Scan, Space, Span, Write,
 };
+use oncekv_wire::{Message, Op};
 
 const KEYS: usize = 96;
 
@@ -142,6 +143,27 @@ fn a_scan_keeps_a_value_that_is_moved_out_of_its_span_and_then_deleted() {
         }
         let second = cluster.call(0, Request::NextPage { cursor, page });
         assert!(matches!(&second, Ok(Response::Page(page)) if page.entries.len() == 1), "{second:?}");
+    });
+}
+
+#[test]
+fn a_follower_that_lacks_a_value_does_not_make_the_majority_for_its_move() {
+    let mut shape = Shape::default();
+    shape.settings.storage.cache_bytes = 0;
+    tell(shape, |cluster| {
+        let [leader, lacking, away] = members(cluster, "a");
+        version(cluster.put(leader, "a", 9000));
+        let moved = rename(cluster, "a", "b");
+        cluster.sleep(secs(1));
+        cluster.script.censor =
+            Some(Box::new(|_, _, message| matches!(message, Message::Call { op: Op::Fetch(_), .. })));
+        spoil(cluster, leader, "a", &[lacking]);
+        cluster.verify().unwrap_err();
+        cluster.kill(away);
+        let sent = cluster.submit(leader, batch(vec![moved]));
+        cluster.sleep(secs(1));
+        assert!(!matches!(cluster.answer(sent), Some(Ok(_))));
+        cluster.script.censor = None;
     });
 }
 

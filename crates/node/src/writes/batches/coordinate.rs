@@ -143,6 +143,10 @@ impl Leader {
     /// Returns the section that has the home, the spans of the others, and the memory for the values.
     async fn prepare_all(&self, this: &mut Try<'_>) -> Result<(Section, Vec<Span>, Option<Reservation<'_>>), Halt> {
         let home = &this.last.1.key;
+        // So that it locks no key while another has no leader.
+        for key in Vec::from_iter(this.batch.keys().chain(this.batch.guards.iter().map(|(key, _)| key))) {
+            self.router.find_leader(key, this.deadline).await?;
+        }
         for section in if this.conflicts > 0 { self.cx.env(|env| plan::locks(env, this.batch)) } else { Vec::new() } {
             this.touched.push(span_of(&section));
             // Another batch's entry may be just ahead in the log, where the wait doesn't see it.

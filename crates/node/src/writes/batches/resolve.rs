@@ -2,7 +2,7 @@
 //!
 //! A batch's own leader sees to that at once. In case it has died, each leader also asks about the rows that stay in its ranges.
 
-use super::{entry_bytes, rulings};
+use super::entry_bytes;
 use crate::{
     TICK,
     cx::Cx,
@@ -61,7 +61,7 @@ pub async fn in_range(cx: &Cx, batch: BatchId, is_committed: bool, key: Key) -> 
     {
         return Err(cx.elsewhere(&key));
     }
-    let mut own = reads::intents(cx, &span).await?;
+    let mut own = reads::locks::within(cx, &span).await?;
     own.retain(|(_, intent)| intent.holder.batch == batch && !matches!(intent.aim, Aim::Committed(_)));
     let count = own.len() as u64;
     for resolution in resolutions(batch, is_committed, own, cx.env(|env| entry_bytes(env))) {
@@ -119,7 +119,7 @@ pub async fn sweep_forever(cx: Cx, router: Arc<Router>) -> Served<()> {
         for (range, span) in spans {
             let name = |intent: &Intent| (range, intent.holder.batch, matches!(intent.aim, Aim::Committed(_)));
             found.extend(
-                survive(reads::intents(&cx, &span).await)?.into_iter().flatten().map(|row| (name(&row.1), row)),
+                survive(reads::locks::within(&cx, &span).await)?.into_iter().flatten().map(|row| (name(&row.1), row)),
             );
         }
         let stayed = std::mem::replace(&mut earlier, found.keys().copied().collect());
@@ -141,7 +141,7 @@ async fn sweep(cx: &Cx, router: &Router, key: Key, Intent { holder, aim }: Inten
         everywhere(cx, router, holder.batch, true, spans).await?;
         return erase_decision(cx, holder).await;
     }
-    match rulings::ask(cx, router, &holder, true).await? {
+    match reads::locks::ask_home(cx, router, &holder, true).await? {
         Ruling::Open => Ok(()),
         ruling => in_range(cx, holder.batch, ruling == Ruling::Committed, key).await.map(drop),
     }

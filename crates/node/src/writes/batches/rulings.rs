@@ -4,13 +4,13 @@ use crate::{
     cx::Cx,
     reads,
     replicas::{Fate, Replicas, intents},
-    routing::{Router, Who},
-    task::{FIND_WITHIN, Fail, Served, Shared},
+    routing::Router,
+    task::{Served, Shared},
 };
 use futures_util::future::try_join_all;
 use oncekv_replication::Command;
 use oncekv_types::{BatchId, Span};
-use oncekv_wire::{Holder, Op, Reply, Ruling};
+use oncekv_wire::{Holder, Ruling};
 use std::collections::BTreeSet;
 
 /// The tries whose commit this node may yet propose.
@@ -51,14 +51,6 @@ impl Running {
     }
 }
 
-pub async fn ask(cx: &Cx, router: &Router, holder: &Holder, is_final: bool) -> Served<Ruling> {
-    let op = Op::Ruling { holder: holder.clone(), is_final };
-    match router.call(&holder.home, Who::Leader, cx.now() + FIND_WITHIN / 2, op).await? {
-        (_, Reply::Ruling(ruling)) => Ok(ruling),
-        _ => Err(Fail::Lost),
-    }
-}
-
 /// Those of the batches that had committed at one moment during the call, provided that none of their intents is resolved meanwhile.
 ///
 /// One batch may commit just after it was asked about, and another that builds on it just before it is. So it asks until a round
@@ -66,7 +58,9 @@ pub async fn ask(cx: &Cx, router: &Router, holder: &Holder, is_final: bool) -> S
 pub async fn committed_at_once(cx: &Cx, router: &Router, mut open: BTreeSet<Holder>) -> Served<Vec<BatchId>> {
     let mut committed = Vec::new();
     loop {
-        let rulings = try_join_all(Vec::from_iter(open.iter().map(|holder| ask(cx, router, holder, false)))).await?;
+        let rulings =
+            try_join_all(Vec::from_iter(open.iter().map(|holder| reads::locks::ask_home(cx, router, holder, false))))
+                .await?;
         if !rulings.contains(&Ruling::Committed) {
             return Ok(committed);
         }

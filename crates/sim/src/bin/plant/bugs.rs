@@ -287,8 +287,8 @@ pub const BUGS: [Bug; 59] = [
         name: "get-ignores-intent",
         edit: (
             "crates/node/src/reads.rs",
-            "if let Some(batch) = changer(cx, &key)? {",
-            "if let Some(batch) = changer(cx, &key)?.filter(|_| false) {",
+            "if let Some(holder) = locks::changer(cx, &key)? {",
+            "if let Some(holder) = locks::changer(cx, &key)?.filter(|_| false) {",
         ),
     },
     Bug {
@@ -296,8 +296,12 @@ pub const BUGS: [Bug; 59] = [
         edit: ("crates/node/src/scans/batches.rs", "committed.contains(", "false && committed.contains("),
     },
     Bug {
-        name: "write-ignores-lock",
-        edit: ("crates/node/src/replicas/write.rs", "if write.batch.is_none() &&", "if false &&"),
+        name: "overlook-a-lone-intent",
+        edit: (
+            "crates/node/src/replicas/intents.rs",
+            "if replica.stamps.intents == 0 {",
+            "if replica.stamps.intents <= 1 {",
+        ),
     },
     Bug {
         name: "batch-ignores-lock",
@@ -320,12 +324,8 @@ pub const BUGS: [Bug; 59] = [
         ),
     },
     Bug {
-        name: "rule-without-barrier",
-        edit: (
-            "crates/node/src/writes/batches/rulings.rs",
-            "if fate.await != Ok(Fate::Applied) ||",
-            "if (false && fate.await != Ok(Fate::Applied)) ||",
-        ),
+        name: "prefix-delete-ignores-lock",
+        edit: ("crates/node/src/replicas/intents.rs", "Ok(replica.stamps.intents > 0 &&", "Ok(false &&"),
     },
     Bug {
         name: "erase-decision-early",

@@ -3,7 +3,7 @@
 use super::{applied, batch, far_apart, key, put, rename, tell_on_many_ranges};
 use crate::{members, route, time_to_write, version};
 use oncekv_sim::{Cluster, ms, secs};
-use oncekv_types::{BatchOutcome, DeleteSpan, Order, Request, Response, ScanEntry, Setback, Span};
+use oncekv_types::{BatchOutcome, Condition, DeleteSpan, Order, Request, Response, ScanEntry, Setback, Span, Write};
 use oncekv_wire::{Message, Op, Reply, Ruling};
 use std::{cell::Cell, rc::Rc};
 
@@ -83,6 +83,85 @@ fn a_leader_goes_on_asking_about_intents_after_its_disk_has_stalled() {
         cluster.script.censor = None;
         cluster.sleep(secs(10));
         version(cluster.get(0, &target));
+    });
+}
+
+#[test]
+fn a_get_does_not_wait_for_a_batch_that_has_yet_to_commit() {
+    tell_on_many_ranges(|cluster| {
+        let [other, home] = far_apart(cluster);
+        prepare_only(cluster, &other, &home);
+        let began = cluster.now;
+        version(cluster.get(0, &other));
+        assert!(cluster.now - began < ms(50), "it took {:?}", cluster.now - began);
+    });
+}
+
+#[test]
+fn a_batch_that_needs_a_range_with_no_majority_locks_no_other_key() {
+    tell_on_many_ranges(|cluster| {
+        let groups =
+            Vec::from_iter((0..super::KEYS).map(oncekv_sim::Load::key).map(|name| (members(cluster, &name), name)));
+        let (down, lost) = (&groups[0].0[..2], &groups[0].1);
+        let mut sound = groups.iter().filter(|(nodes, _)| !down.iter().all(|node| nodes.contains(node)));
+        let ((nodes, other), (_, home)) = (sound.next().unwrap(), sound.next_back().unwrap());
+        let via = *nodes.iter().find(|node| !down.contains(node)).unwrap();
+        down.iter().for_each(|&node| cluster.kill(node));
+        cluster.sleep(secs(5));
+        let puts = [lost, other, home].map(|name| put(cluster, name, 100));
+        cluster.submit(via, batch(puts.into()));
+        cluster.sleep(ms(200));
+        assert!(time_to_write(cluster, via, other) < ms(200));
+    });
+}
+
+#[test]
+fn a_new_leader_s_write_gives_way_to_a_prepare_that_it_has_inherited() {
+    tell_on_many_ranges(|cluster| {
+        let [other, home] = far_apart(cluster);
+        let [dying, via] = [&other, &home].map(|name| members(cluster, name)[0]);
+        let (condition, is_cut) = (Condition::version(version(cluster.get(via, &other))), Rc::new(Cell::new(false)));
+        let cut = is_cut.clone();
+        cluster.script.censor = Some(Box::new(move |from, _, message| {
+            from == dying
+                && cut.replace(cut.get() || matches!(message, Message::Return { result: Ok(Reply::Prepared(_)), .. }))
+        }));
+        let moved = rename(cluster, &other, &home);
+        let sent = cluster.submit(via, batch(vec![moved]));
+        assert!(cluster.run_until(secs(1), |_| is_cut.get()));
+        cluster.sleep(ms(20));
+        cluster.kill(dying);
+        cluster.machines.iter_mut().for_each(|machine| machine.disk_time = ms(40)..ms(50));
+        let saves = Vec::from_iter(cluster.nodes().map(|node| {
+            let write = Write { condition: condition.clone(), ..cluster.write(&other, Some(100)) };
+            cluster.submit(node, Request::Write(write))
+        }));
+        applied(cluster.wait(sent));
+        for save in saves {
+            assert!(!matches!(cluster.wait(save), Ok(Response::Written(outcome)) if outcome.took_effect()));
+        }
+    });
+}
+
+#[test]
+fn a_second_copy_of_a_prepare_does_not_apply_its_batch_again() {
+    tell_on_many_ranges(|cluster| {
+        let [other, home] = far_apart(cluster);
+        let (mut copy, is_due) = (None, Rc::new(Cell::new(false)));
+        let due = is_due.clone();
+        cluster.script.alter = Some(Box::new(move |_, message| match message {
+            Message::Call { op: Op::Prepare { .. }, .. } => copy = Some(message.clone()),
+            Message::Call { op: Op::Resolve { .. }, .. } if due.replace(false) => *message = copy.take().unwrap(),
+            // So the decision stays, and the range resolves its intent unasked.
+            Message::Call { op: op @ Op::Resolve { .. }, .. } => *op = Op::Locate(key("")),
+            _ => {}
+        }));
+        let puts = [&other, &home].map(|name| put(cluster, name, 100));
+        applied(cluster.call(0, batch(puts.into())));
+        let later = version(cluster.put(0, &other, 100));
+        is_due.set(true);
+        cluster.sleep(secs(5));
+        assert!(!is_due.get() && version(cluster.get(0, &other)) == later);
     });
 }
 
