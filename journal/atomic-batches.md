@@ -50,13 +50,13 @@ The first try sends all prepares at once, and waits for no lock. After a conflic
 
 ## Moving an item
 
-A move within a range gives the item's places to the other key. Its own blob takes the new version as its name, so an item needed no new field.
+A move within a range gives the item's places to the other key. At first its blob took the new version as its name, so that an item needed no new field. That [lost values](bugs/copy-drops-moved-value.md).
 
 | Trap | Answer |
 |---|---|
 | Pins hold dead blocks by their key | An extent dies once under each key, and only its last death frees it. The count is in memory, as pins are |
 | An extent that came and went between two checkpoints needed no tombstone | One that was listed under another key does |
-| A follower that copies the range drops the blob under its old key | It acknowledges a move only if it has the blobs, as for a delta |
+| A follower that copies the range drops the blob under its old key | The copy first hands such blobs to their new keys. A follower also acknowledges a move only if it has the blobs, as for a delta |
 | A lagging follower is sent a staged value after that has moved | Shipping and repair look under both keys |
 | A delta could move to a key that a purge has passed, with its base | A purge has the range write such values anew when they move, for a week. An exact end would need each purge to be named, and to end |
 | A prefix may be excepted from compression | A move into one or out of it is written anew |

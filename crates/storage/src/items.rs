@@ -97,6 +97,13 @@ impl Items<'_> {
         self.replace(key, old, Some(Record { item, as_of, own, base }));
     }
 
+    pub fn take_blob(&mut self, key: &Key, old: &Record, version: Version) -> Place {
+        let Some(slot) = old.slot(version).filter(|slot| !slot.needs_repair()) else { return Place::default() };
+        let place = self.pass_on(key, slot).place;
+        self.replace(key, Some(old), Some(old.with_slot(version, Slot::default())));
+        place
+    }
+
     /// Has the slot outlive its key's record. One that damage has brought back is left behind, as its blocks may be another's.
     fn pass_on(&mut self, key: &Key, slot: &Slot) -> Slot {
         let extents = slot.place.extents();

@@ -59,7 +59,7 @@ impl Past {
 }
 
 /// What an item has had since format 5.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Stamped {
     #[n(0)]
     pub stamp: Stamp,
@@ -72,6 +72,20 @@ pub struct Stamped {
     /// Of the key's earlier values. A bound that the item's own date implies is zero.
     #[cbor(n(3), default, skip_if = "is_default")]
     pub past: Past,
+    /// If a batch has moved it, and it has no tail: the version that its blob is named by.
+    #[n(4)]
+    pub origin: Option<crate::Version>,
+}
+
+/// The derived one would count an empty past that an origin follows as a null, though it is written in full.
+impl<C> CborLen<C> for Stamped {
+    fn cbor_len(&self, context: &mut C) -> usize {
+        let Self { stamp, shares_date, is_date_given, past, origin } = self;
+        let later_bytes = [1, 1, past.cbor_len(context), origin.cbor_len(context)];
+        let last =
+            [*shares_date, *is_date_given, !is_default(past), origin.is_some()].iter().rposition(|&is_set| is_set);
+        (stamp,).cbor_len(context) + last.map_or(0, |last| later_bytes[..=last].iter().sum())
+    }
 }
 
 /// A date that a put brings along, as in a restore.
@@ -172,7 +186,8 @@ impl Item {
         let Past { dated_unix_s, read_unix_s, ahead_unix_s } = before.past.at(second);
         let if_later = |unix_s| if unix_s > second { unix_s } else { 0 };
         let past = Past { dated_unix_s: if_later(dated_unix_s), read_unix_s: if_later(read_unix_s), ahead_unix_s };
-        self.stamped = Some(Stamped { stamp, past, shares_date: dated_unix_s >= second, is_date_given: false });
+        self.stamped =
+            Some(Stamped { stamp, past, shares_date: dated_unix_s >= second, is_date_given: false, origin: None });
     }
 
     /// The same, but it keeps the date that its client gave. A client may have read another value elsewhere until now, as
@@ -185,7 +200,7 @@ impl Item {
         let is_same = before.identity.is_some() && before.identity == self.identity();
         let follows_one = !is_same && before.past != Past::default() && latest_unix_s >= given_unix_ms / 1000;
         let shares_date = given.is_shared || follows_one || given_unix_ms % 1000 == SHARED_MS;
-        self.stamped = Some(Stamped { stamp, past, shares_date, is_date_given: true });
+        self.stamped = Some(Stamped { stamp, past, shares_date, is_date_given: true, origin: None });
     }
 }
 

@@ -235,9 +235,9 @@ impl Item {
         Ok(decoder.decode::<Option<Stamped>>()?.unwrap_or_default().stamp)
     }
 
-    /// That of the value which the form and the blobs give. With no tail, that is the item's own.
+    /// That of the value which the form and the blobs give. Unless it has a tail or has been moved, that is the item's own.
     pub fn formed_version(&self) -> Version {
-        self.tail.as_ref().map_or(self.version, |tail| tail.version)
+        self.tail.as_ref().map(|tail| tail.version).or_else(|| self.stamped?.origin).unwrap_or(self.version)
     }
 
     pub fn formed_fingerprint(&self) -> Fingerprint {

@@ -84,6 +84,9 @@ pub struct Stamps {
     /// Until then a purge may be under way. An item that moved with its base could get behind that, so it is written anew.
     #[n(7)]
     pub bases_stay_until: Option<ClusterTime>,
+    /// Of the last entry in which a key took the blobs of another.
+    #[cbor(n(8), default, skip_if = "is_default")]
+    pub last_move: Stamp,
 }
 
 impl Stamps {
@@ -114,6 +117,7 @@ impl Stamps {
             erased: self.erased.and(other.erased),
             has_had_tombstones: self.has_had_tombstones || other.has_had_tombstones,
             bases_stay_until: self.bases_stay_until.max(other.bases_stay_until),
+            last_move: self.last_move.max(other.last_move),
             intents: self.intents + other.intents,
             covers_format_4: self.covers_format_4 && other.covers_format_4,
             latest_brief_ms: self.latest_brief_ms.max(other.latest_brief_ms),

@@ -7,7 +7,7 @@
 //! If the leader knows which keys were written after the last entry that was applied to them here, only those are compared.
 //! Likewise for the keys' [other rows](rows), of which a busy range has millions.
 
-use super::{repair::ValueRepair, snapshots::page_of_items};
+use super::{moved, repair::ValueRepair, snapshots::page_of_items};
 use crate::{
     cx::Cx,
     env::Env,
@@ -96,13 +96,16 @@ impl CatchUp {
         };
         let since = since.filter(|_| changes_only.is_some());
         self.learn_routes(leader, self.cx.with(|replicas, _| split::passed_over(replicas, shape, &state))?).await?;
+        let snapshot = moved::Source { leader, id: source, state: &state, lists_changes: changes_only.is_some() };
+        let moved = moved::find(&self.cx, &self.repair, shape, snapshot).await?;
+        let as_of = AsOf { generation: state.range.generation, index: state.applied.index };
         let shape = self.cx.with(|replicas, env| {
             split::commit_before_copy(replicas, env, &state);
             let shape = replicas.begin_copy(env, shape, &state, since)?;
             past_dates::note_copy(env, &state.range.span, deleted);
+            Target { range, shape, as_of }.hand_on(replicas, env, moved)?;
             Served::Ok(shape)
         })?;
-        let as_of = AsOf { generation: state.range.generation, index: state.applied.index };
         let (target, span) = (Target { range, shape, as_of }, state.range.span.clone());
         let is_keys_only = state.range.is_stand_in(self.cx.env(|env| env.id));
         let copy = Copy { target, leader, source, span, is_keys_only, is_partial: Shared::default() };

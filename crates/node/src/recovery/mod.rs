@@ -4,6 +4,7 @@ mod catch_up;
 mod contest;
 mod fill;
 mod force;
+mod moved;
 mod older_values;
 mod open_batches;
 mod preview;

@@ -16,6 +16,13 @@ use std::collections::BTreeMap;
 /// What a key should become: the leader's item, or nothing.
 pub type Difference = (Key, Option<Item>);
 
+/// The leader's item for a key, and those of its blobs that other keys have here.
+pub struct Moved {
+    pub key: Key,
+    pub item: Item,
+    pub blobs: Vec<(Key, oncekv_types::Version)>,
+}
+
 /// A replica, for as long as it is making the copy that gave it this shape. Later, every call fails.
 pub struct Target {
     pub range: RangeId,
@@ -29,6 +36,28 @@ impl Target {
         let replica = replicas.in_shape(self.range, self.shape)?;
         assert_eq!(replica.phase(), Phase::Copying, "only a copy may change the keys of {replica:?}");
         Ok(&replica.range().span)
+    }
+
+    /// Call it as the copy begins, while no other replica has the keys that this one has just given up.
+    pub fn hand_on(&self, replicas: &Replicas, env: &mut Env, moved: Vec<Moved>) -> Served<()> {
+        self.span(replicas)?;
+        let (store, mut places) = (env.store.writable(replicas.custody), Vec::new());
+        // All are taken first, since two keys may have changed places.
+        for (holder, version) in moved.iter().flat_map(|moved| &moved.blobs) {
+            places.push(
+                store.view().item(holder)?.map(|old| store.take_blob(holder, &old, *version)).unwrap_or_default(),
+            );
+        }
+        let mut places = places.into_iter();
+        for Moved { key, item, blobs } in moved {
+            let old = store.view().item(&key)?;
+            store.put(&key, old.as_ref(), item, Some(self.as_of), Place::default());
+            for ((_, version), place) in blobs.into_iter().zip(&mut places) {
+                let record = store.view().item(&key)?.expect("it has just been put");
+                store.supply(&key, &record, version, place);
+            }
+        }
+        Ok(())
     }
 
     /// Returns the values that are needed.

@@ -60,7 +60,8 @@ pub struct Taking {
 impl Taking {
     /// What the `taken` item becomes.
     pub fn item(&self, taken: &Item, stamp: Stamp) -> Item {
-        let stamped = Some(Stamped { stamp, ..self.stamped });
+        let origin = Some(taken.formed_version()).filter(|&origin| taken.tail.is_none() && origin != self.version);
+        let stamped = Some(Stamped { stamp, origin, ..self.stamped });
         Item { version: self.version, modified_unix_ms: self.modified_unix_ms, stamped, ..taken.clone() }
     }
 }

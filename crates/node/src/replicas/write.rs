@@ -186,6 +186,8 @@ impl Applying<'_> {
     }
 
     pub fn rename(&mut self, taken: (&Key, &Record), key: &Key, old: Option<&Record>, item: Item, as_of: Option<AsOf>) {
+        let stamps = &mut self.replicas.at(self.range).stamps;
+        stamps.last_move = stamps.last;
         self.note_deleted(taken.0, taken.1);
         self.note_stored(key, old, &item);
         self.env.store.writable(self.replicas.custody).rename(taken, key, old, item, as_of);

@@ -16,7 +16,7 @@ fn key(name: &str) -> Key {
     Key::new(Space::User, name)
 }
 
-fn batch(operations: Vec<Operation>) -> Request {
+pub fn batch(operations: Vec<Operation>) -> Request {
     Request::Batch(Batch::new(operations).into())
 }
 
@@ -30,14 +30,14 @@ fn put(cluster: &mut Cluster, name: &str, size_bytes: usize) -> Operation {
 }
 
 /// A move of the value that `from` has now.
-fn rename(cluster: &mut Cluster, from: &str, to: &str) -> Operation {
+pub fn rename(cluster: &mut Cluster, from: &str, to: &str) -> Operation {
     let via = cluster.any_node();
     let Ok(Response::Found { item, value: Some(value) }) = cluster.get(via, from) else { panic!("{from} is absent") };
     cluster.transfer(Action::Move, &key(from), (item.version, value.bytes()), &key(to))
 }
 
 #[track_caller]
-fn applied(answer: Answer) -> BatchId {
+pub fn applied(answer: Answer) -> BatchId {
     let Ok(Response::Batched(BatchOutcome::Applied(id))) = answer else { panic!("the batch got {answer:?}") };
     id
 }

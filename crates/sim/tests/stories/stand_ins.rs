@@ -322,3 +322,33 @@ fn a_recovery_from_a_stand_in_and_the_absent_member_keeps_the_latest_value_that_
         assert_eq!((versions(cluster, stand_in), version(cluster.get(stand_in, "k"))), (before, overwritten));
     });
 }
+
+/// The member that returns has the only copies, under the keys from before the moves. Two of those have changed places.
+#[test]
+fn values_that_are_moved_while_a_member_is_away_outlast_the_leader_s_disk() {
+    for splits in [false, true] {
+        let mut shape = shape();
+        (shape.settings.retained_log_bytes, shape.settings.range_max_keys) = (0, if splits { 18 } else { 99 });
+        tell(shape, |cluster| {
+            let [leader, away, dead, stand_in] = lose_a_member(cluster);
+            block_fetches(cluster);
+            cluster.kill(away);
+            time_to_write(cluster, leader, "k");
+            let pairs = [(0, 100), (1, 0), (100, 1), (2, 102), (15, 2)].map(|(from, to)| [from, to].map(Load::key));
+            for [from, to] in pairs {
+                let moved = crate::batches::rename(cluster, &from, &to);
+                crate::batches::applied(cluster.call(leader, crate::batches::batch(vec![moved])));
+            }
+            ["x", "y"].iter().for_each(|name| _ = version(cluster.put(leader, name, 100)));
+            cluster.sleep(secs(10));
+            assert_ne!(range(cluster).span.contains(&Key::user(&Load::key(2)).unwrap()), splits);
+            cluster.stop(stand_in);
+            cluster.sleep(secs(10));
+            cluster.swap_disk(leader, None);
+            allow_fetches(cluster);
+            [stand_in, away, dead, leader].into_iter().for_each(|node| cluster.start(node));
+            cluster.wait_until_healthy();
+            assert_eq!(cluster.scan_all(away).unwrap().len(), 19);
+        });
+    }
+}

@@ -174,6 +174,11 @@ impl Store {
         self.items().rename(taken, key, old, item, as_of);
     }
 
+    /// Takes a blob from its key, for the caller to [`Store::supply`] to another at once. Nowhere, unless it is intact.
+    pub fn take_blob(&mut self, key: &Key, old: &Record, version: Version) -> Place {
+        self.items().take_blob(key, old, version)
+    }
+
     pub fn delete(&mut self, key: &Key, old: &Record) {
         self.items().replace(key, Some(old), None);
     }

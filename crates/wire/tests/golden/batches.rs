@@ -71,8 +71,14 @@ fn batches() {
     golden.variants([Deed::Keep, Deed::Delete, Deed::Give(Some(UNIQUE)), Deed::Take(key())]);
     golden.variants([Ruling::Committed, Ruling::Open, Ruling::Aborted]);
     golden.record(key().staged(UNIQUE, &oncekv_types::Span::all()).unwrap());
-    golden.record(oncekv_types::Stamps { intents: 1, bases_stay_until: Some(ClusterTime(2)), ..Default::default() });
+    golden.record(oncekv_types::Stamps {
+        intents: 1,
+        last_move: oncekv_types::Stamp(3),
+        bases_stay_until: Some(ClusterTime(2)),
+        ..Default::default()
+    });
     golden.record(oncekv_wire::Op::ConfirmPart(UNIQUE, Some(vec![BatchId(UNIQUE)])));
     golden.record(oncekv_wire::Reply::Part(UNIQUE, Vec::new(), None, Some([holder()].into())));
+    golden.record(oncekv_types::Stamped { origin: Some(UNIQUE), ..Default::default() });
     insta::assert_snapshot!(golden);
 }
