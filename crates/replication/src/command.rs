@@ -336,9 +336,17 @@ impl Proposal {
         Self::read(bytes, |bytes| format::decode(bytes)).expect("entries are checked on their way into the log")
     }
 
-    /// Reads only the command's number.
     pub(crate) fn reconfigures(bytes: &[u8]) -> bool {
+        Self::command_number(bytes) == Some(0)
+    }
+
+    /// Whether it is a [`Command::Write`], which is seen without decoding that.
+    pub fn writes(bytes: &[u8]) -> bool {
+        Self::command_number(bytes) == Some(1)
+    }
+
+    fn command_number(bytes: &[u8]) -> Option<u32> {
         let mut decoder = minicbor::Decoder::new(bytes);
-        decoder.array().is_ok() && decoder.array().is_ok() && decoder.u32().is_ok_and(|number| number == 0)
+        decoder.array().and_then(|_| decoder.array()).and_then(|_| decoder.u32()).ok()
     }
 }

@@ -127,7 +127,7 @@ fn fit_committed(env: &mut Env, overdrawn_bytes: &mut u64, entries: &mut Vec<Ent
 }
 
 fn is_step(entry: &Entry) -> bool {
-    entry.value.is_none() && command(entry).is_some_and(|command| command.footprint().is_step)
+    !Proposal::writes(&entry.command) && command(entry).is_some_and(|command| command.footprint().is_step)
 }
 
 fn lasts(entry: &Entry) -> bool {
