@@ -68,13 +68,18 @@ pub fn check_head<B>(request: &http::Request<B>) -> Result<(), BadHead> {
 /// How long the caller will wait, and whether the request is bulk work.
 pub(crate) fn load(headers: &HeaderMap) -> Result<(Option<Duration>, bool), BadHead> {
     let parse = |text: &HeaderValue| humantime::parse_duration(text.to_str().ok()?).ok();
-    let timeout = headers.get(TIMEOUT).map(|text| parse(text).ok_or(BadHead::Timeout)).transpose()?;
-    match headers.get(PRIORITY) {
+    let timeout = header_lines(headers, TIMEOUT).next().map(|text| parse(text).ok_or(BadHead::Timeout)).transpose()?;
+    match header_lines(headers, PRIORITY).next() {
         Some(text) if !text.as_bytes().eq_ignore_ascii_case(BULK.as_bytes()) => {
             Err(BadHead::Unsupported(HeaderName::from_static(PRIORITY), BULK))
         }
         priority => Ok((timeout, priority.is_some())),
     }
+}
+
+/// For a `name` in lower case. A request has few headers, and the map's own lookup would first check and hash the name.
+pub fn header_lines<'a>(headers: &'a HeaderMap, name: &str) -> impl Iterator<Item = &'a HeaderValue> {
+    headers.keys().find(|key| key.as_str() == name).into_iter().flat_map(|key| headers.get_all(key))
 }
 
 /// A slip in typing, or a header of a later release, must not be taken for honoured.

@@ -34,7 +34,7 @@ pub use connection::{Caller, Note};
 pub use deadline::in_time;
 pub use download::{Download, sandbox};
 pub use gather::UploadError;
-pub use head::{BadHead, check_head};
+pub use head::{BadHead, check_head, header_lines};
 pub use listen::NO_SEAT;
 pub use pages::{Batch, Pages, Rest, Share, Start};
 pub use upload::{STALLED, Upload};

@@ -54,7 +54,11 @@ pub fn check_headers(head: &Parts) -> Result<(), Failure> {
 
 pub fn text<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a str>, Failure> {
     let decode = |value: &'a HeaderValue| str::from_utf8(value.as_bytes());
-    headers.get(name).map(decode).transpose().map_err(|_| Failure::bad("bad_header", format!("{name} is not UTF-8")))
+    oncekv_gate::header_lines(headers, name)
+        .next()
+        .map(decode)
+        .transpose()
+        .map_err(|_| Failure::bad("bad_header", format!("{name} is not UTF-8")))
 }
 
 /// Call it once the keys to write are known.

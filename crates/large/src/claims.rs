@@ -47,7 +47,7 @@ impl Claims {
 pub fn claimed(headers: &HeaderMap, names: impl IntoIterator<Item = &'static str>) -> Result<Vec<Claim>, ClaimError> {
     let mut claims = Vec::new();
     for name in names {
-        for line in headers.get_all(name) {
+        for line in oncekv_gate::header_lines(headers, name) {
             let malformed = || ClaimError::Malformed(name);
             for entry in line.to_str().map_err(|_| malformed())?.split(',') {
                 claims.push(parse(name, entry.trim()).ok_or_else(malformed)?);

@@ -96,6 +96,9 @@ fn mask(mut receipt: Receipt, receipt_key: &[u8]) -> Receipt {
 
 /// The receipt, anonymous or not, in the range that begins at `start`.
 pub fn find(view: &View, start: &Key, owner: &Key, idempotency_key: &str) -> Result<Option<Receipt>> {
+    if !view.may_have_receipts() {
+        return Ok(None);
+    }
     let receipt_key = key(owner, idempotency_key);
     match records::receipt(view, &receipt_key)? {
         None => Ok(records::receipt(view, &anonymous_key(start, &receipt_key))?.map(|it| mask(it, &receipt_key))),

@@ -134,6 +134,10 @@ impl View {
         found.map(|row| row.and_then(|(key, row)| Ok((key, format::decode(&row)?))))
     }
 
+    pub fn may_have_receipts(&self) -> bool {
+        self.receipts.as_ref().is_none_or(|filter| !filter.is_empty())
+    }
+
     /// A new store has the default.
     pub(crate) fn checkpoint(&self) -> Result<Checkpoint> {
         Ok(self.get(Table::Checkpoint, &[], rows::checkpoint)?.unwrap_or_default())

@@ -11,7 +11,7 @@ use crate::{
 };
 use std::sync::{
     Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
+    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -20,23 +20,31 @@ const KEYS_PER_WORD: usize = 5;
 const BITS_SET: u32 = 5;
 const LEAST_KEYS: usize = 1 << 16;
 
-pub struct Filter(Box<[AtomicU64]>);
+pub struct Filter {
+    words: Box<[AtomicU64]>,
+    has_keys: AtomicBool,
+}
 
 impl Filter {
     fn with_capacity(keys: usize) -> Self {
-        Self((0..keys.div_ceil(KEYS_PER_WORD)).map(|_| AtomicU64::new(0)).collect())
+        Self { words: (0..keys.div_ceil(KEYS_PER_WORD)).map(|_| AtomicU64::new(0)).collect(), has_keys: false.into() }
     }
 
     /// All of a key's bits are in one word, so that it costs one cache miss.
     fn bits(&self, key: &[u8]) -> (&AtomicU64, u64) {
         let hash = xxh3_64(key);
         let mask = (0..BITS_SET).fold(0, |mask, bit| mask | 1 << (hash >> (6 * bit) & 63));
-        (&self.0[(((hash >> 32) * self.0.len() as u64) >> 32) as usize], mask)
+        (&self.words[(((hash >> 32) * self.words.len() as u64) >> 32) as usize], mask)
     }
 
     fn add(&self, key: &[u8]) {
         let (word, mask) = self.bits(key);
         word.fetch_or(mask, Relaxed);
+        self.has_keys.store(true, Relaxed);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        !self.has_keys.load(Relaxed)
     }
 
     pub fn lacks(&self, key: &[u8]) -> bool {
@@ -101,7 +109,7 @@ impl Filters {
     pub fn on_job(&mut self, view: &mut View) {
         let Next { filter, counted, added, removed } = self.next.take().expect("one was started");
         let Some(count) = counted.take() else { return self.has_failed = true };
-        (self.capacity, self.added, self.removed) = (filter.0.len() * KEYS_PER_WORD, count + added, removed);
+        (self.capacity, self.added, self.removed) = (filter.words.len() * KEYS_PER_WORD, count + added, removed);
         view.receipts = Some(filter);
     }
 }
