@@ -8,10 +8,11 @@ use crate::{
     read::Hot,
     routes::{Choice, Routes, Url},
     setback::{Doubt, Setback, is_verdict},
-    watch::LOOK_EVERY,
+    watch::{LOOK_EVERY, until_slow},
     window::Pass,
 };
 use bytes::Bytes;
+use futures_util::FutureExt;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Response, StatusCode, header};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
@@ -121,7 +122,7 @@ impl Arriving {
             Self::Streamed { body, transport, url } => tokio::select! {
                 biased;
                 chunk = next_chunk(body) => chunk,
-                () = transport.until_silent(url) => Err(SILENT.into()),
+                () = transport.until_silent(url, until_slow()) => Err(SILENT.into()),
             },
             Self::Broken(why) => Err(why.clone()),
         };
@@ -299,7 +300,7 @@ impl Transport {
             tokio::select! {
                 biased;
                 checks = timeout(ANSWER_TIME, ask) => checks.map_err(|_| Setback::Unreachable(LATE.into()))?,
-                () = self.until_silent(url) => Err(Setback::Unreachable(SILENT.into())),
+                () = self.until_silent(url, until_slow()) => Err(Setback::Unreachable(SILENT.into())),
             }
         };
         let checks = vet().await?;
@@ -314,8 +315,9 @@ impl Transport {
         }
         let connection = capture_connection(&mut request);
         let size = call.body.size().unwrap_or(u64::MAX);
+        let slow = until_slow().shared();
         let deposed = async {
-            self.until_deposed(url, call).await;
+            self.until_deposed(url, call, slow.clone()).await;
             // An upload may only be slow, so it is given up only for another attempt.
             size == 0 || began.elapsed() < self.timeout
         };
@@ -325,7 +327,7 @@ impl Transport {
             let response = tokio::select! {
                 biased;
                 response = self.exchange(url, request) => response?,
-                () = self.until_stalled(&progress) => return Err(Setback::InDoubt(LATE.into())),
+                () = self.until_stalled(&progress, slow.clone()) => return Err(Setback::InDoubt(LATE.into())),
                 true = deposed, if follows_leader => {
                     let why = "it is slow to answer; it may be cut off from the leader, or from a majority";
                     return Err(Setback::InDoubt(why.into()));
@@ -341,7 +343,7 @@ impl Transport {
         let answer = tokio::select! {
             biased;
             answer = exchange => answer,
-            () = self.until_silent(url) => Err(match *connection.connection_metadata() {
+            () = self.until_silent(url, slow.clone()) => Err(match *connection.connection_metadata() {
                 Some(_) => Setback::InDoubt(SILENT.into()),
                 None => Setback::Unreachable(SILENT.into()),
             }),

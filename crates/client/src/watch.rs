@@ -34,11 +34,17 @@ const BUFFERED_BYTES: u64 = 8 << 20;
 const SLOWEST_BYTES_PER_S: u64 = 25_000;
 const SECOND: Duration = Duration::from_secs(1);
 
+/// Each watch begins with this wait. Those of one request share it, since a timer takes a lock that all threads share.
+pub async fn until_slow() {
+    sleep(QUIET_FOR).await;
+}
+
 impl Transport {
     /// Ends once a request has been silent for so long that its answer is overdue. A node that hears nothing says so
     /// itself, and one that is gone fails its probes, so this is for a connection that has died unseen.
-    pub async fn until_stalled(&self, progress: &Progress) {
-        sleep(SECOND).await;
+    pub async fn until_stalled(&self, progress: &Progress, slow: impl Future) {
+        slow.await;
+        sleep(SECOND - QUIET_FOR).await;
         let _counted = (progress.bytes() > 0).then(|| self.slow_uploads.clone());
         let (mut taken, mut buffered, mut awaited) = (0, 0, SECOND);
         while awaited < ANSWER_TIME {
@@ -56,8 +62,8 @@ impl Transport {
     }
 
     /// For one who waits for `url`. It ends once that has gone silent.
-    pub async fn until_silent(self: &Arc<Self>, url: &Url) {
-        sleep(QUIET_FOR).await;
+    pub async fn until_silent(self: &Arc<Self>, url: &Url, slow: impl Future) {
+        slow.await;
         // It may have been chosen for want of any other.
         while !self.routes().is_silent_beside_others(url) {
             if self.routes().begin_probe(url, QUIET_FOR) {
@@ -69,10 +75,11 @@ impl Transport {
 
     /// Ends once the node that keeps `call` waiting has been replaced as leader. It may answer probes, and yet be cut
     /// off from its peers.
-    pub async fn until_deposed(self: &Arc<Self>, url: &Url, call: &Call) {
+    pub async fn until_deposed(self: &Arc<Self>, url: &Url, call: &Call, slow: impl Future) {
         let leader = || call.key.as_deref().and_then(|key| self.routes().leader(key));
         let led_before = leader();
-        sleep(SUSPECT_AFTER).await;
+        slow.await;
+        sleep(SUSPECT_AFTER - QUIET_FOR).await;
         while !leader().is_some_and(|leader| leader != *url && (call.reads() || Some(leader) != led_before)) {
             self.refresh_route(call, Some(url));
             sleep(LOOK_EVERY).await;
