@@ -39,6 +39,16 @@ pub struct Pace {
     pub rest_ms: u64,
 }
 
+/// The oldest that the nodes may be of.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Release {
+    /// It may be unable to edit a value, or to delete a prefix.
+    Any,
+    /// It has no atomic batches.
+    Last,
+    This,
+}
+
 /// Threads that each repeat a step. They end with this.
 #[derive(Default)]
 pub struct Crowd {
@@ -59,11 +69,10 @@ impl Crowd {
     /// Uses keys under `prefix`: `http/` through HTTP and, if the nodes have it, `s3/` through S3 and `both/` through
     /// either.
     pub fn mixed(client: &Client, prefix: &str, pace: Pace, seed: u64) -> Self {
-        Self::mixed_with(client, prefix, pace, seed, true)
+        Self::mixed_with(client, prefix, pace, seed, Release::This)
     }
 
-    /// Earlier releases can't edit a value, nor 0.1.0 delete a prefix.
-    pub fn mixed_with(client: &Client, prefix: &str, pace: Pace, seed: u64, is_current: bool) -> Self {
+    pub fn mixed_with(client: &Client, prefix: &str, pace: Pace, seed: u64, oldest: Release) -> Self {
         let mut crowd = Self::default();
         for id in 0..pace.clients {
             // Among each node's clients, the second is impatient and the third speaks S3.
@@ -76,7 +85,7 @@ impl Crowd {
             let prefix = format!("{prefix}{}/", if s3 { "s3" } else { "http" });
             let rng = SmallRng::seed_from_u64(seed.wrapping_add(id as u64));
             let (versions, sent, abandoned) = Default::default();
-            let mut user = User { client, prefix, both, s3, is_current, rng, versions, sent, abandoned };
+            let mut user = User { client, prefix, both, s3, oldest, rng, versions, sent, abandoned };
             crowd.add(move || {
                 let answered = user.step();
                 let rest_ms = if answered { user.rng.random_range(0..=pace.rest_ms * 2) } else { 50 };
@@ -125,7 +134,7 @@ struct User {
     prefix: String,
     both: String,
     s3: bool,
-    is_current: bool,
+    oldest: Release,
     rng: SmallRng,
     /// The last version seen of each key.
     versions: BTreeMap<String, String>,
@@ -140,11 +149,11 @@ impl User {
     fn step(&mut self) -> bool {
         let key = self.key();
         match self.rng.random_range(0..100) {
-            0..12 if self.is_current && !self.s3 => self.edit(key),
-            12..17 if self.is_current && !self.s3 => self.batch(),
+            0..12 if self.oldest != Release::Any && !self.s3 => self.edit(key),
+            12..17 if self.oldest == Release::This && !self.s3 => self.batch(),
             0..40 => self.write(key, true),
             40..48 => self.write(key, false),
-            48 if self.is_current && !self.s3 && self.rng.random_bool(0.3) => self.delete_folder(),
+            48 if self.oldest != Release::Any && !self.s3 && self.rng.random_bool(0.3) => self.delete_folder(),
             48 => self.delete_many(),
             49..53 => self.replay(),
             53..81 => self.get(key),

@@ -149,7 +149,8 @@ impl Bench {
             let before = trial.settle()?.formats().active;
             says(&trial.command("verify").err().map(|it| it.to_string()).unwrap_or_default(), "its own release")?;
             let pace = Pace { clients: 12, rest_ms: 2 };
-            let crowd = Crowd::mixed_with(&trial.client, "faults/", pace, trial.rng.random(), false);
+            let crowd =
+                Crowd::mixed_with(&trial.client, "faults/", pace, trial.rng.random(), crate::load::Release::Any);
             trial.client.must_write_all(&puts("faults/http/doc/", 600, 30_000))?;
 
             trial.say("starting the new release too early");
