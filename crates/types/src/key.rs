@@ -9,8 +9,8 @@ use std::fmt;
 pub const MAX_KEY_BYTES: usize = 1024;
 /// No stored key of any space is longer. A front end's own keys may hold a client's, and an id or two.
 const MAX_RAW_BYTES: usize = 2 * MAX_KEY_BYTES;
-/// A staged key ends with a mark and a version.
-const STAGED_BYTES: usize = 17;
+/// A staged key ends with a mark and a slot.
+const STAGED_BYTES: usize = 5;
 
 /// In [`Space::Internal`]: the keys through which readers keep large values from being collected.
 pub const KEEP_ALIVES: &str = "large-hold/";
@@ -82,9 +82,9 @@ impl Key {
         self.0.last_chunk::<STAGED_BYTES>().is_some_and(|end| end[0] == 0xff)
     }
 
-    /// The staged key for this key's next value. It follows as closely as it must to be in the span, if any can.
-    pub fn staged(&self, version: crate::Version, within: &Span) -> Option<Self> {
-        let end = [&[0xff][..], &version.boot.0.to_be_bytes(), &version.serial.to_be_bytes()].concat();
+    /// One of the staged keys for this key's next values. It follows as closely as it must to be in the span, if any can.
+    pub fn staged(&self, slot: u32, within: &Span) -> Option<Self> {
+        let end = [&[0xff][..], &slot.to_be_bytes()].concat();
         let after = |zeros| Self::from_raw(&[self.raw(), &vec![0; zeros], &end].concat());
         (1..=within.end.0.len()).map(after).find(|staged| within.contains(staged))
     }

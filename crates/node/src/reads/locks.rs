@@ -81,3 +81,18 @@ pub async fn outlast(cx: &Cx, span: &Span) -> Served<()> {
     }
     Ok(())
 }
+
+/// For a leader. Waits until no key of the span is locked, or about to be.
+pub async fn await_none(cx: &Cx, span: &Span) -> Served<()> {
+    let began = cx.now();
+    let is_locked = || {
+        cx.with(|replicas, env| {
+            let own = replicas.owner(&span.start).ok_or_else(|| env.elsewhere(&span.start))?;
+            Served::Ok(intents::is_any_coming(own, span) || intents::is_any_locked(env.store.view(), own, span)?)
+        })
+    };
+    while is_locked()? {
+        pause(cx, began).await.ok_or(Error::Overloaded(Limit::Contention))?;
+    }
+    Ok(())
+}

@@ -93,6 +93,8 @@ impl Applying<'_> {
             Deed::Give(_) => return Ok(Ok(Aim::Give)),
             Deed::Take(from) => from.clone(),
         };
+        let version = batch.version(clause.operation.expect("a guard takes nothing").into());
+        let taken = taken.filter(|item| !from.is_staged() || item.version == version);
         // A source's own clause comes first. So this is a staged value, whose entry was refused or void.
         let Some((mut item, time)) = taken.zip(self.time) else {
             return Ok(Err(Fate::Conflict));
@@ -103,7 +105,6 @@ impl Applying<'_> {
             None => tombstones::get(view, &clause.key)?.unwrap_or(erased),
         };
         item.begin(&before, replica.stamps.last, time.unix_ms);
-        let version = batch.version(clause.operation.expect("a guard takes nothing").into());
         let (modified_unix_ms, stamped) = (item.modified_unix_ms, item.stamped.expect("it has just begun"));
         Ok(Ok(Aim::Take(Taking { from, version, modified_unix_ms, stamped })))
     }

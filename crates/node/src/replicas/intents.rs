@@ -104,7 +104,7 @@ pub fn spans_with_any(replicas: &Replicas, span: &Span) -> Vec<Span> {
     ranges.map(|range| range.span.intersection(span)).collect()
 }
 
-pub(super) fn is_any_locked(view: &View, replica: &Replica, span: &Span) -> Result<bool> {
+pub fn is_any_locked(view: &View, replica: &Replica, span: &Span) -> Result<bool> {
     let locks =
         |row: &Result<(Key, Intent)>| !matches!(row, Ok((_, Intent { aim: Aim::Discard | Aim::Committed(_), .. })));
     Ok(replica.stamps.intents > 0 && within(view, span).find(locks).transpose()?.is_some())
@@ -124,6 +124,10 @@ impl ComingLocks {
     pub(super) fn forget_applied(&mut self, applied: LogIndex) {
         self.0.retain(|_, (index, _)| applied < *index);
     }
+}
+
+pub fn is_any_coming(replica: &Replica, span: &Span) -> bool {
+    replica.coming_locks.0.keys().any(|key| span.contains(key))
 }
 
 pub(super) fn locks(write: &WriteCommand) -> bool {
@@ -150,7 +154,7 @@ pub(super) fn add(store: &mut Store, stamps: &mut Stamps, key: &Key, intent: &In
 pub(super) fn remove(store: &mut Store, stamps: &mut Stamps, key: &Key, intent: &Intent) {
     // Damage may have brought back a row that was counted out.
     stamps.intents = stamps.intents.saturating_sub(1);
-    store.delete_row(NodeTable::Intents, &intent.name(key));
+    store.delete_brief_row(NodeTable::Intents, &intent.name(key));
 }
 
 /// How many of the replica's rows a split would give away. `None` if it would part a key from the item that it is to take.
@@ -188,7 +192,7 @@ pub(super) fn mend_staged(store: &mut Store, span: &Span) -> Result<()> {
 pub fn locate(view: &View, key: &Key, version: Version) -> Result<Option<Located>> {
     let under = |key: &Key| Ok(view.item(key)?.and_then(|record| record.locate_version(key, version)));
     match under(key)? {
-        None => key.staged_for().or_else(|| key.staged(version, &Span::all())).map_or(Ok(None), |other| under(&other)),
+        None => key.staged_for().or_else(|| key.staged(0, &Span::all())).map_or(Ok(None), |other| under(&other)),
         found => Ok(found),
     }
 }

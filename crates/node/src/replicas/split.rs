@@ -67,8 +67,7 @@ pub(super) fn split(
         return Ok(());
     }
     // Between a key and the same with zero bytes added, no batch could stage a value.
-    let has_room =
-        |start: &Key, end: &Key| start.staged(Unique::default(), &Span { start: start.clone(), end: end.clone() });
+    let has_room = |start: &Key, end: &Key| start.staged(0, &Span { start: start.clone(), end: end.clone() });
     if parent.stamps.have_begun() && has_room(&old.span.start, &at).and(has_room(&at, &old.span.end)).is_none() {
         return Ok(());
     }

@@ -41,7 +41,9 @@ impl Applying<'_> {
             store.discard(place);
             return Ok(Fate::Written(first.first_write().answer_for(body, write.digest, write.options.as_deref())));
         }
-        if write.batch.is_none() && intents::get(store.view(), replica, &write.key)?.is_some() {
+        if write.batch.as_ref().is_none_or(|batch| batch.phase == BatchPhase::Stage)
+            && intents::get(store.view(), replica, &write.key)?.is_some()
+        {
             store.discard(place);
             return Ok(Fate::Void);
         }

@@ -53,6 +53,10 @@ pub struct Leader {
     pub(super) router: Arc<Router>,
     pub(super) encoder: Arc<Encoder>,
     pub(super) memory: Arc<Memory>,
+    /// The staged keys of the batches that it is proposing.
+    pub(super) staging: Shared<std::collections::BTreeSet<Key>>,
+    /// The spans in which a prefix delete waits for batches to end. No other may lock keys there meanwhile.
+    pub(super) barred: Shared<std::collections::BTreeMap<oncekv_types::Unique, oncekv_types::Span>>,
     pub running: super::batches::Running,
     editor: Editor,
     pub turns: Turns,
@@ -70,6 +74,8 @@ impl Leader {
             router,
             encoder,
             memory,
+            staging: Shared::default(),
+            barred: Shared::default(),
             running: Default::default(),
             editor,
             turns: Turns::default(),

@@ -5,8 +5,8 @@ mod faults;
 use crate::{fill, in_format_4, members, route, spoil, tell, version};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_types::{
-    Action, Answer, Batch, BatchId, BatchOutcome, Condition, Error, Key, Operation, Page, PageSize, Request, Response,
-    Scan, Space, Span, Write,
+    Action, Answer, Batch, BatchId, BatchOutcome, Condition, DeleteSpan, Error, Key, Operation, Page, PageSize,
+    Request, Response, Scan, Space, Span, Write,
 };
 use oncekv_wire::{Message, Op};
 
@@ -231,6 +231,23 @@ fn a_put_waits_for_one_batch_though_many_queue_for_its_key() {
             let answer = cluster.put(0, &names[0], 100);
             assert!(answer.is_ok() && cluster.now - began < ms(80), "{answer:?} took {:?}", cluster.now - began);
         }
+    });
+}
+
+#[test]
+fn a_prefix_delete_gets_past_batches_that_always_have_its_key_locked() {
+    tell_on_many_ranges(|cluster| {
+        let names = far_apart(cluster);
+        for number in 0..600 {
+            let puts = names.each_ref().map(|name| put(cluster, name, 100));
+            cluster.after(ms(5 * number), |cluster| _ = cluster.submit(0, batch(puts.into())));
+        }
+        cluster.sleep(ms(100));
+        let (began, span) = (cluster.now, Span::prefix(key(&names[0])));
+        let delete = DeleteSpan { span, idempotency_key: "d".into(), permit: None, expiry: None };
+        cluster.call(0, Request::DeleteSpan(delete)).unwrap();
+        assert!(cluster.now - began < secs(1), "it took {:?}", cluster.now - began);
+        cluster.sleep(secs(5));
     });
 }
 

@@ -375,6 +375,15 @@ impl Index {
         self.change(key, None);
     }
 
+    /// As [`Index::remove`], but it leaves a tombstone only if there is an older row to hide.
+    pub fn take_back(&mut self, table: Table, key: &[u8]) {
+        self.changes += 1;
+        self.view.fresh.remove(&tagged(table, key));
+        if self.view.get(table, key, |_| Ok(())) != Ok(None) {
+            self.remove(table, key);
+        }
+    }
+
     pub fn list_extent(&mut self, extent: Extent, key: &Key) {
         self.fresh_bytes += EXTENT_OVERHEAD_BYTES + key.raw().len() as u64;
         self.fresh_extents.list(extent, key);

@@ -196,6 +196,11 @@ impl Store {
         self.index.remove(table.into(), key);
     }
 
+    /// The same, for a row that has seldom reached a checkpoint. If it has not, it leaves nothing for a walk to pass over.
+    pub fn delete_brief_row(&mut self, table: NodeTable, key: &[u8]) {
+        self.index.take_back(table.into(), key);
+    }
+
     /// Asks for a checkpoint. Every change made so far is durable once [`Store::checkpointed`] reaches the result.
     pub fn request_checkpoint(&mut self) -> u64 {
         self.checkpoints.request()

@@ -70,7 +70,7 @@ fn batches() {
     ]);
     golden.variants([Deed::Keep, Deed::Delete, Deed::Give(Some(UNIQUE)), Deed::Take(key())]);
     golden.variants([Ruling::Committed, Ruling::Open, Ruling::Aborted]);
-    golden.record(key().staged(UNIQUE, &oncekv_types::Span::all()).unwrap());
+    golden.record(key().staged(1, &oncekv_types::Span::all()).unwrap());
     golden.record(oncekv_types::Stamps {
         intents: 1,
         last_move: oncekv_types::Stamp(3),

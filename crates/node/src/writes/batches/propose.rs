@@ -1,7 +1,7 @@
 //! A leader's part for one section of a batch: it stages the values, and proposes the entry that takes them.
 
 use crate::{
-    replicas::Fate,
+    replicas::{Fate, intents},
     scheduler::{Caller, OVERHEAD_BYTES, Tenant, Waiter},
     task::{Fail, Served},
     writes::{Leader, admission::Ready},
@@ -27,6 +27,18 @@ impl Proposer {
     }
 }
 
+/// Staged keys that may have no intent yet. Dropping it frees them.
+struct Claimed<'a> {
+    leader: &'a Leader,
+    keys: Vec<Key>,
+}
+
+impl Drop for Claimed<'_> {
+    fn drop(&mut self) {
+        self.leader.staging.with(|staging| self.keys.iter().for_each(|key| _ = staging.remove(key)));
+    }
+}
+
 /// Its id, its command and its blob.
 type Entry = (Version, WriteCommand, Option<Value>);
 
@@ -45,6 +57,10 @@ impl Leader {
         let tenant = tenant.map_or_else(Tenant::default, Tenant);
         let waiter = Waiter { caller: Caller::default().with_urgency(None, is_bulk), tenant, since: self.cx.now() };
         let (proposer, key) = (Proposer { range, term, holder, waiter, expiry }, section.clauses[0].key.clone());
+        if self.barred.with(|spans| spans.values().any(|span| section.clauses.iter().any(|it| span.contains(&it.key))))
+        {
+            return Err(self.cx.elsewhere(&key));
+        }
         let last = (self.cx.env(|env| env.unique()), carrier(key.clone()));
         match self.propose_section(&proposer, section, BatchPhase::Prepare { waits }, last).await? {
             Some(Fate::Written(Outcome::Batch(outcome))) => Ok(Reply::Prepared(outcome)),
@@ -65,6 +81,7 @@ impl Leader {
     ) -> Served<Option<Fate>> {
         self.cx.warm(Vec::from_iter(clauses.iter().map(|clause| &clause.key))).await?;
         let (mut values, mut entries) = (values.into_iter().peekable(), Vec::new());
+        let mut claimed = Claimed { leader: self, keys: Vec::new() };
         while values.peek().is_some() {
             for fate in self.propose_all(proposer, std::mem::take(&mut entries)).await {
                 self.check_staged(&carrier.key, fate)?;
@@ -74,6 +91,7 @@ impl Leader {
             while let Some(new) = values.next_if(|_| room_bytes > 0) {
                 room_bytes = room_bytes.saturating_sub(new.value.size_bytes() + OVERHEAD_BYTES);
                 let (key, version) = self.take_staged(proposer, &mut clauses[new.clause])?;
+                claimed.keys.push(key.clone());
                 stages.push(self.stage(proposer, key, version, new));
             }
             entries = join_all(stages).await.into_iter().collect::<Served<_>>()?;
@@ -89,14 +107,24 @@ impl Leader {
     }
 
     /// Has the clause take a staged key. Returns that, and the version to put there.
+    ///
+    /// It takes the first that is free, since a scan has to pass over each that has ever been used, until the index is merged.
     fn take_staged(&self, proposer: &Proposer, clause: &mut Clause) -> Served<(Key, Version)> {
-        let span = self.cx.with(|replicas, _| replicas.serving(&clause.key).map(|own| own.range().span.clone()));
-        let span = span.ok_or_else(|| self.cx.elsewhere(&clause.key))?;
-        let version = proposer.holder.batch.version(clause.operation.expect("a guard has no value").into());
-        let staged = clause.key.staged(version, &span).or_else(|| span.start.staged(version, &span));
-        let key = staged.ok_or(Error::Overloaded(Limit::RangeChange))?;
+        let key = self.cx.with(|replicas, env| {
+            let own = replicas.serving(&clause.key).ok_or_else(|| env.elsewhere(&clause.key))?;
+            let span = &own.range().span;
+            for key in (0..).map_while(|slot| clause.key.staged(slot, span).or_else(|| span.start.staged(slot, span))) {
+                if !self.staging.with(|keys| keys.contains(&key))
+                    && intents::get(env.store.view(), own, &key)?.is_none()
+                {
+                    return Ok(key);
+                }
+            }
+            Served::Err(Error::Overloaded(Limit::RangeChange).into())
+        })?;
+        self.staging.with(|keys| keys.insert(key.clone()));
         clause.deed = Deed::Take(key.clone());
-        Ok((key, version))
+        Ok((key, proposer.holder.batch.version(clause.operation.expect("a guard has no value").into())))
     }
 
     async fn stage(&self, proposer: &Proposer, key: Key, version: Version, new: NewValue) -> Served<Entry> {
