@@ -19,7 +19,7 @@ use crate::{
 };
 use oncekv_types::{
     ClusterStatus, ForgottenFolders, Format, Formats, Health, Moment, NodeId, NodeInfo, Order, REPLICAS, RangeId,
-    RepairHolds, Report, Route, RouteTable, Unique, Update,
+    RepairHolds, Report, Route, RouteTable, StandIn, Unique, Update,
 };
 use std::{collections::BTreeSet, time::Duration};
 
@@ -274,6 +274,11 @@ impl Coordinator {
     fn take_seeds(&mut self, now: Moment) {
         for route in self.seeds.split_off(self.seeds.len().saturating_sub(SEED_PIECE)) {
             self.atlas.learn(now, &route);
+            let is_filling = route.range.stand_ins().any(|member| member.stand_in == Some(StandIn::Fetching));
+            if is_filling && let [replaced] = Vec::from_iter(route.range.suspended())[..] {
+                let slot = self.atlas.nodes.slot(now, replaced);
+                self.atlas.nodes.all[slot].was_dead = true;
+            }
         }
     }
 

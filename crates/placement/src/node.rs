@@ -56,6 +56,8 @@ pub struct Node {
     pub is_held: bool,
     /// When that was last so for its zone. The last nodes of a zone that is coming back get the usual time to follow.
     pub zone_lost_at: Moment,
+    /// Whether the last coordinator had begun its repair.
+    pub was_dead: bool,
     /// Until then the copies that it receives go unpaced, as one of them relieves an overloaded node.
     pub hurried_until: Moment,
     pub contact: Option<Contact>,
@@ -120,7 +122,8 @@ impl Node {
         if self.draining {
             return now - self.heard >= settings.down_after;
         }
-        !self.is_held && now - self.heard.max(self.zone_lost_at) >= settings.repair_after.max(settings.down_after)
+        let wait = if self.was_dead && self.contact.is_none() { Duration::ZERO } else { settings.repair_after };
+        !self.is_held && now - self.heard.max(self.zone_lost_at) >= wait.max(settings.down_after)
     }
 
     /// Whether it is meant to hold a share of the data, though it may be down for a moment.

@@ -1,6 +1,6 @@
 use crate::model::{Cluster, Costs, Layout, MIB, Traffic};
 use oncekv_placement::RepairMarks;
-use oncekv_types::{Health, NodeId, RepairHolds};
+use oncekv_types::{Health, NodeId, RepairHolds, RouteTable};
 
 #[test]
 fn a_dead_node_is_rebuilt_ten_times_faster_than_one_peer_could() {
@@ -197,4 +197,19 @@ fn a_repair_takes_about_as_long_as_each_estimate_says() {
             assert!(estimate.is_none_or(holds), "with {left} s left: {estimates:?}");
         }
     }
+}
+
+#[test]
+fn a_new_coordinator_carries_on_a_repair_without_waiting_anew() {
+    let mut cluster = Layout::new(6, 400).build();
+    cluster.settle(300);
+    cluster.stop(|info| info.name == "n1");
+    cluster.run(15);
+    let mut routes = RouteTable::default();
+    cluster.ranges.values().for_each(|range| drop(routes.learn(&range.route)));
+    cluster.replace_coordinator(&routes);
+    cluster.run(4);
+    cluster.costs = Costs::default();
+    cluster.run(cluster.settings().repair_after.as_secs() - 5);
+    assert!(cluster.costs.moves > 0 && cluster.status().repair_starts_in_seconds.is_none(), "{}", cluster.summary());
 }
