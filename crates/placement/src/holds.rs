@@ -44,6 +44,7 @@ impl Holds {
             let waits_for_zone = node.info.as_ref().is_some_and(|info| self.awaits_approval(&info.zone));
             let is_approved = node.info.as_ref().is_some_and(|info| self.marks.approved_zones.contains(&info.zone));
             node.is_held = self.marks.is_paused || waits_for_zone;
+            node.is_zone_given_up = is_approved;
             if is_approved {
                 node.zone_lost_at = Moment::default();
             } else if waits_for_zone {

@@ -56,6 +56,8 @@ pub struct Node {
     pub is_held: bool,
     /// When that was last so for its zone. The last nodes of a zone that is coming back get the usual time to follow.
     pub zone_lost_at: Moment,
+    /// Whether the operator is having its zone rebuilt in the others.
+    pub is_zone_given_up: bool,
     /// Whether the last coordinator had begun its repair.
     pub was_dead: bool,
     /// Until then the copies that it receives go unpaced, as one of them relieves an overloaded node.

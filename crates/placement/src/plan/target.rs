@@ -101,7 +101,11 @@ impl Planner<'_> {
                 true => disk.least_spare_bytes(),
                 false => disk.repair_spare_bytes(fellows.map(|fellow| &fellow.metrics.disk)),
             };
-            (spare_bytes, self.could_repair_to(node))
+            // A copy goes into new files, beside the free blocks of the old ones. Only a zone's are enough to fill a disk that way.
+            let is_for_zone = range.footprint.homes.iter().any(|&home| self.node(home).is_zone_given_up);
+            let in_files_bytes = (disk.used_bytes + disk.available_bytes).saturating_sub(disk.capacity_bytes);
+            let unusable_bytes = if is_for_zone && range.id() != RangeId::SYSTEM { in_files_bytes } else { 0 };
+            (spare_bytes + unusable_bytes, self.could_repair_to(node))
         } else {
             let is_apart = range.footprint.homes.iter().any(|&home| node.is_apart_from(self.node(home)));
             (

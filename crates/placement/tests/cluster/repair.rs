@@ -97,6 +97,20 @@ fn a_repair_stops_where_it_would_fill_a_disk_past_85_percent() {
 }
 
 #[test]
+fn free_blocks_inside_files_count_as_room_for_a_node_s_repair_but_not_for_a_zone_s() {
+    let with_holes = |percent| filled(Layout { zones: 3, hole_percent: 12, ..Layout::new(30, 1500) }, percent);
+    let mut cluster = with_holes(60);
+    cluster.stop(|info| info.zone == "z1");
+    approve(&mut cluster, "z1");
+    cluster.run(200);
+    assert!((71..=73).contains(&fullest_percent(&cluster)), "{}%", fullest_percent(&cluster));
+
+    let mut cluster = with_holes(73);
+    cluster.stop(|info| info.name == "n1");
+    cluster.run_until(200, |cluster| cluster.is_protected(3));
+}
+
+#[test]
 fn a_cluster_of_three_that_is_past_that_limit_can_replace_a_machine() {
     let mut cluster = filled(Layout::new(3, 100), 88);
     let capacity_bytes = cluster.nodes[&NodeId::of("n0")].capacity_bytes;

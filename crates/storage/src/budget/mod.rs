@@ -228,10 +228,6 @@ impl Budget {
             .then(|| (2.0 * self.limits.index_bytes_per_s()).max(least) as u64)
     }
 
-    pub fn is_repairing(&self) -> bool {
-        self.duty.is_repairing
-    }
-
     pub fn set_duty(&mut self, duty: Duty) {
         self.duty = duty;
     }

@@ -2,7 +2,7 @@
 
 use super::Tools;
 use crate::disk::{SegmentId, SegmentKind};
-use oncekv_types::{Moment, REPAIR_FILLS_PERCENT};
+use oncekv_types::Moment;
 use std::time::Duration;
 
 const KEPT_FOR_WAITERS: Duration = Duration::from_secs(1);
@@ -44,11 +44,8 @@ impl Release {
         let (totals, idle, headroom) = (space.totals(), tools.budget.is_idle(), tools.demand.total_bytes());
         self.allowance = if idle { 4 * JOBS_PER_TICK } else { JOBS_PER_TICK };
 
-        // Placement counts free blocks as room for a repair, whose values go into new files.
-        let is_past_repair_limit = space.used_bytes() > settings.capacity_bytes / 100 * REPAIR_FILLS_PERCENT;
         // Under traffic, each checkpoint frees a lot at once, and the next puts will want it.
         let (slack, start_above) = match (idle, i64::from(totals.roomy_percent)) {
-            _ if tools.budget.is_repairing() && is_past_repair_limit => (headroom, 0),
             (true, _) => (headroom, totals.live / 6),
             (false, percent) => {
                 (2 * (headroom + settings.checkpoint_dead_bytes as i64), totals.live / (120 - percent) * percent)

@@ -10,6 +10,8 @@ pub struct Layout {
     pub nodes_per_host: usize,
     pub zones: usize,
     pub capacity_bytes: u64,
+    /// The part of each disk that is free, but inside its files.
+    pub hole_percent: u64,
     pub ranges: u64,
     /// Ranges start with between half of this and all of it.
     pub range_bytes: u64,
@@ -30,6 +32,7 @@ impl Layout {
             nodes_per_host: 1,
             zones: 1,
             capacity_bytes: 64 << 30,
+            hole_percent: 0,
             ranges,
             range_bytes: 64 * MIB,
             range_max_bytes: 64 * MIB,

@@ -193,13 +193,13 @@ impl Cluster {
         }
         let sending = self.copies.iter().filter(|(range, _)| self.nodes[&id].led.contains(range));
         let sent_bytes = sending.map(|(range, (_, left))| self.ranges[range].bytes.saturating_sub(*left)).sum();
-        let now = self.now;
+        let (now, hole_percent) = (self.now, self.layout.hole_percent);
         let node = self.node(id);
         node.reporter.set_backlog(Backlog { missed_bytes: 0, sent_bytes });
         node.next_report = now + Duration::from_secs(1);
         let disk = DiskMetrics {
             capacity_bytes: node.capacity_bytes,
-            used_bytes: node.bytes,
+            used_bytes: node.bytes + node.capacity_bytes / 100 * hole_percent,
             available_bytes: node.capacity_bytes.saturating_sub(node.bytes),
             full: node.bytes > node.capacity_bytes / 20 * 19,
             ..DiskMetrics::default()
