@@ -8,7 +8,7 @@ use futures_util::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream
 use oncekv_gate::{Caller, Reservation};
 use oncekv_types::{
     Action, Batch, BatchOutcome, Change, Condition, Error, Guard, Limit, MAX_BATCH_BYTES, MAX_VALUE_BYTES, Misfit,
-    Request, Response, Versions,
+    Outcome, Request, Response, Versions, Write,
 };
 
 impl Large {
@@ -21,12 +21,25 @@ impl Large {
             if let Action::Put { value, .. } = &operation.action
                 && value.bytes().len() > MAX_VALUE_BYTES
             {
+                if let Some(first) = self.first_outcome(&batch).await? {
+                    return Ok(first);
+                }
                 let draft = large.draft(&operation.key).await?;
                 let run = large.write_bytes(&operation.key, draft.bundle(), ONLY_RUN, value.bytes().clone()).await?;
                 staged.push((index, draft.staged(Manifest { runs: vec![run] }, Caller::default())));
             }
         }
         large.commit_all(batch, staged).await
+    }
+
+    /// A repeat must need no room for pieces.
+    async fn first_outcome(&self, batch: &Batch) -> Result<Option<BatchOutcome>, Error> {
+        let write = Write::from(Box::new(batch.clone()));
+        let first = self.clone().keyed(&write.key, write.idempotency_key.clone()).receipt().await?;
+        Ok(first.map(|first| match first.answer_to(&write) {
+            Outcome::Batch(outcome) => outcome,
+            _ => BatchOutcome::IdempotencyMismatch,
+        }))
     }
 
     /// Each commit's write is the next commit, and the last one's is the batch.

@@ -140,3 +140,16 @@ async fn an_edit_of_pieces_whose_body_outlasts_its_receipts_is_not_applied_again
     node.gate.follow(tokio::sync::watch::channel(outlook).1);
     assert_eq!((append(700).await, node.get().await), (first, "text".into()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_batch_with_a_large_put_gets_its_first_answer_from_a_full_store() {
+    use oncekv_types::{Action, Batch, BatchOutcome, Operation, Value};
+    let node = Process::alone();
+    let put = Action::Put { value: Value::new(bytes(1, super::SIZE)), attributes: Default::default() };
+    let batch = Batch { idempotency_key: Some("once".into()), ..Batch::new(vec![Operation::new(key(), put)]) };
+    let first = node.large.batch(batch.clone()).await;
+    assert!(matches!(first, Ok(BatchOutcome::Applied(_))), "{first:?}");
+    node.link.is_full.store(true, std::sync::atomic::Ordering::SeqCst);
+    assert_eq!(node.large.batch(batch.clone()).await, first);
+    assert_eq!(node.large.batch(Batch { digest: 1, ..batch }).await, Ok(BatchOutcome::IdempotencyMismatch));
+}
