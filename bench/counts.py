@@ -71,12 +71,13 @@ def drive(options: argparse.Namespace, arguments: str, mark: Callable[[int, bool
     """Calls `mark` with the client's id as the steady phase begins and ends. Gives its operations and its seconds."""
     endpoint = f"--endpoint=http://127.0.0.1:{options.port}"
     words = [options.client or options.binary, "bench", "--keep", "--json", "--steady=9TB", endpoint]
-    with subprocess.Popen([*words, *arguments.split()], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as client:
+    with subprocess.Popen([*words, *arguments.split()], stdout=subprocess.PIPE, stderr=subprocess.PIPE) as client:
         for figures in map(json.loads, client.stdout or []):
             if "second" not in figures:
                 mark(client.pid, figures["phase"] == "steady")
+        _, complaints = client.communicate()
     if client.returncode != 0:
-        raise RuntimeError(f"operations failed: {figures}")
+        raise RuntimeError(complaints.decode())
     return sum(kind["ops"] for kind in figures["latency"].values()), figures["seconds"]
 
 

@@ -35,7 +35,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as profiles:
         build(f"-Cprofile-generate={profiles}/raw")
         for arguments in TRAINING:
-            load = arguments.format(sessions=200, text=ROOT / "docs") + " --load=100MB --workers=64 --duration=4s"
+            load = arguments.format(sessions=200, text=ROOT / "crates") + " --load=100MB --workers=64 --duration=4s"
             with tempfile.TemporaryDirectory(dir="/dev/shm") as folder, cluster(options, Path(folder), []):
                 drive(options, load, lambda _client, _is_end: None)
         subprocess.run([options.llvm_profdata, "merge", f"--output={profiles}/all", f"{profiles}/raw"], check=True)
