@@ -36,7 +36,7 @@ With quicker elections, 0 of 14,548 failed, 35 took over 1 s, and the longest 1.
 Through a live node's HTTP and S3, with no retries, four pauses of another node failed 0 of 26,014 saves. The longest took 1.6 s.
 
 Three nodes took 30,000 puts of 8 KB from this client and from 0.4.0's, which sends no key, five times each in turn. Both cost them a mean of 8.0 s in user code, but runs differed by up to 17%.
-But at saturation on a quiet 32-core machine, this client reached 50,200 such puts a second and 0.4.0's 58,000. A profile is flat. The leader's look for a receipt, which is two reads of the index and a hash on the loop, is the first suspect.
+But at saturation on a quiet 32-core machine, this client reached 50,200 such puts a second and 0.4.0's 58,000. A profile is flat. The leader's look for a receipt, which is two reads of the index and a hash on the loop, was the first suspect. [It is gone](cpu.md), and the two clients are now level.
 In format 4 each such put leaves a receipt, at the first option's price. `at_most_once()` avoids that.
 
 ## What is left

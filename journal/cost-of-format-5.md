@@ -59,3 +59,15 @@ The VM's cores waited for the host's for 104 to 191 s in each turn of a minute, 
 
 The autosaves' rise is not traced. In two of the three runs of documents, the new build's lists had a p99 of 142 and 196 ms, where 0.4.0's had at most 21.
 Nothing was timed on reference disks.
+
+## At `44d2d1ce`
+
+| Case | 0.4.0 | `44d2d1ce` | Change of the median |
+|---|---|---|---|
+| Puts | 50, 59, 63 | 49, 61, 63 | None |
+| Own client | 55, 60, 64 | 42, 52, 51 | -14% |
+| Gets | 111, 117, 118 | 109, 117, 115 | -2% |
+| Autosaves, the earlier client | 50, 47, 48 | 44, 45, 46 | -6%, with 5% more bytes written |
+| Autosaves, own client | 46, 44, 49 | 39, 40, 40 | -15%, with 18% more |
+
+[A request's budget](cpu.md) says what has been won back since.

@@ -489,6 +489,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_glimpse_hides_no_later_change_even_across_a_checkpoint() {
+        for freezes in [false, true] {
+            let (mut index, key) = (Index::new(Arc::new(Empty)), Key::from_raw(b"a"));
+            let glimpse = Glimpse(Some((index.footprint().generation, None)));
+            index.set_item(&key, Some(layer::tests::record(1)));
+            freezes.then(|| index.freeze());
+            assert_eq!(index.item_after(&key, Some(glimpse)), Ok(Some(layer::tests::record(1))));
+        }
+    }
+
+    #[test]
     fn a_key_flipped_back_is_as_the_last_checkpoint_had_it() {
         let mut index = Index::new(Arc::new(Empty));
         let mut after = |flips: &[bool]| {
