@@ -133,6 +133,9 @@ pub struct Budget {
     is_backlogged: bool,
     shares: [Share; 5],
     copies_under_way: u32,
+    /// The part of a hastened share that copies get. It falls while the log is backlogged, since saves that copies hold up
+    /// would pass for spare speed.
+    haste_part: f64,
     /// Until when sorting stands back.
     crowded_until: Moment,
     /// How long copies have run flat out, and how long they have yet to be held back before they do again.
@@ -159,6 +162,7 @@ impl Budget {
             is_backlogged: false,
             shares: Default::default(),
             copies_under_way: 0,
+            haste_part: 1.0,
             crowded_until: now,
             on_trial: Duration::ZERO,
             next_trial_in: Duration::ZERO,
@@ -250,6 +254,7 @@ impl Budget {
         if self.limits.is_saturated() || self.copies_under_way > 0 {
             self.crowded_until = now + Duration::from_millis(300);
         }
+        self.haste_part = if self.is_backlogged { self.haste_part * 0.9 } else { (self.haste_part + 0.02).min(1.0) };
         self.time_trial(elapsed);
         for user in [User::Copies, User::Joining, User::Sorting, User::Priming, User::Scrub] {
             let bytes_per_s = self.share_of(user).into_iter().chain(self.ration_of(user)).reduce(f64::min);
@@ -290,7 +295,7 @@ impl Budget {
                 let usual = any_copy? * haste;
                 // Whatever waits falls further behind, so anything less than all that is spare can take days.
                 let spare = beside(&self.saves, WHOLE_DISK, 0.0).filter(|_| self.duty.is_behind);
-                Some(usual.max(spare.unwrap_or(0.0)))
+                Some(any_copy?.max(usual.max(spare.unwrap_or(0.0)) * self.haste_part))
             }
             User::Sorting if self.ticked_at < self.crowded_until && !self.is_idle() => Some(0.0),
             User::Sorting => beside(&self.traffic, 0.7, 1.0 / 3.0),

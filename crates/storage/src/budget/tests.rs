@@ -74,6 +74,20 @@ fn a_node_that_is_behind_copies_with_all_that_clients_leave() {
     }
 }
 
+#[test]
+fn copies_that_hold_up_the_log_give_way_until_it_has_caught_up() {
+    let mut disk = Watched::new();
+    disk.budget.set_duty(Duty { is_behind: true, ..Duty::default() });
+    disk.budget.next_trial_in = BETWEEN_TRIALS;
+    let shares_mb = [false, true, false].map(|is_backlogged| {
+        disk.budget.on_flush(disk.now, disk.written.bytes, is_backlogged);
+        (0..60)
+            .for_each(|_| disk.tick(5_000_000, Written { bytes: 10_000_000, index_bytes: 0, operations: 10 }, false));
+        disk.budget.share_of(User::Copies).unwrap() / 1e6
+    });
+    assert!(shares_mb[0] > 45.0 && shares_mb[1] < 10.0 && shares_mb[2] > 45.0, "{shares_mb:?}");
+}
+
 /// Where thrift settles on a disk of 100 MB/s that is worked flat out, after a load of long writes: the part of
 /// bytes that it would move. Spacing and moving both make writes longer.
 fn moved_part(operations_per_s: u64, write_bytes: f64) -> f64 {
