@@ -48,6 +48,13 @@ that changes items. The rebuild gives such an item its dead blocks back if nothi
 
 The record of the loss stays in the index until the comparison has ended, with a mark that the node has seen to it. Release 0.4.0 ignores the mark and rebuilds, so no new format is needed.
 
+| Keys | Lost | Down for | Before | The comparison ends after |
+|---|---|---|---|---|
+| 3 million | A table of items | 1.0 s | About 10 s, by proportion | Not timed |
+| 100 million | A table of items | 1.4 and 1.8 s | About 4 minutes, by proportion | 200 s |
+| 100 million | A table of extents | 1.8 s | Not timed | 290 s when idle; over 300 s under load. A restart begins it again |
+| 100 million | The newest table | 618 s | The same code | |
+
 **What it costs.** The files that a wrong row may name take no new values until the end. If items were lost, that is all old files, so a disk that has no room for new ones takes no writes for those minutes. It used to be down for them.
 
 **Still blocking:** a loss in both lists, or in the list of segments or of missing blobs. Most such losses also take the node's own state, and then no range is undamaged anyway.
