@@ -14,3 +14,5 @@ its client gets 429. n0 and n2 are lost. `recover` keeps n1's copy and applies i
 | **The preview names the key of every write that any survivor has logged and not applied** | It comes before any change, needs no new format, and goes by keys and not by ranges. So it also covers whatever [a merge passes over](merge-passes-over-other-logs.md). Chosen |
 
 **Tests.** `the_preview_names_a_key_whose_put_only_a_deposed_leader_has_logged`. The simulator now lets a refused write show after a recovery, but only in a key that a preview has named.
+
+The preview at first named a batch's staged values by their hidden keys: `the_preview_of_recover_names_a_staged_value_by_its_key`.

@@ -35,7 +35,13 @@ fn unapplied(group: &Group) -> Vec<Span> {
         // It changes no value.
         if !matches!(command, Command::EraseTombstones { .. }) {
             let footprint = command.footprint();
-            spans.extend(footprint.keys.into_iter().map(Span::only).chain(footprint.deletes.cloned()));
+            spans.extend(
+                footprint
+                    .keys
+                    .into_iter()
+                    .map(|key| Span::only(key.staged_for().as_ref().unwrap_or(key)))
+                    .chain(footprint.deletes.cloned()),
+            );
         }
     }
     spans

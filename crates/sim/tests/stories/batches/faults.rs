@@ -316,3 +316,19 @@ fn recover_names_the_keys_of_a_batch_whose_decision_may_be_lost() {
         cluster.accept_losses_of(&rescues);
     });
 }
+
+#[test]
+fn the_preview_of_recover_names_a_staged_value_by_its_key() {
+    tell_on_many_ranges(|cluster| {
+        let names = far_apart(cluster);
+        let (member, puts) = (members(cluster, &names[0])[1], names.each_ref().map(|name| put(cluster, name, 9000)));
+        let (call, node, mut named) = (cluster.submit(0, batch(puts.into())), cluster.id(member), Vec::new());
+        while cluster.answer(call).is_none() {
+            let Ok(Response::Replicas(states)) = cluster.call(member, Request::Replicas { node }) else { continue };
+            named.extend(states.into_iter().flat_map(|state| state.unapplied).flatten().map(|span| span.start));
+            cluster.sleep(ms(1));
+        }
+        assert!(named.iter().all(|named| names.iter().any(|name| *named == key(name))), "{named:?}");
+        assert!(!named.is_empty());
+    });
+}
