@@ -72,3 +72,19 @@ A copy, and a move between ranges, read the value and compress it again. The lea
 
 `history` records a batch as a write of each key. What is seen of any one key bounds the batch's instant, and every key is then checked again within those bounds. That alone let a scan through which showed neither name while the batch had no answer,
 so each scan is also compared with each batch. The first runs failed in 10 of 74 seeds, all through the check: a repeat gets its first answer, so a failed check needs its idempotency key too.
+
+| Planted bug | First failing seed | Caught by |
+|---|---|---|
+| `get-ignores-intent` | 6 | `NotLinearizable` |
+| `scan-ignores-decision` | 6 | `BatchTorn` |
+| `overlook-a-lone-intent` | 1 | `open batch` |
+| `batch-ignores-lock` | 4 | `LostWrite` |
+| `batch-ignores-changed-source` | 37 | `NotLinearizable` |
+| `rule-out-running-batch` | 96 | `NotLinearizable` |
+| `prefix-delete-ignores-lock` | 156 | `NotLinearizable` |
+| `erase-decision-early` | 52 | `NotLinearizable` |
+| `split-forgets-intents` | 4 | `LostWrite` |
+| `move-frees-blocks` | 1 | An assertion |
+
+These were switched on one at a time in a single build. Three more passed 600 seeds: a second copy of a prepare, a write that applies under a lock, and a ruling with no barrier. The first two have stories.
+The last has none: a ruling begins with a read, which already waits for an inherited commit. The barrier is left for a commit that its own leader has stopped waiting for.

@@ -17,6 +17,9 @@ use rustc_hash::FxHashMap;
 
 const KEYS_PER_STEP: usize = 4096;
 
+/// The key that has each blob here.
+type Holders = FxHashMap<Version, Key>;
+
 /// A leader's snapshot, before a replica in this shape copies it.
 pub(super) struct Source<'a> {
     pub leader: NodeId,
@@ -32,32 +35,51 @@ pub(super) async fn find(cx: &Cx, repair: &ValueRepair, shape: Unique, source: S
         let is_current = own.is_complete() && own.range().span == range.span && own.stamps().last >= stamps.last_move;
         Served::Ok((own.range().span.end.clone(), is_current || stamps.last_move == Default::default()))
     })?;
+    if has_missed_none {
+        return Ok(Vec::new());
+    }
     // A split may since have parted the two keys.
-    let span = Span { end: own_end.max(range.span.end.clone()), ..range.span.clone() };
-    let holders = if has_missed_none { FxHashMap::default() } else { holders(cx, span.clone()).await? };
-    let (mut moved, mut from) = (Vec::new(), span.start.clone());
-    while !holders.is_empty() && from < span.end {
-        let (op, end) = match from < range.span.end {
-            true => (
-                Op::ListItems { source: id, from, end: (!lists_changes).then(|| range.span.end.clone()) },
-                &range.span.end,
-            ),
-            false => (Op::ListRemains(span.from(&from)), &span.end),
-        };
-        let (items, next) = items_of(repair.ask(leader, op, 0).await?)?;
-        for (key, item) in items {
-            let held = item.blobs().filter_map(|blob| Some((holders.get(&blob.version)?.clone(), blob.version)));
-            let blobs = Vec::from_iter(held.filter(|(holder, _)| *holder != key));
-            moved.extend((!blobs.is_empty()).then_some(Moved { key, item, blobs }));
+    let mut rest = Span { end: own_end.max(range.span.end.clone()), ..range.span.clone() };
+    let (mut changed, mut holders) = (Vec::new(), Holders::default());
+    while lists_changes && rest.start < range.span.end {
+        let reply = repair.ask(leader, Op::ListItems { source: id, from: rest.start, end: None }, 0).await?;
+        let Reply::Changes { changes, next } = reply else { return Err(Fail::Lost) };
+        cx.warm(changes.iter().map(|(key, _)| key)).await?;
+        for (key, item) in changes {
+            let own = cx.env(|env| env.store.view().item(&key))?;
+            holders.extend(own.iter().flat_map(|own| own.item.blobs()).map(|blob| (blob.version, key.clone())));
+            changed.extend(item.map(|item| (key, item)));
         }
-        from = next.unwrap_or_else(|| end.clone());
+        rest.start = next.unwrap_or_else(|| range.span.end.clone());
+    }
+    add_holders(cx, rest.clone(), &mut holders).await?;
+    let mut moved = Vec::from_iter(among(changed, &holders));
+    while !holders.is_empty() && !rest.is_empty() {
+        let (op, end) = match rest.start < range.span.end {
+            true => {
+                (Op::ListItems { source: id, from: rest.start, end: Some(range.span.end.clone()) }, &range.span.end)
+            }
+            false => (Op::ListRemains(rest.clone()), &rest.end),
+        };
+        let Reply::Items { mut items, next, unreadable, .. } = repair.ask(leader, op, 0).await? else {
+            return Err(Fail::Lost);
+        };
+        items.extend(unreadable.into_iter().flatten().map(|(key, item, _)| (key, item)));
+        moved.extend(among(items, &holders));
+        rest.start = next.unwrap_or_else(|| end.clone());
     }
     Ok(moved)
 }
 
-/// The key that has each blob here.
-async fn holders(cx: &Cx, mut span: Span) -> Served<FxHashMap<Version, Key>> {
-    let mut holders = FxHashMap::default();
+fn among(items: Vec<(Key, Item)>, holders: &Holders) -> impl Iterator<Item = Moved> {
+    items.into_iter().filter_map(|(key, item)| {
+        let held = item.blobs().filter_map(|blob| Some((holders.get(&blob.version)?.clone(), blob.version)));
+        let blobs = Vec::from_iter(held.filter(|(holder, _)| *holder != key));
+        (!blobs.is_empty()).then_some(Moved { key, item, blobs })
+    })
+}
+
+async fn add_holders(cx: &Cx, mut span: Span, holders: &mut Holders) -> Served<()> {
     while !span.is_empty() {
         let (view, rest) = (cx.env(|env| env.store.view().clone()), span.clone());
         let step = move |view: &View| {
@@ -67,19 +89,5 @@ async fn holders(cx: &Cx, mut span: Span) -> Served<FxHashMap<Version, Key>> {
         holders.extend(rows.into_iter().flat_map(|(key, blobs)| blobs.map(move |blob| (blob.version, key.clone()))));
         span.start = next.unwrap_or(span.end.clone());
     }
-    Ok(holders)
-}
-
-/// Also gives where the next page begins.
-fn items_of(reply: Reply) -> Served<crate::records::Page<Key, Item>> {
-    match reply {
-        Reply::Changes { changes, next } => {
-            Ok((changes.into_iter().filter_map(|(key, it)| Some((key, it?))).collect(), next))
-        }
-        Reply::Items { mut items, next, unreadable, .. } => {
-            items.extend(unreadable.into_iter().flatten().map(|(key, item, _)| (key, item)));
-            Ok((items, next))
-        }
-        _ => Err(Fail::Lost),
-    }
+    Ok(())
 }

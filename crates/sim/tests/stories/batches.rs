@@ -168,6 +168,25 @@ fn a_follower_that_lacks_a_value_does_not_make_the_majority_for_its_move() {
 }
 
 #[test]
+fn a_follower_that_copies_only_the_changes_fetches_no_value_that_has_just_moved() {
+    let mut shape = Shape::default();
+    shape.settings.retained_log_bytes = 0;
+    tell(shape, |cluster| {
+        let [leader, away, _] = members(cluster, "z");
+        version(cluster.put(leader, "z", 90_000));
+        cluster.sleep(secs(5));
+        cluster.kill(away);
+        let moved = rename(cluster, "z", "a");
+        applied(cluster.call(leader, batch(vec![moved])));
+        fill(cluster, leader, 0..300, 10);
+        cluster.sleep(secs(10));
+        cluster.start(away);
+        cluster.wait_until_healthy();
+        assert!((1..90_000).contains(&cluster.metrics(away).catch_up_bytes_total));
+    });
+}
+
+#[test]
 fn a_failed_condition_in_any_range_changes_nothing_and_a_repeat_gets_the_same_answer() {
     tell_on_many_ranges(|cluster| {
         let [other, home] = far_apart(cluster);

@@ -3,7 +3,9 @@
 use super::{applied, batch, far_apart, key, put, rename, tell_on_many_ranges};
 use crate::{members, route, time_to_write, version};
 use oncekv_sim::{Cluster, ms, secs};
-use oncekv_types::{BatchOutcome, Condition, DeleteSpan, Order, Request, Response, ScanEntry, Setback, Span, Write};
+use oncekv_types::{
+    BatchOutcome, Condition, DeleteSpan, Order, Request, Response, Scan, ScanEntry, Setback, Span, Write,
+};
 use oncekv_wire::{Message, Op, Reply, Ruling};
 use std::{cell::Cell, rc::Rc};
 
@@ -292,7 +294,10 @@ fn a_scan_that_shows_a_batch_shows_one_that_committed_earlier() {
             Message::Return { id, result } if first_question == Some(*id) => *result = Ok(Reply::Ruling(Ruling::Open)),
             _ => {}
         }));
-        assert!(lists(cluster, &names[0].0));
+        let (via, scan) =
+            (members(cluster, &near)[0], Scan { span: Span::prefix(key(&format!("{near}/"))), folders: None });
+        let answer = cluster.call(via, Request::List { scan, entries: 9, room_bytes: None });
+        assert!(matches!(&answer, Ok(Response::Page(page)) if page.entries.len() == 2), "{answer:?}");
     });
 }
 
