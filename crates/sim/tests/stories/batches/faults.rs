@@ -6,7 +6,7 @@ use oncekv_sim::{Cluster, ms, secs};
 use oncekv_types::{
     BatchOutcome, Condition, DeleteSpan, Order, Request, Response, Scan, ScanEntry, Setback, Span, Write,
 };
-use oncekv_wire::{Message, Op, Reply, Ruling};
+use oncekv_wire::{Body, Message, Op, Reply, Ruling};
 use std::{cell::Cell, rc::Rc};
 
 /// Sends a move from the first key to the second, or back, and loses the news that the first is prepared.
@@ -123,10 +123,17 @@ fn a_new_leader_s_write_gives_way_to_a_prepare_that_it_has_inherited() {
         let [other, home] = far_apart(cluster);
         let [dying, via] = [&other, &home].map(|name| members(cluster, name)[0]);
         let (condition, is_cut) = (Condition::version(version(cluster.get(via, &other))), Rc::new(Cell::new(false)));
-        let cut = is_cut.clone();
-        cluster.script.censor = Some(Box::new(move |from, _, message| {
-            from == dying
-                && cut.replace(cut.get() || matches!(message, Message::Return { result: Ok(Reply::Prepared(_)), .. }))
+        // Its followers get the entry, and never hear that it has committed.
+        let (cut, range, mut told) = (is_cut.clone(), route(cluster, &key(&other)).range.id, Vec::new());
+        cluster.script.censor = Some(Box::new(move |from, to, message| match message {
+            Message::Group(message) if from == dying && message.range == range => {
+                let is_late = told.contains(&to);
+                told.extend(matches!(&message.body, Body::Append { entries, .. } if !entries.is_empty()).then_some(to));
+                is_late
+            }
+            Message::Return { result: Ok(Reply::Prepared(_)), .. } => cut.replace(true),
+            Message::Call { op: Op::Resolve { .. }, .. } => true,
+            _ => false,
         }));
         let moved = rename(cluster, &other, &home);
         let sent = cluster.submit(via, batch(vec![moved]));
