@@ -14,7 +14,7 @@ An entry has one blob, so a batch's values are written before the entry that mak
 | A kind of row that has blobs | Cleanup, the scrub, repair, catch-up, salvage and `verify` would each need a second walk |
 | **An item under a hidden key** | Chosen. All of those take it as it is. Only scans, prefix deletes and the choice of a split pass over it |
 
-A staged key is its key, a zero byte, a byte that no text has, and a slot. It had the version at first, and each batch then left a deleted row of its own: a scan of 80 keys took up to a second. So a leader takes the first slot that is free.
+A staged key is its key, a zero byte, a byte that no text has, and a slot. It had the version at first, and each batch then left a deleted row of its own for scans to pass over. So a leader takes the first slot that is free.
 No key lies between `k` and `k\0`, so a range may end just there. The value is then staged after the range's first key. A split that would leave
 no room at all is not made. A range from format 4 may have none, and then refuses a batch's put until it is merged.
 

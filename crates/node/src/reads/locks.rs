@@ -83,7 +83,9 @@ pub async fn outlast(cx: &Cx, span: &Span) -> Served<()> {
 }
 
 /// For a leader. Waits until no key of the span is locked, or about to be.
-pub async fn await_none(cx: &Cx, span: &Span) -> Served<()> {
+///
+/// After a tick it has new batches barred. Were that done at once, deletes that follow each other would keep all batches out.
+pub async fn await_none(cx: &Cx, span: &Span, bar: impl Fn(&Span)) -> Served<()> {
     let began = cx.now();
     let is_locked = || {
         cx.with(|replicas, env| {
@@ -92,6 +94,9 @@ pub async fn await_none(cx: &Cx, span: &Span) -> Served<()> {
         })
     };
     while is_locked()? {
+        if cx.now() - began > TICK {
+            bar(span);
+        }
         pause(cx, began).await.ok_or(Error::Overloaded(Limit::Contention))?;
     }
     Ok(())

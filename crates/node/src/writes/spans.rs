@@ -52,21 +52,26 @@ pub async fn lead(cx: &Cx, leader: &Leader, delete: DeleteSpan) -> Served<Step> 
     if let Some(permit) = delete.permit {
         super::permits::begin(cx, &leader.permits, id, permit).await?;
     }
-    leader.barred.with(|spans| spans.insert(id, delete.span.clone()));
-    let step = take_step(cx, delete, |now| leader.permits.with(|permits| permits.has_lapsed(id, now))).await;
+    let bar = |step: &Span| _ = leader.barred.with(|spans| spans.insert(id, step.clone()));
+    let step = take_step(cx, delete, bar, |now| leader.permits.with(|permits| permits.has_lapsed(id, now))).await;
     leader.barred.with(|spans| spans.remove(&id));
     leader.permits.with(|permits| permits.end(id));
     step
 }
 
-async fn take_step(cx: &Cx, delete: DeleteSpan, permit_has_lapsed: impl Fn(Moment) -> bool) -> Served<Step> {
+async fn take_step(
+    cx: &Cx,
+    delete: DeleteSpan,
+    bar: impl Fn(&Span),
+    permit_has_lapsed: impl Fn(Moment) -> bool,
+) -> Served<Step> {
     let room = await_room(cx, &delete.span.start).await?;
     let plan = match plan(cx, &delete, room.most_keys).await? {
         Break(first) => return Ok(first),
         Continue(plan) => plan,
     };
     await_followers(cx, plan.range.id).await?;
-    reads::locks::await_none(cx, &plan.deletion.step).await?;
+    reads::locks::await_none(cx, &plan.deletion.step, bar).await?;
     // Nothing waits between these checks and the proposal.
     let SpanDeletion { step, idempotency_key, .. } = &plan.deletion;
     if let Some(error) = cx.env(|env| lost_receipts::refusal(env, &plan.range, &step.start, idempotency_key)) {
