@@ -141,6 +141,8 @@ fn a_new_leader_s_write_gives_way_to_a_prepare_that_it_has_inherited() {
         cluster.sleep(ms(20));
         cluster.kill(dying);
         cluster.machines.iter_mut().for_each(|machine| machine.disk_time = ms(40)..ms(50));
+        // Or the saves would go to the dead leader, and come again only once the new one has applied its first entry.
+        cluster.sleep(ms(20));
         let saves = Vec::from_iter(cluster.nodes().map(|node| {
             let write = Write { condition: condition.clone(), ..cluster.write(&other, Some(100)) };
             cluster.submit(node, Request::Write(write))
