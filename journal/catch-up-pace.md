@@ -15,6 +15,7 @@ All runs are of [the full-size benchmark](full-size.md), one each. Clients write
 | Three times what is spare | 1 million | 76 s | Nothing | 134 ms |
 | What is spare of 105% of the disk, and it leads if no *voter* of its lags | 10 million | 71 s | 175 ranges | 1 s |
 | **The same, and a suspended member counts as behind** | 10 million | 86 s | Nothing | 322 ms |
+| The same, with stand-ins and rations in the code | 1 million | 81 s | Nothing | 164 ms |
 
 Some runs beat 80 s since the mean value is a little under 150 KB. With three times the spare speed, copies starved the log, and ranges that had caught up fell behind again: 81 became 215.
 The third row was a wrong guess: after an outage of over 50 s a node has no vote anywhere, and so lagged nowhere.

@@ -44,3 +44,12 @@ ended. [The protocol](../docs/protocol.md#so-that-a-vote-needs-no-values) has th
 
 Each missing value is a row in the list of damaged ones, and each that is fetched leaves a deleted row. Every heartbeat searches that list while any value on the node is missing, so it would
 have passed up to a million deleted rows, on the loop. `storage/index/intact.rs` remembers where a search has found nothing.
+
+One node copied 2.5 million keys, or 214 MB, in 12 s, and fetched their tiny values in 28 s, while its pings took at most 78 ms. No run was made without `intact.rs`.
+
+## A random run that found nothing
+
+The first random run for stand-ins passed 200 of 200 seeds with a fill that gave up every value at once. Its failures came so fast that ranges mostly had no majority, and it lost a random disk at the end.
+It now waits for a majority before most failures, and loses a holder of the rarest of three values. That planted bug then failed 2 of 50 seeds.
+
+Neither the model nor the stories had moves, which were built at the same time. A copy dropped a moved value with its old key, so "on two members' disks" didn't last. `recovery/moved.rs` mends that.

@@ -25,3 +25,5 @@ We took the 1,806 ms to be a forwarder that had seen a delay during the first lo
 
 **Flapping.** Placement counts a report after a gap of 2.5 s, or from a new process, unless the last said that the stop was clean. One failure must not count, or every
 crashed node would stay idle for minutes. Shorter silences are left to the patience above.
+
+**A busy machine.** The same load with no death, beside 40 spinning processes on the four cores, had a median put of 119 ms, and no failover.

@@ -4,15 +4,16 @@
 //! as the status shows it in no range. Only at the end is one member's disk lost, so that a value with one copy too few goes too.
 
 use crate::{Cluster, Cut, Load, Shape, faults::MAX_NODES, ms, secs};
-use oncekv_types::{ClusterStatus, NodeId, NodeStatus, StandIn};
+use oncekv_types::{ClusterStatus, NodeId, NodeStatus, Response, StandIn, Value};
 use oncekv_wire::{Message, Refusal, Reply};
 
 /// Nothing overwrites these.
 const OLD_KEYS: usize = 40;
 const OLD_BYTES: usize = 12_000;
 
+/// They lie on both sides of the load's keys, among which it deletes whole spans.
 fn old_key(number: usize) -> String {
-    format!("{}/old", Load::key(number))
+    format!("{}old/{number:02}", if number < OLD_KEYS / 2 { "-" } else { "" })
 }
 
 impl Shape {
@@ -29,6 +30,7 @@ impl Cluster {
         self.coverage.hit("run: failures outrun the repair");
         self.wait_until_healthy();
         self.write_each(&Vec::from_iter((0..OLD_KEYS).map(old_key)), Some(OLD_BYTES));
+        let samples = [0, OLD_KEYS / 2, OLD_KEYS - 1].map(|number| self.value_of(&old_key(number)));
         self.work_for_a_while();
         if self.dice.chance(70) {
             self.meddling_until = self.now;
@@ -61,7 +63,11 @@ impl Cluster {
         if self.dice.chance(50) {
             self.nodes().for_each(|node| self.cut_power(node));
         }
-        let lost = self.dice.within(self.nodes());
+        let holders = |sample: &Value| {
+            Vec::from_iter(self.nodes().filter(|&node| self.machines[node].media().holds(&sample.bytes()[100..132])))
+        };
+        let rarest = samples.iter().map(holders).min_by_key(Vec::len).expect("there are some");
+        let lost = self.dice.pick_any(rarest).expect("value lost: no disk has one of the old values");
         self.swap_disk(lost, None);
         self.end_faults();
         self.set_load(None);
@@ -69,10 +75,20 @@ impl Cluster {
         self.call_off_drains();
     }
 
+    fn value_of(&mut self, key: &str) -> Value {
+        self.eventually("no progress", |cluster| match cluster.get(0, key) {
+            Ok(Response::Found { value: Some(value), .. }) => Ok(value),
+            other => Err(format!("a get of {key} got {other:?}")),
+        })
+    }
+
     fn take_next_turn(&mut self, away: &mut Vec<usize>) {
         let node = self.dice.pick_any(self.nodes().filter(|node| !away.contains(node))).expect("two always stay");
         match self.dice.within(0..10) {
             0..6 if away.len() + 2 < self.machines.len() => {
+                if self.dice.chance(90) {
+                    self.await_majorities_without(node, away);
+                }
                 self.dice.pick(&[Self::kill, Self::cut_power, |it: &mut Self, node| it.isolate(node, Cut::Drop)])(
                     self, node,
                 );
@@ -90,6 +106,17 @@ impl Cluster {
                 self.start(back);
                 away.iter().for_each(|&node| self.isolate(node, Cut::Drop));
             }
+        }
+    }
+
+    /// A range with no majority could make no mistake.
+    fn await_majorities_without(&mut self, node: usize, away: &[usize]) {
+        let gone = Vec::from_iter(away.iter().chain([&node]).map(|&it| self.id(it)));
+        for _ in 0..20 {
+            if self.routes(node).iter().all(|route| route.range.has_quorum(|voter| !gone.contains(&voter))) {
+                return;
+            }
+            self.sleep(ms(500));
         }
     }
 
