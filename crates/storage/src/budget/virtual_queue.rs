@@ -12,6 +12,9 @@ const LONGEST_QUEUE: Duration = Duration::from_millis(500);
 const MEASURED_TICKS: usize = 20;
 /// The disk is saturated once it has worked on a backlog for so many ticks. One large value makes a shorter one.
 const SATURATED_FROM: usize = 4;
+/// A few writers make no backlog. They show its speed by being late with this much under way, for so many ticks in a row.
+const HEAVY_BYTES: u64 = 256 << 10;
+const HEAVY_TICKS: u32 = 12;
 /// A cap makes the disk late in so many of the last eight ticks, and a hiccup in fewer.
 const LATE_FROM: u32 = 2;
 /// While the disk is late, the speed moves towards this part of what the disk does, by up to [`STEP`] in a tick.
@@ -19,6 +22,8 @@ const MARGIN: f64 = 0.96;
 const STEP: f64 = 0.02;
 /// While it is all used and the disk is prompt, it rises by this part, times the square of the ticks since that began.
 const PROBE: f64 = 0.000_01;
+/// It gets no further ahead of what the disk has done.
+const MOST_AHEAD: f64 = 1.2;
 /// A busy machine makes a disk late too. So the speed stays above this part of the most that the disk has done.
 const LEAST_PART: f64 = 0.7;
 /// That falls by this part in each tick of saturation, since a disk can become slower.
@@ -36,6 +41,7 @@ pub struct VirtualQueue {
     late_until: Moment,
     /// A bit for each of the last ticks, this one lowest.
     late_ticks: u8,
+    heavy_ticks: u16,
     busy_ticks: u16,
     backlogged_ticks: usize,
     probing_ticks: u32,
@@ -56,6 +62,7 @@ impl VirtualQueue {
         let late = excess.saturating_sub(self.time_for(load_bytes)).min(now - self.late_until);
         if !late.is_zero() {
             (self.late_until, self.late_ticks) = (now, self.late_ticks | 1);
+            self.heavy_ticks |= u16::from(load_bytes >= HEAVY_BYTES);
             self.lengthen(now, late);
         }
     }
@@ -78,10 +85,12 @@ impl VirtualQueue {
         self.most_bytes_per_s *= 1.0 - MOST_FADES_BY * f64::from(is_saturated);
         self.most_bytes_per_s = self.most_bytes_per_s.max(self.done_bytes_per_s(MEASURED_TICKS));
         self.busy_ticks = self.busy_ticks << 1 | u16::from(self.empty_at > now);
-        if let Some(speed) = self.bytes_per_s.or(is_saturated.then_some(done)) {
+        let shown =
+            (self.heavy_ticks.trailing_ones() >= HEAVY_TICKS).then(|| self.done_bytes_per_s(HEAVY_TICKS as usize - 1));
+        if let Some(speed) = self.bytes_per_s.or(is_saturated.then_some(done)).or(shown) {
             self.bytes_per_s = Some(self.next_speed(now, speed, done).max(LEAST_PART * self.most_bytes_per_s));
         }
-        self.late_ticks <<= 1;
+        (self.late_ticks, self.heavy_ticks) = (self.late_ticks << 1, self.heavy_ticks << 1);
     }
 
     fn done_bytes_per_s(&self, ticks: usize) -> f64 {
@@ -100,7 +109,7 @@ impl VirtualQueue {
             self.probing_ticks = probing_ticks + 1;
             // A real queue of that length would have made it late.
             let speed = if self.empty_at - now > LONGEST_QUEUE / 2 { speed.max(done) } else { speed };
-            (speed * (1.0 + PROBE * f64::from(self.probing_ticks).powi(2))).min(speed.max(done / LEAST_PART))
+            (speed * (1.0 + PROBE * f64::from(self.probing_ticks).powi(2))).min(speed.max(done * MOST_AHEAD))
         }
     }
 
@@ -132,13 +141,14 @@ mod tests {
     struct Bench {
         queue: VirtualQueue,
         now: Moment,
+        load_bytes: u64,
     }
 
     impl Bench {
         fn tick(&mut self, bytes_per_s: u64, late: Duration, is_backlogged: bool) {
             self.now = self.now + TICK;
             self.queue.fill(self.now, self.queue.bytes_total + bytes_per_s / 10);
-            self.queue.on_done(self.now, 0, late);
+            self.queue.on_done(self.now, self.load_bytes, late);
             self.queue.tick(self.now, is_backlogged);
         }
 
@@ -164,6 +174,13 @@ mod tests {
         (0..50).for_each(|_| bench.tick(100_000, TICK / 2, false));
         (0..50).for_each(|_| bench.tick(0, Duration::ZERO, true));
         assert_eq!(bench.queue.bytes_per_s(), None);
+    }
+
+    #[test]
+    fn writers_that_keep_a_disk_late_show_its_speed_without_a_backlog() {
+        let mut bench = Bench { load_bytes: 4 << 20, ..Bench::default() };
+        (0..20).for_each(|_| bench.tick(100_000_000, TICK, false));
+        assert_eq!(bench.queue.bytes_per_s().map(|speed| speed.div_ceil(10_000_000).min(10)), Some(10));
     }
 
     #[test]
