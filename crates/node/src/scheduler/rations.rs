@@ -16,7 +16,8 @@ const FULL_RATION: Duration = Duration::from_millis(150);
 /// With more than this, one follower alone doesn't hold up small writes. It may be working off a stall, and a majority
 /// can do without it.
 const MODEST_RATION: Duration = Duration::from_millis(40);
-const BULK_RATION: Duration = Duration::from_millis(5);
+/// With less, the queue stays too short to space batches, and they run out of operations.
+const BULK_RATION: Duration = Duration::from_millis(20);
 const MOST_HUNGRY_TICKS: f64 = 250.0;
 /// Each tick in which a party has had all that it wanted.
 const FADE: f64 = 0.95;
@@ -116,7 +117,7 @@ impl Rations {
     /// get out.
     fn ration(&self, party: Party) -> Duration {
         match (party.kind, self.hungry.get(&party)) {
-            (PartyKind::Bulk, _) => BULK_RATION,
+            (PartyKind::Bulk, _) => self.hungriest.map_or(BULK_RATION, |(it, _)| BULK_RATION.min(self.ration(it) / 2)),
             (_, Some(&Hunger { ticks, .. })) => {
                 let most_ticks = ticks.max(self.hungriest.map_or(0.0, |(_, ticks)| ticks.into()));
                 FULL_RATION.div_f64(((1.0 + ticks) / (1.0 + most_ticks).sqrt()).max(1.0))

@@ -179,8 +179,8 @@ mod tests {
     #[test]
     fn writers_that_keep_a_disk_late_show_its_speed_without_a_backlog() {
         let mut bench = Bench { load_bytes: 4 << 20, ..Bench::default() };
-        (0..20).for_each(|_| bench.tick(100_000_000, TICK, false));
-        assert_eq!(bench.queue.bytes_per_s().map(|speed| speed.div_ceil(10_000_000).min(10)), Some(10));
+        (0..30).for_each(|_| bench.tick(100_000_000, TICK, false));
+        assert_eq!(bench.queue.bytes_per_s().map(|speed| speed / 1_000_000), Some(96));
     }
 
     #[test]
