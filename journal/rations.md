@@ -51,6 +51,14 @@ That import gets a third of the 196 puts a second that look spare. It begins on 
 On reference disks the import first got **25 to 34%** of what was spare. Rations let writes through one by one, and so spent the cap on *operations*, which a real queue had saved by making batches large.
 With batches spaced by a sixth of the virtual queue it got 84%, and the others' median rose from 4 to 11 ms.
 
+With only a backlog as the sign, 128 writers could saturate a disk for 10 s and not show its speed. The import and the others were then first held in the same moment, and the others' p99 was 163 to 184 ms.
+Now twelve late ticks in a row show it too: 56 to 98 ms in six runs, though the import's part fell from about 90% to 80%.
+
+That also brought bulk work under rations in this trial. Its pace alone had given a p99 of 78 ms and 95% of what was spare. A ration of 5 ms gave 24 to 33 ms, but only 48 to 70%. One of 20 ms gave 44 and 50 ms, with 81 and 73%.
+A bursty load at 70% had a p99 of 31 ms twice before that change, and 49 and 52 after it. That is not traced. It has one tenant, and so no rations.
+
+With a tenant for each user and the disks saturated, rations cost nothing that shows: 103 MB/s of documents and 101 of drafts both with and without, and 73 to 75 against 74 for 8 KiB.
+
 A party with no neighbour has no ration, so one tenant alone still gets all of the disks.
 
 ## Reads

@@ -7,6 +7,6 @@
 **Fix.** [Rations](../rations.md), from format 5 on. Without access keys, a tenant is a key's name up to its first slash.
 
 **What is left.** If the others want half of the disks or more, and have been hungry for as long as the import, each gets an equal share, and some of the others' writes are refused.
-In the simulator that happens at half in one seed of eight, when both begin in the same moment on disks whose speed is not known yet.
+In the simulator that happened at half in one seed of eight, when both begin in the same moment on disks whose speed is not known yet.
 
 **Test.** `an_import_that_is_not_marked_as_bulk_gives_way_once_it_has_slowed_others` failed before, with a looser limit.
