@@ -16,7 +16,7 @@ use std::{cmp::Reverse, time::Duration};
 /// The most searches that come to nothing, for one report.
 pub(super) const VAIN_SEARCHES: usize = 4;
 /// A leader's next report, which would show it again, comes well within this time.
-const NO_ROOM_LASTS: Duration = Duration::from_secs(3);
+pub(super) const NO_ROOM_LASTS: Duration = Duration::from_secs(3);
 
 /// The most pressing first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

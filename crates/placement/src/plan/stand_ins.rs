@@ -5,7 +5,11 @@
 //!
 //! None of this is needed for safety: a leader lets no member go that may have a value's second copy.
 
-use super::{Planner, repair::VAIN_SEARCHES, target::Haste};
+use super::{
+    Planner,
+    repair::{NO_ROOM_LASTS, VAIN_SEARCHES},
+    target::Haste,
+};
 use crate::{
     node::{Node, Slot},
     range::Range,
@@ -91,7 +95,13 @@ impl Planner<'_> {
                     self.order(Order::StandIn { range: id, generation, node, born });
                 }
                 None if vain == VAIN_SEARCHES => return,
-                None => vain += 1,
+                None => {
+                    let (range, node) = (self.range(id), self.node(absent));
+                    if range.route.range.is_stand_in(node.id) && self.could_repair_to(node) {
+                        self.agenda.no_room_until = self.now + NO_ROOM_LASTS;
+                    }
+                    vain += 1;
+                }
             }
         }
     }

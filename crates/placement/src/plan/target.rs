@@ -117,8 +117,15 @@ impl Planner<'_> {
         let padding_bytes =
             if haste == Haste::Urgent { 0 } else { (range.tally.keys * BLOCK_BYTES).min(range.tally.stored_bytes) };
         // Room is kept for what its stand-ins lack. Among those, the first to be filled gets it.
-        let kept_bytes = if range.route.range.is_stand_in(node.id) { 0 } else { node.waiting.bytes };
-        able && node.has_room(range.tally.stored_bytes + padding_bytes + kept_bytes, spare_bytes)
+        let bytes = match range.route.range.is_stand_in(node.id) {
+            // It has the values that were written since it came.
+            true => {
+                let mean_bytes = range.tally.stored_bytes.div_ceil(range.tally.keys.max(1));
+                range.tally.stored_bytes.min(disk.missing_values.saturating_mul(mean_bytes))
+            }
+            false => range.tally.stored_bytes + node.waiting.bytes,
+        };
+        able && node.has_room(bytes + padding_bytes, spare_bytes)
     }
 
     /// Room apart. A node that is being drained takes nothing, since its operator may stop it at any moment.

@@ -83,3 +83,29 @@ fn stand_ins_leave_a_node_that_is_drained_or_has_lost_its_room_before_they_are_f
         cluster.is_protected(1)
     });
 }
+
+/// A fourth node stands in for all of a dead one, and has yet to be filled with most of it.
+fn with_one_spare() -> (Cluster, NodeId) {
+    let mut cluster = filled(Layout { copy_bytes_per_s: 4 * MIB, ..Layout::new(3, 10) }, 30);
+    cluster.stop(|info| info.name == "n1");
+    cluster.run(4);
+    let spare = cluster.add_nodes(1)[0];
+    cluster.run_until(15, has_three_votes);
+    (cluster, spare)
+}
+
+#[test]
+fn a_stand_in_needs_room_only_for_the_values_that_it_lacks() {
+    let (mut cluster, spare) = with_one_spare();
+    cluster.node(spare).overwritten_percent = 99;
+    cluster.node(spare).capacity_bytes = cluster.nodes[&NodeId::of("n0")].bytes * 100 / 83;
+    cluster.run_until(600, |cluster| cluster.is_protected(1));
+}
+
+#[test]
+fn the_status_asks_for_room_if_the_only_stand_in_has_lost_its_own() {
+    let (mut cluster, spare) = with_one_spare();
+    cluster.node(spare).capacity_bytes = cluster.nodes[&NodeId::of("n0")].bytes / 2;
+    cluster.run(300);
+    assert!(cluster.status().repair_holds.no_room, "{}", cluster.summary());
+}

@@ -126,6 +126,8 @@ impl Cluster {
                 load: 0.0,
                 copies_in: 0,
                 learners: 0,
+                missing_values: 0,
+                overwritten_percent: 0,
                 led: BTreeSet::new(),
                 next_report: self.now + STEP * self.rng.random_range(0..10),
                 info,

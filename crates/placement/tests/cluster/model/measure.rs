@@ -4,11 +4,18 @@ use super::*;
 
 impl Cluster {
     pub(super) fn count(&mut self) {
-        self.nodes.values_mut().for_each(|node| (node.replicas, node.bytes, node.load) = (0, 0, 0.0));
+        self.nodes
+            .values_mut()
+            .for_each(|node| (node.replicas, node.bytes, node.missing_values, node.load) = (0, 0, 0, 0.0));
         for range in self.ranges.values() {
             for id in range.route.range.nodes() {
                 let node = self.nodes.get_mut(&id).expect("a member is a node");
-                let bytes = if range.route.range.is_stand_in(id) { 0 } else { range.bytes };
+                let bytes = if range.route.range.is_stand_in(id) {
+                    range.bytes * node.overwritten_percent / 100
+                } else {
+                    range.bytes
+                };
+                node.missing_values += (range.bytes - bytes).div_ceil(KEY_BYTES);
                 (node.replicas, node.bytes, node.load) =
                     (node.replicas + 1, node.bytes + bytes, node.load + range.load);
             }

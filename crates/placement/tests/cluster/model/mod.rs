@@ -40,6 +40,9 @@ pub struct Node {
     pub load: f64,
     copies_in: u64,
     learners: u64,
+    missing_values: u64,
+    /// The part of its stand-ins' values that it has, since clients have overwritten them.
+    pub overwritten_percent: u64,
     reporter: Reporter,
     led: BTreeSet<RangeId>,
     next_report: Moment,
@@ -199,6 +202,7 @@ impl Cluster {
         node.next_report = now + Duration::from_secs(1);
         let disk = DiskMetrics {
             capacity_bytes: node.capacity_bytes,
+            missing_values: node.missing_values,
             used_bytes: node.bytes + node.capacity_bytes / 100 * hole_percent,
             available_bytes: node.capacity_bytes.saturating_sub(node.bytes),
             full: node.bytes > node.capacity_bytes / 20 * 19,

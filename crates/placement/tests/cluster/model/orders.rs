@@ -32,6 +32,7 @@ impl Cluster {
                 self.suspend_in(range.id);
                 self.change(range.id, |range| range.members.push(member));
                 self.node(node).replicas += 1;
+                self.node(node).missing_values += self.ranges[&range.id].bytes.div_ceil(KEY_BYTES);
                 self.costs.stand_ins += 1;
             }
             Order::Fill { generation, node, .. } if generation == range.generation => self.start_fill(&range, node),
