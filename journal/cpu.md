@@ -81,6 +81,17 @@ With those of them that `d590c7bb` has, a put went from 524,000 instructions and
 
 A key still costs a quarter of the rate. Edits have lost most, and their loop takes 66 µs where it took 50. No function in their profile has grown by over 1 µs.
 
+## The build that a profile guides
+
+Three more runs by turns, of `d9c9a46a`. `bench/guided.py` trains on these very workloads, and on no S3 or TLS, so others may gain less.
+
+| Thousands a second (µs) | 0.4.0 | The plain build | The guided one |
+|---|---|---|---|
+| Puts of 8 KiB | 59, 54, 60 (180) | 58, 58, 62 (181) | 66, 67, 71 (159) |
+| Gets | 114, 111, 116 (106) | 129, 131, 130 (95) | 133, 134, 133 (84) |
+| Autosaves | 40, 39, 41 (363) | 44, 45, 43 (371) | 50, 50, 48 (339) |
+| Edits | 49, 50, 50 (224) | 50, 52, 51 (242) | 61, 63, 61 (207) |
+
 ## What failed
 
 | Trial | Outcome |
