@@ -19,6 +19,8 @@ pub struct Outlook {
     pub load: u64,
     /// Whether there is enough load to split and move ranges for.
     pub heavy: bool,
+    /// Whether a node is dead, and has yet to be forgotten.
+    pub has_dead_node: bool,
     /// The furthest that a node which could take more is below its share. Never above zero.
     pub least_excess_bytes: f64,
     pub least_excess_load: f64,
@@ -33,6 +35,7 @@ impl Outlook {
 
 pub fn refresh(atlas: &mut Atlas, now: Moment, elapsed: Duration, settings: &Settings) -> Outlook {
     let (labels, total) = (atlas.label_count(), atlas.nodes.total);
+    let has_dead_node = atlas.nodes.all.iter().any(|node| node.listed && node.is_dead(now, settings));
     let mut nodes = Vec::new();
     for node in &mut atlas.nodes.all {
         (node.fair_bytes, node.fair_load) = (0.0, 0.0);
@@ -47,6 +50,7 @@ pub fn refresh(atlas: &mut Atlas, now: Moment, elapsed: Duration, settings: &Set
         zones: distinct(|node| node.zone),
         load: total.load,
         heavy: total.load >= settings.heavy_load_bytes_per_s,
+        has_dead_node,
         ..Outlook::default()
     };
     let capacity = |node: &Node| node.metrics.disk.capacity_bytes.max(1) as f64;

@@ -1,4 +1,4 @@
-//! Brings each node's peers back to [`Settings::peers`](crate::Settings::peers), after a repair or growth has spread its ranges wide.
+//! Brings each node's peers back to [`Settings::peers`](crate::Settings::peers), after a repair has spread its ranges wide.
 //!
 //! The fewer pairs of nodes share a range, the less likely it is that two failures stop one. A node *keeps* the peers with which it
 //! shares the most ranges. Each move here takes a range from a pair that is not kept, and adds it only to pairs that are, so the
@@ -28,7 +28,8 @@ impl Planner<'_> {
     /// The range's replicas that are in a pair which is not kept.
     pub(super) fn strays(&self, range: &Range) -> impl Iterator<Item = (RangeId, Slot)> {
         let homes = &range.footprint.homes;
-        let is_crowded = homes.iter().any(|&slot| self.node(slot).peers.len() > self.settings.peers);
+        let follows_repair = self.agenda.precedence.has_repaired() || self.outlook.has_dead_node;
+        let is_crowded = follows_repair && homes.iter().any(|&slot| self.node(slot).peers.len() > self.settings.peers);
         let may_move = is_crowded
             && self.is_cold(range)
             && range.pairing(self.now).is_none()

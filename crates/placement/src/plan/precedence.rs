@@ -38,6 +38,10 @@ impl Precedence {
         now < self.repair
     }
 
+    pub fn has_repaired(&self) -> bool {
+        self.repair != Moment::default()
+    }
+
     /// An evacuation may even things out by itself.
     pub fn allows_balance(&self, now: Moment) -> bool {
         !self.is_repairing(now) && now >= self.evacuation
