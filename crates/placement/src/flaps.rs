@@ -4,8 +4,8 @@ use crate::node::Node;
 use oncekv_types::Moment;
 use std::time::Duration;
 
-/// Reports come each second.
-const FAILED_AFTER: Duration = Duration::from_millis(2500);
+/// Reports come each second, and a sound node may have one lost and the next late.
+const FAILED_AFTER: Duration = Duration::from_secs(5);
 const WITHIN: Duration = Duration::from_secs(300);
 
 /// When it came back from its last two failures, the later first.
