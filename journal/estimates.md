@@ -22,4 +22,6 @@ a stalled disk gave ten times the truth. The mean since the peak was best, times
 Each range that is done takes all its writes again, where a waiting one needs only each key's last. With overwrites at 80% of the disk, the pace falls to a fifth.
 The factor stands in for that. Leaders could count the overwrites instead, but the final pace would then be a small difference of two noisy rates.
 
-**What is left.** In `stories/estimates.rs`, 0 to 10% of the looks are wrong, most where ranges keep splitting: each half is given half of the count. The stories allow a fifth.
+**The goal is missed.** In `stories/estimates.rs`, 0 to 10% of the looks were wrong, against 19 to 58% or no estimate at all when going by whole ranges. Beside the changes that came with [rations](rations.md),
+20 to 41% are, wherever ranges are copied: a refill now takes up to 140 s, not 90, and is far quicker at first. To weigh the latter half more gained nothing, and nor did freeing a node that is behind from
+the copies' ration. So the cause is not known. Only a catch-up from the log still holds. On real nodes that gave 0.39 to 0.65 of the truth, over 26 s.

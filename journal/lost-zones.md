@@ -41,3 +41,17 @@ The figure is what the cluster takes, as a part of what evenly busy disks would.
 
 The third row was a surprise. The hot ranges had the dead member, and so had to be repaired before they could move. They were first in their leader's line, but
 other leaders' cold copies took each receiver's slot as it came free. The first test used Zipf traffic, and passed with the change taken out.
+
+## On real disks
+
+`bench/run.py zone-returns zone-is-rebuilt`: nine nodes with disks of 363 MB and 4 MiB/s, under overwrites. One run each.
+
+A zone that held 634 MB was away for 60 s, in which clients saved 345 MB. It was healthy 26 s after its return, and had written 116 MB beyond the saves of that time: each changed key once.
+
+| A zone's repair | Most by `df`, from 78 to 82% | Ranges rebuilt |
+|---|---|---|
+| Counts free blocks inside files as room | 98% | 57% |
+| And a repairing disk past 85% gives them back | 98% | 57% |
+| **Goes by `df`** | 92% | 40% |
+
+Copies go into new files, and the log keeps its free blocks. With the last rule 81.5% is not free, and the rest is presumably the log's files, which go on growing. One node's repair still counts free blocks as room.

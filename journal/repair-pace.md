@@ -31,6 +31,7 @@ under uneven traffic moved more than its test allows. With no zones, a repair ov
 | An eighth of the saves, with no stand-ins | 126 MB | 42 s | 263, 155 ms: the machine's noise |
 | 0.4 of the saves, or three times the usual on a node that leads nothing | 255 MB | 42 s | 110, 740 ms |
 | 0.3, never tripled, and an eighth while the disk keeps stalling | 257 MB | 52 s | 112, 144 ms |
+| **The same with a third** | 251 MB | 50 s | 237, 177 ms |
 
 In the second row a receiver's disk stalled for a moment, so it handed over all its ranges. It then led nothing, tripled its copies, and starved its own log.
 The share is a third, since the third row copied only just 0.27.
