@@ -68,6 +68,16 @@ An entry must fit an eighth of the shortest journal, and 1,000 moves can have 3 
 
 A copy, and a move between ranges, read the value and compress it again. The leader holds those values, so they count towards the 64 MiB.
 
+## What is left open
+
+These were found by reading, and none has a test.
+
+- A node that has left a range lends a blob only under the key that it knows. If it has missed a move and has the only intact copy, the value is kept there but can't be read.
+- A purge that takes over six days could miss a base, if two ranges merge and a move then crosses their former bound.
+- `recover` can't name a batch that had ended before one of its ranges was lost.
+
+What batches cost a plain put has not been measured. It makes a few more comparisons, and an item takes 24 more bytes of memory.
+
 ## The check
 
 `history` records a batch as a write of each key. What is seen of any one key bounds the batch's instant, and every key is then checked again within those bounds. That alone let a scan through which showed neither name while the batch had no answer,
