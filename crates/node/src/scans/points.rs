@@ -13,12 +13,15 @@ use crate::{
 use futures_util::future::join_all;
 use oncekv_placement::rescue::era;
 use oncekv_replication::Command;
-use oncekv_types::{ClusterTime, Point, RangeStamps, Span, Stamp};
+use oncekv_types::{ClusterTime, Moment, Point, RangeStamps, Span, Stamp};
 use oncekv_wire::Op;
 use std::{collections::BTreeSet, time::Duration};
 
 /// A scan goes on without, since reads must work where no write does.
 const RAISE_WITHIN: Duration = Duration::from_millis(500);
+/// It tries for longer if a range has no stamps yet, since its point would be gone at once.
+const BEGIN_WITHIN: Duration = Duration::from_secs(3);
+const AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 /// How far a new point's stamps may be behind the cluster's time. Tombstones are kept for that much longer.
 pub fn point_lag(settings: &Settings) -> Duration {
@@ -58,14 +61,35 @@ fn least_stamp(env: &Env, ranges: &[RangeStamps], is_followed: bool) -> Stamp {
 
 /// Has the ranges that are behind log an entry. Returns whether any did, so that a new snapshot would give a better point.
 pub async fn bring_up(cx: &Cx, span: &Span, ranges: &[RangeStamps], is_followed: bool) -> Served<bool> {
+    if ranges.iter().all(|range| range.horizon.is_some()) {
+        return Ok(ask_leaders(cx, span, ranges, is_followed, cx.now() + RAISE_WITHIN).await?.contains(&true));
+    }
+    let deadline = cx.now() + BEGIN_WITHIN;
+    loop {
+        let logged = ask_leaders(cx, span, ranges, is_followed, deadline).await?;
+        if (logged.contains(&true) && !logged.contains(&false)) || cx.now() + AGAIN_AFTER >= deadline {
+            return Ok(logged.contains(&true));
+        }
+        cx.sleep(AGAIN_AFTER).await;
+    }
+}
+
+/// Says of each leader that it asks whether its ranges have logged their entries.
+async fn ask_leaders(
+    cx: &Cx,
+    span: &Span,
+    ranges: &[RangeStamps],
+    is_followed: bool,
+    deadline: Moment,
+) -> Served<Vec<bool>> {
     let (least, leaders) = cx.env(|env| {
         let least = least_stamp(env, ranges, is_followed);
         let behind = ranges.iter().filter(|range| is_behind(range, least));
         (least, BTreeSet::from_iter(behind.filter_map(|range| env.routes.find(&range.span.start)?.leader)))
     });
-    let ask = |node| cx.call(node, Op::RaiseStamps { span: span.clone(), least }, cx.now() + RAISE_WITHIN);
+    let ask = |node| cx.call(node, Op::RaiseStamps { span: span.clone(), least }, deadline);
     let answers = join_all(leaders.into_iter().map(ask)).await;
-    answers.into_iter().try_fold(false, |any, answer| Ok(survive(answer)?.is_some() || any))
+    answers.into_iter().map(|answer| Ok(survive(answer)?.is_some())).collect()
 }
 
 /// The leader's part in that.

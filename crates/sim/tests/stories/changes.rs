@@ -290,3 +290,13 @@ fn readers_end_equal_to_a_scan_under_splits_merges_purges_and_random_faults() {
         Nemesis::default().rampage(cluster);
     });
 }
+
+#[test]
+fn the_first_point_of_a_range_is_good_though_its_disks_stall_just_then() {
+    tell(Shape::default(), |cluster| {
+        cluster.nodes().for_each(|node| cluster.machines[node].stalled_until = cluster.now + ms(900));
+        let mut reader = reader_of(cluster, "");
+        version(cluster.put(0, "a", 100));
+        assert_eq!(changes(cluster, &mut reader), ["a"]);
+    });
+}
