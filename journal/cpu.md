@@ -126,3 +126,17 @@ Three more runs by turns, of `d9c9a46a`. `bench/guided.py` trains on these very 
 
 Puts of 1 MB are three quarters the kernel's: receiving, sending, and the copy into a folder in memory. Hashing is 5%, in SSE2 since the library doesn't choose at run time.
 The client takes 43 µs for a put of 8 KiB, of which the kernel has 15 and hyper's pool 4, and the yardstick's 19.
+
+## With batches, changes, rations and the audit log
+
+Release 0.4.0 against ec063200, each with its own client: three nodes on 32 cores, folders in memory, 512 workers. The runs took turns. The host kept the CPUs waiting for 78 to 406 s in each of
+the first two pairs, and for under 1 s in the third, so only that one says much about rates.
+
+| | 0.4.0 | ec063200 |
+|---|---|---|
+| Puts of 8 KiB for 5 s, thousands a second | 51, 49, 62 | 52, 41, 61 |
+| The same with TLS and an access key | 38, 26, 59 | 38, 57, 60 |
+| 25 GB of autosaves, thousands a second | 21, 20, 34 | 24, 18, 28 |
+| Bytes written for each | 2,951, 3,029, 3,065 | 3,216, 3,274, 3,236 |
+
+So autosaves write 7% more in a run five times as long too, which speaks against priming as the cause.

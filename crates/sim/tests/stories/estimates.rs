@@ -73,19 +73,37 @@ fn a_catch_up_from_the_log_is_estimated_to_a_factor_of_two() {
     assert_estimates_hold(with_many_ranges(3, 64 << 20), 0..KEYS, return_after_a_minute);
 }
 
-/// A known issue: see `journal/estimates.md`. An empty disk, a repair, ranges that are copied in turn, and ranges that keep splitting.
+/// A known issue: see `journal/estimates.md`.
 #[test]
 #[should_panic(expected = "the true and the given seconds differ")]
-fn copies_to_a_disk_with_little_to_spare_are_estimated_to_a_factor_of_two() {
+fn the_refill_of_an_empty_disk_is_estimated_to_a_factor_of_two() {
     assert_estimates_hold(with_many_ranges(3, 16 << 10), 0..KEYS, |cluster| {
         cluster.swap_disk(2, None);
         cluster.sleep(secs(5));
         cluster.start(2);
     });
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the true and the given seconds differ")]
+fn a_repair_under_load_is_estimated_to_a_factor_of_two() {
     assert_estimates_hold(with_many_ranges(4, 16 << 10), 0..KEYS, |cluster| {
         cluster.kill(2);
         cluster.sleep(secs(10));
     });
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the true and the given seconds differ")]
+fn a_catch_up_that_copies_ranges_in_turn_is_estimated_to_a_factor_of_two() {
     assert_estimates_hold(with_many_ranges(3, 16 << 10), 0..KEYS, return_after_a_minute);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the true and the given seconds differ")]
+fn a_catch_up_of_ranges_that_keep_splitting_is_estimated_to_a_factor_of_two() {
     assert_estimates_hold(with_many_ranges(3, 16 << 10), KEYS..4 * KEYS, return_after_a_minute);
 }
