@@ -60,7 +60,7 @@ impl Gate {
                 match accepted {
                     Ok((socket, opened_after)) => {
                         let connection = gate.clone().admit(socket, in_lobby, tls.clone(), handler.clone());
-                        gate.tasks.spawn(OPENED_AFTER.scope(opened_after, connection));
+                        gate.tasks.spawn(oncekv_runtime::roam(OPENED_AFTER.scope(opened_after, connection)));
                     }
                     Err(error) => {
                         tracing::warn!(%error, "can't accept a connection");

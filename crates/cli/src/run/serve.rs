@@ -21,7 +21,7 @@ const DRAIN_TIME: Duration = Duration::from_secs(10);
 pub struct Options {
     #[command(flatten)]
     settings: Settings,
-    /// Threads for clients' and peers' connections [default: a quarter of the cores, from 2 to 8]
+    /// The most threads for clients' and peers' connections [default: half of the cores, from 2 to 8]
     #[arg(long, env = "ONCEKV_THREADS")]
     pub threads: Option<std::num::NonZero<usize>>,
 }

@@ -40,7 +40,7 @@ impl Peers {
             let failure = tokio::select! {
                 accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
                     Ok((tcp, from)) => {
-                        let served = self.clone().serve(tcp);
+                        let served = oncekv_runtime::roam(self.clone().serve(tcp));
                         connections.spawn(async move { served.await.with_context(|| format!("from {from}")) });
                         None
                     }

@@ -109,7 +109,13 @@ impl Link {
             (sender, Arc::new(Backlog { lane, peer: to.id(), bytes: AtomicU64::new(0), inbox: inbox.clone() }))
         });
         let overflowed = Arc::new(Notify::new());
-        let task = AbortOnDropHandle::new(tokio::spawn(run(peers, to, inbox, receivers, overflowed.clone())));
+        let task = AbortOnDropHandle::new(tokio::spawn(oncekv_runtime::roam(run(
+            peers,
+            to,
+            inbox,
+            receivers,
+            overflowed.clone(),
+        ))));
         Self { queues, overflowed, task }
     }
 
