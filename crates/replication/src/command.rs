@@ -7,6 +7,7 @@ use oncekv_types::{
     Key, Member, Misfit, NodeId, Position, RangeId, ReceiptOptions, Span, Stamp, Unique, Version,
 };
 use oncekv_types::{Generation, format};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// A command with a `generation` does nothing unless the range's descriptor still has that one.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
@@ -141,21 +142,42 @@ pub struct WriteCommand {
     pub changes_nothing: bool,
     /// Format 5. In the log, only a write with no `idempotency_key` has one.
     #[cbor(n(8), decode_with = "format::strict")]
-    pub brief: Option<Box<BriefKey>>,
+    pub brief: Option<BriefKey>,
 }
 
 /// An idempotency key that replicas remember only in memory.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct BriefKey {
+    /// Only its leader has this, until it proposes the write.
+    #[cbor(skip)]
+    pub text: Box<str>,
+    /// See [`WriteCommand::name_hash`].
     #[n(0)]
-    pub text: String,
+    pub hash: u64,
     /// As in its [`oncekv_types::Brief`].
     #[n(1)]
     pub unix_ms: u64,
 }
 
+impl BriefKey {
+    pub fn new(key: &Key, text: Box<str>, unix_ms: u64) -> Self {
+        Self { hash: name_hash(key, &text), text, unix_ms }
+    }
+}
+
+/// Entries have it, so it must never change.
+pub fn name_hash(key: &Key, idempotency_key: &str) -> u64 {
+    xxh3_64_with_seed(idempotency_key.as_bytes(), xxh3_64(key.raw()))
+}
+
 impl WriteCommand {
-    /// Its idempotency key, of either kind.
+    /// Of its key and its idempotency key, of either kind.
+    pub fn name_hash(&self) -> Option<u64> {
+        let lasting = || Some(name_hash(&self.key, self.idempotency_key.as_ref()?));
+        self.brief.as_ref().map(|brief| brief.hash).or_else(lasting)
+    }
+
+    /// Its idempotency key, of either kind, before it is proposed.
     pub fn name(&self) -> Option<&str> {
         self.idempotency_key.as_deref().or(self.brief.as_ref().map(|brief| &*brief.text))
     }

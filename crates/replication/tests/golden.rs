@@ -168,7 +168,10 @@ fn a_write_that_only_leaves_a_receipt() {
 
 #[test]
 fn a_write_with_a_brief_key() {
-    let brief = Some(oncekv_replication::BriefKey { text: "a".into(), unix_ms: 1 }.into());
+    let brief = Some(oncekv_replication::BriefKey {
+        text: "".into(),
+        ..oncekv_replication::BriefKey::new(&key(), "a".into(), 1)
+    });
     let mut golden = Golden::default();
     golden.record(WriteCommand { brief, ..WriteCommand::deletion(key()) });
     insta::assert_snapshot!(golden);

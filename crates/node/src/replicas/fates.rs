@@ -3,7 +3,7 @@
 //! Invariant: an attempt is called void only if this node has applied every entry that could be it, and has forgotten none
 //! that could. No clock is involved.
 
-use super::{Replicas, watchers::Fate};
+use super::{Replicas, latest::Latest, watchers::Fate};
 use oncekv_types::{BootId, Outcome, Unique};
 use oncekv_wire::{Sought, Verdict};
 use rustc_hash::FxHashMap;
@@ -13,11 +13,7 @@ type Ending = Option<Outcome>;
 
 #[derive(Default)]
 pub struct Fates {
-    newer: Vec<(Unique, Ending)>,
-    older: Vec<(Unique, Ending)>,
-    /// Of all of `older`, and the first `indexed` of `newer`. It is made only when someone asks, which is seldom.
-    index: Option<FxHashMap<Unique, Ending>>,
-    indexed: usize,
+    endings: Latest<Unique, Ending>,
     /// The highest serial that it has forgotten, for each run of a node that makes attempts.
     forgotten: FxHashMap<BootId, u64>,
 }
@@ -25,21 +21,15 @@ pub struct Fates {
 impl Fates {
     /// It remembers at least the last `count`, and at most twice as many.
     pub(super) fn note(&mut self, id: Unique, fate: &Fate, count: usize) {
-        if self.newer.len() >= count {
-            for (id, _) in self.older.drain(..) {
-                let highest = self.forgotten.entry(id.boot).or_default();
-                *highest = id.serial.max(*highest);
-            }
-            std::mem::swap(&mut self.newer, &mut self.older);
-            (self.index, self.indexed) = (None, 0);
-        }
-        self.newer.push((id, if let Fate::Written(outcome) = fate { Some(*outcome) } else { None }));
+        let ending = if let Fate::Written(outcome) = fate { Some(*outcome) } else { None };
+        self.endings.push(id, ending, count, |(id, _)| {
+            let highest = self.forgotten.entry(id.boot).or_default();
+            *highest = id.serial.max(*highest);
+        });
     }
 
     fn find(&mut self, id: Unique) -> Option<Verdict> {
-        let index = self.index.get_or_insert_with(|| self.older.iter().copied().collect());
-        index.extend(self.newer[std::mem::replace(&mut self.indexed, self.newer.len())..].iter().copied());
-        Some(index.get(&id)?.map_or(Verdict::Void, Verdict::Written))
+        Some(self.endings.get(id)?.map_or(Verdict::Void, Verdict::Written))
     }
 
     fn may_have_forgotten(&self, id: Unique) -> bool {

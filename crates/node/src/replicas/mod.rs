@@ -20,6 +20,7 @@ pub mod force;
 mod gaps;
 mod guesses;
 mod holds;
+mod latest;
 mod leftovers;
 pub mod lost_receipts;
 pub mod membership;

@@ -29,11 +29,21 @@ const BYTES_FOR_A_COPY: u64 = 16 << 10;
 
 /// Keeps the order of keys. A zero byte becomes `0 1`, which leaves `0 0` to end the key.
 fn escape(key: &Key) -> Vec<u8> {
-    key.raw().iter().flat_map(|&byte| [byte, 1].into_iter().take(if byte == 0 { 2 } else { 1 })).collect()
+    escaped_before(key, [])
+}
+
+fn escaped_before<const N: usize>(key: &Key, rest: [&[u8]; N]) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(key.raw().len() + rest.iter().map(|part| part.len()).sum::<usize>());
+    for piece in key.raw().split_inclusive(|&byte| byte == 0) {
+        bytes.extend_from_slice(piece);
+        bytes.extend(piece.ends_with(&[0]).then_some(1));
+    }
+    rest.into_iter().for_each(|part| bytes.extend_from_slice(part));
+    bytes
 }
 
 pub(super) fn filed_under(key: &Key, rest: &[u8]) -> Vec<u8> {
-    [&escape(key)[..], &[0, 0], rest].concat()
+    escaped_before(key, [&[0, 0], rest])
 }
 
 pub(super) fn key(key: &Key, idempotency_key: &str) -> Vec<u8> {

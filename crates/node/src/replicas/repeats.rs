@@ -3,12 +3,16 @@
 //! A repeat in the log does nothing only thanks to its first write's receipt. If damage took that receipt, a restart or a
 //! forced recovery would apply the repeat. So a leader proposes no write whose name has a receipt, or may yet get one.
 
-use super::{Fate, Replica, Replicas, briefs::First, receipts};
+use super::{
+    Fate, Replica, Replicas,
+    briefs::{self, First},
+    receipts,
+};
 use crate::env::Env;
 use oncekv_replication::{Command, Group, Proposal, SpanDeletion, WriteCommand};
 use oncekv_types::{Error, LogIndex, RangeId, Term};
-use rustc_hash::{FxBuildHasher, FxHashSet};
-use std::{collections::VecDeque, hash::BuildHasher};
+use rustc_hash::FxHashSet;
+use std::collections::VecDeque;
 
 /// Hashes of the names of a leader's unapplied writes.
 #[derive(Default)]
@@ -19,17 +23,13 @@ pub struct Unapplied {
     entries: VecDeque<(LogIndex, u64)>,
 }
 
-fn name(write: &WriteCommand) -> Option<u64> {
-    Some(FxBuildHasher.hash_one((&write.key, write.name()?)))
-}
-
 impl Unapplied {
     fn update(&mut self, group: &Group) {
         if self.term != group.term() {
             *self = Self { term: group.term(), ..Self::default() };
             for (index, command) in group.applied().index.following().zip(group.unapplied(group.last().index)) {
                 if let Some(Proposal { command: Command::Write(write), .. }) = Proposal::decode(command) {
-                    self.entries.extend(name(&write).map(|name| (index, name)));
+                    self.entries.extend(write.name_hash().map(|name| (index, name)));
                 }
             }
             // An earlier release may have logged a name twice, and only the last entry may end it.
@@ -50,9 +50,9 @@ pub(super) fn fate(
     write: &WriteCommand,
     index: LogIndex,
 ) -> Option<Fate> {
-    let (name, text) = name(write).zip(write.name())?;
+    let (name, text) = write.name_hash().zip(write.name())?;
     let resent = write.brief.as_ref().filter(|_| write.idempotency_key.is_some());
-    let first = resent.map(|brief| replicas.briefs.first(replicas.get(range).expect("it leads"), &write.key, brief));
+    let first = resent.map(|brief| briefs::first(replicas, range, brief));
     let replica = replicas.at(range);
     replica.unapplied.update(&replica.group);
     let has_receipt = receipts::find(env.store.view(), &replica.range().span.start, &write.key, text) != Ok(None);

@@ -57,6 +57,7 @@ pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, wr
         }
         // A resend has needed it only for that.
         command.brief.take_if(|_| command.idempotency_key.is_some());
+        command.brief.iter_mut().for_each(|brief| brief.text = Box::default());
         replicas.at(range).watchers.add(version, term, env.now.moment + ANSWER_WITHIN, fate);
         let proposal = Box::new(Proposal { command: Command::Write(command), id: version, time });
         offered.push_back(Offered { command: proposal.encode(env.formats.active()), proposal, value });

@@ -74,7 +74,7 @@ impl Applying<'_> {
             }
         };
         if let Some(brief) = brief {
-            briefs::note(self.replicas, self.env, self.range, &key, &brief, outcome);
+            briefs::note(self.replicas, self.env, self.range, &brief, outcome);
         }
         if let Some((text, origin)) = idempotency_key.zip(certainty.origin(&outcome))
             && let Some(receipt) = receipts::of_write(body, digest, options.map(|it| *it).unwrap_or_default(), outcome)

@@ -103,7 +103,7 @@ impl Leader {
             && condition == Condition::default()
             && options.is_none();
         let (idempotency_key, brief) =
-            self.cx.env(|env| briefs::sort(env, idempotency_key, brief.filter(|_| is_plain)));
+            self.cx.env(|env| briefs::sort(env, &key, idempotency_key, brief.filter(|_| is_plain)));
         let digest = idempotency_key.as_ref().and_then(|_| change.digest());
         if let Change::Patch(patch) = change {
             let (fate, told) = oneshot::channel();
