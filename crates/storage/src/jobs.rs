@@ -26,6 +26,8 @@ pub enum Task {
     Resize,
     /// Finds which dead blobs a snapshot still needs.
     Sift,
+    /// Makes a filter of the receipts.
+    Filter,
     /// Frees memory.
     Drop,
     Repair,

@@ -4,11 +4,13 @@
 
 mod extents;
 mod layer;
+mod receipts;
 
 use crate::{
     Result,
     disk::{Changes, Pair, SegmentId, Tables},
     format::{self, NodeTable, Table, rows},
+    jobs::Jobs,
     model::{Checkpoint, Extent, Record},
 };
 use bytes::{Bytes, BytesMut};
@@ -44,6 +46,8 @@ pub struct View {
     /// See `Index::cached_items`.
     cached_items: WeakLayer,
     tables: Arc<dyn Tables>,
+    /// `None` until the first has been made.
+    receipts: Option<Arc<receipts::Filter>>,
 }
 
 /// An item's record, as the tables or a layer have it.
@@ -123,6 +127,9 @@ impl View {
     }
 
     pub(crate) fn get<T>(&self, table: Table, key: &[u8], decode: impl Fn(&[u8]) -> Result<T>) -> Result<Option<T>> {
+        if matches!(table, Table::Receipts) && self.receipts.as_ref().is_some_and(|filter| filter.lacks(key)) {
+            return Ok(None);
+        }
         let tagged = tagged(table, key);
         match self.fresh.get(&tagged).or_else(|| self.frozen.get(&tagged)) {
             Some(change) => change.as_deref().map(decode).transpose(),
@@ -226,6 +233,7 @@ pub struct Index {
     /// The items of the last commit, until the next begins, if the same keys are being written again and again. They are
     /// found here far sooner than in the tables.
     cached_items: Option<Layer>,
+    filters: receipts::Filters,
     fresh_extents: ExtentChanges,
     frozen_extents: Arc<ExtentChanges>,
     buffer: BytesMut,
@@ -242,7 +250,8 @@ impl Index {
     pub fn new(tables: Arc<dyn Tables>) -> Self {
         let (fresh, frozen, fresh_items, frozen_items, cached_items) = Default::default();
         Self {
-            view: View { fresh, frozen, fresh_items, frozen_items, cached_items, tables },
+            view: View { fresh, frozen, fresh_items, frozen_items, cached_items, tables, receipts: None },
+            filters: Default::default(),
             cached_items: None,
             fresh_extents: ExtentChanges::default(),
             frozen_extents: Arc::default(),
@@ -352,6 +361,11 @@ impl Index {
     }
 
     fn change(&mut self, key: ShortBytes, row: Option<Bytes>) {
+        match (key.strip_prefix(&[Table::Receipts as u8]), &row) {
+            (Some(key), Some(_)) => self.filters.on_insert(&self.view, key),
+            (Some(_), None) => self.filters.on_remove(),
+            (None, _) => {}
+        }
         self.changes += 1;
         self.fresh_bytes += CHANGE_OVERHEAD_BYTES + (key.len() + row.as_ref().map_or(0, Bytes::len)) as u64;
         self.view.fresh.insert(key, row);
@@ -385,6 +399,15 @@ impl Index {
         self.cached_items = items.as_ref().filter(|layer| layer.has_many_repeats()).cloned();
         self.view.cached_items = self.cached_items.as_ref().map(Layer::downgrade).unwrap_or_default();
         Frozen { rows, items, extents: std::mem::take(&mut self.frozen_extents), outdated: None }
+    }
+
+    /// Begins a new filter of the receipts, if one is due.
+    pub fn renew_filter(&mut self, jobs: &mut Jobs) {
+        self.filters.tick(&self.view, jobs);
+    }
+
+    pub fn on_filter(&mut self) {
+        self.filters.on_job(&mut self.view);
     }
 
     /// Lets go of files that merges have replaced.

@@ -90,6 +90,7 @@ impl Store {
         if let Some(cached) = self.uncovered_since.is_none().then(|| self.index.take_cached()).flatten() {
             self.jobs.work(Task::Drop, move || drop(cached));
         }
+        self.index.renew_filter(&mut self.jobs);
         self.budget.tick(now, self.written());
         self.space.tick(self.disk.usage(), self.budget.thrift());
         self.disk.pace_index(self.budget.index_bytes_per_s().filter(|_| !self.awaits_checkpoint()));
@@ -170,6 +171,7 @@ impl Store {
             Task::Erase => self.finish_erasure_job(job, done)?,
             Task::Checkup => self.checkups.on_job(done, &mut self.checkpoints)?,
             Task::Squeeze => self.finish_squeeze(done.into_result())?,
+            Task::Filter => done.into_result().map(|()| self.index.on_filter())?,
             Task::Drop => done.into_result()?,
             Task::Mark => done.into_result().map(|()| self.mark.on_written())?,
             Task::Measure(segment) => {
