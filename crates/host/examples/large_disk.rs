@@ -178,7 +178,7 @@ fn main() -> Result<()> {
         for (job, work) in store.flush(now())? {
             let finished = finished.clone();
             let finish = move |done| drop(finished.send((job, done)));
-            match disk.real_part(work) {
+            match disk.real_part(work.hashed()) {
                 Some(work) => disk.real.submit(work, finish),
                 None => finish(Done::Ok),
             }

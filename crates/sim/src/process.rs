@@ -213,6 +213,7 @@ impl Cluster {
                 self.send(life, to, message, known);
             }
             Effect::Disk { id, job } => {
+                let job = job.hashed();
                 let commits = |job: &Job| matches!(job, Job::Commit(_));
                 assert!(!(commits(&job) && process.jobs.values().any(commits)), "contract: two commits at once");
                 let slowness = if commits(&job) { 4 } else { 1 };

@@ -70,6 +70,8 @@ pub enum Job {
     /// whole file synced. Once it has ended well, the runs are in the files that a restart would open, whatever had
     /// become of those.
     Write(Vec<Run>),
+    /// The same, once it has been [hashed](Job::hashed).
+    HashAndWrite(Box<crate::log::Unhashed>),
     /// Answered by [`Done::Read`].
     Read(Vec<Region>),
     /// Makes the file at least this long with all its space reserved, keeping what it holds, and syncs it and its

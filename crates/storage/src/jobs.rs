@@ -71,7 +71,11 @@ pub struct Jobs {
 
 impl Jobs {
     pub fn start(&mut self, job: Job, task: Task) -> JobId {
-        let writes = if let Job::Write(runs) = &job { self.cost(runs) } else { Written::default() };
+        let writes = match &job {
+            Job::Write(runs) => self.cost(runs),
+            Job::HashAndWrite(batch) => self.cost(&batch.runs),
+            _ => Written::default(),
+        };
         if let Job::Remove(file) = &job {
             self.unwritten.remove(file);
         }

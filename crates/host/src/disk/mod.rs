@@ -125,7 +125,7 @@ impl RealDisk {
     /// Starts a job, and calls `finished` from another thread.
     pub fn submit(self: &Arc<Self>, job: Job, finished: impl FnOnce(Done) + Send + 'static) {
         let pool = match job {
-            Job::Write(_) => &self.writes,
+            Job::Write(_) | Job::HashAndWrite(_) => &self.writes,
             Job::Read(_) => &self.reads,
             Job::Commit(_) => &self.commits,
             Job::Warm(_) | Job::Work(_) => &self.lookups,
@@ -241,6 +241,7 @@ impl Disk for RealDisk {
         };
         let result = match job {
             Job::Read(regions) => return Done::Read(self.files.read(&regions)),
+            Job::HashAndWrite(_) => return self.run(job.hashed()),
             Job::Write(runs) => {
                 let began = Instant::now();
                 return self.write(&runs).map_or_else(Done::Failed, |()| Done::Written { took: began.elapsed() });

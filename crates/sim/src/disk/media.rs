@@ -167,6 +167,7 @@ impl Media {
                 self.read_bytes += regions.iter().map(|region| region.len_bytes).sum::<u64>();
                 return Done::Read(regions.iter().map(|region| self.read(region)).collect());
             }
+            Job::HashAndWrite(_) => return self.perform(job.hashed()),
             Job::Write(runs) => {
                 // Only priming and wiping write zeros, each in jobs of its own.
                 let is_zeros = |run: &Run| run.parts.is_empty() && run.region.len_bytes > 0;

@@ -113,9 +113,13 @@ impl Batch {
         let body_bytes = (bytes.len() - PREFIX_BYTES) as u32;
         bytes[..8].copy_from_slice(&salt.to_le_bytes());
         bytes[16..PREFIX_BYTES].copy_from_slice(&body_bytes.to_le_bytes());
-        let sum = checksum(&bytes[16..]);
-        bytes[8..16].copy_from_slice(&sum.to_le_bytes());
+        set_checksum(&mut bytes);
         bytes.into()
+    }
+
+    /// How many of its bytes follow its blobs' hash, if it has a checkpoint.
+    pub fn bytes_after_hash(&self) -> usize {
+        minicbor::len(self.annex.and_then(|annex| annex.seen_bytes)) + minicbor::len(self.checkpoint)
     }
 
     /// The batch that `bytes` begin with, and its length, if one with this salt is there whole. One that is whole
@@ -128,6 +132,22 @@ impl Batch {
         let batch = Self { number, synced, notes, annex, blobs_hash, checkpoint };
         Ok(Some((batch, (PREFIX_BYTES + body.len()) as u64)))
     }
+}
+
+/// Keeps the place of a hash that is yet to be taken. Any number may be written at its length.
+pub const NO_HASH_YET: u64 = u64::MAX;
+
+/// Puts the hash in the place of [`NO_HASH_YET`].
+pub fn set_hash(header: &mut [u8], bytes_after_hash: usize, hash: u64) {
+    let end = header.len() - bytes_after_hash;
+    let place = header[..end].last_chunk_mut().expect("a header is longer than its prefix");
+    assert_eq!(std::mem::replace(place, hash.to_be_bytes()), NO_HASH_YET.to_be_bytes(), "the hash lies elsewhere");
+    set_checksum(header);
+}
+
+fn set_checksum(header: &mut [u8]) {
+    let sum = checksum(&header[16..]);
+    header[8..16].copy_from_slice(&sum.to_le_bytes());
 }
 
 fn intact_body(bytes: &[u8], salt: u64) -> Option<&[u8]> {

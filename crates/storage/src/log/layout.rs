@@ -1,9 +1,9 @@
 //! Decides where a batch's header goes, and makes the batch's writes.
 
-use super::{Log, annexes::LONGEST_HEADER_BYTES, queue::Queued};
+use super::{Log, Unhashed, annexes::LONGEST_HEADER_BYTES, queue::Queued};
 use crate::{
     budget::BatchSize,
-    disk::{BLOCK_BYTES, Run},
+    disk::{BLOCK_BYTES, Job},
     format::header,
     jobs::Jobs,
     model::{Batch, Extent, Note, Place, Site},
@@ -17,7 +17,7 @@ const MOST_BLOBS_PER_HEADER: u64 = 8;
 
 pub struct Laid {
     pub batch: Batch,
-    pub runs: Vec<Run>,
+    pub job: Job,
     pub size: BatchSize,
     /// The blocks that were taken for its header in an annex.
     pub header: Option<Extent>,
@@ -44,7 +44,7 @@ impl Log {
         // The blobs keep the file from being removed while a replay would look for it.
         let to_name = wanted.filter(|_| granted.is_none()).map(|_| of_blobs[0][0].segment);
         let annex = to_name.and_then(|id| self.annexes.name(id, space.segments()[id].size, jobs));
-        let blobs_hash = (!blobs.is_empty()).then(|| header::hash_blobs(self.journal.salt(), &blobs));
+        let blobs_hash = (!blobs.is_empty()).then_some(header::NO_HASH_YET);
         let (synced, checkpoint) = (self.journal.synced().batch, Some(self.journal.checkpoint()));
         let batch = Batch { number, synced, notes, annex, blobs_hash, checkpoint };
 
@@ -65,10 +65,16 @@ impl Log {
         self.annexes.on_header(taken_bytes);
         match fits {
             true => self.journal.pass(number),
-            false => runs.push(self.journal.append(number, encoded)),
+            false => runs.push(self.journal.append(number, encoded.clone())),
         }
         let size = BatchSize { blob_bytes: segment_bytes - taken_bytes, segment_bytes, header_bytes };
-        Laid { batch, runs, size, header: taken }
+        let header = padded.filter(|_| fits).map_or(encoded, |padded| padded.slice(..header_bytes as usize));
+        let (bytes_after_hash, salt) = (batch.bytes_after_hash(), self.journal.salt());
+        let job = match blobs.is_empty() {
+            true => Job::Write(runs),
+            false => Job::HashAndWrite(Box::new(Unhashed { runs, header, bytes_after_hash, salt, blobs })),
+        };
+        Laid { batch, job, size, header: taken }
     }
 
     /// The whole blocks that the header of these notes would take beside their blobs, if it had better lie there.

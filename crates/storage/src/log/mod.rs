@@ -16,12 +16,15 @@ pub(crate) mod replay;
 pub(crate) mod seal;
 pub(crate) mod shorten;
 mod taken;
+mod unhashed;
+
+pub use unhashed::Unhashed;
 
 pub use crate::model::{Batch, Entry, GroupLog, Note, Placed};
 use crate::{
     Settings,
     budget::{BatchSize, Budget},
-    disk::{Job, SegmentId},
+    disk::SegmentId,
     garbage::Garbage,
     index::Index,
     jobs::{Jobs, Task},
@@ -254,8 +257,8 @@ impl Log {
         let jobs_left = 1 + look_ahead(&keys, jobs, Task::Batch(number));
 
         let riders = Vec::from_iter(riders.into_iter().map(|(range, index)| Note::Applied { range, index }));
-        let Laid { batch, runs, size, header } = self.lay_out(number, riders, queued, space, jobs);
-        jobs.start(Job::Write(runs), Task::Batch(number));
+        let Laid { batch, job, size, header } = self.lay_out(number, riders, queued, space, jobs);
+        jobs.start(job, Task::Batch(number));
 
         self.in_flight.push_back(InFlight {
             end: self.journal.head(),

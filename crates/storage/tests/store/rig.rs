@@ -57,6 +57,7 @@ impl Disk for Memory {
     fn run(&self, job: Job) -> Done {
         let Image { committed_rows, files, rows, index_bytes, is_full, .. } = &mut *self.image();
         match job {
+            Job::HashAndWrite(_) => return self.run(job.hashed()),
             Job::Write(runs) => {
                 for run in runs {
                     let file = &mut files.get_mut(&run.region.file).unwrap()[run.region.offset_bytes as usize..];
@@ -193,6 +194,7 @@ impl Rig {
                 (false, _) => {}
             }
             for (id, job) in jobs {
+                let job = job.hashed();
                 if let Job::Write(runs) = &job {
                     for run in runs.iter().filter(|run| run.region.file.segment().is_some()) {
                         self.count_write(run);
