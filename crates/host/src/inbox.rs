@@ -1,30 +1,17 @@
 //! The one queue into the node's loop. What peers put in it is bounded in bytes, lane by lane.
 
+use crate::callers::Callers;
 use oncekv_node::{Event, RequestId};
 use oncekv_types::{Answer, Arrival, NodeId, Request};
 use oncekv_wire::{Lane, Message};
 use parking_lot::{Condvar, Mutex};
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Instant,
-};
+use std::{sync::Arc, time::Instant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
 const LANE_BYTES: u64 = 16 << 20;
 
-pub enum Input {
-    /// A peer's message holds its share of the queue until the node has taken it.
-    Event(Event, Option<OwnedSemaphorePermit>),
-    Call {
-        id: RequestId,
-        arrival: Arrival,
-        request: Request,
-        reply: oneshot::Sender<Answer>,
-    },
-}
+/// A peer's message holds its share of the queue until the node has taken it.
+pub type Input = (Event, Option<OwnedSemaphorePermit>);
 
 /// Once it is closed, what is put in is dropped.
 #[derive(Clone)]
@@ -36,14 +23,14 @@ struct Shared {
     input_came: Condvar,
     room: [Arc<Semaphore>; 3],
     wants_log: watch::Sender<bool>,
-    calls: AtomicU64,
+    callers: Callers,
 }
 
 impl Default for Inbox {
     fn default() -> Self {
         let room = Lane::ALL.map(|_| Arc::new(Semaphore::new(LANE_BYTES as usize)));
         let (inputs, wants_log) = (Mutex::new(Some(Vec::new())), watch::Sender::new(true));
-        Self(Arc::new(Shared { inputs, input_came: Condvar::new(), room, wants_log, calls: AtomicU64::new(0) }))
+        Self(Arc::new(Shared { inputs, input_came: Condvar::new(), room, wants_log, callers: Callers::default() }))
     }
 }
 
@@ -60,18 +47,23 @@ impl Inbox {
         inputs.as_mut().map(|inputs| std::mem::swap(inputs, taken)).is_some()
     }
 
+    pub fn callers(&self) -> &Callers {
+        &self.0.callers
+    }
+
     pub fn close(&self) {
+        self.0.callers.close();
         let _unread = self.0.inputs.lock().take();
         self.0.input_came.notify_one();
     }
 
     pub fn post(&self, event: Event) {
-        self.push(Input::Event(event, None));
+        self.push((event, None));
     }
 
     pub fn call(&self, arrival: Arrival, request: Request) -> (RequestId, oneshot::Receiver<Answer>) {
-        let (id, (reply, answer)) = (RequestId(self.0.calls.fetch_add(1, Relaxed)), oneshot::channel());
-        self.push(Input::Call { id, arrival, request, reply });
+        let (id, answer) = self.0.callers.add();
+        self.post(Event::Request { id, arrival, request });
         (id, answer)
     }
 
@@ -82,7 +74,7 @@ impl Inbox {
         }
         let share = weight_bytes.clamp(1, LANE_BYTES) as u32;
         let permit = self.0.room[lane as usize].clone().acquire_many_owned(share).await.ok();
-        self.push(Input::Event(Event::Message { from, message }, permit));
+        self.push((Event::Message { from, message }, permit));
     }
 
     pub fn set_wants_log(&self, wanted: bool) {

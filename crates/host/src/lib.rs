@@ -4,6 +4,7 @@
 //! [`disk`], and `driver` feeds it events from the disk, from `peers` and from the front ends.
 
 mod boot;
+mod callers;
 pub mod config;
 mod discovery;
 pub mod disk;

@@ -34,7 +34,6 @@ pub async fn store_forever(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::inbox::Input;
     use anyhow::Context;
     use oncekv_types::Format;
     use parking_lot::Mutex;
@@ -53,6 +52,6 @@ mod tests {
         assert_eq!(error.downcast_ref().map(io::Error::kind), Some(io::ErrorKind::PermissionDenied));
         let mut told = Vec::new();
         inbox.take(&mut told, Instant::now());
-        assert!(matches!(told[..], [Input::Event(Event::FormatsStored(formats), _)] if formats.active == Format(4)));
+        assert!(matches!(told[..], [(Event::FormatsStored(formats), _)] if formats.active == Format(4)));
     }
 }

@@ -21,25 +21,23 @@ const FAREWELL_PATIENCE: Duration = Duration::from_millis(300);
 /// These compress about 3 GB a second, and each keeps a few MiB.
 const MAX_COMPUTE_THREADS: usize = 8;
 
-/// The effects of one turn.
-pub struct Bag {
-    pub effects: Vec<Effect>,
-    /// One for each reply among them, in order.
-    pub callers: Vec<oneshot::Sender<Answer>>,
-}
-
 /// Dropping it ends the loop.
 pub struct Courier {
     peers: Arc<Peers>,
     disk: Arc<RealDisk>,
     compute: Pool,
     inbox: Inbox,
-    bags: UnboundedReceiver<Bag>,
+    bags: UnboundedReceiver<Vec<Effect>>,
     links: BTreeMap<NodeId, (String, Link)>,
 }
 
 impl Courier {
-    pub fn new(peers: Arc<Peers>, disk: Arc<RealDisk>, inbox: Inbox, bags: UnboundedReceiver<Bag>) -> io::Result<Self> {
+    pub fn new(
+        peers: Arc<Peers>,
+        disk: Arc<RealDisk>,
+        inbox: Inbox,
+        bags: UnboundedReceiver<Vec<Effect>>,
+    ) -> io::Result<Self> {
         let compute = Pool::new("compute", thread::available_parallelism()?.get().min(MAX_COMPUTE_THREADS))?;
         Ok(Self { peers, disk, compute, inbox, bags, links: BTreeMap::new() })
     }
@@ -52,13 +50,16 @@ impl Courier {
         self.inbox.close();
     }
 
-    fn deliver(&mut self, Bag { effects, callers }: Bag) {
-        let mut callers = callers.into_iter();
+    fn deliver(&mut self, effects: Vec<Effect>) {
+        let answered = effects.iter().filter_map(|it| if let Effect::Reply { id, .. } = it { Some(*id) } else { None });
+        let mut callers = self.inbox.callers().take(answered).into_iter();
         let mut jobs = Vec::new();
         let mut work = Vec::new();
         for effect in effects {
             match effect {
-                Effect::Reply { answer, .. } => _ = callers.next().expect("each reply has one").send(answer),
+                Effect::Reply { answer, .. } => {
+                    _ = callers.next().expect("each reply has one").map(|it| it.send(answer))
+                }
                 Effect::Send { to, message } => self.links.get(&to).expect("a peer is met first").1.send(message),
                 Effect::Meet(peer) => self.meet(peer),
                 Effect::Forget(node) => self.peers.forget(node),

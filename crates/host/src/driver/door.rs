@@ -1,6 +1,7 @@
 //! The [`Service`] that front ends call. It outlives each boot of the node, and answers in time whatever that does.
 
 use crate::{inbox::Inbox, uptime::Uptime};
+use futures_util::FutureExt;
 use oncekv_node::{Event, RequestId};
 use oncekv_types::{
     Answer, Arrival, Departure, Error, Moment, Outlook, Request, Service, timeouts::HOST_ANSWERS_WITHIN,
@@ -69,21 +70,18 @@ impl Service for Door {
         request: Request,
     ) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
         let unanswered = request.if_unanswered();
-        let deadline = Instant::now() + HOST_ANSWERS_WITHIN;
-        let posted = match self.inbox.borrow().as_ref() {
-            Some(inbox) => Ok(Call::post(inbox, arrival, departure, request)),
-            None => Err((self.inbox.subscribe(), departure, request)),
-        };
+        if let Some(inbox) = self.inbox.borrow().as_ref() {
+            let call = Call::post(inbox, arrival, departure, request);
+            return Box::pin(call.answer().map(move |answer| answer.unwrap_or(Err(unanswered))));
+        }
+        let (mut door, deadline) = (self.inbox.subscribe(), Instant::now() + HOST_ANSWERS_WITHIN);
         Box::pin(async move {
-            let call = match posted {
-                Ok(call) => call,
-                Err((.., Request::Metrics)) => return Err(Error::Unavailable),
-                Err((mut door, departure, request)) => {
-                    let opened = timeout(OPEN_WITHIN, door.wait_for(Option::is_some)).await;
-                    let inbox = opened.ok().and_then(|inbox| inbox.ok()?.clone()).ok_or(Error::Unavailable)?;
-                    Call::post(&inbox, arrival, departure, request)
-                }
-            };
+            if request == Request::Metrics {
+                return Err(Error::Unavailable);
+            }
+            let opened = timeout(OPEN_WITHIN, door.wait_for(Option::is_some)).await.ok();
+            let inbox = opened.and_then(|inbox| inbox.ok()?.clone()).ok_or(Error::Unavailable)?;
+            let call = Call::post(&inbox, arrival, departure, request);
             timeout_at(deadline, call.answer()).await.ok().flatten().unwrap_or(Err(unanswered))
         })
     }

@@ -15,7 +15,7 @@ use courier::Courier;
 use oncekv_node::Node;
 use std::sync::Arc;
 use tokio::sync::{mpsc::unbounded_channel, oneshot};
-use tokio_util::sync::CancellationToken;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use turns::Loop;
 
 pub struct Driver {
@@ -45,6 +45,8 @@ impl Driver {
 
     /// Returns once the node has stopped or failed.
     pub async fn run(mut self) -> Result<()> {
+        let inbox = self.inbox.clone();
+        let _timer = AbortOnDropHandle::new(tokio::spawn(async move { inbox.callers().keep_time().await }));
         self.courier.deliver_all().await;
         self.ended.await??;
         self.courier.finish().await;

@@ -1,18 +1,12 @@
 //! The node's loop. Each turn feeds in everything that waits, flushes once, and hands on the effects. So the busier
 //! the node is, the larger its batches become.
 
-use super::courier::Bag;
-use crate::{
-    disk::RealDisk,
-    inbox::{Inbox, Input},
-    uptime::Uptime,
-};
-use oncekv_node::{Effect, Event, Node, Now, RequestId, TICK};
+use crate::{disk::RealDisk, inbox::Inbox, uptime::Uptime};
+use oncekv_node::{Effect, Event, Node, Now, TICK};
 use oncekv_storage::disk::DiskError;
-use oncekv_types::{Answer, Moment};
-use rustc_hash::FxHashMap;
+use oncekv_types::Moment;
 use std::{sync::Arc, time::Duration};
-use tokio::sync::{mpsc::UnboundedSender, oneshot, watch};
+use tokio::sync::{mpsc::UnboundedSender, watch};
 use tokio_util::sync::CancellationToken;
 
 /// How long a clean stop may take.
@@ -22,16 +16,21 @@ pub struct Loop {
     node: Node,
     disk: Arc<RealDisk>,
     inbox: Inbox,
-    outbox: UnboundedSender<Bag>,
+    outbox: UnboundedSender<Vec<Effect>>,
     began: Uptime,
-    callers: FxHashMap<RequestId, oneshot::Sender<Answer>>,
     stop_began: Option<Moment>,
     stopped: bool,
 }
 
 impl Loop {
-    pub fn new(node: Node, disk: Arc<RealDisk>, inbox: Inbox, outbox: UnboundedSender<Bag>, began: Uptime) -> Self {
-        Self { node, disk, inbox, outbox, began, callers: FxHashMap::default(), stop_began: None, stopped: false }
+    pub fn new(
+        node: Node,
+        disk: Arc<RealDisk>,
+        inbox: Inbox,
+        outbox: UnboundedSender<Vec<Effect>>,
+        began: Uptime,
+    ) -> Self {
+        Self { node, disk, inbox, outbox, began, stop_began: None, stopped: false }
     }
 
     /// Returns once the node has stopped or failed, or the inbox has been closed.
@@ -46,7 +45,7 @@ impl Loop {
             let wake_at = self.node.wake_at().map_or(tick_at, |at| at.min(tick_at));
             self.stopped = !self.inbox.take(&mut inputs, self.began.instant(wake_at));
             let now = self.began.now();
-            inputs.drain(..).try_for_each(|input| self.feed(now, input))?;
+            inputs.drain(..).try_for_each(|(event, _room)| self.node.handle(now, event))?;
             // The tick comes last, so that after a pause the node hears its peers before it judges them silent.
             if now.moment >= tick_at {
                 tick_at = now.moment + TICK;
@@ -63,16 +62,6 @@ impl Loop {
         Ok(())
     }
 
-    fn feed(&mut self, now: Now, input: Input) -> Result<(), DiskError> {
-        match input {
-            Input::Event(event, _room) => self.node.handle(now, event),
-            Input::Call { id, arrival, request, reply } => {
-                self.callers.insert(id, reply);
-                self.node.handle(now, Event::Request { id, arrival, request })
-            }
-        }
-    }
-
     fn tick(&mut self, now: Now, stop: &CancellationToken) -> Result<(), DiskError> {
         self.disk.check_index()?;
         self.node.handle(now, Event::Tick)?;
@@ -86,16 +75,9 @@ impl Loop {
 
     /// Waking a thread costs more than most effects do, so the loop wakes only the courier, which wakes the others.
     fn hand_on(&mut self, effects: Vec<Effect>) {
-        let mut callers = Vec::new();
-        for effect in &effects {
-            match effect {
-                Effect::Reply { id, .. } => callers.push(self.callers.remove(id).expect("it is answered once")),
-                Effect::Stopped => self.stopped = true,
-                _ => {}
-            }
-        }
+        self.stopped |= effects.iter().any(|effect| matches!(effect, Effect::Stopped));
         if !effects.is_empty() {
-            self.outbox.send(Bag { effects, callers }).ok();
+            self.outbox.send(effects).ok();
         }
     }
 }

@@ -279,7 +279,7 @@ async fn send_all(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Config, folder::Folder, inbox::Input, uptime::Uptime};
+    use crate::{Config, folder::Folder, uptime::Uptime};
     use bytes::Bytes;
     use oncekv_types::Unique;
     use oncekv_wire::Op;
@@ -293,7 +293,7 @@ mod tests {
         }
         let mut inputs = Vec::new();
         inbox.take(&mut inputs, Instant::now());
-        inputs.iter().any(|input| matches!(input, Input::Event(Event::LinkDown(_), _)))
+        inputs.iter().any(|input| matches!(input, (Event::LinkDown(_), _)))
     }
 
     #[tokio::test]
