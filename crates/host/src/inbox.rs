@@ -18,33 +18,53 @@ pub type Input = (Event, Option<OwnedSemaphorePermit>);
 pub struct Inbox(Arc<Shared>);
 
 struct Shared {
-    /// `None` once it is closed.
-    inputs: Mutex<Option<Vec<Input>>>,
+    queue: Mutex<Queue>,
     input_came: Condvar,
     room: [Arc<Semaphore>; 3],
     wants_log: watch::Sender<bool>,
     callers: Callers,
 }
 
+#[derive(Default)]
+struct Queue {
+    inputs: Vec<Input>,
+    /// Whether any of them is worth a turn of its own.
+    is_due: bool,
+    is_closed: bool,
+}
+
 impl Default for Inbox {
     fn default() -> Self {
         let room = Lane::ALL.map(|_| Arc::new(Semaphore::new(LANE_BYTES as usize)));
-        let (inputs, wants_log) = (Mutex::new(Some(Vec::new())), watch::Sender::new(true));
-        Self(Arc::new(Shared { inputs, input_came: Condvar::new(), room, wants_log, callers: Callers::default() }))
+        let (queue, wants_log) = (Mutex::default(), watch::Sender::new(true));
+        Self(Arc::new(Shared { queue, input_came: Condvar::new(), room, wants_log, callers: Callers::default() }))
     }
 }
 
 impl Inbox {
-    fn push(&self, input: Input) {
-        self.0.inputs.lock().iter_mut().zip([input]).for_each(|(inputs, input)| inputs.push(input));
-        self.0.input_came.notify_one();
+    fn push(&self, input: Input, is_due: bool) {
+        let mut queue = self.0.queue.lock();
+        if queue.is_closed {
+            return;
+        }
+        queue.inputs.push(input);
+        if is_due && !std::mem::replace(&mut queue.is_due, true) {
+            drop(queue);
+            self.0.input_came.notify_one();
+        }
     }
 
-    /// Swaps all that waits for the empty `taken`, as soon as there is any, or at the deadline. False once it is closed.
+    /// Swaps all that waits for the empty `taken`, as soon as any is due, or at the deadline. False once it is closed.
     pub fn take(&self, taken: &mut Vec<Input>, deadline: Instant) -> bool {
-        let mut inputs = self.0.inputs.lock();
-        self.0.input_came.wait_while_until(&mut inputs, |inputs| inputs.as_ref().is_some_and(Vec::is_empty), deadline);
-        inputs.as_mut().map(|inputs| std::mem::swap(inputs, taken)).is_some()
+        let mut queue = self.0.queue.lock();
+        self.0.input_came.wait_while_until(&mut queue, |queue| !queue.is_due && !queue.is_closed, deadline);
+        std::mem::swap(&mut queue.inputs, taken);
+        queue.is_due = false;
+        !queue.is_closed
+    }
+
+    pub fn is_due(&self) -> bool {
+        self.0.queue.lock().is_due
     }
 
     pub fn callers(&self) -> &Callers {
@@ -53,12 +73,17 @@ impl Inbox {
 
     pub fn close(&self) {
         self.0.callers.close();
-        let _unread = self.0.inputs.lock().take();
+        let _unread = std::mem::replace(&mut *self.0.queue.lock(), Queue { is_closed: true, ..Queue::default() });
         self.0.input_came.notify_one();
     }
 
     pub fn post(&self, event: Event) {
-        self.push((event, None));
+        self.push((event, None), true);
+    }
+
+    /// For the node's next turn, whenever that comes.
+    pub fn leave(&self, event: Event) {
+        self.push((event, None), false);
     }
 
     pub fn call(&self, arrival: Arrival, request: Request) -> (RequestId, oneshot::Receiver<Answer>) {
@@ -74,7 +99,7 @@ impl Inbox {
         }
         let share = weight_bytes.clamp(1, LANE_BYTES) as u32;
         let permit = self.0.room[lane as usize].clone().acquire_many_owned(share).await.ok();
-        self.push((Event::Message { from, message }, permit));
+        self.push((Event::Message { from, message }, permit), true);
     }
 
     pub fn set_wants_log(&self, wanted: bool) {

@@ -14,7 +14,7 @@ use anyhow::Result;
 use courier::Courier;
 use oncekv_node::Node;
 use std::sync::Arc;
-use tokio::sync::{mpsc::unbounded_channel, oneshot};
+use tokio::sync::oneshot;
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use turns::Loop;
 
@@ -33,9 +33,9 @@ impl Driver {
         began: Uptime,
         stop: CancellationToken,
     ) -> Result<Self> {
-        let (inbox, (outbox, deliveries), (end, ended)) = (Inbox::default(), unbounded_channel(), oneshot::channel());
+        let (inbox, (end, ended)) = (Inbox::default(), oneshot::channel());
         peers.set_footing(node.footing());
-        let courier = Courier::new(peers, disk.clone(), inbox.clone(), deliveries)?;
+        let (courier, outbox) = Courier::new(peers, disk.clone(), inbox.clone())?;
         door.outlook.send_replace(node.outlook());
         let turns = Loop::new(node, disk, inbox.clone(), outbox, began);
         let (back_at, outlook) = (door.back_at.clone(), door.outlook.clone());

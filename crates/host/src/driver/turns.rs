@@ -1,12 +1,13 @@
 //! The node's loop. Each turn feeds in everything that waits, flushes once, and hands on the effects. So the busier
 //! the node is, the larger its batches become.
 
+use super::courier::Outbox;
 use crate::{disk::RealDisk, inbox::Inbox, uptime::Uptime};
 use oncekv_node::{Effect, Event, Node, Now, TICK};
 use oncekv_storage::disk::DiskError;
 use oncekv_types::Moment;
 use std::{sync::Arc, time::Duration};
-use tokio::sync::{mpsc::UnboundedSender, watch};
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 /// How long a clean stop may take.
@@ -16,20 +17,14 @@ pub struct Loop {
     node: Node,
     disk: Arc<RealDisk>,
     inbox: Inbox,
-    outbox: UnboundedSender<Vec<Effect>>,
+    outbox: Outbox,
     began: Uptime,
     stop_began: Option<Moment>,
     stopped: bool,
 }
 
 impl Loop {
-    pub fn new(
-        node: Node,
-        disk: Arc<RealDisk>,
-        inbox: Inbox,
-        outbox: UnboundedSender<Vec<Effect>>,
-        began: Uptime,
-    ) -> Self {
+    pub fn new(node: Node, disk: Arc<RealDisk>, inbox: Inbox, outbox: Outbox, began: Uptime) -> Self {
         Self { node, disk, inbox, outbox, began, stop_began: None, stopped: false }
     }
 
@@ -73,11 +68,10 @@ impl Loop {
         Ok(())
     }
 
-    /// Waking a thread costs more than most effects do, so the loop wakes only the courier, which wakes the others.
     fn hand_on(&mut self, effects: Vec<Effect>) {
         self.stopped |= effects.iter().any(|effect| matches!(effect, Effect::Stopped));
         if !effects.is_empty() {
-            self.outbox.send(effects).ok();
+            self.outbox.send(effects, !self.inbox.is_due());
         }
     }
 }

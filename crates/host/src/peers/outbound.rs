@@ -6,6 +6,7 @@ use super::{
     hello::Purpose,
     loss::Loss,
     progress::{self, Gauge},
+    shared_task::SharedTask,
     socket,
 };
 use crate::inbox::Inbox;
@@ -35,7 +36,6 @@ use tokio::{
     },
     time::{Instant, sleep},
 };
-use tokio_util::task::AbortOnDropHandle;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// The node keeps well below this. Should a lane hold so much all the same, the link is broken, so that both ends
@@ -45,6 +45,8 @@ const LOSS_LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A connection that fails sooner was closed, and has not lost the frame.
 const LARGE_FRAME_PATIENCE: Duration = Duration::from_secs(2);
 const LOSES_LARGE: &str = "small packets reach it and large ones don't; check the MTU along the way";
+/// The node's loop writes no more than this to a link itself.
+const QUICK_BYTES: u64 = 64 << 10;
 const BATCH_MESSAGES: usize = 128;
 const BATCH_BYTES: u64 = 1 << 20;
 
@@ -54,7 +56,7 @@ type Queued = (Message, PlaceInQueue);
 pub struct Link {
     queues: [(UnboundedSender<Queued>, Arc<Backlog>); 3],
     overflowed: Arc<Notify>,
-    task: AbortOnDropHandle<()>,
+    task: SharedTask,
 }
 
 struct Backlog {
@@ -83,9 +85,13 @@ impl PlaceInQueue {
 impl Drop for PlaceInQueue {
     fn drop(&mut self) {
         self.backlog.bytes.fetch_sub(self.bytes, Relaxed);
-        let bytes = self.counted_bytes;
-        if bytes > 0 {
-            self.backlog.inbox.post(Event::Drained { peer: self.backlog.peer, lane: self.backlog.lane, bytes });
+        let (bytes, Backlog { peer, lane, inbox, .. }) = (self.counted_bytes, &*self.backlog);
+        let drained = Event::Drained { peer: *peer, lane: *lane, bytes };
+        match (lane, bytes) {
+            (_, 0) => {}
+            // These are a small part of the feed's window, and the follower's answer will wake the node soon.
+            (Lane::Log, ..=QUICK_BYTES) => inbox.leave(drained),
+            _ => inbox.post(drained),
         }
     }
 }
@@ -104,7 +110,7 @@ impl Link {
             (sender, Arc::new(Backlog { lane, peer: to.id(), bytes: AtomicU64::new(0), inbox: inbox.clone() }))
         });
         let overflowed = Arc::new(Notify::new());
-        let task = AbortOnDropHandle::new(tokio::spawn(run(peers, to, inbox, receivers, overflowed.clone())));
+        let task = SharedTask::spawn(run(peers, to, inbox, receivers, overflowed.clone()));
         Self { queues, overflowed, task }
     }
 
@@ -120,10 +126,21 @@ impl Link {
         let _ = queue.send((message, place));
     }
 
+    /// What is sent from now on waits for [`Link::flush`]. Returns whether the link was free.
+    pub fn hold(&mut self) -> bool {
+        self.task.hold()
+    }
+
+    /// A caller that `has_time` writes a few bytes itself.
+    pub fn flush(&mut self, has_time: bool) {
+        let bytes: u64 = self.queues.iter().map(|(_, backlog)| backlog.bytes.load(Relaxed)).sum();
+        self.task.release(has_time && bytes <= QUICK_BYTES);
+    }
+
     /// Sends what waits, and closes.
     pub async fn finish(self) {
         drop(self.queues);
-        let _ = self.task.await;
+        self.task.finish().await;
     }
 }
 
