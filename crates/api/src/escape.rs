@@ -18,6 +18,9 @@ pub fn encode(raw: impl AsRef<[u8]>) -> String {
 }
 
 pub fn unescape(text: &str) -> Result<Vec<u8>, BadEscape> {
+    if !text.contains('%') {
+        return Ok(text.into());
+    }
     let well_formed = |after: &str| after.as_bytes().get(..2).is_some_and(|two| two.iter().all(u8::is_ascii_hexdigit));
     text.split('%').skip(1).all(well_formed).then(|| percent_decode_str(text).collect()).ok_or(BadEscape::Malformed)
 }

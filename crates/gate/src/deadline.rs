@@ -102,6 +102,11 @@ impl Caller {
         self.clock.state().due = Due::At(Instant::now() + FRONT_END_ANSWERS_WITHIN);
     }
 
+    /// A sleep that costs next to nothing if it is cut short. A connection may have only one at a time.
+    pub async fn doze(&self, time: Duration) {
+        self.link.chores.until(Instant::now() + time).await;
+    }
+
     /// As [`in_time`].
     pub async fn in_time<F: Future>(&self, is_read: bool, answer: impl FnOnce() -> F) -> Result<F::Output, Error> {
         tokio::select! {

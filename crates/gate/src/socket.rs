@@ -47,6 +47,8 @@ pub(crate) struct Link {
     pub lateness: Alarm,
     /// For a body that has too little time left to be stored.
     pub haste: Alarm,
+    /// For what a front end does now and then while a body arrives.
+    pub chores: Alarm,
     moved_bytes: AtomicUsize,
     answered: AtomicBool,
     /// An earlier request was answered on it.

@@ -3,13 +3,15 @@
 use crate::failure::Failure;
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header};
 use oncekv_types::{ByteRange, Condition, Few, Item, Version, Versions};
-use std::{ops::Range, time::UNIX_EPOCH};
+use std::{fmt::Write, ops::Range, time::UNIX_EPOCH};
 
 /// A condition goes into the log, so it must stay small.
 const MAX_TAGS: usize = 100;
 
 pub fn etag(version: Version) -> HeaderValue {
-    format!("\"{version}\"").try_into().expect("a version is plain text")
+    let mut text = String::with_capacity(40);
+    write!(text, "\"{version}\"").expect("a string grows");
+    HeaderValue::from_str(&text).expect("a version is plain text")
 }
 
 pub fn failed(current: Option<Version>) -> Failure {

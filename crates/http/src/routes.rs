@@ -10,19 +10,21 @@ use std::collections::HashMap;
 
 impl Api {
     /// `None` until the node has started.
-    fn cluster(&self) -> Option<String> {
-        self.service.cluster_id().map(|id| format!("{id:032x}"))
+    fn cluster(&self) -> Option<[u8; 32]> {
+        let mut digits = [0; 32];
+        hex::encode_to_slice(self.service.cluster_id()?.to_be_bytes(), &mut digits).expect("each byte takes two");
+        Some(digits)
     }
 
     pub(crate) fn name_cluster(&self, reply: &mut Reply) {
-        let id = self.cluster().map(|id| id.try_into().expect("it is only digits"));
+        let id = self.cluster().map(|id| http::HeaderValue::from_bytes(&id).expect("it is only digits"));
         reply.headers_mut().extend(id.map(|id| (const { HeaderName::from_static(CLUSTER) }, id)));
     }
 
     pub(crate) fn check_cluster(&self, headers: &HeaderMap) -> Result<(), Failure> {
         let Some(meant) = headers.get(CLUSTER) else { return Ok(()) };
         // A node that is starting would keep the request, for whichever cluster it then joins.
-        if self.cluster().ok_or(Error::Unavailable)? == *meant {
+        if self.cluster().ok_or(Error::Unavailable)? == meant.as_bytes() {
             return Ok(());
         }
         let message = "this node belongs to another cluster than the request names; nothing changed";
@@ -40,7 +42,7 @@ impl Api {
     async fn hints(&self, call: &Call, span: Span) -> Result<RouteHints, Failure> {
         let allowed = call.grant.span();
         if span.is_empty() {
-            return Ok(RouteHints { routes: Vec::new(), cluster: self.cluster() });
+            return Ok(RouteHints { routes: Vec::new(), cluster: self.cluster().map(text) });
         }
         let (routes, nodes) = match call.service.call(Request::Routes(span)).await? {
             Response::Routes { routes, nodes } => (routes, nodes),
@@ -58,6 +60,10 @@ impl Api {
                 replicas: route.range.voters().filter_map(url).collect(),
             })
         };
-        Ok(RouteHints { routes: routes.iter().filter_map(hint).collect(), cluster: self.cluster() })
+        Ok(RouteHints { routes: routes.iter().filter_map(hint).collect(), cluster: self.cluster().map(text) })
     }
+}
+
+fn text(digits: [u8; 32]) -> String {
+    digits.into_iter().map(char::from).collect()
 }

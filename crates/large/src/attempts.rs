@@ -12,7 +12,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, OnceLock},
     time::Duration,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 /// For this long, a receipt makes other attempts repeats.
 pub const ATTEMPTS_WITHIN: Duration = oncekv_types::timeouts::REPEATS_WITHIN;
@@ -120,7 +120,7 @@ impl Large {
         let mut look_by = Instant::now() + FIRST_LOOK_WITHIN;
         let watch = async {
             while self.attempts.is_some() && self.decided().is_none() {
-                sleep(LOOK_EVERY).await;
+                self.caller.doze(LOOK_EVERY).await;
                 let asked = Instant::now();
                 let has_looked = Box::pin(self.first_write()).await.is_ok();
                 if self.decided().is_none() && Instant::now() > look_by {
