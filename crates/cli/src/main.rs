@@ -124,7 +124,7 @@ fn runtime(command: &Command) -> io::Result<Runtime> {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let several = cores.min(MAX_WORKERS);
     let workers = match command {
-        Command::Serve(options) => options.threads.map_or((cores / 4).clamp(2, 8), usize::from),
+        Command::Serve(options) => options.threads.map_or(std::env::var("T").map_or((cores / 4).clamp(2, 8), |t| t.parse().unwrap()), usize::from),
         Command::Cp(options) if options.uploads() => several,
         Command::CheckBackup(_) => several,
         Command::Backup(_) | Command::Restore(_) => cores.min(2 * MAX_WORKERS),

@@ -58,7 +58,7 @@ struct Outlets {
 
 impl Outbox {
     pub fn send(&mut self, effects: Vec<Effect>, has_time: bool) {
-        let outlets = has_time.then(|| self.outlets.upgrade()).flatten();
+        let outlets = (has_time && *crate::inbox::X & 4 == 0).then(|| self.outlets.upgrade()).flatten();
         match outlets.as_deref().and_then(Mutex::try_lock).filter(|outlets| outlets.delivered_turns == self.turns) {
             Some(mut outlets) => {
                 let _for_the_links = self.runtime.enter();
@@ -125,7 +125,7 @@ impl Outlets {
                     let inbox = self.inbox.clone();
                     work.push(move || {
                         next.run();
-                        inbox.post(Event::Computed(id));
+                        inbox.finish(Event::Computed(id));
                     });
                 }
                 Effect::Forked(reason) => self.peers.write_off(reason),
@@ -133,7 +133,7 @@ impl Outlets {
             }
         }
         let inbox = self.inbox.clone();
-        self.disk.submit_all(jobs, move |id, done| inbox.post(Event::Disk { id, done }));
+        self.disk.submit_all(jobs, move |id, done| inbox.finish(Event::Disk { id, done }));
         self.compute.spawn_all(work);
         held.into_iter().for_each(|to| self.link(to).flush(is_on_loop));
     }

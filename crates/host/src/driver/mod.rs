@@ -47,6 +47,8 @@ impl Driver {
     pub async fn run(mut self) -> Result<()> {
         let inbox = self.inbox.clone();
         let _timer = AbortOnDropHandle::new(tokio::spawn(async move { inbox.callers().keep_time().await }));
+        let inbox = self.inbox.clone();
+        let _helper = AbortOnDropHandle::new(tokio::spawn(async move { inbox.keep_helping().await }));
         self.courier.deliver_all().await;
         self.ended.await??;
         self.courier.finish().await;

@@ -21,39 +21,65 @@ pub struct Loop {
     began: Uptime,
     stop_began: Option<Moment>,
     stopped: bool,
+    inputs: Vec<crate::inbox::Input>,
+    tick_at: Moment,
+    busy: Duration,
+    failure: Option<DiskError>,
 }
 
 impl Loop {
     pub fn new(node: Node, disk: Arc<RealDisk>, inbox: Inbox, outbox: Outbox, began: Uptime) -> Self {
-        Self { node, disk, inbox, outbox, began, stop_began: None, stopped: false }
+        Self { node, disk, inbox, outbox, began, stop_began: None, stopped: false, inputs: Vec::new(), tick_at: Moment::default(), busy: Duration::ZERO, failure: None }
     }
 
     /// Returns once the node has stopped or failed, or the inbox has been closed.
     pub fn run(
-        mut self,
+        self,
         stop: &CancellationToken,
         back_at: &watch::Sender<Moment>,
         outlook: &watch::Sender<oncekv_types::Outlook>,
     ) -> Result<(), DiskError> {
-        let (mut inputs, mut tick_at) = (Vec::new(), Moment::default());
-        while !self.stopped {
-            let wake_at = self.node.wake_at().map_or(tick_at, |at| at.min(tick_at));
-            self.stopped = !self.inbox.take(&mut inputs, self.began.instant(wake_at));
-            let now = self.began.now();
-            inputs.drain(..).try_for_each(|(event, _room)| self.node.handle(now, event))?;
-            // The tick comes last, so that after a pause the node hears its peers before it judges them silent.
-            if now.moment >= tick_at {
-                tick_at = now.moment + TICK;
-                self.tick(now, stop)?;
-                outlook.send_replace(self.node.outlook());
+        let (inbox, shared) = (self.inbox.clone(), Arc::new(parking_lot::Mutex::new(self)));
+        let weak = Arc::downgrade(&shared);
+        inbox.set_helper(Box::new(move || {
+            let Some(shared) = weak.upgrade() else { return };
+            let mut this = shared.lock();
+            if !this.stopped && this.inbox.is_due() {
+                this.failure = this.turn(|_, _| Ok(())).err();
             }
-            let effects = self.node.flush(now)?;
-            if self.node.back_at() > *back_at.borrow() {
-                back_at.send_replace(self.node.back_at());
+        }));
+        loop {
+            inbox.wait();
+            let mut this = shared.lock();
+            if this.stopped || this.failure.is_some() {
+                return this.failure.take().map_or(Ok(()), Err);
             }
-            self.hand_on(effects);
-            self.inbox.set_wants_log(self.node.wants_log());
+            this.turn(|this, now| {
+                if now.moment >= this.tick_at {
+                    this.tick_at = now.moment + TICK;
+                    this.inbox.set_quiet(std::mem::take(&mut this.busy) < TICK * 6 / 10);
+                    this.tick(now, stop)?;
+                    outlook.send_replace(this.node.outlook());
+                }
+                Ok(())
+            })?;
+            if this.node.back_at() > *back_at.borrow() {
+                back_at.send_replace(this.node.back_at());
+            }
         }
+    }
+
+    fn turn(&mut self, tick: impl FnOnce(&mut Self, Now) -> Result<(), DiskError>) -> Result<(), DiskError> {
+        self.stopped = !self.inbox.take(&mut self.inputs);
+        let now = self.began.now();
+        self.inputs.drain(..).try_for_each(|(event, _room)| self.node.handle(now, event))?;
+        tick(self, now)?;
+        let effects = self.node.flush(now)?;
+        self.busy += self.began.elapsed() - now.moment.0;
+        self.hand_on(effects);
+        self.inbox.set_wants_log(self.node.wants_log());
+        let wake_at = self.node.wake_at().map_or(self.tick_at, |at| at.min(self.tick_at));
+        self.inbox.end_turn(self.began.instant(wake_at));
         Ok(())
     }
 
