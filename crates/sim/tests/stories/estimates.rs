@@ -86,7 +86,7 @@ fn the_refill_of_an_empty_disk_is_estimated_to_a_factor_of_two() {
 
 /// A known issue.
 #[test]
-#[should_panic(expected = "the true and the given seconds differ")]
+#[should_panic(expected = "most looks have no estimate")]
 fn a_repair_under_load_is_estimated_to_a_factor_of_two() {
     assert_estimates_hold(with_many_ranges(4, 16 << 10), 0..KEYS, |cluster| {
         cluster.kill(2);
@@ -103,7 +103,7 @@ fn a_catch_up_that_copies_ranges_in_turn_is_estimated_to_a_factor_of_two() {
 
 /// A known issue.
 #[test]
-#[should_panic(expected = "the true and the given seconds differ")]
+#[should_panic(expected = "most looks have no estimate")]
 fn a_catch_up_of_ranges_that_keep_splitting_is_estimated_to_a_factor_of_two() {
     assert_estimates_hold(with_many_ranges(3, 16 << 10), KEYS..4 * KEYS, return_after_a_minute);
 }
