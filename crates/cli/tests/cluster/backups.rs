@@ -475,14 +475,25 @@ fn a_backup_to_a_file_outlives_a_purge() {
     cluster.run("bench --size 1MB --load 200MB --steady 0 --prefix b/ --keep").text();
     cluster.node(1).put("secret", [7; 9000]);
     fs::create_dir(cluster.path("out")).unwrap();
-    let backup = cluster.command("backup '' out/all.tar --json").spawn().unwrap();
     let written_bytes = || -> u64 {
         fs::read_dir(cluster.path("out")).unwrap().map(|file| file.unwrap().metadata().unwrap().len()).sum()
     };
-    while written_bytes() == 0 {
-        thread::sleep(Duration::from_millis(1));
-    }
-    kill_process(Pid::from_child(&backup), Signal::STOP).unwrap();
+    // On a busy machine the stop can come when the backup has received everything, and no purge could then disturb it.
+    let stop_early = |_| {
+        let backup = cluster.command("backup '' out/all.tar --json").spawn().unwrap();
+        while written_bytes() == 0 {
+            thread::sleep(Duration::from_millis(1));
+        }
+        kill_process(Pid::from_child(&backup), Signal::STOP).unwrap();
+        if written_bytes() < 100_000_000 {
+            return Some(backup);
+        }
+        kill_process(Pid::from_child(&backup), Signal::CONT).unwrap();
+        assert_eq!(succeeded(backup)["keys"], 201);
+        fs::remove_file(cluster.path("out/all.tar")).unwrap();
+        None
+    };
+    let backup = (0..10).find_map(stop_early).expect("a backup is stopped in its first half");
     let steps = ["rm secret", "purge --accept-bounds"].map(|line| cluster.run(line));
     kill_process(Pid::from_child(&backup), Signal::CONT).unwrap();
     assert!(steps.iter().all(|ran| ran.ok));
