@@ -21,9 +21,18 @@ In the other seeds it still sees the bucket, and serves a revoked key.
 
 **Fix.** A lease comes only from calls, and each call's id names its process. So each report lists the processes that have called within a lease's time, and a change
 waits unless all of them have the copy too. A process that has just started can't know who called its predecessor, and lists an id that nobody has.
-From format 5 on, a voucher is a folder at an address.
 
-**The price.** A change within 3.3 s of any node's start waits until then. With one node of three dead, a second that moves to another address leaves changes with 504 until the dead one is back or forgotten.
-A copy of a folder that runs under the original's address too, on a network of its own, still counts as the original.
+**Options for the second.** A voucher must be something that no two processes have at once.
+
+| A voucher is | Verdict |
+|---|---|
+| A folder at an address | The first fix, and wrong. A copy of the folder may run at the same address on another network. In a story, n1 and the original then took a revoked key for as long as the cut lasted |
+| A process | Safe. But with one node of three dead, a mere restart of a second would stop all revocations |
+| An epoch | Chosen, from format 5 on. Only a process that locks its predecessor's witness goes on in its epoch, and that proves that the predecessor has ended |
+
+A node that finds another epoch listed under its name asks all members for theirs, and changes the list in the usual two steps.
+
+**The price.** A change within 3.3 s of any node's start waits until then. If half of the nodes reboot or are down at once, changes take effect but get 504, until every node is back or forgotten.
+No rule can spare that: the nodes that are up can't tell it from a cut with the earlier processes beyond it.
 
 **Tests.** `stories/leases.rs`.

@@ -55,6 +55,11 @@ impl Round {
         copies.max_by_key(|copy| (copy.serial, copy.vouchers.is_some()))
     }
 
+    /// The epochs that have answered.
+    pub fn epochs(&self) -> impl Iterator<Item = Voucher> {
+        self.reports.values().filter_map(|report| Some(report.process.as_ref()?.voucher))
+    }
+
     /// Whether no later change can have settled, given that no answer had one.
     pub fn vouches_for(&self, copy: &TableCopy) -> bool {
         let vouchers = self.vouchers_of(copy);
@@ -66,7 +71,7 @@ impl Round {
         let informed = self.having(copy.serial);
         let has_most_of = |nodes: &Nodes| 2 * nodes.intersection(&informed).count() > nodes.len();
         let former = copy.vouchers.as_ref().and_then(|vouchers| vouchers.former.as_ref());
-        // Where half of a list has been forgotten, it has no majority to give. Then every node that is left must answer.
+        // Where half of a list has been forgotten or has rebooted, it has no majority to give. Then every node that is left must answer.
         (has_most_of(self.vouchers_of(copy)) && former.is_none_or(has_most_of))
             || (!members.is_empty() && members.is_subset(&informed))
     }
@@ -93,8 +98,8 @@ impl Round {
     /// Those that have answered with this change or a later one, in both of the ways that a list may name them.
     fn having(&self, serial: u64) -> Nodes {
         let reports = self.reports.iter().filter(|(_, report)| report.serial >= serial);
-        let by_folder = reports.clone().filter_map(|(_, report)| Some(report.process.as_ref()?.voucher));
-        reports.map(|(&node, _)| Voucher::named(node)).chain(by_folder).collect()
+        let by_epoch = reports.clone().filter_map(|(_, report)| Some(report.process.as_ref()?.voucher));
+        reports.map(|(&node, _)| Voucher::named(node)).chain(by_epoch).collect()
     }
 
     /// A table that release 0.2.0 wrote names none, and that release counts the nodes that it knows.

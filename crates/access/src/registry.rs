@@ -12,13 +12,13 @@ use crate::{
 };
 use oncekv_types::{
     Change, Condition, Error, Key, Limit, NameHash, Outcome, Permit, ReceiptOptions, Request, Response, Service, Space,
-    TableCopy, Value, Vouchers, Write, timeouts::LEASE,
+    TableCopy, Value, Voucher, Vouchers, Write, timeouts::LEASE,
 };
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
     collections::BTreeMap,
     sync::{
-        Arc, Weak,
+        Arc, OnceLock, Weak,
         atomic::{AtomicU64, Ordering},
     },
     time::Duration,
@@ -45,6 +45,8 @@ pub struct Registry<T> {
     key: Key,
     id: NameHash,
     copy: LocalCopy<T>,
+    /// What this node counts as. It says so when it is given a copy.
+    voucher: Arc<OnceLock<Voucher>>,
     reads_begun: AtomicU64,
     /// Held while reading.
     last_read: Mutex<Read>,
@@ -65,6 +67,7 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
             key: Key::new(Space::System, name),
             id: NameHash::of(name),
             copy: LocalCopy::new(),
+            voucher: Arc::default(),
             reads_begun: AtomicU64::new(0),
             last_read: Mutex::new(Read { serial: 0, result: Ok(()) }),
             changing: Mutex::new(()),
@@ -139,7 +142,7 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
             let mut records = table.records.clone();
             edit(&mut records)?;
             let vouchers = match table.raw.vouchers.clone() {
-                None => vouchers::first(&*self.service).await?,
+                None => vouchers::first(&*self.service, self.id).await?,
                 kept => kept,
             };
             let idempotency_key = idempotency_key.map(|text| numbered(text, number));
@@ -252,7 +255,8 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
             let table = registry.copy.latest().filter(|table| table.raw.version.is_some());
             let nodes = table.as_ref().and_then(|table| table.raw.vouchers.as_ref()).map_or(0, |it| it.current.len());
             if let Some(table) = table
-                && let Ok(Some(next)) = vouchers::next(&*registry.service, &table.raw).await
+                && let Some(&own) = registry.voucher.get()
+                && let Ok(Some(next)) = vouchers::next(&*registry.service, &table.raw, own).await
                 && is_stored(&*registry.service, registry.replacement(&table.raw, &table.records, Some(next))).await
                     == Ok(true)
             {
@@ -265,7 +269,7 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
 
     /// Gives the copy to this node, which checks permits against it and shows it to the others.
     fn keep_shared(&self) -> impl Future<Output = ()> + use<T> {
-        let (mut changes, service) = (self.copy.subscribe(), self.service.clone());
+        let (mut changes, service, voucher) = (self.copy.subscribe(), self.service.clone(), self.voucher.clone());
         changes.mark_changed();
         async move {
             while changes.changed().await.is_ok() {
@@ -273,8 +277,12 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
                 let now = service.now();
                 let share = |it: &Leased<T>| Request::ShareTable(Box::new(it.table.raw.clone()), now + it.time_left());
                 let request = changes.borrow_and_update().as_ref().map(share);
-                if let Some(request) = request {
-                    let _repeated_at_each_renewal = service.call(request).await;
+                // A call that fails is made again at the next renewal.
+                if let Some(request) = request
+                    && let Ok(Response::Table(report)) = service.call(request).await
+                    && let Some(process) = report.process
+                {
+                    assert_eq!(*voucher.get_or_init(|| process.voucher), process.voucher, "a process has one epoch");
                 }
             }
         }

@@ -1,21 +1,20 @@
 //! Which nodes may vouch for a copy of a table.
 //!
 //! Nodes that are cut off don't hear who joins or is forgotten, so each copy names its own vouchers. The list follows the
-//! cluster's members in two changes. The first keeps the old list beside the new, and meanwhile a change must settle in
+//! members and their epochs in two changes. The first keeps the old list beside the new, and meanwhile a change must settle in
 //! both. The second drops the old list, once it can no longer vouch for any copy that names it as current.
 
 use crate::peers::Round;
 use oncekv_types::{
-    Error, Format, NodeId, NodeInfo, PageSize, Request, Response, Scan, ScanEntry, Service, Span, TableCopy, Voucher,
-    Vouchers, format, node_key,
+    Error, Format, NameHash, NodeId, NodeInfo, Request, Response, Scan, ScanEntry, Service, Span, TableCopy, Voucher,
+    Vouchers, node_key,
 };
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) type Nodes = BTreeSet<Voucher>;
 
 /// So that two lists fit in a value's attributes. Any list is safe.
 const MOST: usize = 150;
-const PAGE_BYTES: u32 = 64 << 10;
 
 /// The nodes that this one has heard of, and itself.
 pub(crate) async fn known(service: &dyn Service) -> Result<Vec<NodeInfo>, Error> {
@@ -34,30 +33,11 @@ pub(crate) async fn members(service: &dyn Service) -> Result<Nodes, Error> {
     }
 }
 
-/// The folders and addresses in those records.
-async fn folders(service: &dyn Service) -> Result<Nodes, Error> {
-    let page = PageSize { entries: PageSize::MAX_ENTRIES, values: true, room_bytes: PAGE_BYTES };
-    let scan = Scan { span: Span::prefix(node_key("")), folders: None };
-    let (mut request, mut found) = (Some(Request::Scan { scan, page }), Nodes::new());
-    while let Some(next) = request {
-        let Response::Page(answer) = service.call(next).await? else { panic!("a scan was answered with no page") };
-        found.extend(answer.entries.iter().map(|entry| folder_in(entry).unwrap_or_else(|| name_in(entry))));
-        request = answer.cursor.map(|cursor| Request::NextPage { cursor, page });
-    }
-    Ok(found)
-}
-
 fn name_in(entry: &ScanEntry) -> Voucher {
     Voucher::named(NodeId::of(&entry.key().name()[node_key("").name().len()..]))
 }
 
-/// `None` for a record of format 1.
-fn folder_in(entry: &ScanEntry) -> Option<Voucher> {
-    let ScanEntry::Item { value: Some(value), .. } = entry else { return None };
-    format::decode(value.bytes()).ok().map(|info| Voucher::of(&info))
-}
-
-async fn lists_folders(service: &dyn Service) -> Result<bool, Error> {
+async fn lists_epochs(service: &dyn Service) -> Result<bool, Error> {
     match service.call(Request::Metrics).await? {
         Response::Metrics(metrics) => Ok(metrics.formats.active >= Format::FIFTH),
         other => panic!("a request for metrics was answered with {other:?}"),
@@ -65,27 +45,42 @@ async fn lists_folders(service: &dyn Service) -> Result<bool, Error> {
 }
 
 /// For a table that names none yet. `None` until some node has been recorded.
-pub(crate) async fn first(service: &dyn Service) -> Result<Option<Vouchers>, Error> {
-    let current =
-        choose(if lists_folders(service).await? { folders(service).await? } else { members(service).await? });
-    Ok((!current.is_empty()).then_some(Vouchers { current, former: None }))
+pub(crate) async fn first(service: &dyn Service, table: NameHash) -> Result<Option<Vouchers>, Error> {
+    Ok(list(service, table, &Nodes::new()).await?.map(|current| Vouchers { current, former: None }))
 }
 
-/// What should replace the vouchers of this copy, if anything. It reads nothing while this node knows of no change.
-pub(crate) async fn next(service: &dyn Service, copy: &TableCopy) -> Result<Option<Vouchers>, Error> {
-    let Some(Vouchers { current, former }) = copy.vouchers.clone() else { return first(service).await };
+/// Each member in the epoch that answers for it. A silent one stays in the epoch that `last` has, if any.
+async fn list(service: &dyn Service, table: NameHash, last: &Nodes) -> Result<Option<Nodes>, Error> {
+    let mut nodes = choose(members(service).await?);
+    if lists_epochs(service).await? {
+        let round = Round::ask(service, table, Some(u64::MAX)).await?;
+        let epochs = last.difference(&nodes).copied().chain(round.epochs());
+        let epochs = BTreeMap::from_iter(epochs.map(|voucher| (voucher.without_epoch(), voucher)));
+        nodes = places(&nodes).map(|place| epochs.get(&place).copied().unwrap_or(place)).collect();
+    }
+    Ok((!nodes.is_empty()).then_some(nodes))
+}
+
+/// What should replace the vouchers of this copy, if anything. It reads nothing while this node knows of no change, so each
+/// node sees to it that its `own` epoch is listed.
+pub(crate) async fn next(service: &dyn Service, copy: &TableCopy, own: Voucher) -> Result<Option<Vouchers>, Error> {
+    let Some(Vouchers { current, former }) = copy.vouchers.clone() else { return first(service, copy.table).await };
     if former.is_some() {
         let members = members(service).await?;
         let round = Round::ask(service, copy.table, Some(u64::MAX)).await?;
         return Ok(round.outdates_all_before(copy, &members).then_some(Vouchers { current, former: None }));
     }
-    let known = known(service).await?;
-    let is_listed_by = |voucher: fn(&NodeInfo) -> Voucher| choose(known.iter().map(voucher).collect()) == current;
-    if is_listed_by(Voucher::of) || (is_listed_by(|info| Voucher::named(info.id())) && !lists_folders(service).await?) {
+    let known = choose(known(service).await?.iter().map(|info| Voucher::named(info.id())).collect());
+    let lacks_own = !current.contains(&own) && places(&current).any(|place| place == own.without_epoch());
+    if places(&known).eq(places(&current)) && !(lacks_own && lists_epochs(service).await?) {
         return Ok(None);
     }
-    let next = first(service).await?.filter(|next| next.current != current);
-    Ok(next.map(|next| Vouchers { former: Some(current), ..next }))
+    let next = list(service, copy.table, &current).await?.filter(|next| *next != current);
+    Ok(next.map(|next| Vouchers { current: next, former: Some(current) }))
+}
+
+fn places(nodes: &Nodes) -> impl Iterator<Item = Voucher> {
+    nodes.iter().copied().map(Voucher::without_epoch)
 }
 
 fn choose(nodes: Nodes) -> Nodes {

@@ -110,6 +110,16 @@ impl Cluster {
         self.network.links[from][to].cut.is_some()
     }
 
+    /// Two machines may have one address, on networks that are cut apart. A sender gets the one on its side.
+    pub(crate) fn reached_as(&self, from: usize, to: usize) -> usize {
+        if !self.is_cut(from, to) && !self.machines[to].displaced {
+            return to;
+        }
+        let address = |node: usize| &self.machines[node].settings.info.peer_address;
+        let reached = self.nodes().filter(|&other| address(other) == address(to) && !self.is_cut(from, other));
+        reached.min_by_key(|&other| self.machines[other].displaced).unwrap_or(to)
+    }
+
     pub fn isolate(&mut self, node: usize, cut: Cut) {
         tracing::info!("isolate n{node}");
         for (from, to) in self.pairs().into_iter().filter(|&(from, to)| from == node || to == node) {

@@ -210,7 +210,7 @@ impl Cluster {
                 let address = process.addresses.get(&to).copied();
                 let (known, to) = (address.is_some(), address.unwrap_or_else(|| self.number(to)));
                 assert_ne!(to, life.node, "contract: a node sent itself {message:?}");
-                self.send(life, to, message, known);
+                self.send(life, self.reached_as(life.node, to), message, known);
             }
             Effect::Disk { id, job } => {
                 let job = job.hashed();

@@ -322,7 +322,7 @@ pub enum Request {
         #[n(1)]
         absent: Vec<NodeId>,
     },
-    /// `Done`. Replaces this node's copy of the table, which it keeps in memory only. It may judge permits by that copy
+    /// `Table`. Replaces this node's copy of the table, which it keeps in memory only. It may judge permits by that copy
     /// until this moment of [`Service::now`]. It is never sent to another node.
     #[n(30)]
     ShareTable(

@@ -1,6 +1,6 @@
 //! The small tables, such as the access keys, of which every node keeps a copy.
 
-use crate::{BootId, FolderId, NodeId, NodeInfo, Version, checksum, format};
+use crate::{BootId, Epoch, NodeId, Version, checksum, format};
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -38,16 +38,24 @@ pub struct TableCopy {
     pub vouchers: Option<Vouchers>,
 }
 
-/// Stands for one folder at one address, since two processes under one name could each count for one side of a cut.
+/// Stands for one epoch of a node, since two processes with one name, folder or address could each count for one side of a
+/// cut. No two have an epoch at once: it passes only to a process that has locked the machine's witness after the last.
 /// Before format 5 it stands for the name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode, CborLen)]
 #[cbor(transparent)]
 pub struct Voucher(#[n(0)] u64);
 
 impl Voucher {
-    pub fn of(info: &NodeInfo) -> Self {
-        let at_address = |folder: FolderId| Self(checksum(format!("{} {}", folder.0, info.peer_address).as_bytes()));
-        info.folder_id().map_or(Self::named(info.id()), at_address)
+    /// The bits that come from the name. The others tell its epochs apart.
+    const NAME: u64 = u64::MAX << 32;
+
+    pub fn of(node: NodeId, epoch: Epoch) -> Self {
+        Self(node.0 & Self::NAME | epoch.0 & !Self::NAME)
+    }
+
+    /// Holds a node's place in a list, and stands for no process.
+    pub fn without_epoch(self) -> Self {
+        Self(self.0 & Self::NAME)
     }
 
     pub fn named(node: NodeId) -> Self {

@@ -198,7 +198,7 @@ impl Env {
     }
 
     pub fn describe_process(&mut self) -> ReportingProcess {
-        let (id, voucher) = (self.last_unique.boot, Voucher::of(&self.settings.info));
+        let (id, voucher) = (self.last_unique.boot, Voucher::of(self.id, self.store.0.epoch()));
         ReportingProcess { id, voucher, callers: self.callers.within_a_lease(self.now.moment) }
     }
 

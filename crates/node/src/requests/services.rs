@@ -22,7 +22,7 @@ use crate::{
     writes::{Attempt, Forwarder, Leader, batches, spans},
 };
 use futures_util::{FutureExt, TryFutureExt, future::BoxFuture};
-use oncekv_types::{BatchOutcome, Error, Format, Formats, Key, NodeId, Outcome, Request, Response, Span};
+use oncekv_types::{BatchOutcome, Error, Format, Formats, Key, NameHash, NodeId, Outcome, Request, Response, Span};
 use oncekv_wire::{Op, Reply};
 use std::{sync::Arc, time::Duration};
 
@@ -360,16 +360,18 @@ impl Services {
                 Ok(Response::Done)
             }
             Request::ShareTable(copy, leased_until) => {
-                let now = self.cx.now();
+                let (now, table) = (self.cx.now(), copy.table);
                 self.leader.permits.with(|permits| permits.share(copy, leased_until, now));
-                Ok(Response::Done)
+                Ok(self.report_table(table, Some(u64::MAX)))
             }
-            Request::Table { table, own, .. } => {
-                let process = self.cx.env(|env| env.describe_process());
-                Ok(self.leader.permits.with(|permits| permits.report(table, own, process)))
-            }
+            Request::Table { table, own, .. } => Ok(self.report_table(table, own)),
             Request::ForceRange { range, survivors, .. } => self.forcing.force(range, survivors).await,
         }
+    }
+
+    fn report_table(&self, table: NameHash, askers_serial: Option<u64>) -> Response {
+        let process = self.cx.env(|env| env.describe_process());
+        self.leader.permits.with(|permits| permits.report(table, askers_serial, process))
     }
 
     /// A peer will wait for every node that is named here, so it gets no hearsay.

@@ -82,26 +82,64 @@ fn a_revocation_outlasts_a_namesake_s_lease_though_all_who_gave_it_have_restarte
     });
 }
 
+/// A copy of n0's folder takes its place on another machine, while n0 runs on. Then n1 is cut off with n0.
+fn revoke_beside_a_copy(cluster: &mut Cluster, shares_address: bool) {
+    let token = create_key(cluster);
+    let (image, copy) = (cluster.image(0), cluster.displace(0));
+    if shares_address {
+        cluster.machines[copy].settings.info = cluster.machines[0].settings.info.clone();
+    }
+    cluster.isolate(0, Cut::Drop);
+    cluster.swap_disk(copy, Some(image));
+    cluster.start(copy);
+    cluster.wait_until_healthy();
+    cluster.sleep(secs(10));
+
+    cluster.set_cut(0, 1, None);
+    cluster.set_cut(1, 0, None);
+    for other in [2, copy] {
+        cluster.set_cut(1, other, Some(Cut::Drop));
+        cluster.set_cut(other, 1, Some(Cut::Drop));
+    }
+    cluster.sleep(secs(5));
+    assert_eq!(revoke(cluster, &token), 204);
+    assert!(!takes_key(cluster, 0, &token) && !takes_key(cluster, 1, &token));
+    cluster.stop_servers();
+}
+
 #[test]
 fn a_name_that_runs_on_both_sides_of_a_cut_vouches_for_only_one() {
-    tell(with_namesakes(), |cluster| {
+    tell(with_namesakes(), |cluster| revoke_beside_a_copy(cluster, false));
+}
+
+#[test]
+fn a_folder_that_runs_at_one_address_on_both_sides_of_a_cut_vouches_for_only_one() {
+    tell(with_namesakes(), |cluster| revoke_beside_a_copy(cluster, true));
+}
+
+#[test]
+fn nodes_that_have_all_rebooted_come_to_revoke_a_key_while_one_is_dead() {
+    tell(Shape::default(), |cluster| {
         let token = create_key(cluster);
-        let (copy, moved) = (cluster.image(0), cluster.displace(0));
-        cluster.isolate(0, Cut::Drop);
-        cluster.swap_disk(moved, Some(copy));
-        cluster.start(moved);
+        (0..3).for_each(|node| cluster.cut_power(node));
+        (0..3).for_each(|node| cluster.start(node));
         cluster.wait_until_healthy();
         cluster.sleep(secs(10));
+        cluster.kill(0);
+        cluster.sleep(secs(2));
+        assert_eq!(revoke(cluster, &token), 204);
+        cluster.stop_servers();
+    });
+}
 
-        cluster.set_cut(0, 1, None);
-        cluster.set_cut(1, 0, None);
-        for other in [2, moved] {
-            cluster.set_cut(1, other, Some(Cut::Drop));
-            cluster.set_cut(other, 1, Some(Cut::Drop));
-        }
+#[test]
+fn a_process_that_restarts_beside_a_dead_node_still_counts_for_a_revocation() {
+    tell(Shape::default(), |cluster| {
+        let token = create_key(cluster);
+        (0..2).for_each(|node| cluster.kill(node));
+        cluster.start(1);
         cluster.sleep(secs(5));
         assert_eq!(revoke(cluster, &token), 204);
-        assert!(!takes_key(cluster, 1, &token));
         cluster.stop_servers();
     });
 }

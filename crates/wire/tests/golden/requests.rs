@@ -2,7 +2,7 @@
 
 use crate::placement;
 use oncekv_golden::{Golden, samples::*};
-use oncekv_types::{BootId, FolderId, FolderTag, NodeInfo, Rank, ReportingProcess, Term, Voucher, *};
+use oncekv_types::{BootId, Epoch, ReportingProcess, Term, Voucher, *};
 use oncekv_wire::{Op, Reply};
 
 pub const PAGE_SIZE: PageSize = PageSize { entries: 1, values: true, room_bytes: 2 };
@@ -268,8 +268,7 @@ fn a_table_with_vouchers() {
 
 #[test]
 fn a_report_of_a_table_that_names_processes() {
-    let folder = Some(FolderTag { id: FolderId(5), rank: Rank(0) });
-    let voucher = Voucher::of(&NodeInfo { folder, ..node_info() });
+    let voucher = Voucher::of(NodeId(1 << 32), Epoch(5));
     let process = ReportingProcess { id: BootId(3), voucher, callers: [BootId(4)].into() };
     let mut golden = Golden::default();
     golden.record(TableReport { serial: 2, finishing: false, copy: None, process: Some(process.into()) });
