@@ -102,8 +102,12 @@ async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Optio
             cx.tick().await;
         }
         remains.set_receipts_aside(cx.env(|env| lost_receipts::caveats(env, &lost.span))?);
+        // Going on without a member that the operator counts on would give up what only it has.
         for &member in &sources {
-            // Going on without a member that the operator counts on would give up what only it has.
+            survive(gather_other_rows(cx, repair, member, &lost.span, &mut remains).await)?
+                .ok_or(Error::Unavailable)?;
+        }
+        for &member in &sources {
             match survive(gather(cx, repair, member, &lost.span, &mut remains).await)? {
                 Some(Stored::All) => {}
                 Some(Stored::NotAll) => return Err(Error::NoSpace.into()),
@@ -216,18 +220,29 @@ async fn tell(cx: &Cx, node: NodeId, route: &Route) -> Served<()> {
     Err(Error::OutcomeUnknown.into())
 }
 
-/// Incomplete copies may each lack different keys. This takes from a member's whatever is missing or older here.
-async fn gather(cx: &Cx, repair: &ValueRepair, member: NodeId, span: &Span, remains: &mut Remains) -> Served<Stored> {
-    let still_wanted = || cx.with(|replicas, _| (!has_complete_copy(replicas, span)).then_some(()).ok_or(Fail::Lost));
+/// Takes a member's rows of every kind but items.
+async fn gather_other_rows(
+    cx: &Cx,
+    repair: &ValueRepair,
+    member: NodeId,
+    span: &Span,
+    remains: &mut Remains,
+) -> Served<()> {
     for kind in rows::kinds(cx.env(|env| env.formats.active()) >= Format::FIFTH) {
         let mut from = Some(Bytes::new());
         while let Some(start) = from {
             let op = Op::ListRemainingRows { span: span.clone(), from: start, kind: kind.named() };
             let Reply::Rows { rows, next } = repair.ask(member, op, 0).await? else { return Err(Fail::Lost) };
-            remains.take_rows(kind, rows).map_err(|_| Fail::Lost)?;
+            remains.take_rows(member, kind, rows).map_err(|_| Fail::Lost)?;
             from = next;
         }
     }
+    Ok(())
+}
+
+/// Incomplete copies may each lack different keys. This takes from a member's whatever is missing or older here.
+async fn gather(cx: &Cx, repair: &ValueRepair, member: NodeId, span: &Span, remains: &mut Remains) -> Served<Stored> {
+    let still_wanted = || cx.with(|replicas, _| (!has_complete_copy(replicas, span)).then_some(()).ok_or(Fail::Lost));
     let mut from = Some(span.start.clone());
     while let Some(start) = from {
         let Reply::Items { items, next, as_of, unreadable, deleted } =
@@ -250,7 +265,7 @@ async fn gather(cx: &Cx, repair: &ValueRepair, member: NodeId, span: &Span, rema
                 return Ok(Stored::NotAll);
             }
             still_wanted()?;
-            needed.extend(cx.with(|replicas, env| remains.adopt(replicas, env, span, rows.to_vec()))?);
+            needed.extend(cx.with(|replicas, env| remains.adopt(replicas, env, span, member, rows.to_vec()))?);
         }
         // Blocks that happen to be ready would take the values, though they are the log's reserve.
         let lacks_room = !needed.is_empty() && !cx.env(|env| has_room_for_values(env, span));
@@ -259,7 +274,6 @@ async fn gather(cx: &Cx, repair: &ValueRepair, member: NodeId, span: &Span, rema
         }
         from = next;
     }
-    remains.end_copy();
     Ok(Stored::All)
 }
 

@@ -62,6 +62,9 @@ pub fn refound(
         }
     }
     remains.adopt_receipts(env.store.writable(replicas.custody))?;
+    if is_merged {
+        remains.name_outdated(env.store.view(), &lost.span)?;
+    }
     // Those entries may have split or merged it. It still gets the span that the operator was shown.
     for other in replicas.owners_within(&lost.span).cloned().collect::<Vec<_>>() {
         generation = generation.max(other.generation);

@@ -4,8 +4,11 @@
 //! from one copy, and the blobs from another.
 //!
 //! A receipt that is a *guess* (see [`Origin`]) goes with the row that it made, and gives way to any copy's certain one.
+//!
+//! Invariant: an intact row gives way to an earlier one only if it is *refuted*: a certain receipt shows that its write did
+//! not store it. So every copy's receipts are read before any item. A key that ends up behind any receipt or tombstone is named.
 
-use super::{receipts, rows::NamedRow, table::Replicas};
+use super::{receipts, rows::NamedRow, table::Replicas, tombstones};
 use crate::{
     env::{Env, RECEIPT_BYTES},
     records,
@@ -14,7 +17,8 @@ use bytes::Bytes;
 use oncekv_replication::WriteCommand;
 use oncekv_storage::{Located, Place, Record, Result, Store, View};
 use oncekv_types::{
-    AsOf, Item, Key, Outcome, Response, Setback, Setbacks, Span, Stamps, Tombstone, Version, format::Malformed,
+    AsOf, Item, Key, NodeId, Outcome, Response, Setback, Setbacks, Span, Stamp, Stamps, Tombstone, Version,
+    format::Malformed,
 };
 use oncekv_wire::{Origin, Receipt, RowKind};
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +26,8 @@ use std::collections::{BTreeMap, BTreeSet};
 const MOST_NAMED: usize = 1000;
 
 pub type Row = (Key, Item, Option<AsOf>);
+/// One key's, by their names.
+type Guesses = BTreeMap<Bytes, Receipt>;
 
 #[derive(Default)]
 pub struct Remains {
@@ -33,8 +39,10 @@ pub struct Remains {
     receipts: BTreeMap<Bytes, Receipt>,
     /// Other copies' intents and decisions. They wait too, since one would void the log's later writes to its key.
     pub(super) intents: Vec<NamedRow>,
-    /// The guesses of the copy that is being merged.
-    guesses: BTreeMap<Key, BTreeMap<Bytes, Receipt>>,
+    /// Each other copy's guesses.
+    guesses: BTreeMap<(NodeId, Key), Guesses>,
+    /// The latest of each key's tombstones in the other copies.
+    deletes: BTreeMap<Key, Stamp>,
     /// Blobs that are missing here, and that another survivor has.
     pub elsewhere: BTreeSet<Version>,
     /// What each key goes back to, should its blobs be nowhere. Another survivor has that item's.
@@ -61,6 +69,7 @@ impl Remains {
         replicas: &mut Replicas,
         env: &mut Env,
         span: &Span,
+        copy: NodeId,
         rows: Vec<Row>,
     ) -> Result<Vec<Located>> {
         replicas.disturb_copies(env, span);
@@ -73,10 +82,10 @@ impl Remains {
         for (key, item, as_of) in rows {
             self.stamps.last = self.stamps.last.max(item.stamp());
             let own = store.view().item(&key)?;
+            let theirs = self.guesses.get(&(copy, key.clone())).cloned().unwrap_or_default();
             let is_kept = match &own {
                 None => false,
-                Some(own) if self.is_older(&key, own, &item, as_of) => false,
-                Some(own) if own.item.version != item.version && self.is_refuted(store, &key, own)? => false,
+                Some(own) if self.gives_way(store.view(), &key, own, (&item, as_of), &theirs)? => false,
                 Some(own) if !own.needs_repair() || has_blobs_of(&item, &own.item) => true,
                 Some(_) if self.pass != Pass::Second => {
                     self.pass = Pass::FirstOfTwo;
@@ -90,7 +99,7 @@ impl Remains {
                 }
             };
             if !is_kept {
-                self.exchange_guesses(store, &key, as_of)?;
+                self.exchange_guesses(store, &key, as_of, theirs)?;
                 store.put(&key, own.as_ref(), item, as_of, Place::default());
             }
             needed.extend(store.view().item(&key)?.iter().flat_map(|record| record.locate_missing(&key)));
@@ -107,11 +116,21 @@ impl Remains {
         self.unreadable.extend(unreadable);
     }
 
-    /// Takes all of another copy's other rows, before its items.
-    pub fn take_rows(&mut self, kind: RowKind, rows: Vec<NamedRow>) -> std::result::Result<(), Malformed> {
+    /// Takes another copy's rows of any kind but items.
+    pub fn take_rows(
+        &mut self,
+        copy: NodeId,
+        kind: RowKind,
+        rows: Vec<NamedRow>,
+    ) -> std::result::Result<(), Malformed> {
         for (name, row) in rows {
             match kind {
-                RowKind::Receipt => self.set_receipts_aside(vec![(name, row.read()?)]),
+                RowKind::Receipt => match row.read()? {
+                    guess if is_guess(&guess) => {
+                        self.guesses.entry((copy, receipts::owner(&name))).or_default().insert(name, guess);
+                    }
+                    receipt => self.set_receipts_aside(vec![(name, receipt)]),
+                },
                 // Collectors walk all bundles after a recovery.
                 RowKind::DirtyBundle => {}
                 RowKind::Intent => self.intents.push((name, row)),
@@ -120,18 +139,19 @@ impl Remains {
                     let tombstone: Tombstone = row.read()?;
                     self.stamps.last = self.stamps.last.max(tombstone.stamp);
                     self.stamps.erase(&tombstone);
+                    let latest = self.deletes.entry(Key::from_raw(&name)).or_default();
+                    *latest = tombstone.stamp.max(*latest);
                 }
             }
         }
         Ok(())
     }
 
+    /// None of them is a guess.
     pub fn set_receipts_aside(&mut self, receipts: Vec<(Bytes, Receipt)>) {
         for (name, receipt) in receipts {
-            if is_guess(&receipt) {
-                self.guesses.entry(receipts::owner(&name)).or_default().insert(name, receipt);
             // A refusal from a release before 0.4.0 may be a guess.
-            } else if (receipt.origin.is_some() || receipt.outcome.took_effect())
+            if (receipt.origin.is_some() || receipt.outcome.took_effect())
                 && self.receipts.get(&name).is_none_or(|other| outranks(&receipt, other))
             {
                 self.receipts.insert(name, receipt);
@@ -139,22 +159,37 @@ impl Remains {
         }
     }
 
-    /// Call it after the last of a copy's rows.
-    pub fn end_copy(&mut self) {
-        self.guesses.clear();
+    /// Whether the row here is to be replaced by another copy's, were both intact.
+    fn gives_way(
+        &mut self,
+        view: &View,
+        key: &Key,
+        own: &Record,
+        (other, as_of): (&Item, Option<AsOf>),
+        theirs: &Guesses,
+    ) -> Result<bool> {
+        let is_older = self.is_older(key, own, other, as_of);
+        if own.item.version == other.version {
+            return Ok(is_older);
+        }
+        let ours = receipts::of(view, key).collect::<Result<_>>()?;
+        let is_refuted = self.is_refuted(view, &ours, Some(&own.item))?;
+        let gives_way = if is_refuted == self.is_refuted(view, theirs, Some(other))? { is_older } else { is_refuted };
+        // Only a repeat gets ahead of the rows that it rests on. Its first receipt may have expired, and it then did apply.
+        if is_older && !gives_way {
+            self.note(key.clone(), Setback::Older);
+        }
+        Ok(gives_way)
     }
 
-    /// The certain receipt that shows a guess here to be wrong.
-    fn refutation(&self, name: &Bytes, own: &Receipt) -> Option<&Receipt> {
-        let differs = |other: &&Receipt| other.outcome != own.outcome || made_at(other) < made_at(own);
-        self.receipts.get(name).filter(|other| is_guess(own) && other.body == own.body).filter(differs)
-    }
-
-    /// Whether a wrong guess made the row.
-    fn is_refuted(&self, store: &Store, key: &Key, own: &Record) -> Result<bool> {
-        for row in receipts::of(store.view(), key) {
-            let (name, receipt) = row?;
-            if made(&receipt, Some(own)) && self.refutation(&name, &receipt).is_some() {
+    /// Whether one of the guesses has left the key so, and a certain receipt of the same write has not. Their dates say
+    /// nothing, since a put's depends on the row before it.
+    fn is_refuted(&self, view: &View, guesses: &Guesses, item: Option<&Item>) -> Result<bool> {
+        for (name, guess) in guesses.iter().filter(|(_, guess)| is_guess(guess) && made(guess, item)) {
+            let refutes = |other: &Receipt| {
+                !is_guess(other) && other.body == guess.body && (!made(other, item) || is_earlier_delete(other, guess))
+            };
+            if self.receipts.get(name).or(records::receipt(view, name)?.as_ref()).is_some_and(refutes) {
                 return Ok(true);
             }
         }
@@ -162,8 +197,8 @@ impl Remains {
     }
 
     /// Another copy's row is about to replace the key's, and so to undo the guesses that are later than it.
-    fn exchange_guesses(&mut self, store: &mut Store, key: &Key, as_of: Option<AsOf>) -> Result<()> {
-        let (view, theirs) = (store.view().clone(), self.guesses.remove(key).unwrap_or_default());
+    fn exchange_guesses(&mut self, store: &mut Store, key: &Key, as_of: Option<AsOf>, theirs: Guesses) -> Result<()> {
+        let view = store.view().clone();
         for row in receipts::of(&view, key) {
             let (name, own) = row?;
             if is_guess(&own) && as_of < made_at(&own) && !theirs.contains_key(&name) {
@@ -233,18 +268,43 @@ impl Remains {
 
     /// Takes those that outrank this copy's. Call it once the log's last writes have been applied.
     pub(super) fn adopt_receipts(&mut self, store: &mut Store) -> Result<()> {
-        let mut wrong = Vec::new();
+        let mut guesses = Vec::from_iter(std::mem::take(&mut self.guesses).into_iter().map(|((_, key), it)| (key, it)));
         for (name, receipt) in &self.receipts {
             let own = records::receipt(store.view(), name)?;
-            if let Some(own) = own.as_ref().filter(|own| self.refutation(name, own).is_some()) {
-                let key = receipts::owner(name);
-                wrong.extend(made(own, store.view().item(&key)?.as_ref()).then_some(key));
-            }
-            if own.is_none_or(|own| outranks(receipt, &own)) {
+            if own.as_ref().is_none_or(|own| outranks(receipt, own)) {
                 records::save_receipt(store, name, receipt);
             }
+            guesses.extend(own.filter(is_guess).map(|own| (receipts::owner(name), [(name.clone(), own)].into())));
         }
-        wrong.into_iter().for_each(|key| self.note(key, Setback::Older));
+        for (key, guesses) in guesses {
+            let item = store.view().item(&key)?.map(|record| record.item);
+            if self.is_refuted(store.view(), &guesses, item.as_ref())? {
+                self.note(key, Setback::Older);
+            }
+        }
+        Ok(())
+    }
+
+    /// Names each key whose item is older than a receipt or a tombstone shows. Call it once the receipts have been adopted.
+    pub(super) fn name_outdated(&mut self, view: &View, span: &Span) -> Result<()> {
+        for row in receipts::within(view, span, &[]) {
+            let (name, receipt) = row?;
+            if let (Some(name), Outcome::Stored { version, .. }) = (receipts::name(&name), receipt.outcome)
+                && let Some(Record { item, as_of: Some(as_of), .. }) = view.item(&name.key)?
+                && !is_guess(&receipt)
+                && item.version != version
+                && Some(as_of) < made_at(&receipt)
+            {
+                self.note(name.key, Setback::Older);
+            }
+        }
+        let theirs = std::mem::take(&mut self.deletes).into_iter().map(Ok);
+        for row in tombstones::within(view, span).map(|row| row.map(|(key, it)| (key, it.stamp))).chain(theirs) {
+            let (key, deleted) = row?;
+            if view.item(&key)?.is_some_and(|record| record.item.stamp() < deleted) {
+                self.note(key, Setback::Older);
+            }
+        }
         Ok(())
     }
 
@@ -305,14 +365,19 @@ fn made_at(receipt: &Receipt) -> Option<AsOf> {
     receipt.origin.map(|origin| origin.as_of)
 }
 
+/// Nothing else tells a delete from its repeat.
+fn is_earlier_delete(receipt: &Receipt, other: &Receipt) -> bool {
+    receipt.outcome == Outcome::Deleted && made_at(receipt) < made_at(other)
+}
+
 fn is_guess(receipt: &Receipt) -> bool {
     matches!(receipt.origin, Some(Origin { is_guess: true, .. }))
 }
 
 /// Whether the key is as the receipt's write left it.
-fn made(receipt: &Receipt, row: Option<&Record>) -> bool {
-    match (receipt.outcome, row) {
-        (Outcome::Stored { version, .. }, Some(row)) => row.item.version == version,
+fn made(receipt: &Receipt, item: Option<&Item>) -> bool {
+    match (receipt.outcome, item) {
+        (Outcome::Stored { version, .. }, Some(item)) => item.version == version,
         (outcome, None) => outcome == Outcome::Deleted,
         _ => false,
     }

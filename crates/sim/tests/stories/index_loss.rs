@@ -60,16 +60,22 @@ fn lose_a_third_each(cluster: &mut Cluster, keys: usize) {
 }
 
 fn lose_and_merge_on_n0(cluster: &mut Cluster, losses: [LostSpan; 3]) {
+    lose_and_merge_on(cluster, 0, losses);
+}
+
+fn lose_and_merge_on(cluster: &mut Cluster, merger: usize, losses: [LostSpan; 3]) -> Vec<Response> {
     for (node, lost) in losses.into_iter().enumerate() {
         cluster.kill(node);
         cluster.machines[node].media().lose_rows(lost);
     }
     cluster.nodes().for_each(|node| cluster.start(node));
     cluster.sleep(secs(10));
+    let mut answers = Vec::new();
     for mut rescue in cluster.preview_recovery().unwrap() {
-        rescue.node = "n0".into();
-        cluster.call(0, rescue.request()).unwrap();
+        rescue.node = format!("n{merger}");
+        answers.push(cluster.call(0, rescue.request()).unwrap());
     }
+    answers
 }
 
 fn uncached() -> Shape {

@@ -1,13 +1,13 @@
 //! Repeated writes, after `recover` has merged copies that each lack some receipts.
 
-use super::{KEYS, items, load, lose_a_third_each, lose_and_merge_on_n0, recover, ruin, uncached};
+use super::{KEYS, items, load, lose_a_third_each, lose_and_merge_on, lose_and_merge_on_n0, recover, ruin, uncached};
 use crate::{members, members_of, route, tell, time_to_write, version};
 use oncekv_replication::{Command, Proposal};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_storage::disk::LostSpan;
 use oncekv_types::{
-    Answer, Condition, DeleteSpan, Error, Health, Key, Limit, Order, Outcome, ReceiptOptions, Request, Response, Space,
-    Span, Version, Write,
+    Answer, Condition, DeleteSpan, Error, Health, Key, Limit, Order, Outcome, ReceiptOptions, Request, Response,
+    Setback, Setbacks, Space, Span, Version, Write,
 };
 use oncekv_wire::{Body, GroupMessage, Message};
 use std::{
@@ -95,6 +95,59 @@ fn a_wrong_guess_gives_way_to_the_refusal_that_another_copy_has() {
         cluster.delete(0, &key).unwrap();
         assert_eq!(cluster.call(0, write), refusal);
     });
+}
+
+/// The replay dates the put as a new key's. The other copy has dated it after the key's earlier value.
+#[test]
+fn a_right_guess_with_another_date_does_not_give_way_to_a_lagging_copy() {
+    tell(uncached(), |cluster| {
+        load(cluster);
+        cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 55_000);
+        cluster.sleep(secs(1));
+        let key = Load::key(1);
+        version(cluster.put(0, &key, 100));
+        cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 0);
+        cluster.sleep(secs(40));
+        cluster.kill(2);
+        time_to_write(cluster, 0, "third");
+        let condition = Condition::version(version(cluster.put(0, &key, 100)));
+        let write = keyed(Write { condition, ..cluster.write(&key, Some(100)) });
+        let last = version(cluster.call(0, write));
+        have_the_commit_noted(cluster);
+        let answers = lose_and_merge_on(cluster, 0, [items(0..8), items(8..16), items(16..24)]);
+        assert_eq!(version(cluster.get(0, &key)), last);
+        assert_eq!(answers, [Response::Done]);
+    });
+}
+
+/// Node 2 misses the write, and the others lose its row. `tell` would find the older value that is left.
+fn assert_named_when_only_a_lagging_copy_has_the_row(write: impl Fn(&mut Cluster, &str) -> Request) {
+    for merger in 0..3 {
+        let cluster = &mut Cluster::new(merger as u64, uncached());
+        cluster.wait_until_healthy();
+        load(cluster);
+        cluster.kill(2);
+        time_to_write(cluster, 0, "third");
+        let key = Load::key(1);
+        let write = write(cluster, &key);
+        cluster.call(0, write).unwrap();
+        have_the_commit_noted(cluster);
+        cluster.sleep(secs(40));
+        let answers = lose_and_merge_on(cluster, merger, [items(0..8), items(0..8), items(16..24)]);
+        let keys = vec![(Key::user(&key).unwrap(), Setback::Older)];
+        assert_eq!(answers, [Response::Setbacks(Setbacks { keys, more: 0 })]);
+        version(cluster.get(0, &key));
+    }
+}
+
+#[test]
+fn a_merge_names_a_key_whose_last_put_has_left_only_its_receipt() {
+    assert_named_when_only_a_lagging_copy_has_the_row(|cluster, key| keyed(cluster.write(key, Some(100))));
+}
+
+#[test]
+fn a_merge_names_a_deleted_key_that_a_lagging_copy_brings_back() {
+    assert_named_when_only_a_lagging_copy_has_the_row(|cluster, key| Request::Write(cluster.write(key, None)));
 }
 
 #[test]
