@@ -30,6 +30,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Atomic batches](atomic-batches.md) | Staged keys, intents, and a commit that needs no clock |
 | [Stamps](stamps.md) | Stamps and tombstones, and dating a put as it applies |
 | [The change feed](change-feed.md) | A scan since a point: finding the changes, idle ranges, and waiting |
+| [Shared blobs](shared-blobs.md) | Copies that write no value, and what damage does to their owners |
 | [Incremental backups](incremental-backups.md) | Backups that cost what changed, and what they do once a point is gone |
 | [Purge](purge.md) | How deleted values are erased, and how a prefix is deleted |
 | [Formats](formats.md) | CBOR with numbered fields, and one active format for the cluster |

@@ -66,7 +66,7 @@ A move within a range gives the item's places to the other key. At first its blo
 
 An entry must fit an eighth of the shortest journal, and 1,000 moves can have 3 MB of keys. Clauses beyond 128 KiB form another section, which is prepared as if it were in another range.
 
-A copy, and a move between ranges, read the value and compress it again. The leader holds those values, so they count towards the 64 MiB.
+A copy or a move between ranges reads the value and compresses it again. A copy within one [shares its blob](shared-blobs.md). The leader holds those values, so they count towards the 64 MiB.
 
 ## What is left open
 

@@ -65,7 +65,7 @@ impl Cluster {
         let (version, bytes) = self.clients.last_values.get(from)?.clone();
         let holders = self.clients.holders.entry(oncekv_types::checksum(&bytes)).or_default();
         holders.insert(from.clone());
-        let how = if self.dice.chance(70) { Action::Move } else { Action::Copy };
+        let how = if self.dice.chance(50) { Action::Move } else { Action::Copy };
         holders.insert(to.clone()).then(|| self.transfer(how, from, (version, &bytes), to))
     }
 

@@ -44,7 +44,7 @@ impl Import {
         let record = Record {
             item,
             as_of: None,
-            own: Slot { damaged: damaged && !place.is_nowhere(), place, since_batch: 0 },
+            own: Slot { damaged: damaged && !place.is_nowhere(), ..Slot::new(place, 0) },
             base: None,
         };
         if record.needs_repair() {

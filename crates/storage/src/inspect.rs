@@ -96,7 +96,7 @@ impl Inspection {
     }
 
     fn check_accounts(&mut self, view: &View, key: &Key, record: &Record) -> Result<()> {
-        for extent in extents(record) {
+        for extent in crate::owners::listed_extents(view, key, record)? {
             let matches = |row: &[u8]| {
                 Ok(format::decode::<ExtentRow>(row)?
                     == ExtentRow { len_bytes: extent.len_bytes, key: key.raw().into() })
@@ -104,7 +104,7 @@ impl Inspection {
             if view.get(Table::Extents, &format::extent_key(extent.segment, extent.offset_bytes), matches)?
                 != Some(true)
             {
-                self.note_fault(format_args!("{:?}: its blocks in {} count as free", key.name(), place(extent)));
+                self.note_fault(format_args!("{:?}: its blocks in {} count as free", key.name(), place(&extent)));
             }
         }
         Ok(())

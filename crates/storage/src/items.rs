@@ -1,15 +1,17 @@
 //! The state machine: each key's item, and a pointer to each of its blobs.
 //!
 //! Every change to a record goes through [`Items::replace`], which keeps the list of live extents, the space
-//! accounts and the list of missing blobs in step with it.
+//! accounts, the owners of shared blobs and the list of missing blobs in step with it.
 
 use crate::{
     Result,
     checkpoint::Checkpoints,
+    disk::DiskError,
     format::Table,
     garbage::Garbage,
     index::Index,
     model::{Extent, Located, Place, Record, Slot},
+    owners::{self, MOST_OWNERS},
     salvage::Mender,
     space::Space,
 };
@@ -27,20 +29,44 @@ pub struct Items<'a> {
     pub batch: u64,
 }
 
+/// Keeps a blob alive while its key changes, so that other keys can be given it. It must end before the next flush.
+#[must_use]
+pub struct Loan(Slot);
+
+impl Loan {
+    /// It owns the blob meanwhile, and no item has it.
+    const OWNER: Key = Key::END;
+}
+
 #[derive(Default)]
 pub struct Health {
     missing_keys: u64,
+    borrowed_bytes: u64,
+    /// Shared blobs that have lost all owners but this one.
+    lone: Vec<(Key, Slot)>,
     damaged_total: u64,
     /// Of the latest blobs that were found damaged.
     damaged_keys: VecDeque<Key>,
     /// Whether a key has been repaired since `repairs_checkpoint` was asked for.
     has_new_repairs: bool,
     repairs_checkpoint: u64,
+    /// From a look for a blob's owners, whose caller can't fail.
+    fault: Option<DiskError>,
 }
 
 impl Health {
-    pub fn new(missing_keys: u64) -> Self {
-        Self { missing_keys, ..Self::default() }
+    pub fn new(missing_keys: u64, borrowed_bytes: u64) -> Self {
+        Self { missing_keys, borrowed_bytes, ..Self::default() }
+    }
+
+    /// See [`owners::borrowed_bytes`].
+    pub fn borrowed_bytes(&self) -> u64 {
+        self.borrowed_bytes
+    }
+
+    /// Call it before any job begins, so that no checkpoint has what rests on a failed lookup.
+    pub fn check(&self) -> Result<()> {
+        self.fault.clone().map_or(Ok(()), Err)
     }
 
     /// Those with a blob that waits for repair.
@@ -90,28 +116,112 @@ impl Items<'_> {
         item: Item,
         as_of: Option<AsOf>,
     ) {
-        let fingerprints = |item: &Item| item.blobs().map(|blob| blob.fingerprint);
-        assert!(from != key && fingerprints(&item).eq(fingerprints(&taken.item)), "{item:?} can't take {taken:?}");
+        assert!(from != key && has_same_blobs(&item, taken), "{item:?} can't take {taken:?}");
+        self.clear(key, old);
         let (own, base) = (self.pass_on(from, &taken.own), taken.base.as_ref().map(|base| self.pass_on(from, base)));
         self.replace(from, Some(taken), None);
-        self.replace(key, old, Some(Record { item, as_of, own, base }));
+        self.replace(key, None, Some(Record { item, as_of, own, base }));
     }
 
-    pub fn take_blob(&mut self, key: &Key, old: &Record, version: Version) -> Place {
-        let Some(slot) = old.slot(version).filter(|slot| !slot.needs_repair()) else { return Place::default() };
-        let place = self.pass_on(key, slot).place;
-        self.replace(key, Some(old), Some(old.with_slot(version, Slot::default())));
-        place
+    /// The same, but the first key keeps them too.
+    pub fn share(
+        &mut self,
+        (from, lent): (&Key, &Record),
+        key: &Key,
+        old: Option<&Record>,
+        item: Item,
+        as_of: Option<AsOf>,
+    ) {
+        assert!(from != key && has_same_blobs(&item, lent), "{item:?} can't share {lent:?}");
+        self.clear(key, old);
+        let mut flagged = lent.clone();
+        let mut lend = |slot| self.lend(from, &mut flagged, slot);
+        let (own, base) = (lend(&lent.own), lent.base.as_ref().map(lend));
+        self.replace(key, None, Some(Record { item, as_of, own, base }));
     }
 
-    /// Has the slot outlive its key's record. One that damage has brought back is left behind, as its blocks may be another's.
-    fn pass_on(&mut self, key: &Key, slot: &Slot) -> Slot {
-        let extents = slot.place.extents();
-        if self.mender.as_mut().is_some_and(|mender| !extents.iter().all(|&it| mender.is_own(self.index, it, key))) {
+    /// Makes the key an owner of its record's slot, and returns that for another to take up.
+    fn lend(&mut self, key: &Key, record: &mut Record, slot: &Slot) -> Slot {
+        if slot.place.extents().is_empty() {
+            return slot.clone();
+        }
+        if !self.is_own(key, slot) {
             return Slot::default();
         }
-        extents.iter().for_each(|&extent| self.garbage.add_owner(extent));
-        slot.clone()
+        let shared = Slot { is_shared: true, ..slot.clone() };
+        owners::add(self.index, slot, key);
+        *record = record.with_place(slot, shared.clone());
+        self.index.set_item(key, Some(record.clone()));
+        shared
+    }
+
+    /// An empty loan, unless the key has that blob intact, and it may have more owners.
+    pub fn begin_loan(&mut self, key: &Key, mut record: Record, version: Version) -> Loan {
+        let slot =
+            record.slot(version).filter(|slot| !slot.needs_repair() && self.sharing(key, slot).len() < 2 * MOST_OWNERS);
+        let slot = slot.cloned().map(|slot| self.lend(key, &mut record, &slot)).unwrap_or_default();
+        self.take_up(&Loan::OWNER, &slot);
+        Loan(slot)
+    }
+
+    pub fn supply_lent(&mut self, key: &Key, old: &Record, version: Version, Loan(slot): &Loan) {
+        if old.slot(version).is_some_and(Slot::needs_repair)
+            && !slot.needs_repair()
+            && self.sharing(&Loan::OWNER, slot).len() <= 2 * MOST_OWNERS
+        {
+            let lacking = old.with_slot(version, Slot::default());
+            self.replace(key, Some(old), Some(lacking.clone()));
+            self.replace(key, Some(&lacking), Some(old.with_slot(version, slot.clone())));
+        }
+    }
+
+    pub fn end_loan(&mut self, Loan(slot): Loan) {
+        self.give_up(&Loan::OWNER, &slot);
+    }
+
+    /// Makes each blob that has one owner left a plain one again. Call it only while nobody has a record in hand.
+    pub fn unshare_lone(&mut self) -> Result<()> {
+        for (key, slot) in std::mem::take(&mut self.health.lone) {
+            if owners::sharing(self.index.view(), &key, &slot)?.len() == 1 {
+                let record = self.index.view().item(&key)?.expect("an owner has a record");
+                let own = record.slots().find(|own| own.is_at(&slot)).expect("an owner has the slot");
+                owners::remove(self.index, owners::name_of(&slot).expect("it has an owner"), &key);
+                self.index.set_item(&key, Some(record.with_place(own, Slot { is_shared: false, ..own.clone() })));
+            }
+        }
+        Ok(())
+    }
+
+    /// For a key that is about to get another's slots. It may have those already: as an owner, or only in a record from the past.
+    fn clear(&mut self, key: &Key, old: Option<&Record>) {
+        old.into_iter().for_each(|old| self.replace(key, Some(old), None));
+    }
+
+    /// Has the slot outlive its key's record.
+    fn pass_on(&mut self, key: &Key, slot: &Slot) -> Slot {
+        if self.sharing(key, slot).len() > 1 {
+            return slot.clone();
+        }
+        if !self.is_own(key, slot) {
+            return Slot::default();
+        }
+        slot.place.extents().iter().for_each(|&extent| self.garbage.add_owner(extent));
+        Slot { is_shared: false, ..slot.clone() }
+    }
+
+    /// Not if damage has brought the slot back, as its blocks may then be another's.
+    fn is_own(&mut self, key: &Key, slot: &Slot) -> bool {
+        let mut extents = slot.place.extents().iter();
+        !self.sharing(key, slot).is_empty()
+            || self.mender.as_mut().is_none_or(|mender| extents.all(|&it| mender.is_own(self.index, it, key)))
+    }
+
+    fn sharing(&mut self, key: &Key, slot: &Slot) -> Vec<Key> {
+        self.unless_faulty(owners::sharing(self.index.view(), key, slot))
+    }
+
+    fn unless_faulty(&mut self, owners: Result<Vec<Key>>) -> Vec<Key> {
+        owners.map_err(|error| self.health.fault = Some(error)).unwrap_or_default()
     }
 
     /// Offers a place for one of the record's blobs.
@@ -142,14 +252,23 @@ impl Items<'_> {
         blobs.into_iter().map(if_live).filter_map(Result::transpose).collect()
     }
 
-    /// Points at a synced copy of a blob, unless it has been overwritten or moved since it was located.
+    /// Points all its owners at a synced copy of a blob, unless it has been overwritten or moved since it was located.
     pub fn repoint(&mut self, from: &Located, to: Place) -> Result<()> {
-        match self.unchanged(from)? {
-            Some(old) => {
-                let new = old.with_slot(from.version, Slot::new(to, self.batch));
-                self.replace(&from.key, Some(&old), Some(new));
+        let Some(old) = self.unchanged(from)? else {
+            self.garbage.bury(to.extents());
+            return Ok(());
+        };
+        let slot = old.slot(from.version).expect("it is unchanged");
+        let mut others = owners::sharing(self.index.view(), &from.key, slot)?;
+        others.retain(|owner| *owner != from.key);
+        let moved = Slot { is_shared: !others.is_empty() && !to.extents().is_empty(), ..Slot::new(to, self.batch) };
+        self.replace(&from.key, Some(&old), Some(old.with_slot(from.version, moved.clone())));
+        for other in others {
+            let old = self.index.view().item(&other)?.expect("an owner has a record");
+            // A record from the past may have had another blob in that very slot.
+            if old.blobs().any(|(blob, own)| own.is_at(slot) && blob.fingerprint == from.fingerprint) {
+                self.replace(&other, Some(&old), Some(old.with_place(slot, moved.clone())));
             }
-            None => self.garbage.bury(to.extents()),
         }
         Ok(())
     }
@@ -161,25 +280,17 @@ impl Items<'_> {
         let region = blob.place().extents().first().map(Extent::region);
         tracing::warn!(key = ?blob.key, ?region, cause, "a value is damaged, and will be repaired from a peer");
         self.health.on_damage(&blob.key);
-        let new = old.with_slot(blob.version, Slot { damaged: true, ..blob.slot.clone() });
+        // It may have been shared since it was located.
+        let slot = old.slot(blob.version).expect("it is unchanged");
+        let new = old.with_slot(blob.version, Slot { damaged: true, ..slot.clone() });
         self.replace(&blob.key, Some(&old), Some(new));
         Ok(())
     }
 
     pub fn replace(&mut self, key: &Key, old: Option<&Record>, record: Option<Record>) {
         let new = record.as_ref();
-        for slot in only_in(old, new) {
-            for &extent in slot.place.extents() {
-                if self.unlist(extent, key) {
-                    self.space.detach(extent);
-                    self.garbage.bury_live(key, extent, slot.since_batch);
-                }
-            }
-        }
-        for &extent in only_in(new, old).flat_map(|slot| slot.place.extents()) {
-            self.space.attach(extent);
-            self.index.list_extent(extent, key);
-        }
+        only_in(old, new).for_each(|slot| self.give_up(key, slot));
+        only_in(new, old).for_each(|slot| self.take_up(key, slot));
         let missing = new.is_some_and(Record::needs_repair);
         let was_missing = old.is_some_and(Record::needs_repair)
             && self.mender.as_mut().is_none_or(|mender| mender.is_listed_for_repair(self.index.view(), key));
@@ -192,6 +303,43 @@ impl Items<'_> {
         self.index.set_item(key, record);
     }
 
+    fn give_up(&mut self, key: &Key, slot: &Slot) {
+        let sharing = if slot.is_shared { self.sharing(key, slot) } else { Vec::new() };
+        if !sharing.is_empty() {
+            owners::remove(self.index, owners::name_of(slot).expect("it has owners"), key);
+        }
+        let heir = sharing.iter().find(|owner| *owner != key);
+        self.health.borrowed_bytes -= heir.map_or(0, |_| slot.place.disk_bytes());
+        self.health.lone.extend(heir.filter(|_| sharing.len() == 2).map(|heir| (heir.clone(), slot.clone())));
+        heir.filter(|heir| key < *heir).into_iter().for_each(|heir| owners::list_under(self.index, slot, heir));
+        for &extent in slot.place.extents() {
+            match heir {
+                // A snapshot of this key may need it after the last owner has gone.
+                Some(_) => self.garbage.add_owner(extent),
+                None if self.unlist(extent, key) => self.space.detach(extent),
+                None => continue,
+            }
+            self.garbage.bury_live(key, extent, slot.since_batch);
+        }
+    }
+
+    fn take_up(&mut self, key: &Key, slot: &Slot) {
+        if let Some(name) = slot.is_shared.then(|| owners::name_of(slot)).flatten() {
+            let others = self.unless_faulty(owners::of(self.index.view(), name));
+            owners::add(self.index, slot, key);
+            self.health.borrowed_bytes += others.first().map_or(0, |_| slot.place.disk_bytes());
+            match others.first() {
+                Some(least) if key < least => return owners::list_under(self.index, slot, key),
+                Some(_) => return,
+                None => {}
+            }
+        }
+        for &extent in slot.place.extents() {
+            self.space.attach(extent);
+            self.index.list_extent(extent, key);
+        }
+    }
+
     /// Returns whether it was the key's.
     fn unlist(&mut self, extent: Extent, key: &Key) -> bool {
         if let Some(mender) = &mut self.mender {
@@ -200,6 +348,11 @@ impl Items<'_> {
         self.index.unlist_extent(extent);
         true
     }
+}
+
+fn has_same_blobs(item: &Item, other: &Record) -> bool {
+    let fingerprints = |item: &Item| item.blobs().map(|blob| blob.fingerprint);
+    fingerprints(item).eq(fingerprints(&other.item))
 }
 
 /// The slots of `record` that `other` doesn't have. An item from the past may name the very blocks that its key's next blob has.

@@ -47,6 +47,12 @@ pub enum Deed {
     /// It takes the item of this key in the same range: a source, or a [staged](Key::is_staged) one.
     #[n(3)]
     Take(#[n(0)] Key),
+    /// As `Give`, but it keeps its item too.
+    #[n(4)]
+    Lend(#[n(0)] Option<Version>),
+    /// As `Take`, from a source that lends it.
+    #[n(5)]
+    Share(#[n(0)] Key),
 }
 
 impl Clause {
@@ -56,7 +62,7 @@ impl Clause {
     }
 
     pub fn taken(&self) -> Option<&Key> {
-        if let Deed::Take(from) = &self.deed { Some(from) } else { None }
+        if let Deed::Take(from) | Deed::Share(from) = &self.deed { Some(from) } else { None }
     }
 
     /// What the batch is told if the condition fails.

@@ -1,4 +1,4 @@
-//! Finds the blobs that a replica has under keys from which batches have moved them since.
+//! Finds the blobs that a replica has under keys from which batches have moved or copied them since.
 //!
 //! A copy would drop such a blob with its old key, and fetch it for the new. But it may be one of only two, and the leader
 //! may lack it, or lose its disk meanwhile. So the copy begins by handing it on. A blob keeps its name when it moves.
@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 
 const KEYS_PER_STEP: usize = 4096;
 
-/// The key that has each blob here.
+/// A key that has each blob here intact.
 type Holders = FxHashMap<Version, Key>;
 
 /// A leader's snapshot, before a replica in this shape copies it.
@@ -47,7 +47,7 @@ pub(super) async fn find(cx: &Cx, repair: &ValueRepair, shape: Unique, source: S
         cx.warm(changes.iter().map(|(key, _)| key)).await?;
         for (key, item) in changes {
             let own = cx.env(|env| env.store.view().item(&key))?;
-            holders.extend(own.iter().flat_map(|own| own.item.blobs()).map(|blob| (blob.version, key.clone())));
+            holders.extend(own.iter().flat_map(|own| own.intact_blobs()).map(|blob| (blob.version, key.clone())));
             changed.extend(item.map(|item| (key, item)));
         }
         rest.start = next.unwrap_or_else(|| range.span.end.clone());
@@ -83,10 +83,12 @@ async fn add_holders(cx: &Cx, mut span: Span, holders: &mut Holders) -> Served<(
     while !span.is_empty() {
         let (view, rest) = (cx.env(|env| env.store.view().clone()), span.clone());
         let step = move |view: &View| {
-            page(view.items(&rest).map(|row| row.map(|(key, it)| (key, it.item.blobs()))), KEYS_PER_STEP)
+            page(view.items(&rest).map(|row| row.map(|(key, it)| (key, it.intact_blobs()))), KEYS_PER_STEP)
         };
         let (rows, next) = cx.read_index(&view, step).await?;
-        holders.extend(rows.into_iter().flat_map(|(key, blobs)| blobs.map(move |blob| (blob.version, key.clone()))));
+        holders.extend(
+            rows.into_iter().flat_map(|(key, blobs)| blobs.into_iter().map(move |blob| (blob.version, key.clone()))),
+        );
         span.start = next.unwrap_or(span.end.clone());
     }
     Ok(())

@@ -1,4 +1,4 @@
-//! Applies a batch's entries. None reads or writes a value: an item only moves from one key of the range to another.
+//! Applies a batch's entries. None reads or writes a value: an item only goes from one key of the range to another, or to both.
 
 use super::{
     intents::{self, Aim, Intent, Taking},
@@ -17,7 +17,7 @@ pub fn objection(clause: &Clause, item: Option<&Item>) -> Option<BatchOutcome> {
     if !clause.condition.holds(item) || (clause.is_source && item.is_none()) {
         return Some(clause.failure(current));
     }
-    let is_unshared = matches!(clause.deed, Deed::Give(shared) if shared != current);
+    let is_unshared = matches!(clause.deed, Deed::Give(shared) | Deed::Lend(shared) if shared != current);
     let misfit = BatchOutcome::Misfit { operation: clause.operation?, misfit: Misfit::InPieces };
     (is_unshared && item?.attributes.contains_key(PIECES)).then_some(misfit)
 }
@@ -87,11 +87,12 @@ impl Applying<'_> {
         let from = match &clause.deed {
             Deed::Keep => return Ok(Ok(Aim::Keep)),
             Deed::Delete => return Ok(Ok(Aim::Delete)),
-            Deed::Give(_) if bases_stay && old.as_ref().is_some_and(Item::keeps_earlier) => {
+            Deed::Give(_) | Deed::Lend(_) if bases_stay && old.as_ref().is_some_and(Item::keeps_earlier) => {
                 return Ok(Err(Fate::Conflict));
             }
             Deed::Give(_) => return Ok(Ok(Aim::Give)),
-            Deed::Take(from) => from.clone(),
+            Deed::Lend(_) => return Ok(Ok(Aim::Keep)),
+            Deed::Take(from) | Deed::Share(from) => from.clone(),
         };
         let version = batch.version(clause.operation.expect("a guard takes nothing").into());
         let taken = taken.filter(|item| !from.is_staged() || item.version == version);
@@ -106,7 +107,8 @@ impl Applying<'_> {
         };
         item.begin(&before, replica.stamps.last, time.unix_ms);
         let (modified_unix_ms, stamped) = (item.modified_unix_ms, item.stamped.expect("it has just begun"));
-        Ok(Ok(Aim::Take(Taking { from, version, modified_unix_ms, stamped })))
+        let is_shared = matches!(clause.deed, Deed::Share(_));
+        Ok(Ok(Aim::Take(Taking { from, version, modified_unix_ms, stamped, is_shared })))
     }
 
     fn carry_out(
@@ -134,8 +136,11 @@ impl Applying<'_> {
                 if old.is_none() {
                     tombstones::take(store, key, |_| true)?;
                 }
-                let item = taking.item(&taken.item, self.replicas.at(self.range).stamps.last);
-                self.rename((&taking.from, &taken), key, old.as_deref(), item, as_of(old.as_deref()));
+                let stamps = &mut self.replicas.at(self.range).stamps;
+                stamps.last_move = stamps.last;
+                let item = taking.item(&taken.item, stamps.last);
+                let give = if taking.is_shared { Self::share } else { Self::rename };
+                give(self, (&taking.from, &taken), key, old.as_deref(), item, as_of(old.as_deref()));
             }
         }
         Ok(())

@@ -41,22 +41,22 @@ impl Target {
     /// Call it as the copy begins, while no other replica has the keys that this one has just given up.
     pub fn hand_on(&self, replicas: &Replicas, env: &mut Env, moved: Vec<Moved>) -> Served<()> {
         self.span(replicas)?;
-        let (store, mut places) = (env.store.writable(replicas.custody), Vec::new());
-        // All are taken first, since two keys may have changed places.
-        for (holder, version) in moved.iter().flat_map(|moved| &moved.blobs) {
-            places.push(
-                store.view().item(holder)?.map(|old| store.take_blob(holder, &old, *version)).unwrap_or_default(),
-            );
+        let (store, mut loans) = (env.store.writable(replicas.custody), BTreeMap::new());
+        // All are lent first, since two keys may have changed places. A holder keeps its blob, as it may only have been copied.
+        for (version, holder) in
+            BTreeMap::from_iter(moved.iter().flat_map(|it| &it.blobs).map(|(key, version)| (*version, key)))
+        {
+            loans.extend(store.view().item(holder)?.map(|record| (version, store.begin_loan(holder, record, version))));
         }
-        let mut places = places.into_iter();
         for Moved { key, item, blobs } in moved {
             let old = store.view().item(&key)?;
             store.put(&key, old.as_ref(), item, Some(self.as_of), Place::default());
-            for ((_, version), place) in blobs.into_iter().zip(&mut places) {
+            for (version, loan) in blobs.iter().filter_map(|(_, version)| loans.get_key_value(version)) {
                 let record = store.view().item(&key)?.expect("it has just been put");
-                store.supply(&key, &record, version, place);
+                store.supply_lent(&key, &record, *version, loan);
             }
         }
+        loans.into_values().for_each(|loan| store.end_loan(loan));
         Ok(())
     }
 

@@ -55,6 +55,9 @@ pub struct Taking {
     pub modified_unix_ms: u64,
     #[n(3)]
     pub stamped: Stamped,
+    /// The other key keeps its item too.
+    #[cbor(n(4), default, skip_if = "format::is_default")]
+    pub is_shared: bool,
 }
 
 impl Taking {
@@ -216,7 +219,8 @@ mod tests {
     #[test]
     fn intents_and_decisions_keep_their_bytes() {
         let (mut golden, holder) = (Golden::default(), Holder { batch: BatchId(UNIQUE), home: key() });
-        let taking = Taking { from: key(), version: UNIQUE, modified_unix_ms: 1, stamped: Stamped::default() };
+        let taking =
+            Taking { from: key(), version: UNIQUE, modified_unix_ms: 1, stamped: Stamped::default(), is_shared: false };
         golden.record(minicbor::bytes::ByteVec::from(decision_name(&holder))).record(Intent { holder, aim: Aim::Keep });
         golden.variants([
             Aim::Keep,

@@ -188,11 +188,15 @@ impl Applying<'_> {
     }
 
     pub fn rename(&mut self, taken: (&Key, &Record), key: &Key, old: Option<&Record>, item: Item, as_of: Option<AsOf>) {
-        let stamps = &mut self.replicas.at(self.range).stamps;
-        stamps.last_move = stamps.last;
         self.note_deleted(taken.0, taken.1);
         self.note_stored(key, old, &item);
         self.env.store.writable(self.replicas.custody).rename(taken, key, old, item, as_of);
+    }
+
+    /// The same, but the first key stays as it is.
+    pub fn share(&mut self, lent: (&Key, &Record), key: &Key, old: Option<&Record>, item: Item, as_of: Option<AsOf>) {
+        self.note_stored(key, old, &item);
+        self.env.store.writable(self.replicas.custody).share(lent, key, old, item, as_of);
     }
 
     /// Every entry that gives a key an item comes through here.

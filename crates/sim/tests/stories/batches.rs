@@ -1,5 +1,6 @@
 //! Batches, in one range and across ranges.
 
+mod copies;
 mod faults;
 
 use crate::{fill, in_format_4, members, route, spoil, tell, version};

@@ -105,8 +105,8 @@ impl Rules {
             let Window { mut blobs, modified_unix_ms, next } = window(view, found.next, self.step_bytes)?;
             (found.next, seen) = (next, seen + modified_unix_ms.len());
             let reads_are_short = disk_bytes(&blobs) < cover(&blobs).len() as u64 * self.below_bytes;
-            // A large value gains nothing from its neighbours.
-            blobs.retain(|blob| blob.place().disk_bytes() < 4 * self.below_bytes);
+            // A large value gains nothing from its neighbours. A shared one would go back and forth between those of its keys.
+            blobs.retain(|blob| !blob.slot.is_shared && blob.place().disk_bytes() < 4 * self.below_bytes);
             if reads_are_short && cover(&blobs).len() > 4 {
                 match self.cold_unix_ms.is_none_or(|(now, least_age)| are_cold(modified_unix_ms, now, least_age)) {
                     true => found.scattered = blobs,

@@ -61,6 +61,7 @@ fn entries() -> Vec<Entry> {
 fn checkpoint() -> Checkpoint {
     Checkpoint {
         is_sealed: false,
+        borrowed_bytes: 0,
         lost_batches: false,
         kept_below: None,
         annexes: Vec::new(),
@@ -158,6 +159,17 @@ fn a_header_names_the_checkpoint_that_it_follows() {
     let header = batch.encode(0x5a17);
     assert_eq!(Batch::decode(&header, 0x5a17), Ok(Some((batch, header.len() as u64))));
     insta::assert_snapshot!(line("header", &header));
+}
+
+#[test]
+fn a_shared_blob_is_flagged_and_counted() {
+    let own = Slot { is_shared: true, ..Slot::new(scattered(), 8) };
+    let name = crate::owners::name_of(&own).unwrap();
+    let (record, checkpoint) =
+        (Record { own, ..records()[0].clone() }, Checkpoint { borrowed_bytes: 9, ..checkpoint() });
+    let rows = [encode(&RecordRow::from(&record)), encode(&CheckpointRow::from(&checkpoint))];
+    assert_eq!((rows::record(&rows[0]), rows::checkpoint(&rows[1])), (Ok(record), Ok(checkpoint)));
+    insta::assert_snapshot!([line("name", &name), line("record", &rows[0]), line("checkpoint", &rows[1])].join("\n"));
 }
 
 #[test]

@@ -15,12 +15,13 @@
 //! | `q` | key | the node's tombstone for it |
 //! | `r` | any | the node's receipts for idempotent writes |
 //! | `s` | segment | its size, and how much of it is live |
+//! | `t` | segment, offset, checksum, key | the length of a shared blob, of which the key is an [owner](crate::owners) |
 //! | `u` | segment, offset | a row of `x` whose item was lost, while its blocks are kept |
 //! | `v` | | spares: dropped entries whose blobs may still be wanted |
 //! | `x` | segment, offset | a live extent's length, and its key |
 //! | `y` | segment, offset, key | only during a salvage: the length of an extent that the key's item has |
 //!
-//! Tables `m`, `s` and `x` can be worked out from `k`.
+//! Tables `m`, `s`, `t` and `x` can be worked out from `k`.
 
 #[cfg(test)]
 mod golden;
@@ -52,6 +53,7 @@ pub enum Table {
     Tombstones = b'q' as isize,
     Receipts = b'r' as isize,
     Segments = b's' as isize,
+    Owners = b't' as isize,
     Unlisted = b'u' as isize,
     Spares = b'v' as isize,
     Extents = b'x' as isize,

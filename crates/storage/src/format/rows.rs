@@ -31,6 +31,9 @@ struct SlotRow<'a> {
     since_batch: u64,
     #[n(2)]
     damaged: Option<bool>,
+    /// Format 5.
+    #[n(3)]
+    is_shared: Option<bool>,
 }
 
 impl<'a> From<&'a Record> for RecordRow<'a> {
@@ -39,6 +42,7 @@ impl<'a> From<&'a Record> for RecordRow<'a> {
             place: Cow::Borrowed(&slot.place),
             since_batch: slot.since_batch,
             damaged: slot.damaged.then_some(true),
+            is_shared: slot.is_shared.then_some(true),
         };
         Self {
             item: Cow::Borrowed(&record.item),
@@ -51,10 +55,11 @@ impl<'a> From<&'a Record> for RecordRow<'a> {
 
 pub fn record(bytes: &[u8]) -> Result<Record> {
     let RecordRow { item, own, base, as_of } = decode(bytes)?;
-    let slot = |SlotRow { place, since_batch, damaged }| Slot {
+    let slot = |SlotRow { place, since_batch, damaged, is_shared }| Slot {
         place: Cow::into_owned(place),
         since_batch,
         damaged: damaged == Some(true),
+        is_shared: is_shared == Some(true),
     };
     let record = Record { item: item.into_owned(), as_of, own: slot(own), base: base.map(slot) };
     match record.item.blobs().count() == record.slots().count() {
@@ -207,6 +212,9 @@ pub struct CheckpointRow {
     /// In the order of `annexes`.
     #[n(13)]
     annexes_seen_bytes: Option<Vec<u32>>,
+    /// Format 5.
+    #[n(14)]
+    borrowed_bytes: Option<u64>,
 }
 
 impl From<&Checkpoint> for CheckpointRow {
@@ -224,6 +232,7 @@ impl From<&Checkpoint> for CheckpointRow {
             lost_batches: checkpoint.lost_batches.then_some(true),
             kept_below: checkpoint.kept_below,
             is_sealed: checkpoint.is_sealed.then_some(true),
+            borrowed_bytes: Some(checkpoint.borrowed_bytes).filter(|&bytes| bytes > 0),
             annexes: (!checkpoint.annexes.is_empty())
                 .then(|| checkpoint.annexes.iter().map(|annex| place::segment_code(annex.segment)).collect()),
             annexes_seen_bytes: Option::from_iter(checkpoint.annexes.iter().map(|annex| annex.seen_bytes))
@@ -249,6 +258,7 @@ pub fn checkpoint(bytes: &[u8]) -> Result<Checkpoint> {
         missing_values: row.missing_values,
         scrub_from: row.scrub_from,
         is_sealed: row.is_sealed.unwrap_or_default(),
+        borrowed_bytes: row.borrowed_bytes.unwrap_or_default(),
         lost_batches: row.lost_batches.unwrap_or_default(),
         kept_below: row.kept_below,
         annexes: row.annexes.into_iter().flatten().map(annex).collect::<Result<_>>()?,

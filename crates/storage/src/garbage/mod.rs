@@ -49,7 +49,7 @@ pub struct Garbage {
     freed: Freed,
 }
 
-/// An extent that has moved to another key dies once under each, as pins may need it under any. Only its last death counts.
+/// An extent that has moved to another key, or that several share, dies once under each, as pins may need it under any. Only its last death counts.
 #[derive(Clone, Default)]
 struct ExtraOwners(BTreeMap<Extent, u32>);
 
@@ -62,7 +62,7 @@ impl ExtraOwners {
 }
 
 impl Garbage {
-    /// For a live extent that is about to die under one key, and go to another.
+    /// For a live extent that is about to die under one key, and to live on under another.
     pub fn add_owner(&mut self, extent: Extent) {
         *self.extra_owners.0.entry(extent).or_default() += 1;
     }

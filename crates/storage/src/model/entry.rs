@@ -135,4 +135,6 @@ pub struct Checkpoint {
     pub annexes: Vec<Annex>,
     /// The journal's seal had been synced.
     pub is_sealed: bool,
+    /// See [`crate::owners::borrowed_bytes`].
+    pub borrowed_bytes: u64,
 }

@@ -21,6 +21,8 @@ pub(crate) struct Slot {
     pub since_batch: u64,
     /// It failed its checksum. It keeps its place until it is replaced, as the fault may pass.
     pub damaged: bool,
+    /// Other keys may be [owners](crate::owners) of the place too.
+    pub is_shared: bool,
 }
 
 /// A blob, and where this node keeps it.
@@ -34,7 +36,7 @@ pub struct Located {
 
 impl Slot {
     pub fn new(place: Place, since_batch: u64) -> Self {
-        Self { place, since_batch, damaged: false }
+        Self { place, since_batch, damaged: false, is_shared: false }
     }
 
     pub fn needs_repair(&self) -> bool {
@@ -71,6 +73,11 @@ impl Record {
     /// Whether any of its blobs is absent or damaged here.
     pub fn needs_repair(&self) -> bool {
         self.slots().any(Slot::needs_repair)
+    }
+
+    /// Those that don't wait for repair.
+    pub fn intact_blobs(&self) -> Vec<Blob> {
+        self.blobs().filter(|(_, slot)| !slot.needs_repair()).map(|(blob, _)| blob).collect()
     }
 
     /// Roughly, and without the patches of its tail.
@@ -118,6 +125,13 @@ impl Record {
 
     pub(crate) fn slot(&self, version: Version) -> Option<&Slot> {
         self.blobs().find(|(blob, _)| blob.version == version).map(|(_, slot)| slot)
+    }
+
+    /// With `new` in place of its slot that is at `old`.
+    pub(crate) fn with_place(&self, old: &Slot, new: Slot) -> Self {
+        let (blob, _) =
+            self.blobs().find(|(_, slot)| slot.is_at(old)).unwrap_or_else(|| panic!("{self:?} lacks {old:?}"));
+        self.with_slot(blob.version, new)
     }
 
     /// With another slot for the blob of this version.

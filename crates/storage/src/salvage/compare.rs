@@ -10,6 +10,7 @@ use crate::{
     format::{self, Table, rows::ExtentRow},
     index::View,
     model::{Extent, Record},
+    owners,
 };
 use bytes::Bytes;
 use oncekv_types::{Key, Span};
@@ -96,7 +97,7 @@ impl Comparison {
             self.rows += LOOKUP_ROWS;
             is_suspect = !view.is_listed_for_repair(&key)?;
         }
-        for &extent in record.slots().flat_map(|slot| slot.place.extents()) {
+        for extent in owners::listed_extents(view, &key, record)? {
             if self.is_suspect(pass, extent, &key) {
                 is_suspect |= view.stored_extent(extent)? != Some((extent.len_bytes, key.clone()));
             }

@@ -91,7 +91,9 @@ impl Mender {
         kept_below: Option<u32>,
         settings: &Settings,
     ) -> Result<Option<Self>> {
-        if loss.is_total() || [Table::Damaged, Table::Segments].into_iter().any(|table| loss.touches_table(table)) {
+        if loss.is_total()
+            || [Table::Damaged, Table::Segments, Table::Owners].into_iter().any(|table| loss.touches_table(table))
+        {
             return Ok(None);
         }
         // A rebuild has been interrupted, or the list has rows from the past that a new file would inherit.

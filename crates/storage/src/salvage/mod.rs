@@ -9,6 +9,7 @@
 
 mod compare;
 mod mend;
+mod owners;
 mod rebuild;
 mod sketch;
 
@@ -23,6 +24,7 @@ pub use compare::{Finding, has_extent};
 use itertools::Itertools;
 pub use mend::{Mender, Stage};
 use oncekv_types::{Key, Span};
+pub use owners::mend_owners;
 pub use rebuild::Rebuild;
 
 /// Where the index may be wrong.
@@ -82,6 +84,11 @@ impl Loss {
     /// From `start` to before `end`.
     pub fn touches_rows(&self, table: NodeTable, start: &[u8], end: &[u8]) -> bool {
         self.touches(&Table::from(table).key(start), &Table::from(table).key(end))
+    }
+
+    /// Any shared blob may then be listed under the wrong key.
+    fn hides_owners(&self) -> bool {
+        !self.within(Table::Owners).0.is_empty()
     }
 
     pub(crate) fn touches_table(&self, table: Table) -> bool {

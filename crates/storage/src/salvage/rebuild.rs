@@ -14,6 +14,7 @@ use crate::{
     },
     index::Index,
     model::{Extent, Record, Slot, padded},
+    owners,
 };
 use bytes::Bytes;
 use itertools::Itertools;
@@ -62,6 +63,7 @@ impl<'a> Rebuild<'a> {
             BTreeMap::from_iter(files.iter().filter_map(|info| Some((info.file.segment()?, info.len_bytes as u32))));
         let lost_items = loss.within(Table::Items);
         let needs_all = loss.is_total()
+            || loss.hides_owners()
             || [Table::Damaged, Table::Segments, Table::Extents].into_iter().any(|table| loss.touches_table(table));
         let span = |(start, end): &(Bytes, Bytes)| Span { start: Key::from_raw(start), end: Key::from_raw(end) };
         Self {
@@ -70,7 +72,7 @@ impl<'a> Rebuild<'a> {
             step_bytes,
             to_read: if needs_all { vec![Span::all()] } else { lost_items.0.iter().map(span).collect() },
             lost_items,
-            lost_extents: loss.within(Table::Extents),
+            lost_extents: if loss.hides_owners() { Spans::all() } else { loss.within(Table::Extents) },
             lost_segments: loss.within(Table::Segments),
             sketch: Sketch::new(step_bytes),
             segments: file_bytes.keys().map(|&id| (id.number, id)).collect(),
@@ -132,6 +134,9 @@ impl<'a> Rebuild<'a> {
         }
         for slot in record.slots() {
             self.last_batch = self.last_batch.max(slot.since_batch);
+            if owners::is_borrowed(self.index.view(), key, slot)? {
+                continue;
+            }
             let extents = slot.place.extents();
             let is_gone = |extent: &&Extent| self.file_bytes.get(&extent.segment) < Some(&extent.end_bytes());
             if let Some(&gone) = extents.iter().find(is_gone).filter(|_| self.lost_items.contains(key.raw())) {
@@ -193,7 +198,7 @@ impl<'a> Rebuild<'a> {
     }
 
     fn list_claims(&mut self, key: &Key, record: Record) -> Result<()> {
-        for &extent in record.slots().flat_map(|slot| slot.place.extents()) {
+        for extent in owners::listed_extents(self.index.view(), key, &record)? {
             if self.may_differ(extent, key) {
                 self.index.insert(Table::Claims, &[&place(extent)[..], key.raw()].concat(), &extent.len_bytes);
             }
@@ -253,8 +258,11 @@ impl<'a> Rebuild<'a> {
             if extent.offset_bytes < reached_bytes || meets_next || overlaps(&taken, *extent) {
                 let record = self.index.view().item(key)?;
                 let slot = record.iter().flat_map(Record::slots).find(|slot| slot.place.extents().contains(extent));
+                let sharing = slot.map(|slot| owners::sharing(self.index.view(), key, slot)).transpose()?;
+                let is_certain =
+                    sharing.iter().flatten().chain([key]).any(|owner| !self.lost_items.contains(owner.raw()));
                 // Blocks are given to a later blob only once the earlier is dead.
-                contested.push((!self.lost_items.contains(key.raw()), slot.map(|slot| slot.since_batch), at));
+                contested.push((is_certain, slot.map(|slot| slot.since_batch), at));
             }
             reached_bytes = reached_bytes.max(extent.end_bytes());
         }
@@ -269,8 +277,19 @@ impl<'a> Rebuild<'a> {
         Ok(claims)
     }
 
-    /// The key's blob that lies in this extent will have to be fetched.
+    /// The key's blob that lies in this extent will have to be fetched, by each of its owners.
     fn disown(&mut self, key: &Key, extent: Extent) -> Result<()> {
+        let record = self.index.view().item(key)?;
+        for slot in record.iter().flat_map(Record::slots).filter(|slot| slot.place.extents().contains(&extent)) {
+            for owner in owners::sharing(self.index.view(), key, slot)? {
+                owners::remove(self.index, owners::name_of(slot).expect("it has an extent"), &owner);
+                self.disown_one(&owner, extent)?;
+            }
+        }
+        self.disown_one(key, extent)
+    }
+
+    fn disown_one(&mut self, key: &Key, extent: Extent) -> Result<()> {
         let Record { item, as_of, own, base } = self.index.view().item(key)?.expect("it has just claimed the extent");
         let mut keep = |slot: Slot| {
             if !slot.place.extents().contains(&extent) {
@@ -307,6 +326,6 @@ fn commit(disk: &dyn Disk, index: &mut Index) -> Result<()> {
     Ok(())
 }
 
-fn commit_if_due(disk: &dyn Disk, index: &mut Index, step_bytes: u64) -> Result<()> {
+pub(super) fn commit_if_due(disk: &dyn Disk, index: &mut Index, step_bytes: u64) -> Result<()> {
     if index.fresh_bytes() > step_bytes { commit(disk, index) } else { Ok(()) }
 }

@@ -4,6 +4,7 @@ use super::Store;
 use crate::{
     disk::JobId,
     model::{Extent, total_bytes},
+    owners,
     space::State,
 };
 use itertools::Itertools;
@@ -53,14 +54,28 @@ impl Store {
     /// Returns the extents that they point at.
     fn audit_items(&self) -> Result<BTreeMap<Extent, Key>, String> {
         let (mut live, mut missing) = (BTreeMap::new(), Vec::new());
+        let (mut flagged, mut shared) = (BTreeSet::new(), BTreeMap::new());
         for row in self.view().items(&Span::all()) {
             let (key, record) = row.map_err(|error| error.to_string())?;
-            for &extent in record.slots().flat_map(|slot| slot.place.extents()) {
+            for slot in record.slots().filter(|slot| slot.is_shared) {
+                let name = owners::name_of(slot).ok_or(format!("{key:?} shares {slot:?}"))?;
+                flagged.insert((name, key.clone()));
+                if shared.insert(name, slot.place.clone()).is_some_and(|other| other != slot.place) {
+                    return Err(format!("{key:?} shares only a part of {slot:?}"));
+                }
+            }
+            for extent in owners::listed_extents(self.view(), &key, &record).map_err(|error| error.to_string())? {
                 if let Some(other) = live.insert(extent, key.clone()) {
                     return Err(format!("{key:?} and {other:?} both point at {extent:?}"));
                 }
             }
             missing.extend(record.needs_repair().then_some(key));
+        }
+        if let Some(row) = owners::all(self.view()).find(|row| !row.as_ref().is_ok_and(|row| flagged.contains(row))) {
+            return Err(format!("{row:?} is listed as an owner, and lacks the blob"));
+        }
+        if owners::borrowed_bytes(self.view()) != Ok(self.health.borrowed_bytes()) {
+            return Err(format!("{} bytes count as borrowed, and their rows differ", self.health.borrowed_bytes()));
         }
         let listed = self.index.needing_repair(&Span::all(), usize::MAX).map_err(|error| error.to_string())?;
         match missing == listed && missing.len() as u64 == self.health.missing_keys() {

@@ -2,7 +2,7 @@
 
 use super::Store;
 use crate::{
-    Result,
+    Loan, Result,
     budget::{Duty, User},
     disk::{Job, JobId, Work},
     format::NodeTable,
@@ -11,6 +11,7 @@ use crate::{
     jobs::Task,
     log::{Lsn, NewEntry},
     model::{Entry, GroupLog, Located, Place, Record},
+    owners,
     read::{Reading, Source},
     room::Room,
     space::Target,
@@ -174,9 +175,30 @@ impl Store {
         self.items().rename(taken, key, old, item, as_of);
     }
 
-    /// Takes a blob from its key, for the caller to [`Store::supply`] to another at once. Nowhere, unless it is intact.
-    pub fn take_blob(&mut self, key: &Key, old: &Record, version: Version) -> Place {
-        self.items().take_blob(key, old, version)
+    /// The same, but the first key keeps its item, and both own the blobs.
+    pub fn share(&mut self, lent: (&Key, &Record), key: &Key, old: Option<&Record>, item: Item, as_of: Option<AsOf>) {
+        self.items().share(lent, key, old, item, as_of);
+    }
+
+    /// For a blob that other keys are about to get, while this key's record may change.
+    pub fn begin_loan(&mut self, key: &Key, record: Record, version: Version) -> Loan {
+        self.items().begin_loan(key, record, version)
+    }
+
+    /// As [`Store::supply`].
+    pub fn supply_lent(&mut self, key: &Key, old: &Record, version: Version, loan: &Loan) {
+        self.items().supply_lent(key, old, version, loan);
+    }
+
+    pub fn end_loan(&mut self, loan: Loan) {
+        self.items().end_loan(loan);
+    }
+
+    /// The most keys that share any one blob of this key.
+    pub fn most_owners(&self, key: &Key) -> Result<usize> {
+        let record = self.view().item(key)?;
+        let mut slots = record.iter().flat_map(Record::slots);
+        slots.try_fold(0, |most, slot| Ok(most.max(owners::sharing(self.view(), key, slot)?.len())))
     }
 
     pub fn delete(&mut self, key: &Key, old: &Record) {
@@ -385,7 +407,8 @@ impl Store {
 
     /// How much new puts may take.
     pub fn spare_bytes(&self) -> u64 {
-        let spare = self.put_room_bytes().max(0) as u64;
+        // A node that copies the keys gets a blob for each, so sharing must not let them outgrow its disk.
+        let spare = (self.put_room_bytes().max(0) as u64).saturating_sub(self.health.borrowed_bytes());
         if self.checkpoints.has_failed() || self.room_in_index() == Room::Never {
             0
         } else if self.waiters.has_waited_long(self.now, &self.settings) && !self.is_making_room() {

@@ -6,6 +6,7 @@ use crate::{
     disk::{Done, JobId, SegmentId, SegmentKind},
     jobs::Task,
     model::{Extent, Located, Place},
+    owners,
     read::{Reading, Source},
     room::Room,
     salvage::{Finding, Loss, Mender, Stage, has_extent},
@@ -23,9 +24,14 @@ impl Store {
         self.mender.as_mut().expect("the index is being mended")
     }
 
+    /// Fails if one has whose caller could not.
+    pub(super) fn check_lookups(&self) -> Result<()> {
+        self.mender.iter().try_for_each(Mender::check).and(self.health.check())
+    }
+
     /// Takes as many steps as it can without waiting.
     pub(super) fn mend(&mut self) -> Result<()> {
-        self.mender.iter().try_for_each(Mender::check)?;
+        self.check_lookups()?;
         while let Some(stage) = self.mender.as_mut().and_then(|mender| mender.stage.take()) {
             if let Some(waiting) = self.take_stage(stage)? {
                 self.mender().stage = Some(waiting);
@@ -109,6 +115,9 @@ impl Store {
             self.items().replace(key, Some(&record), Some(record.clone()));
         }
         for blob in record.locate_all(key) {
+            if owners::is_borrowed(self.index.view(), key, &blob.slot)? {
+                continue;
+            }
             for &extent in blob.place().extents() {
                 if !self.mender().doubts(extent, key) || self.index.lists(extent, key)? {
                     continue;

@@ -122,6 +122,7 @@ impl Store {
             |keys: &[&_], jobs: &mut _, task| self.lookahead.start(&self.index, index_bytes, keys, jobs, task);
         self.log.start_batches(now, is_behind, &mut self.budget, &mut self.space, &mut self.jobs, look_ahead);
         self.mark.flush(now, &self.log, &mut self.jobs);
+        self.items().unshare_lone()?;
         self.mend()?;
         self.erase()?;
         self.checkups.flush(now, self.settings.journal_bytes, self.checkpoints.last().number, &mut self.jobs);
@@ -305,6 +306,7 @@ impl Store {
             kept_below: self.unlisted.kept_below(),
             annexes,
             is_sealed: self.is_sealed,
+            borrowed_bytes: self.health.borrowed_bytes(),
         };
         self.space.save(&mut self.index);
         self.index.insert(Table::Checkpoint, &[], &CheckpointRow::from(&checkpoint));

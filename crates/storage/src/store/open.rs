@@ -19,8 +19,9 @@ use crate::{
         replay::{Replayed, replay},
         seal, shorten,
     },
+    owners,
     read::Reads,
-    salvage::{Loss, Mender, Rebuild},
+    salvage::{Loss, Mender, Rebuild, mend_owners},
     space::{Space, reclaim_now},
     unlisted::Unlisted,
 };
@@ -92,6 +93,9 @@ impl Store {
         let unseen = Loss::load_unseen(index.view())?;
         let after_files = files.iter().filter_map(|info| Some(info.file.segment()?.number + 1)).max();
         let kept_below = last.kept_below.filter(|_| !unseen.hides_blobs());
+        if !loss.is_empty() {
+            mend_owners(&*disk, &mut index, &loss, settings.memtable_bytes)?;
+        }
         let mender = Mender::new(&loss, index.view(), after_files.unwrap_or(1), kept_below, &settings)?;
         if let Some(mender) = &mender {
             last.missing_values = mender.prune_repairs(&mut index)?;
@@ -102,6 +106,9 @@ impl Store {
             // An item from the past may point at a place that its blob has left.
             last.scrub_from = Key::default();
             Loss::remove_seen(&mut index)?;
+        }
+        if !loss.is_empty() {
+            last.borrowed_bytes = owners::borrowed_bytes(index.view())?;
         }
         if unseen.hides_blobs() {
             last.kept_below = mender.as_ref().map(Mender::first_new_segment).or(after_files);
@@ -140,7 +147,7 @@ impl Store {
             garbage: Default::default(),
             reads: Reads::new(settings.cache_bytes),
             rewrites: Default::default(),
-            health: Health::new(last.missing_values),
+            health: Health::new(last.missing_values, last.borrowed_bytes),
             log: Log::new(
                 settings.clone(),
                 groups,
@@ -238,7 +245,7 @@ impl Store {
 
     /// Blocks, so it is only for a node that is opening.
     pub fn checkpoint_now(&mut self) -> Result<()> {
-        self.mender.iter().try_for_each(Mender::check)?;
+        self.check_lookups()?;
         let changes = self.freeze().into_changes();
         self.disk.run(Job::Commit(changes)).into_result()?;
         self.finish_checkpoint(Ok(()))

@@ -8,5 +8,6 @@ mod priming;
 mod rig;
 mod salvage;
 mod seal;
+mod shared;
 mod small;
 mod space;

@@ -68,7 +68,14 @@ fn batches() {
         BatchOutcome::GuardFailed,
         BatchOutcome::IdempotencyMismatch,
     ]);
-    golden.variants([Deed::Keep, Deed::Delete, Deed::Give(Some(UNIQUE)), Deed::Take(key())]);
+    golden.variants([
+        Deed::Keep,
+        Deed::Delete,
+        Deed::Give(Some(UNIQUE)),
+        Deed::Take(key()),
+        Deed::Lend(Some(UNIQUE)),
+        Deed::Share(key()),
+    ]);
     golden.variants([Ruling::Committed, Ruling::Open, Ruling::Aborted]);
     golden.record(key().staged(1, &oncekv_types::Span::all()).unwrap());
     golden.record(oncekv_types::Stamps {

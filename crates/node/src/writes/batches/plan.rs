@@ -10,6 +10,7 @@ use crate::{
     writes::{Leader, editor::has_digests},
 };
 use futures_util::{StreamExt, stream};
+use oncekv_storage::MOST_OWNERS;
 use oncekv_types::{
     Action, Attributes, Batch, BatchOutcome, Error, Form, Item, Key, MAX_BATCH_BYTES, Misfit, Operation, PIECES, Patch,
     RangeId, Request, Response, Value, is_derived,
@@ -94,9 +95,12 @@ fn sort<'a>(env: &Env, batch: &'a Batch, rewritten: &BTreeSet<&Key>) -> (Vec<Uni
                 let (from, condition) = (source.key.clone(), source.condition.clone());
                 let (is_move, read) = (matches!(action, Action::Move(_)), Clause::new(from.clone()));
                 let read = Clause { operation: Some(number), is_source: true, condition, ..read };
-                if is_move && !rewritten.contains(&from) && moves_in_place(env, &from, key) {
-                    let giver = Clause { deed: Deed::Give(source.shared), ..read };
-                    units.push((vec![giver, Clause { deed: Deed::Take(from), ..target }], None));
+                if !rewritten.contains(&from) && moves_in_place(env, &from, key) {
+                    let (give, take) = match is_move {
+                        true => (Deed::Give(source.shared), Deed::Take(from)),
+                        false => (Deed::Lend(source.shared), Deed::Share(from)),
+                    };
+                    units.push((vec![Clause { deed: give, ..read }, Clause { deed: take, ..target }], None));
                 } else {
                     let read = Clause { deed: if is_move { Deed::Delete } else { Deed::Keep }, ..read };
                     derived.push(Derived { action, read, target: Some(target) });
@@ -143,7 +147,20 @@ impl Leader {
         batch: &Batch,
         leaves_bases: bool,
     ) -> Result<(Vec<Section>, Option<Reservation<'_>>), Halt> {
-        let rewritten = if leaves_bases { self.sources_with_bases(batch).await? } else { BTreeSet::new() };
+        let mut rewritten = if leaves_bases { self.sources_with_bases(batch).await? } else { BTreeSet::new() };
+        let copied = Vec::from_iter(
+            batch
+                .operations
+                .iter()
+                .filter_map(|it| if let Action::Copy(from) = &it.action { Some(&from.key) } else { None }),
+        );
+        self.cx.warm(copied.clone()).await?;
+        for source in copied {
+            // Only a conflict tells of the owners on another range's leader.
+            if leaves_bases || self.cx.env(|env| env.store.most_owners(source))? >= MOST_OWNERS {
+                rewritten.insert(source);
+            }
+        }
         let (mut units, mut derived) = self.cx.env(|env| sort(env, batch, &rewritten));
         let found = some_at_once(derived.iter().map(|it| self.get(it.read.key.clone(), None)).collect()).await;
         let puts = units.iter().flat_map(|(_, value)| value);

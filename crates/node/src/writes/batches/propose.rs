@@ -9,6 +9,7 @@ use crate::{
 use futures_util::future::join_all;
 use oncekv_codec::Encoded;
 use oncekv_replication::{BatchCommand, BatchPhase, Put, WriteCommand};
+use oncekv_storage::MOST_OWNERS;
 use oncekv_types::{ClusterTime, Error, Key, Limit, NodeId, Outcome, RangeId, Term, Value, Version};
 use oncekv_wire::{Clause, Deed, Holder, NewValue, Prepare, Reply, Section};
 
@@ -80,6 +81,9 @@ impl Leader {
         (id, carrier): (Version, WriteCommand),
     ) -> Served<Option<Fate>> {
         self.cx.warm(Vec::from_iter(clauses.iter().map(|clause| &clause.key))).await?;
+        if !self.may_share(proposer.range, &clauses)? {
+            return Ok(Some(Fate::Conflict));
+        }
         let (mut values, mut entries) = (values.into_iter().peekable(), Vec::new());
         let mut claimed = Claimed { leader: self, keys: Vec::new() };
         while values.peek().is_some() {
@@ -104,6 +108,22 @@ impl Leader {
             fates.into_iter().try_for_each(|fate| self.check_staged(&key, fate))?;
         }
         Ok(fate)
+    }
+
+    /// False if a source has too many owners. A copy takes room as a put does, though it writes nothing yet.
+    fn may_share(&self, range: RangeId, clauses: &[Clause]) -> Served<bool> {
+        self.cx.with(|replicas, env| {
+            let mut bytes = 0;
+            for Clause { key, .. } in clauses.iter().filter(|clause| matches!(clause.deed, Deed::Lend(_))) {
+                if env.store.most_owners(key)? >= MOST_OWNERS {
+                    return Ok(false);
+                }
+                bytes += env.store.view().item(key)?.map_or(0, |record| record.item.stored_bytes());
+            }
+            let mut voters = replicas.get(range).into_iter().flat_map(|own| own.range().voters());
+            let is_full = |node| env.peers.vitals(node).is_some_and(|vitals| vitals.spare_bytes <= bytes);
+            if bytes > 0 && voters.any(is_full) { Err(Error::NoSpace.into()) } else { Ok(true) }
+        })
     }
 
     /// Has the clause take a staged key. Returns that, and the version to put there.

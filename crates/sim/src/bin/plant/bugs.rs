@@ -6,7 +6,11 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 59] = [
+pub const BUGS: [Bug; 60] = [
+    Bug {
+        name: "shared-blob-dies-with-any-owner",
+        edit: ("crates/storage/src/items.rs", "Some(_) => self.garbage.add_owner(extent),", "Some(_) => {}"),
+    },
     Bug {
         name: "point-outlives-horizon",
         edit: ("crates/types/src/points.rs", "horizon <= stamp)", "horizon <= stamp.max(range.last))"),

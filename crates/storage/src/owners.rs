@@ -1,0 +1,96 @@
+//! The keys that share a blob's blocks. Each has the place in its own record, so a read costs nothing more.
+//!
+//! Invariant: a slot is *shared* if it is flagged and this table has its row. Its extents are then listed once, under the least
+//! of its owners, and die with the last. It is never replicated: another node may have a copy for each key.
+//!
+//! The table has names, not counts. So a record that damage has brought back can't give up a blob twice.
+
+use crate::{
+    Result,
+    format::{self, Table},
+    index::{Index, View},
+    model::{Extent, Record, Slot},
+};
+use itertools::Itertools;
+use oncekv_types::{Key, checksum};
+
+/// A leader has no more keys share a blob, since each change to one reads all their names, and cleanup repoints them in one step.
+pub const MOST_OWNERS: usize = 64;
+
+/// What all rows of one blob begin with: where its first extent begins, and a checksum of the rest of its slot.
+pub type BlobName = [u8; 16];
+
+pub fn name_of(slot: &Slot) -> Option<BlobName> {
+    let first = slot.place.extents().first()?;
+    let place = u64::from_be_bytes(format::extent_key(first.segment, first.offset_bytes));
+    let numbers = slot.place.extents().iter().flat_map(|it| [it.segment.number, it.offset_bytes, it.len_bytes]);
+    let rest = Vec::from_iter(numbers.flat_map(u32::to_le_bytes).chain(slot.since_batch.to_le_bytes()));
+    Some((u128::from(place) << 64 | u128::from(checksum(&rest))).to_be_bytes())
+}
+
+fn row_key(name: BlobName, owner: &Key) -> Vec<u8> {
+    [&name, owner.raw()].concat()
+}
+
+pub fn add(index: &mut Index, slot: &Slot, owner: &Key) {
+    let name = name_of(slot).expect("only blocks are shared");
+    index.insert(Table::Owners, &row_key(name, owner), &slot.place.disk_bytes());
+}
+
+pub fn remove(index: &mut Index, name: BlobName, owner: &Key) {
+    index.remove(Table::Owners, &row_key(name, owner));
+}
+
+/// In order.
+pub fn of(view: &View, name: BlobName) -> Result<Vec<Key>> {
+    let rows = view.range(Table::Owners, &name, Some(&row_key(name, &Key::END.successor())));
+    rows.map_ok(|(at, _)| Key::from_raw(&at[name.len()..])).collect()
+}
+
+/// Every row.
+pub fn all(view: &View) -> impl Iterator<Item = Result<(BlobName, Key)>> {
+    view.range(Table::Owners, &[], None).map_ok(|(at, _)| {
+        let (name, owner) = at.split_first_chunk().expect("a row begins with a name");
+        (*name, Key::from_raw(owner))
+    })
+}
+
+/// What all owners but each blob's first would take, if they had copies of their own. It reads the whole table.
+pub fn borrowed_bytes(view: &View) -> Result<u64> {
+    let mut last = None;
+    view.range(Table::Owners, &[], None).try_fold(0, |bytes, row| {
+        let (at, row) = row?;
+        let name: Option<BlobName> = at.first_chunk().copied();
+        Ok(bytes + if std::mem::replace(&mut last, name) == name { format::decode::<u64>(&row)? } else { 0 })
+    })
+}
+
+/// Those of the key's slot, itself among them. There are none unless it is shared.
+pub fn sharing(view: &View, key: &Key, slot: &Slot) -> Result<Vec<Key>> {
+    let owners = slot.is_shared.then(|| name_of(slot)).flatten().map(|name| of(view, name)).transpose()?;
+    Ok(owners.filter(|owners| owners.contains(key)).unwrap_or_default())
+}
+
+/// Whether the slot's extents are listed under another key.
+pub fn is_borrowed(view: &View, key: &Key, slot: &Slot) -> Result<bool> {
+    Ok(sharing(view, key, slot)?.first().is_some_and(|least| least != key))
+}
+
+/// Those of the record's extents that are listed under its own key.
+pub fn listed_extents(view: &View, key: &Key, record: &Record) -> Result<smallvec::SmallVec<[Extent; 2]>> {
+    let mut extents = smallvec::SmallVec::new();
+    for slot in record.slots() {
+        if !is_borrowed(view, key, slot)? {
+            extents.extend_from_slice(slot.place.extents());
+        }
+    }
+    Ok(extents)
+}
+
+/// For extents that are listed under another key.
+pub fn list_under(index: &mut Index, slot: &Slot, least: &Key) {
+    for &extent in slot.place.extents() {
+        index.strike_extent(extent);
+        index.list_extent(extent, least);
+    }
+}
