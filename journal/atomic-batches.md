@@ -72,7 +72,6 @@ A copy or a move between ranges reads the value and compresses it again. A copy 
 
 These were found by reading, and none has a test.
 
-- A node that has left a range lends a blob only under the key that it knows. If it has missed a move and has the only intact copy, the value is kept there but can't be read.
 - A purge that takes over six days could miss a base, if two ranges merge and a move then crosses their former bound.
 - `recover` can't name a batch that had ended before one of its ranges was lost.
 

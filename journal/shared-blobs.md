@@ -13,7 +13,7 @@ The list of extents still has one key for each, the least of the owners. So all 
 | Trap | Answer |
 |---|---|
 | A snapshot of one owner needs the blocks after another has died last | Each owner's death goes to the pins, and only the last frees the blocks, as for a move |
-| Cleanup moves a blob under one key | It repoints all owners in one step. That is why there may be only 64 |
+| Cleanup moves a blob under one key | It repoints all owners in one step. So a copy shares a blob with at most 63 others |
 | Sorting would draw a blob to each owner's neighbours in turn, for ever | It leaves shared blobs alone, unless their file is emptied |
 | A prefix delete holds records from before its first delete | No death changes another owner's record. The last owner loses its flag at the end of the turn |
 | A catch-up takes a blob from its old key to give it to the new, though it may only have been copied | It lends it instead. The old key's delete follows, if there is one |
@@ -30,10 +30,3 @@ Two seeds of 2,500 found another. Marking a blob as damaged wrote back the slot 
 - **Sharing between ranges on the same nodes.** Taking the blob when the entry applies is not safe. A node may apply the source's delete first, as may its replay, and so lose a blob that it
   has acknowledged. The unapplied entry must be an owner itself, from when it is appended. That changes the journal's header, the check of a torn batch, and the spares.
 - **Sharing in a catch-up.** A replica shares only the blobs that it had before. A new one fetches a blob for each key. Kept versions need that changed, or they would store a base once for each version, and be charged for it.
-
-## Before it lands
-
-- 100,000 seeds, and the fault tests.
-- Read `Remains`: its `elsewhere` and `absent` go by a blob's version, which copies now share.
-- Four minutes of seeds did not catch a salvage that keeps the owners in a lost span. Make the simulator reach that, and plant it.
-- See whether S3's CopyObject can share, too.

@@ -53,7 +53,8 @@ impl Core {
             env.clock.settle();
         }
         let cx = Cx::new(replicas, env, spawned);
-        let (services, orphans) = (Arc::new(Services::new(cx.clone())), Arc::new(Orphans::new(cx.clone())));
+        let services = Arc::new(Services::new(cx.clone()));
+        let orphans = Arc::new(Orphans::new(cx.clone(), services.repair.clone()));
         cx.spawn(recovery::ask_about_leaderless_forever(cx.clone()));
         cx.spawn(recovery::rejoin_forever(cx.clone(), long_from));
         cx.spawn(recovery::sole::ask_all_nodes_forever(cx.clone()));

@@ -18,7 +18,7 @@ struct Sighting {
 pub(crate) struct Sightings {
     /// Those of format 5.
     of_keys: BTreeMap<Key, BTreeMap<Version, Sighting>>,
-    /// A scan may show a value of these, or of a front end's keys, while it has the stamp of its intent, and has yet to get its last.
+    /// A scan may show a value of these, or of a front end's batches, while it has the stamp of its intent, and has yet to get its last.
     pub batched: std::collections::BTreeSet<Key>,
     /// From then on, keys may have gone back to earlier values.
     has_forced: bool,
@@ -51,7 +51,7 @@ impl Sightings {
             Entry::Occupied(first) => {
                 let [first, mut now] =
                     [&first.get().item, item].map(|item| (item.stamped.unwrap_or_default(), item.modified_unix_ms));
-                now.0.stamp = if self.batched.contains(key) || crate::front::is_front_key(key) {
+                now.0.stamp = if self.batched.contains(key) || crate::front::is_batched(key) {
                     first.0.stamp
                 } else {
                     now.0.stamp

@@ -11,7 +11,7 @@ use crate::{
     garbage::Garbage,
     index::Index,
     model::{Extent, Located, Place, Record, Slot},
-    owners::{self, MOST_OWNERS},
+    owners,
     salvage::Mender,
     space::Space,
 };
@@ -155,20 +155,16 @@ impl Items<'_> {
         shared
     }
 
-    /// An empty loan, unless the key has that blob intact, and it may have more owners.
+    /// An empty loan, unless the key has that blob intact.
     pub fn begin_loan(&mut self, key: &Key, mut record: Record, version: Version) -> Loan {
-        let slot =
-            record.slot(version).filter(|slot| !slot.needs_repair() && self.sharing(key, slot).len() < 2 * MOST_OWNERS);
+        let slot = record.slot(version).filter(|slot| !slot.needs_repair());
         let slot = slot.cloned().map(|slot| self.lend(key, &mut record, &slot)).unwrap_or_default();
         self.take_up(&Loan::OWNER, &slot);
         Loan(slot)
     }
 
     pub fn supply_lent(&mut self, key: &Key, old: &Record, version: Version, Loan(slot): &Loan) {
-        if old.slot(version).is_some_and(Slot::needs_repair)
-            && !slot.needs_repair()
-            && self.sharing(&Loan::OWNER, slot).len() <= 2 * MOST_OWNERS
-        {
+        if old.slot(version).is_some_and(Slot::needs_repair) && !slot.needs_repair() {
             let lacking = old.with_slot(version, Slot::default());
             self.replace(key, Some(old), Some(lacking.clone()));
             self.replace(key, Some(&lacking), Some(old.with_slot(version, slot.clone())));
@@ -182,7 +178,7 @@ impl Items<'_> {
     /// Makes each blob that has one owner left a plain one again. Call it only while nobody has a record in hand.
     pub fn unshare_lone(&mut self) -> Result<()> {
         for (key, slot) in std::mem::take(&mut self.health.lone) {
-            if owners::sharing(self.index.view(), &key, &slot)?.len() == 1 {
+            if owners::first_sharing(self.index.view(), &key, &slot, 2)?.len() == 1 {
                 let record = self.index.view().item(&key)?.expect("an owner has a record");
                 let own = record.slots().find(|own| own.is_at(&slot)).expect("an owner has the slot");
                 owners::remove(self.index, owners::name_of(&slot).expect("it has an owner"), &key);
@@ -216,12 +212,13 @@ impl Items<'_> {
             || self.mender.as_mut().is_none_or(|mender| extents.all(|&it| mender.is_own(self.index, it, key)))
     }
 
+    /// Its first three owners, which tell whether it has one, two or more.
     fn sharing(&mut self, key: &Key, slot: &Slot) -> Vec<Key> {
-        self.unless_faulty(owners::sharing(self.index.view(), key, slot))
+        self.unless_faulty(owners::first_sharing(self.index.view(), key, slot, 3))
     }
 
-    fn unless_faulty(&mut self, owners: Result<Vec<Key>>) -> Vec<Key> {
-        owners.map_err(|error| self.health.fault = Some(error)).unwrap_or_default()
+    fn unless_faulty<T: Default>(&mut self, found: Result<T>) -> T {
+        found.map_err(|error| self.health.fault = Some(error)).unwrap_or_default()
     }
 
     /// Offers a place for one of the record's blobs.
@@ -325,10 +322,11 @@ impl Items<'_> {
 
     fn take_up(&mut self, key: &Key, slot: &Slot) {
         if let Some(name) = slot.is_shared.then(|| owners::name_of(slot)).flatten() {
-            let others = self.unless_faulty(owners::of(self.index.view(), name));
+            let least = owners::of(self.index.view(), name).next().transpose();
+            let least = self.unless_faulty(least);
             owners::add(self.index, slot, key);
-            self.health.borrowed_bytes += others.first().map_or(0, |_| slot.place.disk_bytes());
-            match others.first() {
+            self.health.borrowed_bytes += least.as_ref().map_or(0, |_| slot.place.disk_bytes());
+            match &least {
                 Some(least) if key < least => return owners::list_under(self.index, slot, key),
                 Some(_) => return,
                 None => {}

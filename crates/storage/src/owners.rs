@@ -14,7 +14,7 @@ use crate::{
 use itertools::Itertools;
 use oncekv_types::{Key, checksum};
 
-/// A leader has no more keys share a blob, since each change to one reads all their names, and cleanup repoints them in one step.
+/// A leader has no copy share a blob that has this many owners, since cleanup repoints them in one step.
 pub const MOST_OWNERS: usize = 64;
 
 /// What all rows of one blob begin with: where its first extent begins, and a checksum of the rest of its slot.
@@ -42,9 +42,13 @@ pub fn remove(index: &mut Index, name: BlobName, owner: &Key) {
 }
 
 /// In order.
-pub fn of(view: &View, name: BlobName) -> Result<Vec<Key>> {
+pub fn of(view: &View, name: BlobName) -> impl Iterator<Item = Result<Key>> {
     let rows = view.range(Table::Owners, &name, Some(&row_key(name, &Key::END.successor())));
-    rows.map_ok(|(at, _)| Key::from_raw(&at[name.len()..])).collect()
+    rows.map_ok(move |(at, _)| Key::from_raw(&at[name.len()..]))
+}
+
+fn includes(view: &View, name: BlobName, key: &Key) -> Result<bool> {
+    Ok(view.get(Table::Owners, &row_key(name, key), |_| Ok(()))?.is_some())
 }
 
 /// Every row.
@@ -67,13 +71,20 @@ pub fn borrowed_bytes(view: &View) -> Result<u64> {
 
 /// Those of the key's slot, itself among them. There are none unless it is shared.
 pub fn sharing(view: &View, key: &Key, slot: &Slot) -> Result<Vec<Key>> {
-    let owners = slot.is_shared.then(|| name_of(slot)).flatten().map(|name| of(view, name)).transpose()?;
-    Ok(owners.filter(|owners| owners.contains(key)).unwrap_or_default())
+    first_sharing(view, key, slot, usize::MAX)
+}
+
+/// The least of those.
+pub fn first_sharing(view: &View, key: &Key, slot: &Slot, most: usize) -> Result<Vec<Key>> {
+    match slot.is_shared.then(|| name_of(slot)).flatten() {
+        Some(name) if includes(view, name, key)? => of(view, name).take(most).collect(),
+        _ => Ok(Vec::new()),
+    }
 }
 
 /// Whether the slot's extents are listed under another key.
 pub fn is_borrowed(view: &View, key: &Key, slot: &Slot) -> Result<bool> {
-    Ok(sharing(view, key, slot)?.first().is_some_and(|least| least != key))
+    Ok(first_sharing(view, key, slot, 1)?.first().is_some_and(|least| least != key))
 }
 
 /// Those of the record's extents that are listed under its own key.

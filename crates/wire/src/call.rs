@@ -173,7 +173,7 @@ pub enum Op {
     #[n(15)]
     ReportNow,
     /// `Client(Done)` if the callee holds the span, as of this generation or later, and lacks no value in it. From a
-    /// former member, which keeps and lends its own values until then.
+    /// former member, which keeps and lends its own values until then. `Lacking` if it lacks only values of other spans.
     #[n(16)]
     ConfirmValues {
         #[n(0)]
@@ -292,6 +292,9 @@ pub enum Reply {
     ReadState(#[n(0)] ReadState),
     #[n(2)]
     Values(#[n(0)] Vec<Option<Value>>),
+    /// Format 5. The names of blobs that may have been moved.
+    #[n(95)]
+    Lacking(#[n(0)] std::collections::BTreeSet<Version>),
     /// With the ranges that make up the spans. Release 0.4.0 leaves those out.
     #[n(3)]
     Part(

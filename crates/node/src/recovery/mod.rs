@@ -5,6 +5,7 @@ mod contest;
 mod fill;
 mod force;
 mod moved;
+mod old_keys;
 mod older_values;
 mod open_batches;
 mod preview;

@@ -2,17 +2,22 @@
 //!
 //! A version's bytes never change, and each is checked against its fingerprint, so any node that has them will do.
 
+use super::old_keys::{self, OldKeys};
 use crate::{
     cx::Cx,
     env::Env,
-    replicas::{Replica, Replicas},
+    replicas::{Replica, Replicas, intents},
     task::{Fail, Served, Shared, survive},
 };
 use oncekv_replication::Surroundings;
-use oncekv_storage::{Duty, Located, Room, Store};
-use oncekv_types::{Generation, Key, Moment, NodeId, REPLICAS, RangeId, Role, Span, Value, Version};
+use oncekv_storage::{Duty, Located, Result, Room, Store};
+use oncekv_types::{Generation, Key, Moment, NodeId, REPLICAS, RangeId, Response, Role, Span, Value, Version};
 use oncekv_wire::{Op, Reply};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 const FORMER_MEMBERS_LEND_FOR: Duration = Duration::from_secs(30);
 /// For an answer of no great size, from a peer that has not been late. One that is seen to be down is not waited for.
@@ -24,6 +29,7 @@ const MOST_DOUBLINGS: u32 = 8;
 pub struct ValueRepair {
     cx: Cx,
     state: Shared<State>,
+    pub old_keys: OldKeys,
 }
 
 /// How many of the values that came found room.
@@ -46,12 +52,13 @@ struct State {
 
 impl ValueRepair {
     pub fn new(cx: Cx) -> Self {
-        Self { cx, state: Shared::default() }
+        Self { cx, state: Shared::default(), old_keys: OldKeys::default() }
     }
 
     /// With `hurry`, clients are held up elsewhere until this node's copies are done.
     pub fn on_tick(&self, replicas: &Replicas, env: &mut Env, hurry: bool) {
         self.state.with(|state| state.former_members.retain(|_, until| env.now.moment < *until));
+        self.old_keys.on_tick(env.now.moment);
         let leads = replicas.iter().any(|it| it.group().is_leader() && it.meter().per_second().write_bytes > 0.0);
         let is_learner =
             |it: &Replica| it.range().member(env.id).is_none_or(|me| matches!(me.role, Role::Learner { .. }));
@@ -67,7 +74,7 @@ impl ValueRepair {
     }
 
     /// Serves [`Op::ConfirmValues`].
-    pub fn confirm_values(&self, former: NodeId, span: &Span, generation: Generation) -> Served<()> {
+    pub fn confirm_values(&self, former: NodeId, span: &Span, generation: Generation) -> Served<Reply> {
         self.cx.with(|replicas, env| {
             let current = replicas.owner(&span.start).is_some_and(|owner| {
                 let range = owner.range();
@@ -75,24 +82,37 @@ impl ValueRepair {
             });
             // What a stand-in has fetched may not be durable yet.
             let stands_in = replicas.owner(&span.start).is_some_and(|owner| owner.group().is_standing_in());
-            if current && !stands_in && env.store.needing_repair(span, 1)?.is_empty() {
-                return Ok(());
+            let has_all = current && !stands_in && env.store.needing_repair(span, 1)?.is_empty();
+            let elsewhere = has_all.then(|| old_keys::lacking(replicas, env)).transpose()?;
+            if elsewhere.as_ref().is_some_and(BTreeSet::is_empty) {
+                return Ok(Reply::Client(Response::Done));
             }
             self.state.with(|state| state.former_members.insert(former, env.now.moment + FORMER_MEMBERS_LEND_FOR));
             env.peers.watch(former);
-            Err(if current { Fail::Lost } else { env.elsewhere(&span.start) })
+            elsewhere.map(Reply::Lacking).ok_or_else(|| if current { Fail::Lost } else { env.elsewhere(&span.start) })
         })
     }
 
     /// Serves [`Op::Fetch`].
     pub async fn lend(&self, wanted: Vec<(Key, Version)>) -> Served<Reply> {
         self.cx.unless_stalled(self.cx.warm(wanted.iter().map(|(key, _)| key))).await??;
+        let look = || {
+            self.cx.with(|replicas, env| {
+                let found = wanted.iter().map(|(key, version)| self.locate(replicas, &env.store, key, *version));
+                found.collect::<Result<Vec<_>>>()
+            })
+        };
+        let mut found = look()?;
+        if let Some(first_gap) = found.iter().position(Option::is_none) {
+            let names = wanted.iter().zip(found).filter(|(_, found)| found.is_none()).map(|((_, name), _)| *name);
+            self.cx
+                .unless_stalled(self.old_keys.search_near(&self.cx, &wanted[first_gap].0, names.collect()))
+                .await??;
+            found = look()?;
+        }
         let (held, reading) = self.cx.with(|replicas, env| -> Served<_> {
             let (mut held, mut located) = (Vec::new(), Vec::new());
-            for (key, version) in &wanted {
-                let current = crate::replicas::intents::locate(env.store.view(), key, *version)?;
-                let unapplied = || locate_unapplied(&env.store, replicas.owner(key)?.range().id, key, *version);
-                let found = current.or_else(|| env.store.locate_spare(key, *version)).or_else(unapplied);
+            for ((key, _), found) in wanted.iter().zip(found) {
                 held.push(found.is_some());
                 replicas.note_lent(key, found.as_ref().map_or(0, |blob| blob.fingerprint.size_bytes.into()));
                 located.extend(found);
@@ -101,6 +121,14 @@ impl ValueRepair {
         })?;
         let mut values = self.cx.unless_stalled(self.cx.values(reading)).await?.into_iter();
         Ok(Reply::Values(held.into_iter().map(|held| held.then(|| values.next().flatten()).flatten()).collect()))
+    }
+
+    fn locate(&self, replicas: &Replicas, store: &Store, key: &Key, name: Version) -> Result<Option<Located>> {
+        let unapplied = || locate_unapplied(store, replicas.owner(key)?.range().id, key, name);
+        match intents::locate(store.view(), key, name)?.or_else(|| store.locate_spare(key, name)).or_else(unapplied) {
+            None => self.old_keys.key_of(name).map_or(Ok(None), |old| intents::locate(store.view(), &old, name)),
+            found => Ok(found),
+        }
     }
 
     /// Values of one range, from this disk or else from its other members. They must have been located just now.

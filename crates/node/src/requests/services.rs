@@ -289,9 +289,7 @@ impl Services {
                 self.cx.with(|replicas, env| steer::freeze(replicas, env, range, generation));
                 Ok(DONE)
             }
-            Op::ConfirmValues { span, generation } => {
-                self.repair.confirm_values(from, &span, generation).map(|()| DONE)
-            }
+            Op::ConfirmValues { span, generation } => self.repair.confirm_values(from, &span, generation),
             Op::Report(report) => self.coordination.on_report(from, *report),
             Op::StoreForgotten(folders) => Ok(cluster::store_forgotten(&self.cx, folders).await),
             Op::Describe => Ok(Reply::Report(Box::new(self.reports.full_report()))),

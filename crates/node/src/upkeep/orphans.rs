@@ -9,26 +9,28 @@
 use crate::{
     cx::Cx,
     env::Env,
+    recovery::ValueRepair,
     replicas::{Replicas, disowned, rows, spares},
     task::{Served, Shared, survive},
 };
 use futures_util::future::join_all;
 use oncekv_storage::{Result, Store, View};
 use oncekv_types::{Descriptor, Key, Span};
-use oncekv_wire::Op;
-use std::{sync::Arc, time::Duration};
+use oncekv_wire::{Op, Reply};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 const GAPS_PER_TICK: usize = 200;
 const EVERY: Duration = Duration::from_secs(1);
 
 pub struct Orphans {
     cx: Cx,
+    repair: Arc<ValueRepair>,
     suspected: Shared<bool>,
 }
 
 impl Orphans {
-    pub fn new(cx: Cx) -> Self {
-        Self { cx, suspected: Shared::new(true) }
+    pub fn new(cx: Cx, repair: Arc<ValueRepair>) -> Self {
+        Self { cx, repair, suspected: Shared::new(true) }
     }
 
     /// Has all keys looked over again.
@@ -78,11 +80,15 @@ impl Orphans {
     async fn are_values_confirmed(&self, span: &Span, range: &Descriptor) -> Served<bool> {
         let (op, deadline) =
             (Op::ConfirmValues { span: span.clone(), generation: range.generation }, self.cx.now() + EVERY);
-        let mut missing = range.voters().count().min(2);
+        let (mut missing, mut lacking) = (range.voters().count().min(2), BTreeSet::new());
         for reply in join_all(range.voters().map(|voter| self.cx.call(voter, op.clone(), deadline))).await {
-            missing = missing.saturating_sub(survive(reply)?.is_some().into());
+            let reply = survive(reply)?;
+            missing = missing.saturating_sub(reply.is_some().into());
+            if let Some(Reply::Lacking(names)) = reply {
+                lacking.extend(names);
+            }
         }
-        Ok(missing == 0)
+        Ok(missing == 0 && !self.repair.old_keys.has_any(&self.cx, span, lacking).await?)
     }
 
     async fn drop_span(&self, span: &Span, range: &Descriptor) -> Result<()> {

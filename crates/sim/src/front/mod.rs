@@ -35,6 +35,11 @@ pub(crate) fn is_front_key(key: &Key) -> bool {
     key.name().starts_with(PREFIX)
 }
 
+/// Whether a front end's client uses it in batches.
+pub(crate) fn is_batched(key: &Key) -> bool {
+    key.name().strip_prefix(PREFIX).is_some_and(|rest| rest.starts_with("copies/"))
+}
+
 impl Cluster {
     /// The usual load and faults, while clients use some of the front ends' protocols too.
     pub(crate) fn rampage_with_front_ends(&mut self) {

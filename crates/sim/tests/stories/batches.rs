@@ -2,6 +2,7 @@
 
 mod copies;
 mod faults;
+mod old_keys;
 
 use crate::{fill, in_format_4, members, route, spoil, tell, version};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};

@@ -46,7 +46,8 @@ fn mend_owner(index: &mut Index, name: BlobName, key: &Key) -> Result<()> {
         owners::remove(index, name, key);
     }
     // If the next lacks the blob too, its own turn lists it.
-    if let Some(least) = owners::of(index.view(), name)?.first()
+    let least = owners::of(index.view(), name).next().transpose()?;
+    if let Some(least) = &least
         && let Some(slot) = index.view().item(least)?.as_ref().and_then(|record| slot_named(record, name))
     {
         owners::list_under(index, slot, least);

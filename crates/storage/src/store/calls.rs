@@ -194,11 +194,13 @@ impl Store {
         self.items().end_loan(loan);
     }
 
-    /// The most keys that share any one blob of this key.
+    /// The most keys that share any one blob of this key, up to [`owners::MOST_OWNERS`].
     pub fn most_owners(&self, key: &Key) -> Result<usize> {
         let record = self.view().item(key)?;
         let mut slots = record.iter().flat_map(Record::slots);
-        slots.try_fold(0, |most, slot| Ok(most.max(owners::sharing(self.view(), key, slot)?.len())))
+        slots.try_fold(0, |most, slot| {
+            Ok(most.max(owners::first_sharing(self.view(), key, slot, owners::MOST_OWNERS)?.len()))
+        })
     }
 
     pub fn delete(&mut self, key: &Key, old: &Record) {

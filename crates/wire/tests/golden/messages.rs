@@ -195,6 +195,7 @@ fn replies() {
         Reply::Verdict(Verdict::Void),
         Reply::Prepared(oncekv_types::BatchOutcome::GuardFailed),
         Reply::Conflict,
+        Reply::Lacking([UNIQUE].into()),
         Reply::Ruling(oncekv_wire::Ruling::Open),
         Reply::Keys(vec![key()]),
     ]);

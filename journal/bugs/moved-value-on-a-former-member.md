@@ -1,0 +1,18 @@
+# A former member could not lend a value that had been moved
+
+Two members stored a value. One of them was replaced while it was away, and the other's copy was damaged. A batch then moved the value, which reads nothing. The former member
+returned with the last intact copy, under the old key. Its peers asked under the new one, so the value stayed unreadable.
+
+That was known. Writing its test showed a worse case. If a split has parted the two keys, the old key's range lacks nothing, and says so. The former member then deleted the last copy.
+
+| Fix | Why not, or why |
+|---|---|
+| The item keeps its first key | A purge must erase that name, and a value can be moved many times |
+| A table of all blobs by name | One more row for each put. A table of only moved blobs is no use, as this node never saw the move |
+| Refuse to move a value that is damaged | Damage is found only by reading, and the entry can't be taken back by then |
+| **A node that follows no leader walks its keys for the name** | Chosen. It walks one range, and remembers the outcome for 30 s |
+
+A voter that confirms a span now also names the blobs that it lacks in other ranges which have had moves. The former member keeps a span that has one of those. It is enough to ask the span's
+own voters: both halves of a split begin on the same nodes, and a node that leaves the other half keeps its rows until that lacks nothing.
+
+Both stories in `batches/old_keys.rs` fail without it.
