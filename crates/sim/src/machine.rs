@@ -243,7 +243,8 @@ impl Cluster {
         self.coverage.hit("node: exit on a disk error");
         self.end_process(node);
         let salvages = matches!(error, DiskError::IndexDamaged(_)) && self.machines[node].media().has_damaged_index();
-        let has_gone_back = *error == DiskError::WentBack && self.script.has_two_histories;
+        let has_namesake = self.nodes().any(|other| other != node && self.id(other) == self.id(node));
+        let has_gone_back = *error == DiskError::WentBack && (self.script.has_two_histories || has_namesake);
         let is_provoked = salvages || has_gone_back || self.machines[node].may_fail;
         assert!(is_provoked, "unprovoked exit: n{node} ended with \"{error}\" on a sound disk");
         if salvages {

@@ -143,7 +143,9 @@ pub enum DiskError {
     #[error("{0}")]
     Unreadable(Damage),
     /// The witness went back along with the disk. It is gone now, so the node can open again as after a reboot.
-    #[error("a peer has heard this node further on, so its machine has gone back to a snapshot")]
+    #[error(
+        "a peer has heard this node further on, so its machine has gone back to a snapshot, or a copy of its folder has run"
+    )]
     WentBack,
     /// A failed write or sync, or a failure that says nothing of the data, such as too many open files. Names the
     /// file and the cause.

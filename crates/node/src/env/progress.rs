@@ -6,7 +6,8 @@
 //! has had both, so it is never taken for old.
 //!
 //! A machine that goes back to a snapshot with its memory stays in its epoch, and asks nothing. But its pings then lag what
-//! a peer has heard, and the pong says so.
+//! a peer has heard, and the pong says so. The same goes for a folder that has kept its witness while a copy of it ran
+//! elsewhere. It must leave its epoch at once: after it had caught up, the copy's epoch would still seem to prove it old.
 
 use crate::records::{self, SettledEpoch};
 use oncekv_storage::{Result, Store};
@@ -98,8 +99,8 @@ impl HeardProgress {
         let heard = self.by_node.entry(from).or_default();
         let known = heard.iter().position(|it| it.epoch == said.epoch);
         let later_batch = known.map(|at| heard[at].batch).filter(|&batch| batch > said.batch);
-        if said.parent.is_none() || later_batch.is_some() {
-            let has_later_epoch = heard.iter().any(|it| it.parent == Some(said.epoch));
+        let has_later_epoch = heard.iter().any(|it| it.parent == Some(said.epoch));
+        if said.parent.is_none() || later_batch.is_some() || has_later_epoch {
             return Some(Judgement { epoch: said.epoch, later_batch, has_later_epoch });
         }
         match known {

@@ -16,7 +16,10 @@ impl Replicas {
     pub fn on_judgement(&mut self, env: &mut Env, from: NodeId, ping: Unique, judgement: Judgement) {
         let Judgement { epoch, later_batch, has_later_epoch } = judgement;
         if epoch == env.store.epoch() {
-            return env.store.writable(self.custody).check_heard_batch(later_batch.unwrap_or(0));
+            if has_later_epoch || later_batch > Some(env.store.synced_batch()) {
+                env.store.writable(self.custody).note_gone_back();
+            }
+            return;
         }
         if ping.boot != env.peers.boot() || !env.peers.progress.awaits(from) {
             return;

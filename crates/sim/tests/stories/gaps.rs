@@ -217,3 +217,29 @@ fn old_disks_that_have_caught_up_one_at_a_time_are_not_taken_for_old_after_a_pow
         cluster.wait_until_healthy();
     });
 }
+
+/// The first machine keeps its witness, so only its peers know that the copy has gone on from its epoch.
+#[test]
+fn a_folder_that_has_caught_up_after_its_copy_ran_is_not_taken_for_old_at_its_next_reboot() {
+    tell(Shape::default(), |cluster| {
+        let [a, b, c] = members(cluster, "k");
+        cluster.sleep(secs(1));
+        cluster.kill(b);
+        let (copy, elsewhere) = (cluster.image(b), cluster.displace(b));
+        cluster.swap_disk(elsewhere, Some(copy));
+        cluster.start(elsewhere);
+        cluster.sleep(secs(5));
+        cluster.kill(elsewhere);
+        cluster.displace(elsewhere);
+        cluster.start(b);
+        cluster.sleep(secs(5));
+        cluster.wait_until_healthy();
+        let written = version(cluster.put(a, "k", 500));
+
+        cluster.cut_power(b);
+        cluster.swap_disk(c, None);
+        [b, c].into_iter().for_each(|node| cluster.start(node));
+        cluster.wait_until_healthy();
+        assert_eq!(version(cluster.get(c, "k")), written);
+    });
+}

@@ -24,7 +24,8 @@ fn refuse_until_a_returns(cluster: &mut Cluster, [predecessor, c]: [usize; 2], w
     cluster.start(c);
     for node in [predecessor, c, predecessor, c] {
         let answer = cluster.get(node, "k");
-        let has_ended = node == predecessor && cluster.machines[node].media().is_written_off;
+        let machine = &cluster.machines[node];
+        let has_ended = node == predecessor && (machine.media().is_written_off || !machine.is_up());
         assert!(answer == Err(Error::Unavailable) || (has_ended && answer.is_err()), "{answer:?}");
         assert!(cluster.put(node, "other", 100).is_err());
     }

@@ -202,9 +202,9 @@ impl Store {
         self.checkpoints.request();
     }
 
-    /// A peer's word that this epoch has synced that batch. If it hasn't, the next flush fails.
-    pub fn check_heard_batch(&mut self, batch: u64) {
-        self.has_gone_back |= batch > self.synced_batch();
+    /// A peer has heard this node get further from this epoch than the disk has. The next flush fails.
+    pub fn note_gone_back(&mut self) {
+        self.has_gone_back = true;
     }
 
     /// Durable with the next checkpoint.
