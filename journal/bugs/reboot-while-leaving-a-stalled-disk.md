@@ -1,10 +1,12 @@
-# A range waits for a stalled disk that it is leaving, after another member's clean reboot
+# A range waited for a stalled disk that it was leaving, after another member's clean reboot
 
-**Open.** Seed 32234 shows it, at 3ebc3205. No write is lost.
+**Found by** seed 32234, at 3ebc3205. No write was lost.
 
-**How it shows.** n2's disk stalls for good. Placement begins to move a range from n2 to n1 just as n0 is stopping cleanly. n0 reboots, and the range then commits nothing.
+**How it showed.** n2's disk stalled for good. Placement began to move a range from n2 to n1 just as n0 was stopping cleanly. n0 rebooted, and the range then committed nothing.
 
-**What is known.** The range is in its joint configuration, whose old half needs n0 or n2. n0 parked before it had applied that entry, with n3 as its trustee and n2 as its deputy. It is still in doubt
-11 s later. Why n3's answer doesn't end that has not been traced.
+**Cause.** n0 had parked with n3. A trustee [releases](parked-waits-for-trustee.md) a replica when the third voter is back, and n3 took the incoming n1 for that one. A released replica
+asks every voter after a reboot, and in the joint configuration n2 was still one.
 
-**Test.** `a_range_that_is_leaving_a_stalled_disk_serves_after_another_members_clean_reboot` is expected to fail.
+**Fix.** A trustee releases only once every other voter of both halves works. That is a part of the moments at which the model lets it release, so no rule changes there.
+
+**Test.** `a_range_that_is_leaving_a_stalled_disk_serves_after_another_members_clean_reboot` fails without the fix.

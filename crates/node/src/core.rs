@@ -197,7 +197,7 @@ impl Core {
 
     fn spread_peer_news(&self, replicas: &mut Replicas, env: &mut Env) {
         for (node, news) in env.peers.take_news() {
-            receive::on_peer_news(replicas, node, news);
+            receive::on_peer_news(replicas, env, node, news);
             if matches!(news, PeerNews::Lost { .. }) {
                 env.waiters.on_down(node);
             }

@@ -84,10 +84,3 @@ fn the_real_index_survives_torn_writes() {
         assert!(coverage.runs(&format!("index: {event}")) >= 15, "too few runs had {event:?}:\n{coverage}");
     }
 }
-
-/// A known issue. It goes by one seed, so turn it into a story once a change moves that.
-#[test]
-#[should_panic = "no service"]
-fn a_range_that_is_leaving_a_stalled_disk_serves_after_another_members_clean_reboot() {
-    run(32234).unwrap();
-}

@@ -26,7 +26,8 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
     }
     take_descriptor(replicas, env, from, &message)?;
     let is_silent = replicas.get(range).is_some_and(|replica| replica.standing() == Standing::Silent);
-    if is_silent && !message.body.is_inquiry() {
+    // A release may come before the node has found its ranges to exist.
+    if is_silent && !message.body.is_inquiry() && message.body != Body::Fenced {
         return Ok(());
     }
     // A base is on two other members' disks, as any older value is. To wait for it would hold up every first delta.
@@ -126,14 +127,20 @@ fn take_descriptor(replicas: &mut Replicas, env: &mut Env, from: NodeId, message
     Ok(())
 }
 
-pub fn on_peer_news(replicas: &mut Replicas, node: NodeId, news: PeerNews) {
+pub fn on_peer_news(replicas: &mut Replicas, env: &Env, node: NodeId, news: PeerNews) {
     if news != PeerNews::Up {
         replicas.holds.on_lost(node);
     }
     match news {
         PeerNews::Lost { was_up: true } => replicas.iter_mut().for_each(|replica| replica.group.on_down(node)),
         PeerNews::Restarted => replicas.iter_mut().for_each(|replica| replica.group.on_restart(node)),
-        PeerNews::Up | PeerNews::Lost { was_up: false } => {}
+        // All at once, so that no range is left waiting for its trustee once another has served.
+        PeerNews::Up => {
+            replicas.iter_mut().for_each(|replica| replica.group.release_parked(&env.peers));
+            let busy = Vec::from_iter(replicas.iter().filter(|it| it.group.has_news()).map(|it| it.range().id));
+            busy.into_iter().for_each(|range| replicas.touch(range));
+        }
+        PeerNews::Lost { was_up: false } => {}
     }
 }
 

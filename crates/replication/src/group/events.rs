@@ -3,7 +3,7 @@
 use super::{Group, Received, Ticked};
 use crate::{Parked, Proposal, Surroundings, inquiry::may_vouch};
 use oncekv_types::{Descriptor, LogIndex, NodeId, Position, ReplicaId, Term};
-use oncekv_wire::{Body, FollowerState, GroupMessage, Incarnations, LogState, RELAY_TERM};
+use oncekv_wire::{Body, FollowerState, GroupMessage, Incarnation, Incarnations, LogState, RELAY_TERM};
 use rand::Rng;
 
 const ASK_RELAY_TICKS: u64 = 20;
@@ -20,6 +20,7 @@ impl Group {
             self.inquire(around);
             return Ticked::Quietly;
         }
+        self.release_parked(around);
         self.review_floor(around);
         if around.tick().is_multiple_of(ASK_RELAY_TICKS) && self.needs_relay(around) {
             let after = self.last();
@@ -56,9 +57,12 @@ impl Group {
         if let Some(range) = &descriptor {
             self.learn_members(range);
         }
-        self.release_parked(from, node, around);
+        self.release_parked(around);
         match body {
             _ if yields => {}
+            // The third voter may find the trustee up first. Were they to serve before the release, and the trustee then to
+            // die, the parked replica would wait for it.
+            _ if !around.is_up(node) && self.parked_beside_absence(around).is_some() => {}
             Body::Fenced => {}
             // This comes from a node, which has no replica left to give its incarnation.
             Body::Gone => {
@@ -180,23 +184,31 @@ impl Group {
         }
     }
 
-    /// A trustee hears the third voter again, while the replica that parked with it is away. Those two make no majority as
-    /// long as it may vouch, so it gives that up. But if it never missed the third, only their link is broken, and they make none anyway.
-    fn release_parked(&mut self, from: ReplicaId, node: NodeId, around: &impl Surroundings) {
-        let Some((parked, incarnation)) = self.fence.entrusted() else { return };
-        let mut others = self.range().members.iter().filter(|member| member.replica != parked && member.role.stays());
-        let is_absent = others.any(|member| !around.is_able(member.node));
-        if !self.fence.has_missed_third(incarnation, is_absent) {
-            return;
-        }
-        let range = self.range();
-        let is_away = range.members.iter().any(|member| member.replica == parked && !around.is_up(member.node));
-        if is_away && around.is_able(node) && may_vouch(range, parked, from) && !self.is_in_doubt() {
+    /// The replica that has parked with this one, if it is away, and another voter has been absent since. If none has, only
+    /// the link between those two is broken, and they make no majority anyway.
+    fn parked_beside_absence(&mut self, around: &impl Surroundings) -> Option<(ReplicaId, Incarnation)> {
+        let (parked, incarnation) = self.fence.entrusted()?;
+        let has_missed = self.fence.has_missed_third(incarnation, self.lacks_voter_beside(parked, around));
+        let is_away = self.range().members.iter().any(|member| member.replica == parked && !around.is_up(member.node));
+        (has_missed && is_away && !self.is_in_doubt()).then_some((parked, incarnation))
+    }
+
+    fn lacks_voter_beside(&self, parked: ReplicaId, around: &impl Surroundings) -> bool {
+        self.range().members.iter().any(|it| it.replica != parked && it.role.votes() && !around.is_able(it.node))
+    }
+
+    /// The parked replica and the third voter make no majority as long as the trustee may vouch, so that gives up its right
+    /// once the third is back. Every other voter must be, since a released replica asks them all after a reboot.
+    pub fn release_parked(&mut self, around: &impl Surroundings) {
+        let Some((parked, incarnation)) = self.parked_beside_absence(around) else { return };
+        let mut thirds = self.raft.others();
+        thirds.retain(|member| member.replica != parked && may_vouch(self.range(), parked, member.replica));
+        if !thirds.is_empty() && !self.lacks_voter_beside(parked, around) {
             let mut released = self.fence.known().clone();
             released.learn(parked, incarnation.released());
             self.learn_incarnations(&released, around);
             // It only carries the incarnations.
-            self.raft.say(from, Body::Fenced);
+            thirds.iter().for_each(|third| self.raft.say(third.replica, Body::Fenced));
         }
     }
 

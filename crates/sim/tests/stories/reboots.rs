@@ -1,8 +1,13 @@
 //! Reboots beside a node that is dead. A rebooted disk can't be told from an old one.
 
-use crate::{fill, members, route, tell, time_to_write, version};
+use crate::{
+    fill, members,
+    reshaping::{LOW, carries, movement, order, prepare, range_of},
+    route, tell, time_to_write, version,
+};
+use oncekv_replication::Command;
 use oncekv_sim::{Cluster, Cut, Load, Media, Shape, ms, secs};
-use oncekv_types::{Error, Key, Version};
+use oncekv_types::{Epoch, Error, Key, Role, Version};
 use oncekv_wire::{Body, GroupMessage, Message};
 use std::{cell::Cell, rc::Rc};
 
@@ -195,6 +200,54 @@ fn once_the_crashed_node_is_back_a_cleanly_stopped_one_needs_no_trustee_and_a_co
         cluster.start(b);
         assert!(time_to_write(cluster, b, "other") < secs(6));
         write_and_put_back(cluster, [a, b, c], image);
+    });
+}
+
+/// C finds A up some ticks before A finds C up. That is long enough for C to be elected, and to commit with A.
+#[test]
+fn once_a_trustee_has_committed_with_the_crashed_node_no_range_needs_it_for_a_clean_restart() {
+    tell(many_ranges(3), |cluster| {
+        fill(cluster, 0, 0..40, 9000);
+        cluster.wait_until_healthy();
+        let [a, b, c] = members(cluster, "k");
+        park(cluster, [a, b, c]);
+        cluster.sleep(secs(3));
+        cluster.script.censor =
+            Some(Box::new(move |from, _, message| from == c && matches!(message, Message::Pong { .. })));
+        cluster.after(secs(3), |cluster| cluster.script.censor = None);
+        cluster.start(c);
+        time_to_write(cluster, c, "k");
+        cluster.kill(a);
+        cluster.start(b);
+        cluster.sleep(secs(3));
+        serves_all(cluster, b);
+    });
+}
+
+/// The node that comes in is no sign that the stalled one is back. Released, the rebooted replica would wait for that.
+#[test]
+fn a_range_that_is_leaving_a_stalled_disk_serves_after_another_members_clean_reboot() {
+    tell(Shape { nodes: 4, ..Shape::default() }, |cluster| {
+        prepare(cluster);
+        let voters @ [leader, stalled, rebooted] = members(cluster, LOW);
+        let added = cluster.nodes().find(|node| !voters.contains(node)).unwrap();
+        let replacement = movement(cluster, Some((added, Epoch::default())), Some(stalled));
+        let ends_joint = |command: &Command| {
+            let Command::Reconfigure { members, .. } = command else { return false };
+            members.iter().any(|member| member.role == Role::Retired)
+        };
+        cluster.script.censor = Some(Box::new(move |_, _, message| carries(message, ends_joint)));
+        order(cluster, replacement, |cluster| range_of(cluster, LOW).is_joint());
+        cluster.machines[stalled].stalled_until = cluster.now + secs(600);
+        cluster.script.censor = Some(Box::new(move |_, to, message| to == rebooted && carries(message, ends_joint)));
+        cluster.sleep(secs(4));
+        cluster.kill(added);
+        stop(cluster, rebooted);
+        cluster.script.censor = None;
+        cluster.start(added);
+        cluster.sleep(secs(3));
+        reboot(cluster, rebooted);
+        assert!(time_to_write(cluster, leader, LOW) < secs(4));
     });
 }
 

@@ -23,7 +23,7 @@ fn asks_to_copy(message: &Message, wanted: RangeId) -> bool {
     matches!(message, Message::Call { op: Op::OpenSource { range, .. }, .. } if *range == wanted)
 }
 
-fn carries(message: &Message, wanted: fn(&Command) -> bool) -> bool {
+pub fn carries(message: &Message, wanted: fn(&Command) -> bool) -> bool {
     let Message::Group(GroupMessage { body: Body::Append { entries, .. }, .. }) = message else { return false };
     entries.iter().filter_map(|entry| Proposal::decode(&entry.command)).any(|proposal| wanted(&proposal.command))
 }
@@ -40,7 +40,7 @@ pub fn order(cluster: &mut Cluster, order: Order, mut done: impl FnMut(&mut Clus
 }
 
 /// Returns the users' range, with a leader that doesn't run placement: a node's orders to itself pass no network.
-fn prepare(cluster: &mut Cluster) -> Descriptor {
+pub fn prepare(cluster: &mut Cluster) -> Descriptor {
     fill(cluster, 0, 0..8, 3000);
     cluster.eventually("one leader", |cluster| {
         let [coordinator, ..] = members_of(cluster, &Key::default());
@@ -352,7 +352,7 @@ fn requests_for_a_range_with_no_leader_keep_no_node_from_finding_the_next_range(
     });
 }
 
-fn movement(cluster: &mut Cluster, add: Option<(usize, Epoch)>, remove: Option<usize>) -> Order {
+pub fn movement(cluster: &mut Cluster, add: Option<(usize, Epoch)>, remove: Option<usize>) -> Order {
     let Descriptor { id, generation, .. } = range_of(cluster, LOW);
     let (add, remove) = (add.map(|(node, born)| (cluster.id(node), born)), remove.map(|node| cluster.id(node)));
     Order::Move { range: id, generation, add, remove }
