@@ -17,3 +17,17 @@ is short, as long as that listing took less time than the notes reach back.
 **Cost.** About 130 bytes of that memory for each keyed write, while a member is behind.
 
 **Test.** `a_follower_is_sent_only_the_receipts_that_it_missed_unless_some_have_aged`.
+
+## It came back at a higher rate
+
+**How it showed.** At 7,700 keyed puts a second the follower was still behind after 90 s. Four runs at 5,200 to 7,000 caught up in 3 s.
+
+**Cause.** On a small node the notes hold about 70,000 receipts. Over 7,000 a second, that is less than the 10 s of absence, so the copy listed all 480,000. On a busy
+machine that took longer than the notes reach back, and each further copy was larger. This follows from the figures. We have not seen the failure again.
+
+**Fix.** The rejected option is now the second choice. If the names are forgotten, but no entry since has changed a receipt, the leader reads all and sends those of
+later entries. So the follower stores only what it lacks.
+
+**Limit.** Reading them all must take less time than the notes reach back. A copy across a round of ageing still lists all, once.
+
+**Test.** The same story, with too little memory for the names.

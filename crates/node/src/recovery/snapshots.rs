@@ -161,16 +161,17 @@ impl Snapshots {
                 .unwrap_or_default()
         });
         let list = move |view: &View| {
-            let names: Option<Vec<Bytes>> = match kind {
+            let names = match kind {
                 RowKind::Tombstone => keys.map(|keys| {
                     let rest = &keys[keys.partition_point(|key| *key.raw() < *from)..];
-                    rest.iter().take(limit + 1).map(|key| Bytes::copy_from_slice(key.raw())).collect()
+                    let mut names = rest.iter().map(|key| Bytes::copy_from_slice(key.raw()));
+                    (names.by_ref().take(limit).collect(), names.next())
                 }),
                 RowKind::DirtyBundle | RowKind::Intent => None,
-                RowKind::Receipt => receipts.map(|new| new.filed_from(&from).take(limit + 1).collect()),
+                RowKind::Receipt => receipts.map(|new| new.page(view, &span, &from, limit)).transpose()?,
             };
             match names {
-                Some(names) => look_up(view, kind, names, limit),
+                Some((names, next)) => Ok((look_up(view, kind, names)?, next)),
                 None => page(rows::within(view, kind, &span, &from), limit),
             }
         };
@@ -193,11 +194,10 @@ impl Snapshots {
     }
 }
 
-/// Those that exist of the first `limit` names, and the name after them.
-fn look_up(view: &View, kind: RowKind, mut names: Vec<Bytes>, limit: usize) -> Result<(Vec<NamedRow>, Option<Bytes>)> {
-    let next = names.drain(limit.min(names.len())..).next();
+/// Those that exist.
+fn look_up(view: &View, kind: RowKind, names: Vec<Bytes>) -> Result<Vec<NamedRow>> {
     let find = |name: Bytes| rows::get(view, kind, &name).map(|row| row.map(|row| (name, row))).transpose();
-    Ok((names.into_iter().filter_map(find).collect::<Result<_>>()?, next))
+    names.into_iter().filter_map(find).collect()
 }
 
 /// As [`page`], but it also ends by the size of the items, which attributes and tails can make hundreds of times larger.

@@ -8,7 +8,7 @@
 //! that split off goes on from its parent's log, so a member that missed the split is told of the keys of both.
 //!
 //! It remembers the receipts that those entries made too, back to the last entry that changed or removed any. They take
-//! more memory than keys, so the oldest go first.
+//! more memory than keys, so the oldest go first. The leader then finds them by reading all of the range's.
 
 use super::receipts::NewReceipts;
 use crate::records::LogEnd;
@@ -39,6 +39,8 @@ struct Written {
     /// All that the entries after `receipts_after` may have made, in order.
     receipts: Vector<MadeReceipt>,
     receipts_after: LogIndex,
+    /// No later entry has changed or removed a receipt.
+    swept_at: LogIndex,
     /// Without the receipts.
     bytes: u64,
     receipt_bytes: u64,
@@ -67,6 +69,7 @@ impl Written {
             deleted: Vector::new(),
             receipts: Vector::new(),
             receipts_after: position.index,
+            swept_at: position.index,
             bytes: 0,
             receipt_bytes: 0,
         }
@@ -94,6 +97,7 @@ impl Written {
         }
         if sweeps_receipts {
             (self.receipts, self.receipts_after, self.receipt_bytes) = (Vector::new(), position.index, 0);
+            self.swept_at = position.index;
         }
         keys.iter().for_each(|key| self.note_key(key));
         if let Some(span) = deletes {
@@ -290,7 +294,9 @@ impl Missed {
             spans.extend(deleted.map(|(deleted, _)| deleted.intersection(span)).filter(|part| !part.is_empty()));
             if is_one_log && written.receipts_after <= since.index {
                 let made = written.receipts.into_iter().filter(|it| span.contains(&it.key) && it.index > since.index);
-                receipts = Some(NewReceipts::new(made.map(|it| (it.key, it.idempotency_key)).collect()));
+                receipts = Some(NewReceipts::named(made.map(|it| (it.key, it.idempotency_key)).collect()));
+            } else if is_one_log && written.swept_at <= since.index {
+                receipts = Some(NewReceipts::After(since.index));
             }
         }
         keys.sort();

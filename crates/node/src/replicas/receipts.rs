@@ -11,7 +11,9 @@ use bytes::Bytes;
 use oncekv_codec::sha256;
 use oncekv_replication::ReceiptName;
 use oncekv_storage::{Result, Store, View};
-use oncekv_types::{Fingerprint, Key, Misfit, Outcome, ReceiptOptions, Span, Tally, timeouts::LONG_RECEIPT_LIVES};
+use oncekv_types::{
+    Fingerprint, Key, LogIndex, Misfit, Outcome, ReceiptOptions, Span, Tally, timeouts::LONG_RECEIPT_LIVES,
+};
 use oncekv_wire::Receipt;
 use std::sync::Arc;
 
@@ -26,6 +28,8 @@ const MOST_TO_COPY: usize = 1 << 16;
 const ALWAYS_TO_COPY: usize = 2048;
 const KEYS_FOR_A_COPY: u64 = 4;
 const BYTES_FOR_A_COPY: u64 = 16 << 10;
+/// Reading this many receipts takes about as long as sending one to a peer that stores it.
+const READ_PER_LISTED: usize = 32;
 
 /// Keeps the order of keys. A zero byte becomes `0 1`, which leaves `0 0` to end the key.
 fn escape(key: &Key) -> Vec<u8> {
@@ -181,20 +185,41 @@ pub fn within<'a>(
     records::receipts(view, from.max(&start), &end)
 }
 
-/// The names of the receipts that some entries may have made, in the order in which they are filed.
-pub struct NewReceipts(Vec<(Key, Arc<str>)>);
+/// The receipts that some entries may have made.
+pub enum NewReceipts {
+    /// In the order in which they are filed.
+    Named(Vec<(Key, Arc<str>)>),
+    /// They were too many to remember, and are those of the entries after this one.
+    After(LogIndex),
+}
 
 impl NewReceipts {
-    pub(super) fn new(mut names: Vec<(Key, Arc<str>)>) -> Self {
+    pub(super) fn named(mut names: Vec<(Key, Arc<str>)>) -> Self {
         names.sort();
         names.dedup();
-        Self(names)
+        Self::Named(names)
     }
 
-    /// Their receipt keys, from this one on.
-    pub fn filed_from(&self, from: &[u8]) -> impl Iterator<Item = Bytes> {
-        let filed = |(owner, text): &(Key, Arc<str>)| key(owner, text);
-        self.0[self.0.partition_point(|name| *filed(name) < *from)..].iter().map(move |name| filed(name).into())
+    /// Up to `limit` of their receipt keys, from `from` on, and where the next page begins.
+    pub fn page(&self, view: &View, span: &Span, from: &[u8], limit: usize) -> Result<(Vec<Bytes>, Option<Bytes>)> {
+        match self {
+            Self::Named(names) => {
+                let filed = |(owner, text): &(Key, Arc<str>)| Bytes::from(key(owner, text));
+                let mut rest = names[names.partition_point(|name| filed(name) < from)..].iter().map(filed);
+                Ok((rest.by_ref().take(limit).collect(), rest.next()))
+            }
+            Self::After(index) => {
+                let mut new = Vec::new();
+                for (read, row) in within(view, span, from).enumerate() {
+                    let (key, Receipt { origin, .. }) = row?;
+                    if new.len() == limit || read == READ_PER_LISTED * limit {
+                        return Ok((new, Some(key)));
+                    }
+                    new.extend(origin.is_none_or(|origin| origin.as_of.index > *index).then_some(key));
+                }
+                Ok((new, None))
+            }
+        }
     }
 }
 

@@ -330,8 +330,10 @@ fn a_page_of_items_ends_by_their_size_too() {
 /// The follower misses the second of two rounds, and with `ages` the end of the first one's receipts.
 #[test]
 fn a_follower_is_sent_only_the_receipts_that_it_missed_unless_some_have_aged() {
-    for ages in [false, true] {
+    // With so little memory, the leader can't remember their names.
+    for (ages, memory_bytes) in [(false, None), (true, None), (false, Some(3 << 10))] {
         let mut shape = short_log();
+        shape.settings.changed_keys_bytes = memory_bytes.unwrap_or(shape.settings.changed_keys_bytes);
         shape.settings.receipt_life = secs(if ages { 40 } else { 335 });
         tell(shape, |cluster| {
             let [leader, follower, _] = members(cluster, "k");
