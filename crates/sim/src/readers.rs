@@ -147,6 +147,11 @@ impl Cluster {
         let has_points = self.nodes().any(|node| self.gives_points(node));
         for mut reader in std::mem::take(&mut self.readers.all).into_iter().filter(|_| has_points) {
             self.eventually("reader differs", |cluster| {
+                if let Some(late) =
+                    cluster.nodes().find(|&it| cluster.machines[it].is_up() && !cluster.gives_points(it))
+                {
+                    return Err(format!("n{late} has yet to hear of the format that gives points"));
+                }
                 let node = cluster.any_node();
                 cluster.pass(node, &mut reader).map_err(|error| format!("a pass got {error:?}"))?;
                 let scanned = cluster.scan_all(node)?;

@@ -27,8 +27,9 @@ impl Options {
         }
         if before < format {
             cluster.call(Method::PUT, &format!("/v1/formats/{format}")).await?;
-            await_active(cluster, format).await?;
         }
+        // An earlier run may have ended when only some nodes had heard.
+        await_active(cluster, format).await?;
         cluster.report(json!({ "format": format, "active": true }), format_args!("Format {format} is active"))
     }
 }

@@ -45,7 +45,14 @@ impl Loop {
             let wake_at = self.node.wake_at().map_or(tick_at, |at| at.min(tick_at));
             self.stopped = !self.inbox.take(&mut inputs, self.began.instant(wake_at));
             let now = self.began.now();
-            inputs.drain(..).try_for_each(|(event, _room)| self.node.handle(now, event))?;
+            for (event, _room) in inputs.drain(..) {
+                // The front ends must know of a format before any report says that this node does.
+                let is_format = matches!(event, Event::FormatsStored(_));
+                self.node.handle(now, event)?;
+                if is_format {
+                    outlook.send_replace(self.node.outlook());
+                }
+            }
             // The tick comes last, so that after a pause the node hears its peers before it judges them silent.
             if now.moment >= tick_at {
                 tick_at = now.moment + TICK;
