@@ -77,6 +77,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 |---|---|
 | [Placement](placement.md) | Orders are decided when a range's leader reports. [Slow nodes](slow-nodes.md) adds to it. **Partly superseded** by [a first load](first-load.md) |
 | [Lost zones](lost-zones.md) | When a repair waits for the operator, how full it may make a disk, and hot ranges meanwhile |
+| [Losing a zone at the peak](zone-cut.md) | Separate machines in three zones, of which one is cut off under load |
 | [Pacing](pacing.md) | Queues and copies follow the disk's measured speed. Its figures are of release 0.1.0, and **superseded** |
 | [Catching up under load](catch-up-pace.md) | A node that is behind gets all spare speed, and leads nothing |
 | [Repair in an hour](repair-pace.md) | Senders get slots by what they owe, receivers a third of their clients' writes, and peers are gathered afterwards |
