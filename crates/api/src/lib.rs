@@ -153,12 +153,15 @@ pub struct RouteHint {
     pub replicas: Vec<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RouteHints {
     pub routes: Vec<RouteHint>,
     /// Drawn at random when the cluster was founded. Nodes of release 0.2 leave it out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cluster: Option<String>,
+    /// The zone at each of the routes' URLs that has one.
+    #[serde(default, skip_serializing_if = "std::collections::BTreeMap::is_empty")]
+    pub zones: std::collections::BTreeMap<String, String>,
 }
 
 pub const MAX_BUCKETS: usize = 10_000;

@@ -27,12 +27,13 @@ pub struct Builder {
     timeout: Duration,
     deadline: Option<Duration>,
     is_bulk: bool,
+    zone: Option<String>,
 }
 
 impl Builder {
     pub(crate) fn new(endpoint: &str) -> Self {
         let (endpoints, timeout) = (vec![endpoint.into()], Duration::from_secs(30));
-        Self { endpoints, token: None, ca_pem: None, timeout, deadline: None, is_bulk: false }
+        Self { endpoints, token: None, ca_pem: None, timeout, deadline: None, is_bulk: false, zone: None }
     }
 
     /// Another node to begin with, in case the first is down.
@@ -68,6 +69,12 @@ impl Builder {
         Self { is_bulk: true, ..self }
     }
 
+    /// The `zone` of the nodes that are near. Reads and puts then go to the replica there, so that values cross zones only in
+    /// their stored form. Answers are as current as any.
+    pub fn zone(self, zone: &str) -> Self {
+        Self { zone: Some(zone.into()), ..self }
+    }
+
     /// Checks the settings. It connects to nothing yet.
     pub fn build(self) -> Result<Client, Error> {
         let endpoints: Vec<Arc<str>> = self.endpoints.iter().map(|url| origin(url)).collect::<Result<_, _>>()?;
@@ -85,7 +92,7 @@ impl Builder {
             .pool_idle_timeout(KEEP_IDLE)
             .build(tls.wrap_connector(tcp));
         let authorization = self.token.as_deref().map(bearer).transpose()?;
-        let routes = Mutex::new(Routes::new(endpoints, secure));
+        let routes = Mutex::new(Routes::new(endpoints, secure, self.zone));
         let (cluster, clock, hot, slow_uploads) = Default::default();
         Ok(Client(Arc::new(Transport {
             http,

@@ -5,7 +5,7 @@ use oncekv_api::{RouteHints, encode, unescape};
 use oncekv_types::MAX_KEY_BYTES;
 use rand::seq::IteratorRandom;
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     ops::Bound,
     sync::Arc,
     time::{Duration, Instant},
@@ -20,6 +20,15 @@ const SHUN_FOR: Duration = Duration::from_secs(2);
 const MAX_LOOKUPS: usize = 4;
 
 pub(crate) type Url = Arc<str>;
+
+/// What decides which of a range's replicas suits a request best.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Traffic {
+    Read,
+    Write,
+    /// A write with so many bytes that it pays to have them compressed before they leave the zone.
+    Upload,
+}
 
 struct Route {
     end: Option<Vec<u8>>,
@@ -45,6 +54,7 @@ struct Node {
     probed: bool,
     /// It fails probes that others answer.
     silent: bool,
+    is_in_own_zone: bool,
     membership: Membership,
     window: Arc<Window>,
 }
@@ -53,6 +63,7 @@ pub(crate) struct Routes {
     endpoints: Vec<Url>,
     /// If so, a token never goes to a node that names itself with plain `http`.
     secure: bool,
+    zone: Option<String>,
     by_start: BTreeMap<Vec<u8>, Route>,
     /// Every node heard of.
     nodes: HashMap<Url, Node>,
@@ -74,9 +85,9 @@ pub(crate) struct Lookup {
 }
 
 impl Routes {
-    pub fn new(endpoints: Vec<Url>, secure: bool) -> Self {
+    pub fn new(endpoints: Vec<Url>, secure: bool, zone: Option<String>) -> Self {
         let nodes = endpoints.iter().map(|url| (url.clone(), Node::default())).collect();
-        Self { endpoints, secure, by_start: BTreeMap::new(), nodes, lookups: Arc::default() }
+        Self { endpoints, secure, zone, by_start: BTreeMap::new(), nodes, lookups: Arc::default() }
     }
 
     fn find_with_start(&mut self, key: &[u8]) -> Option<(&Vec<u8>, &mut Route)> {
@@ -93,15 +104,17 @@ impl Routes {
         self.find(key.as_bytes())?.replicas.first().cloned().filter(|url| self.is_well(url))
     }
 
-    pub fn choose_via(&mut self, via: Option<&Url>, key: Option<&str>, reads: bool) -> Choice {
+    pub fn choose_via(&mut self, via: Option<&Url>, key: Option<&str>, traffic: Traffic) -> Choice {
         match via.filter(|&url| self.nodes.contains_key(url) && self.is_well(url)) {
             Some(url) => Choice { url: url.clone(), window: None, _reader: None },
-            None => self.choose(key, reads),
+            None => self.choose(key, traffic),
         }
     }
 
     /// A write goes to the leader. So does a read, unless others are under way: then the replicas take turns.
-    fn choose(&mut self, key: Option<&str>, reads: bool) -> Choice {
+    /// But reads and uploads go to a replica in our own zone, if one is well.
+    fn choose(&mut self, key: Option<&str>, traffic: Traffic) -> Choice {
+        let reads = traffic == Traffic::Read;
         let route = key.and_then(|key| self.find(key.as_bytes()));
         let reader = route.as_ref().filter(|_| reads).map(|route| route.readers.clone());
         let mut replicas = route.map(|route| route.replicas.clone()).unwrap_or_default();
@@ -109,8 +122,11 @@ impl Routes {
             let turn = rand::random_range(0..replicas.len());
             replicas.rotate_left(turn);
         }
-        let url = replicas.iter().find(|url| self.is_well(url)).cloned().unwrap_or_else(|| self.any_node());
-        let is_first_choice = replicas.first().is_none_or(|leader| *leader == url);
+        let near =
+            replicas.iter().find(|url| traffic != Traffic::Write && self.is_in_own_zone(url) && self.is_well(url));
+        let url =
+            near.or_else(|| replicas.iter().find(|url| self.is_well(url))).cloned().unwrap_or_else(|| self.any_node());
+        let is_first_choice = near.is_some() || replicas.first().is_none_or(|leader| *leader == url);
         let window =
             Some(&self.node(&url).window).filter(|it| !reads && (is_first_choice || it.is_overloaded())).cloned();
         Choice { url, window, _reader: reader }
@@ -121,6 +137,10 @@ impl Routes {
         let replicas = self.find(key.as_bytes()).map(|route| route.replicas.clone()).unwrap_or_default();
         let others = replicas.into_iter().filter(|url| Some(url) != suspect && self.is_well(url));
         others.choose(&mut rand::rng()).unwrap_or_else(|| self.any_node())
+    }
+
+    fn is_in_own_zone(&self, url: &Url) -> bool {
+        self.zone.is_some() && self.nodes.get(url).is_some_and(|node| node.is_in_own_zone)
     }
 
     fn is_well(&self, url: &Url) -> bool {
@@ -227,6 +247,8 @@ impl Routes {
     }
 
     pub fn learn(&mut self, hints: RouteHints) {
+        let near = hints.zones.iter().filter(|(_, zone)| Some(*zone) == self.zone.as_ref());
+        let near = HashSet::<Url>::from_iter(near.filter_map(|(url, _)| origin(url).ok()));
         for hint in hints.routes {
             let (Ok(start), Ok(end)) = (unescape(&hint.start), hint.end.as_deref().map(unescape).transpose()) else {
                 continue;
@@ -235,7 +257,7 @@ impl Routes {
             let urls = hint.leader.iter().chain(followers).filter_map(|url| origin(url).ok());
             let replicas: Vec<Url> = urls.filter(|url| url.starts_with("https:") == self.secure).collect();
             for url in &replicas {
-                self.nodes.entry(url.clone()).or_default();
+                self.node(url).is_in_own_zone = near.contains(url);
             }
             let same = self.by_start.get(&start).filter(|old| old.end == end && old.replicas == replicas);
             let asked = Instant::now();
@@ -259,16 +281,17 @@ mod tests {
     fn learn(routes: &mut Routes, start: &str, end: Option<&str>, leader: &str) {
         let replicas = ["https://a", "https://b", "https://c"].map(String::from).into();
         let hint = RouteHint { start: start.into(), end: end.map(Into::into), leader: Some(leader.into()), replicas };
-        routes.learn(RouteHints { routes: vec![hint], cluster: None });
+        let zones = ["a", "b", "c"].map(|node| (format!("https://{node}"), format!("zone-{node}"))).into();
+        routes.learn(RouteHints { routes: vec![hint], cluster: None, zones });
     }
 
     fn writes_go(routes: &mut Routes, keys: [&str; 2]) -> [String; 2] {
-        keys.map(|key| routes.choose(Some(key), false).url.to_string())
+        keys.map(|key| routes.choose(Some(key), Traffic::Write).url.to_string())
     }
 
     #[test]
     fn writes_follow_splits_merges_and_failures() {
-        let routes = &mut Routes::new(vec!["https://seed".into()], true);
+        let routes = &mut Routes::new(vec!["https://seed".into()], true, None);
         learn(routes, "m", None, "https://b");
         assert_eq!(writes_go(routes, ["a", "z"]), ["https://seed", "https://b"]);
         learn(routes, "", Some("m"), "https://c");
@@ -281,7 +304,7 @@ mod tests {
 
     #[test]
     fn an_endpoint_that_was_long_silent_is_tried_again() {
-        let (routes, seed) = (&mut Routes::new(vec!["https://seed".into()], true), "https://seed".into());
+        let (routes, seed) = (&mut Routes::new(vec!["https://seed".into()], true, None), "https://seed".into());
         learn(routes, "", None, "https://b");
         routes.mark_silent(&seed);
         routes.forget(&seed);
@@ -294,7 +317,7 @@ mod tests {
     #[test]
     fn a_lookup_names_no_bound_that_a_node_would_refuse() {
         for (start, end) in [("a%C3".into(), "b%C3".into()), ("a".repeat(2000), "b".repeat(2000))] {
-            let routes = &mut Routes::new(vec!["https://seed".into()], true);
+            let routes = &mut Routes::new(vec!["https://seed".into()], true, None);
             learn(routes, &start, Some(&end), "https://b");
             routes.find(b"b").unwrap().asked -= FRESH_FOR;
             routes.find(b"b").unwrap().changed -= FRESH_FOR;
@@ -304,26 +327,38 @@ mod tests {
 
     #[test]
     fn a_caller_may_name_only_a_known_node() {
-        let routes = &mut Routes::new(vec!["https://seed".into()], true);
+        let routes = &mut Routes::new(vec!["https://seed".into()], true, None);
         learn(routes, "", None, "https://b");
-        let goes =
-            ["https://c", "https://stranger"].map(|url| routes.choose_via(Some(&url.into()), Some("k"), true).url);
+        let goes = ["https://c", "https://stranger"]
+            .map(|url| routes.choose_via(Some(&url.into()), Some("k"), Traffic::Read).url);
         assert_eq!(goes, ["https://c".into(), "https://b".into()]);
     }
 
     #[test]
     fn a_secure_client_never_follows_a_plain_route() {
-        let routes = &mut Routes::new(vec!["https://seed".into()], true);
+        let routes = &mut Routes::new(vec!["https://seed".into()], true, None);
         learn(routes, "", None, "http://plain");
         assert_eq!(writes_go(routes, ["a", "z"]), ["https://a", "https://a"]);
     }
 
     #[test]
-    fn busy_reads_use_every_replica() {
-        let routes = &mut Routes::new(vec!["https://seed".into()], true);
+    fn reads_and_uploads_stay_in_the_client_s_zone_until_its_replica_fails() {
+        let routes = &mut Routes::new(vec!["https://seed".into()], true, Some("zone-c".into()));
         learn(routes, "", None, "https://b");
-        let reads: Vec<_> = (0..200).map(|_| routes.choose(Some("hot"), true)).collect();
+        let all_go = |routes: &mut Routes| {
+            [Traffic::Read, Traffic::Upload, Traffic::Write].map(|it| routes.choose(Some("k"), it).url.to_string())
+        };
+        assert_eq!(all_go(routes), ["https://c", "https://c", "https://b"]);
+        routes.shun(&"https://c".into());
+        assert_eq!(all_go(routes), ["https://b"; 3]);
+    }
+
+    #[test]
+    fn busy_reads_use_every_replica() {
+        let routes = &mut Routes::new(vec!["https://seed".into()], true, None);
+        learn(routes, "", None, "https://b");
+        let reads: Vec<_> = (0..200).map(|_| routes.choose(Some("hot"), Traffic::Read)).collect();
         assert_eq!(&*reads[0].url, "https://b");
-        assert_eq!(reads.iter().map(|read| &read.url).collect::<std::collections::HashSet<_>>().len(), 3);
+        assert_eq!(reads.iter().map(|read| &read.url).collect::<HashSet<_>>().len(), 3);
     }
 }

@@ -6,7 +6,7 @@ use crate::{
     error::{is_tls_failure, root_cause},
     payload::{Body, Payload, Progress, Stage},
     read::Hot,
-    routes::{Choice, Routes, Url},
+    routes::{Choice, Routes, Traffic, Url},
     setback::{Doubt, Setback, is_verdict},
     watch::{LOOK_EVERY, until_slow},
     window::Pass,
@@ -42,6 +42,8 @@ const CROWD_LOOKS_EVERY: Duration = Duration::from_millis(500);
 
 /// A larger write passes no window: its time says little of the node, and small ones would wait behind it.
 const SMALL_BYTES: u64 = 1 << 20;
+/// A smaller put would save too little by a hop within its zone.
+const UPLOAD_BYTES: u64 = 4 << 10;
 
 const SILENT: &str = "the node fell silent";
 const LATE: &str = "no answer came in time";
@@ -104,6 +106,14 @@ impl Call {
 
     pub fn reads(&self) -> bool {
         self.method.is_safe()
+    }
+
+    fn traffic(&self) -> Traffic {
+        match self.method {
+            Method::PUT if self.body.size().is_none_or(|size| size >= UPLOAD_BYTES) => Traffic::Upload,
+            _ if self.reads() => Traffic::Read,
+            _ => Traffic::Write,
+        }
     }
 }
 
@@ -255,7 +265,7 @@ impl Transport {
 
     /// Chooses a node. A write that has to wait for that node's window follows its range meanwhile.
     async fn take_turn(self: &Arc<Self>, call: &Call, began: Instant) -> (Choice, Option<Pass>) {
-        let choose = || self.routes().choose_via(call.via.as_ref(), call.key.as_deref(), call.reads());
+        let choose = || self.routes().choose_via(call.via.as_ref(), call.key.as_deref(), call.traffic());
         let is_small_write = call.key.is_some() && call.body.size().is_some_and(|size| size <= SMALL_BYTES);
         let mut choice = choose();
         while let Some(window) = choice.window.clone().filter(|_| is_small_write) {

@@ -21,6 +21,9 @@ pub struct Options {
     /// The certificate authority to trust, in place of the system's
     #[arg(long, global = true, env = "ONCEKV_CA", value_name = "FILE")]
     pub ca: Option<PathBuf>,
+    /// The zone that this machine is in; reads and puts go to the replicas there
+    #[arg(long, global = true, env = "ONCEKV_ZONE", value_name = "ZONE")]
+    client_zone: Option<String>,
     /// How long to keep trying each request
     #[arg(long, global = true, default_value = "10s", value_name = "TIME")]
     timeout: humantime::Duration,
@@ -62,6 +65,7 @@ impl Options {
         if let Some(path) = &self.ca {
             builder = builder.ca_pem(fs::read(path).context(path.display().to_string())?);
         }
+        builder = self.client_zone.as_deref().into_iter().fold(builder, Builder::zone);
         Ok(if self.is_bulk { builder.bulk() } else { builder })
     }
 }

@@ -42,14 +42,16 @@ impl Api {
     async fn hints(&self, call: &Call, span: Span) -> Result<RouteHints, Failure> {
         let allowed = call.grant.span();
         if span.is_empty() {
-            return Ok(RouteHints { routes: Vec::new(), cluster: self.cluster().map(text) });
+            return Ok(RouteHints { cluster: self.cluster().map(text), ..RouteHints::default() });
         }
         let (routes, nodes) = match call.service.call(Request::Routes(span)).await? {
             Response::Routes { routes, nodes } => (routes, nodes),
             other => panic!("a request for routes was answered with {other:?}"),
         };
-        let urls: HashMap<_, _> = nodes.iter().map(|node| (node.id(), &node.http_url)).collect();
-        let url = |node: NodeId| urls.get(&node).map(|url| url.to_string());
+        let nodes: HashMap<_, _> = nodes.iter().map(|node| (node.id(), node)).collect();
+        let url = |node: NodeId| nodes.get(&node).map(|node| node.http_url.clone());
+        let voters = routes.iter().flat_map(|route| route.range.voters()).filter_map(|node| nodes.get(&node));
+        let zones = voters.filter(|it| !it.zone.is_empty()).map(|it| (it.http_url.clone(), it.zone.clone())).collect();
         let name = |bound: Key| bound.raw().strip_prefix(&[Space::User as u8]).map(oncekv_api::encode);
         let hint = |route: &Route| {
             let span = route.range.span.intersection(&allowed);
@@ -60,7 +62,7 @@ impl Api {
                 replicas: route.range.voters().filter_map(url).collect(),
             })
         };
-        Ok(RouteHints { routes: routes.iter().filter_map(hint).collect(), cluster: self.cluster().map(text) })
+        Ok(RouteHints { routes: routes.iter().filter_map(hint).collect(), cluster: self.cluster().map(text), zones })
     }
 }
 

@@ -183,5 +183,7 @@ fn any_reader(replicas: &Replicas, env: &mut Env, key: &Key) -> Option<NodeId> {
     }
     let voters: Vec<_> = env.routes.find(key)?.range.full_voters().filter(|&node| node != env.id).collect();
     voters.iter().for_each(|&node| env.peers.watch(node));
-    voters.into_iter().filter(|&node| env.peers.is_prompt(node)).choose(&mut env.rng)
+    let prompt = voters.into_iter().filter(|&node| env.peers.is_prompt(node));
+    let (near, far): (Vec<_>, _) = prompt.partition(|&node| env.is_in_own_zone(node));
+    if near.is_empty() { far } else { near }.into_iter().choose(&mut env.rng)
 }

@@ -79,12 +79,14 @@ impl Client {
         timeout: Duration,
         deadline: Option<Duration>,
         bulk: bool,
+        zone: Option<&str>,
     ) -> PyResult<Self> {
         let mut urls = endpoints.iter().map(String::as_str);
         let mut builder = rust::Client::builder(urls.next().unwrap_or_default()).timeout(timeout);
         builder = urls.fold(builder, rust::Builder::endpoint);
         builder = token.into_iter().fold(builder, rust::Builder::token);
         builder = ca_pem.into_iter().fold(builder, rust::Builder::ca_pem);
+        builder = zone.into_iter().fold(builder, rust::Builder::zone);
         builder = deadline.into_iter().fold(builder, rust::Builder::deadline);
         Ok(Self(Local::new(if bulk { builder.bulk() } else { builder }.build().map_err(exception)?)))
     }

@@ -197,6 +197,11 @@ impl Env {
         self.last_unique
     }
 
+    /// Nodes that name no zone are all in one.
+    pub fn is_in_own_zone(&self, node: NodeId) -> bool {
+        node == self.id || self.peers.info(node).is_some_and(|info| info.zone == self.settings.info.zone)
+    }
+
     pub fn describe_process(&mut self) -> ReportingProcess {
         let (id, voucher) = (self.last_unique.boot, Voucher::of(self.id, self.store.0.epoch()));
         ReportingProcess { id, voucher, callers: self.callers.within_a_lease(self.now.moment) }
