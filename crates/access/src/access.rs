@@ -2,7 +2,7 @@
 
 use crate::{Credentials, Grant, Registry, Role, Secret, browser, holder::Holder};
 use http::{HeaderMap, header};
-use oncekv_types::{MAX_KEY_BYTES, NameHash, Service};
+use oncekv_types::{MAX_KEY_BYTES, NameHash, PrefixRules, RULES, Service};
 use serde::{Deserialize, Serialize};
 use std::{
     num::NonZeroU32,
@@ -98,6 +98,7 @@ pub struct Access {
     /// `None` if credentials are required.
     open_to_names: Option<Arc<[String]>>,
     pub(crate) keys: Arc<Registry<Record>>,
+    pub(crate) rules: Arc<Registry<PrefixRules>>,
     pub(crate) service: Arc<dyn Service>,
     time_of_day: Arc<dyn Fn() -> SystemTime + Send + Sync>,
 }
@@ -109,6 +110,7 @@ impl Access {
             first: Arc::new(first),
             open_to_names: None,
             keys: Registry::start(service.clone(), "access-keys"),
+            rules: Registry::start(service.clone(), RULES),
             service,
             time_of_day: Arc::new(oncekv_runtime::time_of_day),
         }

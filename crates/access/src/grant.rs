@@ -14,7 +14,9 @@ use std::{fmt, str::FromStr, sync::Arc};
 pub enum Role {
     ReadOnly,
     ReadWrite,
-    /// Also manages access keys and nodes.
+    /// Format 5. Also destroys kept versions.
+    Owner,
+    /// Also manages access keys, rules and nodes.
     Admin,
 }
 
@@ -23,6 +25,7 @@ impl fmt::Display for Role {
         f.pad(match self {
             Self::ReadOnly => "read-only",
             Self::ReadWrite => "read-write",
+            Self::Owner => "owner",
             Self::Admin => "admin",
         })
     }
@@ -32,8 +35,8 @@ impl FromStr for Role {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let mut roles = [Self::ReadOnly, Self::ReadWrite, Self::Admin].into_iter();
-        roles.find(|role| role.to_string() == text).ok_or("a role is read-only, read-write or admin")
+        let mut roles = [Self::ReadOnly, Self::ReadWrite, Self::Owner, Self::Admin].into_iter();
+        roles.find(|role| role.to_string() == text).ok_or("a role is read-only, read-write, owner or admin")
     }
 }
 

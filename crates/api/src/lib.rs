@@ -2,9 +2,11 @@
 
 mod batch;
 mod escape;
+mod rules;
 
 pub use batch::{BatchApplied, BatchLine};
 pub use escape::{BadEscape, decode_pairs, decode_text, encode, encode_pairs, unescape};
+pub use rules::{BadPeriod, History, Period, Rule, RuleList};
 
 pub use oncekv_types::{PART_SIZES, is_derived};
 
@@ -14,14 +16,16 @@ use serde::{Deserialize, Serialize};
 /// How the names of our own headers begin.
 pub const HEADER_PREFIX: &str = "oncekv-";
 /// Those of them that a request may have.
-pub const REQUEST_HEADERS: [&str; 8] =
-    [ATTEMPT, ATTRIBUTES, CLUSTER, MODIFIED, MODIFIED_SHARED, PRIORITY, RESTORE, TIMEOUT];
+pub const REQUEST_HEADERS: [&str; 9] =
+    [ATTEMPT, ATTRIBUTES, CLUSTER, EXPIRES, MODIFIED, MODIFIED_SHARED, PRIORITY, RESTORE, TIMEOUT];
 
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
 /// Beside an idempotency key: an [`oncekv_types::Brief`].
 pub const ATTEMPT: &str = "oncekv-attempt";
 /// A value's attributes other than its content type, written like a query string.
 pub const ATTRIBUTES: &str = "oncekv-attributes";
+/// When a value is to be deleted: in RFC 3339, or on a put, also as a [`Period`] from now.
+pub const EXPIRES: &str = "oncekv-expires";
 /// The time that a restored value was last modified, in RFC 3339.
 pub const MODIFIED: &str = "oncekv-modified";
 /// `true` if that time was [shared](Record::modified_shared).
@@ -172,6 +176,9 @@ pub struct Registries {
     /// Each S3 bucket's settings, by its name.
     pub buckets: std::collections::BTreeMap<String, serde_json::Value>,
     pub access_keys: Option<SealedKeys>,
+    /// From format 5, those for versions and expiry, by their prefixes.
+    #[serde(default, skip_serializing_if = "std::collections::BTreeMap::is_empty")]
+    pub rules: std::collections::BTreeMap<String, oncekv_types::PrefixRules>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -210,4 +217,6 @@ pub struct RegistriesRestored {
     pub buckets: u64,
     pub access_keys: u64,
     pub access_keys_left_out: u64,
+    #[serde(default)]
+    pub rules: u64,
 }

@@ -240,10 +240,13 @@ impl Options {
     }
 }
 
-/// The access keys, which take the most rights, and then the buckets.
+/// The access keys and the rules, which take the most rights, and then the buckets.
 fn leave_out_next(registries: &mut Registries) {
     let (count, noun, needs) = match registries.access_keys.take() {
         Some(keys) => (keys.count, "access key", "an admin key"),
+        None if !registries.rules.is_empty() => {
+            (std::mem::take(&mut registries.rules).len() as u64, "rule", "an admin key")
+        }
         None => (std::mem::take(&mut registries.buckets).len() as u64, "bucket", "a read-write key with no prefix"),
     };
     warn(format_args!("Left out {}, as that needs {needs}", counted(count, noun)));
@@ -261,7 +264,7 @@ fn report(cluster: &Cluster, totals: Totals, registries: RegistriesRestored) -> 
         let keys = counted(registries.access_keys_left_out, "access key");
         warn(format_args!("Left out {keys}, as this cluster has had keys of its own or takes none; see --access-keys"));
     }
-    let counts = [(registries.buckets, "bucket"), (registries.access_keys, "access key")];
+    let counts = [(registries.buckets, "bucket"), (registries.access_keys, "access key"), (registries.rules, "rule")];
     let more: String =
         counts.iter().filter(|it| it.0 > 0).map(|(count, noun)| format!("; {}", counted(*count, noun))).collect();
     cluster.report(Report { totals, registries }, format_args!("Restored {totals}{more}"))

@@ -81,6 +81,9 @@ enum Command {
     /// Create, list or revoke access keys
     #[command(subcommand)]
     Key(admin::keys::Command),
+    /// Set, show or remove the rules that keep past versions and expire keys
+    #[command(subcommand)]
+    Rule(admin::rules::Command),
     /// Measure the cluster, checking every answer
     Bench(Box<bench::Options>),
     /// Print a script that completes these commands in a shell
@@ -114,6 +117,7 @@ async fn run(Arguments { command, client }: Arguments) -> Result<()> {
         Command::Recover(options) => options.run(&client.connect()?).await,
         Command::Rescue(options) => options.run(client.json),
         Command::Key(command) => command.run(&client.connect()?).await,
+        Command::Rule(command) => command.run(&client.connect()?).await,
         Command::Bench(options) => options.run(&client.connect()?).await,
         Command::Completions { shell } => {
             let mut script = Vec::new();

@@ -1,7 +1,7 @@
 //! Puts and deletes.
 
 use crate::{
-    Attributes, Client, Error, MAX_OBJECT_BYTES, Record,
+    Attributes, Client, Error, MAX_OBJECT_BYTES, Period, Record,
     payload::Payload,
     transport::{Call, version},
 };
@@ -149,6 +149,11 @@ impl Write<String> {
     /// Named texts to keep with the value: 8 KiB in all. S3's ETag and checksums are dropped from among them.
     pub fn attributes(self, attributes: &Attributes) -> Self {
         self.header(HeaderName::from_static(ATTRIBUTES), &oncekv_api::encode_pairs(attributes))
+    }
+
+    /// Has the key deleted after this long, unless it has been put again. An edit keeps the expiry.
+    pub fn expires_in(self, time: Period) -> Self {
+        self.header(HeaderName::from_static(oncekv_api::EXPIRES), &time.to_string())
     }
 
     /// Keeps this time, from 1970 to 9999, as when the value was last modified.

@@ -36,9 +36,8 @@ impl Api {
         call.grant.require(Role::Admin)?;
         let spec: KeySpec = self.read_json(call, upload).await?;
         // A node of release 0.4.0 would drop these when it next wrote the keys.
-        if (spec.bulk || spec.expires_in_seconds.is_some()) && self.gate.format() < Format::FIFTH {
-            let message = "a key that is bulk or expires needs format 5; run `oncekv finish-upgrade`";
-            return Err(Failure::new(StatusCode::CONFLICT, "old_format", message));
+        if spec.bulk || spec.expires_in_seconds.is_some() || spec.role == Role::Owner {
+            self.needs_format_5("a key that is bulk, expires or is an owner's")?;
         }
         let (key, credentials) = self.access.create_key(&call.grant, spec).await?;
         call.caller().remark(format!("created {}", key.id));

@@ -148,8 +148,8 @@ fn take_operation(rest: &mut &[u8]) -> Result<Operation, Failure> {
         Ok::<_, Failure>((line.to.take().ok_or_else(|| malformed("it needs a `to`"))?, source))
     };
     let (name, action) = if let Some(name) = line.put.take() {
-        let attributes =
-            kv::checked_attributes(line.attributes.take().unwrap_or_default(), Restoring::No).map_err(malformed)?;
+        let attributes = kv::checked_attributes(line.attributes.take().unwrap_or_default(), Restoring::No, None)
+            .map_err(malformed)?;
         (name, Action::Put { value: Value::new(bytes()?), attributes })
     } else if let Some(name) = line.edit.take() {
         (name, Action::Edit(edits(bytes()?, &condition)?))

@@ -4,12 +4,13 @@ use crate::{
     Api, Call,
     body::{self, Reply},
     conditions::{self, ReadCondition},
+    expiry,
     failure::Failure,
     receive::{self, Restoring, idempotency_key, text},
 };
-use http::{HeaderMap, HeaderValue, Method, StatusCode, header};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header};
 use oncekv_access::Role;
-use oncekv_api::{ATTEMPT, ATTRIBUTES, CONTENT_TYPE, MODIFIED, MODIFIED_SHARED};
+use oncekv_api::{ATTEMPT, ATTRIBUTES, CONTENT_TYPE, EXPIRES, MODIFIED, MODIFIED_SHARED};
 use oncekv_gate::Upload;
 use oncekv_large::{Large, is_reserved, size_bytes};
 use oncekv_types::{
@@ -19,7 +20,7 @@ use std::time::{Duration, SystemTime};
 
 impl Api {
     pub(crate) async fn put(&self, call: &Call, path: &str, upload: Upload) -> Result<Reply, Failure> {
-        let (write, attributes) = (deletion(call, path)?, attributes(&call.head.headers)?);
+        let (write, attributes) = (deletion(call, path)?, attributes(&call.head.headers, self.expiry(call)?)?);
         let modified_unix_ms = given_date(&call.head.headers, self.gate.format())?;
         let large = self.large_for(call, &write);
         let staged = receive::value(&large, &call.head.headers, &write.key, upload).await?;
@@ -129,7 +130,7 @@ fn given_date(headers: &HeaderMap, active: Format) -> Result<Option<GivenDate>, 
     }
 }
 
-fn attributes(headers: &HeaderMap) -> Result<Attributes, Failure> {
+fn attributes(headers: &HeaderMap, expiry: Option<(String, String)>) -> Result<Attributes, Failure> {
     let pairs = oncekv_api::decode_pairs(text(headers, ATTRIBUTES)?.unwrap_or_default());
     let content_type = text(headers, CONTENT_TYPE)?.map(|text| (CONTENT_TYPE.into(), text.into()));
     let mut attributes = Attributes::new();
@@ -140,16 +141,22 @@ fn attributes(headers: &HeaderMap) -> Result<Attributes, Failure> {
         attributes.insert(name, text);
     }
     attributes.extend(content_type);
-    checked_attributes(attributes, Restoring::of(headers)?).map_err(|problem| Failure::bad("bad_header", problem))
+    checked_attributes(attributes, Restoring::of(headers)?, expiry)
+        .map_err(|problem| Failure::bad("bad_header", problem))
 }
 
-pub fn checked_attributes(mut attributes: Attributes, restoring: Restoring) -> Result<Attributes, String> {
+pub fn checked_attributes(
+    mut attributes: Attributes,
+    restoring: Restoring,
+    expiry: Option<(String, String)>,
+) -> Result<Attributes, String> {
     if let Some((name, _)) = attributes.iter().find(|(name, _)| is_reserved(name)) {
         return Err(format!("the attribute {name:?} is the store's own"));
     }
     if restoring == Restoring::No {
-        attributes.retain(|name, _| !oncekv_api::is_derived(name));
+        attributes.retain(|name, _| !oncekv_api::is_derived(name) && name != oncekv_types::EXPIRES);
     }
+    attributes.extend(expiry);
     if attributes.iter().map(|(name, text)| name.len() + text.len()).sum::<usize>() > MAX_ATTRIBUTE_BYTES {
         return Err(format!("the content type and attributes may have {MAX_ATTRIBUTE_BYTES} bytes in all"));
     }
@@ -172,6 +179,7 @@ fn describe(status: StatusCode, item: &Item, length: u64) -> Reply {
     }
     headers.insert(header::CONTENT_LENGTH, length.into());
     headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
+    headers.extend(expiry::header(item).map(|time| (HeaderName::from_static(EXPIRES), time)));
     let others = item.attributes.iter().filter(|(name, _)| *name != CONTENT_TYPE && !is_reserved(name));
     let others = oncekv_api::encode_pairs(others);
     if !others.is_empty() {

@@ -10,6 +10,7 @@ mod conditions;
 mod cursor;
 mod delete_many;
 mod delete_prefix;
+mod expiry;
 mod failure;
 mod kv;
 mod last_restore;
@@ -23,6 +24,7 @@ mod readiness;
 mod receive;
 mod registries;
 mod routes;
+mod rules;
 mod scan;
 mod traffic;
 
@@ -37,7 +39,7 @@ use hyper::body::Body as _;
 use oncekv_access::{Access, Exported, Grant};
 use oncekv_gate::{Caller, Gate, PartlyFailed, Upload, Urgency};
 use oncekv_large::ScanKeepAlives;
-use oncekv_types::{ClusterStatus, Error, NodeMetrics, RecentRequests, Request, Response, Service};
+use oncekv_types::{ClusterStatus, Error, Format, NodeMetrics, RecentRequests, Request, Response, Service};
 use query::Query;
 use std::{
     convert::Infallible,
@@ -218,6 +220,12 @@ impl Api {
             (["v1", "last-restore"], "GET") => self.last_restore(call).await,
             (["v1", "last-restore"], "PUT") => self.note_restore(call, upload).await,
             (["v1", "registries" | "last-restore"], _) => Err(Failure::method("GET, PUT")),
+            (["v1", "rules"], "GET") => self.list_rules(&call).await,
+            (["v1", "rules"], _) => Err(Failure::method("GET")),
+            (["v1", "rules", prefix], "GET") => self.get_rule(&call, prefix).await,
+            (["v1", "rules", prefix], "PUT") => self.set_rule(&call, prefix, upload).await,
+            (["v1", "rules", prefix], "DELETE") => self.remove_rule(&call, prefix).await,
+            (["v1", "rules", _], _) => Err(Failure::method("GET, PUT, DELETE")),
             (["v1", "keys"], "GET") => self.list_keys(&call).await,
             (["v1", "keys"], "POST") => self.create_key(&call, upload).await,
             (["v1", "keys"], _) => Err(Failure::method("GET, POST")),
@@ -242,6 +250,14 @@ impl Api {
             ) => Err(Failure::method("POST")),
             _ => Err(Failure::new(StatusCode::NOT_FOUND, "no_such_path", "no such path; keys are under /v1/kv/")),
         }
+    }
+
+    fn needs_format_5(&self, what: &str) -> Result<(), Failure> {
+        if self.gate.format() >= Format::FIFTH {
+            return Ok(());
+        }
+        let message = format!("{what} needs format 5; run `oncekv finish-upgrade`");
+        Err(Failure::new(StatusCode::CONFLICT, "old_format", message))
     }
 
     async fn readiness(&self) -> Result<Reply, Failure> {

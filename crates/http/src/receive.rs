@@ -7,7 +7,7 @@ use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header, reque
 use http_body_util::BodyStream;
 use hyper::body::{Body as _, Frame};
 use oncekv_api::{
-    ATTEMPT, ATTRIBUTES, IDEMPOTENCY_KEY, MAX_PARTS, MODIFIED, MODIFIED_SHARED, NOW, RESTORE, RESTORE_PARTS,
+    ATTEMPT, ATTRIBUTES, EXPIRES, IDEMPOTENCY_KEY, MAX_PARTS, MODIFIED, MODIFIED_SHARED, NOW, RESTORE, RESTORE_PARTS,
 };
 use oncekv_gate::{Reservation, Upload};
 use oncekv_large::{
@@ -44,6 +44,7 @@ pub fn check_headers(head: &Parts) -> Result<(), Failure> {
                 "it goes with a write's Idempotency-Key"
             }
             MODIFIED | MODIFIED_SHARED | RESTORE if path == "/v1/batch" => "only a put by itself sets that",
+            EXPIRES if !names_key || head.method != Method::PUT => "only a put by itself sets that",
             ATTRIBUTES if !reads && !names_key => "only values have attributes",
             _ => continue,
         };

@@ -1,22 +1,24 @@
-//! The buckets and access keys in a backup of the whole cluster. No secret leaves unsealed.
+//! The buckets, access keys and rules in a backup of the whole cluster. No secret leaves unsealed.
 
 use crate::{
     Api, Call,
     body::{self, Reply},
     failure::Failure,
 };
-use oncekv_access::{Credentials, Role};
+use oncekv_access::{Credentials, Role, parse_rules};
 use oncekv_api::{RegistriesRestored, SealedKeys};
 use oncekv_gate::Upload;
 use oncekv_types::{Key, Space, Span};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
-/// [`oncekv_api::Registries`], with the buckets left as text for their owner to parse.
+/// [`oncekv_api::Registries`], with the buckets and rules left as text for their owners to parse.
 #[derive(Serialize, Deserialize)]
 struct Registries<Text> {
     buckets: Text,
     access_keys: Option<SealedKeys>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rules: Option<Text>,
 }
 
 /// The same for [`oncekv_api::RestoreRegistries`].
@@ -39,7 +41,11 @@ impl Api {
         require_all_keys(call, Role::ReadOnly)?;
         let export = async || {
             let access_keys = self.access.export_keys().await?.map(|(count, sealed)| SealedKeys { count, sealed });
-            Ok(Registries { buckets: self.buckets.export().await?, access_keys })
+            Ok(Registries {
+                buckets: self.buckets.export().await?,
+                access_keys,
+                rules: self.access.export_rules().await?,
+            })
         };
         self.counted_json(call, export).await
     }
@@ -49,17 +55,26 @@ impl Api {
         require_all_keys(call, Role::ReadWrite)?;
         let (bytes, _reservation) = self.receive(call, upload).await?;
         // The parser's message could quote the token.
-        let RestoreRegistries { registries: Registries { buckets, access_keys }, old_admin_key, add_access_keys } =
-            serde_json::from_slice(&bytes).map_err(|_| Failure::bad("bad_body", "this is no request to restore"))?;
+        let RestoreRegistries {
+            registries: Registries { buckets, access_keys, rules },
+            old_admin_key,
+            add_access_keys,
+        } = serde_json::from_slice(&bytes).map_err(|_| Failure::bad("bad_body", "this is no request to restore"))?;
         let old_admin = old_admin_key.map(|token| token.parse::<Credentials>()).transpose();
         let old_admin = old_admin.map_err(|error| Failure::bad("bad_body", error))?;
         // Before the access keys are added, so that a refusal changes nothing.
         let count = self.buckets.check(buckets).await?;
         let mut restored = RegistriesRestored { buckets: count as u64, ..Default::default() };
+        let rules = rules.map(|text| self.needs_format_5("a rule").and(Ok(parse_rules(text)?))).transpose()?;
         if let Some(SealedKeys { count, sealed }) = access_keys {
             restored.access_keys =
                 self.access.import_keys(&call.grant, &sealed, old_admin.as_ref(), add_access_keys).await?;
             restored.access_keys_left_out = count.saturating_sub(restored.access_keys);
+        }
+        // Before the buckets, so that none is ever without its versioning.
+        if let Some(rules) = rules {
+            self.access.import_rules(&call.grant, &rules).await?;
+            restored.rules = rules.len() as u64;
         }
         if count > 0 {
             self.buckets.import(call.service.clone(), buckets).await?;

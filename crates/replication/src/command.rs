@@ -103,6 +103,9 @@ pub enum Command {
     /// Format 5. Raises [`oncekv_types::Stamps::bases_stay_until`].
     #[n(16)]
     KeepBasesInPlace(#[n(0)] oncekv_types::ClusterTime),
+    /// Format 5. Raises [`oncekv_types::Stamps::rules`].
+    #[n(20)]
+    NoteRules(#[n(0)] u64),
 }
 
 /// What a receipt is filed under.
@@ -343,6 +346,11 @@ impl Proposal {
     /// Whether it is a [`Command::Write`], which is seen without decoding that.
     pub fn writes(bytes: &[u8]) -> bool {
         Self::command_number(bytes) == Some(1)
+    }
+
+    /// The same for a [`Command::NoteRules`].
+    pub fn notes_rules(bytes: &[u8]) -> bool {
+        Self::command_number(bytes) == Some(20)
     }
 
     fn command_number(bytes: &[u8]) -> Option<u32> {

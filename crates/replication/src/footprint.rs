@@ -67,7 +67,9 @@ impl Command {
             Self::DeleteSpan(deletion) => range.span.covers(&deletion.step),
             Self::Anonymize(names) => names.iter().all(|name| range.span.contains(&name.key)),
             Self::EraseTombstones { keys, .. } => keys.iter().all(|key| range.span.contains(key)),
-            Self::Barrier | Self::Check(_) | Self::CleanBundles(_) | Self::KeepBasesInPlace(_) => true,
+            Self::Barrier | Self::Check(_) | Self::CleanBundles(_) | Self::KeepBasesInPlace(_) | Self::NoteRules(_) => {
+                true
+            }
             Self::Age { generation, .. }
             | Self::Reconfigure { generation, .. }
             | Self::Split { generation, .. }
@@ -97,7 +99,11 @@ impl Command {
                 Footprint { keys: keys.iter().chain(taken).collect(), bases: all_blobs(taken.iter()), ..nothing }
             }
             // Catch-up always compares all intents and decisions.
-            Self::Barrier | Self::Check(_) | Self::EraseDecision(_) | Self::KeepBasesInPlace(_) => nothing,
+            Self::Barrier
+            | Self::Check(_)
+            | Self::EraseDecision(_)
+            | Self::KeepBasesInPlace(_)
+            | Self::NoteRules(_) => nothing,
             Self::Reconfigure { .. } | Self::Intend { .. } | Self::Freeze { .. } | Self::Abandon { .. } => {
                 Footprint { reshapes: Some(Reshape::KeepsKeys), ..nothing }
             }

@@ -56,6 +56,7 @@ fn commands() {
         }),
         Command::EraseDecision(holder()),
         Command::KeepBasesInPlace(oncekv_types::ClusterTime(1)),
+        Command::NoteRules(1),
     ]);
     golden.record(Proposal { command: Command::Barrier, id: UNIQUE, time: None });
     insta::assert_snapshot!(golden);

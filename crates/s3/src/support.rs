@@ -51,6 +51,7 @@ const MEANINGFUL: Allowed = &[
     oncekv_api::ATTEMPT,
     oncekv_api::ATTRIBUTES,
     oncekv_api::CLUSTER,
+    oncekv_api::EXPIRES,
     oncekv_api::MODIFIED,
     oncekv_api::MODIFIED_SHARED,
     oncekv_api::RESTORE,

@@ -30,6 +30,7 @@ mod readers;
 mod record;
 mod releases;
 mod remains;
+mod rules;
 mod script;
 mod seeds;
 mod shape;

@@ -162,7 +162,7 @@ impl Record {
         match (&call.request, answer) {
             (Request::List { scan, .. }, _) if scan.span.start.is_in(Space::Internal) => {}
             (Request::Write(Write { change: Change::Nothing, .. }), _) => {}
-            (Request::Write(sent), _) if sent.key.raw()[0] == Space::User as u8 => {
+            (Request::Write(sent), _) if sent.key.is_in(Space::User) && !is_front_key(&sent.key) => {
                 push(Action::Write(write(sent, answer, &self.patched)));
                 self.note_written(&sent.key, sent.change.body().filter(|_| matches!(sent.change, Change::Put { .. })));
             }

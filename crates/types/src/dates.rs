@@ -15,6 +15,8 @@ use std::num::NonZeroU64;
 pub const SETTLES_WITHIN_S: u64 = 15;
 /// A date that is further ahead is wrong, and the key's next value doesn't follow it.
 pub const MOST_AHEAD_S: u64 = 15 * 60;
+/// The end of the year 9999. No date in HTTP or S3 can be later.
+pub const LATEST_UNIX_MS: u64 = 253_402_300_799_999;
 /// Before format 5, an item's milliseconds were these if it shared its second with the value that it replaced. They were
 /// even if it replaced nothing and followed no recent delete, and otherwise odd. Rows and backups still have such dates.
 pub const SHARED_MS: u64 = 999;

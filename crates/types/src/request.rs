@@ -347,6 +347,14 @@ pub enum Request {
     /// `Step`. Stores the span's first deltas again, whole, so that they need no earlier value. Clients see no change.
     #[n(51)]
     DropBases(#[n(0)] Span),
+    /// Format 5. `Step`. Has the span's first range note that its leaders need this change of the rules.
+    #[n(100)]
+    NoteRules {
+        #[n(0)]
+        span: Span,
+        #[n(1)]
+        serial: u64,
+    },
     /// `Purge`. Has the node erase from its files all that was dead when it first got this `purge`.
     #[n(52)]
     Purge {
@@ -406,6 +414,7 @@ impl Request {
             | Self::ShareTable(..)
             | Self::Table { .. }
             | Self::DropBases(_)
+            | Self::NoteRules { .. }
             | Self::Purge { .. }
             | Self::Vouch { .. }
             | Self::DirtyBundles(_)

@@ -87,6 +87,12 @@ pub struct Stamps {
     /// Of the last entry in which a key took the blobs of another.
     #[cbor(n(8), default, skip_if = "is_default")]
     pub last_move: Stamp,
+    /// The serial of the last change of the [rules](crate::Rules) that may bear on its keys.
+    #[cbor(n(10), default, skip_if = "is_default")]
+    pub rules: u64,
+    /// Until it has had a value with an expiry of its own, its leader looks for none.
+    #[cbor(n(11), default, skip_if = "is_default")]
+    pub has_had_expiries: bool,
 }
 
 impl Stamps {
@@ -118,6 +124,8 @@ impl Stamps {
             has_had_tombstones: self.has_had_tombstones || other.has_had_tombstones,
             bases_stay_until: self.bases_stay_until.max(other.bases_stay_until),
             last_move: self.last_move.max(other.last_move),
+            rules: self.rules.max(other.rules),
+            has_had_expiries: self.has_had_expiries || other.has_had_expiries,
             intents: self.intents + other.intents,
             covers_format_4: self.covers_format_4 && other.covers_format_4,
             latest_brief_ms: self.latest_brief_ms.max(other.latest_brief_ms),

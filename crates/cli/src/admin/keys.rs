@@ -21,7 +21,7 @@ pub enum Command {
         /// A label for people
         #[arg(default_value = "", hide_default_value = true)]
         name: String,
-        /// read-only, read-write or admin
+        /// read-only, read-write, owner (which may also destroy kept versions) or admin
         #[arg(long, default_value = "read-only")]
         role: Role,
         /// Allow only the keys that begin with this [default: all keys]

@@ -8,6 +8,7 @@ pub mod node;
 pub mod purge;
 pub mod recover;
 pub mod repair;
+pub mod rules;
 pub mod status;
 pub mod upgrade;
 pub mod verify;

@@ -8,7 +8,7 @@ use super::{
 use crate::{connect::Cluster, output::say};
 use anyhow::{Context, Result, ensure};
 use base64::{Engine, engine::general_purpose::STANDARD};
-use oncekv_client::{MAX_VALUE_BYTES, Write};
+use oncekv_client::{MAX_VALUE_BYTES, Period, Write};
 use serde_json::json;
 use std::{
     io::{self, Read},
@@ -29,8 +29,11 @@ pub struct Put {
     /// Only if the key has no value
     #[arg(long)]
     if_absent: bool,
+    /// Have the key deleted after this long, such as `1h`, unless it has been put again
+    #[arg(long, value_name = "TIME")]
+    expires: Option<Period>,
     /// Add to the end of the key's value, which must exist, and may have up to 16 MiB afterwards
-    #[arg(long, conflicts_with_all = ["if_absent", "content_type"])]
+    #[arg(long, conflicts_with_all = ["if_absent", "content_type", "expires"])]
     append: bool,
 }
 
@@ -87,6 +90,9 @@ impl Put {
     fn options(&self, mut put: Write<String>) -> Write<String> {
         if let Some(text) = &self.content_type {
             put = put.content_type(text);
+        }
+        if let Some(time) = self.expires {
+            put = put.expires_in(time);
         }
         match &self.if_version {
             Some(version) => put.if_version(version.trim_matches('"')),

@@ -31,6 +31,7 @@ mod registries;
 mod relay;
 mod rescue;
 mod revocation;
+mod rules;
 mod scans;
 mod tar_archives;
 mod transfers;

@@ -11,6 +11,7 @@ mod peers;
 mod progress;
 mod roll;
 mod routes;
+mod rules;
 mod silence;
 mod store;
 mod time_of_day;
@@ -38,6 +39,7 @@ use progress::{HeardProgress, OwnProgress};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use roll::Roll;
 use routes::Routes;
+use rules::RulesCopy;
 use std::sync::Arc;
 pub use store::{Custody, StoreHandle};
 use time_of_day::TimeOfDay;
@@ -58,6 +60,7 @@ pub struct Env {
     pub lasting_routes: LastingRoutes,
     pub roll: Roll,
     pub folders: Folders,
+    pub rules: RulesCopy,
     pub waiters: Waiters,
     pub change_waiters: ChangeWaiters,
     pub waits: Waits,
@@ -102,6 +105,7 @@ impl Env {
             lasting_routes,
             roll,
             folders,
+            rules: RulesCopy::default(),
             waiters,
             change_waiters: ChangeWaiters::default(),
             waits: Waits::default(),
@@ -129,6 +133,11 @@ impl Env {
     /// For dating a write.
     pub fn today_unix_ms(&self) -> u64 {
         self.time_of_day.unix_ms(self.now.unix_ms)
+    }
+
+    /// Most nodes' clocks have passed this.
+    pub fn past_unix_ms(&self) -> u64 {
+        self.time_of_day.past_unix_ms()
     }
 
     /// How far this node's time of day is ahead of [`Env::today`].

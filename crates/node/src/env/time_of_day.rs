@@ -45,6 +45,11 @@ impl TimeOfDay {
         (self.compared_at_ms, self.bounds) = (now_ms, Some((clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2])));
     }
 
+    /// It allows for a date from a clock that is as slow as goes uncorrected, to the second.
+    pub(super) fn past_unix_ms(&self) -> u64 {
+        self.bounds.map_or(0, |(least, _)| least.saturating_sub(MOST_BEHIND_MS + 1000))
+    }
+
     pub(super) fn unix_ms(&self, own_unix_ms: u64) -> u64 {
         match self.bounds {
             Some((least, _)) if own_unix_ms + MOST_BEHIND_MS < least => least,

@@ -95,6 +95,7 @@ pub(super) fn apply(
         Command::KeepBasesInPlace(until) => {
             replica.stamps.bases_stay_until = replica.stamps.bases_stay_until.max(Some(until))
         }
+        Command::NoteRules(serial) => replica.stamps.rules = replica.stamps.rules.max(serial),
         Command::Barrier => {}
         Command::Check(span) => {
             let span = span.intersection(&replica.range().span);

@@ -211,7 +211,7 @@ fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, rem
                     false
                 }
             }
-            Command::DeleteSpan(_) | Command::EraseDecision(_) => true,
+            Command::DeleteSpan(_) | Command::EraseDecision(_) | Command::NoteRules(_) => true,
             // The writes after it did nothing.
             Command::Freeze { .. } => break,
             // No client was told of these, and the new range starts afresh.

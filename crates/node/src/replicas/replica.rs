@@ -10,7 +10,8 @@ use super::{
     standing::{Standing, Title},
     watchers::Watchers,
 };
-use oncekv_replication::{Group, Surroundings};
+use crate::env::Env;
+use oncekv_replication::{Group, Proposal, Surroundings};
 use oncekv_storage::{Result, Store};
 use oncekv_types::{
     AsOf, Descriptor, Few, Generation, Key, LogIndex, Moment, NodeId, Order, Position, Role, Route, Span, Stamps, Term,
@@ -155,6 +156,16 @@ impl Replica {
 
     pub fn stamps(&self) -> Stamps {
         self.stamps
+    }
+
+    /// Whether its node has every change of the rules that has been answered, and bears on its keys. Only a leader can tell.
+    pub fn knows_rules(&self, env: &Env) -> bool {
+        // One of its own term has not been answered before it is applied here.
+        let has_applied_all_notes = || {
+            self.group.applied().term == self.group.term()
+                || !self.group.unapplied(self.group.last().index).any(|entry| Proposal::notes_rules(entry))
+        };
+        env.rules.is_leased(env.now.moment) || (self.stamps.rules <= env.rules.serial() && has_applied_all_notes())
     }
 
     pub fn count(&self) -> Count {

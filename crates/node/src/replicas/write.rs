@@ -202,6 +202,9 @@ impl Applying<'_> {
     /// Every entry that gives a key an item comes through here.
     fn note_stored(&mut self, key: &Key, old: Option<&Record>, item: &Item) {
         past_dates::note_stored(self.env, item);
+        if self.time.is_some() && item.expires_unix_ms().is_some() {
+            self.replicas.at(self.range).stamps.has_had_expiries = true;
+        }
         self.flag_bundle(key, old, Some(item));
         self.wake_readers(key);
         self.replicas.at(self.range).count_mut().replace(key, old.map(|old| &old.item), Some(item));

@@ -19,7 +19,7 @@ use crate::{
     shipping::{Feeds, Inbox},
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared},
     upkeep::bundles,
-    writes::{Attempt, Forwarder, Leader, batches, spans},
+    writes::{Attempt, Forwarder, Leader, batches, rules, spans},
 };
 use futures_util::{FutureExt, TryFutureExt, future::BoxFuture};
 use oncekv_types::{BatchOutcome, Error, Format, Formats, Key, NameHash, NodeId, Outcome, Request, Response, Span};
@@ -165,7 +165,9 @@ impl Services {
             Request::List { ref scan, .. } => (scan.span.start.clone(), Who::Reader),
             Request::DeleteSpan(delete) => return spans::forward(&self.cx, &self.router, delete, taken).await,
             Request::Flush(key) => return Box::pin(self.forwarder.flush(key)).await,
-            Request::StartCheck(ref span) | Request::DropBases(ref span) => (span.start.clone(), Who::Leader),
+            Request::StartCheck(ref span) | Request::DropBases(ref span) | Request::NoteRules { ref span, .. } => {
+                (span.start.clone(), Who::Leader)
+            }
             Request::NextPage { ref cursor, .. } | Request::CloseScan(ref cursor) => {
                 return response(self.router.call_keeper(cursor.node, Op::Client(request), FIND_WITHIN).await?);
             }
@@ -337,6 +339,9 @@ impl Services {
             Request::DropBases(span) => {
                 Box::pin(purge::step(&self.cx, &self.repair, &self.leader, span)).await.map(Response::Step)
             }
+            Request::NoteRules { span, serial } => {
+                Box::pin(rules::note(&self.cx, span, serial)).await.map(Response::Step)
+            }
             Request::Purge { purge, .. } => {
                 self.hot.clear();
                 Ok(Response::Purge(self.purges.poll(purge).await))
@@ -359,6 +364,7 @@ impl Services {
             }
             Request::ShareTable(copy, leased_until) => {
                 let (now, table) = (self.cx.now(), copy.table);
+                self.cx.env(|env| env.rules.share(&copy, leased_until));
                 self.leader.permits.with(|permits| permits.share(copy, leased_until, now));
                 Ok(self.report_table(table, Some(u64::MAX)))
             }

@@ -2,11 +2,13 @@
 
 mod ageing;
 pub mod bundles;
+mod expiry;
 mod orphans;
 mod survey;
 mod tombstones;
 
 pub use ageing::age_receipts;
+pub use expiry::expire_forever;
 pub use orphans::{Orphans, has_orphans};
 pub use survey::survey_forever;
 pub use tombstones::{erase_some as erase_tombstones, expire_tombstones_forever};

@@ -318,6 +318,9 @@ impl Round {
         if !replica.group().takes_proposals() || replica.is_losing(key, env.now.moment) {
             return Verdict::Wait(Limit::RangeChange);
         }
+        if key.is_in(Space::User) && !replica.knows_rules(env) {
+            return Verdict::Wait(Limit::RangeChange);
+        }
         if let Some(error) = lost_receipts::refusal_of_write(env, replica.range(), command) {
             return Verdict::End(Fate::Refused(error));
         }

@@ -15,6 +15,7 @@ mod pace;
 mod permits;
 mod preconditions;
 mod repeats;
+pub mod rules;
 pub mod spans;
 mod turns;
 mod uplinks;

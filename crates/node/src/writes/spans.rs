@@ -110,7 +110,8 @@ async fn plan(cx: &Cx, delete: &DeleteSpan, most_keys: usize) -> Served<ControlF
         Served::Ok((env.store.view().clone(), own.range().clone(), own.group().applied()))
     })?;
     // A client's cursor may have any length, and the receipt is filed under it.
-    let part = Span { start: part.start.shortened().max(range.span.start.clone()), end: part.end };
+    let start = part.start.shortened().max(range.span.start.clone());
+    let part = Span { end: part.end.min(cx.env(|env| env.rules.latest().next_bound(&start))), start };
     let look = move |view: &View| {
         let receipt = receipts::find(view, &range.span.start, &part.start, &idempotency_key)?;
         if let Some(first) = receipt.and_then(|it| it.step) {
@@ -124,10 +125,13 @@ async fn plan(cx: &Cx, delete: &DeleteSpan, most_keys: usize) -> Served<ControlF
 
 impl Plan {
     /// Adds the keys that the log has written since the snapshot. `None` unless this node leads at `start`, and the step
-    /// is still no repeat.
+    /// is still no repeat, and under one rule.
     fn propose(self, replicas: &mut Replicas, env: &mut Env, start: &Key) -> Option<Receiver<Fate>> {
         let own = replicas.owner(start).filter(|own| repeats::may_propose_step(own, env, &self.deletion))?;
         let SpanDeletion { step, found, idempotency_key } = self.deletion;
+        if !own.knows_rules(env) || env.rules.latest().next_bound(&step.start) < step.end {
+            return None;
+        }
         let written = own.written_after(self.applied).filter(|_| *own.range() == self.range);
         let found = written.map_or_else(|| step.clone(), |keys| widen(found, &step, keys));
         let command = Command::DeleteSpan(SpanDeletion { step, found, idempotency_key });

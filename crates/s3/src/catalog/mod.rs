@@ -15,7 +15,7 @@ use crate::{
 };
 use oncekv_access::{Records, Registry};
 use oncekv_gate::Gate;
-use oncekv_types::{MAX_VALUE_BYTES, ReceiptOptions, Service};
+use oncekv_types::{LATEST_UNIX_MS, MAX_VALUE_BYTES, ReceiptOptions, Service};
 use s3s::{S3Error, S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -24,8 +24,6 @@ pub use oncekv_api::MAX_BUCKETS;
 
 /// The list is one value, and this leaves room for the most buckets that have no rules.
 const MAX_BYTES_WITH_RULES: usize = MAX_VALUE_BYTES / 4;
-/// The end of the year 9999. S3's dates can't be later.
-const LATEST_UNIX_MS: u64 = 253_402_300_799_999;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct BucketRecord {

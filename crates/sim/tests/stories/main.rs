@@ -16,6 +16,7 @@ mod deltas;
 mod discoveries;
 mod edits;
 mod estimates;
+mod expiry;
 mod failover;
 mod forced;
 mod former_nodes;

@@ -80,6 +80,8 @@ fn batches() {
     golden.record(key().staged(1, &oncekv_types::Span::all()).unwrap());
     golden.record(oncekv_types::Stamps {
         intents: 1,
+        rules: 4,
+        has_had_expiries: true,
         last_move: oncekv_types::Stamp(3),
         bases_stay_until: Some(ClusterTime(2)),
         ..Default::default()

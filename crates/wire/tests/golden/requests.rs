@@ -135,6 +135,7 @@ fn requests() {
         Request::CleanBundles(vec![DIRTY]),
         Request::Batch(crate::batches::batch()),
         Request::DropBases(span()),
+        Request::NoteRules { span: span(), serial: 1 },
         Request::Purge { node, purge: 1 },
         Request::Vouch { node, absent: vec![node] },
         Request::Receipt { key: key(), idempotency_key: "i".into() },

@@ -1,0 +1,113 @@
+//! The cluster's rules for versions and expiry: reading and changing them, for both APIs. Leaders carry them out.
+
+use crate::{Access, AccessError, Grant, Records, Role, barrier::pass_ranges};
+use oncekv_types::{
+    BucketRules, Error, Expire, History, Key, MAX_KEY_BYTES, PrefixRules, Request, Rule, Rules, Space, Span,
+};
+use serde_json::value::{RawValue, to_raw_value};
+
+/// Every node parses all of them at each change.
+const MAX_TABLE_BYTES: usize = 2 << 20;
+
+const TOO_MUCH: AccessError = AccessError::Invalid("a cluster's rules may take 2 MiB in all");
+
+/// For those in a backup.
+pub fn parse_rules(text: &RawValue) -> Result<Records<PrefixRules>, AccessError> {
+    if text.get().len() > MAX_TABLE_BYTES {
+        return Err(TOO_MUCH);
+    }
+    let rules = serde_json::from_str::<Records<PrefixRules>>(text.get()).ok();
+    rules.filter(|rules| rules.values().all(PrefixRules::is_valid)).ok_or(AccessError::Invalid("a rule is malformed"))
+}
+
+impl Access {
+    /// `None` if there are none.
+    pub async fn export_rules(&self) -> Result<Option<Box<RawValue>>, Error> {
+        let rules = self.all_rules().await?;
+        Ok((!rules.is_empty()).then(|| to_raw_value(&rules).expect("records have text keys")))
+    }
+
+    /// As of now.
+    pub async fn all_rules(&self) -> Result<Records<PrefixRules>, Error> {
+        self.rules.all().await
+    }
+
+    /// As of now.
+    pub async fn bucket_rules(&self, bucket: &str) -> Result<Option<BucketRules>, Error> {
+        self.rules.refresh().await?;
+        Ok(self.cached_bucket_rules(bucket))
+    }
+
+    /// On a node that is cut off from the system range, they may be out of date.
+    pub fn cached_bucket_rules(&self, bucket: &str) -> Option<BucketRules> {
+        self.rules.cached(&format!("{bucket}/"))?.bucket
+    }
+
+    /// An expiry holds for the values that are written from now on, and for those that had one by a rule already.
+    pub async fn set_rule(
+        &self,
+        caller: &Grant,
+        prefix: &str,
+        history: Option<History>,
+        expire_after_s: Option<u32>,
+    ) -> Result<(), AccessError> {
+        caller.require(Role::Admin)?;
+        let now_unix_ms = self.now_unix_ms();
+        self.change_rules(caller, prefix, |table| {
+            let before = Rules::from(table.clone()).rule(&Key::new(Space::User, prefix)).and_then(|rule| rule.expire);
+            let since_unix_ms = before.map_or(now_unix_ms, |before| before.since_unix_ms);
+            let expire = expire_after_s.map(|after_s| Expire { after_s, since_unix_ms });
+            table.entry(prefix.into()).or_default().rule = Some(Rule { history, expire });
+        })
+        .await
+    }
+
+    pub async fn remove_rule(&self, caller: &Grant, prefix: &str) -> Result<(), AccessError> {
+        caller.require(Role::Admin)?;
+        self.change_rules(caller, prefix, |table| table.entry(prefix.into()).or_default().rule = None).await
+    }
+
+    /// The caller's right to the bucket must have been checked. With `None`, the bucket has no rules.
+    pub async fn change_bucket_rules(
+        &self,
+        caller: &Grant,
+        bucket: &str,
+        edit: impl Fn(&mut Option<BucketRules>),
+    ) -> Result<(), AccessError> {
+        let prefix = format!("{bucket}/");
+        self.change_rules(caller, &prefix, |table| edit(&mut table.entry(prefix.clone()).or_default().bucket)).await
+    }
+
+    /// Adds those of a backup. It replaces and removes none.
+    pub async fn import_rules(&self, caller: &Grant, saved: &Records<PrefixRules>) -> Result<(), AccessError> {
+        caller.require(Role::Admin)?;
+        self.change_rules(caller, "", |table| {
+            for (prefix, PrefixRules { rule, bucket }) in saved.clone() {
+                let present = table.entry(prefix).or_default();
+                (present.rule, present.bucket) = (present.rule.or(rule), present.bucket.take().or(bucket));
+            }
+        })
+        .await
+    }
+
+    /// Returns once the change holds for every write under the prefix that begins later.
+    async fn change_rules(
+        &self,
+        caller: &Grant,
+        prefix: &str,
+        edit: impl Fn(&mut Records<PrefixRules>),
+    ) -> Result<(), AccessError> {
+        let checked = |table: &mut Records<PrefixRules>| {
+            edit(table);
+            table.retain(|_, rules| *rules != PrefixRules::default());
+            if table.keys().any(|prefix| prefix.len() > MAX_KEY_BYTES) {
+                return Err(AccessError::Invalid("a prefix is at most 1,024 bytes"));
+            }
+            let fits = serde_json::to_vec(table).expect("records have text keys").len() <= MAX_TABLE_BYTES;
+            fits.then_some(()).ok_or(TOO_MUCH)
+        };
+        self.rules.change(&*caller.guard(&self.service), checked).await?;
+        let (span, serial) = (Span::prefix(Key::new(Space::User, prefix)), self.rules.settled_serial().await?);
+        Ok(pass_ranges(&*self.service, span, |span| Request::NoteRules { span, serial }).await?)
+    }
+}

@@ -1,0 +1,28 @@
+//! A value's own expiry, which is kept among its attributes.
+
+use crate::{Api, Call, failure::Failure, receive::text};
+use http::HeaderValue;
+use oncekv_api::{EXPIRES, Period};
+use oncekv_types::Item;
+use std::time::{Duration, UNIX_EPOCH};
+
+impl Api {
+    /// The attribute for a put's header.
+    pub(crate) fn expiry(&self, call: &Call) -> Result<Option<(String, String)>, Failure> {
+        let Some(text) = text(&call.head.headers, EXPIRES)? else { return Ok(None) };
+        self.needs_format_5("an expiry")?;
+        let from_now = text.parse().map(|period: Period| call.arrived + Duration::from_secs(period.seconds().into()));
+        let Ok(time) = from_now.or_else(|_| humantime::parse_rfc3339(text)) else {
+            let message =
+                format!("{EXPIRES} is a time such as 2027-01-05T14:30:00Z, or whole seconds such as 90s or 1h");
+            return Err(Failure::bad("bad_header", message));
+        };
+        let unix_ms = time.duration_since(UNIX_EPOCH).expect("neither is before 1970").as_nanos().div_ceil(1_000_000);
+        Ok(Some((oncekv_types::EXPIRES.into(), unix_ms.to_string())))
+    }
+}
+
+pub fn header(item: &Item) -> Option<HeaderValue> {
+    let time = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(item.expires_unix_ms()?));
+    Some(time.to_string().try_into().expect("a date is plain text"))
+}

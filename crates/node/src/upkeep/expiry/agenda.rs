@@ -1,0 +1,141 @@
+//! The values of one range that expire next. It is kept in the leader's memory alone, so an expiry costs no row of the index.
+//!
+//! A walk over the range finds the soonest, and a look at its changes adds to them. The next walk is due once they have run out.
+
+use super::Basis;
+use crate::{cx::Cx, scheduler::Caller, task::Served, writes::Forwarder};
+use futures_util::future::join_all;
+use itertools::Itertools;
+use oncekv_storage::{Record, Result, View};
+use oncekv_types::{Change, Condition, Key, Rules, Space, Stamp, Version, Write};
+use std::{collections::BTreeSet, sync::Arc};
+
+/// For each of a step's keys.
+const ROOM_BYTES: usize = 128;
+/// Times a step's keys.
+const ROWS_FACTOR: usize = 16;
+
+pub struct Agenda {
+    pub(super) basis: Basis,
+    /// A key may have been written again since.
+    soonest: BTreeSet<(u64, Key, Version)>,
+    bytes: usize,
+    /// No value that was left out for lack of room is due sooner.
+    complete_until: u64,
+    /// It has seen the changes up to this, or with `None`, has yet to walk.
+    seen: Option<Stamp>,
+    /// Where the walk or the look that is under way goes on, and the range's stamp at its start.
+    pass: Option<(Key, Stamp)>,
+}
+
+fn size_bytes(key: &Key) -> usize {
+    size_of::<(u64, Key, Version)>() + key.raw().len()
+}
+
+impl Agenda {
+    pub(super) fn new(basis: Basis) -> Self {
+        Self { basis, soonest: BTreeSet::new(), bytes: 0, complete_until: u64::MAX, seen: None, pass: None }
+    }
+
+    /// Returns whether there is more to do at once.
+    pub async fn step(&mut self, cx: &Cx, forwarder: &Arc<Forwarder>, today_unix_ms: u64) -> Served<bool> {
+        if self.pass.is_none() && self.soonest.is_empty() && self.complete_until <= today_unix_ms {
+            *self = Self::new(self.basis.clone());
+        }
+        let step_keys = cx.env(|env| env.settings.step_keys);
+        let mut deleted = self.delete_due(cx, forwarder, today_unix_ms, step_keys).await;
+        if let Ok(false) = deleted {
+            self.read(cx, today_unix_ms, step_keys).await?;
+            deleted = self.delete_due(cx, forwarder, today_unix_ms, step_keys).await;
+        }
+        while self.bytes > step_keys * ROOM_BYTES
+            && let Some((due, key, _)) = self.soonest.pop_last()
+        {
+            (self.bytes, self.complete_until) = (self.bytes - size_bytes(&key), due);
+        }
+        Ok(deleted? || self.pass.is_some())
+    }
+
+    async fn read(&mut self, cx: &Cx, today_unix_ms: u64, step_keys: usize) -> Served<()> {
+        let (view, last) = cx.with(|replicas, env| {
+            let own = replicas.get(self.basis.range).ok_or_else(|| env.elsewhere(&self.basis.span.start))?;
+            Served::Ok((env.store.view().clone(), own.stamps().last))
+        })?;
+        if self.pass.is_none() && self.seen == Some(last) {
+            return Ok(());
+        }
+        let (from, began_at) = self.pass.clone().unwrap_or_else(|| (self.basis.span.start.clone(), last));
+        let (span, seen, rules) = (self.basis.span.from(&from), self.seen, self.basis.rules.clone());
+        let read = move |view: &View| match seen {
+            None => list(view.items(&span), &rules, today_unix_ms, step_keys),
+            Some(seen) => {
+                let changed = view.changed_after(&span, seen).filter_map_ok(|(key, record)| Some((key, record?)));
+                list(changed, &rules, today_unix_ms, step_keys)
+            }
+        };
+        let Listed { expiring, next } = cx.unless_stalled(cx.read_index(&view, read)).await??;
+        for entry in expiring.into_iter().filter(|(due, ..)| *due < self.complete_until) {
+            let bytes = size_bytes(&entry.1);
+            self.bytes += if self.soonest.insert(entry) { bytes } else { 0 };
+        }
+        self.seen = if next.is_none() { Some(began_at) } else { seen };
+        self.pass = next.map(|next| (next, began_at));
+        Ok(())
+    }
+
+    /// Returns whether more are due. A delete that fails stays on the agenda.
+    async fn delete_due(
+        &mut self,
+        cx: &Cx,
+        forwarder: &Arc<Forwarder>,
+        today_unix_ms: u64,
+        step_keys: usize,
+    ) -> Served<bool> {
+        let is_due = |(due, ..): &(u64, Key, Version)| *due <= today_unix_ms;
+        let due = Vec::from_iter(self.soonest.iter().take_while(|it| is_due(it)).take(step_keys).cloned());
+        if !due.is_empty() && !self.basis.holds(cx) {
+            return Err(cx.elsewhere(&self.basis.span.start));
+        }
+        let delete = |(_, key, version): &(u64, Key, Version)| {
+            let write = Write::new(key.clone(), Change::Delete, Condition::version(*version));
+            let taken = cx.env(|env| env.clock.take(env.clock.back_at()));
+            forwarder.write_taken(write, taken, Caller::default().with_urgency(None, true))
+        };
+        let mut result = Ok(());
+        for (entry, outcome) in due.iter().zip(join_all(due.iter().map(delete)).await) {
+            match crate::task::survive(outcome)? {
+                Some(_deleted_or_written_since) => {
+                    self.soonest.remove(entry);
+                    self.bytes -= size_bytes(&entry.1);
+                }
+                None => result = Err(cx.elsewhere(&entry.1)),
+            }
+        }
+        result.map(|()| self.soonest.first().is_some_and(is_due))
+    }
+}
+
+struct Listed {
+    expiring: Vec<(u64, Key, Version)>,
+    next: Option<Key>,
+}
+
+fn list(
+    rows: impl Iterator<Item = Result<(Key, Record)>>,
+    rules: &Rules,
+    today_unix_ms: u64,
+    step_keys: usize,
+) -> Result<Listed> {
+    let (mut expiring, mut due_keys) = (Vec::new(), 0);
+    for (number, row) in rows.enumerate() {
+        let (key, Record { item, .. }) = row?;
+        if due_keys == step_keys || number == ROWS_FACTOR * step_keys {
+            return Ok(Listed { expiring, next: Some(key) });
+        }
+        if let Some(due) = rules.expiry_unix_ms(&key, &item).filter(|_| key.is_in(Space::User) && !key.is_staged()) {
+            due_keys += usize::from(due <= today_unix_ms);
+            expiring.push((due, key, item.version));
+        }
+    }
+    Ok(Listed { expiring, next: None })
+}

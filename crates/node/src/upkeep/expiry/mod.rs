@@ -1,0 +1,69 @@
+//! A leader deletes the values that have expired. No read looks at a clock, so one may be served a little longer.
+
+mod agenda;
+mod calendar;
+
+use crate::{
+    cx::Cx,
+    env::Env,
+    replicas::Replica,
+    task::{Served, survive},
+    writes::Forwarder,
+};
+use agenda::Agenda;
+use calendar::Calendar;
+use oncekv_types::{RangeId, Rules, Span, Term};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// What is known of a range's expiries holds for as long as this does.
+#[derive(Clone, PartialEq)]
+struct Basis {
+    range: RangeId,
+    span: Span,
+    term: Term,
+    rules: Arc<Rules>,
+}
+
+impl Basis {
+    /// `None` unless the replica may expire things now.
+    fn of(own: &Replica, env: &Env) -> Option<Self> {
+        let (group, range) = (own.group(), own.range());
+        let leads = group.is_leader() && own.standing().serves() && group.has_working_quorum(&env.peers);
+        (leads && own.knows_rules(env)).then(|| Self {
+            range: range.id,
+            span: range.span.clone(),
+            term: group.term(),
+            rules: env.rules.latest().clone(),
+        })
+    }
+
+    fn holds(&self, cx: &Cx) -> bool {
+        cx.with(|replicas, env| replicas.get(self.range).and_then(|own| Self::of(own, env))).as_ref() == Some(self)
+    }
+}
+
+/// Ranges take steps in turn, so one in which everything is due delays no other.
+pub async fn expire_forever(cx: Cx, forwarder: Arc<Forwarder>) -> Served<()> {
+    let (mut calendar, mut agendas, mut has_more) = (Calendar::default(), BTreeMap::<RangeId, Agenda>::new(), false);
+    loop {
+        if !std::mem::take(&mut has_more) {
+            cx.sleep(LOOK_EVERY).await;
+        }
+        let Some(today_unix_ms) = cx.env(|env| calendar.read(env.now.moment, env.past_unix_ms())) else { continue };
+        let mut earlier = std::mem::take(&mut agendas);
+        for basis in bases(&cx, |own, rules| own.stamps().has_had_expiries || rules.may_expire_in(&own.range().span)) {
+            let kept = earlier.remove(&basis.range).filter(|agenda| agenda.basis == basis);
+            let agenda = agendas.entry(basis.range).or_insert(kept.unwrap_or_else(|| Agenda::new(basis)));
+            has_more |= survive(agenda.step(&cx, &forwarder, today_unix_ms).await)? == Some(true);
+        }
+    }
+}
+
+fn bases(cx: &Cx, is_wanted: impl Fn(&Replica, &Rules) -> bool) -> Vec<Basis> {
+    cx.with(|replicas, env| {
+        let wanted = replicas.iter().filter(|own| is_wanted(own, env.rules.latest()));
+        wanted.filter_map(|own| Basis::of(own, env)).collect()
+    })
+}

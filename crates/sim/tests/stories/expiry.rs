@@ -1,0 +1,162 @@
+//! Values that expire, and how rules reach the leaders. The record of the load leaves these keys out, as nobody asks for their deletes.
+
+use crate::{members, tell, version};
+use oncekv_sim::{Cluster, Shape, secs};
+use oncekv_types::{
+    BucketRules, Change, EXPIRES, Error, Expire, Lifecycle, Limit, PrefixRules, Request, Response, Rule,
+};
+
+const DAY_MS: i64 = 86_400_000;
+
+fn today_unix_ms(cluster: &mut Cluster) -> u64 {
+    let node = cluster.any_node();
+    version(cluster.put(node, "clock", 10));
+    let Ok(Response::Found { item, .. }) = cluster.get(node, "clock") else { panic!("it has just been put") };
+    item.modified_unix_ms
+}
+
+fn put_until(cluster: &mut Cluster, key: &str, unix_ms: u64) {
+    let mut write = cluster.write(key, Some(3000));
+    if let Change::Put { attributes, .. } = &mut write.change {
+        attributes.insert(EXPIRES.into(), unix_ms.to_string());
+    }
+    version(cluster.call(0, Request::Write(write)));
+}
+
+fn left(cluster: &mut Cluster) -> Vec<String> {
+    let entries = cluster.eventually("no scan", |cluster| {
+        let node = cluster.any_node();
+        cluster.scan_all(node)
+    });
+    entries.iter().filter_map(|entry| entry.key().name().strip_prefix("front-").map(String::from)).collect()
+}
+
+fn expiring(after_s: u32, since_unix_ms: u64) -> PrefixRules {
+    PrefixRules { rule: Some(Rule { history: None, expire: Some(Expire { after_s, since_unix_ms }) }), bucket: None }
+}
+
+#[test]
+fn more_values_than_a_leader_remembers_each_go_in_their_time_across_splits_and_a_failover() {
+    let mut shape = Shape::default();
+    shape.settings.range_max_bytes = 64 << 10;
+    tell(shape, |cluster| {
+        let (began_unix_ms, began) = (today_unix_ms(cluster), cluster.now);
+        let due_s = |number: u64| 60 + number * 37 % 200;
+        for number in 100..300 {
+            put_until(cluster, &format!("front-{number}"), began_unix_ms + 1000 * due_s(number));
+        }
+        cluster.sleep(secs(20));
+        assert!(cluster.routes(0).len() > 3);
+        let leader = members(cluster, "front-150")[0];
+        cluster.after(secs(100), move |cluster| cluster.kill(leader));
+        while cluster.now - began < secs(290) {
+            let (before, left, after) = (cluster.now - began, left(cluster), cluster.now - began);
+            for number in 100..300 {
+                let (is_left, due) = (left.contains(&number.to_string()), secs(due_s(number)));
+                assert!(if is_left { before < due + secs(15) } else { after >= due }, "{number} at {after:?}");
+            }
+            cluster.sleep(secs(5));
+        }
+    });
+}
+
+#[test]
+fn a_value_that_replaces_one_at_the_last_moment_stays() {
+    tell(Shape::default(), |cluster| {
+        let due_unix_ms = today_unix_ms(cluster) + 5000;
+        (0..40).for_each(|number| put_until(cluster, &format!("front-{number}"), due_unix_ms));
+        cluster.sleep(secs(6));
+        for number in 0..40 {
+            version(cluster.put(1, &format!("front-{number}"), 100));
+            cluster.sleep(secs(1) / 10);
+        }
+        cluster.sleep(secs(20));
+        assert_eq!(left(cluster).len(), 40);
+    });
+}
+
+#[test]
+fn a_leader_whose_clock_is_a_year_ahead_expires_nothing_early_even_after_a_restart() {
+    tell(Shape::default(), |cluster| {
+        let today = today_unix_ms(cluster);
+        put_until(cluster, "front-later", today + DAY_MS as u64);
+        for node in cluster.nodes() {
+            cluster.nodes().for_each(|node| cluster.kill(node));
+            cluster
+                .nodes()
+                .for_each(|other| cluster.machines[other].wall_skew_ms = 365 * DAY_MS * i64::from(other == node));
+            cluster.nodes().for_each(|node| cluster.start(node));
+            cluster.sleep(secs(30));
+            assert_eq!(left(cluster), ["later"]);
+        }
+    });
+}
+
+#[test]
+fn when_all_clocks_leap_ahead_and_are_set_right_nothing_has_expired_early() {
+    tell(Shape::default(), |cluster| {
+        let today = today_unix_ms(cluster);
+        put_until(cluster, "front-later", today + DAY_MS as u64);
+        cluster.sleep(secs(3));
+        for skew_ms in [2 * DAY_MS, 0] {
+            cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = skew_ms);
+            cluster.sleep(secs(120));
+            assert_eq!(left(cluster), ["later"]);
+        }
+    });
+}
+
+#[test]
+fn a_rule_spares_earlier_values_and_those_with_their_own_expiry_and_all_once_it_is_removed() {
+    tell(Shape::default(), |cluster| {
+        version(cluster.put(0, "front-a/earlier", 100));
+        let since = today_unix_ms(cluster);
+        let rules = [("front-a/", expiring(20, since)), ("front-b/", expiring(20, since))];
+        cluster.set_rules(&rules);
+        for key in ["a/later", "a/saved", "b/later", "c"] {
+            version(cluster.put(0, &format!("front-{key}"), 100));
+        }
+        put_until(cluster, "front-a/own", since + DAY_MS as u64);
+        cluster.sleep(secs(15));
+        version(cluster.put(0, "front-a/saved", 100));
+        cluster.set_rules(&rules[..1]);
+        cluster.sleep(secs(15));
+        assert_eq!(left(cluster), ["a/earlier", "a/own", "a/saved", "b/later", "c"]);
+        cluster.sleep(secs(15));
+        assert_eq!(left(cluster), ["a/earlier", "a/own", "b/later", "c"]);
+    });
+}
+
+#[test]
+fn a_lifecycle_expires_objects_of_any_date_but_only_by_its_enabled_rules() {
+    tell(Shape::default(), |cluster| {
+        for key in ["logs/a", "other", "tmp/a"] {
+            version(cluster.put(0, &format!("front-b/{key}"), 100));
+        }
+        let rule = |prefix: &str, is_enabled| Lifecycle {
+            prefix: prefix.into(),
+            is_enabled,
+            expire_unix_ms: Some(0),
+            ..Lifecycle::default()
+        };
+        let in_a_day = Lifecycle { is_enabled: true, expire_days: Some(1), ..Lifecycle::default() };
+        let lifecycle = vec![rule("logs/", false), rule("tmp/", true), in_a_day];
+        let bucket = Some(BucketRules { lifecycle, ..BucketRules::default() });
+        cluster.set_rules(&[("front-b/", PrefixRules { rule: None, bucket })]);
+        cluster.sleep(secs(10));
+        assert_eq!(left(cluster), ["b/logs/a", "b/other"]);
+    });
+}
+
+#[test]
+fn a_leader_that_has_lost_the_rules_proposes_no_write_until_it_has_them_again() {
+    tell(Shape::default(), |cluster| {
+        let share = cluster.set_rules(&[("front-", expiring(20, 0))]);
+        cluster.nodes().for_each(|node| cluster.kill(node));
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.wait_until_healthy();
+        assert_eq!(cluster.put(0, "a", 100), Err(Error::Overloaded(Limit::RangeChange)));
+        cluster.nodes().for_each(|node| _ = cluster.call(node, share.clone()));
+        version(cluster.put(0, "a", 100));
+    });
+}

@@ -1,0 +1,248 @@
+//! What the keys under a prefix keep of their past, and when they expire.
+//!
+//! A leader looks up what a write keeps as it proposes that. When things are due is in no log: it follows from their dates and
+//! the rules of the day, so a rule that is lengthened or removed spares what is still there.
+
+use crate::{Item, Key, Space, Span, format::is_default};
+use minicbor::{CborLen, Decode, Encode};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, ops::Bound};
+
+/// The name of the table that has a [`PrefixRules`] for each prefix.
+pub const RULES: &str = "rules";
+/// The attribute of a value whose put gave it an expiry.
+pub const EXPIRES: &str = "oncekv-expires-unix-ms";
+
+const DAY_MS: u64 = 86_400_000;
+
+/// What a write keeps of the value that it replaces.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct Keep {
+    /// Only the last value of each such period is kept. With `None`, all are.
+    #[n(0)]
+    pub every_s: Option<u32>,
+    /// As S3's versioning can be.
+    #[cbor(n(1), default, skip_if = "is_default")]
+    pub is_suspended: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PrefixRules {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rule: Option<Rule>,
+    /// Only for a bucket's name and a slash.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bucket: Option<BucketRules>,
+}
+
+/// One with neither part exempts its keys from the rule of a shorter prefix.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rule {
+    pub history: Option<History>,
+    pub expire: Option<Expire>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    pub every_s: Option<u32>,
+    /// From when a version was replaced. With `None` it stays.
+    pub for_s: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Expire {
+    pub after_s: u32,
+    /// Values with earlier dates stay.
+    pub since_unix_ms: u64,
+}
+
+/// What was set through S3.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BucketRules {
+    /// Tells the bucket from others that have had its name.
+    pub created_unix_ms: u64,
+    pub versioning: Option<Versioning>,
+    pub lifecycle: Vec<Lifecycle>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Versioning {
+    Enabled,
+    Suspended,
+}
+
+/// One of S3's lifecycle rules. All that match a key count, and they hold for objects of any date.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lifecycle {
+    pub id: String,
+    /// Within the bucket.
+    pub prefix: String,
+    /// Whether it came in a `Filter`, which is how it is given back.
+    pub has_filter: bool,
+    pub is_enabled: bool,
+    pub expire_days: Option<u32>,
+    pub expire_unix_ms: Option<u64>,
+    pub noncurrent_days: Option<u32>,
+    /// So many of a key's newest past versions stay, however old they are.
+    pub newer_noncurrent: Option<u32>,
+    pub expires_lone_markers: Option<bool>,
+    pub abort_upload_days: Option<u32>,
+}
+
+#[derive(Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(from = "BTreeMap<String, PrefixRules>")]
+pub struct Rules(BTreeMap<Key, PrefixRules>);
+
+impl From<BTreeMap<String, PrefixRules>> for Rules {
+    fn from(table: BTreeMap<String, PrefixRules>) -> Self {
+        Self(table.into_iter().map(|(prefix, rules)| (Key::new(Space::User, &prefix), rules)).collect())
+    }
+}
+
+impl Rules {
+    /// That of the key's longest prefix which has one.
+    pub fn rule(&self, key: &Key) -> Option<Rule> {
+        self.matching(key).find_map(|(_, rules)| rules.rule)
+    }
+
+    pub fn keep(&self, key: &Key) -> Option<Keep> {
+        match (self.matching(key).find_map(|(_, rules)| rules.bucket.as_ref()?.versioning), self.history(key)) {
+            (Some(Versioning::Enabled), _) => Some(Keep::default()),
+            (_, Some(History { every_s, .. })) => Some(Keep { every_s, is_suspended: false }),
+            (Some(Versioning::Suspended), None) => Some(Keep { every_s: None, is_suspended: true }),
+            (None, None) => None,
+        }
+    }
+
+    /// All keys from this one up to there have the same prefixes' rules.
+    pub fn next_bound(&self, key: &Key) -> Key {
+        let next_start = self.0.range((Bound::Excluded(key), Bound::Unbounded)).next().map(|(start, _)| start.clone());
+        let own_end = self.matching(key).next().map(|(prefix, _)| prefix.prefix_end());
+        next_start.into_iter().chain(own_end).min().unwrap_or(Key::END)
+    }
+
+    /// A value's own expiry comes before any rule's.
+    pub fn expiry_unix_ms(&self, key: &Key, item: &Item) -> Option<u64> {
+        let date = item.modified_unix_ms;
+        item.expires_unix_ms().or_else(|| {
+            let by_rule = self.rule(key).and_then(|rule| rule.expire).filter(|it| it.since_unix_ms <= date);
+            let by_rule = by_rule.map(|it| date + 1000 * u64::from(it.after_s));
+            let by_lifecycle = |it: &Lifecycle| it.expire_days.map(|days| days_after(date, days)).or(it.expire_unix_ms);
+            self.lifecycle(key).filter_map(by_lifecycle).chain(by_rule).min()
+        })
+    }
+
+    /// False if no rule gives any value of the span an expiry.
+    pub fn may_expire_in(&self, span: &Span) -> bool {
+        self.overlapping(span).any(|rules| {
+            rules.rule.is_some_and(|rule| rule.expire.is_some())
+                || rules.lifecycle().any(|it| it.expire_days.is_some() || it.expire_unix_ms.is_some())
+        })
+    }
+
+    /// A bucket's versioning is a rule too, so that of a shorter prefix takes none of its versions.
+    fn history(&self, key: &Key) -> Option<History> {
+        let is_versioned = |rules: &PrefixRules| rules.bucket.as_ref().is_some_and(|it| it.versioning.is_some());
+        self.matching(key).find(|(_, rules)| rules.rule.is_some() || is_versioned(rules))?.1.rule?.history
+    }
+
+    fn lifecycle<'a>(&'a self, key: &'a Key) -> impl Iterator<Item = &'a Lifecycle> {
+        self.matching(key).flat_map(|(bucket, rules)| {
+            rules.lifecycle().filter(|it| key.raw()[bucket.raw().len()..].starts_with(it.prefix.as_bytes()))
+        })
+    }
+
+    fn overlapping<'a>(&'a self, span: &'a Span) -> impl Iterator<Item = &'a PrefixRules> {
+        let within = self.0.range(&span.start..).take_while(|(prefix, _)| **prefix < span.end);
+        self.matching(&span.start).chain(within).map(|(_, rules)| rules)
+    }
+
+    /// The key's prefixes that have any, longest first.
+    fn matching<'a>(&'a self, key: &'a Key) -> impl Iterator<Item = (&'a Key, &'a PrefixRules)> {
+        let mut left = if self.0.is_empty() { &[] } else { key.raw() };
+        std::iter::from_fn(move || {
+            while !left.is_empty() {
+                let (prefix, rules) = self.0.range(..=Key::from_raw(left)).next_back()?;
+                let shared = left.iter().zip(prefix.raw()).take_while(|(one, other)| one == other).count();
+                if shared == prefix.raw().len() {
+                    left = &left[..shared - 1];
+                    return Some((prefix, rules));
+                }
+                left = &left[..shared];
+            }
+            None
+        })
+    }
+}
+
+impl PrefixRules {
+    /// No time in them is zero, and no date is past the year 9999.
+    pub fn is_valid(&self) -> bool {
+        let Rule { history, expire } = self.rule.unwrap_or_default();
+        let History { every_s, for_s } = history.unwrap_or_default();
+        let is_valid = |it: &Lifecycle| {
+            ![it.expire_days, it.noncurrent_days, it.abort_upload_days].contains(&Some(0))
+                && it.expire_unix_ms <= Some(crate::LATEST_UNIX_MS)
+        };
+        ![every_s, for_s, expire.map(|it| it.after_s)].contains(&Some(0))
+            && self.bucket.iter().flat_map(|bucket| &bucket.lifecycle).all(is_valid)
+    }
+
+    fn lifecycle(&self) -> impl Iterator<Item = &Lifecycle> {
+        self.bucket.iter().flat_map(|bucket| &bucket.lifecycle).filter(|it| it.is_enabled)
+    }
+}
+
+/// S3 rounds this up to a midnight of UTC.
+fn days_after(unix_ms: u64, days: u32) -> u64 {
+    (unix_ms + u64::from(days) * DAY_MS).next_multiple_of(DAY_MS)
+}
+
+impl Item {
+    /// What its put gave it.
+    pub fn expires_unix_ms(&self) -> Option<u64> {
+        self.attributes.get(EXPIRES)?.parse().ok().filter(|&unix_ms| unix_ms <= crate::LATEST_UNIX_MS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn key(name: &str) -> Key {
+        Key::new(Space::User, name)
+    }
+
+    fn every(seconds: u32) -> PrefixRules {
+        let history = Some(History { every_s: Some(seconds), for_s: None });
+        PrefixRules { rule: Some(Rule { history, expire: None }), bucket: None }
+    }
+
+    fn rules<const N: usize>(table: [(&str, PrefixRules); N]) -> Rules {
+        BTreeMap::from_iter(table.map(|(prefix, rules)| (prefix.to_owned(), rules))).into()
+    }
+
+    #[test]
+    fn the_longest_prefix_counts_past_neighbours_that_sort_between() {
+        let exempt = PrefixRules { rule: Some(Rule::default()), bucket: None };
+        let rules = rules([("", every(1)), ("a/", every(2)), ("a/b/", every(3)), ("a/bb", exempt)]);
+        let kept = ["0", "a", "a/", "a/b/c", "a/b0", "a/bb", "a/c", "b"].map(|name| rules.keep(&key(name))?.every_s);
+        assert_eq!(kept, [Some(1), Some(1), Some(2), Some(3), Some(2), None, Some(2), Some(1)]);
+        assert_eq!(rules.keep(&Key::new(Space::Internal, "a/")), None);
+        let bounds = ["0", "a/", "a/b/c", "a/c"].map(|name| rules.next_bound(&key(name)));
+        assert_eq!(bounds, ["a/", "a/b/", "a/b0", "a0"].map(key));
+    }
+
+    #[test]
+    fn a_versioned_bucket_keeps_all_whatever_other_rules_say() {
+        let bucket = |versioning| PrefixRules {
+            rule: None,
+            bucket: Some(BucketRules { versioning: Some(versioning), ..BucketRules::default() }),
+        };
+        let (on, off) = (bucket(Versioning::Enabled), bucket(Versioning::Suspended));
+        let rules = rules([("", every(1)), ("on/", on), ("on/drafts/", every(2)), ("off/", off)]);
+        assert_eq!(["on/a", "on/drafts/a"].map(|name| rules.keep(&key(name))), [Some(Keep::default()); 2]);
+        assert_eq!(rules.keep(&key("off/a")), Some(Keep { every_s: None, is_suspended: true }));
+    }
+}
