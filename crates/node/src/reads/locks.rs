@@ -47,7 +47,7 @@ pub(super) async fn pass(cx: &Cx, router: &Router, key: &Key, holder: Holder) ->
 }
 
 /// `None` once it has waited long enough.
-async fn pause(cx: &Cx, began: Moment) -> Option<()> {
+pub async fn pause(cx: &Cx, began: Moment) -> Option<()> {
     let waited = cx.now() - began;
     cx.sleep_exactly((waited / 4).clamp(Duration::from_micros(500), TICK / 2)).await;
     (waited < FIND_WITHIN / 2).then_some(())
@@ -84,7 +84,7 @@ pub async fn outlast(cx: &Cx, span: &Span) -> Served<()> {
 
 /// For a leader. Waits until no key of the span is locked, or about to be.
 ///
-/// After a tick it has new batches barred. Were that done at once, deletes that follow each other would keep all batches out.
+/// After a tick it has new batches barred. That costs each of them a second try.
 pub async fn await_none(cx: &Cx, span: &Span, bar: impl Fn(&Span)) -> Served<()> {
     let began = cx.now();
     let is_locked = || {

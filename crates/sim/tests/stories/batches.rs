@@ -272,6 +272,32 @@ fn a_prefix_delete_gets_past_batches_that_always_have_its_key_locked() {
     });
 }
 
+/// On such disks a batch keeps its lock for over a tick, so each delete that meets one bars the next.
+#[test]
+fn prefix_deletes_and_batches_that_never_pause_all_succeed() {
+    tell_on_many_ranges(|cluster| {
+        let names = far_apart(cluster);
+        cluster.script.drag = Some(Box::new(|_, _| ms(40)));
+        let (end, mut open) = (cluster.now + secs(7), [None; 8]);
+        while cluster.now < end {
+            for (client, open) in open.iter_mut().enumerate() {
+                if let Some(id) = *open {
+                    let Some(answer) = cluster.answer(id) else { continue };
+                    assert!(answer.is_ok(), "client {client} got {answer:?}");
+                }
+                let request = if client < 2 {
+                    batch(names.each_ref().map(|name| put(cluster, name, 100)).into())
+                } else {
+                    let (span, idempotency_key) = (Span::prefix(key(&names[0])), format!("{client} {:?}", cluster.now));
+                    Request::DeleteSpan(DeleteSpan { span, idempotency_key, permit: None, expiry: None })
+                };
+                *open = Some(cluster.submit(0, request));
+            }
+            cluster.sleep(ms(1));
+        }
+    });
+}
+
 #[test]
 fn scans_of_all_ranges_succeed_under_a_stream_of_batches() {
     tell_on_many_ranges(|cluster| {

@@ -1,6 +1,7 @@
 //! A leader's part for one section of a batch: it stages the values, and proposes the entry that takes them.
 
 use crate::{
+    reads::locks,
     replicas::{Fate, intents},
     scheduler::{Caller, OVERHEAD_BYTES, Tenant, Waiter},
     task::{Fail, Served},
@@ -58,9 +59,8 @@ impl Leader {
         let tenant = tenant.map_or_else(Tenant::default, Tenant);
         let waiter = Waiter { caller: Caller::default().with_urgency(None, is_bulk), tenant, since: self.cx.now() };
         let (proposer, key) = (Proposer { range, term, holder, waiter, expiry }, section.clauses[0].key.clone());
-        if self.barred.with(|spans| spans.values().any(|span| section.clauses.iter().any(|it| span.contains(&it.key))))
-        {
-            return Err(self.cx.elsewhere(&key));
+        if !self.pass_bars(&proposer.holder, &section, waits).await? {
+            return Ok(Reply::Conflict);
         }
         let last = (self.cx.env(|env| env.unique()), carrier(key.clone()));
         match self.propose_section(&proposer, section, BatchPhase::Prepare { waits }, last).await? {
@@ -70,6 +70,24 @@ impl Leader {
             Some(_) => Err(self.cx.elsewhere(&key)),
             None => Err(Fail::Lost),
         }
+    }
+
+    /// Whether the section may go on, beside prefix deletes that have barred new locks. If it `waits`, it outlasts those, and
+    /// goes before any that come later.
+    ///
+    /// A batch that has a lock in the span is what the delete waits for. Any other has locked only lower keys, so no wait closes a circle.
+    async fn pass_bars(&self, holder: &Holder, section: &Section, waits: bool) -> Served<bool> {
+        let (began, mut bars) = (self.cx.now(), self.barred.with(|spans| spans.clone()));
+        bars.retain(|_, span| section.clauses.iter().any(|clause| span.contains(&clause.key)));
+        for (step, span) in bars {
+            let is_awaited = locks::within(&self.cx, &span).await?.iter().any(|(_, intent)| intent.holder == *holder);
+            while !is_awaited && self.barred.with(|spans| spans.contains_key(&step)) {
+                if !waits || locks::pause(&self.cx, began).await.is_none() {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
     }
 
     /// The fate of the last entry, which gets this id and is carried by this write, if it is known. With an error, it had no effect.
