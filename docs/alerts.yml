@@ -66,3 +66,13 @@ groups:
         for: 15m
         labels: { severity: ticket }
         annotations: { summary: "The slowest 1% of puts take over 250 ms" }
+      - alert: OncekvMirrorBehind
+        expr: min by (prefix) (oncekv_mirror_lag_seconds) > 30
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "The mirror of '{{ $labels.prefix }}' is over 30 s behind, or has stopped" }
+      - alert: OncekvMirrorConflicts
+        expr: max by (prefix) (oncekv_mirror_conflicts) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "Keys under '{{ $labels.prefix }}' keep other values than the mirror's source has" }

@@ -15,6 +15,14 @@ pub trait Exported: Send + Sync {
     /// Adds none unless all are valid, and the result is within the registry's limits.
     fn import<'a>(&'a self, through: Arc<dyn Service>, records: &'a RawValue)
     -> BoxFuture<'a, Result<(), AccessError>>;
+    /// For a mirror. It changes nothing, and says so, unless the record is `from`, or `to` already.
+    fn swap<'a>(
+        &'a self,
+        through: Arc<dyn Service>,
+        name: &'a str,
+        from: Option<serde_json::Value>,
+        to: Option<serde_json::Value>,
+    ) -> BoxFuture<'a, Result<bool, AccessError>>;
 }
 
 const MALFORMED: AccessError = AccessError::Invalid("an access key in the backup is malformed");

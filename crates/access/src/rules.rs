@@ -4,7 +4,7 @@ use crate::{Access, AccessError, Grant, Records, Role, barrier::pass_ranges};
 use oncekv_types::{
     BucketRules, Error, Expire, History, Key, MAX_KEY_BYTES, PrefixRules, Request, Rule, Rules, Space, Span,
 };
-use serde_json::value::{RawValue, to_raw_value};
+use serde_json::value::{RawValue, Value, to_raw_value};
 
 /// Every node parses all of them at each change.
 const MAX_TABLE_BYTES: usize = 2 << 20;
@@ -88,6 +88,29 @@ impl Access {
             }
         })
         .await
+    }
+
+    /// For a mirror. It changes nothing, and says so, unless the prefix has `from`, or `to` already.
+    pub async fn swap_rules(
+        &self,
+        caller: &Grant,
+        prefix: &str,
+        from: Option<Value>,
+        to: Option<Value>,
+    ) -> Result<bool, AccessError> {
+        caller.require(Role::Admin)?;
+        let parse = |rules: Option<Value>| {
+            let table = Records::from_iter(rules.map(|rules| (prefix.into(), rules)));
+            parse_rules(&to_raw_value(&table).expect("it has text keys")).map(|mut table| table.remove(prefix))
+        };
+        let (from, to) = (parse(from)?, parse(to)?);
+        let swap = |table: &mut Records<PrefixRules>| {
+            if table.get(prefix) == from.as_ref() {
+                table.insert(prefix.into(), to.clone().unwrap_or_default());
+            }
+        };
+        self.change_rules(caller, prefix, swap).await?;
+        Ok(self.rules.cached(prefix) == to)
     }
 
     /// Returns once the change holds for every write under the prefix that begins later.

@@ -2,11 +2,14 @@
 
 mod batch;
 mod escape;
+pub mod mirror;
 mod rules;
+mod span;
 
 pub use batch::{BatchApplied, BatchLine};
 pub use escape::{BadEscape, decode_pairs, decode_text, encode, encode_pairs, unescape};
 pub use rules::{BadPeriod, History, Period, Rule, RuleList};
+pub use span::Span;
 
 pub use oncekv_types::{PART_SIZES, is_derived};
 
@@ -16,8 +19,8 @@ use serde::{Deserialize, Serialize};
 /// How the names of our own headers begin.
 pub const HEADER_PREFIX: &str = "oncekv-";
 /// Those of them that a request may have.
-pub const REQUEST_HEADERS: [&str; 9] =
-    [ATTEMPT, ATTRIBUTES, CLUSTER, EXPIRES, MODIFIED, MODIFIED_SHARED, PRIORITY, RESTORE, TIMEOUT];
+pub const REQUEST_HEADERS: [&str; 10] =
+    [ATTEMPT, ATTRIBUTES, CLUSTER, EXPIRES, mirror::HEADER, MODIFIED, MODIFIED_SHARED, PRIORITY, RESTORE, TIMEOUT];
 
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
 /// Beside an idempotency key: an [`oncekv_types::Brief`].

@@ -7,7 +7,7 @@ use crate::{
     archive::Listed,
     listing::{self, Line, Lines, Walk, overlay},
     source::Backup,
-    span::Span,
+    span::{self, Span},
     threads::wait,
 };
 use anyhow::Result;
@@ -42,9 +42,14 @@ impl Earlier<'_> {
     /// The keys come first. So one that changes meanwhile is among the changes, or has a version that is gone for good.
     fn stand_in(&self, archive: usize, part: &Span) -> Result<Lines<'static>> {
         let point = self.backup.point(archive).expect("an archive of changes has a point");
-        let present = self.list(part.scan(self.client, self.prefix), Scan::changes, part, true)?;
+        let present = self.list(span::scan(part, self.client, self.prefix), Scan::changes, part, true)?;
         let changed = |since: &dyn Fn(Scan) -> ChangeScan| {
-            unless_gone(self.list(self.backup.spans[archive].scan(self.client, self.prefix), since, part, false))
+            unless_gone(self.list(
+                span::scan(&self.backup.spans[archive], self.client, self.prefix),
+                since,
+                part,
+                false,
+            ))
         };
         if let Some(changed) = changed(&|scan| scan.since(point))? {
             return Ok(overlay(present, changed));

@@ -1,4 +1,4 @@
-//! Backups: `backup`, `restore` and `check-backup`.
+//! Copies elsewhere: `backup`, `restore`, `check-backup` and [`mirror`].
 //!
 //! A backup is one archive, or a repository with an archive for each span of keys.
 
@@ -15,6 +15,7 @@ mod last_restore;
 mod listing;
 mod manifest;
 mod members;
+pub mod mirror;
 mod parts;
 mod pipe;
 mod plan;

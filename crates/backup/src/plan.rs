@@ -6,7 +6,7 @@ use crate::{
     archive::Header,
     earlier::unless_gone,
     save::Job,
-    span::Span,
+    span::{self, Span},
     threads::{for_each, retrying, wait},
 };
 use anyhow::{Result, ensure};
@@ -46,7 +46,7 @@ impl Plan {
             true => Ok(vec![(range.span.start.clone(), range.nodes.clone())]),
             false => retrying(|| cut(client, &header.prefix, range, part_bytes)),
         };
-        let hints = routes(client, &header.prefix)?;
+        let hints = wait(routes(client, &header.prefix))?;
         let starts = for_each(jobs, &around(ranges(hints.routes, &header.prefix)?, &kept), cut)?;
         let buckets = job.registries()?.unwrap_or_default().buckets;
         Ok(Self { parts: spans(starts.into_iter().flatten().collect()), header, cluster: hints.cluster, buckets })
@@ -76,12 +76,12 @@ fn spans(starts: BTreeMap<String, Vec<String>>) -> Vec<Planned> {
     starts.into_iter().zip(ends).map(|((start, nodes), end)| Planned { span: Span { start, end }, nodes }).collect()
 }
 
-fn routes(client: &Client, prefix: &str) -> Result<RouteHints> {
+pub async fn routes(client: &Client, prefix: &str) -> Result<RouteHints> {
     let path = format!("/v1/routes?prefix={}", encode(prefix));
-    Ok(wait(client.call_json(Method::GET, &path, None::<&()>))?)
+    Ok(client.call_json(Method::GET, &path, None::<&()>).await?)
 }
 
-fn ranges(routes: Vec<RouteHint>, prefix: &str) -> Result<Vec<Planned>> {
+pub fn ranges(routes: Vec<RouteHint>, prefix: &str) -> Result<Vec<Planned>> {
     let mut starts = BTreeMap::from([(String::new(), Vec::new())]);
     for route in routes {
         // A range may begin in the middle of a character, or at more than any key, and a scan can't.
@@ -97,7 +97,7 @@ fn ranges(routes: Vec<RouteHint>, prefix: &str) -> Result<Vec<Planned>> {
 fn can_keep(job: &Job, span: &Span, part_bytes: u64) -> Result<bool> {
     let Some(point) = job.earlier_point(span) else { return Ok(false) };
     let fits = wait(async {
-        let (mut changes, mut bytes) = (span.scan(&job.client, &job.header.prefix).since(point).await?, 0);
+        let (mut changes, mut bytes) = (span::scan(span, &job.client, &job.header.prefix).since(point).await?, 0);
         while let Some(change) = changes.next().await? {
             match change {
                 Change::Stored(record, _) if bytes > 0 && bytes + record.size > part_bytes => return Ok(false),
@@ -124,7 +124,7 @@ fn around(ranges: Vec<Planned>, kept: &BTreeMap<String, Span>) -> Vec<Planned> {
 fn cut(client: &Client, prefix: &str, range: &Planned, part_bytes: u64) -> Result<Vec<(String, Vec<String>)>> {
     wait(async {
         let (mut starts, mut bytes) = (vec![(range.span.start.clone(), range.nodes.clone())], 0);
-        let mut scanner = range.span.scan(client, prefix).await?;
+        let mut scanner = span::scan(&range.span, client, prefix).await?;
         while let Some(Entry::Key(record, _)) = scanner.next().await? {
             if bytes > 0 && bytes + record.size > part_bytes {
                 starts.push((record.key, range.nodes.clone()));

@@ -67,6 +67,14 @@ fn without_parts(attributes: Attributes) -> Attributes {
     saved.attributes
 }
 
+/// Has a put keep all that was saved. Its body begins with the [`list`](Saved::take_list).
+pub fn restoring(put: Write<String>, saved: &Saved, list: &[u8]) -> Write<String> {
+    let modified = SystemTime::UNIX_EPOCH + Duration::from_millis(saved.modified_unix_ms.min(LAST_UNIX_MS));
+    let put = put.attributes(&saved.attributes).modified(modified);
+    let put = if saved.is_modified_shared { put.modified_shared() } else { put };
+    if list.is_empty() { put.restoring() } else { put.restoring_parts(list.len() / size_of::<u64>()) }
+}
+
 /// Its public methods say whether the key now has the saved value.
 pub struct Put {
     client: Client,
@@ -91,7 +99,7 @@ impl Put {
     pub async fn whole(mut self, bytes: Bytes) -> Result<bool, Error> {
         self.find_outdated().await?;
         let size = bytes.len() as u64;
-        let list = if self.saved.attributes_fit() { Vec::new() } else { self.take_list(size) };
+        let list = if self.saved.attributes_fit() { Vec::new() } else { self.saved.take_list(size) };
         let body = if list.is_empty() { bytes.clone() } else { [&list[..], &bytes].concat().into() };
         match self.options(self.client.put(&self.saved.key, body), &list).await {
             Err(Error::ConditionFailed { .. }) if self.existing == Existing::Keep => Ok(false),
@@ -107,7 +115,7 @@ impl Put {
 
     /// The value can be read only once, so we look first.
     pub fn streamed(mut self, size: u64, source: &mut dyn Read) -> Result<bool> {
-        let list = self.take_list(size);
+        let list = self.saved.take_list(size);
         wait(self.find_outdated())?;
         let replaces = self.existing == Existing::Overwrite || self.outdated.is_some();
         let record = (!replaces).then(|| wait(look_up(&self.client, &self.saved.key)));
@@ -130,18 +138,8 @@ impl Put {
         }
     }
 
-    /// Takes the sizes of the parts out of the attributes, to begin the body with.
-    fn take_list(&mut self, size: u64) -> Vec<u8> {
-        // A put that was restored by hand may have left any list. The S3 API ignores one that does not fit, and so do we.
-        let fits = |sizes: &Vec<u64>| sizes.iter().try_fold(0u64, |total, part| total.checked_add(*part)) == Some(size);
-        self.saved.take_parts().filter(fits).into_iter().flatten().flat_map(u64::to_be_bytes).collect()
-    }
-
     fn options(&self, put: Write<String>, list: &[u8]) -> Write<String> {
-        let modified = SystemTime::UNIX_EPOCH + Duration::from_millis(self.saved.modified_unix_ms.min(LAST_UNIX_MS));
-        let put = put.attributes(&self.saved.attributes).modified(modified);
-        let put = if self.saved.is_modified_shared { put.modified_shared() } else { put };
-        let put = if list.is_empty() { put.restoring() } else { put.restoring_parts(list.len() / size_of::<u64>()) };
+        let put = restoring(put, &self.saved, list);
         match &self.outdated {
             Some(version) => put.if_version(version),
             None if self.existing == Existing::Overwrite => put.exactly_once(),

@@ -228,7 +228,8 @@ impl Options {
         let [start, end] = [&chain.span(place).start, &chain.span(place).end]
             .map(|bound| self.target(bound).filter(|_| !bound.is_empty()));
         let span = Span { start: start.unwrap_or_default(), end: end.unwrap_or_default() };
-        let (mut scanner, mut listed) = (wait(span.scan(client, &into).read_ahead())?, chain.walk_from(place)?);
+        let (mut scanner, mut listed) =
+            (wait(crate::span::scan(&span, client, &into).read_ahead())?, chain.walk_from(place)?);
         while let Some(Entry::Key(record, _)) = wait(scanner.next())? {
             let key = format!("{from}{}", &record.key[into.len()..]);
             assert!(chain.span(place).contains(&key), "{key:?} is not in {:?}", chain.span(place));

@@ -81,7 +81,7 @@ impl Job {
         let (archive, listing) = (archive::Writer::new(out, header, self.began)?, listing::Writer::new()?);
         let mut saver =
             Saver { client: &self.client, node, archive, listing, meter: self.meter.sibling(), opened: None };
-        let scan = || span.scan(&self.client, &self.header.prefix).via(node);
+        let scan = || crate::span::scan(span, &self.client, &self.header.prefix).via(node);
         let since = self.earlier_point(span).map(|point| unless_gone(saver.open(with_values(scan()).since(point))));
         let (point, listed) = match (since.transpose()?.flatten(), &self.earlier) {
             (Some(changes), _) => (saver.add_all(changes)?, Listed::Changes),
@@ -302,20 +302,9 @@ impl Saver<'_> {
     }
 
     fn add(&mut self, record: Record, value: Value) -> Result<()> {
-        let modified = humantime::parse_rfc3339(&record.modified)?.duration_since(SystemTime::UNIX_EPOCH)?;
-        let parts = record.parts;
-        let mut saved = Saved {
-            key: record.key,
-            version: record.version,
-            attributes: record.attributes.unwrap_or_default(),
-            modified_unix_ms: modified.as_millis() as u64,
-            is_modified_shared: record.modified_shared,
-        };
-        if let Some(sizes) = &parts {
-            saved.add_parts(sizes);
-        }
-        self.archive.add(&saved, value)?;
-        self.meter.count(record.size);
+        let size = record.size;
+        self.archive.add(&Saved::of(record)?, value)?;
+        self.meter.count(size);
         Ok(())
     }
 }

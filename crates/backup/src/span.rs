@@ -1,32 +1,9 @@
-//! The keys that one archive stands for.
+//! The keys that one archive, or one part of a mirror, stands for.
 
+pub use oncekv_api::Span;
 use oncekv_client::{Client, Scan};
-use serde::{Deserialize, Serialize};
 
-/// Among the keys with a backup's prefix, those from `start` and before `end`. An empty bound is none.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Span {
-    pub start: String,
-    pub end: String,
-}
-
-impl Span {
-    pub fn contains(&self, key: &str) -> bool {
-        *self.start <= *key && (self.end.is_empty() || *key < *self.end)
-    }
-
-    pub fn overlaps(&self, other: &Self) -> bool {
-        self.contains(&other.start) || other.contains(&self.start)
-    }
-
-    /// For two that overlap.
-    pub fn intersection(&self, other: &Self) -> Self {
-        let end = [&self.end, &other.end].into_iter().filter(|end| !end.is_empty()).min();
-        Self { start: (&self.start).max(&other.start).clone(), end: end.cloned().unwrap_or_default() }
-    }
-
-    pub fn scan(&self, client: &Client, prefix: &str) -> Scan {
-        let scan = client.scan(prefix).start(&self.start);
-        if self.end.is_empty() { scan } else { scan.end(&self.end) }
-    }
+pub fn scan(span: &Span, client: &Client, prefix: &str) -> Scan {
+    let scan = client.scan(prefix).start(&span.start);
+    if span.end.is_empty() { scan } else { scan.end(&span.end) }
 }

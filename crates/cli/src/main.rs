@@ -60,6 +60,8 @@ enum Command {
     Restore(backup::restore::Options),
     /// Read a backup through and check it, with no cluster
     CheckBackup(backup::check::Options),
+    /// Keep the keys under a prefix copied to another cluster, until it is stopped
+    Mirror(backup::mirror::Options),
     /// Say how the cluster is, and what to do next
     Status(admin::status::Options),
     /// Have every replica read its values, and compare them
@@ -108,6 +110,7 @@ async fn run(Arguments { command, client }: Arguments) -> Result<()> {
         Command::Backup(options) => options.run(&client.connect_as_bulk()?).await,
         Command::Restore(options) => options.run(&client.connect_as_bulk()?).await,
         Command::CheckBackup(options) => options.run(client.json, client.ca).await,
+        Command::Mirror(options) => options.run(&client.connect()?).await,
         Command::Status(options) => options.run(&client.connect()?).await,
         Command::Verify(options) => options.run(&client.connect_as_bulk()?).await,
         Command::Purge(options) => admin::purge::run(options, &client.connect_as_bulk()?).await,
@@ -135,7 +138,7 @@ fn runtime(command: &Command) -> io::Result<Runtime> {
         Command::Serve(options) => options.threads.map_or((cores / 4).clamp(2, 4), usize::from),
         Command::Cp(options) if options.uploads() => several,
         Command::CheckBackup(_) => several,
-        Command::Backup(_) | Command::Restore(_) => cores.min(2 * MAX_WORKERS),
+        Command::Backup(_) | Command::Restore(_) | Command::Mirror(_) => cores.min(2 * MAX_WORKERS),
         // Making a save costs about what a node spends on it, so eight threads would limit a large machine's nodes.
         Command::Bench(_) => cores.min(2 * MAX_WORKERS).max(cores / 2),
         // Handing each piece of an answer to another thread would cost more than anything else that these do.

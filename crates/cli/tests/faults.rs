@@ -31,6 +31,7 @@ scenarios! {
     a_full_cluster_refuses_puts_and_recovers: FullDisk,
     a_rolling_restart_fails_no_request: RollingRestart,
     backups_under_faults_hold_what_the_store_held: BackupsBriefly,
+    a_mirror_under_faults_never_goes_back_and_ends_equal: MirrorBriefly,
     overload_stays_within_memory: Overload,
     faults_with_tls_and_credentials_keep_the_record_right: Secure,
     calls_that_share_an_id_all_apply_and_their_retries_once: SharedIds,

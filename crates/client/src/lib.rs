@@ -47,6 +47,7 @@ mod diff;
 mod edit;
 mod error;
 mod identity;
+mod mirror;
 mod payload;
 mod read;
 mod routes;

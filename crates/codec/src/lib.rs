@@ -12,6 +12,7 @@
 //!
 //! A result depends on nothing but the arguments, and no key's bytes are used for another's.
 
+mod adopt;
 mod compress;
 mod delta;
 mod digests;
@@ -22,6 +23,7 @@ mod sample;
 mod sketch;
 mod step;
 
+pub use adopt::{adopt, adopt_on_base};
 use bytes::Bytes;
 pub use digests::{Digests, sha256};
 pub use edits::{patch, rebuild};
@@ -89,7 +91,7 @@ impl Ancestry {
 }
 
 /// A delta's base, or else the item's own blob.
-fn base_of(item: &Item) -> Base {
+pub fn base_of(item: &Item) -> Base {
     match item.form {
         Form::Plain | Form::Sketched { .. } | Form::Rewritten { compressed: false, .. } => {
             Base { blob: item.blob(), expanded_bytes: None }

@@ -76,6 +76,13 @@ impl Cluster {
         Options { endpoint: vec![url.into()], timeout: timeout.into(), ..self.options.clone() }.connect()
     }
 
+    /// Another cluster. A token or an authority that is not given is this one's.
+    pub fn other_site(&self, endpoint: Vec<String>, token_file: Option<PathBuf>, ca: Option<PathBuf>) -> Result<Self> {
+        let own = self.options.clone();
+        Options { endpoint, token_file: token_file.or(own.token_file.clone()), ca: ca.or(own.ca.clone()), ..own }
+            .connect()
+    }
+
     /// For another client with the same settings.
     pub fn builder(&self) -> Result<Builder> {
         self.options.builder()

@@ -77,6 +77,7 @@ impl From<Command> for today::Command {
                 changes_nothing: false,
                 brief: None,
                 batch: None,
+                mirror: None,
             }),
             Command::Barrier => Self::Barrier,
             Command::Split { generation, at, right, epochs } => Self::Split {

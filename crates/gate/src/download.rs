@@ -67,6 +67,14 @@ pub(crate) fn reserved(bytes: Bytes, reservation: Arc<Reservation>) -> Bytes {
     Bytes::from_owner(Reserved { bytes, _reservation: reservation })
 }
 
+impl Reservation {
+    /// Makes `bytes` keep as much of it as they take, until they have been sent.
+    pub fn hold(mut self, bytes: Bytes) -> Bytes {
+        self.try_resize(bytes.len());
+        reserved(bytes, self.into())
+    }
+}
+
 impl Gate {
     /// Reads a value that is to be sent to `caller`.
     pub async fn get(&self, service: &dyn Service, key: &Key, caller: &Caller) -> Result<Option<Download>, Error> {

@@ -91,9 +91,9 @@ impl Asked {
         let shows_keys = matches!(self.uri.path(), "/v1/keys" | "/v1/registries");
         match (self.operation, self.method.is_safe()) {
             ("other", true) => shows_keys.then_some(AuditLevel::Admin),
-            (_, true) => Some(AuditLevel::All),
+            (_, true) | ("mirror_read", _) => Some(AuditLevel::All),
             ("other" | "delete_many" | "s3_delete_many" | "s3_bucket", false) => Some(AuditLevel::Admin),
-            ("batch", false) if note.remark.is_some() => Some(AuditLevel::Admin),
+            ("batch" | "mirror_notes", false) if note.remark.is_some() => Some(AuditLevel::Admin),
             (_, false) => Some(AuditLevel::Writes),
         }
     }

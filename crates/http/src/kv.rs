@@ -84,7 +84,9 @@ pub fn answer(outcome: Outcome) -> Result<Reply, Failure> {
         Outcome::ConditionFailed { current } => Err(conditions::failed(current)),
         Outcome::IdempotencyMismatch => Err(Failure::idempotency_mismatch()),
         Outcome::Misfit(misfit) => Err(misfit.into()),
-        Outcome::Unchanged | Outcome::Batch(_) => unreachable!("every write here asks for a change of one key"),
+        Outcome::Unchanged | Outcome::Batch(_) | Outcome::NotMirrored(_) => {
+            unreachable!("every write here asks for a change of one key")
+        }
     }
 }
 
@@ -116,7 +118,7 @@ pub fn deletion(call: &Call, path: &str) -> Result<Write, Failure> {
     })
 }
 
-fn given_date(headers: &HeaderMap, active: Format) -> Result<Option<GivenDate>, Failure> {
+pub fn given_date(headers: &HeaderMap, active: Format) -> Result<Option<GivenDate>, Failure> {
     let parse = |text| {
         let time =
             humantime::parse_rfc3339(text).ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
@@ -130,7 +132,7 @@ fn given_date(headers: &HeaderMap, active: Format) -> Result<Option<GivenDate>, 
     }
 }
 
-fn attributes(headers: &HeaderMap, expiry: Option<(String, String)>) -> Result<Attributes, Failure> {
+pub fn attributes(headers: &HeaderMap, expiry: Option<(String, String)>) -> Result<Attributes, Failure> {
     let pairs = oncekv_api::decode_pairs(text(headers, ATTRIBUTES)?.unwrap_or_default());
     let content_type = text(headers, CONTENT_TYPE)?.map(|text| (CONTENT_TYPE.into(), text.into()));
     let mut attributes = Attributes::new();

@@ -15,6 +15,7 @@ mod failure;
 mod kv;
 mod last_restore;
 mod metrics;
+mod mirror;
 mod page;
 mod patch;
 mod pieces;
@@ -187,11 +188,23 @@ impl Api {
             began: tokio::time::Instant::now(),
         };
         call.caller().answer_under(&call.grant);
-        if !matches!(path, "/v1/scan" | "/v1/routes" | "/v1/status" | "/v1/delete-prefix" | "/v1/last-restore") {
+        if !matches!(
+            path,
+            "/v1/scan"
+                | "/v1/routes"
+                | "/v1/status"
+                | "/v1/delete-prefix"
+                | "/v1/last-restore"
+                | "/v1/mirror"
+                | "/v1/mirror/fence"
+        ) {
             call.query.finish()?;
         }
         match (path.strip_prefix("/v1/kv/"), method.as_str()) {
             (Some(key), "GET" | "HEAD") => self.get(&call, key).await,
+            (Some(key), "PUT") if call.head.headers.contains_key(oncekv_api::mirror::HEADER) => {
+                Box::pin(self.put_mirrored(&call, key, upload)).await
+            }
             (Some(key), "PUT") => self.put(&call, key, upload).await,
             (Some(key), "PATCH") => self.patch(&call, key, upload).await,
             (Some(key), "DELETE") => self.delete(&call, key).await,
@@ -207,11 +220,12 @@ impl Api {
             (["v1", "batch"], "POST") => self.batch(&call, upload).await,
             (["v1", "delete"], "POST") => self.delete_many(&call, upload).await,
             (["v1", "delete-prefix"], "POST") => self.delete_prefix(call, upload).await,
+            (["v1", "mirror", rest @ ..], _) => self.mirror(call, method, rest, upload).await,
             (["v1", "scan"], "GET") => self.scan(call).await,
             (["v1", "routes"], "GET") => self.routes(call).await,
             (["v1", "status"], "GET") => self.status_for(call).await,
             (["metrics"], "GET") => Ok(self.node_metrics_page().await),
-            (["metrics", "cluster"], "GET") => Ok(metrics::cluster_page(&*self.status().await?)),
+            (["metrics", "cluster"], "GET") => self.cluster_metrics_page(&call).await,
             (["v1", "scan" | "routes" | "status"] | ["metrics"] | ["metrics", "cluster"], _) => {
                 Err(Failure::method("GET"))
             }

@@ -1,12 +1,16 @@
 //! Prometheus metrics. A node's own page asks no peer, so it works during any outage.
 
 use crate::{
-    Api,
+    Api, Call,
     body::{self, Reply},
+    failure::Failure,
 };
+use futures_util::future::join;
 use oncekv_types::{ClusterStatus, Health, Limit, NodeMetrics, NodeStatus};
 use prometheus::{CounterVec, Gauge, GaugeVec, IntCounter, Opts, TextEncoder, core::Collector};
 
+/// An outage of the mirrors' notes must not hold up the figures that tell of it.
+const MIRRORS_WITHIN: std::time::Duration = std::time::Duration::from_secs(2);
 const VALID: &str = "our metrics have valid names";
 
 #[derive(Default)]
@@ -114,9 +118,26 @@ impl Api {
         }
         page.reply()
     }
+
+    pub(crate) async fn cluster_metrics_page(&self, call: &Call) -> Result<Reply, Failure> {
+        let (status, mirrors) = join(self.status(), tokio::time::timeout(MIRRORS_WITHIN, self.mirrors(call))).await;
+        let page = cluster_page(&*status?);
+        let gauge = |name, help| GaugeVec::new(Opts::new(name, help), &["prefix"]).expect(VALID);
+        let lag =
+            gauge("oncekv_mirror_lag_seconds", "This cluster has all that its source had acknowledged this long ago");
+        let comparing = gauge("oncekv_mirror_parts_comparing", "Parts that are being copied or compared in full");
+        let conflicts = gauge("oncekv_mirror_conflicts", "Keys that keep another value than the source's");
+        for (prefix, progress) in mirrors.into_iter().flatten().flatten() {
+            lag.with_label_values(&[&prefix]).set(progress.lag_seconds);
+            comparing.with_label_values(&[&prefix]).set(progress.parts_comparing as f64);
+            conflicts.with_label_values(&[&prefix]).set(progress.conflicts as f64);
+        }
+        [lag, comparing, conflicts].into_iter().for_each(|gauge| page.add(gauge));
+        Ok(page.reply())
+    }
 }
 
-pub fn cluster_page(status: &ClusterStatus) -> Reply {
+fn cluster_page(status: &ClusterStatus) -> Page {
     let page = Page::default();
     page.figure("cluster_healthy", status.health == Health::Healthy, "1 if every range has all its replicas");
     page.figure("cluster_status_complete", status.complete, "0 if placement could not be reached");
@@ -148,5 +169,5 @@ pub fn cluster_page(status: &ClusterStatus) -> Reply {
         left(node).inspect(|&seconds| ends.with_label_values(&[&node.name]).set(seconds as f64));
     }
     page.add(ends);
-    page.reply()
+    page
 }

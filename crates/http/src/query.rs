@@ -10,6 +10,12 @@ pub fn bad_query(message: impl std::fmt::Display) -> Failure {
     Failure::bad("bad_query", message)
 }
 
+/// An empty `end` is none.
+pub fn span_of(prefix: &str, start: &str, end: &str) -> Span {
+    let end = if end.is_empty() { Key::END } else { Key::new(Space::User, end) };
+    Span::prefix(Key::new(Space::User, prefix)).intersection(&Span { start: Key::new(Space::User, start), end })
+}
+
 impl Query {
     pub fn parse(text: Option<&str>) -> Result<Self, Failure> {
         let mut parameters = BTreeMap::new();
@@ -45,9 +51,7 @@ impl Query {
     /// The keys that begin with `prefix`, from `start` and before `end`; and the prefix's length.
     pub fn span(&mut self) -> Result<(Span, usize), Failure> {
         let (prefix, start, end) = (self.bound("prefix")?, self.bound("start")?, self.bound("end")?);
-        let end = if end.is_empty() { Key::END } else { Key::new(Space::User, &end) };
-        let bounds = Span { start: Key::new(Space::User, &start), end };
-        Ok((Span::prefix(Key::new(Space::User, &prefix)).intersection(&bounds), prefix.len()))
+        Ok((span_of(&prefix, &start, &end), prefix.len()))
     }
 
     /// Call it before any parameter is taken.

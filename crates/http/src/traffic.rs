@@ -27,6 +27,9 @@ pub fn operation(method: &Method, path: &str) -> &'static str {
         (true, "DELETE") => "delete",
         _ if path == "/v1/scan" => "scan",
         _ if path == "/v1/batch" => "batch",
+        _ if path == "/v1/mirror/read" => "mirror_read",
+        _ if path == "/v1/mirror/write" => "mirror_write",
+        _ if matches!(path, "/v1/mirror" | "/v1/mirror/fence") => "mirror_notes",
         _ if matches!(path, "/v1/delete" | "/v1/delete-prefix") => "delete_many",
         _ => OTHER,
     }

@@ -40,6 +40,7 @@ mod format4;
 mod hot;
 mod io;
 mod memory;
+mod mirror;
 mod node;
 mod purge;
 mod reads;

@@ -106,6 +106,12 @@ pub enum Command {
     /// Format 5. Raises [`oncekv_types::Stamps::rules`].
     #[n(20)]
     NoteRules(#[n(0)] u64),
+    /// Format 5. Raises [`oncekv_types::Stamps::mirror_fence`] to its own stamp.
+    #[n(30)]
+    FenceMirrors {
+        #[n(0)]
+        generation: Generation,
+    },
 }
 
 /// What a receipt is filed under.
@@ -158,6 +164,19 @@ pub struct WriteCommand {
     /// Format 5. Unless it stages a value, the write itself changes nothing.
     #[cbor(n(9), decode_with = "format::strict")]
     pub batch: Option<Box<crate::BatchCommand>>,
+    /// Format 5.
+    #[n(12)]
+    pub mirror: Option<Box<MirrorCommand>>,
+}
+
+/// Makes a put or a delete a mirror's.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct MirrorCommand {
+    #[n(0)]
+    pub ticket: oncekv_types::Ticket,
+    /// A put's version and mark.
+    #[n(1)]
+    pub stores: Option<(Version, oncekv_types::Mirrored)>,
 }
 
 /// An idempotency key that replicas remember only in memory.
@@ -211,6 +230,7 @@ impl WriteCommand {
             changes_nothing: false,
             brief: None,
             batch: None,
+            mirror: None,
         }
     }
 

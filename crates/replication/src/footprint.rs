@@ -71,6 +71,7 @@ impl Command {
                 true
             }
             Self::Age { generation, .. }
+            | Self::FenceMirrors { generation }
             | Self::Reconfigure { generation, .. }
             | Self::Split { generation, .. }
             | Self::Intend { generation, .. }
@@ -103,6 +104,7 @@ impl Command {
             | Self::Check(_)
             | Self::EraseDecision(_)
             | Self::KeepBasesInPlace(_)
+            | Self::FenceMirrors { .. }
             | Self::NoteRules(_) => nothing,
             Self::Reconfigure { .. } | Self::Intend { .. } | Self::Freeze { .. } | Self::Abandon { .. } => {
                 Footprint { reshapes: Some(Reshape::KeepsKeys), ..nothing }

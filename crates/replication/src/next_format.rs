@@ -65,5 +65,6 @@ fn plain_delete(key: Key) -> WriteCommand {
         changes_nothing: false,
         brief: None,
         batch: None,
+        mirror: None,
     }
 }

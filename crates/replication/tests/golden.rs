@@ -29,6 +29,7 @@ fn commands() {
             changes_nothing: false,
             brief: None,
             batch: None,
+            mirror: None,
         })
     };
     golden.variants([
@@ -55,6 +56,7 @@ fn commands() {
             taken: Vec::new(),
         }),
         Command::EraseDecision(holder()),
+        Command::FenceMirrors { generation: Generation(1) },
         Command::KeepBasesInPlace(oncekv_types::ClusterTime(1)),
         Command::NoteRules(1),
     ]);
@@ -140,6 +142,7 @@ fn edits() {
         changes_nothing: false,
         brief: None,
         batch: None,
+        mirror: None,
     });
     golden.variants([
         Effect::Nothing,
@@ -166,6 +169,7 @@ fn a_write_with_a_digest() {
         changes_nothing: false,
         brief: None,
         batch: None,
+        mirror: None,
     });
     insta::assert_snapshot!(golden);
 }
@@ -205,5 +209,17 @@ fn a_write_that_carries_a_batch() {
         BatchPhase::Commit { prepared: vec![span()], generation: Generation(1) },
         BatchPhase::Refuse(oncekv_types::BatchOutcome::GuardFailed),
     ]);
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn the_commands_of_a_mirror() {
+    use oncekv_types::{Mirrored, Stamp, Stamped, Stamps, Ticket};
+    let (ticket, mirrored) = (Ticket { seen: Stamp(1), replaces: Some(Stamp(2)) }, Mirrored::with_base(UNIQUE));
+    let mirror = oncekv_replication::MirrorCommand { ticket, stores: Some((UNIQUE, mirrored)) };
+    let mut golden = Golden::default();
+    golden.record(WriteCommand { mirror: Some(mirror.into()), ..WriteCommand::deletion(key()) });
+    golden.record(Stamped { mirrored: Some(mirrored), ..Stamped::default() });
+    golden.record(Stamps { mirror_fence: Stamp(3), ..Stamps::default() });
     insta::assert_snapshot!(golden);
 }

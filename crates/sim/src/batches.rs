@@ -16,7 +16,7 @@ impl Cluster {
             Change::Put { value, attributes, .. } => Action::Put { value, attributes },
             Change::Patch(patch) => Action::Edit(patch),
             Change::Delete => Action::Delete,
-            Change::Nothing | Change::Batch(_) => Action::Check,
+            Change::Nothing | Change::Batch(_) | Change::Mirror(_) => Action::Check,
         };
         Operation { key, condition, action }
     }

@@ -75,7 +75,7 @@ pub(crate) fn write(write: &Write, answer: &Answer, patched: &BTreeMap<u64, Body
             }
             Outcome::IdempotencyMismatch => history::Outcome::IdempotencyMismatch,
             Outcome::Batch(_) => panic!("wrong answer: a write got {outcome:?}"),
-            Outcome::Unchanged => history::Outcome::Refused,
+            Outcome::Unchanged | Outcome::NotMirrored(_) => history::Outcome::Refused,
             Outcome::Misfit(Misfit::Absent) => history::Outcome::NotFound,
             Outcome::Misfit(Misfit::OutOfRange) => history::Outcome::OutOfRange,
             Outcome::Misfit(Misfit::TooLarge | Misfit::WrongDigest | Misfit::InPieces) => history::Outcome::Refused,
@@ -104,7 +104,7 @@ pub(crate) fn write(write: &Write, answer: &Answer, patched: &BTreeMap<u64, Body
             assert!(made.is_none() || outcome != history::Outcome::OutOfRange, "wrong answer: {write:?} does fit");
             Some(made.copied().unwrap_or_else(|| Body::of(patch.edits.bytes())))
         }
-        Change::Delete | Change::Nothing | Change::Batch(_) => None,
+        Change::Delete | Change::Nothing | Change::Batch(_) | Change::Mirror(_) => None,
     };
     // A tentative write that lost its race has not used up its idempotency key.
     let is_tentative = write.options.as_ref().is_some_and(|options| options.is_tentative);

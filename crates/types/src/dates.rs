@@ -74,18 +74,21 @@ pub struct Stamped {
     /// Of the key's earlier values. A bound that the item's own date implies is zero.
     #[cbor(n(3), default, skip_if = "is_default")]
     pub past: Past,
-    /// If a batch has moved it, and it has no tail: the version that its blob is named by.
+    /// If a batch has moved it or a mirror has stored it, and it has no tail: the version that its blob is named by.
     #[n(4)]
     pub origin: Option<crate::Version>,
+    #[n(5)]
+    pub mirrored: Option<crate::Mirrored>,
 }
 
 /// The derived one would count an empty past that an origin follows as a null, though it is written in full.
 impl<C> CborLen<C> for Stamped {
     fn cbor_len(&self, context: &mut C) -> usize {
-        let Self { stamp, shares_date, is_date_given, past, origin } = self;
-        let later_bytes = [1, 1, past.cbor_len(context), origin.cbor_len(context)];
-        let last =
-            [*shares_date, *is_date_given, !is_default(past), origin.is_some()].iter().rposition(|&is_set| is_set);
+        let Self { stamp, shares_date, is_date_given, past, origin, mirrored } = self;
+        let later_bytes = [1, 1, past.cbor_len(context), origin.cbor_len(context), mirrored.cbor_len(context)];
+        let last = [*shares_date, *is_date_given, !is_default(past), origin.is_some(), mirrored.is_some()]
+            .iter()
+            .rposition(|&is_set| is_set);
         (stamp,).cbor_len(context) + last.map_or(0, |last| later_bytes[..=last].iter().sum())
     }
 }
@@ -157,6 +160,10 @@ impl Item {
         self.stamped.unwrap_or_default().stamp
     }
 
+    pub fn mirrored(&self) -> Option<crate::Mirrored> {
+        self.stamped?.mirrored
+    }
+
     /// What it leaves when an entry with this stamp and time replaces or deletes it.
     pub fn end(&self, stamp: Stamp, now_unix_ms: u64) -> Tombstone {
         let mut own = Past::of(self.modified_unix_ms, now_unix_ms);
@@ -188,8 +195,7 @@ impl Item {
         let Past { dated_unix_s, read_unix_s, ahead_unix_s } = before.past.at(second);
         let if_later = |unix_s| if unix_s > second { unix_s } else { 0 };
         let past = Past { dated_unix_s: if_later(dated_unix_s), read_unix_s: if_later(read_unix_s), ahead_unix_s };
-        self.stamped =
-            Some(Stamped { stamp, past, shares_date: dated_unix_s >= second, is_date_given: false, origin: None });
+        self.stamped = Some(Stamped { stamp, past, shares_date: dated_unix_s >= second, ..Stamped::default() });
     }
 
     /// The same, but it keeps the date that its client gave. A client may have read another value elsewhere until now, as
@@ -202,7 +208,7 @@ impl Item {
         let is_same = before.identity.is_some() && before.identity == self.identity();
         let follows_one = !is_same && before.past != Past::default() && latest_unix_s >= given_unix_ms / 1000;
         let shares_date = given.is_shared || follows_one || given_unix_ms % 1000 == SHARED_MS;
-        self.stamped = Some(Stamped { stamp, past, shares_date, is_date_given: true, origin: None });
+        self.stamped = Some(Stamped { stamp, past, shares_date, is_date_given: true, ..Stamped::default() });
     }
 }
 

@@ -34,6 +34,9 @@ pub enum Change {
     /// Format 5. How nodes pass on a [`Request::Batch`]. Front ends leave it alone.
     #[n(4)]
     Batch(#[n(0)] Box<crate::Batch>),
+    /// Format 5.
+    #[n(10)]
+    Mirror(#[n(0)] Box<crate::MirrorChange>),
 }
 
 impl Change {
@@ -42,6 +45,7 @@ impl Change {
         match self {
             Self::Put { value, .. } => Some(value),
             Self::Patch(patch) => Some(&patch.edits),
+            Self::Mirror(change) => change.item.as_ref().map(|_| &change.blob),
             Self::Delete | Self::Nothing | Self::Batch(_) => None,
         }
     }
@@ -115,7 +119,7 @@ impl Write {
     /// The oldest format that has all of it.
     pub fn format(&self) -> Format {
         let is_new = self.options.is_some()
-            || matches!(self.change, Change::Nothing | Change::Batch(_))
+            || matches!(self.change, Change::Nothing | Change::Batch(_) | Change::Mirror(_))
             || self.condition.is_of_format_5();
         if is_new { Format::FIFTH } else { Format::FOURTH }
     }
@@ -145,12 +149,15 @@ pub enum Outcome {
     /// Only for a patch. Nothing changed.
     #[n(4)]
     Misfit(#[n(0)] Misfit),
-    /// Only for [`Change::Nothing`].
+    /// Only for [`Change::Nothing`], and for a mirror's change that the key has already.
     #[n(5)]
     Unchanged,
     /// Only for [`Change::Batch`].
     #[n(6)]
     Batch(#[n(0)] crate::BatchOutcome),
+    /// Only for [`Change::Mirror`].
+    #[n(10)]
+    NotMirrored(#[n(0)] crate::MirrorRefusal),
 }
 
 impl Outcome {
@@ -373,6 +380,20 @@ pub enum Request {
     /// `Done`, at once. Tries to erase these flags, unless they have been renewed. It is never sent to another node.
     #[n(71)]
     CleanBundles(#[n(0)] Vec<crate::DirtyBundle>),
+    /// Format 5. As `Get`, but in place of a value that fits, it gives the blob for a [`MirrorChange`](crate::MirrorChange).
+    #[n(110)]
+    GetStored {
+        #[n(0)]
+        key: Key,
+        #[n(1)]
+        room_bytes: u32,
+        /// Otherwise the item is changed so that it keeps no earlier value.
+        #[n(2)]
+        has_base: bool,
+    },
+    /// Format 5. `Step`. For the keys that it passes, no mirror's change takes effect whose ticket was taken before.
+    #[n(111)]
+    FenceMirrors(#[n(0)] Span),
     /// `Receipt`, as of now, or `Done` if there is none.
     #[n(54)]
     Receipt {
@@ -399,6 +420,8 @@ impl Request {
             | Self::RequireFormat(_) => true,
             Self::Get { .. }
             | Self::GetWithin { .. }
+            | Self::GetStored { .. }
+            | Self::FenceMirrors(_)
             | Self::Scan { .. }
             | Self::ScanChanges { .. }
             | Self::AwaitChange { .. }

@@ -93,6 +93,9 @@ pub struct Stamps {
     /// Until it has had a value with an expiry of its own, its leader looks for none.
     #[cbor(n(11), default, skip_if = "is_default")]
     pub has_had_expiries: bool,
+    /// No change applies whose [ticket](crate::Ticket) is earlier.
+    #[cbor(n(12), default, skip_if = "is_default")]
+    pub mirror_fence: Stamp,
 }
 
 impl Stamps {
@@ -126,6 +129,7 @@ impl Stamps {
             last_move: self.last_move.max(other.last_move),
             rules: self.rules.max(other.rules),
             has_had_expiries: self.has_had_expiries || other.has_had_expiries,
+            mirror_fence: self.mirror_fence.max(other.mirror_fence),
             intents: self.intents + other.intents,
             covers_format_4: self.covers_format_4 && other.covers_format_4,
             latest_brief_ms: self.latest_brief_ms.max(other.latest_brief_ms),

@@ -214,11 +214,11 @@ impl Message {
 
     /// Those that follow its head, in order.
     pub fn values(&self) -> Vec<&Value> {
-        values!(self, iter)
+        values!(self, iter, as_ref)
     }
 
     fn values_mut(&mut self) -> Vec<&mut Value> {
-        values!(self, iter_mut)
+        values!(self, iter_mut, as_mut)
     }
 }
 
@@ -239,7 +239,7 @@ impl Reply {
 
 /// The values that a message names, in order, by reference of either kind.
 macro_rules! values {
-    ($message:expr, $iter:ident) => {
+    ($message:expr, $iter:ident, $deref:ident) => {
         match $message {
             Message::Group(GroupMessage { body: Body::Append { entries, .. }, .. }) => {
                 entries.$iter().flat_map(|entry| entry.value.$iter()).collect()
@@ -247,6 +247,10 @@ macro_rules! values {
             Message::Call { op: Op::Write { write, .. } | Op::Client(Request::Write(write)), .. } => match write {
                 oncekv_types::Write { change: Change::Put { value, .. }, .. } => vec![value],
                 oncekv_types::Write { change: Change::Patch(oncekv_types::Patch { edits, .. }), .. } => vec![edits],
+                oncekv_types::Write { change: Change::Mirror(change), .. } => {
+                    let oncekv_types::MirrorChange { blob, .. } = change.$deref();
+                    vec![blob]
+                }
                 oncekv_types::Write { change: Change::Batch(batch), .. } => {
                     use oncekv_types::{Action, Operation, Patch};
                     let values = batch.operations.$iter().filter_map(|Operation { action, .. }| match action {

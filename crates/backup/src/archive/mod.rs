@@ -135,7 +135,33 @@ pub struct Saved {
     pub is_modified_shared: bool,
 }
 
+pub fn unix_ms(record: &oncekv_api::Record) -> anyhow::Result<u64> {
+    Ok(humantime::parse_rfc3339(&record.modified)?.duration_since(std::time::UNIX_EPOCH)?.as_millis() as u64)
+}
+
 impl Saved {
+    /// From a scan with values and attributes.
+    pub fn of(record: oncekv_api::Record) -> anyhow::Result<Self> {
+        let mut saved = Self {
+            modified_unix_ms: unix_ms(&record)?,
+            key: record.key,
+            version: record.version,
+            attributes: record.attributes.unwrap_or_default(),
+            is_modified_shared: record.modified_shared,
+        };
+        if let Some(sizes) = &record.parts {
+            saved.add_parts(sizes);
+        }
+        Ok(saved)
+    }
+
+    /// Takes the sizes of the parts out of the attributes, to begin a put's body with.
+    pub fn take_list(&mut self, size: u64) -> Vec<u8> {
+        // A put that was restored by hand may have left any list. The S3 API ignores one that does not fit, and so do we.
+        let fits = |sizes: &Vec<u64>| sizes.iter().try_fold(0u64, |total, part| total.checked_add(*part)) == Some(size);
+        self.take_parts().filter(fits).into_iter().flatten().flat_map(u64::to_be_bytes).collect()
+    }
+
     /// They go where the S3 API lists fewer sizes, and so under the checksum.
     pub fn add_parts(&mut self, sizes: &[u64]) {
         self.attributes.insert(PART_SIZES.into(), sizes.iter().join(","));

@@ -133,6 +133,7 @@ fn every_metric_that_an_alert_names_is_served() {
     let cluster = Cluster::start("--nodes 1 --secure --set tls.clients=false --set auth.required=false");
     let node = cluster.node(1);
     node.put("k", "value");
+    Cluster::start("--nodes 1").run(&format!("mirror m/ --once --to http://127.0.0.1:{}", cluster.port)).text();
     // The cluster's metrics show what the node last reported, which at first may lack its certificate.
     cluster.until_status("the node has reported its certificate", |status| {
         status["nodes"][0]["metrics"]["front_ends"]["certificate_seconds_left"].is_number()

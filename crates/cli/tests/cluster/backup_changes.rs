@@ -4,11 +4,11 @@ use crate::{backups::contents, harness::Cluster, http::kv};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use std::fs;
 
-fn put(cluster: &Cluster, keys: &str, text: &str) {
+pub fn put(cluster: &Cluster, keys: &str, text: &str) {
     keys.split(' ').for_each(|key| drop(cluster.node(1).put(key, text)));
 }
 
-fn remove(cluster: &Cluster, keys: &str) {
+pub fn remove(cluster: &Cluster, keys: &str) {
     keys.split(' ').for_each(|key| assert_eq!(cluster.node(1).send("DELETE", &kv(key), &[], b"").status, 204));
 }
 

@@ -26,7 +26,7 @@ fn spoil_compressed_values(cluster: &Cluster, node: u16) {
     assert!(spoiled > 0, "n{node} holds no compressed value");
 }
 
-fn words(count: u32) -> String {
+pub fn words(count: u32) -> String {
     (0..count).map(|at| format!("word{} ", oncekv_types::checksum(&at.to_le_bytes()) % 500)).collect()
 }
 

@@ -23,6 +23,7 @@ mod headers;
 mod http;
 mod local_files;
 mod memory;
+mod mirror;
 mod on_call;
 mod pauses;
 mod purge;

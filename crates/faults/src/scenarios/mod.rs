@@ -4,6 +4,7 @@ mod backups;
 mod capacity;
 mod large;
 mod lasting;
+mod mirror;
 mod placement;
 mod quorum;
 mod repair;
@@ -77,6 +78,10 @@ pub enum Scenario {
     Backups,
     /// The same, with 25 s of faults
     BackupsBriefly,
+    /// A mirror's target never goes back and ends equal, under faults of both sites and of its processes. Takes minutes
+    Mirror,
+    /// The same, with 20 s of faults
+    MirrorBriefly,
     /// Crashes while small values are being sorted lose and revive nothing. Takes minutes
     Sorting,
     /// The same, with one round for each node
@@ -120,6 +125,8 @@ impl Scenario {
             Self::LargeValuesBriefly => large::large_values(bench, Duration::from_secs(20)),
             Self::Backups => backups::backups(bench, Duration::from_secs(180)),
             Self::BackupsBriefly => backups::backups(bench, Duration::from_secs(25)),
+            Self::Mirror => mirror::mirror(&secure, Duration::from_secs(180)),
+            Self::MirrorBriefly => mirror::mirror(&secure, Duration::from_secs(20)),
             Self::Sorting => sorting::sorting(bench, 10),
             Self::SortingBriefly => sorting::sorting(bench, 3),
         }

@@ -25,6 +25,16 @@ impl Exported for NoBuckets {
     fn import<'a>(&'a self, _: Arc<dyn Service>, _: &'a RawValue) -> BoxFuture<'a, Result<(), AccessError>> {
         unreachable!("no test here restores")
     }
+
+    fn swap<'a>(
+        &'a self,
+        _: Arc<dyn Service>,
+        _: &'a str,
+        _: Option<serde_json::Value>,
+        _: Option<serde_json::Value>,
+    ) -> BoxFuture<'a, Result<bool, AccessError>> {
+        unreachable!("no test here mirrors")
+    }
 }
 
 pub async fn serve(service: Arc<dyn Service>, gate: &Arc<Gate>, access: Access) -> SocketAddr {

@@ -96,6 +96,7 @@ pub(super) fn apply(
             replica.stamps.bases_stay_until = replica.stamps.bases_stay_until.max(Some(until))
         }
         Command::NoteRules(serial) => replica.stamps.rules = replica.stamps.rules.max(serial),
+        Command::FenceMirrors { .. } => replica.stamps.mirror_fence = replica.stamps.last,
         Command::Barrier => {}
         Command::Check(span) => {
             let span = span.intersection(&replica.range().span);

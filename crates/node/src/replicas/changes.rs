@@ -347,6 +347,7 @@ mod tests {
                 changes_nothing: false,
                 brief: None,
                 batch: None,
+                mirror: None,
             }),
         };
         let entry = |(index, name)| {

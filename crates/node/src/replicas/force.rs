@@ -109,6 +109,7 @@ fn stamps_after_loss(env: &Env, known: Stamps) -> Stamps {
     Stamps {
         last,
         horizon: last,
+        mirror_fence: last,
         erased,
         covers_format_4: false,
         has_had_tombstones: true,
@@ -218,6 +219,7 @@ fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, rem
             Command::Age { .. } | Command::Anonymize(_) | Command::EraseTombstones { .. } => false,
             Command::Barrier | Command::Check(_) | Command::CleanBundles(_) | Command::KeepBasesInPlace(_) => false,
             Command::Reconfigure { .. }
+            | Command::FenceMirrors { .. }
             | Command::Split { .. }
             | Command::Intend { .. }
             | Command::Absorb { .. }

@@ -28,6 +28,7 @@ pub mod lost_receipts;
 pub mod membership;
 mod merge;
 mod meter;
+mod mirror;
 mod missed;
 pub mod open;
 pub mod other_logs;

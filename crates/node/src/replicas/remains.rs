@@ -420,6 +420,7 @@ mod tests {
             changes_nothing: false,
             brief: None,
             batch: None,
+            mirror: None,
         }
     }
 

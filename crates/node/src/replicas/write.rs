@@ -6,7 +6,7 @@ use super::{
     dirty,
     guesses::Certainty,
     intents::{self, Aim, Intent},
-    receipts,
+    mirror, receipts,
     table::Replicas,
     tombstones,
     watchers::Fate,
@@ -90,7 +90,12 @@ impl Applying<'_> {
         let old = store.replaced_by_entry(key)?;
         let (old, put, edit) = (old.as_deref(), write.put.take(), write.edit.take());
         let given = put.as_ref().and_then(|put| put.date).filter(|_| edit.is_none());
-        let decision = decide(old.map(|old| &old.item), version, &write.condition, put, edit, write.changes_nothing);
+        let mut decision =
+            decide(old.map(|old| &old.item), version, &write.condition, put, edit, write.changes_nothing);
+        if let Some(command) = &write.mirror {
+            let (stamps, old) = (&self.replicas.at(self.range).stamps, old.map(|old| &old.item));
+            decision = mirror::refusal(store.view(), stamps, key, old, command)?.map_or(decision, Decision::Refuse);
+        }
         Ok(Fate::Written(match decision {
             Decision::Void => {
                 store.discard(place);
@@ -109,6 +114,7 @@ impl Applying<'_> {
                     None => {
                         self.replicas.client_bytes += body.map_or(0, |body| u64::from(body.size_bytes));
                         self.date(key, old, &mut item, given)?;
+                        write.mirror.iter().for_each(|command| mirror::adopt(&mut item, command));
                     }
                 }
                 self.store(key, old, item, certainty.as_of(old), place)

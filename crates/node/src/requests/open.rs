@@ -52,7 +52,8 @@ impl Requests {
         let caller = matches!(request, Request::Write(_) | Request::Batch(_))
             .then(|| Caller::default().with_urgency(deadline, is_bulk));
         self.state.with(|state| state.callers.extend(caller.clone().map(|caller| (id, caller))));
-        let gives_way = is_bulk && matches!(request, Request::Get { .. } | Request::GetWithin { .. });
+        let gives_way =
+            is_bulk && matches!(request, Request::Get { .. } | Request::GetWithin { .. } | Request::GetStored { .. });
         let delay = if gives_way { cx.env(|env| env.store.bulk_read_delay(env.now.moment)) } else { Duration::ZERO };
         let this = self.clone();
         cx.spawn(async move {

@@ -8,6 +8,7 @@ use crate::{
     format4,
     hot::Hot,
     memory::Memory,
+    mirror,
     purge::{self, Purges},
     reads,
     recovery::{self, CatchUp, Fills, Forcing, Snapshots, ValueRepair},
@@ -143,6 +144,8 @@ impl Services {
                 return Box::pin(self.hot.get(key.clone(), request, ask)).await;
             }
             Request::Get { ref key, .. } | Request::GetWithin { ref key, .. } => (key.clone(), Who::Reader),
+            Request::GetStored { ref key, .. } => (key.clone(), Who::Reader),
+            Request::FenceMirrors(ref span) => (span.start.clone(), Who::Leader),
             Request::Receipt { key, idempotency_key } => {
                 let read = Op::Client(self.cx.env(|env| format4::receipts::read(env, key.clone(), idempotency_key)));
                 return response(self.router.call(&key, Who::Reader, self.cx.now() + FIND_WITHIN, read).await?.1);
@@ -313,6 +316,10 @@ impl Services {
             Request::GetWithin { key, room_bytes, range, receipt: None } => {
                 reads::get(self.sources(), caller, key, Some(room_bytes), range).await
             }
+            Request::GetStored { key, room_bytes, has_base } => {
+                Box::pin(mirror::get_stored(self.sources(), caller, key, room_bytes, has_base)).await
+            }
+            Request::FenceMirrors(span) => Box::pin(mirror::fence(&self.cx, span)).await.map(Response::Step),
             Request::Scan { scan, page } => self.scans.start(caller, scan, page).await.map(Response::Page),
             Request::ScanChanges { scan, since, page } => {
                 Box::pin(self.scans.start_changes(caller, scan, since, page)).await.map(Response::Page)

@@ -92,6 +92,7 @@ impl Plan {
             changes_nothing: false,
             brief: None,
             batch: None,
+            mirror: None,
         };
         (Ready { range, term, version, command, blob, waiter, expiry, guarded_at: None }, fate)
     }

@@ -144,10 +144,13 @@ impl Leader {
         }
         let guarded_at = match &change {
             Change::Put { guard: Some(guard), .. } => Some(Box::pin(self.pass_guard(&key, guard)).await?),
+            Change::Mirror(change) if let Some(guard) = &change.guard => {
+                Some(Box::pin(self.pass_guard(&key, guard)).await?)
+            }
             _ => None,
         };
         let _turn = self.turns.share(&key).await;
-        let mut dated = None;
+        let (mut dated, mut mirror) = (None, None);
         let changes_nothing = matches!(change, Change::Nothing);
         let (put, blob) = match change {
             Change::Put { value, attributes, modified_unix_ms, .. } => {
@@ -159,6 +162,13 @@ impl Leader {
                 let date = modified_unix_ms.or(dated.as_ref().map(|dated| GivenDate::new(dated.unix_ms)));
                 (Some(Put { fingerprint, date, attributes, form }), Some(blob))
             }
+            Change::Mirror(change) => match Box::pin(self.plan_mirroring(range, &key, version, *change)).await? {
+                Ok(mirroring) => {
+                    mirror = Some(mirroring.command.into());
+                    mirroring.put.unzip()
+                }
+                Err(outcome) => return Ok(outcome),
+            },
             Change::Delete | Change::Nothing | Change::Patch(_) | Change::Batch(_) => (None, None),
         };
         let command = WriteCommand {
@@ -172,6 +182,7 @@ impl Leader {
             changes_nothing,
             brief,
             batch: None,
+            mirror,
         };
         let outcome = self.submit(Ready { range, term, version, command, blob, waiter, expiry, guarded_at }).await;
         if let Some(dated) = dated {

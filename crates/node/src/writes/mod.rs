@@ -11,6 +11,7 @@ mod editor;
 mod encoder;
 mod forward;
 mod lead;
+mod mirror;
 mod pace;
 mod permits;
 mod preconditions;

@@ -6,7 +6,10 @@ use futures_util::future::BoxFuture;
 use oncekv_access::{AccessError, Exported, Records};
 use oncekv_types::Service;
 use serde::de::{self, Deserializer as _, MapAccess};
-use serde_json::value::{RawValue, to_raw_value};
+use serde_json::{
+    Map, Value,
+    value::{RawValue, to_raw_value},
+};
 use std::{fmt, sync::Arc};
 
 /// Buckets without rules can be added to a list that is full of them, and take under 128 bytes each.
@@ -36,6 +39,29 @@ impl Exported for Catalog {
     ) -> BoxFuture<'a, Result<(), AccessError>> {
         // Edits take turns, so only one request at a time holds its records parsed.
         Box::pin(async { self.through(through).edit(None, |present| add_missing(present, records).map(drop)).await })
+    }
+
+    fn swap<'a>(
+        &'a self,
+        through: Arc<dyn Service>,
+        name: &'a str,
+        from: Option<Value>,
+        to: Option<Value>,
+    ) -> BoxFuture<'a, Result<bool, AccessError>> {
+        Box::pin(async move {
+            let added =
+                to_raw_value(&Map::from_iter(to.clone().map(|to| (name.into(), to)))).expect("it has text keys");
+            let has = |record: Option<&BucketRecord>, wanted: &_| record.map(|it| serde_json::json!(it)) == *wanted;
+            let swap = |present: &mut Records<BucketRecord>| {
+                if !has(present.get(name), &from) {
+                    return Ok(());
+                }
+                present.remove(name);
+                add_missing(present, &added).map(drop)
+            };
+            self.through(through).edit(None, swap).await?;
+            Ok(has(self.cached(name).as_ref(), &to))
+        })
     }
 }
 

@@ -251,7 +251,11 @@ pub fn applied(outcome: Outcome) -> S3Result<Option<u64>> {
         Outcome::Stored { modified_unix_ms, .. } => Ok(Some(modified_unix_ms)),
         Outcome::Deleted => Ok(Some(0)),
         Outcome::ConditionFailed { .. } => Ok(None),
-        Outcome::IdempotencyMismatch | Outcome::Misfit(_) | Outcome::Unchanged | Outcome::Batch(_) => Err(mismatch()),
+        Outcome::IdempotencyMismatch
+        | Outcome::Misfit(_)
+        | Outcome::Unchanged
+        | Outcome::Batch(_)
+        | Outcome::NotMirrored(_) => Err(mismatch()),
     }
 }
 

@@ -27,6 +27,7 @@ mod later_formats;
 mod leases;
 mod long_absences;
 mod lost_disks;
+mod mirror;
 mod overload;
 mod placement;
 mod purge;

@@ -103,6 +103,12 @@ fn requests() {
         Change::Patch(
             Patch::new("1 2 3\nabc".into(), vec![Claim { algorithm: Algorithm::Sha256, digest: vec![4] }]).unwrap(),
         ),
+        Change::Mirror(Box::new(oncekv_types::MirrorChange {
+            item: None,
+            blob: Default::default(),
+            guard: None,
+            ticket: oncekv_types::Ticket { seen: Stamp(1), replaces: None },
+        })),
         Change::Nothing,
         Change::Batch(crate::batches::batch()),
     ]);
@@ -131,6 +137,8 @@ fn requests() {
             expiry: None,
         }),
         Request::Flush(key()),
+        Request::GetStored { key: key(), room_bytes: 2, has_base: true },
+        Request::FenceMirrors(span()),
         Request::DirtyBundles(vec![1]),
         Request::CleanBundles(vec![DIRTY]),
         Request::Batch(crate::batches::batch()),
@@ -171,6 +179,7 @@ fn answers() {
         Outcome::ConditionFailed { current: Some(UNIQUE) },
         Outcome::IdempotencyMismatch,
         Outcome::Misfit(Misfit::OutOfRange),
+        Outcome::NotMirrored(oncekv_types::MirrorRefusal::LacksBase),
         Outcome::Unchanged,
         Outcome::Batch(oncekv_types::BatchOutcome::GuardFailed),
     ]);
@@ -325,5 +334,12 @@ fn brief_keys() {
     let mut golden = Golden::default();
     golden.record(Write { brief, ..Write::new(key(), Change::Delete, Condition::default()) });
     golden.record(oncekv_types::Stamps { latest_brief_ms: 2, ..Default::default() });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn a_key_between_two_sites() {
+    let mut golden = Golden::default();
+    golden.record(oncekv_types::StoredKey { key: key(), item: None, blob: Some(Default::default()) });
     insta::assert_snapshot!(golden);
 }

@@ -1,0 +1,237 @@
+//! What a mirror's workers say to its two sites, and the *notes* that they keep at the target.
+
+use crate::Span;
+use oncekv_types::MirrorRefusal;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// A [`Permission`], as percent-encoded JSON.
+pub const HEADER: &str = "oncekv-mirror";
+/// In one read or write.
+pub const MAX_KEYS: usize = 256;
+/// What the values of one read or write may add up to, as clients see them.
+pub const MAX_BYTES: usize = 40 << 20;
+
+/// A point of the target, with the span of its scan.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BoundPoint {
+    pub span: Span,
+    pub point: String,
+}
+
+/// Gives each key its [`oncekv_types::Ticket`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Permission {
+    pub prefix: String,
+    pub seen: BoundPoint,
+    pub replaces: Option<BoundPoint>,
+    /// Only on a put: the version that its value gets.
+    pub version: Option<String>,
+}
+
+/// The body of `POST /v1/mirror/read`. The answer has an [`oncekv_types::StoredKey`] for each key that could be read.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Read {
+    /// Each with the size up to which its value is wanted.
+    pub keys: Vec<(String, u32)>,
+    pub has_bases: bool,
+}
+
+/// `POST /v1/mirror/write` takes such keys, and answers with one of these for each.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Written {
+    Done,
+    Unchanged,
+    Refused(MirrorRefusal),
+    /// Not applied.
+    Failed(String),
+    /// Perhaps applied, now or later.
+    Unknown,
+}
+
+/// The answer to `GET /v1/mirror/records`: each registry's records, by their names.
+pub type Records = BTreeMap<String, BTreeMap<String, serde_json::Value>>;
+
+pub const BUCKETS: &str = "buckets";
+pub const RULES: &str = "rules";
+
+/// The prefix of the keys that a record is about.
+pub fn keys_of_record(registry: &str, name: &str) -> String {
+    if registry == BUCKETS { format!("{name}/") } else { name.into() }
+}
+
+/// The body of `PUT /v1/mirror/records`. It gets 412 unless the registry has `from`, or `to` already.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SwapRecord {
+    pub registry: String,
+    pub name: String,
+    pub from: Option<serde_json::Value>,
+    pub to: Option<serde_json::Value>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    pub prefix: String,
+    /// That cluster's id.
+    pub source: String,
+    /// Rises with each change of direction or of source. Parts of another count for nothing.
+    pub generation: u64,
+    /// The target has taken over.
+    pub is_promoted: bool,
+}
+
+/// A span that one worker at a time copies.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Part {
+    pub generation: u64,
+    pub span: Span,
+    pub worker: Option<String>,
+    /// The changes up to these points have been dealt with.
+    pub source_point: Option<String>,
+    pub target_point: Option<String>,
+    /// From this key on, the two sites have yet to be compared.
+    pub compares_from: Option<String>,
+    /// The source may have lost writes that the target has.
+    pub doubts_source: bool,
+    /// After a change of direction: the target's own writes up to here had reached the source, and so may be replaced.
+    pub shared: Option<BoundPoint>,
+    pub conflicts: u64,
+    pub passes: u64,
+    /// By the target's clock. It has all that the source had acknowledged by then.
+    pub current_unix_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Content {
+    Plan(Plan),
+    Part(Box<Part>),
+    /// A process's id. It writes this again and again.
+    Worker(String),
+    /// A digest of each bucket and rule that has been copied.
+    Records(BTreeMap<String, u64>),
+}
+
+impl Content {
+    /// A prefix has one note of each name.
+    pub fn name(&self) -> String {
+        match self {
+            Self::Plan(_) => "plan".into(),
+            Self::Part(part) => format!("part/{:016x}/{}", part.generation, part.span.start),
+            Self::Worker(id) => format!("worker/{id}"),
+            Self::Records(_) => "records".into(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Noted {
+    pub version: String,
+    pub unix_ms: u64,
+}
+
+/// The body of `PUT /v1/mirror`, which answers with [`Noted`], or 412.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WriteNote {
+    pub content: Content,
+    /// The note's version, if it exists.
+    pub replaces: Option<String>,
+    /// The version that the plan must have.
+    pub plan: Option<String>,
+    pub deletes: bool,
+}
+
+/// The answer to `GET /v1/mirror`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Notes {
+    pub cluster: String,
+    pub now_unix_ms: u64,
+    /// In the order of their names.
+    pub notes: Vec<(Content, Noted)>,
+    /// The sources of the mirrors that copy a longer or a shorter prefix here.
+    pub overlapping: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Progress {
+    /// The target has every write that the source had acknowledged this long ago. Until it first has, this is the mirror's age.
+    pub lag_seconds: f64,
+    pub parts: u64,
+    pub parts_comparing: u64,
+    pub conflicts: u64,
+}
+
+impl Notes {
+    pub fn plan(&self) -> Option<(&Plan, &Noted)> {
+        self.notes
+            .iter()
+            .find_map(|(content, noted)| if let Content::Plan(plan) = content { Some((plan, noted)) } else { None })
+    }
+
+    pub fn records(&self) -> Option<(&BTreeMap<String, u64>, &Noted)> {
+        self.notes
+            .iter()
+            .find_map(|(content, noted)| if let Content::Records(all) = content { Some((all, noted)) } else { None })
+    }
+
+    /// Spans that make up the prefix, each with its note. A split leaves one without for a moment, and `recover` may for good.
+    /// After that, a note may also have another span.
+    pub fn spans(&self) -> Vec<(Span, Option<(&Part, &Noted)>)> {
+        let generation = self.plan().map(|(plan, _)| plan.generation);
+        let parts = Vec::from_iter(self.notes.iter().filter_map(|(content, noted)| match content {
+            Content::Part(part) if Some(part.generation) == generation => Some((&**part, noted)),
+            _ => None,
+        }));
+        let mut starts = BTreeMap::from([("", None)]);
+        starts.extend(parts.iter().map(|(part, _)| (&*part.span.end, None)));
+        starts.extend(parts.iter().map(|&note| (&*note.0.span.start, Some(note))));
+        let ends = Vec::from_iter(starts.keys().skip(1).copied().chain([""]));
+        starts
+            .into_iter()
+            .zip(ends)
+            .map(|((start, note), end)| (Span { start: start.into(), end: end.into() }, note))
+            .collect()
+    }
+
+    /// `None` if there is no plan.
+    pub fn progress(&self) -> Option<Progress> {
+        let (mut progress, planned_unix_ms) = (Progress::default(), self.plan()?.1.unix_ms);
+        for (span, note) in self.spans() {
+            let part = note.map(|(part, _)| part).filter(|part| part.span == span);
+            let current_unix_ms = part.and_then(|part| part.current_unix_ms).unwrap_or(planned_unix_ms);
+            progress.lag_seconds =
+                progress.lag_seconds.max(self.now_unix_ms.saturating_sub(current_unix_ms) as f64 / 1e3);
+            progress.parts += 1;
+            progress.parts_comparing += u64::from(part.is_none_or(|part| part.compares_from.is_some()));
+            progress.conflicts += part.map_or(0, |part| part.conflicts);
+        }
+        Some(progress)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spans_cover_the_prefix_once_whatever_notes_are_lost_or_old() {
+        let noted = Noted { version: String::new(), unix_ms: 0 };
+        let part = |(start, end): (&str, &str)| {
+            let span = Span { start: start.into(), end: end.into() };
+            Content::Part(Part { span, current_unix_ms: Some(9000), ..Part::default() }.into())
+        };
+        let plan = Content::Plan(Plan { prefix: "".into(), source: "".into(), generation: 0, is_promoted: false });
+        let contents = [("b", "m"), ("d", "f"), ("x", "")].map(part).into_iter().chain([plan]);
+        let notes = contents.map(|content| (content, noted.clone())).collect();
+        let notes = Notes { cluster: "".into(), now_unix_ms: 10_000, notes, overlapping: Vec::new() };
+        let spans =
+            notes.spans().into_iter().map(|(it, note)| format!("{}-{}{}", it.start, it.end, note.map_or("?", |_| "")));
+        assert_eq!(Vec::from_iter(spans), ["-b?", "b-d", "d-f", "f-m?", "m-x?", "x-"]);
+        assert_eq!(notes.progress(), Some(Progress { lag_seconds: 10.0, parts: 6, parts_comparing: 4, conflicts: 0 }));
+    }
+}

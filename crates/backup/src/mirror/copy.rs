@@ -1,0 +1,336 @@
+//! Brings some keys at the target up to the source's present state, under one ticket.
+//!
+//! Only a change in the source's feed may take a key back to an earlier date, or delete it, while the source is in doubt.
+
+use super::{
+    link::Link,
+    listing::{self, Forgotten, Listed, Reason},
+};
+use crate::{archive::Saved, put::restoring};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures_util::{Stream, StreamExt, stream::FuturesUnordered};
+use oncekv_api::mirror::{MAX_KEYS, Permission, Read, Written};
+use oncekv_client::{Client, Entry, Error};
+use oncekv_command::{
+    output::warn,
+    stream::{ScannedValue, put_reader},
+};
+use oncekv_types::{Item, Key, MAX_VALUE_BYTES, MirrorRefusal, PIECES, StoredKey};
+use std::{
+    collections::{HashMap, HashSet},
+    io::Read as _,
+    pin::pin,
+    sync::{Mutex, MutexGuard, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+const BATCH_BYTES: u64 = 2 << 20;
+const BATCHES_AT_ONCE: usize = 16;
+/// A key is read again for its size, for its base, and after a failure.
+const ROUNDS: usize = 6;
+const AFTER_FAILURE: Duration = Duration::from_millis(100);
+
+/// Some change was refused for its ticket. That is no fault: a neighbour's fence is enough.
+#[derive(Debug, thiserror::Error)]
+#[error("the target has changed since the pass began")]
+pub struct Stale;
+
+/// What a part's worker remembers from pass to pass. Keys and their states are kept as digests.
+#[derive(Default)]
+pub struct Memory {
+    /// What it has written since its last whole pass, and in that.
+    written: [HashSet<u64>; 2],
+    pub conflicts: HashSet<u64>,
+    /// A write may yet apply.
+    pub needs_fence: bool,
+}
+
+fn digest(key: &str, version: Option<&str>) -> u64 {
+    xxh3_64_with_seed(version.unwrap_or_default().as_bytes(), xxh3_64(key.as_bytes()))
+}
+
+impl Memory {
+    pub fn has_written(&self, key: &str, value: Option<&Listed>) -> bool {
+        let digest = digest(key, value.map(|value| &*value.version));
+        self.written.iter().any(|written| written.contains(&digest))
+    }
+
+    pub fn end_pass(&mut self) {
+        self.written = [HashSet::new(), std::mem::take(&mut self.written[0])];
+    }
+
+    fn note_equal(&mut self, key: &str, version: Option<&str>) {
+        self.written.iter_mut().for_each(|written| _ = written.remove(&digest(key, None)));
+        self.written[0].insert(digest(key, version));
+        self.conflicts.remove(&digest(key, None));
+    }
+
+    fn note_conflict(&mut self, key: &str, why: &str) {
+        if self.conflicts.insert(digest(key, None)) {
+            warn(format_args!("Conflict: the target keeps {key:?}, as {why}; see --overwrite"));
+        }
+    }
+}
+
+struct Wanted {
+    key: String,
+    reason: Reason,
+    /// The size up to which its value is read.
+    room_bytes: u64,
+    has_base: bool,
+}
+
+impl Wanted {
+    fn new((key, reason): (String, Reason)) -> Self {
+        let (size, has_base) = match &reason {
+            Reason::Changed(source) => (source.as_ref().map(|it| it.size), true),
+            Reason::Written(_) => (None, false),
+            Reason::Differs { source, .. } => (source.as_ref().map(|it| it.size), false),
+        };
+        Self { key, reason, room_bytes: size.map_or(0, room_for), has_base }
+    }
+}
+
+/// It may have grown since.
+fn room_for(size: u64) -> u64 {
+    if size > MAX_VALUE_BYTES as u64 { 0 } else { size + size / 8 + 256 }
+}
+
+fn is_full(batch: &[Wanted]) -> bool {
+    batch.len() == MAX_KEYS || batch.iter().map(|it| it.room_bytes).sum::<u64>() >= BATCH_BYTES
+}
+
+pub struct Copier<'a> {
+    pub link: &'a Link,
+    pub permission: &'a Permission,
+    pub memory: &'a Mutex<Memory>,
+    /// Unless it is in doubt: a point of the source since which it has lost nothing, as far as is known.
+    pub source_point: Option<&'a str>,
+    pub is_bulk: bool,
+}
+
+impl Copier<'_> {
+    fn memory(&self) -> MutexGuard<'_, Memory> {
+        self.memory.lock().expect("nothing panics under this lock")
+    }
+
+    fn clients(&self) -> [&Client; 2] {
+        [&self.link.source, &self.link.target].map(|site| if self.is_bulk { &site.bulk } else { &site.client })
+    }
+
+    /// A key that fails keeps no other from being copied. It returns only once no request is under way.
+    pub async fn copy(&self, keys: impl Stream<Item = Result<(String, Reason)>>) -> Result<()> {
+        let (mut keys, mut batch, mut running) = (pin!(keys.fuse()), Vec::new(), FuturesUnordered::new());
+        let mut result = Ok(());
+        loop {
+            tokio::select! {
+                Some(copied) = running.next() => result = result.and(copied),
+                key = keys.next(), if !keys.is_done() && running.len() < BATCHES_AT_ONCE => {
+                    result = result.and(key.transpose().map(|key| batch.extend(key.map(Wanted::new))));
+                    if keys.is_done() || is_full(&batch) {
+                        running.push(self.copy_batch(std::mem::take(&mut batch)));
+                    }
+                }
+                else => return result,
+            }
+        }
+    }
+
+    async fn copy_batch(&self, mut left: Vec<Wanted>) -> Result<()> {
+        let _job = self.link.jobs.acquire().await?;
+        let mut round = Round::default();
+        for _ in 0..ROUNDS {
+            if !left.is_empty() && round.failure.take().is_some() {
+                tokio::time::sleep(AFTER_FAILURE).await;
+            }
+            left.sort_by_key(|wanted| wanted.has_base);
+            while let Some(has_bases) = left.first().map(|first| first.has_base) {
+                let fitting = (1..left.len()).find(|&at| left[at].has_base != has_bases || is_full(&left[..at]));
+                let batch = left.drain(..fitting.unwrap_or(left.len())).collect();
+                self.try_batch(batch, has_bases, &mut round).await?;
+            }
+            left = std::mem::take(&mut round.again);
+        }
+        if let Some(Wanted { key, .. }) = left.first() {
+            bail!("can't copy {key:?}: {}", round.failure.as_deref().unwrap_or("it keeps growing"));
+        }
+        if round.is_stale { Err(Stale.into()) } else { Ok(()) }
+    }
+
+    async fn try_batch(&self, batch: Vec<Wanted>, has_bases: bool, round: &mut Round) -> Result<()> {
+        let mut found = self.read(&batch, has_bases).await?;
+        let may_lose = batch
+            .iter()
+            .any(|it| matches!(it.reason, Reason::Written(Some(_)) | Reason::Differs { target: Some(_), .. }));
+        let trusts_source = self.link.overwrites || (may_lose && self.has_lost_nothing().await?);
+        let (mut sent, mut body) = (Vec::new(), Vec::new());
+        for wanted in batch {
+            let Some(stored) = found.remove(&Key::user(&wanted.key)?) else {
+                round.fail(wanted, "the source can't read it".into());
+                continue;
+            };
+            match &stored.item {
+                item if !self.is_to_send(&wanted, item.as_ref(), trusts_source) => {}
+                Some(item) if item.attributes.contains_key(PIECES) => {
+                    let (written, size) = self.copy_pieces(&wanted.key, item.version.to_string()).await?;
+                    self.account(wanted, Some((item.version.to_string(), size)), written, round);
+                }
+                Some(item) if stored.blob.is_none() => {
+                    round.again.push(Wanted { room_bytes: room_for(item.size_bytes()), ..wanted })
+                }
+                item => {
+                    stored.encode_onto(&mut body);
+                    sent.push((wanted, item.as_ref().map(|item| (item.version.to_string(), item.size_bytes()))));
+                }
+            }
+        }
+        let Some((first, _)) = sent.first() else { return Ok(()) };
+        self.link.copied.sent_bytes.fetch_add(body.len() as u64, Relaxed);
+        let written =
+            self.noting_doubt(self.clients()[1].write_stored(self.permission, &first.key, body.into()).await)?;
+        ensure!(written.len() == sent.len(), "the target answered for {} of {} keys", written.len(), sent.len());
+        sent.into_iter()
+            .zip(written)
+            .for_each(|((wanted, value), written)| self.account(wanted, value, written, round));
+        Ok(())
+    }
+
+    /// A key that the source can't read is left out.
+    async fn read(&self, batch: &[Wanted], has_bases: bool) -> Result<HashMap<Key, StoredKey>> {
+        let (mut found, mut keys) = (HashMap::new(), Vec::new());
+        for Wanted { key: name, reason, room_bytes, .. } in batch {
+            match (reason, Key::user(name)?) {
+                (Reason::Changed(None), key) => {
+                    _ = found.insert(key.clone(), StoredKey { key, item: None, blob: None })
+                }
+                _ => keys.push((name.clone(), *room_bytes as u32)),
+            }
+        }
+        if !keys.is_empty() {
+            let mut body =
+                self.clients()[0].read_stored(&Read { keys, has_bases }).await.context(self.link.source.name)?;
+            while !body.is_empty() {
+                let stored = StoredKey::take(&mut body).context("a value was damaged on its way from the source")?;
+                found.insert(stored.key.clone(), stored);
+            }
+        }
+        Ok(found)
+    }
+
+    /// Whether `recover` has left the source alone until now, and so until after what has been read.
+    async fn has_lost_nothing(&self) -> Result<bool> {
+        if self.source_point.is_none() {
+            return Ok(false);
+        }
+        let (changes, forgotten) =
+            listing::changes(&self.link.source, &self.permission.seen.span, self.source_point).await?;
+        ensure!(forgotten != Forgotten::All, "the source has just been through `recover`");
+        listing::point_after(&self.link.source, changes).await.map(|_| true)
+    }
+
+    fn is_to_send(&self, Wanted { key, reason, .. }: &Wanted, item: Option<&Item>, trusts_source: bool) -> bool {
+        let is = |listed: &Listed| item.is_some_and(|item| item.version.to_string() == listed.version);
+        let follows = |listed: &Listed| item.is_some_and(|item| item.modified_unix_ms > listed.modified_unix_ms);
+        match reason {
+            Reason::Changed(None) => true,
+            // Otherwise the next pass hears of it, and of why.
+            Reason::Changed(Some(listed)) => is(listed) || follows(listed),
+            // It may be one of the target's own last writes before a switch, which must become the mirror's.
+            Reason::Written(Some(target)) if is(target) && self.permission.replaces.is_some() => true,
+            Reason::Written(target) | Reason::Differs { target, .. } => match target {
+                _ if target.as_ref().map_or(item.is_none(), is) => {
+                    self.memory().conflicts.remove(&digest(key, None));
+                    false
+                }
+                Some(target) if !trusts_source && !follows(target) => {
+                    self.memory().note_conflict(
+                        key,
+                        "the source has no later value, and may have lost this one or never had it",
+                    );
+                    false
+                }
+                _ => true,
+            },
+        }
+    }
+
+    /// `value` is the version and the size of what was sent.
+    fn account(&self, wanted: Wanted, value: Option<(String, u64)>, written: Written, round: &mut Round) {
+        let copied = &self.link.copied;
+        if written == Written::Done {
+            (if value.is_some() { &copied.keys } else { &copied.deleted }).fetch_add(1, Relaxed);
+            copied.bytes.fetch_add(value.as_ref().map_or(0, |&(_, size)| size), Relaxed);
+            if let Reason::Written(None) = wanted.reason {
+                warn(format_args!("{:?} was deleted at the target, and has been copied again", wanted.key));
+            }
+        }
+        match written {
+            Written::Done | Written::Unchanged => {
+                self.memory().note_equal(&wanted.key, value.as_ref().map(|(version, _)| &**version))
+            }
+            Written::Refused(MirrorRefusal::Conflict) => {
+                self.memory().note_conflict(&wanted.key, "it was written there")
+            }
+            Written::Refused(MirrorRefusal::Stale) => round.is_stale = true,
+            Written::Refused(_) if wanted.has_base => round.again.push(Wanted { has_base: false, ..wanted }),
+            Written::Refused(_) => round.fail(wanted, "the target can't decode it".into()),
+            Written::Failed(why) => round.fail(wanted, why),
+            Written::Unknown => {
+                self.memory().needs_fence = true;
+                round.fail(wanted, "the target gave no answer in time".into());
+            }
+        }
+    }
+
+    fn noting_doubt<T>(&self, answer: Result<T, Error>) -> Result<T> {
+        self.memory().needs_fence |= matches!(answer, Err(Error::OutcomeUnknown(_) | Error::Protocol(_)));
+        answer.context(self.link.target.name)
+    }
+
+    /// Streams a large value as a backup and its restore would. Also gives its size.
+    async fn copy_pieces(&self, key: &str, version: String) -> Result<(Written, u64)> {
+        let [source, target] = self.clients().map(Client::clone);
+        let mut scanner = source.scan(key).end(&format!("{key}\0")).streamed_values().attributes().read_ahead().await?;
+        let (record, whole) = match scanner.next().await? {
+            Some(Entry::Key(record, whole)) if record.version == version => (record, whole.unwrap_or_default()),
+            _ => return Ok((Written::Failed("it keeps changing".into()), 0)),
+        };
+        let (size, mut saved) = (record.size, Saved::of(record)?);
+        let permission = Permission { version: Some(version), ..self.permission.clone() };
+        let stream = move || {
+            let list = saved.take_list(size);
+            let mut body = list.chain(&whole[..]).chain(ScannedValue::new(&mut scanner));
+            let options = |put| restoring(put, &saved, &list).mirrored(&permission);
+            put_reader(&target, &saved.key, Some(list.len() as u64 + size), &mut body, options)
+        };
+        self.link.copied.sent_bytes.fetch_add(size, Relaxed);
+        // The source may fail after the last byte has gone.
+        let streamed = tokio::task::spawn_blocking(stream).await?.inspect_err(|_| self.memory().needs_fence = true);
+        let written = match streamed.with_context(|| format!("the source's {key:?}"))? {
+            Err(Error::Refused { status: 409, code, message }) => match &code[..] {
+                "unchanged" => Written::Unchanged,
+                "conflict" => Written::Refused(MirrorRefusal::Conflict),
+                "stale" => Written::Refused(MirrorRefusal::Stale),
+                _ => return Err(anyhow!(message)),
+            },
+            answer => self.noting_doubt(answer).map(|_| Written::Done)?,
+        };
+        Ok((written, size))
+    }
+}
+
+/// What is left of a batch after one try at each of its keys.
+#[derive(Default)]
+struct Round {
+    again: Vec<Wanted>,
+    failure: Option<String>,
+    is_stale: bool,
+}
+
+impl Round {
+    fn fail(&mut self, wanted: Wanted, why: String) {
+        self.again.push(wanted);
+        self.failure = Some(why);
+    }
+}

@@ -1,0 +1,105 @@
+//! Begins a mirror, ends it, and turns it round. The target's *plan* names its source.
+
+use super::link::Site;
+use crate::span::Span;
+use anyhow::{Context, Result, ensure};
+use oncekv_api::mirror::{BoundPoint, Content, Noted, Notes, Part, Plan, Progress};
+
+/// Gives the plan that is there, or makes one.
+pub async fn join(source: &Site, target: &Site, resumes: bool) -> Result<(Plan, Noted)> {
+    loop {
+        // In this order, so that of two opposite mirrors that begin together, one sees the other's plan.
+        let (here, there) = (target.notes().await?, source.notes().await?);
+        ensure!(here.cluster != there.cluster, "--endpoint and --to name the same cluster");
+        ensure!(
+            here.overlapping.is_empty(),
+            "the target has a mirror of a longer or a shorter prefix; end that with --promote"
+        );
+        let opposite = there.plan().map(|(plan, _)| plan).filter(|plan| plan.source == here.cluster);
+        ensure!(
+            opposite.is_none_or(|plan| plan.is_promoted) && !there.overlapping.contains(&here.cluster),
+            "the source is a mirror of the target; end that with --promote first"
+        );
+        let (own, noted) = here.plan().unzip();
+        let is_ours = own.is_some_and(|own| own.source == there.cluster);
+        let last = own.into_iter().chain(opposite).map(|plan| plan.generation).max().unwrap_or(0);
+        let mut plan = Plan {
+            prefix: target.prefix.clone(),
+            source: there.cluster.clone(),
+            generation: last + 1,
+            is_promoted: false,
+        };
+        match own.zip(noted) {
+            Some((own, noted)) if !own.is_promoted => {
+                ensure!(
+                    is_ours,
+                    "the target is a mirror of another cluster; check --endpoint, or end that with --promote"
+                );
+                return Ok((own.clone(), noted.clone()));
+            }
+            Some((own, _)) if is_ours && own.generation == last => {
+                ensure!(
+                    resumes,
+                    "the target has taken over; mirror it back to the source, or after a drill give --resume"
+                );
+                plan.generation = last;
+            }
+            _ if opposite.is_some() && (own.is_none() || is_ours) => {
+                turn_round(&there, target, plan.generation).await?
+            }
+            _ => {}
+        }
+        target.note(Content::Plan(plan), noted, None).await?;
+    }
+}
+
+/// For a process that has run already, and so waits out an outage.
+pub async fn join_again(source: &Site, target: &Site) -> Result<(Plan, Noted)> {
+    loop {
+        match join(source, target, false).await {
+            Err(error) if crate::threads::may_pass(&error) => {
+                tokio::time::sleep(std::time::Duration::from_secs(1)).await
+            }
+            joined => return joined,
+        }
+    }
+}
+
+/// Goes on from where the opposite mirror ended, so that only the later changes are copied.
+async fn turn_round(opposite: &Notes, target: &Site, generation: u64) -> Result<()> {
+    for (span, note) in opposite.spans() {
+        let was_equal = |old: &&Part| old.span == span && old.compares_from.is_none() && old.conflicts == 0;
+        let part = match note.map(|(old, _)| old).filter(was_equal).cloned() {
+            Some(Part { source_point: target_point, target_point: source_point, current_unix_ms, .. }) => {
+                let shared = target_point.clone().map(|point| BoundPoint { span: span.clone(), point });
+                Part { generation, span, source_point, target_point, shared, current_unix_ms, ..Part::default() }
+            }
+            None => unknown_part(generation, span),
+        };
+        target.note(Content::Part(part.into()), None, None).await?;
+    }
+    let here = target.notes().await?;
+    if let Some((digests, _)) = opposite.records() {
+        target.note(Content::Records(digests.clone()), here.records().map(|(_, noted)| noted), None).await?;
+    }
+    Ok(())
+}
+
+/// Nothing is known of how the two sites differ there.
+pub fn unknown_part(generation: u64, span: Span) -> Part {
+    Part { generation, compares_from: Some(span.start.clone()), doubts_source: true, span, ..Part::default() }
+}
+
+/// Once it has returned, no worker's change applies, however long that has stalled. Gives how far the mirror had got.
+pub async fn promote(target: &Site) -> Result<Progress> {
+    loop {
+        let notes = target.notes().await?;
+        let (plan, noted) = notes.plan().context("this prefix has never been mirrored to the target")?;
+        if plan.is_promoted {
+            // A worker takes its ticket before it checks the plan.
+            target.fence(&Span::default()).await?;
+            return Ok(Notes { now_unix_ms: noted.unix_ms, ..notes.clone() }.progress().expect("it has a plan"));
+        }
+        target.note(Content::Plan(Plan { is_promoted: true, ..plan.clone() }), Some(noted), None).await?;
+    }
+}

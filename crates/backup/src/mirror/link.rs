@@ -1,0 +1,131 @@
+//! The two sites, and what all the workers of one process share.
+
+use crate::span::Span;
+use anyhow::{Context, Result};
+use oncekv_api::{
+    encode, encode_pairs,
+    mirror::{Content, Noted, Notes, Plan, WriteNote},
+};
+use oncekv_client::{Client, Error, Method, Scan};
+use oncekv_command::{connect::Cluster, output::warn};
+use std::{
+    sync::{Mutex, atomic::AtomicU64},
+    time::Duration,
+};
+use tokio::{sync::Semaphore, time::Instant};
+
+const WARNS_EVERY: Duration = Duration::from_secs(5);
+
+#[derive(Clone)]
+pub struct Site {
+    pub name: &'static str,
+    pub prefix: String,
+    pub client: Client,
+    /// For comparisons, which may copy everything.
+    pub bulk: Client,
+}
+
+impl Site {
+    pub fn new(name: &'static str, cluster: &Cluster, prefix: &str) -> Result<Self> {
+        Ok(Self {
+            name,
+            prefix: prefix.into(),
+            client: cluster.client.clone(),
+            bulk: cluster.builder()?.bulk().build()?,
+        })
+    }
+
+    pub fn scan(&self, span: &Span) -> Scan {
+        crate::span::scan(span, &self.client, &self.prefix)
+    }
+
+    fn notes_path(&self) -> String {
+        format!("/v1/mirror?prefix={}", encode(&self.prefix))
+    }
+
+    pub async fn notes(&self) -> Result<Notes> {
+        match self.client.call_json(Method::GET, &self.notes_path(), None::<&()>).await {
+            Err(Error::Refused { status: 404, .. }) => anyhow::bail!("{} needs release 0.5.0 or later", self.name),
+            answer => answer.context(self.name),
+        }
+    }
+
+    /// `None` if the note or the plan has another version.
+    pub async fn note(
+        &self,
+        content: Content,
+        replaces: Option<&Noted>,
+        plan: Option<&Noted>,
+    ) -> Result<Option<Noted>> {
+        let [replaces, plan] = [replaces, plan].map(|noted| noted.map(|noted| noted.version.clone()));
+        self.write_note(WriteNote { content, replaces, plan, deletes: false }).await
+    }
+
+    pub async fn delete_note(&self, content: Content, noted: &Noted) -> Result<()> {
+        self.write_note(WriteNote { content, replaces: Some(noted.version.clone()), plan: None, deletes: true })
+            .await
+            .map(drop)
+    }
+
+    async fn write_note(&self, write: WriteNote) -> Result<Option<Noted>> {
+        match self.client.call_json(Method::PUT, &self.notes_path(), Some(&write)).await {
+            Err(Error::ConditionFailed { .. }) => Ok(None),
+            answer => answer.map(Some).context(self.name),
+        }
+    }
+
+    /// Afterwards no change of these keys applies whose ticket was taken before.
+    pub async fn fence(&self, span: &Span) -> Result<()> {
+        let mut next = Some(String::new());
+        while let Some(from) = &next {
+            let query =
+                encode_pairs([("prefix", &self.prefix), ("start", &span.start), ("end", &span.end), ("from", from)]);
+            next = self
+                .client
+                .call_json(Method::PUT, &format!("/v1/mirror/fence?{query}"), None::<&()>)
+                .await
+                .context(self.name)?;
+        }
+        Ok(())
+    }
+}
+
+/// What this process has copied.
+#[derive(Default)]
+pub struct Copied {
+    pub keys: AtomicU64,
+    pub deleted: AtomicU64,
+    /// Of the values, as clients see them.
+    pub bytes: AtomicU64,
+    /// Of the bodies that went to the target.
+    pub sent_bytes: AtomicU64,
+}
+
+pub struct Link {
+    pub source: Site,
+    pub target: Site,
+    pub plan: Plan,
+    pub planned: Noted,
+    /// This process's.
+    pub id: String,
+    pub overwrites: bool,
+    pub jobs: Semaphore,
+    pub copied: Copied,
+    warned_at: Mutex<Option<Instant>>,
+}
+
+impl Link {
+    pub fn new(source: Site, target: Site, (plan, planned): (Plan, Noted), overwrites: bool, jobs: usize) -> Self {
+        let (id, jobs) = (format!("{:016x}", rand::random::<u64>()), Semaphore::new(jobs));
+        Self { source, target, plan, planned, id, overwrites, jobs, copied: Copied::default(), warned_at: None.into() }
+    }
+
+    /// An outage fails every pass of every part, so most failures go unsaid.
+    pub fn warn_of(&self, error: &anyhow::Error) {
+        let mut warned_at = self.warned_at.lock().expect("nothing panics under this lock");
+        if warned_at.is_none_or(|at| at.elapsed() > WARNS_EVERY) {
+            *warned_at = Some(Instant::now());
+            warn(format_args!("Trying again: {error:#}"));
+        }
+    }
+}

@@ -1,0 +1,391 @@
+//! `mirror`, between two clusters.
+
+use crate::{
+    backup_changes::{put, remove},
+    deltas::words,
+    dev::Served,
+    harness::{Cluster, Ran, awkward_keys, until},
+    http::{Node, kv},
+    relay::{Relay, Verdict},
+};
+use oncekv_types::{NodeId, Request, Response};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use std::{
+    fs::{self, File},
+    process::Child,
+    sync::{Mutex, mpsc},
+};
+
+fn sites() -> [Cluster; 2] {
+    [(); 2].map(|()| Cluster::start("--nodes 1"))
+}
+
+fn line(to: &Cluster, options: &str) -> String {
+    format!("mirror '' --to http://127.0.0.1:{} --json {options}", to.port)
+}
+
+fn mirror(from: &Cluster, to: &Cluster, options: &str) -> Ran {
+    from.run(&line(to, options))
+}
+
+/// Each key's record, with its version and attributes, and its value.
+fn everything(cluster: &Cluster) -> Vec<u8> {
+    let mut body = cluster.run("ls --json").out;
+    let scan = cluster.node(1).get("/v1/scan?values=true&attributes=true").body;
+    body.extend(&scan[..memchr::memmem::rfind(&scan, b"{\"done\"").unwrap()]);
+    body
+}
+
+#[track_caller]
+fn assert_equal(one: &Cluster, other: &Cluster) {
+    assert_eq!(one.run("ls --json").text(), other.run("ls --json").text());
+    assert!(everything(one) == everything(other));
+}
+
+fn values<const N: usize>(cluster: &Cluster, keys: [&str; N]) -> [String; N] {
+    keys.map(|key| {
+        Some(cluster.node(1).get(&kv(key))).filter(|it| it.status == 200).map_or("-".into(), |it| it.text().into())
+    })
+}
+
+/// It is killed when dropped.
+struct Running(Child);
+
+impl Running {
+    fn start(from: &Cluster, to: &Cluster, log: &str) -> Self {
+        let [out, err] = [log, "mirror.err"].map(|name| File::create(from.path(name)).unwrap());
+        Self(from.command(&line(to, "")).stdout(out).stderr(err).spawn().unwrap())
+    }
+
+    fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _it_may_have_ended = (self.0.kill(), self.0.wait());
+    }
+}
+
+fn last_report(cluster: &Cluster, log: &str) -> Value {
+    cluster.read(log).lines().rev().find_map(|line| serde_json::from_str(line).ok()).unwrap_or_default()
+}
+
+#[test]
+fn a_mirror_keeps_versions_dates_attributes_large_values_and_buckets() {
+    let [source, target] = sites();
+    let (node, headers) = (source.node(1), [("Content-Type", "a/b"), ("Oncekv-Attributes", "owner=%C3%A9")]);
+    awkward_keys().iter().for_each(|key| drop(node.send("PUT", &kv(key), &headers, key.repeat(300).as_bytes())));
+    ["/docs", "/gone"]
+        .into_iter()
+        .for_each(|bucket| assert_eq!(node.s3(Node::OPEN, "PUT", bucket, &[], b"").status, 200));
+    let etag = node.s3(Node::OPEN, "PUT", "/docs/k", &[], b"through S3").header("etag").to_owned();
+    let in_parts = [&1u64.to_be_bytes()[..], &2u64.to_be_bytes(), b"abc"].concat();
+    assert_eq!(node.send("PUT", &kv("parts"), &[("Oncekv-Restore", "parts=2")], &in_parts).status, 200);
+    node.put("large", words(2_300_000));
+    let version = node.put("empty", "");
+    mirror(&source, &target, "--once").text();
+    assert_equal(&source, &target);
+    assert_eq!(target.node(1).s3(Node::OPEN, "GET", "/docs/k", &[], b"").header("etag"), etag);
+
+    remove(&source, "a large");
+    source.run("mv parts moved").text();
+    assert_eq!(node.s3(Node::OPEN, "DELETE", "/gone", &[], b"").status, 204);
+    let report = mirror(&source, &target, "--once").json();
+    assert_eq!([&report["keys"], &report["deleted"]], [1, 3]);
+    assert_equal(&source, &target);
+    assert_eq!(target.node(1).s3(Node::OPEN, "LIST", "/gone", &[], b"").status, 404);
+    assert!(target.node(1).get("/metrics/cluster").text().contains("oncekv_mirror_lag_seconds{prefix=\"\"}"));
+
+    mirror(&source, &target, "--promote").text();
+    let save = || target.node(1).send("PUT", &kv("empty"), &[("If-Match", &version)], b"next").status;
+    assert_eq!([save(), save()], [200, 412]);
+    assert!(!target.node(1).get("/metrics/cluster").text().contains("oncekv_mirror"));
+    target.run("verify").text();
+}
+
+#[test]
+fn a_save_or_an_edit_of_a_draft_is_sent_without_its_base() {
+    let [source, target] = sites();
+    let mut draft = words(6000);
+    let sent_bytes = || {
+        let report = mirror(&source, &target, "--once").json();
+        assert_equal(&source, &target);
+        report["sent_bytes"].as_u64().unwrap() as usize
+    };
+    source.node(1).put("draft", &draft);
+    assert!(sent_bytes() < draft.len() / 2);
+    source.pipe(b" and more", "put --append draft").text();
+    assert!(sent_bytes() < 400);
+    draft.insert_str(20_000, "an edit");
+    source.node(1).put("draft", &draft);
+    assert!(sent_bytes() < 400);
+    target.run("purge").text();
+    source.pipe(b" and more", "put --append draft").text();
+    assert!((400..draft.len() / 2).contains(&sent_bytes()));
+}
+
+#[test]
+fn a_mirror_keeps_and_names_what_others_wrote_at_the_target_until_it_is_told_to_overwrite() {
+    let [source, target] = sites();
+    put(&target, "early", "own");
+    put(&source, "a b c d early", "first");
+    mirror(&source, &target, "--once").fails_with("early");
+    put(&target, "a b only", "own");
+    target.pipe(b" and own", "put --append c").text();
+    remove(&target, "d");
+    put(&source, "a c new", "second");
+    remove(&source, "b");
+    let ran = mirror(&source, &target, "--once");
+    ran.fails_with("5 conflicting values");
+    ran.fails_with("was deleted at the target");
+    assert_eq!(
+        values(&target, ["a", "b", "c", "d", "only", "new"]),
+        ["own", "own", "first and own", "first", "own", "second"]
+    );
+    remove(&target, "a");
+    mirror(&source, &target, "--once").fails_with("4 conflicting values");
+    mirror(&source, &target, "--once --overwrite").text();
+    assert_eq!(source.run("ls --json").text(), target.run("ls --json").text());
+}
+
+#[test]
+fn deletes_that_a_purge_has_made_the_source_forget_reach_the_target() {
+    let [source, target] = sites();
+    put(&source, "a b c", "first");
+    mirror(&source, &target, "--once").text();
+    put(&source, "a", "second");
+    remove(&source, "b");
+    source.run("purge").text();
+    let report = mirror(&source, &target, "--once").json();
+    assert_eq!([&report["keys"], &report["deleted"]], [1, 1]);
+    assert_equal(&source, &target);
+}
+
+#[test]
+fn rules_follow_the_source_s_and_a_value_expires_at_the_target_after_a_switch() {
+    let [source, target] = sites();
+    let rules = |site: &Cluster| site.node(1).get("/v1/rules").json();
+    for (method, prefix, rule) in
+        [("PUT", "a/", r#"{"expire":"9d"}"#), ("PUT", "a/", r#"{"expire":"5d"}"#), ("DELETE", "a/", "")]
+    {
+        assert!(source.node(1).send(method, &format!("/v1/rules/{prefix}"), &[], rule.as_bytes()).status < 300);
+        source.node(1).send("PUT", &kv("brief"), &[("Oncekv-Expires", "3s")], b"value");
+        mirror(&source, &target, "--once").text();
+        assert_eq!(rules(&target), rules(&source));
+    }
+    mirror(&source, &target, "--promote").text();
+    until("it has expired", || values(&target, ["brief"]) == ["-"]);
+}
+
+/// Runs the commands in that section of the manual.
+fn follow_manual(heading: &str, east: &Cluster, west: &Cluster) {
+    let section = include_str!("../../../../docs/mirror.md").split_once(&format!("# {heading}\n")).unwrap().1;
+    let commands =
+        Vec::from_iter(section.split("\n## ").next().unwrap().lines().filter_map(|it| it.strip_prefix("oncekv ")));
+    assert!(commands.len() > 2);
+    for command in commands {
+        let [east_url, west_url] = [east, west].map(|site| format!("http://127.0.0.1:{}", site.port));
+        let command = command.split(" #").next().unwrap().replace("$EAST", &east_url).replace("$WEST", &west_url);
+        let ends = command.contains("--once") || command.contains("--promote");
+        east.run(&format!("{command} {}", if ends { "" } else { "--once" })).text();
+    }
+}
+
+#[test]
+fn the_manual_s_way_to_switch_and_to_switch_back_loses_nothing() {
+    let [east, west] = sites();
+    put(&east, "a b c d", "first");
+    let mut running = Running::start(&east, &west, "mirror.log");
+    until("the mirror has caught up", || last_report(&east, "mirror.log")["parts_comparing"] == 0);
+    mirror(&west, &east, "").fails_with("the source is a mirror of the target");
+    put(&east, "a", "last");
+    follow_manual("Switching", &east, &west);
+    assert!(running.0.wait().unwrap().success());
+    assert_eq!(values(&west, ["a"]), ["last"]);
+    mirror(&east, &west, "").fails_with("the source is a mirror of the target");
+
+    put(&west, "a b e", "second");
+    remove(&west, "c");
+    follow_manual("Switching back", &east, &west);
+    assert_eq!(values(&east, ["a", "b", "c", "d", "e"]), ["second", "second", "-", "first", "second"]);
+    put(&east, "b d", "third");
+    remove(&east, "e");
+    let report = mirror(&east, &west, "--once").json();
+    assert_eq!([&report["keys"], &report["deleted"]], [2, 1]);
+    assert_eq!(east.run("ls --json").text(), west.run("ls --json").text());
+}
+
+#[test]
+fn after_a_disaster_the_old_site_keeps_the_writes_that_never_left_it() {
+    let [mut east, west] = sites();
+    put(&east, "a b c", "first");
+    mirror(&east, &west, "--once").text();
+    put(&east, "a new", "stranded");
+    east.stop();
+    mirror(&east, &west, "--promote").text();
+    put(&west, "a b", "second");
+    east.try_start("--nodes 1").unwrap();
+    mirror(&east, &west, "").fails_with("the target has taken over");
+    mirror(&west, &east, "--once").fails_with("2 conflicting values");
+    assert_eq!(values(&east, ["a", "b", "c", "new"]), ["stranded", "second", "first", "stranded"]);
+    mirror(&west, &east, "--once --overwrite").text();
+    assert_eq!(values(&east, ["a", "new"]), ["second", "-"]);
+}
+
+#[test]
+fn a_target_has_one_source_and_a_drill_ends_with_resume() {
+    let ([source, target], other) = (sites(), Cluster::start("--nodes 1"));
+    put(&source, "a", "first");
+    mirror(&source, &source, "").fails_with("the same cluster");
+    mirror(&source, &target, "--status").fails_with("never been mirrored");
+    mirror(&source, &target, "--once").text();
+    mirror(&other, &target, "").fails_with("a mirror of another cluster");
+    source.run(&line(&target, "").replace("''", "a/")).fails_with("a longer or a shorter prefix");
+    mirror(&source, &target, "--promote").text();
+    put(&target, "a b", "drill");
+    mirror(&source, &target, "--once --resume --overwrite").text();
+    assert_eq!(values(&target, ["a", "b"]), ["first", "-"]);
+    assert_eq!(mirror(&source, &target, "--status").json()["conflicts"], 0);
+}
+
+/// A worker sends a new key to the target and freezes. That request arrives only after `meanwhile`.
+fn late_write_is_refused(meanwhile: impl Fn(&Cluster, &Cluster)) {
+    let (source, (relay, target)) = (Cluster::start("--nodes 1"), Relay::with_cluster());
+    let running = Running::start(&source, &target, "mirror.log");
+    until("the mirror has caught up", || last_report(&source, "mirror.log")["parts_comparing"] == 0);
+    let ((tell, told), (release, released)) = (mpsc::channel(), mpsc::channel());
+    let first = Mutex::new(Some((tell, released)));
+    relay.set(move |line| {
+        let held = first.lock().unwrap().take_if(|_| line.contains("/mirror/write"));
+        if let Some((tell, released)) = held {
+            tell.send(()).unwrap();
+            released.recv().unwrap()
+        }
+        Verdict::Pass
+    });
+    put(&source, "late", "old");
+    told.recv().unwrap();
+    running.signal(Signal::STOP);
+    meanwhile(&source, &target);
+    let requests = || {
+        target.node(1).get("/metrics").text().lines().filter(|it| it.contains("\"mirror_write\"")).collect::<String>()
+    };
+    let before = requests();
+    release.send(()).unwrap();
+    until("the late request is answered", || requests() != before);
+    assert_eq!(values(&target, ["late"]), ["-"]);
+}
+
+#[test]
+fn a_stalled_worker_s_write_does_not_bring_back_a_key_that_its_successor_found_deleted() {
+    late_write_is_refused(|source, target| {
+        remove(source, "late");
+        mirror(source, target, "--once").text();
+    });
+}
+
+#[test]
+fn a_stalled_worker_s_write_does_not_reach_a_target_that_has_taken_over() {
+    late_write_is_refused(|source, target| _ = mirror(source, target, "--promote").text());
+}
+
+#[test]
+fn processes_share_the_parts_as_the_source_grows_and_take_over_from_one_that_dies() {
+    let [source, target] = [(); 2].map(|()| Cluster::start("--nodes 1 --set range.max_size=1MiB"));
+    mirror(&source, &target, "--once").text();
+    source.run("bench --size 40KB --load 8MB --steady 0 --prefix b/ --keep").text();
+    source.until_status("there are several ranges", |status| status["ranges"].as_u64() > Some(4));
+    let logs = ["one.log", "other.log"];
+    let [one, _other] = logs.map(|log| Running::start(&source, &target, log));
+    until("each has a part", || logs.iter().all(|log| last_report(&source, log)["own_parts"].as_u64() > Some(0)));
+    drop(one);
+    put(&source, "a z", "later");
+    until("the sites are equal", || source.run("ls --json").text() == target.run("ls --json").text());
+    assert_equal(&source, &target);
+}
+
+/// Its first node misses what happens `meanwhile`, and is then the only one left.
+fn lose_writes(cluster: &Cluster, meanwhile: impl FnOnce()) -> Served {
+    cluster.run("verify").text();
+    cluster.kill(1);
+    meanwhile();
+    for node in [2, 3] {
+        cluster.kill(node);
+        fs::remove_dir_all(cluster.path(&format!("data/n{node}"))).unwrap();
+    }
+    let survivor = Served::start(cluster, 1);
+    // These are the steps of `recover`, without its minute of waiting for the others.
+    let maintain =
+        |request: Request| cluster.node(1).send("POST", "/v1/maintenance", &[], &serde_json::to_vec(&request).unwrap());
+    let node = NodeId::of("n1");
+    until("it answers", || !cluster.run("status --json").out.is_empty());
+    let replicas = serde_json::from_slice(&maintain(Request::Replicas { node }).body);
+    let Ok(Response::Replicas(replicas)) = replicas else { panic!("{replicas:?}") };
+    for range in replicas.into_iter().map(|replica| replica.range) {
+        let force = || Request::ForceRange { node, range: range.clone(), survivors: Some(vec![node]) };
+        until("a range is forced", || maintain(force()).status == 200);
+    }
+    until("it serves", || cluster.run("ls").ok);
+    survivor
+}
+
+#[test]
+fn what_recover_takes_from_the_source_stays_at_the_target() {
+    let (source, target) = (Cluster::start("--set repair.after=1s"), Cluster::start("--nodes 1"));
+    put(&source, "a b", "first");
+    mirror(&source, &target, "--once").text();
+    let _survivor = lose_writes(&source, || {
+        let second = format!("--endpoint http://127.0.0.1:{}", source.node(2).port);
+        ["a", "new"].into_iter().for_each(|key| _ = source.pipe(b"lost", &format!("put {key} {second}")).text());
+        mirror(&source, &target, &format!("--once {second}")).text();
+    });
+    assert_eq!(values(&source, ["a", "new"]), ["first", "-"]);
+    put(&source, "b", "after");
+    for _also_in_the_next_process in 0..2 {
+        mirror(&source, &target, "--once").fails_with("2 conflicting values");
+        assert_eq!(values(&target, ["a", "b", "new"]), ["lost", "after", "lost"]);
+    }
+    put(&source, "a new", "put back");
+    mirror(&source, &target, "--once").text();
+    assert_eq!(source.run("ls --json").text(), target.run("ls --json").text());
+}
+
+#[test]
+fn what_recover_takes_from_the_target_is_copied_again() {
+    let (source, target) = (Cluster::start("--nodes 1"), Cluster::start("--set repair.after=1s"));
+    put(&source, "a b", "first");
+    mirror(&source, &target, "--once").text();
+    let _survivor = lose_writes(&target, || {
+        put(&source, "a new", "second");
+        remove(&source, "b");
+        source.run(&format!("mirror '' --once --to http://127.0.0.1:{}", target.node(2).port)).text();
+    });
+    mirror(&source, &target, "--once").text();
+    assert_eq!(values(&target, ["a", "b", "new"]), ["second", "-", "second"]);
+}
+
+#[test]
+fn each_site_has_its_own_authority_and_an_access_key_for_just_the_prefix() {
+    let [mut source, mut target] = [(); 2].map(|()| Cluster::start("--nodes 1 --secure"));
+    let admin = "--ca data/secrets/ca.crt --token-file data/secrets/admin.key";
+    for site in [&mut source, &mut target] {
+        site.scheme = "https";
+        for role in ["read-only", "read-write"] {
+            let key = site.run(&format!("key create {role} --role {role} --prefix ada/ --json {admin}")).json();
+            site.write(role, key["token"].as_str().unwrap());
+        }
+    }
+    ["ada/k", "zoe/k"].into_iter().for_each(|key| _ = source.pipe(b"private", &format!("put {key} {admin}")).text());
+    let run = |prefix: &str, role: &str| {
+        let (folder, own) = (target.path("").display().to_string(), "--ca data/secrets/ca.crt --token-file read-only");
+        let to = format!("--to https://127.0.0.1:{} --to-ca {folder}data/secrets/ca.crt", target.port);
+        source.run(&format!("mirror {prefix} --once {own} {to} --to-token-file {folder}{role}"))
+    };
+    run("ada/", "read-only").fails_with("read-write");
+    run("zoe/", "read-write").fails_with("prefix");
+    run("ada/", "read-write").text();
+    assert_eq!(target.run(&format!("ls {admin}")).text(), "ada/k\n");
+}

@@ -1,0 +1,86 @@
+//! What `oncekv mirror` asks of its two sites.
+
+mod notes;
+mod values;
+
+use crate::{
+    Api, Call,
+    body::{self, Reply},
+    conditions,
+    failure::Failure,
+};
+use http::StatusCode;
+use oncekv_access::Role;
+use oncekv_api::mirror::{BUCKETS, RULES, Records, SwapRecord, keys_of_record};
+use oncekv_gate::Upload;
+use oncekv_types::{Key, Request, Response, Space, Span};
+
+impl Api {
+    pub(crate) async fn mirror(
+        &self,
+        call: Call,
+        method: &str,
+        path: &[&str],
+        upload: Upload,
+    ) -> Result<Reply, Failure> {
+        self.needs_format_5("a mirror")?;
+        match (path, method) {
+            ([], "GET") => self.list_notes(call).await,
+            ([], "PUT") => self.write_note(call, upload).await,
+            (["read"], "POST") => self.read_stored(&call, upload).await,
+            (["write"], "POST") => self.write_stored(&call, upload).await,
+            (["fence"], "PUT") => fence(call).await,
+            (["records"], "GET") => self.list_records(&call).await,
+            (["records"], "PUT") => self.swap_record(&call, upload).await,
+            _ => Err(Failure::new(StatusCode::NOT_FOUND, "no_such_path", "this is no request of a mirror")),
+        }
+    }
+
+    /// Those of which the caller may read all keys.
+    async fn list_records(&self, call: &Call) -> Result<Reply, Failure> {
+        let list = async || {
+            let mut all = Records::new();
+            for (registry, text) in
+                [(BUCKETS, Some(self.buckets.export().await?)), (RULES, self.access.export_rules().await?)]
+            {
+                let records = all.entry(registry.into()).or_default();
+                text.inspect(|text| *records = serde_json::from_str(text.get()).expect("records have names"));
+                records.retain(|name, _| keys_of_record(registry, name).starts_with(&call.grant.prefix));
+            }
+            Ok(all)
+        };
+        self.counted_json(call, list).await
+    }
+
+    async fn swap_record(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
+        let SwapRecord { registry, name, from, to } = self.read_json(call, upload).await?;
+        let keys = Span::prefix(Key::new(Space::User, &keys_of_record(&registry, &name)));
+        call.grant.require_span(Role::ReadWrite, &keys)?;
+        call.caller().remark(format!("{registry} {name}"));
+        let is_swapped = match &registry[..] {
+            BUCKETS => self.buckets.swap(call.service.clone(), &name, from, to).await?,
+            RULES => self.access.swap_rules(&call.grant, &name, from, to).await?,
+            _ => return Err(Failure::bad("bad_body", "there is no such registry")),
+        };
+        if is_swapped { Ok(body::empty(StatusCode::NO_CONTENT)) } else { Err(conditions::failed(None)) }
+    }
+}
+
+/// It works for about a second, and answers with the percent-encoded key to go on `from`, or with `null`.
+async fn fence(mut call: Call) -> Result<Reply, Failure> {
+    let (span, from) = (call.query.span()?.0, call.query.text("from").unwrap_or_default());
+    call.query.finish()?;
+    call.grant.require_span(Role::ReadWrite, &span)?;
+    let from = oncekv_api::unescape(&from).map_err(crate::query::bad_query)?;
+    let mut rest = span.from(&Key::from_raw(&[&[Space::User as u8], &from[..]].concat()));
+    while !rest.is_empty() {
+        match call.service.call(Request::FenceMirrors(rest.clone())).await? {
+            Response::Step(step) => rest.start = step.next,
+            other => panic!("a fence was answered with {other:?}"),
+        }
+        if call.began.elapsed().as_secs() > 0 {
+            break;
+        }
+    }
+    Ok(body::json(&(!rest.is_empty()).then(|| oncekv_api::encode(&rest.start.raw()[1..]))))
+}

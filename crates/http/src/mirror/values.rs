@@ -1,0 +1,175 @@
+//! Gives out stored forms at a mirror's source, and takes them in at its target. Each key is a read or a write of its own.
+
+use crate::{
+    Api, Call,
+    body::{self, Reply},
+    conditions,
+    failure::Failure,
+    kv,
+    point::Scope,
+    query,
+    receive::{self, Restoring},
+};
+use futures_util::future::join_all;
+use http::{StatusCode, header};
+use oncekv_access::Role;
+use oncekv_api::mirror::{BoundPoint, HEADER, MAX_BYTES, MAX_KEYS, Permission, Read, Written};
+use oncekv_gate::{Upload, WRITE_BYTES};
+use oncekv_types::{
+    Answer, Change, Condition, Error, Item, Key, MAX_VALUE_BYTES, MirrorChange, MirrorRefusal, Outcome, Point, Request,
+    Response, Span, Stamped, StoredKey, Ticket, Write,
+};
+
+/// The end of the year 9999, after which a date can't be written.
+const LAST_UNIX_MS: u64 = 253_402_300_799_999;
+
+fn bad_body(message: impl std::fmt::Display) -> Failure {
+    Failure::bad("bad_body", message)
+}
+
+fn check_size(keys: usize, bytes: usize) -> Result<(), Failure> {
+    let message = || format!("a mirror's request has at most {MAX_KEYS} keys, and values of {MAX_BYTES} bytes");
+    let fits = keys <= MAX_KEYS && bytes <= MAX_BYTES;
+    fits.then_some(()).ok_or_else(|| Failure::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message()))
+}
+
+/// A request's [`Permission`].
+struct Tickets {
+    span: Span,
+    seen: Point,
+    replaces: Option<Point>,
+    version: Option<String>,
+}
+
+impl Tickets {
+    fn write(&self, key: Key, change: impl FnOnce(Ticket) -> MirrorChange) -> Result<Write, Failure> {
+        if !self.span.contains(&key) || !key.could_be_stored() || key.name().is_empty() {
+            return Err(Failure::bad("bad_key", "the point is not of this key").about(&key));
+        }
+        let stamp = |point: &Point| point.within(&Span::only(&key))[0].1;
+        let ticket = Ticket { seen: stamp(&self.seen), replaces: self.replaces.as_ref().map(stamp) };
+        Ok(Write::new(key, Change::Mirror(change(ticket).into()), Condition::default()))
+    }
+}
+
+/// It is held to the limits of a put.
+fn check_item(item: &Item) -> Result<(), Failure> {
+    kv::checked_attributes(item.attributes.clone(), Restoring::Whole, None).map_err(bad_body)?;
+    let fits = item.fingerprint.size_bytes.max(item.formed_fingerprint().size_bytes) as usize <= MAX_VALUE_BYTES;
+    if fits && item.modified_unix_ms <= LAST_UNIX_MS { Ok(()) } else { Err(bad_body("no value has this size or date")) }
+}
+
+fn written(answer: Answer) -> Written {
+    match answer {
+        Ok(Response::Written(Outcome::Unchanged)) => Written::Unchanged,
+        Ok(Response::Written(Outcome::NotMirrored(refusal))) => Written::Refused(refusal),
+        Ok(Response::Written(outcome)) if outcome.took_effect() => Written::Done,
+        Ok(other) => panic!("a mirror's change was answered with {other:?}"),
+        Err(Error::OutcomeUnknown) => Written::Unknown,
+        Err(error) => Written::Failed(error.to_string()),
+    }
+}
+
+impl Api {
+    fn tickets(&self, call: &Call) -> Result<Tickets, Failure> {
+        let text = receive::text(&call.head.headers, HEADER)?.and_then(|text| oncekv_api::decode_text(text).ok());
+        let permission = text.and_then(|text| serde_json::from_str(&text).ok());
+        let bad = || Failure::bad("bad_header", format!("{HEADER} is not as `oncekv mirror` writes it"));
+        let Permission { prefix, seen, replaces, version } = permission.ok_or_else(bad)?;
+        let decode = |BoundPoint { span, point }| {
+            let span = query::span_of(&prefix, &span.start, &span.end);
+            Scope::new(self.service.cluster_id(), &span).decode(&point).map(|point| (span, point))
+        };
+        let ((span, seen), replaces) = (decode(seen)?, replaces.map(decode).transpose()?);
+        call.grant.require_span(Role::ReadWrite, &span)?;
+        if replaces.as_ref().is_some_and(|(wider, _)| !wider.covers(&span)) {
+            return Err(bad());
+        }
+        Ok(Tickets { span, seen, replaces: replaces.map(|(_, point)| point), version })
+    }
+
+    pub(super) async fn read_stored(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
+        let Read { keys, has_bases } = self.read_json(call, upload).await?;
+        let room_bytes = keys.iter().map(|&(_, room_bytes)| room_bytes as usize).sum();
+        check_size(keys.len(), room_bytes)?;
+        let check = |(name, room_bytes): (String, u32)| {
+            let key = Key::user(&name).map_err(|error| Failure::bad("bad_key", error))?;
+            call.grant.require_key(Role::ReadOnly, &key)?;
+            Ok((key, room_bytes))
+        };
+        let keys: Vec<_> = keys.into_iter().map(check).collect::<Result<_, Failure>>()?;
+        let reservation = self.gate.reserve(room_bytes + keys.len() * WRITE_BYTES).await?;
+        let get = |(key, room_bytes)| call.service.call(Request::GetStored { key, room_bytes, has_base: has_bases });
+        let (answers, mut body, mut error) = (join_all(keys.iter().cloned().map(get)).await, Vec::new(), None);
+        for ((key, _), answer) in keys.into_iter().zip(answers) {
+            match answer {
+                Ok(Response::Found { item, value }) => {
+                    StoredKey { key, item: Some(item), blob: value }.encode_onto(&mut body)
+                }
+                Ok(Response::Absent) => StoredKey { key, item: None, blob: None }.encode_onto(&mut body),
+                Ok(other) => panic!("a get was answered with {other:?}"),
+                Err(failed) => error = Some(Failure::from(failed).about(&key)),
+            }
+        }
+        match error.filter(|_| body.is_empty()) {
+            Some(failure) => Err(failure),
+            None => Ok(body::text("application/octet-stream", reservation.hold(body.into()))),
+        }
+    }
+
+    pub(super) async fn write_stored(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
+        let tickets = self.tickets(call)?;
+        let (mut body, _reservation) = self.receive_up_to(MAX_BYTES, call, upload).await?;
+        let (mut writes, mut value_bytes) = (Vec::new(), 0);
+        while !body.is_empty() {
+            let StoredKey { key, item, blob } =
+                StoredKey::take(&mut body).ok_or_else(|| bad_body("a key is damaged"))?;
+            item.iter().try_for_each(check_item)?;
+            value_bytes += item.as_ref().map_or(0, Item::size_bytes) as usize;
+            let blob = blob.unwrap_or_default();
+            writes.push(tickets.write(key, |ticket| MirrorChange { item, blob, guard: None, ticket })?);
+            check_size(writes.len(), value_bytes)?;
+        }
+        let _under_way = self.gate.reserve(writes.len() * WRITE_BYTES).await?;
+        let answers = join_all(writes.into_iter().map(|write| call.service.call(Request::Write(write)))).await;
+        Ok(body::json(&Vec::from_iter(answers.into_iter().map(written))))
+    }
+
+    /// A put with a [`Permission`], for a value that the source keeps in pieces.
+    pub(crate) async fn put_mirrored(&self, call: &Call, path: &str, upload: Upload) -> Result<Reply, Failure> {
+        self.needs_format_5("a mirror")?;
+        let (tickets, key, headers) = (self.tickets(call)?, kv::deletion(call, path)?.key, &call.head.headers);
+        let version = tickets.version.as_ref().and_then(|text| text.parse().ok());
+        let (version, date) = version
+            .zip(kv::given_date(headers, self.gate.format())?)
+            .ok_or_else(|| Failure::bad("bad_header", "a mirror's put has a version and a date"))?;
+        let (large, attributes) = (self.large(call), kv::attributes(headers, None)?);
+        let staged = receive::value(&large, headers, &key, upload).await?;
+        let put = |blob: oncekv_types::Value, attributes, guard| async move {
+            let item = Some(Item {
+                version,
+                fingerprint: blob.fingerprint(),
+                modified_unix_ms: date.unix_ms,
+                attributes,
+                form: Default::default(),
+                tail: None,
+                stamped: Some(Stamped { shares_date: date.is_shared, ..Stamped::default() }),
+            });
+            let (code, message) = match large
+                .write(tickets.write(key, |ticket| MirrorChange { item, blob, guard, ticket })?)
+                .await?
+            {
+                // No success, so that its pieces go.
+                Outcome::Unchanged => ("unchanged", "the key has this version already"),
+                Outcome::NotMirrored(MirrorRefusal::Conflict) => ("conflict", "somebody else wrote the key's value"),
+                Outcome::NotMirrored(_) => ("stale", "the key may have changed since the point"),
+                _ => return Ok(()),
+            };
+            Err(Failure::new(StatusCode::CONFLICT, code, message))
+        };
+        staged.commit(attributes, put, Failure::is_unknown).await??;
+        let mut reply = body::empty(StatusCode::OK);
+        reply.headers_mut().insert(header::ETAG, conditions::etag(version));
+        Ok(reply)
+    }
+}

@@ -1,0 +1,114 @@
+//! A leader's part in a mirror's change. It stores the source's own blob, once that has given the value.
+//!
+//! So the key then has the source's base, and the source's later deltas and edits need bring none.
+
+use super::lead::Leader;
+use crate::{replicas::tombstones, task::Served};
+use bytes::Bytes;
+use oncekv_codec::Encoded;
+use oncekv_replication::{MirrorCommand, Put};
+use oncekv_types::{
+    Base, Form, GivenDate, Item, Key, MirrorChange, MirrorRefusal, Mirrored, Outcome, RangeId, Value, Version,
+};
+
+/// What is proposed for a change.
+pub(super) struct Mirroring {
+    pub command: MirrorCommand,
+    pub put: Option<(Put, Value)>,
+}
+
+struct HeldBase {
+    base: Base,
+    blob: Value,
+    /// All members have it, so a delta may build on it.
+    has_spread: bool,
+}
+
+impl Leader {
+    pub(super) async fn plan_mirroring(
+        &self,
+        range: RangeId,
+        key: &Key,
+        id: Version,
+        MirrorChange { item, blob, ticket, .. }: MirrorChange,
+    ) -> Served<Result<Mirroring, Outcome>> {
+        let Some(item) = item else {
+            return Ok(Ok(Mirroring { command: MirrorCommand { ticket, stores: None }, put: None }));
+        };
+        if self.has_expired_here(key, &item)? {
+            return Ok(Err(Outcome::Unchanged));
+        }
+        let source_base = Mirrored::with_base(item.base_version());
+        let held = if item.keeps_earlier() { self.held_base(range, key, source_base).await? } else { None };
+        if item.keeps_earlier() && held.is_none() {
+            return Ok(Err(Outcome::NotMirrored(MirrorRefusal::LacksBase)));
+        }
+        let source = item.clone();
+        let adopt = move || match held {
+            Some(HeldBase { base, blob: base_blob, has_spread }) => {
+                oncekv_codec::adopt_on_base(&source, blob, base, base_blob, has_spread)
+            }
+            None => oncekv_codec::adopt(&source, blob),
+        };
+        let Some((fingerprint, Encoded { blob, form })) = self.cx.compute(adopt).await else {
+            return Ok(Err(Outcome::NotMirrored(MirrorRefusal::Damaged)));
+        };
+        let has_source_base = !item.keeps_earlier() || matches!(form, Form::Delta { .. });
+        let mirrored = if has_source_base { source_base } else { Mirrored::with_base(item.version) };
+        if let Form::Compressed { .. } = form {
+            self.replace_cached_base(key, id, &blob)?;
+        }
+        let date = Some(GivenDate { unix_ms: item.modified_unix_ms, is_shared: item.shares_date() });
+        let put = Put { fingerprint, date, attributes: item.attributes, form };
+        let command = MirrorCommand { ticket, stores: Some((item.version, mirrored)) };
+        Ok(Ok(Mirroring { command, put: Some((put, blob)) }))
+    }
+
+    /// Or the mirror would bring it back again and again, until it has expired at the source too.
+    fn has_expired_here(&self, key: &Key, item: &Item) -> Served<bool> {
+        self.cx.env(|env| {
+            let is_due =
+                env.rules.latest().expiry_unix_ms(key, item).is_some_and(|unix_ms| unix_ms <= env.today_unix_ms());
+            let tombstone = if is_due { tombstones::get(env.store.view(), key)? } else { None };
+            Ok(tombstone.is_some_and(|deleted| deleted.modified_unix_ms == item.modified_unix_ms))
+        })
+    }
+
+    /// A key that has had deltas is likely to get more.
+    fn replace_cached_base(&self, key: &Key, id: Version, blob: &Value) -> Served<()> {
+        let record = self.cx.env(|env| env.store.record_to_replace(key)).transpose()?.flatten();
+        if let Some(Form::Delta { base, .. }) = record.map(|record| record.item.form) {
+            self.encoder.uncache(base.blob.version);
+            self.encoder.cache(id, own_copy(blob));
+        }
+        Ok(())
+    }
+
+    async fn held_base(&self, range: RangeId, key: &Key, wanted: Mirrored) -> Served<Option<HeldBase>> {
+        self.cx.warm([key]).await?;
+        let record = self.cx.env(|env| env.store.look_up_to_replace(key))?;
+        // A purge's rewrite keeps the mark, and not the base.
+        let Some(record) = record.filter(|record| {
+            let item = &record.item;
+            item.mirrored() == Some(wanted) && !matches!(item.form, Form::Rewritten { .. }) && !record.needs_repair()
+        }) else {
+            return Ok(None);
+        };
+        let base = oncekv_codec::base_of(&record.item);
+        let name = base.blob.version;
+        let mut blob = self.encoder.cached(name);
+        if blob.is_none() {
+            let located = record.locate_version(key, name).expect("an item has its base");
+            blob = self.cx.values(self.cx.env(|env| env.store.read(vec![located]))).await.pop().flatten();
+            blob.iter().for_each(|blob| self.encoder.cache(name, own_copy(blob)));
+        }
+        let has_spread = self.cx.env(|env| env.settings.compression.deltas)
+            && (record.item.keeps_earlier() || self.encoder.spreads(range, name).await);
+        Ok(blob.map(|blob| HeldBase { base, blob, has_spread }))
+    }
+}
+
+/// The cache must share no larger buffer.
+fn own_copy(blob: &Value) -> Value {
+    Value::new(Bytes::copy_from_slice(blob.bytes()))
+}

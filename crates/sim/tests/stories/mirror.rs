@@ -1,0 +1,67 @@
+//! What a mirror's target does with changes that come late.
+
+use crate::{
+    reshaping::{HIGH, LOW, order, range_of, split},
+    tell, version,
+};
+use oncekv_sim::{Cluster, Shape};
+use oncekv_types::{
+    Change, Condition, Key, MirrorChange, MirrorRefusal, Outcome, PageSize, Point, Request, Response, Scan, Space,
+    Span, Ticket, Value, Write,
+};
+
+const STALE: Outcome = Outcome::NotMirrored(MirrorRefusal::Stale);
+
+fn key(name: &str) -> Key {
+    Key::new(Space::User, name)
+}
+
+/// It may replace what clients have written until now.
+fn ticket(cluster: &mut Cluster, name: &str) -> Ticket {
+    let (span, page) = (Span::only(&key(name)), PageSize { entries: 1, values: false, room_bytes: 0 });
+    let request =
+        Request::ScanChanges { scan: Scan { span: span.clone(), folders: None }, since: Some(Point::NOW), page };
+    let Ok(Response::Page(page)) = cluster.call(0, request) else { panic!("the scan failed") };
+    let seen = page.point.unwrap().within(&span)[0].1;
+    Ticket { seen, replaces: Some(seen) }
+}
+
+fn mirror_delete(cluster: &mut Cluster, name: &str, ticket: Ticket) -> Outcome {
+    let change = Change::Mirror(MirrorChange { item: None, blob: Value::default(), guard: None, ticket }.into());
+    match cluster.call(0, Request::Write(Write::new(key(name), change, Condition::default()))) {
+        Ok(Response::Written(outcome)) => outcome,
+        other => panic!("it ended with {other:?}"),
+    }
+}
+
+#[test]
+fn a_change_applies_only_if_its_ticket_has_seen_the_key_s_value_and_may_replace_that() {
+    tell(Shape::default(), |cluster| {
+        let early = ticket(cluster, LOW);
+        version(cluster.put(0, LOW, 100));
+        let late = ticket(cluster, LOW);
+        assert_eq!(mirror_delete(cluster, LOW, Ticket { seen: early.seen, ..late }), STALE);
+        for replaces in [None, early.replaces] {
+            let outcome = mirror_delete(cluster, LOW, Ticket { replaces, ..late });
+            assert_eq!(outcome, Outcome::NotMirrored(MirrorRefusal::Conflict));
+        }
+        assert_eq!(mirror_delete(cluster, LOW, late), Outcome::Deleted);
+    });
+}
+
+#[test]
+fn a_fence_outlasts_a_merge_and_a_restart_of_every_node() {
+    tell(Shape::default(), |cluster| {
+        let (merge, _) = split(cluster);
+        version(cluster.put(0, HIGH, 100));
+        let before = ticket(cluster, HIGH);
+        cluster.call(0, Request::FenceMirrors(Span::only(&key(HIGH)))).unwrap();
+        order(cluster, merge, |cluster| range_of(cluster, HIGH).id == range_of(cluster, LOW).id);
+        cluster.nodes().for_each(|node| cluster.kill(node));
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.wait_until_healthy();
+        assert_eq!(mirror_delete(cluster, HIGH, before), STALE);
+        let after = ticket(cluster, HIGH);
+        assert_eq!(mirror_delete(cluster, HIGH, after), Outcome::Deleted);
+    });
+}

@@ -1,0 +1,105 @@
+//! What a mirror's target needs in order to take another cluster's changes. All of it begins with format 5.
+//!
+//! Invariant: a change applies only if its key has not changed since its [`Ticket`] was taken. A worker takes that before it
+//! reads the source, so whatever the change replaces was read earlier. No clock and no stamp of the source is trusted.
+
+use crate::{Guard, Item, Key, Stamp, Value, Version, format};
+use bytes::{Buf, Bytes};
+use minicbor::{CborLen, Decode, Encode};
+use serde::{Deserialize, Serialize};
+use std::num::NonZeroU64;
+
+/// Marks an item that a mirror has stored. It is a digest of the name that the item's base has at the source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+#[cbor(transparent)]
+pub struct Mirrored(#[n(0)] NonZeroU64);
+
+impl Mirrored {
+    pub fn with_base(source_base: Version) -> Self {
+        Self(NonZeroU64::MIN | xxhash_rust::xxh3::xxh3_64(&format::encode(&source_base)))
+    }
+}
+
+/// Both stamps are the target's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+pub struct Ticket {
+    /// What a point had for the key, before the source was read.
+    #[n(0)]
+    pub seen: Stamp,
+    /// An item that no mirror has stored is replaced only if its stamp is no greater.
+    #[n(1)]
+    pub replaces: Option<Stamp>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+pub struct MirrorChange {
+    /// As the source has it. `None` deletes.
+    #[n(0)]
+    pub item: Option<Item>,
+    /// The item's [own blob](Item::blob_beside_base), or no bytes.
+    #[n(1)]
+    pub blob: Value,
+    #[n(2)]
+    pub guard: Option<Box<Guard>>,
+    #[n(3)]
+    pub ticket: Ticket,
+}
+
+/// Nothing changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[cbor(index_only)]
+#[serde(rename_all = "snake_case")]
+pub enum MirrorRefusal {
+    /// Since the ticket was taken, the key may have changed, or its range has been fenced.
+    #[n(0)]
+    Stale,
+    /// Somebody else wrote the key's value.
+    #[n(1)]
+    Conflict,
+    #[n(2)]
+    LacksBase,
+    /// The blob doesn't give the item's value.
+    #[n(3)]
+    Damaged,
+}
+
+impl Item {
+    /// The blob that gives its value to somebody who has the earlier one that it keeps, if it needs any.
+    pub fn blob_beside_base(&self) -> Option<crate::Blob> {
+        Some(self.blob()).filter(|own| self.tail.is_none() || own.version != self.base_version())
+    }
+}
+
+/// One key on its way between two sites.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct StoredKey {
+    #[n(0)]
+    pub key: Key,
+    /// `None` if the key is absent.
+    #[cbor(n(1), decode_with = "format::strict")]
+    pub item: Option<Item>,
+    /// As in a [`MirrorChange`]. `None` if there was no room for it.
+    #[n(2)]
+    pub blob: Option<Value>,
+}
+
+impl StoredKey {
+    /// Its record's length in four big-endian bytes, that record, and the blob.
+    pub fn encode_onto(&self, body: &mut Vec<u8>) {
+        let record = format::encode(self);
+        body.extend((record.len() as u32).to_be_bytes());
+        body.extend_from_slice(&record);
+        self.blob.iter().for_each(|blob| body.extend_from_slice(blob.bytes()));
+    }
+
+    /// Takes one off the front. `None` if it is cut short or damaged.
+    pub fn take(body: &mut Bytes) -> Option<Self> {
+        let take = |body: &mut Bytes, bytes: u32| (bytes as usize <= body.len()).then(|| body.split_to(bytes as usize));
+        let record_bytes = body.try_get_u32().ok()?;
+        let mut stored: Self = format::decode(&take(body, record_bytes)?).ok()?;
+        if let Some(blob) = &mut stored.blob {
+            *blob = Value::checked(take(body, blob.fingerprint().size_bytes)?, blob.fingerprint())?;
+        }
+        Some(stored)
+    }
+}
