@@ -1,4 +1,4 @@
-//! Three nodes in this process, on phantom disks.
+//! Nodes in this process, on phantom disks.
 
 use crate::load::{Keys, MEAN_BYTES};
 use anyhow::{Result, bail};
@@ -20,14 +20,14 @@ const TELL_EVERY: Duration = Duration::from_secs(10);
 pub struct Cluster {
     pub keys: Keys,
     pub configs: Vec<Config>,
-    hosts: [Option<Host>; 3],
+    hosts: Vec<Option<Host>>,
 }
 
 impl Cluster {
-    pub fn new(folder: &Path, keys: u64) -> Result<Self> {
+    pub fn new(folder: &Path, nodes: u16, keys: u64) -> Result<Self> {
         phantom::enable(DISK_BYTES_PER_S);
         let mut configs = Vec::new();
-        for number in 1..=3 {
+        for number in 1..=nodes {
             let mut config = Config::new(&format!("n{number}"), "full-size", folder.join(format!("n{number}")));
             config.peer.listen = ([127, 0, 0, 1], 9400 + number).into();
             config.set("compression.enabled=false")?;
@@ -35,7 +35,7 @@ impl Cluster {
         }
         let founders = Vec::from_iter(configs.iter().map(Config::peer_address));
         configs.iter_mut().for_each(|config| config.founders.clone_from(&founders));
-        let mut cluster = Self { keys: Keys::new(keys), configs, hosts: Default::default() };
+        let mut cluster = Self { keys: Keys::new(keys), configs, hosts: (0..nodes).map(|_| None).collect() };
         cluster.size_for(keys)?;
         Ok(cluster)
     }
@@ -94,6 +94,6 @@ impl Cluster {
     }
 
     pub async fn node(&self, node: usize) -> Result<NodeStatus> {
-        Ok(self.until(|status| status.nodes.len() == 3).await?.nodes.remove(node))
+        Ok(self.until(|status| status.nodes.len() == self.hosts.len()).await?.nodes.remove(node))
     }
 }

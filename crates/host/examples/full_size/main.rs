@@ -1,14 +1,16 @@
-//! Three aged nodes of any size on one machine. Their values have a length and a place, and are sent and checked, but
+//! Aged nodes of any size on one machine. Their values have a length and a place, and are sent and checked, but
 //! are never stored. See `docs/sizing.md`.
 //!
 //! ```sh
-//! cargo run --release -p oncekv-host --features phantom --example full_size -- DIR KEYS [TRIAL]...
+//! cargo run --release -p oncekv-host --features phantom --example full_size -- DIR NODES KEYS [TRIAL]...
 //! ```
 //!
 //! It makes the nodes in `DIR` unless they are there, and then runs the trials: by default all but `salvage-all` and `mass-delete`.
+//! Those need three nodes. A trial such as `rate:10000:5000:60`, of so many puts and gets a second for so many seconds, needs only one.
 
 mod cluster;
 mod load;
+mod rate;
 mod tiles;
 mod trials;
 
@@ -23,9 +25,10 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[tokio::main]
 async fn main() -> Result<()> {
     let mut words = env::args().skip(1);
-    let (folder, keys) = words.next().zip(words.next()).context("give a folder, and a number of keys")?;
+    let mut word = || words.next().context("give a folder, a number of nodes and a number of keys");
+    let (folder, nodes, keys) = (word()?, word()?, word()?);
     let (is_new, trials) = (!Path::new(&folder).exists(), Vec::from_iter(words));
-    let mut cluster = Cluster::new(Path::new(&folder), keys.parse()?)?;
+    let mut cluster = Cluster::new(Path::new(&folder), nodes.parse()?, keys.parse()?)?;
     if is_new {
         tiles::make(&mut cluster).await?;
     }
@@ -40,6 +43,7 @@ async fn main() -> Result<()> {
             "salvage-extents" => trials::salvage(&mut cluster, Harm::Extents).await?,
             "salvage-all" => trials::salvage(&mut cluster, Harm::Newest).await?,
             "mass-delete" => trials::mass_delete(&cluster).await?,
+            _ if trial.starts_with("rate:") => rate::run(&cluster, &trial).await?,
             _ => bail!("there is no trial {trial:?}"),
         }
     }

@@ -29,7 +29,7 @@ fn overwrite_for(cluster: &Cluster, seconds: f64) -> impl Future<Output = Durati
     load::run(cluster.service(0), count, Some(PUTS_PER_S), move |_| (keys.any(), load::document()))
 }
 
-fn written_for_each_saved(before: &DiskMetrics, after: &DiskMetrics) -> f64 {
+pub fn written_for_each_saved(before: &DiskMetrics, after: &DiskMetrics) -> f64 {
     (after.written_bytes_total - before.written_bytes_total) as f64
         / (after.saved_bytes_total - before.saved_bytes_total) as f64
 }
