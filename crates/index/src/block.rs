@@ -77,6 +77,17 @@ impl Block {
         self.starts.get(at).map(|&start| self.starting_at(start))
     }
 
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// Where in its bytes an entry's key is.
+    pub fn key_at(&self, at: usize) -> Option<std::ops::Range<usize>> {
+        let start = *self.starts.get(at)? as usize;
+        let (key_bytes, _) = lengths(self.bytes[start..].first_chunk().expect("it was checked"));
+        Some(start + HEADER_BYTES..start + HEADER_BYTES + key_bytes)
+    }
+
     /// Shares the block's memory.
     pub fn entry(&self, at: usize) -> Entry {
         let (key, value) = self.starting_at(self.starts[at]);

@@ -1,7 +1,7 @@
 //! The folder of tables, and the cache that they share.
 
 use super::{
-    block::Entry,
+    cursor::Cursor,
     file::TableFile,
     janitor::Chore,
     manifest::Label,
@@ -18,7 +18,6 @@ use oncekv_system::{
 use parking_lot::Mutex;
 use std::{
     io,
-    iter::Peekable,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -111,17 +110,21 @@ impl TableFolder {
         Ok(Arc::new(table))
     }
 
-    /// Durably writes entries from the front of a stream, about `max_bytes` of them, as a table that is not listed.
+    /// Durably writes entries from the cursor on, about `max_bytes` of them, as a table that is not listed.
     /// Also says how long the disk took. `None` if there are no entries.
     pub fn write(
         &self,
         age: u64,
-        entries: &mut Peekable<impl Iterator<Item = Result<Entry, DiskError>>>,
+        entries: &mut dyn Cursor,
+        keeps_tombstones: bool,
         max_bytes: usize,
     ) -> Result<Option<(Arc<Table>, Duration)>, DiskError> {
         let mut writer = TableWriter::default();
-        while let Some((key, value)) = entries.next_if(|_| writer.len_bytes() < max_bytes).transpose()? {
-            writer.push(&key, value.as_deref());
+        while let Some((key, value)) = entries.entry().filter(|_| writer.len_bytes() < max_bytes) {
+            if keeps_tombstones || value.is_some() {
+                writer.push(key, value);
+            }
+            entries.advance()?;
         }
         if writer.is_empty() {
             return Ok(None);
@@ -256,7 +259,7 @@ mod tests {
     fn a_tables_last_reader_has_let_go_of_its_file_when_it_asks_for_the_removal() {
         let (scratch, (chores, asked)) = (tempfile::tempdir().unwrap(), std::sync::mpsc::channel());
         let folder = TableFolder::open(real(), &scratch.path().join("index"), 0, true, chores).unwrap();
-        let write = |_| folder.write(1, &mut [Ok(("key".into(), None))].into_iter().peekable(), 1).unwrap().unwrap().0;
+        let write = |_| folder.write(1, &mut crate::cursor::over([(&b"key"[..], None)]), true, 1).unwrap().unwrap().0;
         let tables = Vec::from_iter((0..50).map(write));
         for table in tables {
             std::thread::spawn(move || drop(table));
@@ -273,8 +276,8 @@ mod tests {
         let path = scratch.path().join("index");
         crate::Index::create_if_absent(files.clone(), &path).unwrap();
         let stepped = crate::SteppedIndex::open(files.clone(), &path, 0).unwrap();
-        stepped.index.commit(&Changes::unit(b"secret"[..].into(), Some("value".into()))).unwrap();
-        stepped.index.commit(&Changes::unit(b"secret"[..].into(), None)).unwrap();
+        stepped.index.commit(&Changes::from_iter([("secret", Some("value"))])).unwrap();
+        stepped.index.commit(&Changes::from_iter([("secret", None::<&str>)])).unwrap();
         files.1.store(true, Relaxed);
         stepped.index.compact().unwrap_err();
         stepped.tidy(false);

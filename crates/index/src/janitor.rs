@@ -49,7 +49,7 @@ pub(super) fn run(shared: &Arc<Shared>, chores: &Receiver<Chore>) {
 impl Scrub {
     fn step(&mut self, shared: &Shared) {
         let snapshot = shared.latest.lock().clone();
-        let tables = || snapshot.0.iter().flat_map(|run| &run.tables);
+        let tables = || snapshot.runs.iter().flat_map(|run| &run.tables);
         if self.tables.is_empty() && Instant::now() >= self.next_round {
             self.tables = tables().map(|table| table.label.number).collect();
             self.next_round = Instant::now() + SCRUB_ROUND;

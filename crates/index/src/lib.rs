@@ -6,6 +6,7 @@
 //! A table carries [`parity`], from which damage is mended in place. Beyond that, there is [`salvage()`].
 
 mod block;
+mod cursor;
 mod file;
 mod filter;
 mod folder;
@@ -114,7 +115,7 @@ impl Index {
         cache_bytes: u64,
     ) -> Result<Arc<dyn Tables>, DiskError> {
         let tables = TableFolder::open(files.clone(), folder, cache_bytes, false, mpsc::channel().0)?;
-        Ok(Arc::new(Snapshot(Manifest::new(files, folder).load(&tables)?)))
+        Ok(Arc::new(Snapshot { runs: Manifest::new(files, folder).load(&tables)?, misses: Arc::default() }))
     }
 
     /// Reads every page of a closed index without changing it, and describes the damage.
@@ -225,9 +226,9 @@ impl Index {
     pub fn commit(&self, changes: &Changes) -> Result<(), DiskError> {
         let shared = &self.shared;
         shared.state.lock().stack.settle(&shared.folder)?;
-        let mut entries = changes.iter().map(|(key, value)| Ok((key.into(), value.clone()))).peekable();
+        let mut entries = cursor::over(changes.iter());
         let (age, mut run) = (shared.folder.next_age(), Run::default());
-        while let Some((table, _)) = shared.folder.write(age, &mut entries, shared.table_bytes.load(Relaxed))? {
+        while let Some((table, _)) = shared.folder.write(age, &mut entries, true, shared.table_bytes.load(Relaxed))? {
             run.tables.push(table);
         }
         if run.tables.is_empty() {
@@ -258,7 +259,7 @@ impl Index {
     /// Writes each table again whose file has been deleted or cut short, from its open handle.
     pub fn relink(&self) -> Result<(), DiskError> {
         let snapshot = self.shared.latest.lock().clone();
-        for table in snapshot.0.iter().flat_map(|run| &run.tables) {
+        for table in snapshot.runs.iter().flat_map(|run| &run.tables) {
             if !table.file.has_its_length()? {
                 self.shared.folder.ensure_present()?;
                 table.scrub(0..table.file.layout.pages())?;
@@ -270,7 +271,7 @@ impl Index {
     /// Checks and mends all of the table with the highest number below this one, and returns its number.
     pub fn scrub_table(&self, below: u64) -> Result<Option<u64>, DiskError> {
         let snapshot = self.shared.latest.lock().clone();
-        let tables = snapshot.0.iter().flat_map(|run| &run.tables).filter(|table| table.label.number < below);
+        let tables = snapshot.runs.iter().flat_map(|run| &run.tables).filter(|table| table.label.number < below);
         let Some(table) = tables.max_by_key(|table| table.label.number) else { return Ok(None) };
         table.scrub(0..table.file.layout.pages())?;
         Ok(Some(table.label.number))
@@ -312,7 +313,7 @@ impl Drop for Index {
 impl Shared {
     fn unlisted_bytes(&self) -> u64 {
         let snapshot = self.latest.lock().clone();
-        self.folder.size_bytes().saturating_sub(snapshot.0.iter().map(Run::len_bytes).sum())
+        self.folder.size_bytes().saturating_sub(snapshot.runs.iter().map(Run::len_bytes).sum())
     }
 
     fn check(&self) -> Result<(), DiskError> {

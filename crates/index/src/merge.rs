@@ -5,9 +5,9 @@
 
 use super::{
     Shared, State,
-    block::Entry,
+    cursor::{Cursor, Newest},
     policy,
-    snapshot::{Run, newest},
+    snapshot::Run,
     stack::{MergeId, Slot},
     table::Table,
 };
@@ -15,7 +15,6 @@ use bytes::Bytes;
 use itertools::Itertools;
 use oncekv_storage::disk::DiskError;
 use std::{
-    iter::Peekable,
     mem,
     ops::Range,
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -29,13 +28,11 @@ const TABLE_BYTES: (u64, u64) = (2 << 20, 16 << 20);
 /// The store has them give way after two seconds.
 const SNAPSHOTS_GO_WITHIN: Duration = Duration::from_secs(4);
 
-type Entries = Box<dyn Iterator<Item = Result<Entry, DiskError>> + Send>;
-
 pub struct Merge {
     pub id: MergeId,
     /// Until the first step, since reading them may wait for the disk.
     inputs: Vec<Run>,
-    entries: Option<Peekable<Entries>>,
+    entries: Option<Box<dyn Cursor + Send>>,
     age: u64,
     keep_tombstones: bool,
     input_bytes: u64,
@@ -69,13 +66,12 @@ impl Merge {
         if self.input_bytes > table_bytes as u64 && lacks_room() {
             return Err(DiskError::Full);
         }
-        let entries = self.entries.get_or_insert_with(|| {
-            let all = newest(mem::take(&mut self.inputs).into_iter().map(Run::into_entries));
-            let kept: Entries = Box::new(all.filter_ok(move |(_, value)| keep_tombstones || value.is_some()));
-            kept.peekable()
-        });
-        let (table, sync_time) = shared.folder.write(self.age, entries, table_bytes)?.unzip();
-        let next_key = entries.peek().cloned().transpose()?.map(|(key, _)| Bytes::copy_from_slice(&key));
+        let entries = match &mut self.entries {
+            Some(entries) => entries,
+            none => none.insert(Box::new(Newest::new(mem::take(&mut self.inputs).into_iter().map(Run::into_blocks))?)),
+        };
+        let (table, sync_time) = shared.folder.write(self.age, &mut **entries, keep_tombstones, table_bytes)?.unzip();
+        let next_key = entries.entry().map(|(key, _)| Bytes::copy_from_slice(key));
 
         let mut state = shared.state.lock();
         let slots = after_step(state.stack.slots(), self.id, table, next_key.as_ref());
@@ -179,12 +175,10 @@ mod tests {
         let mut row = |number: u32| {
             let mut value = vec![0; 1000];
             random.fill_bytes(&mut value);
-            (number.to_be_bytes()[..].into(), Some(value.into()))
+            (number.to_be_bytes(), Some(value))
         };
         for _ in 0..2 {
-            let mut changes = Changes::new();
-            (0..2000).map(&mut row).for_each(|(key, value)| _ = changes.insert(key, value));
-            stepped.index.commit(&changes).unwrap();
+            stepped.index.commit(&(0..2000).map(&mut row).collect()).unwrap();
         }
         stepped
     }
@@ -210,7 +204,7 @@ mod tests {
         let stepped = with_small_tables(&scratch.path().join("index"));
         for is_cramped in [false, true] {
             stepped.index.set_cramped(is_cramped);
-            stepped.index.commit(&Changes::unit(b"key"[..].into(), None)).unwrap();
+            stepped.index.commit(&Changes::from_iter([("key", None::<&str>)])).unwrap();
             assert_eq!(stepped.merges(), usize::from(is_cramped));
         }
     }

@@ -8,6 +8,7 @@
 
 use super::{
     block::{Block, Entry, Kind},
+    cursor,
     folder::{self, TableFolder},
     manifest::{Label, Manifest},
     parity::Layout,
@@ -81,8 +82,9 @@ pub fn salvage(
         }
         Err(error) => return Err(error),
     };
-    let rows = lost.iter().map(LostSpan::key).sorted().dedup().map(|key| Ok((key, Some(Bytes::new()))));
-    let table = folder.write(folder.next_age(), &mut rows.peekable(), usize::MAX)?.map(|(table, _)| table);
+    let rows = lost.iter().map(LostSpan::key).sorted().dedup().collect_vec();
+    let mut rows = cursor::over(rows.iter().map(|key| (&key[..], Some(&[][..]))));
+    let table = folder.write(folder.next_age(), &mut rows, true, usize::MAX)?.map(|(table, _)| table);
     runs.insert(0, Run { tables: table.into_iter().collect(), floor: Bytes::new() });
     confirm()?;
     manifest.write(&runs).map(drop)
@@ -165,7 +167,9 @@ impl Salvage<'_> {
             entries.first().zip(entries.last()).inspect(|(first, last)| gaps.see(&first.0, &last.0));
             Ok(entries)
         });
-        Ok(self.folder.write(age, &mut entries.flatten_ok().peekable(), usize::MAX)?.map(|(table, _)| table))
+        let entries: Vec<Entry> = entries.flatten_ok().try_collect()?;
+        let mut entries = cursor::over(entries.iter().map(|(key, value)| (&key[..], value.as_deref())));
+        Ok(self.folder.write(age, &mut entries, true, usize::MAX)?.map(|(table, _)| table))
     }
 
     /// The one under which the fewest of the file's pages fail their checksums.
@@ -213,8 +217,8 @@ mod tests {
         let stepped = SteppedIndex::open(real(), path, 0).unwrap();
         for table in 0..3 {
             let keys = (0..20_000u16).map(|row| [[b'a' + table, 0], row.to_be_bytes()].concat());
-            let rows = keys.map(|key| (key[..].into(), Some(Bytes::copy_from_slice(&checksum(&key).to_le_bytes()))));
-            stepped.index.commit(&Changes::from_iter::<Vec<(oncekv_types::ShortBytes, _)>>(rows.collect())).unwrap();
+            let rows = keys.map(|key| (key.clone(), Some(checksum(&key).to_le_bytes())));
+            stepped.index.commit(&Changes::from_iter(rows)).unwrap();
         }
         let tables = folder::list(&*real(), path).unwrap().into_iter().sorted().collect_vec();
         for (age, number) in spoiled.iter().map(|&at| tables[at]) {

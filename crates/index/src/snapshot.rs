@@ -1,15 +1,19 @@
 //! Reads the index as of one commit. A snapshot never changes, and takes no lock but the block cache's.
 
 use super::{
-    block::Entry,
+    block::{Block, Entry},
+    cursor::{Cursor, Newest},
     filter::KeyHash,
     table::{Miss, Reach, Table},
 };
 use bytes::Bytes;
 use itertools::Itertools;
 use oncekv_storage::disk::{DiskError, Pair, Tables};
-use oncekv_types::Stamp;
-use std::sync::Arc;
+use oncekv_types::{ShortBytes, Stamp};
+use std::sync::{
+    Arc,
+    atomic::{AtomicU8, Ordering::Relaxed},
+};
 
 /// Tables in key order that don't overlap.
 #[derive(Clone, Default)]
@@ -43,45 +47,59 @@ impl Run {
         self.tables_within(&bounds.start, end).iter().flat_map(move |table| table.stamped_after(bounds.clone(), after))
     }
 
-    fn range(&self, start: &Bytes, end: &Bytes) -> impl Iterator<Item = Result<Entry, DiskError>> + use<'_> {
+    /// With the key at which its entries begin to count.
+    fn blocks(
+        &self,
+        start: &Bytes,
+        end: &Bytes,
+    ) -> (Bytes, impl Iterator<Item = Result<Arc<Block>, DiskError>> + use<'_>) {
         let (start, end) = (start.max(&self.floor).clone(), end.clone());
         let tables = self.tables_within(&start, &end);
-        let entries = tables.iter().flat_map(move |table| table.clone().entries(start.clone(), Reach::Disk));
-        entries.take_while(move |entry| !matches!(entry, Ok((key, _)) if *key >= end))
+        (start.clone(), tables.iter().flat_map(move |table| table.clone().blocks(start.clone(), Some(end.clone()))))
     }
 
-    /// Reads the whole run past the cache, and lets go of each table once it is through.
-    pub fn into_entries(self) -> impl Iterator<Item = Result<Entry, DiskError>> {
-        self.tables.into_iter().flat_map(move |table| table.entries(self.floor.clone(), Reach::DiskOnce))
+    /// The same for the whole run, past the cache. It lets go of each table once it is through.
+    pub fn into_blocks(self) -> (Bytes, impl Iterator<Item = Result<Arc<Block>, DiskError>>) {
+        (self.floor.clone(), self.tables.into_iter().flat_map(move |table| table.blocks(self.floor.clone(), None)))
     }
 }
 
-/// Each key's entry from the first stream that has it, in key order. An error comes at once, and ends the stream.
-pub fn newest(
-    streams: impl Iterator<Item = impl Iterator<Item = Result<Entry, DiskError>>>,
-) -> impl Iterator<Item = Result<Entry, DiskError>> {
-    let ranked = streams.enumerate().map(|(rank, entries)| entries.map(move |entry| (entry, rank)));
-    ranked
-        .kmerge_by(|left, right| match (left, right) {
-            ((Ok((left, _)), left_rank), (Ok((right, _)), right_rank)) => (left, left_rank) < (right, right_rank),
-            ((left, _), (right, _)) => left.is_err() && right.is_ok(),
-        })
-        .map(|(entry, _)| entry)
-        .take_while_inclusive(Result::is_ok)
-        .dedup_by(|left, right| matches!((left, right), (Ok((left, _)), Ok((right, _))) if left == right))
+/// Rises while more than one lookup in nine has to wait for the device, and falls otherwise.
+#[derive(Default)]
+pub struct Misses(AtomicU8);
+
+impl Misses {
+    /// Threads may overwrite each other's notes.
+    fn note(&self, has_missed: bool) {
+        let before = self.0.load(Relaxed);
+        let after = if has_missed { before.saturating_add(8) } else { before.saturating_sub(1) };
+        if after != before {
+            self.0.store(after, Relaxed);
+        }
+    }
+
+    fn are_many(&self) -> bool {
+        self.0.load(Relaxed) > u8::MAX / 2
+    }
 }
 
-/// Newest run first.
-pub struct Snapshot(pub Vec<Run>);
+pub struct Snapshot {
+    /// Newest first.
+    pub runs: Vec<Run>,
+    /// All snapshots of an index share it.
+    pub misses: Arc<Misses>,
+}
 
 impl Snapshot {
-    fn find(&self, key: &[u8], reach: Reach) -> Result<Option<Bytes>, Miss> {
+    /// Begins at the run `from`, and leaves that at the one that it could not get past.
+    fn find(&self, key: &[u8], reach: Reach, from: &mut usize) -> Result<Option<Bytes>, Miss> {
         let hash = KeyHash::of(key);
-        let candidates = self.0.iter().filter(|run| *key >= *run.floor).filter_map(|run| run.tables_from(key).first());
-        for table in candidates.filter(|table| *table.summary.first <= *key) {
-            if let Some(value) = table.get(key, hash, reach)? {
+        for run in &self.runs[*from..] {
+            let table = run.tables_from(key).first().filter(|table| *table.summary.first <= *key && *run.floor <= *key);
+            if let Some(value) = table.map_or(Ok(None), |table| table.get(key, hash, reach))? {
                 return Ok(value);
             }
+            *from += 1;
         }
         Ok(None)
     }
@@ -89,20 +107,54 @@ impl Snapshot {
 
 impl Tables for Snapshot {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        Ok(self.find(key, Reach::Disk)?)
+        Ok(self.find(key, Reach::Disk, &mut 0)?)
     }
 
+    /// A lookup that won't wait still starts its read. So all are begun before the first is waited for.
+    fn get_all(&self, keys: &[ShortBytes]) -> Result<Vec<Option<Bytes>>, DiskError> {
+        let begin = |key: &ShortBytes| {
+            let mut run = 0;
+            let found = self.find(key, Reach::Memory, &mut run).map_err(|_| run);
+            self.misses.note(found.is_err());
+            found
+        };
+        let finish = |(key, begun): (&ShortBytes, Result<_, usize>)| {
+            begun.or_else(|mut run| Ok(self.find(key, Reach::Disk, &mut run)?))
+        };
+        keys.iter().zip(keys.iter().map(begin).collect_vec()).map(finish).collect()
+    }
+
+    /// Starting a read takes the caller longer than all the rest of a request.
     fn get_without_waiting(&self, key: &[u8]) -> Option<Option<Bytes>> {
-        self.find(key, Reach::Memory).ok()
+        if self.misses.are_many() {
+            return None;
+        }
+        let found = self.find(key, Reach::Memory, &mut 0).ok();
+        self.misses.note(found.is_none());
+        found
     }
 
     /// The pairs are copies, so that keeping one doesn't keep its whole block in memory.
     fn range(&self, start: &[u8], end: &[u8]) -> Box<dyn Iterator<Item = Result<Pair, DiskError>> + '_> {
         let (start, end) = (Bytes::copy_from_slice(start), Bytes::copy_from_slice(end));
-        let runs = self.0.iter().map(|run| run.range(&start, &end)).collect_vec();
-        Box::new(newest(runs.into_iter()).filter_map_ok(|(key, value)| {
-            value.map(|value| (Bytes::copy_from_slice(&key), Bytes::copy_from_slice(&value)))
-        }))
+        let mut entries = match Newest::new(self.runs.iter().map(|run| run.blocks(&start, &end))) {
+            Ok(entries) => entries,
+            Err(error) => return Box::new(std::iter::once(Err(error))),
+        };
+        let mut has_begun = false;
+        let mut next = move || loop {
+            if std::mem::replace(&mut has_begun, true) {
+                entries.advance()?;
+            }
+            match entries.entry().filter(|(key, _)| **key < *end) {
+                Some((key, Some(value))) => {
+                    return Ok(Some((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value))));
+                }
+                Some((_, None)) => {}
+                None => return Ok(None),
+            }
+        };
+        Box::new(std::iter::from_fn(move || next().transpose()).fuse().take_while_inclusive(Result::is_ok))
     }
 
     fn stamped_after(
@@ -112,8 +164,13 @@ impl Tables for Snapshot {
         after: Stamp,
     ) -> Box<dyn Iterator<Item = Result<Bytes, DiskError>> + '_> {
         let (start, end) = (Bytes::copy_from_slice(start), Bytes::copy_from_slice(end));
-        let runs = self.0.iter().map(|run| run.stamped_after(&start, &end, after)).collect_vec();
-        Box::new(newest(runs.into_iter()).map_ok(|(key, _)| Bytes::copy_from_slice(&key)))
+        let runs = self
+            .runs
+            .iter()
+            .map(|run| run.stamped_after(&start, &end, after).map_ok(|(key, _)| Bytes::copy_from_slice(&key)));
+        // An error comes first, so that no key after a gap is given.
+        let keys = runs.kmerge_by(|one, other| one.as_ref().ok() < other.as_ref().ok());
+        Box::new(keys.take_while_inclusive(Result::is_ok).dedup())
     }
 }
 
@@ -132,13 +189,13 @@ mod tests {
         Index::create_if_absent(real(), &path).unwrap();
         let (stepped, mut last) = (SteppedIndex::open(real(), &path, 0).unwrap(), 0);
         for rows in [20_000, 5000, 300, 20, 1] {
-            let mut changes = Changes::new();
+            let mut changes = Vec::new();
             for _ in 0..rows {
                 last += 1;
                 let row = format::encode(&Tombstone { stamp: Stamp(last), ..Tombstone::default() });
-                changes.insert(key(rng.random_range(0..20_000))[..].into(), Some(row));
+                changes.push((key(rng.random_range(0..20_000)), Some(row)));
             }
-            stepped.index.commit(&changes).unwrap();
+            stepped.index.commit(&Changes::from_iter(changes)).unwrap();
         }
         stepped.tidy(true);
         let mut steps = 0;

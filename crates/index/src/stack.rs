@@ -7,7 +7,7 @@ use super::{
     folder::TableFolder,
     manifest::Manifest,
     policy::Shape,
-    snapshot::{Run, Snapshot},
+    snapshot::{Misses, Run, Snapshot},
     table::Table,
 };
 use oncekv_storage::disk::DiskError;
@@ -48,6 +48,7 @@ pub struct Stack {
     unsettled: Option<Vec<Arc<Table>>>,
     /// Those of tables that are no longer listed. Each lasts until its last reader has ended, and it has been removed.
     replaced: Vec<Weak<TableFile>>,
+    misses: Arc<Misses>,
 }
 
 impl Stack {
@@ -59,7 +60,7 @@ impl Stack {
         let slots: Vec<_> = runs.into_iter().map(|run| Slot { run, merge: None }).collect();
         let listed: HashSet<_> = tables(&slots).map(|table| table.label.number).collect();
         folder.sweep(|number| listed.contains(&number))?;
-        Ok(Self { manifest, slots, unsettled: None, replaced: Vec::new() })
+        Ok(Self { manifest, slots, unsettled: None, replaced: Vec::new(), misses: Arc::default() })
     }
 
     pub fn slots(&self) -> &[Slot] {
@@ -71,7 +72,8 @@ impl Stack {
     }
 
     pub fn snapshot(&self) -> Snapshot {
-        Snapshot(self.slots.iter().map(|slot| slot.run.clone()).filter(|run| !run.tables.is_empty()).collect())
+        let runs = self.slots.iter().map(|slot| slot.run.clone()).filter(|run| !run.tables.is_empty()).collect();
+        Snapshot { runs, misses: self.misses.clone() }
     }
 
     /// Gives these runs to a merge, and makes a place for its output.

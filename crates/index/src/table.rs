@@ -6,6 +6,7 @@ use super::{
     filter::KeyHash,
     janitor::Chore,
     manifest::Label,
+    records::Handle,
     writer::{Child, Summary},
 };
 use bytes::Bytes;
@@ -18,6 +19,9 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::Relaxed},
     mpsc::Sender,
 };
+
+/// A walk takes so many blocks through the cache. A longer one reads a partition's at once, and pushes nothing out.
+const CACHED_BLOCKS: usize = 8;
 
 /// By table number and offset.
 pub type Cache = quick_cache::sync::Cache<(u64, u32), Arc<Block>, ByMemory>;
@@ -160,18 +164,42 @@ impl Table {
         Ok(found.map(|(_, value)| value.map(Bytes::copy_from_slice)))
     }
 
-    /// Its entries from `start` on. They share their blocks' memory.
-    pub fn entries(self: Arc<Self>, start: Bytes, reach: Reach) -> impl Iterator<Item = Result<Entry, DiskError>> {
-        let (root, from) = (self.root.clone(), start.clone());
-        let children = move |parent: Arc<Block>, kind| {
-            let table = self.clone();
-            let positions = parent.seek(&from).max(1)..parent.len();
-            positions.map(move |at| table.child(&parent, at, kind, reach).map_err(DiskError::from))
+    /// Its data blocks in order, from the one that may have `start`, and no further than the one that may have `end`.
+    pub fn blocks(
+        self: Arc<Self>,
+        start: Bytes,
+        end: Option<Bytes>,
+    ) -> impl Iterator<Item = Result<Arc<Block>, DiskError>> {
+        // A merge has no end, and wants no block again.
+        let mut given = if end.is_some() { 0 } else { CACHED_BLOCKS };
+        let within = move |parent: &Block| {
+            parent.seek(&start).max(1)..end.as_ref().map_or(parent.len(), |end| parent.len().min(parent.seek(end) + 1))
         };
-        let partitions = children(root, Kind::Partition);
-        let blocks = partitions.map_ok(move |partition| children(partition, Kind::Data)).flatten_ok();
-        let entries = move |block: Arc<Block>| (block.seek(&start)..block.len()).map(move |at| block.entry(at));
-        blocks.map(Result::flatten).map_ok(entries).flatten_ok()
+        let (mut partitions, mut partition, mut blocks) = (within(&self.root), self.root.clone(), 0..0);
+        let mut stretch = None;
+        let mut next = move || {
+            let reach = if given < CACHED_BLOCKS { Reach::Disk } else { Reach::DiskOnce };
+            while blocks.is_empty() {
+                let Some(at) = partitions.next() else { return Ok(None) };
+                partition = self.child(&self.root, at, Kind::Partition, reach)?;
+                (blocks, stretch) = (within(&partition), None);
+            }
+            let at = blocks.next().expect("it is not empty");
+            given += 1;
+            if reach == Reach::Disk {
+                return Ok(Some(self.child(&partition, at, Kind::Data, reach)?));
+            }
+            let Handle { offset_bytes, len_bytes } = self.listed_at(&partition, at)?.handle();
+            if stretch.is_none() {
+                let last = self.listed_at(&partition, blocks.end - 1)?.handle();
+                let len_bytes = last.offset_bytes + last.len_bytes - offset_bytes;
+                stretch = Some((offset_bytes, self.file.read(Handle { offset_bytes, len_bytes })?));
+            }
+            let (first_bytes, bytes) = stretch.as_ref().expect("it has been read");
+            let record = &bytes[(offset_bytes - first_bytes) as usize..][..len_bytes as usize];
+            Block::decode(record, Kind::Data).map(|block| Some(block.into())).ok_or_else(|| malformed(&self.file))
+        };
+        std::iter::from_fn(move || next().transpose())
     }
 
     /// Its entries within the bounds that have a greater stamp. It reads only the blocks that have any.

@@ -129,14 +129,20 @@ impl Cx {
         }
     }
 
-    /// Brings the keys' records into the index's cache, so that looking them up doesn't hold up the loop.
+    /// Brings the keys' records into memory, so that looking them up doesn't hold up the loop.
     pub async fn warm(&self, keys: impl IntoIterator<Item = &Key>) -> oncekv_storage::Result<()> {
-        let keys: Vec<_> = self.env(|env| keys.into_iter().filter(|key| !env.store.is_cached(key)).cloned().collect());
-        if keys.is_empty() {
-            return Ok(());
+        let mut keys: Vec<_> =
+            self.env(|env| keys.into_iter().filter(|key| !env.store.is_cached(key)).cloned().collect());
+        // A checkpoint may end meanwhile. If one does again, the keys' blocks are at least cached.
+        for _ in 0..2 {
+            if keys.is_empty() {
+                break;
+            }
+            let view = self.env(|env| env.store.view().clone());
+            let found = self.read_index(&view, move |view| view.look_up(keys)).await?;
+            keys = self.env(|env| env.store.remember(found)).err().unwrap_or_default();
         }
-        let view = self.env(|env| env.store.view().clone());
-        self.read_index(&view, move |view| keys.iter().try_for_each(|key| view.item(key).map(drop))).await
+        Ok(())
     }
 
     /// Does work on bytes off the loop.

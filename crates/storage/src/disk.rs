@@ -4,6 +4,7 @@
 //! any order. Only lookups in the index are made in line.
 
 pub use crate::{
+    changes::Changes,
     format::stamp_of,
     work::{Output, Work},
 };
@@ -64,9 +65,6 @@ pub struct Run {
 
 /// The longest key that the index's files can hold.
 pub const MAX_INDEX_KEY_BYTES: usize = u16::MAX as usize;
-
-/// Index keys in order, each with its new value, or `None` to remove it.
-pub type Changes = imbl::OrdMap<ShortBytes, Option<Bytes>>;
 
 #[derive(Clone, Debug)]
 pub enum Job {
@@ -198,8 +196,12 @@ impl LostSpan {
 pub trait Tables: Send + Sync {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError>;
 
-    /// As `get`, if that needs no read from the device. Otherwise `None`, and `get` gives the answer or the error.
-    /// The read may then have been started.
+    /// As `get` for each, with their reads side by side.
+    fn get_all(&self, keys: &[ShortBytes]) -> Result<Vec<Option<Bytes>>, DiskError> {
+        keys.iter().map(|key| self.get(key)).collect()
+    }
+
+    /// As `get`, unless that would need a read from the device, or is likely to. `get` then gives the answer or the error.
     fn get_without_waiting(&self, key: &[u8]) -> Option<Option<Bytes>> {
         self.get(key).ok()
     }

@@ -23,6 +23,7 @@
 //! | `model`, [`disk`], `settings` | Nothing: plain values |
 
 mod budget;
+mod changes;
 mod checkpoint;
 mod checkup;
 mod cleanup;
@@ -51,7 +52,7 @@ mod work;
 pub use budget::Duty;
 pub use format::NodeTable;
 pub use garbage::PinId;
-pub use index::{Glimpse, View};
+pub use index::{Glimpse, LookedUp, View};
 pub use inspect::{Inspection, view_of};
 pub use items::Loan;
 pub use model::{Located, Place, Record};

@@ -65,19 +65,19 @@ fn noise(random: &mut StdRng, len_bytes: std::ops::Range<usize>) -> Bytes {
 /// The same for a given round. Values are large enough that merges take several steps.
 fn changes(round: u64) -> Changes {
     let mut random = StdRng::seed_from_u64(round);
-    let mut changes = Changes::unit(b"round"[..].into(), Some(round.to_string().into()));
+    let mut changes = vec![("round".into(), Some(round.to_string().into()))];
     for _ in 0..random.random_range(1..3000) {
         let value = random.random_bool(0.7).then(|| noise(&mut random, 0..1024));
-        changes.insert(key(random.random_range(0..30_000)).into(), value);
+        changes.push((key(random.random_range(0..30_000)), value));
     }
-    changes
+    Changes::from_iter(changes)
 }
 
 fn apply(model: &mut Model, changes: &Changes) {
-    for (key, value) in changes {
+    for (key, value) in changes.iter() {
         match value {
-            Some(value) => model.insert(key.into(), value.clone()),
-            None => model.remove(&key[..]),
+            Some(value) => model.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)),
+            None => model.remove(key),
         };
     }
 }

@@ -1,7 +1,7 @@
 //! The store, as the layers above `replicas` have it: they read, pin and repair, but change no key and no log.
 
 use oncekv_storage::{
-    Duty, Finished, Located, PinId, Reading, Record, Result, Room, Store, View,
+    Duty, Finished, Located, LookedUp, PinId, Reading, Record, Result, Room, Store, View,
     disk::{Done, Job, JobId, Work},
 };
 use oncekv_types::{Key, Moment, Span, Value, Version};
@@ -87,6 +87,10 @@ impl StoreHandle {
     /// The same, even if it has to wait for the disk.
     pub fn look_up_to_replace(&mut self, key: &Key) -> Result<Option<Arc<Record>>> {
         self.record_to_replace(key).unwrap_or_else(|| Ok(self.view().item(key)?.map(Arc::new)))
+    }
+
+    pub fn remember(&mut self, records: LookedUp) -> std::result::Result<(), Vec<Key>> {
+        self.0.remember(records)
     }
 
     pub fn read(&mut self, wanted: Vec<Located>) -> Reading {

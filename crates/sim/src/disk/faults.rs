@@ -7,7 +7,7 @@ use super::{
 use crate::Dice;
 use bytes::Bytes;
 use oncekv_storage::disk::{Changes, FileId, Job, LostSpan};
-use oncekv_types::{Key, ShortBytes};
+use oncekv_types::Key;
 use std::{collections::BTreeSet, sync::Arc};
 
 const SECTOR: usize = 512;
@@ -203,14 +203,14 @@ impl Media {
     /// A salvage that has found no row in the span. The node must be down.
     pub fn lose_rows(&mut self, span: LostSpan) {
         let rows = self.index.rows.range(span.start.clone()..span.end.clone());
-        let changes = Changes::from_iter(rows.map(|(key, _)| (ShortBytes::from(&key[..]), None::<Bytes>)));
+        let changes = Changes::from_iter(rows.map(|(key, _)| (key, None::<Bytes>)));
         self.index = Arc::new(self.index.with(&changes));
         self.suspect_rows(span);
     }
 
     /// A salvage that can't vouch for the span, though every row there is right. The node must be down.
     pub fn suspect_rows(&mut self, span: LostSpan) {
-        let note = Changes::from_iter([(ShortBytes::from(&span.key()[..]), Some(Bytes::new()))]);
+        let note = Changes::from_iter([(span.key(), Some(Bytes::new()))]);
         self.index = Arc::new(self.index.with(&note));
     }
 

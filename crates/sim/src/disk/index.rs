@@ -29,14 +29,14 @@ impl Index {
                 *earlier = self.rows.clone();
             }
         }
-        let size = |key: &[u8], value: Option<&Bytes>| value.map_or(0, |value| (key.len() + value.len()) as u64);
-        for (key, value) in changes {
+        let size = |key: &[u8], value: Option<&[u8]>| value.map_or(0, |value| (key.len() + value.len()) as u64);
+        for (key, value) in changes.iter() {
             assert!(key.len() <= MAX_INDEX_KEY_BYTES, "contract: the index was given a key of {} bytes", key.len());
             let old = match value {
-                Some(value) => next.rows.insert(key.into(), value.clone()),
-                None => next.rows.remove(&key[..]),
+                Some(value) => next.rows.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)),
+                None => next.rows.remove(key),
             };
-            next.size_bytes = next.size_bytes + size(key, value.as_ref()) - size(key, old.as_ref());
+            next.size_bytes = next.size_bytes + size(key, value) - size(key, old.as_deref());
         }
         next
     }
@@ -64,7 +64,7 @@ impl Index {
 
     /// In each ruined span, some or all rows go missing, or go back to what they once were.
     pub fn salvaged(&self, dice: &mut Dice) -> Self {
-        let mut changes = Changes::new();
+        let mut changes = Vec::new();
         for span in &self.ruined {
             let all = [Rows::new()].into_iter().chain(self.earlier.clone()).collect::<Vec<_>>();
             let pasts = if dice.chance(50) { &all[..] } else { &all[dice.within(0..all.len())..][..1] };
@@ -73,12 +73,12 @@ impl Index {
             let percent = dice.pick(&[20, 100]);
             for key in pasts.iter().chain([&self.rows]).flat_map(within).collect::<BTreeSet<_>>() {
                 if dice.chance(percent) {
-                    changes.insert(key[..].into(), pasts[dice.within(0..pasts.len())].get(&key).cloned());
+                    changes.push((key.clone(), pasts[dice.within(0..pasts.len())].get(&key).cloned()));
                 }
             }
         }
         changes.extend(self.ruined.iter().map(|span| (span.key(), Some(Bytes::new()))));
-        Self { ruined: Vec::new(), ..self.with(&changes) }
+        Self { ruined: Vec::new(), ..self.with(&Changes::from_iter(changes)) }
     }
 
     pub fn check(&self) -> Result<(), DiskError> {

@@ -181,7 +181,7 @@ impl Media {
                 Ok(())
             }
             Job::Commit(changes) => {
-                let needed = changes.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Bytes::len));
+                let needed = changes.iter().map(|(key, value)| key.len() + value.map_or(0, <[u8]>::len));
                 self.claim(needed.sum::<usize>() as u64).map(|()| {
                     self.index = Arc::new(self.index.with(&changes));
                     self.sync_metadata();

@@ -164,13 +164,13 @@ impl Run {
 
     fn commit(&mut self, stepped: &SteppedIndex, changes: Changes) {
         let mut rows = self.rows.clone();
-        for (key, value) in &changes {
+        for (key, value) in changes.iter() {
             match value {
-                Some(value) => rows.insert(key.into(), value.clone()),
-                None => rows.remove(&key[..]),
+                Some(value) => rows.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)),
+                None => rows.remove(key),
             };
         }
-        tracing::info!("commit {} changes", changes.len());
+        tracing::info!("commit {} changes", changes.iter().len());
         match stepped.index.commit(&changes) {
             Ok(()) => {
                 self.rows = rows;
@@ -188,13 +188,13 @@ impl Run {
     }
 
     fn draw_changes(&mut self) -> Changes {
-        let mut changes = Changes::new();
+        let mut changes = Vec::new();
         for _ in 0..self.dice.pick(&[1, 10, 200]) {
             let words = self.dice.pick(&[0, 1, 30]);
             let value = Bytes::from_iter((0..words).flat_map(|_| self.dice.within(0..u64::MAX).to_le_bytes()));
-            changes.insert(self.draw_key().into(), self.dice.chance(75).then_some(value));
+            changes.push((self.draw_key(), self.dice.chance(75).then_some(value)));
         }
-        changes
+        Changes::from_iter(changes)
     }
 
     /// Removes a file, cuts it short, or writes zeros over some of it.

@@ -3,10 +3,9 @@
 //! Each layer and each run names the keys that it has with a later stamp. A newer row may hide that one, so each key is then
 //! looked up.
 
-use super::{View, tagged};
+use super::{Rows, View, tagged};
 use crate::{
     Result,
-    disk::Changes,
     format::{NodeTable, Table, stamp_of},
     model::Record,
 };
@@ -34,7 +33,7 @@ impl View {
             let keys = self.tables.stamped_after(&bounds(table).start, &bounds(table).end, after);
             Box::new(keys.map_ok(|key| Key::from_raw(&key[1..])))
         });
-        let tombstones = [&self.fresh, &self.frozen].map(|changes: &'a Changes| -> Keys {
+        let tombstones = [&self.fresh, &self.frozen].map(|changes: &'a Rows| -> Keys {
             let rows = changes.range(bounds(Table::Tombstones));
             let later = rows.filter(move |(key, row)| row.as_ref().is_some_and(|row| stamp_of(key, row) > after));
             Box::new(later.map(|(key, _)| Ok(Key::from_raw(&key[1..]))))

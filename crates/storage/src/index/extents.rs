@@ -5,12 +5,13 @@
 
 use crate::{
     Result,
-    disk::{Changes, SegmentId, Tables},
+    changes::Unsorted,
+    disk::{SegmentId, Tables},
     format::{self, Table, rows::ExtentRow},
     model::Extent,
 };
 use itertools::Itertools;
-use oncekv_types::{Key, ShortBytes, format::encode};
+use oncekv_types::Key;
 use std::{
     collections::{BTreeMap, hash_map::Entry},
     sync::Arc,
@@ -68,13 +69,14 @@ impl ExtentChanges {
         }
     }
 
-    pub fn add_to(&self, changes: &mut Changes) {
+    pub fn add_to(&self, changes: &mut Unsorted) {
         for (&segment, extents) in self.0.iter().sorted_unstable_by_key(|(segment, _)| *segment) {
             for (&offset_bytes, change) in extents.iter().sorted_unstable_by_key(|(offset_bytes, _)| *offset_bytes) {
-                let row =
-                    |(len_bytes, key): &(u32, Key)| encode(&ExtentRow { len_bytes: *len_bytes, key: key.raw().into() });
-                let key = ShortBytes::concat(&[Table::Extents as u8], &format::extent_key(segment, offset_bytes));
-                changes.insert(key, change.listed.as_ref().map(row));
+                let row = change
+                    .listed
+                    .as_ref()
+                    .map(|(len_bytes, key)| ExtentRow { len_bytes: *len_bytes, key: key.raw().into() });
+                changes.encode(Table::Extents, &format::extent_key(segment, offset_bytes), row);
             }
         }
     }

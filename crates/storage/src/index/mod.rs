@@ -7,9 +7,11 @@ mod extents;
 mod intact;
 mod layer;
 mod receipts;
+mod recent;
 
 use crate::{
     Result,
+    changes::Unsorted,
     disk::{Changes, Pair, SegmentId, Tables},
     format::{self, NodeTable, Table, rows},
     jobs::Jobs,
@@ -22,10 +24,7 @@ use itertools::{EitherOrBoth, Itertools};
 pub use layer::Change;
 use layer::{Layer, WeakLayer};
 use minicbor::{Decode, Encode};
-use oncekv_types::{
-    Key, ShortBytes, Span,
-    format::{encode, encode_onto},
-};
+use oncekv_types::{Key, ShortBytes, Span, format::encode_onto};
 use std::{cmp::Ordering, iter::once, sync::Arc};
 
 /// What one change takes in memory, beyond its bytes.
@@ -34,15 +33,20 @@ const EXTENT_OVERHEAD_BYTES: u64 = 64;
 /// Values are cut from buffers of this size, so that a change allocates nothing of its own.
 const BUFFER_BYTES: usize = 16 << 10;
 
+/// Keys with their tags, each with its new value, or `None` if it has been removed.
+type Rows = imbl::OrdMap<ShortBytes, Option<Bytes>>;
+/// The same for segments, by their numbers. One may come again.
+pub type SegmentRows = Arc<[(u32, Option<rows::SegmentRow>)]>;
+
 /// The index at one moment. A clone is a snapshot, and costs next to nothing.
 ///
 /// Any lookup may wait for the disk, unless a job has just made the same one.
 #[derive(Clone)]
 pub struct View {
     /// Of all tables but the items'.
-    fresh: Changes,
+    fresh: Rows,
     /// On their way into the tables.
-    frozen: Changes,
+    frozen: Rows,
     fresh_items: Layer,
     frozen_items: Option<Layer>,
     /// See `Index::cached_items`.
@@ -50,6 +54,20 @@ pub struct View {
     tables: Arc<dyn Tables>,
     /// `None` until the first has been made.
     receipts: Option<Arc<receipts::Filter>>,
+    /// How many checkpoints have reached the tables since the start.
+    commits: u64,
+}
+
+/// Some keys' records, as the tables of a [`View`] have them.
+pub struct LookedUp {
+    commits: u64,
+    pub(crate) records: Vec<(Key, Change)>,
+}
+
+impl LookedUp {
+    pub(crate) fn memory_bytes(&self) -> u64 {
+        self.records.iter().map(|(key, record)| recent::memory_bytes(key, record)).sum()
+    }
 }
 
 /// An item's record, as the tables or a layer have it.
@@ -67,14 +85,23 @@ impl View {
     }
 
     /// For a key that has no change in memory.
-    pub(crate) fn item_in_tables(&self, key: &Key) -> Result<Option<Record>> {
+    fn item_in_tables(&self, key: &Key) -> Result<Option<Record>> {
         self.tables.get(&tagged(Table::Items, key.raw()))?.as_deref().map(rows::record).transpose()
     }
 
     /// The same, unless it would wait for the disk.
-    pub(crate) fn item_in_cached_tables(&self, key: &Key) -> Option<Result<Option<Record>>> {
+    fn item_in_cached_tables(&self, key: &Key) -> Option<Result<Option<Record>>> {
         let row = self.tables.get_without_waiting(&tagged(Table::Items, key.raw()))?;
         Some(row.as_deref().map(rows::record).transpose())
+    }
+
+    /// For [`crate::Store::remember`]. The reads go side by side.
+    pub fn look_up(&self, keys: Vec<Key>) -> Result<LookedUp> {
+        let found = self.tables.get_all(&Vec::from_iter(keys.iter().map(|key| tagged(Table::Items, key.raw()))))?;
+        let decode =
+            |(key, row): (Key, Option<Bytes>)| Ok((key, row.as_deref().map(rows::record).transpose()?.map(Arc::new)));
+        let records = keys.into_iter().zip(found).map(decode).collect::<Result<_>>()?;
+        Ok(LookedUp { commits: self.commits, records })
     }
 
     /// Newest first.
@@ -166,8 +193,7 @@ impl View {
         let end = end.map_or_else(|| vec![table as u8 + 1].into(), |end| table.key(end));
         let merged = (start < end).then(|| {
             let bounds = ShortBytes::from(&start[..])..ShortBytes::from(&end[..]);
-            let within =
-                |changes: &'a Changes| changes.range(bounds.clone()).map(|(key, row)| (key.into(), row.clone()));
+            let within = |changes: &'a Rows| changes.range(bounds.clone()).map(|(key, row)| (key.into(), row.clone()));
             overlay(within(&self.fresh), overlay(within(&self.frozen), self.tables.range(&start, &end)))
         });
         merged.into_iter().flatten().map_ok(|(mut key, value)| {
@@ -221,7 +247,8 @@ pub struct Glimpse(Option<(u64, Option<Record>)>);
 
 /// The changes that a checkpoint commits.
 pub struct Frozen {
-    rows: Changes,
+    rows: Rows,
+    segments: Vec<SegmentRows>,
     items: Option<Layer>,
     extents: Arc<ExtentChanges>,
     /// It is only here to be freed off the loop.
@@ -230,19 +257,21 @@ pub struct Frozen {
 
 impl Frozen {
     /// It takes a while.
-    pub fn into_changes(mut self) -> Changes {
+    pub fn into_changes(self) -> Changes {
         drop(self.outdated);
+        let mut changes = Unsorted::default();
+        self.rows.iter().for_each(|(key, row)| changes.push(key, row.as_deref()));
         if let Some(layer) = &self.items {
-            layer.for_each(|key, record| {
-                let row = record.map(|record| encode(&rows::RecordRow::from(record)));
-                self.rows.insert(tagged(Table::Items, key.raw()), row);
-            });
+            layer.for_each(|key, record| changes.encode(Table::Items, key.raw(), record.map(rows::RecordRow::from)));
         }
-        self.extents.add_to(&mut self.rows);
-        self.rows
+        for (number, row) in self.segments.iter().flat_map(|rows| &**rows).sorted_by_key(|(number, _)| *number) {
+            changes.encode(Table::Segments, &number.to_be_bytes(), row.as_ref());
+        }
+        self.extents.add_to(&mut changes);
+        changes.sort()
     }
 
-    /// Of all but the extents.
+    /// Of all but the extents and the segments.
     pub fn rows(&self) -> usize {
         self.rows.len() + self.items.as_ref().map_or(0, Layer::keys)
     }
@@ -253,7 +282,10 @@ pub struct Index {
     /// The items of the last commit, until the next begins, if the same keys are being written again and again. They are
     /// found here far sooner than in the tables.
     cached_items: Option<Layer>,
+    recent: recent::Recent,
     filters: receipts::Filters,
+    /// Only a start reads them, and so a [`View`] doesn't have them.
+    frozen_segments: Vec<SegmentRows>,
     fresh_extents: ExtentChanges,
     frozen_extents: Arc<ExtentChanges>,
     buffer: BytesMut,
@@ -271,7 +303,9 @@ impl Index {
     pub fn new(tables: Arc<dyn Tables>) -> Self {
         let (fresh, frozen, fresh_items, frozen_items, cached_items) = Default::default();
         Self {
-            view: View { fresh, frozen, fresh_items, frozen_items, cached_items, tables, receipts: None },
+            view: View { fresh, frozen, fresh_items, frozen_items, cached_items, tables, receipts: None, commits: 0 },
+            recent: Default::default(),
+            frozen_segments: Vec::new(),
             filters: Default::default(),
             cached_items: None,
             fresh_extents: ExtentChanges::default(),
@@ -293,11 +327,35 @@ impl Index {
 
     /// The key's record, if that needs no look in the tables.
     pub fn in_memory(&self, key: &Key) -> Option<Change> {
-        self.view.layers().chain(&self.cached_items).find_map(|layer| layer.get(key))
+        let changed = || self.view.layers().chain(&self.cached_items).find_map(|layer| layer.get(key));
+        self.recent.get(key).cloned().or_else(changed)
     }
 
     pub fn has_in_memory(&self, key: &Key) -> bool {
-        self.view.layers().chain(&self.cached_items).any(|layer| layer.has(key))
+        self.recent.get(key).is_some() || self.view.layers().chain(&self.cached_items).any(|layer| layer.has(key))
+    }
+
+    /// As [`View::item`].
+    pub fn item(&self, key: &Key) -> Result<Change> {
+        self.in_memory(key).map_or_else(|| Ok(self.view.item_in_tables(key)?.map(Arc::new)), Ok)
+    }
+
+    /// The same, unless it would wait for the disk. The record stays in memory for a while.
+    pub fn peek(&mut self, key: &Key) -> Option<Result<Change>> {
+        if let Some(record) = self.in_memory(key) {
+            return Some(Ok(record));
+        }
+        let found = self.view.item_in_cached_tables(key)?.map(|record| record.map(Arc::new));
+        Some(found.inspect(|record| self.recent.extend([(key.clone(), record.clone())])))
+    }
+
+    /// Keeps them in memory for a while. It refuses if a checkpoint has ended since, as it can no longer tell which have changed.
+    pub fn remember(&mut self, LookedUp { commits, records }: LookedUp) -> std::result::Result<(), Vec<Key>> {
+        if commits != self.view.commits {
+            return Err(records.into_iter().map(|(key, _)| key).collect());
+        }
+        self.recent.extend(records.into_iter().filter(|(key, _)| !self.view.layers().any(|layer| layer.has(key))));
+        Ok(())
     }
 
     /// Whether the key's item can be looked up without waiting for the disk.
@@ -317,7 +375,7 @@ impl Index {
     pub fn item_after(&self, key: &Key, glimpse: Option<Glimpse>) -> Result<Option<Record>> {
         match glimpse.and_then(|glimpse| glimpse.0) {
             Some((generation, record)) if generation == self.freezes && !self.view.fresh_items.has(key) => Ok(record),
-            _ => self.view.item(key),
+            _ => self.item(key).map(|record| record.map(Arc::unwrap_or_clone)),
         }
     }
 
@@ -347,6 +405,7 @@ impl Index {
         let patches = record.as_ref().and_then(|record| record.item.tail.as_ref()).map(|tail| &tail.patches);
         let (all_bytes, own_bytes) = patches.map_or((0, 0), |patches| (patches.size_bytes(), patches.own_bytes()));
         let record_bytes = key.raw().len() + record.as_ref().map_or(0, Record::memory_bytes);
+        self.recent.remove(key);
         let is_first = self.view.fresh_items.insert(key, record.map(Arc::new));
         self.fresh_bytes +=
             CHANGE_OVERHEAD_BYTES + (record_bytes + if is_first { all_bytes } else { own_bytes }) as u64;
@@ -362,6 +421,12 @@ impl Index {
         self.buffer.extend_from_slice(&self.encoded);
         let row = self.buffer.split().freeze();
         self.change(tagged(table, key), Some(row));
+    }
+
+    /// Call it just before [`Index::freeze`].
+    pub fn save_segments(&mut self, rows: SegmentRows) {
+        self.fresh_bytes += EXTENT_OVERHEAD_BYTES * rows.len() as u64;
+        self.frozen_segments.extend((!rows.is_empty()).then_some(rows));
     }
 
     /// For a row that is encoded already.
@@ -456,7 +521,14 @@ impl Index {
         self.freezes += 1;
         Arc::make_mut(&mut self.frozen_extents).absorb(std::mem::take(&mut self.fresh_extents));
         let (rows, items) = (self.view.frozen.clone(), self.view.frozen_items.clone());
-        Frozen { rows, items, extents: self.frozen_extents.clone(), outdated: self.take_cached() }
+        self.recent.shrink();
+        Frozen {
+            rows,
+            segments: self.frozen_segments.clone(),
+            items,
+            extents: self.frozen_extents.clone(),
+            outdated: self.take_cached(),
+        }
     }
 
     /// Returns the changes that were committed, as dropping many takes a while.
@@ -466,7 +538,14 @@ impl Index {
         let (rows, items) = (std::mem::take(&mut self.view.frozen), std::mem::take(&mut self.view.frozen_items));
         self.cached_items = items.as_ref().filter(|layer| layer.has_many_repeats()).cloned();
         self.view.cached_items = self.cached_items.as_ref().map(Layer::downgrade).unwrap_or_default();
-        Frozen { rows, items, extents: std::mem::take(&mut self.frozen_extents), outdated: None }
+        self.view.commits += 1;
+        Frozen {
+            rows,
+            segments: std::mem::take(&mut self.frozen_segments),
+            items,
+            extents: std::mem::take(&mut self.frozen_extents),
+            outdated: None,
+        }
     }
 
     /// Begins a new filter of the receipts, if one is due.
@@ -499,6 +578,27 @@ mod tests {
         }
     }
 
+    /// The tables stay empty, so a record that is in memory at the end is one that has been remembered.
+    #[test]
+    fn a_remembered_record_hides_no_change_whenever_that_is_made_or_committed() {
+        let key = Key::from_raw(b"a");
+        for remembered_at in 0..4 {
+            let mut index = Index::new(Arc::new(Empty));
+            let mut found = Some(index.view().look_up(vec![key.clone(), Key::END]).unwrap());
+            for step in 0..4 {
+                if let Some(found) = found.take_if(|_| step == remembered_at) {
+                    assert_eq!(index.remember(found).is_ok(), step < 3);
+                }
+                match step {
+                    0 => index.set_item(&key, Some(layer::tests::record(1))),
+                    1 => _ = index.freeze(),
+                    2 => _ = index.committed(Arc::new(Empty)),
+                    _ => assert_eq!([&key, &Key::END].map(|key| index.has_in_memory(key)), [false, remembered_at < 3]),
+                }
+            }
+        }
+    }
+
     #[test]
     fn a_key_flipped_back_is_as_the_last_checkpoint_had_it() {
         let mut index = Index::new(Arc::new(Empty));
@@ -524,7 +624,10 @@ mod tests {
         assert_eq!(live(&index), [a, b, c]);
         [a, c].into_iter().for_each(|extent| index.unlist_extent(extent));
         let changes = index.freeze().into_changes();
-        assert_eq!((live(&index), changes.values().map(Option::is_some).collect_vec()), (vec![b], vec![false, true]));
+        assert_eq!(
+            (live(&index), changes.iter().map(|row| row.1.is_some()).collect_vec()),
+            (vec![b], vec![false, true])
+        );
     }
 
     #[test]
@@ -539,7 +642,7 @@ mod tests {
         (0..5000).for_each(|_| drop(index.freeze()));
         assert_eq!(index.view().layers().count(), 2);
         assert_eq!((keys(&snapshot), keys(index.view())), (vec![a], vec![b]));
-        assert_eq!(index.freeze().into_changes().values().map(Option::is_some).collect_vec(), [false, true]);
+        assert_eq!(index.freeze().into_changes().iter().map(|row| row.1.is_some()).collect_vec(), [false, true]);
     }
 
     #[test]

@@ -139,14 +139,12 @@ impl Segments {
 
     /// Puts the rows that have changed into the index, for a checkpoint.
     pub fn save(&mut self, index: &mut Index) {
-        for id in self.changed.drain(..) {
-            let key = id.number.to_be_bytes();
+        let row = |id: SegmentId| {
             let account = self.accounts.get_mut(&id);
-            match account.map(|account| (account.changed = false, account.segment).1).filter(|it| it.live > 0) {
-                Some(it) => index.insert(Table::Segments, &key, &SegmentRow::new(id, it.size, it.live, it.stranded)),
-                None => index.remove(Table::Segments, &key),
-            }
-        }
+            let segment = account.map(|account| (account.changed = false, account.segment).1).filter(|it| it.live > 0);
+            (id.number, segment.map(|it| SegmentRow::new(id, it.size, it.live, it.stranded)))
+        };
+        index.save_segments(self.changed.drain(..).map(row).collect());
     }
 
     pub fn totals(&self) -> Totals {

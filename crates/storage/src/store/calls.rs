@@ -155,8 +155,8 @@ impl Store {
     }
 
     /// The key's record, for an entry that is being applied. It was probably looked up while the entry was written.
-    pub fn replaced_by_entry(&mut self, key: &Key) -> Result<Option<Arc<Record>>> {
-        self.lookahead.take(&self.index, key)
+    pub fn replaced_by_entry(&self, key: &Key) -> Result<Option<Arc<Record>>> {
+        self.index.item(key)
     }
 
     /// Points `key`, whose record is `old`, at `item`. `place` is that of the item's own blob, from

@@ -137,7 +137,12 @@ impl Store {
     /// The record of a key that is about to be written, unless looking it up would wait for the disk. Asking again is
     /// cheap, and so is applying the write.
     pub fn record_to_replace(&mut self, key: &Key) -> Option<Result<Option<Arc<Record>>>> {
-        self.lookahead.peek(&self.index, key)
+        self.index.peek(key)
+    }
+
+    /// Keeps the records at hand for a while. If they may be out of date, it gives their keys back instead.
+    pub fn remember(&mut self, records: crate::LookedUp) -> std::result::Result<(), Vec<Key>> {
+        self.index.remember(records)
     }
 
     /// When to flush again, even if nothing has happened by then.
@@ -201,7 +206,7 @@ impl Store {
                 if let Done::Written { took } = done {
                     self.budget.on_write(self.now, load_bytes, took);
                 }
-                done.into_result().and_then(|()| self.lookahead.on_job(job, &self.index))?;
+                done.into_result().and_then(|()| self.lookahead.on_job(job, &mut self.index))?;
                 self.finish_batch(number)?;
             }
             Task::Search(chore) => done.into_result().and_then(|()| self.read_for(chore))?,

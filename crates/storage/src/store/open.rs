@@ -260,13 +260,17 @@ impl Store {
         keys.sort_unstable();
         keys.dedup();
         let mut room_bytes = 2 * self.settings.memtable_bytes;
+        let mut kept = self.view().look_up(Vec::new())?;
         for keys in keys.chunks(WARM_KEYS_AT_ONCE) {
             let rows = keys.iter().map(|key| crate::format::Table::Items.key(key.raw()));
             self.disk.run(Job::Warm(rows.collect())).into_result()?;
             if room_bytes > 0 {
-                room_bytes = room_bytes.saturating_sub(self.lookahead.keep_now(&self.index, keys)?);
+                let found = self.view().look_up(keys.to_vec())?;
+                room_bytes = room_bytes.saturating_sub(found.memory_bytes());
+                kept.records.extend(found.records);
             }
         }
+        self.remember(kept).expect("no checkpoint has run");
         Ok(())
     }
 }

@@ -92,12 +92,12 @@ impl Disk for Memory {
                     .fill(0)
             }),
             Job::Remove(file) => _ = files.remove(&file),
-            Job::Commit(changes) => changes.into_iter().for_each(|(key, row)| {
+            Job::Commit(changes) => changes.iter().for_each(|(key, row)| {
                 *committed_rows += 1;
-                *index_bytes = index_bytes.map(|bytes| bytes + (key.len() + row.as_ref().map_or(0, Bytes::len)) as u64);
+                *index_bytes = index_bytes.map(|bytes| bytes + (key.len() + row.map_or(0, <[u8]>::len)) as u64);
                 match row {
-                    Some(row) => _ = rows.0.insert((&key).into(), row),
-                    None => _ = rows.0.remove(&key[..]),
+                    Some(row) => _ = rows.0.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(row)),
+                    None => _ = rows.0.remove(key),
                 }
             }),
             Job::Compact => {
