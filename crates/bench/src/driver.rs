@@ -5,6 +5,7 @@ use super::{
     check::{Checker, LOADED, Read, Seen, WriteId},
     probe::Probe,
     report::{Cost, Tally, round},
+    s3::Bucket,
     saves::{LastSave, Saves},
     trace::Trace,
     workload::{Kind, Op, Workload},
@@ -37,7 +38,8 @@ const SECOND: Duration = Duration::from_secs(1);
 pub struct Manner {
     pub exactly_once: bool,
     pub edits: bool,
-    /// These two are for all but the load.
+    /// These three are for all but the load.
+    pub bucket: Option<Bucket>,
     pub client: Client,
     pub deadline: Option<Duration>,
     /// `None` for the first.
@@ -256,6 +258,10 @@ impl Driver {
         if op.loads { &self.cluster.client } else { &self.manner.client }
     }
 
+    fn bucket(&self, op: Op) -> Option<&Bucket> {
+        self.manner.bucket.as_ref().filter(|_| !op.loads)
+    }
+
     /// Gives the bytes of the values put or read.
     async fn perform(&self, op: Op) -> Result<u64, Fault> {
         let (client, key) = (self.client(op), self.workload.key(op.document));
@@ -284,7 +290,11 @@ impl Driver {
             }
             Kind::Get => {
                 let read = self.state().checker.begin_read(op.document);
-                self.judge(&read, client.get(&key).await?.map(|object| Some(object.value)))
+                let value = match self.bucket(op) {
+                    Some(bucket) => Box::pin(bucket.get(&key)).await?,
+                    None => client.get(&key).await?.map(|object| object.value),
+                };
+                self.judge(&read, value.map(Some))
             }
             Kind::List | Kind::Scan => self.read_folder(op).await,
         }
@@ -292,6 +302,10 @@ impl Driver {
 
     async fn put(&self, key: &str, op: Op, id: WriteId, last: Option<LastSave>) -> Result<(String, bool), Error> {
         let (client, value) = (self.client(op), Bytes::from(self.workload.value(op, id)));
+        if let Some(bucket) = self.bucket(op) {
+            // Only edits need the version.
+            return Box::pin(bucket.put(key, value)).await.map(|()| (String::new(), false));
+        }
         if self.workload.appends(op) {
             return self.write(|| client.append(key, &value).at_most_once()).await;
         }

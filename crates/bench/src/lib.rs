@@ -5,6 +5,7 @@ mod check;
 mod driver;
 mod probe;
 mod report;
+mod s3;
 mod saves;
 mod tenant;
 mod text;
@@ -66,6 +67,9 @@ pub struct Options {
     /// For autosave and versions: send each save as its edits, unless those are over half of it
     #[arg(long)]
     edits: bool,
+    /// In the steady phase, send puts and gets through S3, each to any of these addresses, given with commas
+    #[arg(long, value_name = "URL", value_delimiter = ',', conflicts_with_all = ["edits", "bulk", "deadline"])]
+    s3: Vec<reqwest::Url>,
     /// Count the bytes that the kernel writes to the device under this folder; give it for each node's disk
     #[arg(long = "disk", value_name = "DIR")]
     disks: Vec<PathBuf>,

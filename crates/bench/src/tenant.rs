@@ -5,10 +5,11 @@ use crate::{
     arrivals::Arrivals,
     driver::{Driver, Manner},
     probe::Probe,
+    s3::Bucket,
     trace::Trace,
     workload::Workload,
 };
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Parser;
 use oncekv_client::{Error, Method};
 use oncekv_command::{connect::Cluster, output::warn, told_to_stop, transfer::finish_deletion};
@@ -53,6 +54,7 @@ impl Tenant {
         let ends = number > 0 || options.duration.is_some() || options.shape.mix.puts();
         ensure!(ends, "with no puts in --mix, give a --duration");
         ensure!(!options.edits || workload.has_saves(), "--edits needs the --workload autosave or versions");
+        ensure!(options.s3.is_empty() || !workload.has_appends(), "S3 has no appends");
         options.bursts.check()?;
         let probe = Probe::new(&options.disks, &options.pids)?;
         let trace = options.trace.as_deref().map(Trace::create).transpose()?;
@@ -70,7 +72,12 @@ impl Tenant {
             client = if options.bulk { builder.bulk() } else { builder }.build()?;
         }
         let tenant = (number > 0).then_some(number);
-        let manner = Manner { exactly_once: options.exactly_once, edits: options.edits, client, deadline, tenant };
+        let bucket = match options.s3.is_empty() {
+            true => None,
+            false => Some(Bucket::create(cluster, &options.s3, &prefix).await?),
+        };
+        let manner =
+            Manner { bucket, exactly_once: options.exactly_once, edits: options.edits, client, deadline, tenant };
         let driver = Arc::new(Driver::new(cluster.clone(), workload, probe, trace, manner));
         Ok(Self { number, options, prefix, driver, key_id: key.map(|[id, _]| id) })
     }
@@ -115,8 +122,12 @@ impl Tenant {
             return Ok(());
         }
         tokio::select! {
-            deleted = finish_deletion(cluster.client.delete_prefix(prefix)) => deleted.map(drop),
-            () = told_to_stop()? => Err(anyhow!("interrupted; `oncekv rm --prefix {prefix}` deletes the rest")),
+            deleted = finish_deletion(cluster.client.delete_prefix(prefix)) => deleted.map(drop)?,
+            () = told_to_stop()? => bail!("interrupted; `oncekv rm --prefix {prefix}` deletes the rest"),
         }
+        if let Some(bucket) = &self.driver.manner.bucket {
+            bucket.delete().await?;
+        }
+        Ok(())
     }
 }

@@ -300,9 +300,13 @@ impl Workload {
         matches!(self.preset, Preset::Autosave | Preset::Versions)
     }
 
+    pub fn has_appends(&self) -> bool {
+        self.preset == Preset::Appends
+    }
+
     /// Whether the put adds to the document.
     pub fn appends(&self, op: Op) -> bool {
-        self.preset == Preset::Appends && !op.loads
+        self.has_appends() && !op.loads
     }
 
     fn file_content(&self, saved: Saved) -> Content {

@@ -54,13 +54,18 @@ impl Options {
         Self { is_bulk: true, ..self.clone() }.connect()
     }
 
+    fn token(&self) -> Result<Option<String>> {
+        match &self.token_file {
+            Some(path) => Ok(Some(Credentials::read(path).context(path.display().to_string())?.expose_token())),
+            None => Ok(std::env::var("ONCEKV_TOKEN").ok().map(|token| token.trim().into())),
+        }
+    }
+
     fn builder(&self) -> Result<Builder> {
         let first = Client::builder(&self.endpoint[0]).timeout(*self.timeout);
         let mut builder = self.endpoint[1..].iter().fold(first, |builder, url| builder.endpoint(url));
-        if let Some(path) = &self.token_file {
-            builder = builder.token(&Credentials::read(path).context(path.display().to_string())?.expose_token());
-        } else if let Ok(token) = std::env::var("ONCEKV_TOKEN") {
-            builder = builder.token(token.trim());
+        if let Some(token) = self.token()? {
+            builder = builder.token(&token);
         }
         if let Some(path) = &self.ca {
             builder = builder.ca_pem(fs::read(path).context(path.display().to_string())?);
@@ -86,6 +91,10 @@ impl Cluster {
     /// For another client with the same settings.
     pub fn builder(&self) -> Result<Builder> {
         self.options.builder()
+    }
+
+    pub fn token(&self) -> Result<Option<String>> {
+        self.options.token()
     }
 
     /// As they were given.
