@@ -90,7 +90,7 @@ impl Compression {
     }
 
     /// The cluster's own records are always plain, so that the loop can read them.
-    fn covers(&self, key: &Key) -> bool {
+    pub(crate) fn covers(&self, key: &Key) -> bool {
         let Some((&space, name)) = key.raw().split_first() else { return false };
         // A front end's own keys may hold a piece of any user's value.
         let is_excepted = |prefix: &String| space == Space::Internal as u8 || name.starts_with(prefix.as_bytes());

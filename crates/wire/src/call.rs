@@ -7,7 +7,7 @@ use oncekv_types::{
     AsOf, BootId, Descriptor, Error, Fingerprint, Folders, Generation, Item, Key, Outcome, PageSize, Position, RangeId,
     ReplicaId, Report, Request, Response, Route, ScanEntry, Span, Step, Tally, Unique, Update, Value, Version, Write,
 };
-use oncekv_types::{LogIndex, RangeStamps, Stamp, Stamps, Term, format};
+use oncekv_types::{Form, LogIndex, RangeStamps, Stamp, Stamps, Term, format};
 use std::collections::BTreeMap;
 
 /// Each variant names its [`Reply`].
@@ -45,6 +45,19 @@ pub enum Op {
         /// Format 5.
         #[n(9)]
         is_bulk: Option<bool>,
+        /// Format 5. The write's put has a blob in place of its value.
+        #[cbor(n(10), decode_with = "format::strict")]
+        encoding: Option<Box<Encoding>>,
+    },
+    /// Format 5. `Encoded`, or [`Refusal::NeedsValue`]. Asks a follower for the stored form of a put's value.
+    #[n(120)]
+    Encode {
+        #[n(0)]
+        key: Key,
+        #[n(1)]
+        version: Version,
+        #[n(2)]
+        value: Value,
     },
     /// Always refused, with the routes that the callee knows.
     #[n(2)]
@@ -292,6 +305,13 @@ pub enum Reply {
     ReadState(#[n(0)] ReadState),
     #[n(2)]
     Values(#[n(0)] Vec<Option<Value>>),
+    #[n(120)]
+    Encoded {
+        #[n(0)]
+        blob: Value,
+        #[n(1)]
+        form: Form,
+    },
     /// Format 5. The names of blobs that may have been moved.
     #[n(95)]
     Lacking(#[n(0)] std::collections::BTreeSet<Version>),
@@ -400,6 +420,21 @@ pub enum Refusal {
     Elsewhere(#[cbor(n(0), decode_with = "format::strict")] Option<Box<Route>>),
     #[n(1)]
     Failed(#[n(0)] Error),
+    /// Format 5. Nothing was done, and the leader must be sent the value as it came.
+    #[n(120)]
+    NeedsValue,
+}
+
+/// What a leader must know of a value that it gets only the blob of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct Encoding {
+    #[n(0)]
+    pub fingerprint: Fingerprint,
+    #[n(1)]
+    pub form: Form,
+    /// For the receipt of a write that has an idempotency key.
+    #[n(2)]
+    pub digest: Option<u64>,
 }
 
 /// What a replica that may vote knew at some moment after a read began.

@@ -261,6 +261,7 @@ macro_rules! values {
                 }
                 _ => Vec::new(),
             },
+            Message::Call { op: Op::Encode { value, .. }, .. } => vec![value],
             Message::Call { op: Op::Prepare { prepare, .. }, .. } => {
                 prepare.section.values.$iter().map(|NewValue { value, .. }| value).collect()
             }
@@ -273,6 +274,7 @@ macro_rules! values {
                     });
                     values.collect()
                 }
+                Reply::Encoded { blob, .. } => vec![blob],
                 Reply::Values(values) => values.$iter().flatten().collect(),
                 _ => Vec::new(),
             },

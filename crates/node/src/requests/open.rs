@@ -68,7 +68,7 @@ impl Requests {
             let answer = match served {
                 Ok(response) => Ok(response),
                 Err(Fail::Refused(Refusal::Failed(error))) => Err(error),
-                Err(Fail::Refused(Refusal::Elsewhere(_))) => Err(Error::Unavailable),
+                Err(Fail::Refused(Refusal::Elsewhere(_) | Refusal::NeedsValue)) => Err(Error::Unavailable),
                 Err(Fail::Lost) => Err(late),
                 Err(fatal @ Fail::Disk(_)) => return Err(fatal),
             };

@@ -23,8 +23,9 @@ use crate::{
     writes::{Attempt, Forwarder, Leader, batches, rules, spans},
 };
 use futures_util::{FutureExt, TryFutureExt, future::BoxFuture};
+use oncekv_codec::Encoded;
 use oncekv_types::{BatchOutcome, Error, Format, Formats, Key, NameHash, NodeId, Outcome, Request, Response, Span};
-use oncekv_wire::{Op, Reply};
+use oncekv_wire::{Op, Refusal, Reply};
 use std::{sync::Arc, time::Duration};
 
 const DONE: Reply = Reply::Client(Response::Done);
@@ -221,21 +222,29 @@ impl Services {
     pub(super) async fn serve(&self, from: NodeId, op: Op, caller: Option<Caller>) -> Served<Reply> {
         match op {
             Op::Client(request) => self.serve_client(from, request).await.map(Reply::Client),
-            Op::Write { range, term, version, write, kept, waited_ms, expiry, patience_ms, is_bulk, .. } => {
+            Op::Write {
+                range, term, version, write, kept, waited_ms, expiry, patience_ms, is_bulk, encoding, ..
+            } => {
                 let deadline = patience_ms.map(|ms| self.cx.now() + Duration::from_millis(ms.into()));
                 let caller = caller.expect("a write has one").with_urgency(deadline, is_bulk == Some(true));
-                if kept {
-                    self.feeds.with(|feeds| feeds.note_kept(from, version));
+                if let Some(size_bytes) = write.change.body_bytes().filter(|_| kept) {
+                    self.feeds.with(|feeds| feeds.note_kept(from, version, size_bytes));
                 }
                 let (write, _reservation) = self.memory.take_for_write(from, write).await?;
                 let outcome = self
                     .leader
                     .settle(
-                        Attempt { range, term, version, write, waited_ms, expiry, caller },
+                        Attempt { range, term, version, write, waited_ms, expiry, caller, encoding },
                         self.cx.now() + ANSWER_WITHIN,
                     )
                     .await?;
                 Ok(Reply::Client(Response::Written(outcome)))
+            }
+            Op::Encode { key, version, value } => {
+                let (value, _reservation) = self.memory.take_for_arrived(from, 3 * value.size_bytes(), value).await?;
+                let encoded = Box::pin(self.leader.encoder.encode_ahead(&key, version, value)).await?;
+                let Encoded { blob, form } = encoded.ok_or(Fail::Refused(Refusal::NeedsValue))?;
+                Ok(Reply::Encoded { blob, form })
             }
             Op::Prepare { prepare, .. } => Box::pin(self.leader.prepare(from, *prepare)).await,
             Op::Ruling { holder, is_final } => {

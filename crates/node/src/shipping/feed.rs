@@ -11,7 +11,7 @@ use oncekv_replication::Proposal;
 use oncekv_storage::{Reading, Result, disk::JobId};
 use oncekv_types::{Key, LogIndex, NodeId, Position, RangeId, Value, Version};
 use oncekv_wire::{Body, Entry, GroupMessage, Message, RELAY_TERM};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// How many messages' worth may be read or on the way to the network at once.
 const WINDOW_MESSAGES: u64 = 4;
@@ -30,19 +30,19 @@ pub struct Feed {
     /// Ranges with a heartbeat in `waiting`.
     heartbeats: BTreeSet<RangeId>,
     loading: VecDeque<Parcel>,
-    /// Values that the follower has kept. Each is left out once.
-    kept: BTreeSet<Version>,
+    /// The sizes of the values or blobs that the follower has kept. Each is left out once.
+    kept: BTreeMap<Version, u64>,
     sent_bytes: u64,
 }
 
 impl Feed {
-    pub fn note_kept(&mut self, version: Version) {
+    pub fn note_kept(&mut self, version: Version, size_bytes: u64) {
         /// Those of writes that were refused are never used.
         const MAX_KEPT: usize = 4096;
         if self.kept.len() == MAX_KEPT {
             self.kept.pop_first();
         }
-        self.kept.insert(version);
+        self.kept.insert(version, size_bytes);
     }
 
     /// Cuts an append into messages of about `message_bytes`.
@@ -61,7 +61,8 @@ impl Feed {
                 if let Some(Proposal { command, id, .. }) = replica.decoded().get(position, &entry.command).as_deref()
                     && let Some((key, put)) = command.footprint().blob
                 {
-                    entry.kept = self.kept.remove(id) && put.form.is_plain();
+                    // A form that this node has chosen instead is smaller.
+                    entry.kept = self.kept.remove(id) == Some(put.blob_bytes());
                     puts.extend((!entry.kept).then(|| (entries.len(), key.clone(), *id)));
                     bytes += put.blob_bytes();
                 }

@@ -23,8 +23,8 @@ impl Feeds {
     }
 
     /// The follower forwarded this write, and still has its value.
-    pub fn note_kept(&mut self, node: NodeId, version: Version) {
-        self.0.entry(node).or_default().note_kept(version);
+    pub fn note_kept(&mut self, node: NodeId, version: Version, size_bytes: u64) {
+        self.0.entry(node).or_default().note_kept(version, size_bytes);
     }
 
     /// Gives the values back if no feed is waiting for them.

@@ -14,16 +14,26 @@ const OVERHEAD_BYTES: u64 = 160;
 /// Bases in their stored form.
 ///
 /// A miss costs a read of the disk, whatever the size, and so small bases are worth more. The next to go is the one
-/// with the most size times time unused. That is the oldest of some class of sizes.
+/// with the most size times time unused. That is the oldest of some class of sizes. A follower can leave the
+/// work to its leader, so its bases all go before any leader's.
 pub struct BaseCache {
-    /// By the logarithm of their size.
-    classes: BTreeMap<u32, LruCache<Version, Cached>>,
-    class_of: HashMap<Version, u32>,
+    classes: BTreeMap<Class, LruCache<Version, Cached>>,
+    class_of: HashMap<Version, Class>,
     /// Counts uses, and so stands for time.
     uses: u64,
     held_bytes: u64,
     capacity_bytes: u64,
 }
+
+/// This node's part in a key's range.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Part {
+    Leader,
+    Follower,
+}
+
+/// With the logarithm of the size.
+type Class = (Part, u32);
 
 struct Cached {
     blob: Value,
@@ -42,11 +52,11 @@ impl BaseCache {
         Some(cached.blob.clone())
     }
 
-    pub fn insert(&mut self, version: Version, blob: Value) {
+    pub fn insert(&mut self, part: Part, version: Version, blob: Value) {
         self.remove(version);
         self.held_bytes += weight(&blob);
         self.uses += 1;
-        let class = weight(&blob).ilog2();
+        let class = (part, weight(&blob).ilog2());
         self.class_of.insert(version, class);
         self.classes
             .entry(class)
@@ -59,7 +69,8 @@ impl BaseCache {
         self.capacity_bytes = capacity_bytes;
         while self.held_bytes > capacity_bytes {
             let oldest = self.classes.iter().filter_map(|(&class, blobs)| Some((class, blobs.peek_lru()?)));
-            let idlest = oldest.max_by_key(|(class, (_, cached))| u128::from(self.uses + 1 - cached.last_use) << class);
+            let idlest = oldest
+                .max_by_key(|&((part, log), (_, cached))| (part, u128::from(self.uses + 1 - cached.last_use) << log));
             let (_, (&version, _)) = idlest.expect("an empty cache has room");
             self.remove(version);
         }
@@ -190,12 +201,23 @@ mod tests {
         let (mut cache, version) =
             (BaseCache::new(3 * (1000 + OVERHEAD_BYTES)), |serial| Version { serial, ..Version::default() });
         for serial in 0..10 {
-            cache.insert(version(serial), Value::new(vec![0; 1000].into()));
+            cache.insert(Part::Leader, version(serial), Value::new(vec![0; 1000].into()));
             cache.get(version(0));
         }
         assert_eq!(Vec::from_iter((0..10).filter(|&serial| cache.get(version(serial)).is_some())), [0, 8, 9]);
         cache.resize(1000 + OVERHEAD_BYTES);
         assert_eq!(Vec::from_iter((0..10).filter(|&serial| cache.get(version(serial)).is_some())), [9]);
+    }
+
+    #[test]
+    fn a_follower_s_bases_get_only_the_room_that_a_leader_s_leave() {
+        let (mut cache, version) =
+            (BaseCache::new(3 * (1000 + OVERHEAD_BYTES)), |serial| Version { serial, ..Version::default() });
+        for serial in 0..10 {
+            let part = if serial < 2 { Part::Leader } else { Part::Follower };
+            cache.insert(part, version(serial), Value::new(vec![0; 1000].into()));
+        }
+        assert_eq!(Vec::from_iter((0..10).filter(|&serial| cache.get(version(serial)).is_some())), [0, 1, 9]);
     }
 
     #[test]
@@ -205,7 +227,11 @@ mod tests {
             let version = Version { serial, ..Version::default() };
             match cache.get(version) {
                 Some(_) => hits += 1,
-                None => cache.insert(version, Value::new(vec![0; if serial % 10 == 0 { 50_000 } else { 2000 }].into())),
+                None => cache.insert(
+                    Part::Leader,
+                    version,
+                    Value::new(vec![0; if serial % 10 == 0 { 50_000 } else { 2000 }].into()),
+                ),
             }
         }
         assert!(hits >= 800, "{hits}");

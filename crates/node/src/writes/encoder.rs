@@ -1,4 +1,5 @@
-//! Gives a put the form that it is stored in, on the leader and off its loop. Followers store the same bytes.
+//! Gives a put the form that it is stored in, off the loop. The leader does, unless a follower has [ahead of
+//! it](super::ahead). All replicas store the same bytes.
 //!
 //! A delta is made only from a base that this node has applied. Whether that is still the key's base is decided when
 //! the delta applies, on every replica alike. The checks here only make it rare that it isn't.
@@ -9,18 +10,20 @@
 
 use super::{
     backlog::Backlog,
-    bases::{BaseCache, BaseReads, Odds, Replacing},
+    bases::{BaseCache, BaseReads, Odds, Part, Replacing},
 };
 use crate::{
     cx::Cx,
     replicas::Replica,
-    task::{Served, Shared},
+    task::{Fail, Served, Shared},
 };
 use bytes::Bytes;
 use futures_util::future::{Either, select};
 use oncekv_codec::{Ancestry, Comparison, Difference, Encoded};
+use oncekv_replication::Surroundings;
 use oncekv_storage::{Record, Result};
-use oncekv_types::{Blob, Error, Form, Item, Key, Limit, RangeId, Value, Version};
+use oncekv_types::{Blob, Error, Form, Item, Key, Limit, RangeId, Span, Value, Version};
+use oncekv_wire::Refusal;
 use std::{pin::pin, sync::Arc, time::Duration};
 
 /// A put goes whole rather than wait longer for its key's record.
@@ -46,6 +49,7 @@ struct State {
 
 /// A put's value, and which forms may suit it.
 struct Subject<'a> {
+    part: Part,
     range: RangeId,
     key: &'a Key,
     version: Version,
@@ -101,7 +105,7 @@ impl Encoder {
 
     /// `blob` must share no larger buffer.
     pub fn cache(&self, version: Version, blob: Value) {
-        self.state.with(|state| state.bases.insert(version, blob));
+        self.state.with(|state| state.bases.insert(Part::Leader, version, blob));
     }
 
     pub fn resize_cache(&self, capacity_bytes: u64) {
@@ -120,10 +124,62 @@ impl Encoder {
             return Ok(Encoded { blob: value, form: Form::Plain });
         }
         // Boxed, so that a put which is stored plain doesn't carry this state about.
-        let mut encoded =
-            Box::pin(self.encode(Subject { range, key, version, value: &value, looks_compressible })).await?;
+        let mut encoded = Box::pin(self.encode(Subject {
+            part: Part::Leader,
+            range,
+            key,
+            version,
+            value: &value,
+            looks_compressible,
+        }))
+        .await?;
         if is_sketched && encoded.form == Form::Plain {
             encoded.form = Form::Sketched { sketch: oncekv_codec::sketch(value.bytes()) };
+        }
+        Ok(encoded)
+    }
+
+    /// For a follower. `None` if the value stays plain, or the leader may find a better form.
+    pub async fn encode_ahead(&self, key: &Key, version: Version, value: Value) -> Served<Option<Encoded>> {
+        let range = self.cx.with(|replicas, env| {
+            let (replica, span) = (replicas.serving(key)?, Span { start: key.clone(), end: key.successor() });
+            let group = replica.group();
+            let is_changing =
+                group.entries_after(group.applied().index).any(|(at, it)| replica.may_change(&span, at, it));
+            (!is_changing && !group.is_standing_in() && env.peers.is_prompt(env.id)).then_some(replica.range().id)
+        });
+        let Some(range) = range else { return Ok(None) };
+        let looks_compressible = self.cx.env(|env| env.settings.compression.suits(key, &value));
+        match self
+            .encode(Subject { part: Part::Follower, range, key, version, value: &value, looks_compressible })
+            .await
+        {
+            Err(Fail::Refused(_)) => Ok(None),
+            encoded => Ok(Some(encoded?).filter(|encoded| !encoded.form.is_plain())),
+        }
+    }
+
+    /// Takes a follower's form on the terms of this node's own. Queue the result with no `await` in between.
+    pub async fn adopt(&self, range: RangeId, key: &Key, version: Version, encoded: Encoded) -> Served<Encoded> {
+        let record = self.record_soon(key).await?;
+        let old = record.as_deref().map(|record| &record.item);
+        let has_deltas = old.is_some_and(|item| matches!(item.form, Form::Delta { .. }));
+        let is_fit = match encoded.form {
+            Form::Compressed { .. } => self.cx.env(|env| env.settings.compression.covers(key)),
+            Form::Delta { base, .. } => {
+                self.cx.env(|env| env.settings.compression.keeps_earlier(key))
+                    && ((has_deltas && old.map(Item::base_version) == Some(base.blob.version))
+                        || self.spreads(range, base.blob.version).await)
+                    && self.is_base(key, base.blob.version)?
+            }
+            Form::Plain | Form::Sketched { .. } | Form::Rewritten { .. } => false,
+        };
+        if !is_fit || encoded.form.stored() != Some(encoded.blob.fingerprint()) {
+            return Err(Fail::Refused(Refusal::NeedsValue));
+        }
+        if let (Form::Compressed { .. }, Some(old)) = (encoded.form, old.filter(|_| has_deltas)) {
+            self.uncache(old.base_version());
+            self.cache(version, Value::new(Bytes::copy_from_slice(encoded.blob.bytes())));
         }
         Ok(encoded)
     }
@@ -147,6 +203,9 @@ impl Encoder {
         let base = prospect.ancestry.base.blob.version;
         let encoded = match self.base_blob(put, prospect).await? {
             Some(blob) => self.differ(put, prospect, blob).await,
+            None if put.part == Part::Follower && !prospect.ancestry.is_spent(put.value.size_bytes()) => {
+                return Ok(Encoded { blob: put.value.clone(), form: Form::Plain });
+            }
             None => self.whole(put).await,
         };
         if matches!(encoded.form, Form::Delta { .. }) {
@@ -156,7 +215,7 @@ impl Encoder {
             bases.remove(base);
             // A plain blob is the request's own memory.
             if !encoded.form.is_plain() && (!prospect.is_guess || odds.are_good(put.range)) {
-                bases.insert(put.version, encoded.blob.clone());
+                bases.insert(put.part, put.version, encoded.blob.clone());
             }
         });
         Ok(encoded)
@@ -187,7 +246,7 @@ impl Encoder {
                 odds.note(put.range, resembled);
             }
             if let Some(blob) = base_to_cache {
-                bases.insert(prospect.ancestry.base.blob.version, blob);
+                bases.insert(put.part, prospect.ancestry.base.blob.version, blob);
             }
         });
         encoded
@@ -196,6 +255,15 @@ impl Encoder {
     /// `None` also if looking it up would wait for the disk.
     fn record_at_hand(&self, key: &Key) -> Result<Option<Arc<Record>>> {
         self.cx.env(|env| env.store.record_to_replace(key)).unwrap_or(Ok(None))
+    }
+
+    /// `None` also if the disk is slow to give it.
+    async fn record_soon(&self, key: &Key) -> Result<Option<Arc<Record>>> {
+        if let Some(record) = self.cx.env(|env| env.store.record_to_replace(key)) {
+            return record;
+        }
+        self.patiently(RECORD_PATIENCE, self.cx.warm([key])).await.transpose()?;
+        self.record_at_hand(key)
     }
 
     /// Whether this disk has that base intact, and no write under way will replace it.
@@ -211,12 +279,10 @@ impl Encoder {
         if !self.cx.env(|env| env.settings.compression.deltas) {
             return Ok(None);
         }
-        let record = match self.cx.env(|env| env.store.record_to_replace(key)) {
-            Some(record) => record?,
-            None => {
-                self.patiently(RECORD_PATIENCE, self.cx.warm([key])).await.transpose()?;
-                self.record_at_hand(key)?
-            }
+        // Few values that don't compress resemble their last, and the leader will wait for the record too.
+        let record = match put.part == Part::Follower && !put.looks_compressible {
+            true => self.record_at_hand(key)?,
+            false => self.record_soon(key).await?,
         };
         let Some(Record { item, .. }) = record.as_deref().filter(|record| !record.needs_repair()) else {
             return Ok(None);
@@ -245,7 +311,7 @@ impl Encoder {
     async fn base_blob(&self, put: &Subject<'_>, prospect: Prospect) -> Result<Option<BaseBlob>> {
         let Blob { version: base, fingerprint } = prospect.ancestry.base.blob;
         if prospect.ancestry.is_spent(put.value.size_bytes())
-            || !(prospect.has_deltas || self.spreads(put.range, base).await)
+            || !(prospect.has_deltas || self.may_spread(put, base).await)
         {
             return Ok(None);
         }
@@ -256,7 +322,11 @@ impl Encoder {
         let located = self.record_at_hand(put.key)?.and_then(|record| record.locate_version(put.key, base));
         let Some(located) = located else { return Ok(None) };
         let (bytes, now) = (fingerprint.size_bytes.into(), self.cx.now());
-        let can_write = self.cx.env(|env| env.store.recent(base).is_none() && !env.store.is_backlogged(bytes));
+        let needs_disk = self.cx.env(|env| env.store.recent(base).is_none());
+        if needs_disk && put.part == Part::Follower && self.cx.env(|env| env.store.is_short_of_operations()) {
+            return Ok(None);
+        }
+        let can_write = needs_disk && self.cx.env(|env| !env.store.is_backlogged(bytes));
         let Some(read) = self.state.with(|state| state.base_reads.begin(put.version, bytes, now, can_write)) else {
             return Ok(None);
         };
@@ -264,6 +334,16 @@ impl Encoder {
         let values = self.patiently(read.patience, self.cx.values(reading)).await;
         self.state.with(|state| state.base_reads.end(read));
         Ok(values.and_then(|mut values| values.pop()?).map(|blob| BaseBlob { blob, was_cached: false }))
+    }
+
+    /// A follower can only guess, and its leader checks.
+    async fn may_spread(&self, put: &Subject<'_>, base: Version) -> bool {
+        match put.part {
+            Part::Leader => self.spreads(put.range, base).await,
+            Part::Follower => self.cx.with(|replicas, env| {
+                replicas.get(put.range).is_some_and(|own| own.range().voters().all(|node| env.peers.is_able(node)))
+            }),
+        }
     }
 
     /// Whether all members hold the base. It waits a moment for those that are about to.

@@ -1,6 +1,7 @@
 //! The part of the node that a client gave the write to: it finds the leader, and tries until the outcome is settled.
 
 use super::{
+    ahead,
     lead::{Attempt, Leader},
     uplinks::Uplinks,
     verdicts,
@@ -18,7 +19,7 @@ use crate::{
 use futures_util::FutureExt;
 use oncekv_types::{Change, Condition, Error, Format, Key, Limit, Moment, NodeId, Outcome, Response, Write};
 use oncekv_wire::{Op, Refusal};
-use std::sync::Arc;
+use std::{mem::take, sync::Arc};
 
 pub struct Forwarder {
     cx: Cx,
@@ -65,7 +66,7 @@ impl Forwarder {
         }
         let waiter = Waiter { caller, tenant: Tenant::of(write.permit, &write.key), since: began };
         let mut find_by = began + FIND_WITHIN;
-        let mut refused_by = None;
+        let (mut refused_by, mut may_encode) = (None, true);
         loop {
             let lead @ Lead { range, term, node: leader, .. } = self.router.find_leader(&write.key, find_by).await?;
             // Another attempt might not end in time. But a range that has a new leader is not unavailable.
@@ -91,8 +92,26 @@ impl Forwarder {
             }
             let (waited, caller) = (self.cx.now() - began, waiter.caller.clone());
             let waited_ms = waited.as_millis() as u32;
-            let attempt =
-                Attempt { range, term, version, write: write.clone(), waited_ms, expiry: Some(expiry), caller };
+            let mut attempt = Attempt {
+                range,
+                term,
+                version,
+                write: write.clone(),
+                waited_ms,
+                expiry: Some(expiry),
+                caller,
+                encoding: None,
+            };
+            // Only once, since a delta may be the very reason why an attempt is void.
+            if leader != own_id
+                && take(&mut may_encode)
+                && self.cx.env(|env| ahead::may_pay(env, &write.key, &write.change))
+            {
+                Box::pin(ahead::encode(&self.cx, &self.leader.encoder, leader, &mut attempt)).await?;
+                if waiter.caller.is_gone(self.cx.now()) || !self.cx.env(|env| lead.stands(env, &write.key)) {
+                    continue;
+                }
+            }
             let result = self.settle(leader, attempt, began + ANSWER_WITHIN).await;
             drop(turn);
             match result {
@@ -106,6 +125,7 @@ impl Forwarder {
                         self.router.await_other_route(&write.key, lead, find_by).await?;
                     }
                 }
+                Err(Fail::Refused(Refusal::NeedsValue)) => {}
                 // The leader had no room to keep it waiting, so it waits here.
                 Err(Fail::Refused(Refusal::Failed(Error::Overloaded(Limit::Memory))))
                     if self.cx.now() < began + WAIT_AT_MOST => {}
@@ -138,15 +158,16 @@ impl Forwarder {
 
     /// It fails with `Elsewhere` only if the attempt will never apply, and with `Lost` if no answer came.
     async fn forward(&self, leader: NodeId, attempt: Attempt, deadline: Moment) -> Served<Outcome> {
-        let Attempt { range, term, version, write, waited_ms, expiry, caller } = attempt;
+        let Attempt { range, term, version, write, waited_ms, expiry, caller, encoding } = attempt;
         let (callee, seen_here, kept) = self.cx.with(|replicas, env| {
             // If the leader's answer is lost, a replica here still sees what became of the write.
             let (seen_here, now) = (replicas.watch(range, version, term, deadline), env.now.moment);
             let mut kept = false;
             if let Change::Put { value, .. } = &write.change {
                 // The leader sends back another form of a value that it compresses.
-                let stays_plain = !env.settings.compression.suits(&write.key, value);
-                kept = seen_here.is_some() && stays_plain && self.inbox.with(|inbox| inbox.keep(version, value, now));
+                let stays_as_it_is = encoding.is_some() || !env.settings.compression.suits(&write.key, value);
+                kept =
+                    seen_here.is_some() && stays_as_it_is && self.inbox.with(|inbox| inbox.keep(version, value, now));
             }
             (env.peers.vitals(leader).expect("it was just found up").boot, seen_here, kept)
         });
@@ -158,7 +179,8 @@ impl Forwarder {
             is_bulk = caller.is_bulk.then_some(true);
             caller.note_forwarded(leader, version);
         }
-        let op = Op::Write { callee, range, term, version, write, kept, waited_ms, expiry, patience_ms, is_bulk };
+        let op =
+            Op::Write { callee, range, term, version, write, kept, waited_ms, expiry, patience_ms, is_bulk, encoding };
         let result = self.cx.call(leader, op, deadline).await;
         let fate = match (result.and_then(response), seen_here) {
             (Err(Fail::Lost), Some(fate)) => fate.await.ok(),

@@ -30,7 +30,7 @@ use oncekv_types::{
     Blob, Change, ClusterTime, Condition, Error, Form, GivenDate, Guard, Item, Key, Limit, Moment, NodeId, Outcome,
     RangeId, Response, Term, Value, Version, Write,
 };
-use oncekv_wire::{DiskQueue, Refusal};
+use oncekv_wire::{DiskQueue, Encoding, Refusal};
 use std::{sync::Arc, time::Duration};
 
 /// The most edits of one key that are proposed together.
@@ -46,12 +46,14 @@ pub struct Attempt {
     pub waited_ms: u32,
     pub expiry: Option<ClusterTime>,
     pub caller: Caller,
+    /// The write's put has a blob in place of its value.
+    pub encoding: Option<Box<Encoding>>,
 }
 
 pub struct Leader {
     pub(super) cx: Cx,
     pub(super) router: Arc<Router>,
-    pub(super) encoder: Arc<Encoder>,
+    pub encoder: Arc<Encoder>,
     pub(super) memory: Arc<Memory>,
     /// The staged keys of the batches that it is proposing.
     pub(super) staging: Shared<std::collections::BTreeSet<Key>>,
@@ -106,7 +108,7 @@ impl Leader {
     }
 
     async fn propose(self: &Arc<Self>, attempt: Attempt) -> Served<Outcome> {
-        let Attempt { range, term, version, write, waited_ms, expiry, caller } = attempt;
+        let Attempt { range, term, version, write, waited_ms, expiry, caller, encoding } = attempt;
         let Write { key, change, condition, idempotency_key, permit, options, brief } = write;
         // Earlier tries count towards a write's wait, but it still gets some time here.
         let waited = Duration::from_millis(waited_ms.into()).min(WAIT_AT_MOST / 2);
@@ -117,7 +119,8 @@ impl Leader {
             && options.is_none();
         let (idempotency_key, brief) =
             self.cx.env(|env| briefs::sort(env, &key, idempotency_key, brief.filter(|_| is_plain)));
-        let digest = idempotency_key.as_ref().and_then(|_| change.digest());
+        let digest =
+            idempotency_key.as_ref().and_then(|_| encoding.as_ref().map_or_else(|| change.digest(), |it| it.digest));
         if let Change::Patch(patch) = change {
             let (fate, told) = oneshot::channel();
             let edit = Asked {
@@ -154,8 +157,13 @@ impl Leader {
         let changes_nothing = matches!(change, Change::Nothing);
         let (put, blob) = match change {
             Change::Put { value, attributes, modified_unix_ms, .. } => {
-                let fingerprint = value.fingerprint();
-                let Encoded { blob, form } = self.encoder.encode_if_suited(range, &key, version, value).await?;
+                let fingerprint = encoding.as_ref().map_or(value.fingerprint(), |it| it.fingerprint);
+                let Encoded { blob, form } = match encoding.map(|it| it.form) {
+                    Some(form) => {
+                        Box::pin(self.encoder.adopt(range, &key, version, Encoded { blob: value, form })).await?
+                    }
+                    None => self.encoder.encode_if_suited(range, &key, version, value).await?,
+                };
                 if modified_unix_ms.is_none() {
                     dated = date_put(&self.cx, &self.dates, &key).await?;
                 }
@@ -219,7 +227,7 @@ impl Leader {
                     }
                     Err(Fail::Disk(error)) => return Err(error),
                     Err(Fail::Refused(Refusal::Failed(error))) => Fate::Refused(error),
-                    Err(Fail::Refused(Refusal::Elsewhere(_)) | Fail::Lost) => Fate::Void,
+                    Err(Fail::Refused(Refusal::Elsewhere(_) | Refusal::NeedsValue) | Fail::Lost) => Fate::Void,
                 },
             };
             asked.fate.send(fate).ok();

@@ -4,6 +4,7 @@
 //! last is known not to have applied: the leader refused it, or the log has moved on to a later term without it.
 
 mod admission;
+mod ahead;
 mod backlog;
 mod bases;
 pub mod batches;

@@ -2,9 +2,9 @@
 
 use crate::{members, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Cut, Shape, ms, secs};
-use oncekv_types::{ByteRange, Change, Error, Form, Health, Item, Key, Request, Response, Space, Value};
-use oncekv_wire::{Message, Op};
-use std::ops::Range;
+use oncekv_types::{ByteRange, Change, Error, Form, Health, Item, Key, Request, Response, Space, Value, Write};
+use oncekv_wire::{Lane, Message, Op, Refusal};
+use std::{cell::RefCell, collections::BTreeMap, ops::Range, rc::Rc};
 
 /// The drafts of this key are random bytes.
 const PHOTO: &str = "photo3";
@@ -51,6 +51,77 @@ fn saves_through_any_node_write_little_and_read_back_whole() {
         let saved_bytes = cluster.metrics(0).disk.written_bytes_total;
         assert!(saved_bytes < 1_000_000, "61 saves of 100 KB wrote {saved_bytes} bytes");
         assert!(cluster.metrics(0).client_bytes_total > Some(6_000_000));
+    });
+}
+
+/// The bytes of values that each node sends each other, while drafts are saved through this one.
+fn traffic_of_saves(cluster: &mut Cluster, node: usize) -> BTreeMap<(usize, usize), u64> {
+    save(cluster, node, "k", Some(100_000));
+    cluster.sleep(secs(1));
+    let traffic = Rc::new(RefCell::new(BTreeMap::new()));
+    let counted = traffic.clone();
+    cluster.script.censor = Some(Box::new(move |from, to, message| {
+        let bytes: u64 = message.values().into_iter().map(Value::size_bytes).sum();
+        *counted.borrow_mut().entry((from, to)).or_default() += bytes;
+        false
+    }));
+    let mut text = Value::default();
+    for _ in 0..5 {
+        text = save(cluster, node, "k", None);
+        cluster.sleep(secs(1));
+    }
+    let traffic = traffic.take();
+    assert_eq!(read(cluster, node, "k").1, text);
+    traffic
+}
+
+#[test]
+fn a_follower_forwards_only_a_save_s_delta_and_does_not_get_it_back() {
+    tell(uncached(), |cluster| {
+        let [leader, follower, third] = members(cluster, "k");
+        let traffic = traffic_of_saves(cluster, follower);
+        assert!(traffic[&(follower, leader)] < 20_000, "{traffic:?}");
+        assert_eq!([traffic[&(leader, follower)], traffic[&(leader, third)]], [0, traffic[&(follower, leader)]]);
+    });
+}
+
+#[test]
+fn a_save_through_a_node_with_no_replica_leaves_its_zone_only_as_a_delta() {
+    tell(Shape { nodes: 6, zones: 3, ..uncached() }, |cluster| {
+        cluster.sleep(secs(30));
+        let members = members(cluster, "k");
+        let outsider = cluster.nodes().find(|node| !members.contains(node) && node % 3 != members[0] % 3).unwrap();
+        let traffic = traffic_of_saves(cluster, outsider);
+        assert!(traffic.iter().all(|((from, to), &bytes)| from % 3 == to % 3 || bytes < 20_000), "{traffic:?}");
+    });
+}
+
+#[test]
+fn a_delta_from_a_follower_that_has_missed_a_new_base_is_refused_and_the_value_sent() {
+    tell(uncached(), |cluster| {
+        let [leader, follower, _] = members(cluster, "k");
+        save(cluster, leader, "k", Some(100_000));
+        cluster.sleep(secs(1));
+        let was_refused = Rc::new(RefCell::new(false));
+        let noted = was_refused.clone();
+        cluster.script.censor = Some(Box::new(move |_, to, message| {
+            *noted.borrow_mut() |= matches!(message, Message::Return { result: Err(Refusal::NeedsValue), .. });
+            to == follower && message.lane() == Lane::Log
+        }));
+        version(cluster.put(leader, "k", 500));
+        let text = save(cluster, follower, "k", None);
+        assert!(was_refused.take());
+        assert_eq!(read(cluster, leader, "k").1, text);
+    });
+}
+
+#[test]
+fn a_save_that_a_follower_encoded_is_known_for_a_repeat_when_it_comes_whole() {
+    tell(uncached(), |cluster| {
+        let [leader, follower, _] = members(cluster, "k");
+        let write = Write { idempotency_key: Some("once".into()), ..cluster.save_draft("k", Some(100_000)) };
+        let first = version(cluster.call(follower, Request::Write(write.clone())));
+        assert_eq!(version(cluster.call(leader, Request::Write(write))), first);
     });
 }
 

@@ -55,6 +55,11 @@ impl Store {
         self.mark.hurry(&self.log);
     }
 
+    /// Whether batches are being spaced out, to stay under the disk's cap on operations.
+    pub fn is_short_of_operations(&self) -> bool {
+        !self.budget.thrift().spacing().is_zero()
+    }
+
     /// Whether too much waits for the disk, with `more_bytes` that are about to. Callers then stop appending.
     pub fn is_backlogged(&self, more_bytes: u64) -> bool {
         self.log.is_backlogged(more_bytes, self.budget.window_bytes())

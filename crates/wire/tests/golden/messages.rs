@@ -93,6 +93,7 @@ fn calls() {
             expiry: None,
             patience_ms: None,
             is_bulk: None,
+            encoding: None,
         },
         Op::Locate(key()),
         Op::ReadState(range),
@@ -132,6 +133,7 @@ fn calls() {
         Op::Ruling { holder: crate::batches::holder(), is_final: true },
         Op::Resolve { batch: oncekv_types::BatchId(UNIQUE), is_committed: true, key: key() },
         Op::OpenBatches(span()),
+        Op::Encode { key: key(), version: UNIQUE, value: value() },
     ]);
     insta::assert_snapshot!(golden);
 }
@@ -198,9 +200,10 @@ fn replies() {
         Reply::Lacking([UNIQUE].into()),
         Reply::Ruling(oncekv_wire::Ruling::Open),
         Reply::Keys(vec![key()]),
+        Reply::Encoded { blob: value(), form: oncekv_types::Form::Compressed { stored: value().fingerprint() } },
     ]);
     golden.variants([Merge::None, Merge::Absorbing(descriptor()), Merge::Frozen(POSITION)]);
-    golden.variants([Refusal::Elsewhere(Some(route().into())), Refusal::Failed(Error::NoSpace)]);
+    golden.variants([Refusal::Elsewhere(Some(route().into())), Refusal::Failed(Error::NoSpace), Refusal::NeedsValue]);
     insta::assert_snapshot!(golden);
 }
 
@@ -241,6 +244,7 @@ fn expiries_and_guards() {
         expiry: time,
         patience_ms: None,
         is_bulk: None,
+        encoding: None,
     });
     insta::assert_snapshot!(golden);
 }
@@ -380,6 +384,15 @@ fn a_write_with_its_caller_s_urgency() {
         expiry: None,
         patience_ms,
         is_bulk,
+        encoding: None,
     };
     insta::assert_snapshot!(Golden::default().record(op).to_string());
+}
+
+#[test]
+fn a_put_that_is_encoded_before_it_is_forwarded() {
+    let (fingerprint, mut golden) = (value().fingerprint(), Golden::default());
+    let form = oncekv_types::Form::Compressed { stored: fingerprint };
+    golden.record(oncekv_wire::Encoding { fingerprint, form, digest: Some(7) });
+    insta::assert_snapshot!(golden);
 }
