@@ -68,7 +68,7 @@ struct State {
 
 pub struct Driver {
     cluster: Cluster,
-    pub workload: Workload,
+    pub workload: &'static Workload,
     probe: Probe,
     pub manner: Manner,
     is_stopped: AtomicBool,
@@ -78,7 +78,13 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn new(cluster: Cluster, workload: Workload, probe: Probe, trace: Option<Trace>, manner: Manner) -> Self {
+    pub fn new(
+        cluster: Cluster,
+        workload: &'static Workload,
+        probe: Probe,
+        trace: Option<Trace>,
+        manner: Manner,
+    ) -> Self {
         let state = Mutex::new(State { checker: Checker::default(), phase: Tally::new(), second: Tally::new(), trace });
         Self {
             cluster,
@@ -112,7 +118,7 @@ impl Driver {
     pub async fn phase(
         self: &Arc<Self>,
         name: &'static str,
-        ops: impl Iterator<Item = Op>,
+        ops: impl Iterator<Item = Op> + Send + 'static,
         arrivals: Arrivals,
         limit: Duration,
     ) -> Result<()> {
@@ -188,38 +194,65 @@ impl Driver {
         Ok(())
     }
 
-    async fn send_all(self: &Arc<Self>, ops: impl Iterator<Item = Op>, arrivals: Arrivals, limit: Duration) {
-        let (at_once, mut times) = match arrivals {
-            Arrivals::Closed { workers } => (workers, None),
+    async fn send_all(
+        self: &Arc<Self>,
+        ops: impl Iterator<Item = Op> + Send + 'static,
+        arrivals: Arrivals,
+        limit: Duration,
+    ) {
+        let (driver, began) = (self.clone(), Instant::now());
+        // The steady phase can't be judged over a load with holes.
+        let ops = ops.take_while(move |op| {
+            began.elapsed() < limit
+                && !driver.is_stopped.load(Relaxed)
+                && !(op.loads && driver.state().phase.errors > 0)
+        });
+        match arrivals {
+            Arrivals::Closed { workers } => self.start_workers(ops, workers).await,
             Arrivals::Open { per_second, bursts } => {
-                (self.manner.deadline.map_or(OPEN_AT_ONCE, |_| MOST_AT_ONCE), Some(bursts.times(per_second)))
+                self.send_when_due(ops, bursts.times(per_second).map(|time| began + time)).await;
             }
-        };
-        let (unused, began) = (self.slots.acquire_many(MOST_AT_ONCE - at_once).await, Instant::now());
-        for op in ops {
-            let due = times.as_mut().and_then(Iterator::next).map(|time| began + time);
-            if let Some(due) = due.filter(|&due| due > Instant::now()) {
-                sleep_until(due).await;
-            }
-            let slot = self.slots.clone().acquire_owned().await;
-            // The steady phase can't be judged over a load with holes.
-            if began.elapsed() >= limit || self.is_stopped.load(Relaxed) || (op.loads && self.state().phase.errors > 0)
-            {
-                break;
-            }
-            let driver = self.clone();
+        }
+        self.finish_running().await;
+    }
+
+    async fn start_workers(self: &Arc<Self>, ops: impl Iterator<Item = Op> + Send + 'static, workers: u32) {
+        let ops = Arc::new(Mutex::new(ops));
+        for _ in 0..workers {
+            let (driver, ops, slot) = (self.clone(), ops.clone(), self.slots.clone().acquire_owned().await);
+            let next = move || ops.lock().expect("nothing panics under this lock").next();
             tokio::spawn(async move {
-                let began = due.unwrap_or_else(Instant::now);
-                let outcome = match driver.manner.deadline.filter(|_| !op.loads) {
-                    Some(deadline) => driver.perform_by(op, began + deadline).await,
-                    None => driver.perform(op).await,
-                };
-                driver.record(op, began.elapsed(), outcome);
+                while let Some(op) = next() {
+                    driver.run(op, Instant::now()).await;
+                }
                 drop(slot);
             });
         }
-        drop(unused);
-        self.finish_running().await;
+    }
+
+    async fn send_when_due(self: &Arc<Self>, mut ops: impl Iterator<Item = Op>, times: impl Iterator<Item = Instant>) {
+        let at_once = self.manner.deadline.map_or(OPEN_AT_ONCE, |_| MOST_AT_ONCE);
+        let _unused = self.slots.acquire_many(MOST_AT_ONCE - at_once).await;
+        for due in times {
+            if due > Instant::now() {
+                sleep_until(due).await;
+            }
+            let (driver, slot) = (self.clone(), self.slots.clone().acquire_owned().await);
+            let Some(op) = ops.next() else { return };
+            tokio::spawn(async move {
+                // Boxed, or spawning would copy all its state several times.
+                Box::pin(driver.run(op, due)).await;
+                drop(slot);
+            });
+        }
+    }
+
+    async fn run(&self, op: Op, began: Instant) {
+        let outcome = match self.manner.deadline.filter(|_| !op.loads) {
+            Some(deadline) => Box::pin(self.perform_by(op, began + deadline)).await,
+            None => self.perform(op).await,
+        };
+        self.record(op, began.elapsed(), outcome);
     }
 
     fn record(&self, op: Op, time: Duration, outcome: Result<u64, Fault>) {

@@ -49,7 +49,8 @@ impl Tenant {
     /// The first is number 0.
     pub async fn new(number: usize, options: Options, cluster: &Cluster) -> Result<Self> {
         let prefix = options.prefix.clone().unwrap_or_else(|| format!("bench-{:08x}/", rand::random::<u32>()));
-        let workload = Workload::new(&options.shape, options.load.0, &prefix)?;
+        // The workers' tasks draw from it.
+        let workload = Box::leak(Box::new(Workload::new(&options.shape, options.load.0, &prefix)?));
         Key::user(&workload.key(0))?;
         let ends = number > 0 || options.duration.is_some() || options.shape.mix.puts();
         ensure!(ends, "with no puts in --mix, give a --duration");
@@ -113,6 +114,7 @@ impl Tenant {
 
     pub async fn clean_up(&self, cluster: &Cluster) -> Result<()> {
         let prefix = &self.prefix;
+        self.stop();
         self.driver.finish_running().await;
         if let Some(id) = &self.key_id {
             cluster.call(Method::DELETE, &format!("/v1/keys/{id}")).await?;
