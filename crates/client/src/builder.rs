@@ -1,12 +1,9 @@
 //! A client's settings.
 
-use crate::{Client, Error, routes::Routes, transport::Transport};
+use crate::{Client, Error, pool::Pool, routes::Routes, transport::Transport};
 use http::{HeaderValue, Uri};
 use hyper_rustls::{ConfigBuilderExt, HttpsConnectorBuilder};
-use hyper_util::{
-    client::legacy::{self, connect::HttpConnector},
-    rt::{TokioExecutor, TokioTimer},
-};
+use hyper_util::client::legacy::connect::HttpConnector;
 use std::{
     fmt::Display,
     sync::{Arc, Mutex},
@@ -15,8 +12,6 @@ use std::{
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto::ring};
 
 const CONNECT_TIME: Duration = Duration::from_secs(3);
-/// Well under the time after which a node closes a quiet connection.
-const KEEP_IDLE: Duration = Duration::from_secs(20);
 
 /// Made by [`Client::builder`].
 #[must_use]
@@ -87,15 +82,12 @@ impl Builder {
         tcp.set_nodelay(true);
         tcp.set_connect_timeout(Some(CONNECT_TIME));
         let tls = HttpsConnectorBuilder::new().with_tls_config(self.tls(secure)?).https_or_http().enable_http1();
-        let http = legacy::Client::builder(TokioExecutor::new())
-            .pool_timer(TokioTimer::new())
-            .pool_idle_timeout(KEEP_IDLE)
-            .build(tls.wrap_connector(tcp));
+        let pool = Pool::new(tls.wrap_connector(tcp));
         let authorization = self.token.as_deref().map(bearer).transpose()?;
         let routes = Mutex::new(Routes::new(endpoints, secure, self.zone));
         let (cluster, clock, hot, slow_uploads) = Default::default();
         Ok(Client(Arc::new(Transport {
-            http,
+            pool,
             authorization,
             timeout: self.timeout,
             deadline: self.deadline,

@@ -4,7 +4,13 @@
 //! and a node of another refuses it. Any other server would ignore that name, so an address is first asked something
 //! harmless, and must answer with the cluster's id.
 
-use crate::{Client, Error, routes::Url, setback::Setback, transport::Transport};
+use crate::{
+    Client, Error,
+    payload::Payload,
+    routes::Url,
+    setback::Setback,
+    transport::{Call, Transport},
+};
 use http::{HeaderMap, HeaderValue};
 use oncekv_api::{CLUSTER, RouteHints};
 
@@ -62,6 +68,11 @@ impl Transport {
             None => *membership,
         };
         if is_ours == Some(false) { Err(FOREIGN.into()) } else { Ok(()) }
+    }
+
+    /// Whether nothing need be asked of the node before this call.
+    pub fn is_vetted_for(&self, url: &Url, call: &Call) -> bool {
+        matches!(call.body, Payload::Whole(_)) && *self.routes().membership(url) == Membership::Checks
     }
 
     /// Succeeds if the node is ours, which it may have to ask. False while this client has yet to hear of any cluster.

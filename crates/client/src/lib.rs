@@ -49,6 +49,7 @@ mod error;
 mod identity;
 mod mirror;
 mod payload;
+mod pool;
 mod read;
 mod routes;
 mod rules;

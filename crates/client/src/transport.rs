@@ -5,28 +5,26 @@ use crate::{
     clock::Clock,
     error::{is_tls_failure, root_cause},
     payload::{Body, Payload, Progress, Stage},
+    pool::{Answer, Failure, Pool},
     read::Hot,
     routes::{Choice, Routes, Traffic, Url},
     setback::{Doubt, Setback, is_verdict},
-    watch::{LOOK_EVERY, until_slow},
+    watch::{LOOK_EVERY, once_slow},
     window::Pass,
 };
 use bytes::Bytes;
 use futures_util::FutureExt;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Response, StatusCode, header};
 use http_body_util::BodyExt;
-use hyper::body::Incoming;
-use hyper_rustls::HttpsConnector;
-use hyper_util::client::legacy::{
-    self,
-    connect::{HttpConnector, capture_connection},
-};
 use oncekv_api::{ATTEMPT, BULK, CLUSTER, PRIORITY, TIMEOUT};
 use oncekv_types::{Brief, Key, MAX_VALUE_BYTES};
 use std::{
     ops::RangeInclusive,
     pin::pin,
-    sync::{Arc, Mutex, MutexGuard, OnceLock},
+    sync::{
+        Arc, Mutex, MutexGuard, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 use tokio::time::{sleep, timeout};
@@ -45,13 +43,16 @@ const SMALL_BYTES: u64 = 1 << 20;
 /// A smaller put would save too little by a hop within its zone.
 const UPLOAD_BYTES: u64 = 4 << 10;
 
+/// An attempt seldom adds more to its call's.
+const MOST_OWN_HEADERS: usize = 6;
+
 const SILENT: &str = "the node fell silent";
 const LATE: &str = "no answer came in time";
 const PAST_DEADLINE: &str = "the deadline has passed";
 const TOO_OLD: &str = "another attempt would come too late to be known for a repeat";
 
 pub(crate) struct Transport {
-    pub http: legacy::Client<HttpsConnector<HttpConnector>, Body>,
+    pub pool: Pool,
     pub authorization: Option<HeaderValue>,
     pub timeout: Duration,
     pub deadline: Option<Duration>,
@@ -120,7 +121,7 @@ impl Call {
 /// An answer's body, as it arrives.
 pub(crate) enum Arriving {
     Whole(Option<Bytes>),
-    Streamed { body: Incoming, transport: Arc<Transport>, url: Url },
+    Streamed { body: Answer, transport: Arc<Transport>, url: Url },
     Broken(String),
 }
 
@@ -132,7 +133,7 @@ impl Arriving {
             Self::Streamed { body, transport, url } => tokio::select! {
                 biased;
                 chunk = next_chunk(body) => chunk,
-                () = transport.until_silent(url, until_slow()) => Err(SILENT.into()),
+                () = once_slow(|| transport.until_silent(url)) => Err(SILENT.into()),
             },
             Self::Broken(why) => Err(why.clone()),
         };
@@ -162,7 +163,7 @@ impl Transport {
 
     /// The beginning of a successful answer. One of a stated, modest size has arrived whole, after any retries.
     pub async fn open(self: &Arc<Self>, call: &Call) -> Result<Response<Arriving>, Error> {
-        let begin = async |response: Response<Incoming>, url| {
+        let begin = async |response: Response<Answer>, url| {
             let stated_bytes = hyper::body::Body::size_hint(response.body()).exact();
             if stated_bytes.is_some_and(|bytes| bytes <= MAX_VALUE_BYTES as u64) {
                 return Ok(read_whole(response).await?.map(|bytes| Arriving::Whole(Some(bytes))));
@@ -176,7 +177,7 @@ impl Transport {
         self: &Arc<Self>,
         call: &Call,
         doubt: &mut Option<Doubt>,
-        finish: impl Fn(Response<Incoming>, Url) -> F,
+        finish: impl Fn(Response<Answer>, Url) -> F,
     ) -> Result<T, Error> {
         let trying = self.keep_trying(call, doubt, finish);
         let answer = match self.deadline {
@@ -191,7 +192,7 @@ impl Transport {
         self: &Arc<Self>,
         call: &Call,
         doubt: &mut Option<Doubt>,
-        finish: impl Fn(Response<Incoming>, Url) -> F,
+        finish: impl Fn(Response<Answer>, Url) -> F,
     ) -> Result<T, Error> {
         let (began, mut pause) = (Instant::now(), Duration::from_millis(4));
         let (mut last_problem, mut brief) = (None, None);
@@ -300,7 +301,7 @@ impl Transport {
         began: Instant,
         doubt: Option<Doubt>,
         brief: Option<Brief>,
-        finish: impl Fn(Response<Incoming>, Url) -> F,
+        finish: impl Fn(Response<Answer>, Url) -> F,
     ) -> Result<T, Setback> {
         let vet = async || {
             let ask = async {
@@ -310,53 +311,61 @@ impl Transport {
             tokio::select! {
                 biased;
                 checks = timeout(ANSWER_TIME, ask) => checks.map_err(|_| Setback::Unreachable(LATE.into()))?,
-                () = self.until_silent(url, until_slow()) => Err(Setback::Unreachable(SILENT.into())),
+                () = once_slow(|| self.until_silent(url)) => Err(Setback::Unreachable(SILENT.into())),
             }
         };
-        let checks = vet().await?;
-        let (mut request, progress) = self.request(url, call)?;
+        let checks = self.is_vetted_for(url, call) || Box::pin(vet()).await?;
+        let (mut request, progress) = self.request(call)?;
         request.headers_mut().extend(self.clock.date_for(call, doubt).map(|date| (header::DATE, date)));
         if let Some(brief) = brief {
-            request.headers_mut().insert(ATTEMPT, brief.to_string().try_into().expect("it is plain text"));
+            request.headers_mut().insert(
+                const { HeaderName::from_static(ATTEMPT) },
+                brief.to_string().try_into().expect("it is plain text"),
+            );
         }
         if let Some(deadline) = self.deadline {
             let left = format!("{}ms", deadline.saturating_sub(began.elapsed()).as_millis().max(1));
             request.headers_mut().insert(TIMEOUT, left.try_into().expect("it is plain text"));
         }
-        let connection = capture_connection(&mut request);
-        let size = call.body.size().unwrap_or(u64::MAX);
-        let slow = until_slow().shared();
-        let deposed = async {
-            self.until_deposed(url, call, slow.clone()).await;
-            // An upload may only be slow, so it is given up only for another attempt.
-            size == 0 || began.elapsed() < self.timeout
-        };
-        // Leaders change in the ordinary course of a long upload.
-        let follows_leader = call.repeatable && size <= MAX_VALUE_BYTES as u64;
+        let (is_connected, is_answering) = (AtomicBool::new(false), AtomicBool::new(false));
         let exchange = async {
-            let response = tokio::select! {
-                biased;
-                response = self.exchange(url, request) => response?,
-                () = self.until_stalled(&progress, slow.clone()) => return Err(Setback::InDoubt(LATE.into())),
-                true = deposed, if follows_leader => {
-                    let why = "it is slow to answer; it may be cut off from the leader, or from a majority";
-                    return Err(Setback::InDoubt(why.into()));
-                }
-            };
+            let response = self.exchange(url, request, &is_connected).await?;
+            is_answering.store(true, Relaxed);
             // A node that doesn't check may just have taken the address over. Its setbacks would mislead nobody.
             let is_setback = response.status().is_server_error() || response.status() == StatusCode::TOO_MANY_REQUESTS;
-            if checks && !is_setback && !response.headers().contains_key(CLUSTER) && vet().await.is_err() {
+            if checks && !is_setback && !response.headers().contains_key(CLUSTER) && Box::pin(vet()).await.is_err() {
                 return Err(Setback::InDoubt(format!("{} came from no node of this cluster", response.status())));
             }
-            finish(successful(response).await?, url.clone()).await
+            if !response.status().is_success() {
+                return Err(Box::pin(refusal(response)).await);
+            }
+            finish(response, url.clone()).await
+        };
+        let led_before = call.key.as_deref().and_then(|key| self.routes().leader(key));
+        let watch = async || {
+            let size = call.body.size().unwrap_or(u64::MAX);
+            // Leaders change in the ordinary course of a long upload.
+            let follows_leader = call.repeatable && size <= MAX_VALUE_BYTES as u64;
+            let is_unanswered = |()| !is_answering.load(Relaxed);
+            // An upload may only be slow, so it is given up only for another attempt.
+            let may_leave = |()| is_unanswered(()) && (size == 0 || began.elapsed() < self.timeout);
+            tokio::select! {
+                biased;
+                true = self.until_stalled(&progress).map(is_unanswered) => Setback::InDoubt(LATE.into()),
+                true = self.until_deposed(url, call, led_before).map(may_leave), if follows_leader => {
+                    let why = "it is slow to answer; it may be cut off from the leader, or from a majority";
+                    Setback::InDoubt(why.into())
+                }
+                () = self.until_silent(url) => match is_connected.load(Relaxed) {
+                    true => Setback::InDoubt(SILENT.into()),
+                    false => Setback::Unreachable(SILENT.into()),
+                },
+            }
         };
         let answer = tokio::select! {
             biased;
             answer = exchange => answer,
-            () = self.until_silent(url, slow.clone()) => Err(match *connection.connection_metadata() {
-                Some(_) => Setback::InDoubt(SILENT.into()),
-                None => Setback::Unreachable(SILENT.into()),
-            }),
+            setback = once_slow(watch) => Err(setback),
         };
         match (answer, progress.give_up()) {
             (Err(_), Stage::SourceFailed(why)) => {
@@ -386,14 +395,14 @@ impl Transport {
         });
     }
 
-    pub fn request(&self, url: &Url, call: &Call) -> Result<(Request<Body>, Progress), Setback> {
+    pub fn request(&self, call: &Call) -> Result<(Request<Body>, Progress), Setback> {
         let (body, progress) = call.body.open().map_err(|why| Setback::Final(Error::invalid(why)))?;
         let mut request = Request::new(body);
-        *request.uri_mut() =
-            format!("{url}{}", call.path).parse().map_err(|why| Setback::Final(Error::invalid(why)))?;
+        *request.uri_mut() = call.path.parse().map_err(|why| Setback::Final(Error::invalid(why)))?;
         *request.method_mut() = call.method.clone();
         let headers = request.headers_mut();
-        *headers = call.headers.clone();
+        headers.reserve(call.headers.len() + MOST_OWN_HEADERS);
+        headers.extend(call.headers.iter().map(|(name, value)| (name.clone(), value.clone())));
         headers.extend(call.body.stated_size().map(|size| (header::CONTENT_LENGTH, size.into())));
         headers.extend(self.authorization.clone().map(|token| (header::AUTHORIZATION, token)));
         headers.extend(self.cluster.get().map(|id| (const { HeaderName::from_static(CLUSTER) }, id.clone())));
@@ -405,16 +414,22 @@ impl Transport {
 
     /// The whole of a successful answer, from one attempt.
     pub async fn ask(&self, url: &Url, path: &str) -> Result<Response<Bytes>, Setback> {
-        let (request, _) = self.request(url, &Call::new(Method::GET, path.into()))?;
-        read_whole(successful(self.exchange(url, request).await?).await?).await
+        let (request, _) = self.request(&Call::new(Method::GET, path.into()))?;
+        let response = self.exchange(url, request, &AtomicBool::default()).await?;
+        if response.status().is_success() { read_whole(response).await } else { Err(refusal(response).await) }
     }
 
-    async fn exchange(&self, url: &Url, request: Request<Body>) -> Result<Response<Incoming>, Setback> {
+    async fn exchange(
+        &self,
+        url: &Url,
+        request: Request<Body>,
+        is_connected: &AtomicBool,
+    ) -> Result<Response<Answer>, Setback> {
         let began = Instant::now();
-        let response = self.http.request(request).await.map_err(|error| match error.is_connect() {
-            true if is_tls_failure(&error) => Setback::Untrusted(root_cause(&error)),
-            true => Setback::Unreachable(root_cause(&error)),
-            false => Setback::InDoubt(root_cause(&error)),
+        let response = self.pool.send(url, request, is_connected).await.map_err(|failure| match failure {
+            Failure::NoConnection(error) if is_tls_failure(&*error) => Setback::Untrusted(root_cause(&*error)),
+            Failure::NoConnection(error) => Setback::Unreachable(root_cause(&*error)),
+            Failure::Broken(error) => Setback::InDoubt(root_cause(&error)),
         })?;
         // It takes a request only if that left before we knew our cluster.
         let was_refused = response.status() == StatusCode::MISDIRECTED_REQUEST;
@@ -426,8 +441,8 @@ impl Transport {
     }
 }
 
-async fn successful(response: Response<Incoming>) -> Result<Response<Incoming>, Setback> {
-    if response.status().is_success() { Ok(response) } else { Err(Setback::of(read_whole(response).await?)) }
+async fn refusal(response: Response<Answer>) -> Setback {
+    read_whole(response).await.map_or_else(|setback| setback, Setback::of)
 }
 
 async fn until_too_old(doubt: Option<Doubt>) {
@@ -441,13 +456,13 @@ pub(crate) fn version<B>(response: &Response<B>) -> Option<String> {
     Some(response.headers().get(header::ETAG)?.to_str().ok()?.trim_matches('"').into())
 }
 
-async fn next_chunk(body: &mut Incoming) -> Result<Option<Bytes>, String> {
+async fn next_chunk(body: &mut Answer) -> Result<Option<Bytes>, String> {
     // A node may wait out an overload between the pages of a scan.
     let frame = timeout(3 * ANSWER_TIME, body.frame()).await.map_err(|_| SILENT)?;
     Ok(frame.transpose().map_err(|error| root_cause(&error))?.map(|frame| frame.into_data().unwrap_or_default()))
 }
 
-async fn read_whole(response: Response<Incoming>) -> Result<Response<Bytes>, Setback> {
+async fn read_whole(response: Response<Answer>) -> Result<Response<Bytes>, Setback> {
     let (head, mut body) = response.into_parts();
     let declared_bytes = hyper::body::Body::size_hint(&body).lower();
     let mut bytes = Vec::with_capacity(MAX_VALUE_BYTES.min(declared_bytes as usize));

@@ -34,16 +34,16 @@ const BUFFERED_BYTES: u64 = 8 << 20;
 const SLOWEST_BYTES_PER_S: u64 = 25_000;
 const SECOND: Duration = Duration::from_secs(1);
 
-/// Each watch begins with this wait. Those of one request share it, since a timer takes a lock that all threads share.
-pub async fn until_slow() {
+/// Each of the watches below begins only so. Few requests get that far, so the others don't carry its state about.
+pub async fn once_slow<F: Future>(watch: impl FnOnce() -> F) -> F::Output {
     sleep(QUIET_FOR).await;
+    Box::pin(watch()).await
 }
 
 impl Transport {
     /// Ends once a request has been silent for so long that its answer is overdue. A node that hears nothing says so
     /// itself, and one that is gone fails its probes, so this is for a connection that has died unseen.
-    pub async fn until_stalled(&self, progress: &Progress, slow: impl Future) {
-        slow.await;
+    pub async fn until_stalled(&self, progress: &Progress) {
         sleep(SECOND - QUIET_FOR).await;
         let _counted = (progress.bytes() > 0).then(|| self.slow_uploads.clone());
         let (mut taken, mut buffered, mut awaited) = (0, 0, SECOND);
@@ -62,8 +62,7 @@ impl Transport {
     }
 
     /// For one who waits for `url`. It ends once that has gone silent.
-    pub async fn until_silent(self: &Arc<Self>, url: &Url, slow: impl Future) {
-        slow.await;
+    pub async fn until_silent(self: &Arc<Self>, url: &Url) {
         // It may have been chosen for want of any other.
         while !self.routes().is_silent_beside_others(url) {
             if self.routes().begin_probe(url, QUIET_FOR) {
@@ -75,10 +74,8 @@ impl Transport {
 
     /// Ends once the node that keeps `call` waiting has been replaced as leader. It may answer probes, and yet be cut
     /// off from its peers.
-    pub async fn until_deposed(self: &Arc<Self>, url: &Url, call: &Call, slow: impl Future) {
+    pub async fn until_deposed(self: &Arc<Self>, url: &Url, call: &Call, led_before: Option<Url>) {
         let leader = || call.key.as_deref().and_then(|key| self.routes().leader(key));
-        let led_before = leader();
-        slow.await;
         sleep(SUSPECT_AFTER - QUIET_FOR).await;
         while !leader().is_some_and(|leader| leader != *url && (call.reads() || Some(leader) != led_before)) {
             self.refresh_route(call, Some(url));
@@ -88,8 +85,13 @@ impl Transport {
 
     /// Ends only with an answer, of any kind but another cluster's.
     async fn ping(&self, url: &Url) {
-        let request = || self.request(url, &Call::new(Method::GET, "/healthz".into())).expect("a node's URL is valid");
-        while !self.http.request(request().0).await.is_ok_and(|it| self.note_answer(url, it.headers()).is_ok()) {
+        let request = || self.request(&Call::new(Method::GET, "/healthz".into())).expect("the path is valid");
+        while !self
+            .pool
+            .send(url, request().0, &Default::default())
+            .await
+            .is_ok_and(|it| self.note_answer(url, it.headers()).is_ok())
+        {
             sleep(GRACE / 2).await;
         }
     }

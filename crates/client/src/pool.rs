@@ -1,0 +1,186 @@
+//! Connections to nodes. The task that makes a request also drives its connection.
+//!
+//! hyper's own pool gives each connection a task, so a request changes threads twice, and its body once for each chunk.
+//! See `journal/front-end-cpu.md`.
+
+use crate::{payload::Body, routes::Url};
+use bytes::Bytes;
+use futures_util::FutureExt;
+use http::{HeaderValue, Request, Response, Uri, header};
+use http_body_util::Either;
+use hyper::{
+    body::{Frame, Incoming, SizeHint},
+    client::conn::http1,
+};
+use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
+use hyper_util::{client::legacy::connect::HttpConnector, rt::TokioIo};
+use std::{
+    collections::BTreeMap,
+    future::poll_fn,
+    pin::{Pin, pin},
+    sync::{
+        Arc, Mutex, MutexGuard, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    task::{Context, Poll},
+    time::Duration,
+};
+use tokio::{
+    net::TcpStream,
+    task::{JoinHandle, unconstrained},
+    time::{Instant, sleep},
+};
+use tower_service::Service;
+
+/// Well under the time after which a node closes a quiet connection.
+const KEEP_IDLE: Duration = Duration::from_secs(20);
+const SWEEP_EVERY: Duration = Duration::from_secs(1);
+
+type Cause = Box<dyn std::error::Error + Send + Sync>;
+type Driver = Box<http1::Connection<MaybeHttpsStream<TokioIo<TcpStream>>, Body>>;
+
+pub(crate) enum Failure {
+    /// Nothing was sent.
+    NoConnection(Cause),
+    Broken(hyper::Error),
+}
+
+pub(crate) struct Pool {
+    connector: HttpsConnector<HttpConnector>,
+    idle: Arc<Mutex<Idle>>,
+}
+
+#[derive(Default)]
+struct Idle {
+    /// Each with the end of its last use. The latest comes last.
+    by_node: BTreeMap<Url, Vec<(Instant, Connection)>>,
+    sweeper: Option<JoinHandle<()>>,
+}
+
+struct Connection {
+    url: Url,
+    host: HeaderValue,
+    sender: http1::SendRequest<Body>,
+    /// `None` once it has ended, or has a task of its own.
+    driver: Option<Driver>,
+}
+
+/// An answer's body. If it has been read to its end, dropping it frees the connection for another request.
+pub(crate) struct Answer {
+    body: Incoming,
+    connection: Option<Connection>,
+    idle: Arc<Mutex<Idle>>,
+}
+
+fn lock(idle: &Mutex<Idle>) -> MutexGuard<'_, Idle> {
+    idle.lock().expect("nothing panics under this lock")
+}
+
+impl Connection {
+    /// A request or a body gets any error.
+    fn drive(&mut self, cx: &mut Context<'_>) {
+        self.driver.take_if(|driver| driver.poll_unpin(cx).is_ready());
+    }
+
+    /// It first takes in whatever has happened since it was last driven.
+    fn is_ready(&mut self) -> bool {
+        self.driver.take_if(|driver| unconstrained(driver).now_or_never().is_some());
+        self.sender.is_ready()
+    }
+}
+
+impl Pool {
+    pub fn new(connector: HttpsConnector<HttpConnector>) -> Self {
+        Self { connector, idle: Arc::default() }
+    }
+
+    /// The request has only a path. `is_connected` is set before any of it can leave.
+    pub async fn send(
+        &self,
+        url: &Url,
+        mut request: Request<Body>,
+        is_connected: &AtomicBool,
+    ) -> Result<Response<Answer>, Failure> {
+        let mut connection = match self.reuse(url) {
+            Some(connection) => connection,
+            None => Box::pin(self.connect(url)).await.map_err(Failure::NoConnection)?,
+        };
+        is_connected.store(true, Relaxed);
+        // A long upload needs a core of its own, and must go on while its caller is busy.
+        if let Either::Right(_) = request.body() {
+            connection.driver.take().map(tokio::spawn);
+        }
+        request.headers_mut().insert(header::HOST, connection.host.clone());
+        let mut response = pin!(connection.sender.send_request(request));
+        let response = poll_fn(|cx| {
+            connection.drive(cx);
+            response.as_mut().poll(cx)
+        });
+        let response = response.await.map_err(Failure::Broken)?;
+        Ok(response.map(|body| Answer { body, connection: Some(connection), idle: self.idle.clone() }))
+    }
+
+    fn reuse(&self, url: &Url) -> Option<Connection> {
+        loop {
+            let (used_at, mut connection) = lock(&self.idle).by_node.get_mut(url)?.pop()?;
+            if used_at.elapsed() < KEEP_IDLE && connection.is_ready() {
+                return Some(connection);
+            }
+        }
+    }
+
+    async fn connect(&self, url: &Url) -> Result<Connection, Cause> {
+        let origin: Uri = url.parse()?;
+        let host = origin.authority().ok_or("the URL has no host")?.as_str().try_into()?;
+        let (sender, driver) = http1::handshake(self.connector.clone().call(origin).await?).await?;
+        let sweeper = &mut lock(&self.idle).sweeper;
+        if sweeper.as_ref().is_none_or(JoinHandle::is_finished) {
+            *sweeper = Some(tokio::spawn(sweep(Arc::downgrade(&self.idle))));
+        }
+        Ok(Connection { url: url.clone(), host, sender, driver: Some(Box::new(driver)) })
+    }
+}
+
+/// Lets go of the connections that have been idle for too long, or that their nodes have closed.
+async fn sweep(idle: Weak<Mutex<Idle>>) {
+    loop {
+        sleep(SWEEP_EVERY).await;
+        let Some(idle) = idle.upgrade() else { return };
+        lock(&idle).by_node.retain(|_, connections| {
+            connections.retain_mut(|(used_at, connection)| match used_at.elapsed() {
+                unused if unused < SWEEP_EVERY => true,
+                unused => unused < KEEP_IDLE && connection.is_ready(),
+            });
+            !connections.is_empty()
+        });
+    }
+}
+
+impl hyper::body::Body for Answer {
+    type Data = Bytes;
+    type Error = hyper::Error;
+
+    fn poll_frame(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+        if let frame @ Poll::Ready(_) = Pin::new(&mut self.body).poll_frame(cx) {
+            return frame;
+        }
+        self.connection.as_mut().expect("only dropping takes it").drive(cx);
+        Pin::new(&mut self.body).poll_frame(cx)
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
+impl Drop for Answer {
+    fn drop(&mut self) {
+        // One with a task of its own may be just about to get ready.
+        let is_fit = |it: &mut Connection| {
+            it.sender.is_ready() || it.is_ready() || (it.driver.is_none() && !it.sender.is_closed())
+        };
+        if let Some(connection) = self.connection.take_if(is_fit) {
+            lock(&self.idle).by_node.entry(connection.url.clone()).or_default().push((Instant::now(), connection));
+        }
+    }
+}
