@@ -85,6 +85,7 @@ async fn store(node: &dyn Service, number: u64) -> Result<()> {
         permit: None,
         options: None,
         brief: None,
+        keep: None,
     };
     while let Err(error) = node.call(Request::Write(write.clone())).await {
         ensure!(!matches!(error, Error::NoSpace), "the disk is full");

@@ -19,7 +19,16 @@ fn time<T>(name: &str, cases: &[T], step: impl FnMut(&T) -> usize) {
 
 fn item(value: &Value, form: Form) -> Item {
     let (version, fingerprint) = (Default::default(), value.fingerprint());
-    Item { version, fingerprint, modified_unix_ms: 0, attributes: [].into(), form, tail: None, stamped: None }
+    Item {
+        version,
+        fingerprint,
+        modified_unix_ms: 0,
+        attributes: [].into(),
+        form,
+        tail: None,
+        stamped: None,
+        versioning: None,
+    }
 }
 
 /// Stores it as a leader would, given the key's item and base.

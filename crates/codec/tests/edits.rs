@@ -29,6 +29,7 @@ fn item_of(value: &Value) -> Item {
         form: Form::Plain,
         tail: None,
         stamped: None,
+        versioning: None,
     }
 }
 

@@ -35,7 +35,16 @@ impl Draft {
 
     fn of(value: &Value, Encoded { blob, form }: Encoded, base: Option<Value>) -> Self {
         let (version, fingerprint, attributes) = (Version::default(), value.fingerprint(), Default::default());
-        let item = Item { version, fingerprint, modified_unix_ms: 0, attributes, form, tail: None, stamped: None };
+        let item = Item {
+            version,
+            fingerprint,
+            modified_unix_ms: 0,
+            attributes,
+            form,
+            tail: None,
+            stamped: None,
+            versioning: None,
+        };
         let draft = Self { item, blobs: [blob].into_iter().chain(base).collect() };
         assert!(draft.item.blobs().map(|blob| blob.fingerprint).eq(draft.blobs.iter().map(Value::fingerprint)));
         assert_eq!(decode(fingerprint, form, &draft.blobs).as_ref(), Some(value));

@@ -78,6 +78,8 @@ impl From<Command> for today::Command {
                 brief: None,
                 batch: None,
                 mirror: None,
+                erases: None,
+                keep: None,
             }),
             Command::Barrier => Self::Barrier,
             Command::Split { generation, at, right, epochs } => Self::Split {

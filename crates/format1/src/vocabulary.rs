@@ -58,7 +58,16 @@ pub struct Item {
 impl From<Item> for today::Item {
     fn from(Item { version, fingerprint, modified_unix_ms, attributes }: Item) -> Self {
         let (version, fingerprint) = (version.into(), fingerprint.into());
-        Self { version, fingerprint, modified_unix_ms, attributes, form: today::Form::Plain, tail: None, stamped: None }
+        Self {
+            version,
+            fingerprint,
+            modified_unix_ms,
+            attributes,
+            form: today::Form::Plain,
+            tail: None,
+            stamped: None,
+            versioning: None,
+        }
     }
 }
 

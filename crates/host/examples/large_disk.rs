@@ -161,6 +161,7 @@ fn main() -> Result<()> {
                 modified_unix_ms: 0,
                 attributes: Attributes::new(),
                 form: Default::default(),
+                versioning: None,
             };
             let (position, value) =
                 (Position { term: Term(1), index: LogIndex(index) }, Some((version, value.clone())));

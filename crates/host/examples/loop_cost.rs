@@ -176,6 +176,7 @@ impl Writers {
                 permit: None,
                 options: None,
                 brief: None,
+                keep: None,
             };
             let request = Event::Request {
                 id: RequestId(self.sent),

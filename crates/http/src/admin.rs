@@ -124,6 +124,7 @@ impl Api {
                     permit: None,
                     options: None,
                     brief: None,
+                    keep: None,
                 }))
                 .await?;
         }
@@ -178,6 +179,7 @@ impl Api {
             permit: None,
             options: None,
             brief: None,
+            keep: None,
         };
         crate::kv::commit(&self.large(call), write).await?;
         Ok(body::empty(StatusCode::NO_CONTENT))
@@ -187,7 +189,7 @@ impl Api {
 async fn former_folders_of(call: &Call, name: &str) -> Result<ForgottenFolders, Failure> {
     let (mut span, mut folders) = (former_folders(Some(name)), ForgottenFolders::new());
     loop {
-        let scan = Scan { span: span.clone(), folders: None };
+        let scan = Scan { span: span.clone(), folders: None, versions: false };
         let request = Request::List { scan, entries: PageSize::MAX_ENTRIES, room_bytes: None };
         let Response::Page(page) = call.service.call(request).await? else { return Err(Error::Unavailable.into()) };
         if page.entries.is_empty() {

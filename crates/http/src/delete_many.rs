@@ -42,6 +42,7 @@ impl Api {
                 permit: None,
                 options: None,
                 brief: None,
+                keep: None,
             }))
         };
         let deletes: Vec<_> = keys.iter().enumerate().map(delete).collect::<Result<_, Failure>>()?;

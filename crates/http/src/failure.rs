@@ -92,6 +92,7 @@ impl From<Error> for Failure {
             Error::NoSpace => (StatusCode::INSUFFICIENT_STORAGE, "no_space"),
             Error::Revoked => (StatusCode::UNAUTHORIZED, "unauthorized"),
             Error::ScanGone => (StatusCode::GONE, "scan_gone"),
+            Error::TooManyVersions => (StatusCode::CONFLICT, "too_many_versions"),
             Error::PointGone => (StatusCode::GONE, "point_gone"),
         };
         Self::new(status, code, error)

@@ -80,7 +80,7 @@ pub fn answer(outcome: Outcome) -> Result<Reply, Failure> {
             reply.headers_mut().insert(header::ETAG, conditions::etag(version));
             Ok(reply)
         }
-        Outcome::Deleted => Ok(body::empty(StatusCode::NO_CONTENT)),
+        Outcome::Deleted | Outcome::Marked { .. } | Outcome::Erased { .. } => Ok(body::empty(StatusCode::NO_CONTENT)),
         Outcome::ConditionFailed { current } => Err(conditions::failed(current)),
         Outcome::IdempotencyMismatch => Err(Failure::idempotency_mismatch()),
         Outcome::Misfit(misfit) => Err(misfit.into()),
@@ -115,6 +115,7 @@ pub fn deletion(call: &Call, path: &str) -> Result<Write, Failure> {
         permit: None,
         options: None,
         brief,
+        keep: None,
     })
 }
 

@@ -137,7 +137,7 @@ fn start(query: &mut Query, grant: &Grant) -> Result<(Start, Span, Cohort), Fail
     if folders.as_ref().is_some_and(|folders| (folders.prefix_bytes as usize) < grant.prefix.len()) {
         return Err(bad_query("with a delimiter, `prefix` must begin with the access key's own"));
     }
-    Ok((Start::New(Scan { span: span.clone(), folders }), span, Cohort::now()))
+    Ok((Start::New(Scan { span: span.clone(), folders, versions: false }), span, Cohort::now()))
 }
 
 /// A forged cursor can name someone else's scan, so every key is checked on its way out.

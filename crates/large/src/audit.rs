@@ -27,7 +27,7 @@ pub struct Audit {
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct AuditStep {
-    /// The keys whose values lack pieces.
+    /// The keys whose values or kept versions lack pieces.
     pub broken: Vec<Key>,
     pub rest: Option<Audit>,
 }
@@ -55,11 +55,12 @@ impl Audit {
                 if !layout::is_large(&item) {
                     continue;
                 }
+                let key = item.position(&key);
                 let checked = match store.audit(&key, self.checked, until).await? {
                     Finding::WholeUpTo(version, offset) => Some((version, offset)),
                     Finding::Whole => None,
                     Finding::Broken => {
-                        broken.push(key.clone());
+                        broken.push(key.client_key());
                         None
                     }
                 };
@@ -77,8 +78,9 @@ impl Store {
     async fn audit(&self, key: &Key, checked: Option<(Version, u64)>, until: Instant) -> Result<Finding, Error> {
         let Some((item, manifest)) = self.manifest(key).await? else { return Ok(Finding::Whole) };
         let Some(Summary { bundle, .. }) = Summary::of(&item) else { return Ok(Finding::Whole) };
-        if self.record(bundle).await?.is_some_and(|found| found.record.keys().all(|listed| listed != key)) {
-            self.add_holders(bundle, &[(key.clone(), key.clone())], &layout::new_keep_alive()).await?;
+        let holder = key.client_key();
+        if self.record(bundle).await?.is_some_and(|found| found.record.keys().all(|listed| *listed != holder)) {
+            self.add_holders(bundle, &[(holder.clone(), holder)], &layout::new_keep_alive()).await?;
         }
         let mut offset = checked.filter(|(version, _)| *version == item.version).map_or(0, |(_, offset)| offset);
         let mut is_whole = true;

@@ -4,7 +4,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use oncekv_gate::Urgency;
 use oncekv_types::{
     Change, Condition, Cursor, Error, Folders, Item, Key, Outcome, PageSize, Request, Response, Route, Scan, ScanEntry,
-    Service, Span, Value, Version, Write,
+    Service, Space, Span, Value, Version, Write,
 };
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
@@ -71,6 +71,7 @@ impl Store {
             permit: None,
             options: None,
             brief: None,
+            keep: None,
         };
         match self.0.call(Request::Write(write)).await? {
             Response::Written(outcome) => Ok(outcome),
@@ -78,7 +79,7 @@ impl Store {
         }
     }
 
-    /// The first entries of a span, and the rest of the span if there may be more.
+    /// The first entries of a span, and the rest of the span if there may be more. Clients' keys come with their kept versions.
     pub async fn page(
         &self,
         span: Span,
@@ -86,7 +87,14 @@ impl Store {
         values: bool,
     ) -> Result<(Vec<ScanEntry>, Option<Span>), Error> {
         let page = PageSize { entries: PageSize::MAX_ENTRIES, values, room_bytes: PageSize::VALUE_BYTES as u32 };
-        let page = match self.0.call(Request::Scan { scan: Scan { span: span.clone(), folders }, page }).await? {
+        let page = match self
+            .0
+            .call(Request::Scan {
+                scan: Scan { span: span.clone(), folders, versions: span.start.is_in(Space::User) },
+                page,
+            })
+            .await?
+        {
             Response::Page(page) => page,
             other => panic!("a scan was answered with {other:?}"),
         };

@@ -67,7 +67,7 @@ impl Large {
                 && let Some(Summary { bundle, .. }) = Summary::of(item)
             {
                 sharing.versions.insert(from.clone(), item.version);
-                by_bundle.entry(bundle).or_default().push((from, to));
+                by_bundle.entry(bundle).or_default().push((from.client_key(), to));
             }
         }
         let add = |(bundle, pairs): (_, Vec<_>)| async move {
@@ -109,8 +109,11 @@ impl Store {
         Ok(self.holder(bundle, record).await?.is_some())
     }
 
+    /// In its current value, or in a kept version.
     pub(crate) async fn holds(&self, key: &Key, bundle: BundleId) -> Result<bool, Error> {
-        Ok(self.head(key).await?.is_some_and(|item| names(&item, bundle)))
+        // A node of format 4 finds nothing under a key that selects a version.
+        Ok(self.head(key).await?.is_some_and(|item| names(&item, bundle))
+            || self.head(&bundle.among_versions_of(key)).await?.is_some())
     }
 
     /// False if the record has no room. It is written even if it lists these keys already, so that collectors begin again.

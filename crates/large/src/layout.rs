@@ -14,8 +14,8 @@ use crate::Cohort;
 use crc_fast::CrcAlgorithm::Crc64Nvme;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{
-    Attributes, BUNDLES, BundleName, Cursor, Error, Folders, Item, KEEP_ALIVES, Key, NodeId, Space, Span, Unique,
-    format,
+    Attributes, BUNDLES, BundleName, Cursor, Error, Folders, Item, KEEP_ALIVES, Key, NodeId, Selector, Space, Span,
+    Unique, format,
 };
 use std::{fmt, num::ParseIntError, ops::Range, str::FromStr};
 
@@ -222,6 +222,11 @@ fn internal(name: &str) -> Key {
 impl BundleId {
     pub(crate) fn record(self) -> Key {
         internal(&format!("{BUNDLES}{self}"))
+    }
+
+    /// Stands for the key's newest version that has this bundle's manifest.
+    pub(crate) fn among_versions_of(self, key: &Key) -> Key {
+        key.selecting(Selector::Bundle(BundleName(self.0.to_be_bytes())))
     }
 
     pub(crate) fn piece(self, run: u64, number: u64) -> Key {

@@ -9,7 +9,7 @@ use crate::{
     layout::{self, Record},
     write::ONLY_RUN,
 };
-use oncekv_types::{Error, Item, Key, Request, Response};
+use oncekv_types::{Error, Item, Key, Request, Response, ScanEntry};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -48,12 +48,29 @@ impl Store {
             return Ok(None);
         }
         let Some(holder) = self.holder(bundle, record).await? else { return Ok(None) };
-        let Some((_, manifest)) = self.manifest(&holder).await?.filter(|(item, _)| names(item, bundle)) else {
-            return Ok(None);
-        };
+        let current = self.manifest(&holder).await?.filter(|(item, _)| names(item, bundle));
+        let found = if current.is_some() { current } else { self.manifest(&bundle.among_versions_of(&holder)).await? };
+        let Some((item, manifest)) = found else { return Ok(None) };
         runs.retain(|id| manifest.runs.iter().all(|run| run.id != *id));
+        if runs.is_empty() || self.has_rival(bundle, record, &item).await? {
+            return Ok(None);
+        }
         let leftover = Leftover { runs, object: record.object.clone(), found_at: Instant::now(), readers: None };
-        Ok(Some(leftover).filter(|leftover| !leftover.runs.is_empty()))
+        Ok(Some(leftover))
+    }
+
+    /// Whether a kept version has another manifest of the bundle than this one, from a completion that overlapped.
+    async fn has_rival(&self, bundle: BundleId, record: &Record, manifest: &Item) -> Result<bool, Error> {
+        let mut spans = Vec::from_iter(record.keys().map(Key::with_history));
+        while let Some(span) = spans.pop() {
+            let (page, rest) = self.page(span, None, false).await?;
+            let is_rival = |item: &Item| names(item, bundle) && item.fingerprint != manifest.fingerprint;
+            if page.iter().any(|entry| matches!(entry, ScanEntry::Item { item, .. } if is_rival(item))) {
+                return Ok(true);
+            }
+            spans.extend(rest);
+        }
+        Ok(false)
     }
 
     /// `None` unless the key has a large value.

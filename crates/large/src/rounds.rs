@@ -68,6 +68,7 @@ impl Wait {
                 permit: None,
                 options: None,
                 brief: None,
+                keep: None,
             };
             if let Ok(Response::Written(Outcome::Stored { version, .. })) = service.call(Request::Write(write)).await {
                 rounds.version = version;

@@ -199,7 +199,7 @@ impl Store {
     /// conditional, as is our write, so only one of the two takes effect.
     async fn retain(&self, key: &Key, item: &Item) -> Result<(), Error> {
         let Some(Summary { bundle, .. }) = Summary::of(item) else { return Ok(()) };
-        if let Some(current) = self.head(key).await?.filter(|current| names(current, bundle)) {
+        if let Some(current) = self.head(&item.position(key)).await?.filter(|current| names(current, bundle)) {
             // Of two completions that overlapped, the later may have left out runs that the earlier has.
             return if current.fingerprint == item.fingerprint { Ok(()) } else { Err(Error::ScanGone) };
         }

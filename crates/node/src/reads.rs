@@ -16,14 +16,14 @@ use crate::{
     excerpts,
     memory::{Line, Memory, Need, Reservation},
     recovery::ValueRepair,
-    replicas::{Replicas, lost_receipts, receipts, settle},
+    replicas::{Replicas, history, lost_receipts, receipts, settle},
     routing::Router,
     task::{FIND_WITHIN, Served, survive},
 };
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use oncekv_replication::{Surroundings, confirmed_commit};
-use oncekv_storage::Located;
-use oncekv_types::{ByteRange, Error, Item, Key, NodeId, RangeId, Response, Span, Value};
+use oncekv_storage::{Located, Record, View};
+use oncekv_types::{ByteRange, Error, Item, Key, NodeId, RangeId, Response, Selector, Span, Value};
 use oncekv_wire::{Op, ReadState, Refusal, Reply};
 
 /// This node's part in confirming a read.
@@ -76,21 +76,28 @@ pub struct Sources<'a> {
 pub async fn get(
     Sources { cx, router, repair, memory }: Sources<'_>,
     caller: NodeId,
-    key: Key,
+    mut key: Key,
     room_bytes: Option<u32>,
     mut range: Option<ByteRange>,
 ) -> Served<Response> {
-    let mut awaited: Option<Reservation> = None;
+    let (mut awaited, selector) = (None::<Reservation>, key.selector());
     let (record, _reservation) = loop {
+        if selector.is_some() {
+            key = key.client_key();
+        }
         let glimpse = cx.env(|env| env.store.glimpse(&key)).transpose()?;
         if glimpse.is_none() {
             cx.warm([&key]).await?;
         }
-        confirm(cx, &Span { start: key.clone(), end: key.successor() }).await?;
+        confirm(cx, &if selector.is_some() { key.with_history() } else { Span::only(&key) }).await?;
         if let Some(holder) = locks::changer(cx, &key)? {
             Box::pin(locks::pass(cx, router, &key, holder)).await?;
         }
-        let Some(record) = cx.env(|env| env.store.item_after(&key, glimpse))? else { return Ok(Response::Absent) };
+        let mut record = cx.env(|env| env.store.item_after(&key, glimpse))?;
+        if let Some(selector) = selector.filter(|it| record.as_ref().is_none_or(|record| !it.matches(&record.item))) {
+            record = Box::pin(select_kept(cx, &mut key, selector)).await?;
+        }
+        let Some(record) = record else { return Ok(Response::Absent) };
         let wanted = range.take().and_then(|range| excerpts::wanted(&record.item, range));
         if let Some(wanted) = wanted.filter(|wanted| room_bytes >= Some(wanted.len() as u32)) {
             // Boxed, so that other gets don't carry its state about.
@@ -120,6 +127,18 @@ pub async fn get(
         let leads = replicas.owner(&key).is_some_and(|replica| replica.group().is_leader());
         Err(if unchanged && leads { Error::Unreadable.into() } else { env.elsewhere(&key) })
     })
+}
+
+/// For a read that has just been confirmed. If it finds the version, `key` becomes that one's hidden key.
+async fn select_kept(cx: &Cx, key: &mut Key, selector: Selector) -> Served<Option<Record>> {
+    let (view, own) = (cx.env(|env| env.store.view().clone()), key.clone());
+    let search = cx.read_index(&view, move |view: &View| history::select(view, &own, selector));
+    let Some((hidden, found)) = cx.unless_stalled(search).await?? else { return Ok(None) };
+    // Its blobs must be located just now.
+    let record = cx.env(|env| env.store.view().item(&hidden))?.filter(|record| record.item == found.item);
+    let record = record.ok_or_else(|| cx.elsewhere(key))?;
+    *key = hidden;
+    Ok(Some(record))
 }
 
 /// The first write to the key under this idempotency key, of those that were committed before the call.

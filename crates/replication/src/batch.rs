@@ -72,6 +72,7 @@ pub struct Resolution {
     pub batch: BatchId,
     #[n(1)]
     pub is_committed: bool,
+    /// With those of the kept versions that it erases.
     #[n(2)]
     pub keys: Vec<Key>,
     /// The keys whose items those take. Their intents go too.

@@ -6,7 +6,7 @@ use oncekv_types::{
     Attributes, BundleName, Condition, Descriptor, EntryTime, Epoch, Extension, Fingerprint, Form, Format, GivenDate,
     Key, Member, Misfit, NodeId, Position, RangeId, ReceiptOptions, Span, Stamp, Unique, Version,
 };
-use oncekv_types::{Generation, format};
+use oncekv_types::{Generation, Keep, VersionId, format};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// A command with a `generation` does nothing unless the range's descriptor still has that one.
@@ -103,6 +103,9 @@ pub enum Command {
     /// Format 5. Raises [`oncekv_types::Stamps::bases_stay_until`].
     #[n(16)]
     KeepBasesInPlace(#[n(0)] oncekv_types::ClusterTime),
+    /// Format 5. Erases the [kept versions](Key::is_kept) under these keys, unless a batch has locked their own. None comes back.
+    #[n(17)]
+    EraseKept(#[n(0)] Vec<Key>),
     /// Format 5. Raises [`oncekv_types::Stamps::rules`].
     #[n(20)]
     NoteRules(#[n(0)] u64),
@@ -134,6 +137,9 @@ pub struct SpanDeletion {
     pub found: Span,
     #[n(2)]
     pub idempotency_key: String,
+    /// Format 5.
+    #[n(3)]
+    pub keep: Option<Keep>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
@@ -164,6 +170,12 @@ pub struct WriteCommand {
     /// Format 5. Unless it stages a value, the write itself changes nothing.
     #[cbor(n(9), decode_with = "format::strict")]
     pub batch: Option<Box<crate::BatchCommand>>,
+    /// Format 5.
+    #[n(10)]
+    pub keep: Option<Box<Keep>>,
+    /// Format 5. As [`oncekv_types::Change::Erase`].
+    #[cbor(n(11), decode_with = "format::strict")]
+    pub erases: Option<Box<VersionId>>,
     /// Format 5.
     #[n(12)]
     pub mirror: Option<Box<MirrorCommand>>,
@@ -231,12 +243,23 @@ impl WriteCommand {
             brief: None,
             batch: None,
             mirror: None,
+            erases: None,
+            keep: None,
         }
     }
 
     /// Whether it deletes its key if its condition holds.
     pub fn is_deletion(&self) -> bool {
-        self.put.is_none() && self.edit.is_none() && !self.changes_nothing
+        self.put.is_none() && self.edit.is_none() && !self.changes_nothing && self.erases.is_none()
+    }
+
+    /// For its leader, as that proposes it.
+    pub fn follow_rules(&mut self, rule: impl Fn(&Key) -> Option<Keep>) {
+        match &mut self.batch {
+            Some(batch) => batch.clauses.iter_mut().for_each(|clause| clause.keep = rule(&clause.key)),
+            None if self.keep.is_some() || self.changes_nothing || self.erases.is_some() || self.key.is_kept() => {}
+            None => self.keep = rule(&self.key).map(Box::new),
+        }
     }
 
     /// The patch that it adds to its key's tail.
@@ -256,6 +279,7 @@ impl WriteCommand {
     pub fn body(&self) -> Option<Fingerprint> {
         match &self.edit {
             Some(edit) => Some(Fingerprint { checksum: !edit.body.checksum, ..edit.body }),
+            None if self.erases.is_some() => Some(oncekv_types::ERASURE_BODY),
             None => {
                 self.put.as_ref().map(|put| put.fingerprint).or(self.batch.as_ref().map(|_| oncekv_types::BATCH_BODY))
             }

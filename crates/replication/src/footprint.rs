@@ -4,7 +4,7 @@
 //! here before it compiles, and they then handle it. Catch-up names each field that it passes over, so a new field stops it too.
 
 use crate::{BatchCommand, BatchPhase, Command, Put, Resolution, SpanDeletion, WriteCommand};
-use oncekv_types::{Descriptor, Few, Form, Key, Space, Span, Version};
+use oncekv_types::{Descriptor, Few, Form, Keep, Key, Space, Span, Version};
 
 #[derive(Debug, Default)]
 pub struct Footprint<'a> {
@@ -12,6 +12,8 @@ pub struct Footprint<'a> {
     pub keys: Few<&'a Key>,
     /// It may delete every item in this.
     pub deletes: Option<&'a Span>,
+    /// What it may do to the histories of both.
+    pub histories: Option<HistoryChange>,
     /// The put whose blob travels and is logged beside the entry, under the proposal's id.
     pub blob: Option<(&'a Key, &'a Put)>,
     /// Blobs of earlier writes, without which its values can't be read.
@@ -34,6 +36,19 @@ pub enum Bases {
     All,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum HistoryChange {
+    /// It adds versions that have its own stamp.
+    Extends,
+    Any,
+}
+
+impl HistoryChange {
+    fn of(keep: &Keep) -> Self {
+        if keep.given_id().is_some() { Self::Any } else { Self::Extends }
+    }
+}
+
 /// A change to a range's descriptor, or a step towards one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reshape {
@@ -50,6 +65,12 @@ impl Footprint<'_> {
             || self.keys.iter().any(|key| span.contains(key))
             || self.deletes.is_some_and(|deleted| deleted.overlaps(span))
             || self.receipt.is_some_and(|(key, _)| span.contains(key))
+            || (self.histories.is_some() && self.touches_histories(span))
+    }
+
+    fn touches_histories(&self, span: &Span) -> bool {
+        self.keys.iter().any(|key| key.history().overlaps(span))
+            || self.deletes.is_some_and(|deleted| deleted.with_histories().overlaps(span))
     }
 }
 
@@ -66,7 +87,9 @@ impl Command {
             Self::EraseDecision(holder) => range.span.contains(&holder.home),
             Self::DeleteSpan(deletion) => range.span.covers(&deletion.step),
             Self::Anonymize(names) => names.iter().all(|name| range.span.contains(&name.key)),
-            Self::EraseTombstones { keys, .. } => keys.iter().all(|key| range.span.contains(key)),
+            Self::EraseTombstones { keys, .. } | Self::EraseKept(keys) => {
+                keys.iter().all(|key| range.span.contains(key))
+            }
             Self::Barrier | Self::Check(_) | Self::CleanBundles(_) | Self::KeepBasesInPlace(_) | Self::NoteRules(_) => {
                 true
             }
@@ -85,20 +108,26 @@ impl Command {
         let nothing = Footprint::default();
         match self {
             Self::Write(write) => write.footprint(),
-            Self::DeleteSpan(SpanDeletion { step, found, idempotency_key }) => Footprint {
+            Self::DeleteSpan(SpanDeletion { step, found, idempotency_key, keep }) => Footprint {
                 deletes: Some(found),
+                histories: keep.as_ref().map(HistoryChange::of),
                 receipt: Some((&step.start, idempotency_key)),
                 is_step: true,
                 ..nothing
             },
             Self::Age { .. } => Footprint { sweeps_receipts: true, is_step: true, ..nothing },
             Self::Anonymize(_) => Footprint { sweeps_receipts: true, is_step: true, grows_index: true, ..nothing },
-            Self::EraseTombstones { keys, .. } => Footprint { keys: keys.iter().collect(), is_step: true, ..nothing },
+            Self::EraseTombstones { keys, .. } | Self::EraseKept(keys) => {
+                Footprint { keys: keys.iter().collect(), is_step: true, ..nothing }
+            }
             // Catch-up always compares all flags on bundles.
             Self::CleanBundles(_) => Footprint { is_step: true, ..nothing },
-            Self::Resolve(Resolution { keys, taken, .. }) => {
-                Footprint { keys: keys.iter().chain(taken).collect(), bases: all_blobs(taken.iter()), ..nothing }
-            }
+            Self::Resolve(Resolution { keys, taken, .. }) => Footprint {
+                keys: keys.iter().chain(taken).collect(),
+                histories: Some(HistoryChange::Extends),
+                bases: all_blobs(taken.iter()),
+                ..nothing
+            },
             // Catch-up always compares all intents and decisions.
             Self::Barrier
             | Self::Check(_)
@@ -136,7 +165,15 @@ impl WriteCommand {
         let receipt = self.idempotency_key.as_deref().map(|text| (key, text));
         if let Some(batch) = self.batch.as_ref().filter(|batch| batch.phase != BatchPhase::Stage) {
             let (keys, bases) = (batch.keys().collect(), all_blobs(batch.taken()));
-            return Footprint { keys, grows_index: !bases.is_empty(), bases, receipt, ..Footprint::default() };
+            let histories = batch.clauses.iter().flat_map(|clause| &clause.keep).map(HistoryChange::of).max();
+            return Footprint {
+                keys,
+                histories,
+                grows_index: !bases.is_empty(),
+                bases,
+                receipt,
+                ..Footprint::default()
+            };
         }
         let bases = match self.put.as_ref().map(|put| put.form) {
             Some(Form::Delta { base, .. }) => Some(Bases::One(base.blob.version)),
@@ -145,6 +182,7 @@ impl WriteCommand {
         Footprint {
             keys: if self.changes_nothing { Few::default() } else { key.into() },
             deletes: None,
+            histories: self.erases.as_ref().map(|_| HistoryChange::Any).or(self.keep.as_deref().map(HistoryChange::of)),
             blob: self.put.as_ref().map(|put| (key, put)),
             bases: bases.map_or_else(Few::default, |bases| (key, bases).into()),
             receipt,

@@ -48,7 +48,7 @@ mod unreadable;
 pub use ballot::{Ballot, Parked};
 pub use batch::*;
 pub use command::*;
-pub use footprint::{Bases, Footprint, Reshape};
+pub use footprint::{Bases, Footprint, HistoryChange, Reshape};
 pub use group::{Group, Received, Start, Ticked};
 pub use members::Step;
 use oncekv_types::{BootId, Epoch, NodeId};

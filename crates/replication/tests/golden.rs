@@ -30,6 +30,8 @@ fn commands() {
             brief: None,
             batch: None,
             mirror: None,
+            erases: None,
+            keep: None,
         })
     };
     golden.variants([
@@ -45,7 +47,7 @@ fn commands() {
         Command::Abandon { generation },
         Command::Age { generation, from: "r".into() },
         Command::Check(span()),
-        Command::DeleteSpan(SpanDeletion { step: span(), found: span(), idempotency_key: "i".into() }),
+        Command::DeleteSpan(SpanDeletion { step: span(), found: span(), idempotency_key: "i".into(), keep: None }),
         Command::Anonymize(vec![ReceiptName { key: key(), idempotency_key: "i".into() }]),
         Command::EraseTombstones { keys: vec![key()], up_to: Stamp(7) },
         Command::CleanBundles(vec![(oncekv_types::BundleName([1; 16]), Stamp(2))]),
@@ -143,6 +145,8 @@ fn edits() {
         brief: None,
         batch: None,
         mirror: None,
+        erases: None,
+        keep: None,
     });
     golden.variants([
         Effect::Nothing,
@@ -170,6 +174,8 @@ fn a_write_with_a_digest() {
         brief: None,
         batch: None,
         mirror: None,
+        erases: None,
+        keep: None,
     });
     insta::assert_snapshot!(golden);
 }

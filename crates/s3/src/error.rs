@@ -30,6 +30,7 @@ pub fn failed(error: Error) -> S3Error {
         }
         Error::OutcomeUnknown | Error::OutcomeForgotten => (StatusCode::GATEWAY_TIMEOUT, "InternalError"),
         Error::NoSpace => (StatusCode::INSUFFICIENT_STORAGE, "InsufficientStorage"),
+        Error::TooManyVersions => (StatusCode::BAD_REQUEST, "MaxVersionsExceeded"),
         Error::Revoked => (StatusCode::FORBIDDEN, "InvalidAccessKeyId"),
     };
     custom(status, code, error)

@@ -85,6 +85,7 @@ impl Store {
             permit: None,
             options: None,
             brief: None,
+            keep: None,
         })
         .await
     }
@@ -95,7 +96,16 @@ impl Store {
         let (change, condition) =
             (put(Value::new(Default::default()), item.attributes), Condition::version(item.version));
         let outcome = self
-            .write(Write { key, change, condition, idempotency_key: None, permit: None, options: None, brief: None })
+            .write(Write {
+                key,
+                change,
+                condition,
+                idempotency_key: None,
+                permit: None,
+                options: None,
+                brief: None,
+                keep: None,
+            })
             .await?;
         Ok(matches!(outcome, Outcome::Stored { .. }))
     }
@@ -127,7 +137,7 @@ impl Store {
         if span.is_empty() || limit == 0 {
             return Ok(Listing { entries: Vec::new(), more: false, share: None });
         }
-        let scan = Scan { span, folders };
+        let scan = Scan { span, folders, versions: false };
         let (mut batch, is_short) =
             self.gate.list(&*self.service, caller, &scan, limit as u32 + 1).await.map_err(failed)?;
         let more = is_short || batch.entries.len() > limit;

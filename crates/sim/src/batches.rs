@@ -16,7 +16,8 @@ impl Cluster {
             Change::Put { value, attributes, .. } => Action::Put { value, attributes },
             Change::Patch(patch) => Action::Edit(patch),
             Change::Delete => Action::Delete,
-            Change::Nothing | Change::Batch(_) | Change::Mirror(_) => Action::Check,
+            Change::Nothing => Action::Check,
+            Change::Batch(_) | Change::Erase(_) | Change::Mirror(_) => panic!("a batch has no {change:?}"),
         };
         Operation { key, condition, action }
     }

@@ -200,6 +200,7 @@ impl Cluster {
             permit: None,
             options: None,
             brief: None,
+            keep: None,
         }
     }
 

@@ -139,8 +139,10 @@ impl Cluster {
     /// Reads all users' keys and values at one point in time.
     pub fn scan_all(&mut self, node: usize) -> Result<Vec<ScanEntry>, String> {
         let page = PageSize { entries: PageSize::MAX_ENTRIES, values: true, room_bytes: u32::MAX };
-        let (mut next, mut entries) =
-            (Some(Request::Scan { scan: Scan { span: user_keys(), folders: None }, page }), Vec::new());
+        let (mut next, mut entries) = (
+            Some(Request::Scan { scan: Scan { span: user_keys(), folders: None, versions: false }, page }),
+            Vec::new(),
+        );
         while let Some(request) = next {
             let answer = self.call(node, request);
             let Ok(Response::Page(got)) = answer else { return Err(format!("a scan got {answer:?}")) };

@@ -192,7 +192,7 @@ impl Embedded {
 
     /// Past any fault, and without the cluster's own records.
     pub fn keys(&self, span: &Span) -> Vec<Key> {
-        let scan = Scan { span: span.clone(), folders: None };
+        let scan = Scan { span: span.clone(), folders: None, versions: false };
         let mut answer = self.submit(Request::List { scan, entries: u32::MAX, room_bytes: None });
         let Ok(Some(Ok(Response::Page(page)))) = answer.try_recv() else { panic!("{span:?} was not listed at once") };
         let keys = page.entries.into_iter().map(|entry| entry.key().clone());

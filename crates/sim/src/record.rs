@@ -69,12 +69,12 @@ pub(crate) fn write(write: &Write, answer: &Answer, patched: &BTreeMap<u64, Body
     let outcome = match answer {
         Ok(Response::Written(outcome)) => match outcome {
             Outcome::Stored { version, .. } => history::Outcome::Stored { version: version.to_string() },
-            Outcome::Deleted => history::Outcome::Deleted,
+            Outcome::Deleted | Outcome::Marked { .. } => history::Outcome::Deleted,
             Outcome::ConditionFailed { current } => {
                 history::Outcome::ConditionFailed { current: current.map(|version| version.to_string()) }
             }
             Outcome::IdempotencyMismatch => history::Outcome::IdempotencyMismatch,
-            Outcome::Batch(_) => panic!("wrong answer: a write got {outcome:?}"),
+            Outcome::Batch(_) | Outcome::Erased { .. } => panic!("wrong answer: a write got {outcome:?}"),
             Outcome::Unchanged | Outcome::NotMirrored(_) => history::Outcome::Refused,
             Outcome::Misfit(Misfit::Absent) => history::Outcome::NotFound,
             Outcome::Misfit(Misfit::OutOfRange) => history::Outcome::OutOfRange,
@@ -104,7 +104,7 @@ pub(crate) fn write(write: &Write, answer: &Answer, patched: &BTreeMap<u64, Body
             assert!(made.is_none() || outcome != history::Outcome::OutOfRange, "wrong answer: {write:?} does fit");
             Some(made.copied().unwrap_or_else(|| Body::of(patch.edits.bytes())))
         }
-        Change::Delete | Change::Nothing | Change::Batch(_) | Change::Mirror(_) => None,
+        Change::Delete | Change::Erase(_) | Change::Nothing | Change::Batch(_) | Change::Mirror(_) => None,
     };
     // A tentative write that lost its race has not used up its idempotency key.
     let is_tentative = write.options.as_ref().is_some_and(|options| options.is_tentative);
@@ -130,6 +130,7 @@ fn span_deletion(delete: &DeleteSpan, answer: &Answer) -> (Span, history::Write)
         permit: None,
         options: None,
         brief: None,
+        keep: None,
     };
     (Span { start, end }, write(&first, &answer, &BTreeMap::new()))
 }
@@ -142,7 +143,7 @@ fn for_key(deletion: &Operation, key: &Key) -> Operation {
     deletion
 }
 
-fn empty_scan(Scan { span, folders }: &Scan) -> history::Scan {
+fn empty_scan(Scan { span, folders, .. }: &Scan) -> history::Scan {
     let span = match *span == Span::prefix(span.start.clone()) {
         true => history::Span::Prefix(name(&span.start)),
         false => history::Span::Between { start: name(&span.start), end: name(&span.end) },
@@ -218,7 +219,7 @@ impl Record {
     /// What a reader of changes has after a pass must be what a whole scan could have given.
     pub fn add_pass(&mut self, span: &Span, entries: Vec<ScanEntry>, sent: Duration, answered: Duration) {
         let (sent_us, answered_us) = (sent.as_micros() as u64, answered.as_micros() as u64);
-        let action = Action::Scan(empty_scan(&Scan { span: span.clone(), folders: None }));
+        let action = Action::Scan(empty_scan(&Scan { span: span.clone(), folders: None, versions: false }));
         self.operations.push(Operation { client: 0, sent_us, answered_us, action });
         self.extend(self.operations.len() - 1, &Page { entries, ..Page::default() }, None);
     }

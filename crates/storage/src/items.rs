@@ -1,6 +1,6 @@
 //! The state machine: each key's item, and a pointer to each of its blobs.
 //!
-//! Every change to a record goes through [`Items::replace`], which keeps the list of live extents, the space
+//! Every change to a record goes through [`Items`], which keeps the list of live extents, the space
 //! accounts, the owners of shared blobs and the list of missing blobs in step with it.
 
 use crate::{
@@ -28,6 +28,9 @@ pub struct Items<'a> {
     /// The last one that is synced.
     pub batch: u64,
 }
+
+/// A key's next item, and the place of its own blob.
+pub type Next = (Item, Option<AsOf>, Place);
 
 /// Keeps a blob alive while its key changes, so that other keys can be given it. It must end before the next flush.
 #[must_use]
@@ -140,6 +143,33 @@ impl Items<'_> {
         self.replace(key, None, Some(Record { item, as_of, own, base }));
     }
 
+    /// Gives the blobs of `old` to a hidden key in the key's history. The key itself gets the `next` item as from [`Items::put`], or is deleted.
+    ///
+    /// It looks for a blob's owners only when the key gives up one that is shared, as that look may wait for the disk.
+    pub fn keep(&mut self, (key, old): (&Key, &Record), (hidden, item): (&Key, Item), next: Option<Next>) {
+        assert!(key.history().contains(hidden) && has_same_blobs(&item, old), "{item:?} can't keep {old:?}");
+        let (mut flagged, mut passed) = (old.clone(), Vec::new());
+        let mut slots = old.blobs().map(|(blob, slot)| {
+            if next.as_ref().is_none_or(|(next, ..)| next.blobs().all(|other| other != blob)) {
+                return passed.push_mut(self.pass_on(key, slot)).clone();
+            }
+            let lent = self.lend(key, &mut flagged, slot);
+            // The key stays the lesser owner, and a version borrows nothing from its own key.
+            if lent.is_shared {
+                owners::add(self.index, &lent, hidden);
+            }
+            lent
+        });
+        let (own, base) = (slots.next().expect("every item has a blob"), slots.next());
+        drop(slots);
+        match next {
+            Some((next, as_of, place)) => self.put(key, Some(&flagged), next, as_of, place),
+            None => self.replace(key, Some(&flagged), None),
+        }
+        passed.iter().for_each(|slot| self.take_up(hidden, slot));
+        self.set_record(hidden, None, Some(Record { item, as_of: old.as_of, own, base }));
+    }
+
     /// Makes the key an owner of its record's slot, and returns that for another to take up.
     fn lend(&mut self, key: &Key, record: &mut Record, slot: &Slot) -> Slot {
         if slot.place.extents().is_empty() {
@@ -208,7 +238,7 @@ impl Items<'_> {
     /// Not if damage has brought the slot back, as its blocks may then be another's.
     fn is_own(&mut self, key: &Key, slot: &Slot) -> bool {
         let mut extents = slot.place.extents().iter();
-        !self.sharing(key, slot).is_empty()
+        (self.mender.is_some() && !self.sharing(key, slot).is_empty())
             || self.mender.as_mut().is_none_or(|mender| extents.all(|&it| mender.is_own(self.index, it, key)))
     }
 
@@ -288,7 +318,12 @@ impl Items<'_> {
         let new = record.as_ref();
         only_in(old, new).for_each(|slot| self.give_up(key, slot));
         only_in(new, old).for_each(|slot| self.take_up(key, slot));
-        let missing = new.is_some_and(Record::needs_repair);
+        self.set_record(key, old, record);
+    }
+
+    /// For a record whose slots have been accounted for.
+    fn set_record(&mut self, key: &Key, old: Option<&Record>, record: Option<Record>) {
+        let missing = record.as_ref().is_some_and(Record::needs_repair);
         let was_missing = old.is_some_and(Record::needs_repair)
             && self.mender.as_mut().is_none_or(|mender| mender.is_listed_for_repair(self.index.view(), key));
         if missing != was_missing {
@@ -306,7 +341,7 @@ impl Items<'_> {
             owners::remove(self.index, owners::name_of(slot).expect("it has owners"), key);
         }
         let heir = sharing.iter().find(|owner| *owner != key);
-        self.health.borrowed_bytes -= heir.map_or(0, |_| slot.place.disk_bytes());
+        self.health.borrowed_bytes -= heir.map_or(0, |_| self.bytes_borrowed_by(key, slot));
         self.health.lone.extend(heir.filter(|_| sharing.len() == 2).map(|heir| (heir.clone(), slot.clone())));
         heir.filter(|heir| key < *heir).into_iter().for_each(|heir| owners::list_under(self.index, slot, heir));
         for &extent in slot.place.extents() {
@@ -325,7 +360,7 @@ impl Items<'_> {
             let least = owners::of(self.index.view(), name).next().transpose();
             let least = self.unless_faulty(least);
             owners::add(self.index, slot, key);
-            self.health.borrowed_bytes += least.as_ref().map_or(0, |_| slot.place.disk_bytes());
+            self.health.borrowed_bytes += least.as_ref().map_or(0, |_| self.bytes_borrowed_by(key, slot));
             match &least {
                 Some(least) if key < least => return owners::list_under(self.index, slot, key),
                 Some(_) => return,
@@ -336,6 +371,12 @@ impl Items<'_> {
             self.space.attach(extent);
             self.index.list_extent(extent, key);
         }
+    }
+
+    /// For a slot that has other owners.
+    fn bytes_borrowed_by(&mut self, key: &Key, slot: &Slot) -> u64 {
+        let has_kin = owners::has_other_version(self.index.view(), owners::name_of(slot).expect("it has owners"), key);
+        if self.unless_faulty(has_kin) { 0 } else { slot.place.disk_bytes() }
     }
 
     /// Returns whether it was the key's.

@@ -54,7 +54,7 @@ pub use format::NodeTable;
 pub use garbage::PinId;
 pub use index::{Glimpse, LookedUp, View};
 pub use inspect::{Inspection, view_of};
-pub use items::Loan;
+pub use items::{Loan, Next};
 pub use model::{Located, Place, Record};
 pub use owners::MOST_OWNERS;
 pub use read::Reading;

@@ -12,7 +12,8 @@ use crate::{
     model::{Extent, Record, Slot},
 };
 use itertools::Itertools;
-use oncekv_types::{Key, checksum};
+use oncekv_types::{Key, Span, checksum};
+use std::collections::BTreeSet;
 
 /// A leader has no copy share a blob that has this many owners, since cleanup repoints them in one step.
 pub const MOST_OWNERS: usize = 64;
@@ -51,21 +52,37 @@ fn includes(view: &View, name: BlobName, key: &Key) -> Result<bool> {
     Ok(view.get(Table::Owners, &row_key(name, key), |_| Ok(()))?.is_some())
 }
 
-/// Every row.
-pub fn all(view: &View) -> impl Iterator<Item = Result<(BlobName, Key)>> {
-    view.range(Table::Owners, &[], None).map_ok(|(at, _)| {
-        let (name, owner) = at.split_first_chunk().expect("a row begins with a name");
-        (*name, Key::from_raw(owner))
-    })
+/// Whether another version of the same client's key is an owner.
+pub fn has_other_version(view: &View, name: BlobName, key: &Key) -> Result<bool> {
+    let (current, Span { start, end }) = (key.client_key(), key.client_key().history());
+    if current != *key && includes(view, name, &current)? {
+        return Ok(true);
+    }
+    let kept = view.range(Table::Owners, &row_key(name, &start), Some(&row_key(name, &end)));
+    Ok(kept.filter_ok(|(at, _)| at[name.len()..] != *key.raw()).next().transpose()?.is_some())
 }
 
-/// What all owners but each blob's first would take, if they had copies of their own. It reads the whole table.
+/// Every row.
+pub fn all(view: &View) -> impl Iterator<Item = Result<(BlobName, Key)>> {
+    view.range(Table::Owners, &[], None).map_ok(|(at, _)| parse(&at))
+}
+
+fn parse(row_key: &[u8]) -> (BlobName, Key) {
+    let (name, owner) = row_key.split_first_chunk().expect("a row begins with a name");
+    (*name, Key::from_raw(owner))
+}
+
+/// How much more the blobs would take if each client's key had its own. A key's versions share theirs on every node.
+/// It reads the whole table.
 pub fn borrowed_bytes(view: &View) -> Result<u64> {
-    let mut last = None;
+    let (mut last, mut keys) = (None, BTreeSet::new());
     view.range(Table::Owners, &[], None).try_fold(0, |bytes, row| {
         let (at, row) = row?;
-        let name: Option<BlobName> = at.first_chunk().copied();
-        Ok(bytes + if std::mem::replace(&mut last, name) == name { format::decode::<u64>(&row)? } else { 0 })
+        let (name, owner) = parse(&at);
+        if last.replace(name) != Some(name) {
+            keys.clear();
+        }
+        Ok(bytes + if keys.insert(owner.client_key()) && keys.len() > 1 { format::decode::<u64>(&row)? } else { 0 })
     })
 }
 

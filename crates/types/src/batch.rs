@@ -67,7 +67,7 @@ pub enum Action {
     Move(#[n(0)] Source),
 }
 
-/// The key whose value and attributes are copied or moved. If it is absent, its condition fails.
+/// The key whose value and attributes are copied or moved. If it is absent, its condition fails. A copy's may [select a version](Key::at).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Source {
     #[n(0)]
@@ -117,6 +117,17 @@ impl Operation {
     pub fn keys(&self) -> impl Iterator<Item = &Key> {
         [&self.key].into_iter().chain(self.action.source().map(|source| &source.key))
     }
+
+    /// The same, with a version's key in place of the version. A key may be given a version of its own.
+    pub fn locked_keys(&self) -> impl Iterator<Item = Key> {
+        let source = match &self.action {
+            Action::Copy(from) if from.key.selector().is_some() => {
+                Some(from.key.client_key()).filter(|it| *it != self.key)
+            }
+            other => other.source().map(|from| from.key.clone()),
+        };
+        [self.key.clone()].into_iter().chain(source)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -150,8 +161,9 @@ impl Batch {
         if self.body_bytes() > MAX_BATCH_BYTES {
             return Err(BadBatch::TooLarge);
         }
+        let named = Vec::from_iter(self.operations.iter().flat_map(Operation::locked_keys));
         let (guarded, mut seen) = (self.guards.iter().map(|(key, _)| (key, Space::Internal)), BTreeSet::new());
-        self.keys().map(|key| (key, Space::User)).chain(guarded).try_for_each(|(key, space)| match () {
+        named.iter().map(|key| (key, Space::User)).chain(guarded).try_for_each(|(key, space)| match () {
             () if !key.is_in(space) || !key.could_be_stored() => Err(BadBatch::WrongSpace(key.clone())),
             () if !seen.insert(key) => Err(BadBatch::Repeated(key.clone())),
             () => Ok(()),
@@ -163,9 +175,9 @@ impl Batch {
         self.operations.iter().flat_map(Operation::keys)
     }
 
-    /// Its greatest key. The log of that key's range decides it.
+    /// Its greatest key, but for those that select a version. The log of that key's range decides it.
     pub fn home(&self) -> &Key {
-        self.keys().max().expect("a batch has been checked")
+        self.keys().filter(|key| key.selector().is_none()).max().expect("a batch has been checked")
     }
 
     pub fn body_bytes(&self) -> u64 {

@@ -75,6 +75,6 @@ impl Item {
     /// this is no MD5, and they take what follows for the count of parts.
     pub fn s3_etag(&self) -> String {
         let is_plain = |etag: &&String| etag.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-');
-        self.attributes.get(S3_ETAG).filter(is_plain).cloned().unwrap_or_else(|| format!("{}-1", self.version))
+        self.attributes.get(S3_ETAG).filter(is_plain).cloned().unwrap_or_else(|| format!("{}-1", self.first_version()))
     }
 }

@@ -220,7 +220,7 @@ mod tests {
 
     fn item(modified_unix_ms: u64) -> Item {
         let (version, fingerprint, attributes, form) = Default::default();
-        Item { version, fingerprint, modified_unix_ms, attributes, form, tail: None, stamped: None }
+        Item { version, fingerprint, modified_unix_ms, attributes, form, tail: None, stamped: None, versioning: None }
     }
 
     fn put(last: Option<&Item>, now_unix_ms: u64, given_unix_ms: Option<u64>) -> Item {

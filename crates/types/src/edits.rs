@@ -258,6 +258,7 @@ impl Item {
             form: self.form,
             tail: Some(Box::new(tail)),
             stamped: None,
+            versioning: None,
         }
     }
 }

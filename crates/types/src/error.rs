@@ -30,6 +30,9 @@ pub enum Error {
     /// Format 5.
     #[error("the changes since that point are no longer known; scan again without `since`")]
     PointGone,
+    /// Format 5. Not applied.
+    #[error("the key can keep no more versions, as the limit is 10,000; nothing changed, so delete some of them")]
+    TooManyVersions,
 }
 
 /// What a request waits for, and is refused for once it has waited too long.
@@ -77,7 +80,7 @@ impl Limit {
 }
 
 /// An error travels as one number. Those from 40 are format 3, 48 is format 4, and those from 49 format 5.
-const NUMBERS: [(u8, Error); 18] = [
+const NUMBERS: [(u8, Error); 19] = [
     (0, Error::Overloaded(Limit::Unknown)),
     (1, Error::Unavailable),
     (2, Error::OutcomeUnknown),
@@ -96,6 +99,7 @@ const NUMBERS: [(u8, Error); 18] = [
     (48, Error::Overloaded(Limit::LostOutcomes)),
     (49, Error::OutcomeForgotten),
     (80, Error::PointGone),
+    (90, Error::TooManyVersions),
 ];
 
 impl Error {

@@ -110,15 +110,22 @@ pub struct Item {
     #[serde(skip)]
     #[n(6)]
     pub stamped: Option<Stamped>,
+    /// Format 5.
+    #[serde(skip)]
+    #[n(7)]
+    pub versioning: Option<Box<crate::VersionInfo>>,
 }
 
 /// The derived one would count a plain form that later fields follow as a null, though it is written in full.
 impl<C> CborLen<C> for Item {
     fn cbor_len(&self, context: &mut C) -> usize {
-        let Self { version, fingerprint, modified_unix_ms, attributes, form, tail, stamped } = self;
+        let Self { version, fingerprint, modified_unix_ms, attributes, form, tail, stamped, versioning } = self;
         let first_bytes = (version, fingerprint, modified_unix_ms, attributes).cbor_len(context);
-        let later_bytes = [form.cbor_len(context), tail.cbor_len(context), stamped.cbor_len(context)];
-        let last = [!form.is_default(), tail.is_some(), stamped.is_some()].iter().rposition(|&is_set| is_set);
+        let later_bytes =
+            [form.cbor_len(context), tail.cbor_len(context), stamped.cbor_len(context), versioning.cbor_len(context)];
+        let last = [!form.is_default(), tail.is_some(), stamped.is_some(), versioning.is_some()]
+            .iter()
+            .rposition(|&is_set| is_set);
         first_bytes + last.map_or(0, |last| later_bytes[..=last].iter().sum())
     }
 }

@@ -42,6 +42,7 @@ mod stamps;
 mod tables;
 mod time;
 pub mod timeouts;
+mod versions;
 
 pub use arrival::*;
 pub use batch::*;
@@ -80,3 +81,4 @@ pub use slowness::*;
 pub use stamps::*;
 pub use tables::*;
 pub use time::*;
+pub use versions::*;

@@ -34,6 +34,9 @@ pub enum Change {
     /// Format 5. How nodes pass on a [`Request::Batch`]. Front ends leave it alone.
     #[n(4)]
     Batch(#[n(0)] Box<crate::Batch>),
+    /// Format 5. Erases one version, by which its condition is judged. If that was the newest, the one before comes back.
+    #[n(5)]
+    Erase(#[n(0)] crate::VersionId),
     /// Format 5.
     #[n(10)]
     Mirror(#[n(0)] Box<crate::MirrorChange>),
@@ -46,7 +49,7 @@ impl Change {
             Self::Put { value, .. } => Some(value),
             Self::Patch(patch) => Some(&patch.edits),
             Self::Mirror(change) => change.item.as_ref().map(|_| &change.blob),
-            Self::Delete | Self::Nothing | Self::Batch(_) => None,
+            Self::Delete | Self::Erase(_) | Self::Nothing | Self::Batch(_) => None,
         }
     }
 
@@ -60,14 +63,17 @@ impl Change {
         match self {
             Self::Put { guard: Some(guard), .. } => guard.digest,
             Self::Batch(batch) => Some(batch.digest),
+            Self::Erase(id) => Some(xxhash_rust::xxh3::xxh3_64(&crate::format::encode(id))),
             _ => self.body().map(|body| xxhash_rust::xxh3::xxh3_64(body.bytes())),
         }
     }
 
     /// What a receipt keeps of its body. A patch's differs from that of a put of the same bytes.
     pub fn fingerprint(&self) -> Option<crate::Fingerprint> {
-        if let Self::Batch(_) = self {
-            return Some(crate::BATCH_BODY);
+        match self {
+            Self::Batch(_) => return Some(crate::BATCH_BODY),
+            Self::Erase(_) => return Some(crate::ERASURE_BODY),
+            _ => {}
         }
         let sent = self.body()?.fingerprint();
         Some(if let Self::Patch(_) = self { crate::Fingerprint { checksum: !sent.checksum, ..sent } } else { sent })
@@ -108,18 +114,22 @@ pub struct Write {
     /// With this, a plain put or delete need leave no receipt. Release 0.4.0 ignores it, and leaves one.
     #[n(6)]
     pub brief: Option<crate::Brief>,
+    /// Format 5. It takes the place of the key's rule, as for a restore.
+    #[n(7)]
+    pub keep: Option<Box<crate::Keep>>,
 }
 
 impl Write {
     /// With no idempotency key.
     pub fn new(key: Key, change: Change, condition: Condition) -> Self {
-        Self { key, change, condition, idempotency_key: None, permit: None, options: None, brief: None }
+        Self { key, change, condition, idempotency_key: None, permit: None, options: None, brief: None, keep: None }
     }
 
     /// The oldest format that has all of it.
     pub fn format(&self) -> Format {
         let is_new = self.options.is_some()
-            || matches!(self.change, Change::Nothing | Change::Batch(_) | Change::Mirror(_))
+            || self.keep.is_some()
+            || matches!(self.change, Change::Nothing | Change::Batch(_) | Change::Erase(_) | Change::Mirror(_))
             || self.condition.is_of_format_5();
         if is_new { Format::FIFTH } else { Format::FOURTH }
     }
@@ -149,12 +159,24 @@ pub enum Outcome {
     /// Only for a patch. Nothing changed.
     #[n(4)]
     Misfit(#[n(0)] Misfit),
-    /// Only for [`Change::Nothing`], and for a mirror's change that the key has already.
+    /// For [`Change::Nothing`], for a mirror's change that the key has already, and for the erasure of a version that it lacks.
     #[n(5)]
     Unchanged,
     /// Only for [`Change::Batch`].
     #[n(6)]
     Batch(#[n(0)] crate::BatchOutcome),
+    /// Format 5. As `Deleted`, and it has left this delete marker.
+    #[n(7)]
+    Marked {
+        #[n(0)]
+        id: crate::VersionId,
+    },
+    /// Only for [`Change::Erase`].
+    #[n(8)]
+    Erased {
+        #[n(0)]
+        was_marker: bool,
+    },
     /// Only for [`Change::Mirror`].
     #[n(10)]
     NotMirrored(#[n(0)] crate::MirrorRefusal),
@@ -162,7 +184,14 @@ pub enum Outcome {
 
 impl Outcome {
     pub fn took_effect(&self) -> bool {
-        matches!(self, Self::Stored { .. } | Self::Deleted | Self::Batch(crate::BatchOutcome::Applied(_)))
+        matches!(
+            self,
+            Self::Stored { .. }
+                | Self::Deleted
+                | Self::Marked { .. }
+                | Self::Erased { .. }
+                | Self::Batch(crate::BatchOutcome::Applied(_))
+        )
     }
 }
 
@@ -202,7 +231,7 @@ pub enum Request {
     /// Format 5. `Batched`. It must have passed its [check](crate::Batch::check).
     #[n(90)]
     Batch(#[n(0)] Box<crate::Batch>),
-    /// `Found` or `Absent`.
+    /// `Found` or `Absent`. From format 5, the key may [select a version](Key::at).
     #[n(1)]
     Get {
         #[n(0)]
@@ -529,6 +558,10 @@ pub enum Setback {
     /// Format 5. It is in a batch that was under way, and that may now be applied to only some of its keys.
     #[n(3)]
     Torn,
+    /// Format 5. No copy was left of one of its kept versions.
+    #[n(9)]
+    #[serde(rename = "lost_version")]
+    LostVersion,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]

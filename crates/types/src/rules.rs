@@ -3,8 +3,7 @@
 //! A leader looks up what a write keeps as it proposes that. When things are due is in no log: it follows from their dates and
 //! the rules of the day, so a rule that is lengthened or removed spares what is still there.
 
-use crate::{Item, Key, Space, Span, format::is_default};
-use minicbor::{CborLen, Decode, Encode};
+use crate::{Item, Keep, Key, Space, Span};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::Bound};
 
@@ -14,17 +13,6 @@ pub const RULES: &str = "rules";
 pub const EXPIRES: &str = "oncekv-expires-unix-ms";
 
 const DAY_MS: u64 = 86_400_000;
-
-/// What a write keeps of the value that it replaces.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
-pub struct Keep {
-    /// Only the last value of each such period is kept. With `None`, all are.
-    #[n(0)]
-    pub every_s: Option<u32>,
-    /// As S3's versioning can be.
-    #[cbor(n(1), default, skip_if = "is_default")]
-    pub is_suspended: bool,
-}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PrefixRules {
@@ -109,8 +97,8 @@ impl Rules {
     pub fn keep(&self, key: &Key) -> Option<Keep> {
         match (self.matching(key).find_map(|(_, rules)| rules.bucket.as_ref()?.versioning), self.history(key)) {
             (Some(Versioning::Enabled), _) => Some(Keep::default()),
-            (_, Some(History { every_s, .. })) => Some(Keep { every_s, is_suspended: false }),
-            (Some(Versioning::Suspended), None) => Some(Keep { every_s: None, is_suspended: true }),
+            (_, Some(History { every_s, .. })) => Some(Keep { every_s, is_suspended: false, restores: None }),
+            (Some(Versioning::Suspended), None) => Some(Keep { every_s: None, is_suspended: true, restores: None }),
             (None, None) => None,
         }
     }
@@ -243,6 +231,6 @@ mod tests {
         let (on, off) = (bucket(Versioning::Enabled), bucket(Versioning::Suspended));
         let rules = rules([("", every(1)), ("on/", on), ("on/drafts/", every(2)), ("off/", off)]);
         assert_eq!(["on/a", "on/drafts/a"].map(|name| rules.keep(&key(name))), [Some(Keep::default()); 2]);
-        assert_eq!(rules.keep(&key("off/a")), Some(Keep { every_s: None, is_suspended: true }));
+        assert_eq!(rules.keep(&key("off/a")), Some(Keep { every_s: None, is_suspended: true, restores: None }));
     }
 }

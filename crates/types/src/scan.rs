@@ -11,6 +11,10 @@ pub struct Scan {
     pub span: Span,
     #[n(1)]
     pub folders: Option<Folders>,
+    /// Format 5. Each key's current value is followed by its kept versions, the newest first. Their entries have that key too.
+    #[cbor(n(2), default, skip_if = "crate::format::is_default")]
+    #[serde(default, skip_serializing_if = "crate::format::is_default")]
+    pub versions: bool,
 }
 
 /// Folds the keys of each subfolder into one entry.

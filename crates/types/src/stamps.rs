@@ -87,6 +87,9 @@ pub struct Stamps {
     /// Of the last entry in which a key took the blobs of another.
     #[cbor(n(8), default, skip_if = "is_default")]
     pub last_move: Stamp,
+    /// Whether it has ever kept a version. Until then, nothing looks for one.
+    #[cbor(n(9), default, skip_if = "is_default")]
+    pub has_kept: bool,
     /// The serial of the last change of the [rules](crate::Rules) that may bear on its keys.
     #[cbor(n(10), default, skip_if = "is_default")]
     pub rules: u64,
@@ -130,6 +133,7 @@ impl Stamps {
             rules: self.rules.max(other.rules),
             has_had_expiries: self.has_had_expiries || other.has_had_expiries,
             mirror_fence: self.mirror_fence.max(other.mirror_fence),
+            has_kept: self.has_kept || other.has_kept,
             intents: self.intents + other.intents,
             covers_format_4: self.covers_format_4 && other.covers_format_4,
             latest_brief_ms: self.latest_brief_ms.max(other.latest_brief_ms),

@@ -2,7 +2,7 @@
 
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{
-    Attributes, BatchId, BatchOutcome, ClusterTime, Condition, Key, NameHash, RangeId, Term, Value, Version,
+    Attributes, BatchId, BatchOutcome, ClusterTime, Condition, Keep, Key, NameHash, RangeId, Term, Value, Version,
 };
 
 /// One try at a batch, and where to ask how it ended.
@@ -32,6 +32,15 @@ pub struct Clause {
     /// The version from which a new value was made. If the key has another, the batch must be tried again.
     #[n(5)]
     pub read: Option<Version>,
+    /// The same for a copy of one of its versions, which it must still have, whether as its value or in its history.
+    #[n(6)]
+    pub read_version: Option<Version>,
+    /// The range's leader sets it.
+    #[n(7)]
+    pub keep: Option<Keep>,
+    /// The key is the target of a copy or a move. So its value is kept even if it is not the last of its period.
+    #[cbor(n(8), default, skip_if = "std::ops::Not::not")]
+    pub is_transfer: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
@@ -58,7 +67,17 @@ pub enum Deed {
 impl Clause {
     /// It demands and does nothing.
     pub fn new(key: Key) -> Self {
-        Self { key, operation: None, is_source: false, condition: Condition::default(), deed: Deed::Keep, read: None }
+        Self {
+            key,
+            operation: None,
+            is_source: false,
+            condition: Condition::default(),
+            deed: Deed::Keep,
+            read: None,
+            read_version: None,
+            keep: None,
+            is_transfer: false,
+        }
     }
 
     pub fn taken(&self) -> Option<&Key> {

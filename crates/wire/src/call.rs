@@ -98,6 +98,9 @@ pub enum Op {
         /// Format 5. The span's parts. It asks only for the keys that have changed with a greater stamp.
         #[n(5)]
         since: Option<Vec<(Span, Stamp)>>,
+        /// Format 5. As [`oncekv_types::Scan::versions`].
+        #[n(6)]
+        versions: Option<bool>,
     },
     /// `Client(Done)`, once each range that the callee leads within the span has this stamp, or has just logged an entry.
     /// Format 5.

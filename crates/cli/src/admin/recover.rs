@@ -274,6 +274,7 @@ fn explain(setback: Setback) -> &'static str {
     match setback {
         Setback::Removed => "removed, since no copy of its value was left",
         Setback::Older => "may be older than its last write, which could not be kept",
+        Setback::LostVersion => "no copy was left of one of its kept versions",
         Setback::Torn => "it was in a batch that may now be applied to only some of its keys",
         Setback::Guessed => "its copies from release 0.2.0 differed, and the one with the later time was kept",
     }

@@ -110,6 +110,7 @@ async fn save(host: &Host) {
             permit: None,
             options: None,
             brief: None,
+            keep: None,
         };
         until(host, Request::Write(write), Some).await;
     }
@@ -257,6 +258,7 @@ async fn an_empty_node_is_not_told_of_a_founder_that_was_forgotten() {
             permit: None,
             options: None,
             brief: None,
+            keep: None,
         })
     };
     let value = Value::new(Default::default());

@@ -140,6 +140,11 @@ impl Env {
         self.time_of_day.past_unix_ms()
     }
 
+    /// What a write to the key must keep.
+    pub fn keep(&self, key: &Key) -> Option<oncekv_types::Keep> {
+        self.rules.latest().keep(key)
+    }
+
     /// How far this node's time of day is ahead of [`Env::today`].
     pub fn clock_error_seconds(&self) -> i64 {
         (self.now.unix_ms as i64 - self.today_unix_ms() as i64) / 1000

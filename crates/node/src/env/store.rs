@@ -4,7 +4,7 @@ use oncekv_storage::{
     Duty, Finished, Located, LookedUp, PinId, Reading, Record, Result, Room, Store, View,
     disk::{Done, Job, JobId, Work},
 };
-use oncekv_types::{Key, Moment, Span, Value, Version};
+use oncekv_types::{Blob, Key, Moment, Span, Value, Version};
 use std::{ops::Deref, sync::Arc};
 
 /// The right to change keys and logs. A node makes one, and `Replicas` keeps it to its own module.
@@ -115,6 +115,10 @@ impl StoreHandle {
 
     pub fn repair(&mut self, blobs: Vec<(Key, Version, Value)>) -> Result<Option<JobId>> {
         self.0.repair(blobs)
+    }
+
+    pub fn share_blob(&mut self, lender: &Key, key: &Key, blob: Blob) -> Result<()> {
+        self.0.share_blob(lender, key, blob)
     }
 
     pub fn set_duty(&mut self, duty: Duty) {

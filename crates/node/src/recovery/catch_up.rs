@@ -7,7 +7,7 @@
 //! If the leader knows which keys were written after the last entry that was applied to them here, only those are compared.
 //! Likewise for the keys' [other rows](rows), of which a busy range has millions.
 
-use super::{moved, repair::ValueRepair, snapshots::page_of_items};
+use super::{kin, moved, repair::ValueRepair, snapshots::page_of_items};
 use crate::{
     cx::Cx,
     env::Env,
@@ -21,10 +21,14 @@ use crate::{
     task::{Fail, Served, Shared},
 };
 use bytes::Bytes;
-use oncekv_storage::{Result, Room, View};
+use oncekv_storage::{Located, Result, Room, View};
 use oncekv_types::{AsOf, Format, Generation, Item, Key, NodeId, RangeId, Span, Unique};
 use oncekv_wire::{Op, Outline, Reply, RowKind};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 /// How many ranges one node copies at a time, and of how many more it copies the keys alone.
 const AT_ONCE: usize = 4;
@@ -51,6 +55,17 @@ struct Copy {
     /// The index had no room for some row, so the copy can't be finished. It goes on to remove what the leader no longer
     /// has, as that is what makes room.
     is_partial: Shared<bool>,
+    /// `None` unless the range has kept versions.
+    put_off: Option<Shared<PutOff>>,
+}
+
+/// A version's blobs may be here under the key that it had before it was kept or brought back, and may be one of only two
+/// copies. So nothing that a client's key has is replaced or removed until all its new versions have taken their blobs.
+#[derive(Default)]
+struct PutOff {
+    differences: Vec<Difference>,
+    /// The clients' keys for whose new versions the index may have had no room.
+    unfinished: BTreeSet<Key>,
 }
 
 impl CatchUp {
@@ -108,7 +123,8 @@ impl CatchUp {
         })?;
         let (target, span) = (Target { range, shape, as_of }, state.range.span.clone());
         let is_keys_only = state.range.is_stand_in(self.cx.env(|env| env.id));
-        let copy = Copy { target, leader, source, span, is_keys_only, is_partial: Shared::default() };
+        let put_off = state.stamps.has_kept.then(Shared::default);
+        let copy = Copy { target, leader, source, span, is_keys_only, is_partial: Shared::default(), put_off };
         let count = match &changes_only {
             Some(outline) => self.copy_changes(&copy, outline).await?,
             None => self.copy_items(&copy, &copy.span).await?,
@@ -167,7 +183,7 @@ impl CatchUp {
                 (differences, span, items) = self.cx.read_index(&view, step).await;
                 // What follows may wait for a merge, whose replaced tables this would keep.
                 drop(view);
-                self.adopt(copy, differences?).await?;
+                self.adopt(copy, differences?, Some(&span.start).filter(|next| **next < part.end)).await?;
             }
             from = next;
         }
@@ -187,25 +203,59 @@ impl CatchUp {
             changes.iter().for_each(|(key, item)| self.note_listed(key, item.as_ref()));
             self.cx.warm(changes.iter().map(|(key, _)| key)).await?;
             self.cx.with(|replicas, env| copy.target.remove_outdated(replicas, env, &changes))?;
-            self.adopt(copy, changes).await?;
+            self.adopt(copy, changes, next.as_ref()).await?;
             from = next;
         }
         Ok(Count::from_tally(outline.tally, outline.is_estimated))
     }
 
-    /// Takes the leader's items, and fetches the values that they need.
-    async fn adopt(&self, copy: &Copy, differences: Vec<Difference>) -> Served<()> {
+    /// Takes the leader's items, and fetches the values that they need. The listing goes on from `next`.
+    async fn adopt(&self, copy: &Copy, differences: Vec<Difference>, next: Option<&Key>) -> Served<()> {
         let items = differences.iter().flat_map(|(_, item)| item);
         self.cx.env(|env| items.for_each(|item| past_dates::note_stored(env, item)));
+        let mut needed = match &copy.put_off {
+            Some(put_off) => self.adopt_versions(copy, put_off, differences, next).await?,
+            None => self.adopt_items(copy, differences).await?,
+        };
+        needed.retain(|_| !copy.is_keys_only);
+        let still_wanted = || self.cx.with(|replicas, _| copy.target.span(replicas).map(drop));
+        // What finds no room is repaired later.
+        self.repair.copy(copy.leader, needed, still_wanted).await.map(drop)
+    }
+
+    /// Returns the blobs that they lack.
+    async fn adopt_items(&self, copy: &Copy, differences: Vec<Difference>) -> Served<Vec<Located>> {
         let mut needed = Vec::new();
         for step in in_steps(differences) {
             let step = self.those_that_fit(copy, step, takes_room).await?;
             needed.extend(self.cx.with(|replicas, env| copy.target.adopt_items(replicas, env, step))?);
         }
-        needed.retain(|_| !copy.is_keys_only);
-        let still_wanted = || self.cx.with(|replicas, _| copy.target.span(replicas).map(drop));
-        // What finds no room is repaired later.
-        self.repair.copy(copy.leader, needed, still_wanted).await.map(drop)
+        Ok(needed)
+    }
+
+    /// The same, in the order that [`PutOff`] demands.
+    async fn adopt_versions(
+        &self,
+        copy: &Copy,
+        put_off: &Shared<PutOff>,
+        mut differences: Vec<Difference>,
+        next: Option<&Key>,
+    ) -> Served<Vec<Located>> {
+        let added = Vec::from_iter(differences.extract_if(.., |(key, item)| key.is_kept() && item.is_some()));
+        let extended = BTreeSet::from_iter(added.iter().map(|(key, _)| key.client_key()));
+        let mut needed = kin::share(&self.cx, self.adopt_items(copy, added).await?).await?;
+        let (current, removed) = put_off.with(|put_off| {
+            put_off.unfinished.extend(extended.into_iter().filter(|_| copy.is_partial.with(|is_partial| *is_partial)));
+            put_off.differences.extend(differences);
+            let is_due = |(key, _): &mut Difference| next.is_none_or(|next| key.client_key().history().end <= *next);
+            // What a history loses makes room.
+            let is_safe = |(key, _): &Difference| !put_off.unfinished.contains(key);
+            put_off.differences.extract_if(.., is_due).filter(is_safe).partition(|(_, item)| item.is_some())
+        });
+        needed.extend(kin::share(&self.cx, self.adopt_items(copy, current).await?).await?);
+        self.adopt_items(copy, removed).await?;
+        needed.sort_by(|one, other| one.key.cmp(&other.key));
+        Ok(needed)
     }
 
     /// Waits until the index can take changes. If it stays short of room, leaves out those that would take more for good.

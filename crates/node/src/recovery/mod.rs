@@ -4,6 +4,7 @@ mod catch_up;
 mod contest;
 mod fill;
 mod force;
+mod kin;
 mod moved;
 mod old_keys;
 mod older_values;

@@ -14,6 +14,7 @@ use oncekv_storage::View;
 use oncekv_types::{Item, Key, NodeId, Span, Unique, Version};
 use oncekv_wire::{Op, RangeState, Reply};
 use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
 
 const KEYS_PER_STEP: usize = 4096;
 
@@ -53,7 +54,8 @@ pub(super) async fn find(cx: &Cx, repair: &ValueRepair, shape: Unique, source: S
         rest.start = next.unwrap_or_else(|| range.span.end.clone());
     }
     add_holders(cx, rest.clone(), &mut holders).await?;
-    let mut moved = Vec::from_iter(among(changed, &holders));
+    let mut moved = BTreeMap::new();
+    add_moved(changed, &holders, &mut moved);
     while !holders.is_empty() && !rest.is_empty() {
         let (op, end) = match rest.start < range.span.end {
             true => {
@@ -65,18 +67,21 @@ pub(super) async fn find(cx: &Cx, repair: &ValueRepair, shape: Unique, source: S
             return Err(Fail::Lost);
         };
         items.extend(unreadable.into_iter().flatten().map(|(key, item, _)| (key, item)));
-        moved.extend(among(items, &holders));
+        add_moved(items, &holders, &mut moved);
         rest.start = next.unwrap_or_else(|| end.clone());
     }
-    Ok(moved)
+    Ok(moved.into_values().collect())
 }
 
-fn among(items: Vec<(Key, Item)>, holders: &Holders) -> impl Iterator<Item = Moved> {
-    items.into_iter().filter_map(|(key, item)| {
+fn add_moved(items: Vec<(Key, Item)>, holders: &Holders, moved: &mut BTreeMap<Key, Moved>) {
+    for (key, item) in items {
         let held = item.blobs().filter_map(|blob| Some((holders.get(&blob.version)?.clone(), blob.version)));
-        let blobs = Vec::from_iter(held.filter(|(holder, _)| *holder != key));
-        (!blobs.is_empty()).then_some(Moved { key, item, blobs })
-    })
+        let (own, blobs) = (key.client_key(), Vec::from_iter(held.filter(|(holder, _)| *holder != key)));
+        // The copy itself passes blobs between a key's versions, unless that key is to be replaced before it begins.
+        if blobs.iter().any(|(holder, _)| holder.client_key() != own || moved.contains_key(&own)) {
+            moved.insert(key.clone(), Moved { key, item, blobs });
+        }
+    }
 }
 
 async fn add_holders(cx: &Cx, mut span: Span, holders: &mut Holders) -> Served<()> {

@@ -33,13 +33,13 @@ fn unapplied(group: &Group) -> Vec<Span> {
     let mut spans = Vec::new();
     for Proposal { command, .. } in group.unapplied(group.last().index).filter_map(|it| Proposal::decode(it)) {
         // It changes no value.
-        if !matches!(command, Command::EraseTombstones { .. }) {
+        if !matches!(command, Command::EraseTombstones { .. } | Command::EraseKept(_)) {
             let footprint = command.footprint();
             spans.extend(
                 footprint
                     .keys
                     .into_iter()
-                    .map(|key| Span::only(key.staged_for().as_ref().unwrap_or(key)))
+                    .map(|key| Span::only(&key.staged_for().unwrap_or_else(|| key.client_key())))
                     .chain(footprint.deletes.cloned()),
             );
         }
@@ -53,7 +53,10 @@ fn tally_after_log(replica: &Replica, view: &View) -> Result<Tally> {
     let (group, mut count, mut latest) = (replica.group(), replica.count(), BTreeMap::new());
     for Proposal { command, id, .. } in group.unapplied(group.last().index).filter_map(|it| Proposal::decode(it)) {
         let is_for_range = command.is_for(replica.range());
-        let Command::Write(WriteCommand { key, put, condition, edit, changes_nothing, .. }) = command else { continue };
+        let Command::Write(WriteCommand { key, put, condition, edit, changes_nothing, erases: None, .. }) = command
+        else {
+            continue;
+        };
         let old = match latest.get(&key) {
             Some(item) => Option::clone(item),
             None => view.item(&key)?.map(|record| record.item),

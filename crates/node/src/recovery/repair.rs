@@ -2,7 +2,10 @@
 //!
 //! A version's bytes never change, and each is checked against its fingerprint, so any node that has them will do.
 
-use super::old_keys::{self, OldKeys};
+use super::{
+    kin,
+    old_keys::{self, OldKeys},
+};
 use crate::{
     cx::Cx,
     env::Env,
@@ -125,8 +128,13 @@ impl ValueRepair {
 
     fn locate(&self, replicas: &Replicas, store: &Store, key: &Key, name: Version) -> Result<Option<Located>> {
         let unapplied = || locate_unapplied(store, replicas.owner(key)?.range().id, key, name);
-        match intents::locate(store.view(), key, name)?.or_else(|| store.locate_spare(key, name)).or_else(unapplied) {
-            None => self.old_keys.key_of(name).map_or(Ok(None), |old| intents::locate(store.view(), &old, name)),
+        let has_kept =
+            replicas.owner(key).is_none_or(|own| own.stamps().has_kept || !own.is_complete()) || key.is_kept();
+        match intents::locate(store.view(), key, name, has_kept)?
+            .or_else(|| store.locate_spare(key, name))
+            .or_else(unapplied)
+        {
+            None => self.old_keys.key_of(name).map_or(Ok(None), |old| intents::locate(store.view(), &old, name, false)),
             found => Ok(found),
         }
     }
@@ -169,13 +177,17 @@ impl ValueRepair {
     pub(super) async fn copy_noting(
         &self,
         from: NodeId,
-        mut wanted: Vec<Located>,
+        mut later: Vec<Located>,
         still_wanted: impl Fn() -> Served<()>,
         mut note_arrival: impl FnMut(&Located),
     ) -> Served<Stored> {
-        let mut stored = Stored::All;
-        while !wanted.is_empty() {
+        let (mut stored, mut wanted) = (Stored::All, Vec::new());
+        while !wanted.is_empty() || (!later.is_empty() && stored == Stored::All) {
             still_wanted()?;
+            if wanted.is_empty() {
+                (wanted, later) = kin::sift(&self.cx, later).await?;
+                continue;
+            }
             let chunk = self.next_chunk(&mut wanted);
             let bytes = chunk.iter().map(|located| u64::from(located.fingerprint.size_bytes)).sum();
             while !self.cx.env(|env| env.store.begin_copy(bytes)) {
@@ -201,7 +213,8 @@ impl ValueRepair {
         loop {
             self.cx.sleep(Duration::from_millis(500)).await;
             let (mut from, mut unfound, mut has_repaired) = (Key::default(), 0, false);
-            while let Some(mut wanted) = self.cx.with(|replicas, env| next_to_repair(replicas, env, &mut from))? {
+            while let Some(wanted) = self.cx.with(|replicas, env| next_to_repair(replicas, env, &mut from))? {
+                let (mut wanted, _for_next_round) = kin::sift(&self.cx, wanted).await?;
                 if !wanted.is_empty() {
                     let chunk = self.next_chunk(&mut wanted);
                     from = wanted.first().map_or(from, |rest| rest.key.clone());

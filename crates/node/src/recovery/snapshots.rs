@@ -14,9 +14,10 @@ use crate::{
     task::{Fail, Served, Shared},
 };
 use bytes::Bytes;
+use itertools::Itertools;
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Result, View};
-use oncekv_types::{Item, Key, LogIndex, Moment, NodeId, RangeId, ReplicaId, Span, Unique};
+use oncekv_types::{Item, Key, LogIndex, Moment, NodeId, RangeId, ReplicaId, Span, Stamp, Unique};
 use oncekv_wire::{Basis, Outline, Reply, RowKind};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -38,6 +39,8 @@ struct Snapshot {
     view: View,
     /// In order. If so, only these are listed.
     missed: Option<Arc<[Key]>>,
+    /// Of each history that starts at one of those, the versions are listed from this stamp on.
+    kept_from: Stamp,
     new_receipts: Option<Arc<NewReceipts>>,
 }
 
@@ -92,6 +95,7 @@ impl Snapshots {
                 span: state.range.span.clone(),
                 view: env.store.view().clone(),
                 missed: None,
+                kept_from: Stamp(0),
                 new_receipts: None,
             };
             // A repeat of this message takes another snapshot, so each has a name that only its own answer carries.
@@ -110,6 +114,7 @@ impl Snapshots {
         let changes_only = self.open.with(|open| {
             let snapshot = open.get_mut(&source).ok_or(Fail::Lost)?;
             Served::Ok(missed.filter(|missed| missed.deleted.len() <= most_spans).map(|missed| {
+                snapshot.kept_from = missed.kept_from;
                 (snapshot.missed, snapshot.new_receipts) = (Some(missed.keys.into()), missed.receipts.map(Arc::new));
                 let has_new_receipts_only = snapshot.new_receipts.is_some().then_some(true);
                 let (tally, is_estimated) = (count.tally(), count.estimated);
@@ -129,15 +134,14 @@ impl Snapshots {
 
     pub async fn list_items(&self, id: Unique, from: Key, end: Option<Key>) -> Served<Reply> {
         let (view, mut span, limit) = self.use_snapshot(id)?;
-        let missed = self.open.with(|open| open.get(&id)?.missed.clone()).filter(|_| end.is_none());
+        let missed = self
+            .open
+            .with(|open| open.get(&id).and_then(|it| Some((it.missed.clone()?, it.kept_from))))
+            .filter(|_| end.is_none());
         span.end = end.unwrap_or(span.end);
         let list = move |view: &View| match missed {
-            Some(keys) => {
-                let rest = &keys[keys.partition_point(|key| *key < from)..];
-                let look_up = |key: &Key| Ok((key.clone(), view.item(key)?.map(|record| record.item)));
-                page_of_items(rest.iter().map(look_up), limit, Option::as_ref)
-                    .map(|(changes, next)| Reply::Changes { changes, next })
-            }
+            Some((keys, kept_from)) => page_of_items(changes(view, &keys, kept_from, &from), limit, Option::as_ref)
+                .map(|(changes, next)| Reply::Changes { changes, next }),
             None => {
                 let items = view.items(&span.from(&from)).map(|row| row.map(|(key, record)| (key, record.item)));
                 page_of_items(items, limit, |item| Some(item)).map(|(items, next)| Reply::Items {
@@ -192,6 +196,30 @@ impl Snapshots {
             Ok((snapshot.view.clone(), snapshot.span.clone(), limit))
         })
     }
+}
+
+/// What these keys and the new parts of these histories have, in order.
+fn changes(
+    view: &View,
+    keys: &[Key],
+    kept_from: Stamp,
+    from: &Key,
+) -> impl Iterator<Item = Result<(Key, Option<Item>)>> {
+    let group_of = |key: &Key| if key.is_kept() { key.client_key().history().start } else { key.clone() };
+    let rest = &keys[keys.partition_point(|key| *key < group_of(from))..];
+    rest.chunk_by(move |one, next| next.is_kept() && group_of(one) == group_of(next)).flat_map(move |group| {
+        let history = group[0].starts_history().then(|| view.items(&Span::prefix(group[0].clone()).from(from)));
+        let added = history
+            .into_iter()
+            .flatten()
+            .take_while(move |row| !row.as_ref().is_ok_and(|it| it.1.item.stamp() < kept_from));
+        let named = group.iter().filter(move |key| *key >= from && !key.starts_history());
+        let named = named.map(move |key| Ok((key.clone(), view.item(key)?.map(|record| record.item))));
+        let added = added.map_ok(|(key, record)| (key, Some(record.item)));
+        added
+            .merge_by(named, |one, other| one.as_ref().ok().map(|it| &it.0) < other.as_ref().ok().map(|it| &it.0))
+            .dedup()
+    })
 }
 
 /// Those that exist.

@@ -74,7 +74,7 @@ pub(super) fn apply(
             return Ok(Fate::Void);
         }
         Command::DeleteSpan(deletion) => {
-            return Applying { replicas, env, range, as_of, time }.delete_span(deletion).map(Fate::Stepped);
+            return Applying { replicas, env, range, as_of, time }.delete_span(id, deletion);
         }
         Command::Resolve(resolution) => Applying { replicas, env, range, as_of, time }.resolve(resolution)?,
         Command::EraseDecision(holder) => Applying { replicas, env, range, as_of, time }.erase_decision(&holder)?,
@@ -84,6 +84,7 @@ pub(super) fn apply(
                 erased.iter().for_each(|tombstone| replica.stamps.erase(tombstone));
             }
         }
+        Command::EraseKept(keys) => Applying { replicas, env, range, as_of, time }.erase_kept(&keys)?,
         Command::CleanBundles(flags) => {
             let (store, start) = (env.store.writable(custody), &replica.range().span.start);
             flags.into_iter().try_for_each(|(bundle, stamp)| dirty::clean(store, start, bundle, stamp))?;
@@ -130,6 +131,7 @@ fn is_void(replica: &Replica, command: &Command, has_time: bool) -> bool {
     (replica.is_frozen() && *command != Command::Barrier)
         || !command.is_for(replica.range())
         || (is_undated && changes_items())
+        || (!has_time && command.footprint().histories.is_some())
 }
 
 /// A change of bounds or members, for the range's current generation. A node has one index, so none moves a value.

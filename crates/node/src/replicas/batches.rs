@@ -1,6 +1,7 @@
 //! Applies a batch's entries. None reads or writes a value: an item only goes from one key of the range to another, or to both.
 
 use super::{
+    history,
     intents::{self, Aim, Intent, Taking},
     tombstones,
     watchers::Fate,
@@ -8,7 +9,9 @@ use super::{
 };
 use oncekv_replication::{BatchCommand, BatchPhase, Resolution};
 use oncekv_storage::{Record, Result};
-use oncekv_types::{AsOf, BatchId, BatchOutcome, Item, Key, Misfit, Outcome, PIECES, Tombstone};
+use oncekv_types::{
+    AsOf, BatchId, BatchOutcome, Error, Item, Keep, Key, Misfit, Outcome, PIECES, Selector, Tombstone, VersionId,
+};
 use oncekv_wire::{Clause, Deed, Holder};
 
 /// Why the key's item keeps the batch from being applied, if it does.
@@ -26,26 +29,33 @@ impl Applying<'_> {
     /// For any phase but the staging. `as_of` is for the row that replaces a given one.
     pub fn batch(&mut self, command: BatchCommand, as_of: impl Fn(Option<&Record>) -> Option<AsOf>) -> Result<Fate> {
         let BatchCommand { holder, phase, clauses } = command;
-        let mut aims = Vec::with_capacity(clauses.len());
+        let mut intents = Vec::with_capacity(clauses.len());
         for clause in &clauses {
-            match self.judge(holder.batch, clause)? {
-                Ok(aim) => aims.push((&clause.key, aim)),
+            let aim = match self.judge(holder.batch, clause)? {
+                Ok(aim) => aim,
                 Err(fate) => return Ok(fate),
-            }
+            };
+            let Some(intent) = self.intent(&holder, clause, aim)? else {
+                return Ok(Fate::Refused(Error::TooManyVersions));
+            };
+            intents.push((&clause.key, intent));
         }
         match phase {
             BatchPhase::Stage => unreachable!("a staged value is applied as a put"),
             BatchPhase::Refuse(outcome) => return Ok(Fate::Written(Outcome::Batch(outcome))),
             BatchPhase::Prepare { .. } => {
-                aims.into_iter().try_for_each(|(key, aim)| self.lock(key, Intent { holder: holder.clone(), aim }))?;
+                intents.into_iter().try_for_each(|(key, intent)| self.lock(key, intent))?;
             }
             BatchPhase::Commit { prepared, .. } => {
-                for (key, aim) in aims {
+                for (key, intent) in intents {
                     self.unlock(key, holder.batch)?;
-                    self.carry_out(holder.batch, key, &aim, &as_of)?;
+                    self.carry_out(key, &intent, &as_of)?;
                 }
                 if !prepared.is_empty() {
-                    self.add_intent(&holder.home, &Intent { holder: holder.clone(), aim: Aim::Committed(prepared) });
+                    self.add_intent(
+                        &holder.home,
+                        &Intent { holder: holder.clone(), aim: Aim::Committed(prepared), keeping: None },
+                    );
                 }
             }
         }
@@ -55,8 +65,13 @@ impl Applying<'_> {
     pub fn resolve(&mut self, Resolution { batch, is_committed, keys, .. }: Resolution) -> Result<()> {
         let as_of = Some(self.as_of);
         for key in &keys {
-            if let Some(aim) = self.unlock(key, batch)?.filter(|aim| is_committed || *aim == Aim::Discard) {
-                self.carry_out(batch, key, &aim, |_| as_of)?;
+            if let Some(intent) = self.unlock(key, batch)?.filter(|it| is_committed || it.aim == Aim::Discard) {
+                if let Aim::Take(Taking { from, .. }) = &intent.aim
+                    && let Some(Intent { keeping: Some(keeping), .. }) = self.unlock(from, batch)?
+                {
+                    self.keep_before_move(from, &keeping)?;
+                }
+                self.carry_out(key, &intent, |_| as_of)?;
             }
         }
         Ok(())
@@ -78,6 +93,11 @@ impl Applying<'_> {
             return Ok(Err(Fate::Conflict));
         }
         if clause.read.is_some_and(|read| old.as_ref().is_none_or(|old| old.version != read)) {
+            return Ok(Err(Fate::Conflict));
+        }
+        if let Some(read) = clause.read_version
+            && history::select(view, &clause.key, Selector::Version(VersionId::Named(read)))?.is_none()
+        {
             return Ok(Err(Fate::Conflict));
         }
         if let Some(outcome) = objection(clause, old.as_ref()) {
@@ -111,24 +131,34 @@ impl Applying<'_> {
         Ok(Ok(Aim::Take(Taking { from, version, modified_unix_ms, stamped, is_shared })))
     }
 
-    fn carry_out(
-        &mut self,
-        batch: BatchId,
-        key: &Key,
-        aim: &Aim,
-        as_of: impl Fn(Option<&Record>) -> Option<AsOf>,
-    ) -> Result<()> {
+    /// `None` if the key can keep no more versions.
+    fn intent(&mut self, holder: &Holder, clause: &Clause, aim: Aim) -> Result<Option<Intent>> {
+        let Some(keep) = clause.keep.filter(|_| aim.changes()) else {
+            return Ok(Some(Intent { holder: holder.clone(), aim, keeping: None }));
+        };
+        let old = self.env.store.look_up_to_replace(&clause.key)?;
+        // No blob has the batch's own name.
+        let marker = (!matches!(aim, Aim::Take(_))).then_some(holder.batch.0);
+        let keep = Keep { every_s: keep.every_s.filter(|_| !clause.is_transfer), ..keep };
+        let keeping = self.plan_keeping(&clause.key, old.as_ref().map(|old| &old.item), keep, marker)?;
+        Ok(keeping.map(|keeping| Intent { holder: holder.clone(), aim, keeping: Some(keeping) }))
+    }
+
+    fn carry_out(&mut self, key: &Key, intent: &Intent, as_of: impl Fn(Option<&Record>) -> Option<AsOf>) -> Result<()> {
+        let Intent { holder, aim, keeping } = intent;
         match aim {
-            Aim::Keep | Aim::Give | Aim::Committed(_) => {}
-            Aim::Discard | Aim::Delete => self
-                .env
-                .store
-                .writable(self.replicas.custody)
-                .replaced_by_entry(key)?
-                .iter()
-                .for_each(|old| self.delete(key, old)),
+            Aim::Keep | Aim::Committed(_) => {}
+            Aim::Give => keeping.iter().try_for_each(|keeping| self.keep_before_move(key, keeping))?,
+            Aim::Discard | Aim::Delete => {
+                let old = self.env.store.writable(self.replicas.custody).replaced_by_entry(key)?;
+                match keeping {
+                    Some(keeping) => self.replace_keeping(key, old.as_deref(), None, keeping)?,
+                    None => old.iter().for_each(|old| self.delete(key, old)),
+                }
+            }
             Aim::Take(taking) => {
-                self.unlock(&taking.from, batch)?;
+                self.unlock(&taking.from, holder.batch)?;
+                keeping.iter().try_for_each(|keeping| self.keep_before_move(key, keeping))?;
                 let store = self.env.store.writable(self.replicas.custody);
                 // Only damage or a forced recovery takes an item that is locked.
                 let Some(taken) = store.replaced_by_entry(&taking.from)? else { return Ok(()) };
@@ -138,7 +168,7 @@ impl Applying<'_> {
                 }
                 let stamps = &mut self.replicas.at(self.range).stamps;
                 stamps.last_move = stamps.last;
-                let item = taking.item(&taken.item, stamps.last);
+                let item = taking.item(&taken.item, stamps.last, keeping.as_ref());
                 let give = if taking.is_shared { Self::share } else { Self::rename };
                 give(self, (&taking.from, &taken), key, old.as_deref(), item, as_of(old.as_deref()));
             }
@@ -154,10 +184,10 @@ impl Applying<'_> {
     }
 
     /// Removes the key's intent, if it is this batch's.
-    fn unlock(&mut self, key: &Key, batch: BatchId) -> Result<Option<Aim>> {
+    fn unlock(&mut self, key: &Key, batch: BatchId) -> Result<Option<Intent>> {
         let found = intents::get(self.env.store.view(), self.replicas.at(self.range), key)?;
         let own = found.filter(|intent| intent.holder.batch == batch);
-        Ok(own.inspect(|intent| self.remove_intent(key, intent)).map(|intent| intent.aim))
+        Ok(own.inspect(|intent| self.remove_intent(key, intent)))
     }
 
     fn add_intent(&mut self, key: &Key, intent: &Intent) {

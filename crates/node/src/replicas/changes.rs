@@ -14,8 +14,8 @@ use super::receipts::NewReceipts;
 use crate::records::LogEnd;
 use bytes::Bytes;
 use imbl::{OrdMap, Vector};
-use oncekv_replication::{Command, Footprint, Group, Proposal, Reshape, Surroundings};
-use oncekv_types::{Key, LogIndex, Position, RangeId, Span};
+use oncekv_replication::{Command, Footprint, Group, HistoryChange, Proposal, Reshape, Surroundings};
+use oncekv_types::{Key, LogIndex, Position, RangeId, Span, Stamp};
 use oncekv_wire::{Basis, Entry};
 use std::sync::Arc;
 
@@ -32,9 +32,11 @@ struct Written {
     /// The entry before the stretch, and then the first of each later term.
     terms: Vec<Position>,
     last: Position,
-    /// The index of the last entry that wrote each.
+    /// The index of the last entry that wrote each. The start of a key's history stands for the versions that were added to that.
     keys: OrdMap<Key, LogIndex>,
-    /// The spans that it may have deleted, each with its entry's index.
+    /// None of those versions has a lesser stamp.
+    kept_from: Stamp,
+    /// The spans in which it may have deleted or added any item, each with its entry's index.
     deleted: Vector<(Span, LogIndex)>,
     /// All that the entries after `receipts_after` may have made, in order.
     receipts: Vector<MadeReceipt>,
@@ -66,6 +68,7 @@ impl Written {
             terms: vec![position],
             last: position,
             keys: OrdMap::new(),
+            kept_from: Stamp(u64::MAX),
             deleted: Vector::new(),
             receipts: Vector::new(),
             receipts_after: position.index,
@@ -84,6 +87,7 @@ impl Written {
         let Footprint {
             keys,
             deletes,
+            histories,
             receipt,
             sweeps_receipts,
             reshapes,
@@ -100,11 +104,23 @@ impl Written {
             self.swept_at = position.index;
         }
         keys.iter().for_each(|key| self.note_key(key));
-        if let Some(span) = deletes {
-            self.bytes += 2 * KEY_OVERHEAD_BYTES + (span.start.raw().len() + span.end.raw().len()) as u64;
-            self.deleted.push_back((span.clone(), position.index));
+        deletes.into_iter().for_each(|span| self.note_span(span.with_histories()));
+        match histories.zip(proposal.time) {
+            Some((HistoryChange::Extends, time)) => {
+                self.kept_from = self.kept_from.min(Stamp::at(time.cluster));
+                keys.iter().filter(|key| !key.is_hidden()).for_each(|key| self.note_key(&key.history().start));
+            }
+            Some((HistoryChange::Any, _)) => {
+                keys.iter().filter(|key| !key.is_hidden()).for_each(|key| self.note_span(key.with_history()))
+            }
+            None => {}
         }
         receipt.into_iter().for_each(|(key, text)| self.note_receipt(key, text));
+    }
+
+    fn note_span(&mut self, span: Span) {
+        self.bytes += 2 * KEY_OVERHEAD_BYTES + (span.start.raw().len() + span.end.raw().len()) as u64;
+        self.deleted.push_back((span, self.last.index));
     }
 
     /// The key as it is kept, so that a long one's bytes are in memory once.
@@ -282,12 +298,13 @@ impl Missed {
     /// `None` if a merge is among the entries. It takes a while.
     pub fn within(self, span: &Span) -> Option<Listing> {
         let (mut keys, mut spans, mut receipts) = (Vec::new(), Vec::new(), None);
-        let is_one_log = self.0.len() == 1;
+        let (is_one_log, mut kept_from) = (self.0.len() == 1, Stamp(u64::MAX));
         for Stretch { since, mut written, kept } in self.0 {
             kept.iter().for_each(|(position, command)| written.add(*position, command));
             if !written.includes(since) {
                 return None;
             }
+            kept_from = kept_from.min(written.kept_from);
             let missed = written.keys.iter().filter(|&(key, &index)| index > since.index && span.contains(key));
             keys.extend(missed.map(|(key, _)| key.clone()));
             let deleted = written.deleted.iter().filter(|(_, index)| *index > since.index);
@@ -301,14 +318,16 @@ impl Missed {
         }
         keys.sort();
         keys.dedup();
-        Some(Listing { keys, deleted: spans, receipts })
+        spans.dedup();
+        Some(Listing { keys, kept_from, deleted: spans, receipts })
     }
 }
 
 /// What a member has missed of a span.
 pub struct Listing {
-    /// Those written, in order.
+    /// Those written, in order. The start of a key's history stands for its versions from the stamp `kept_from` on.
     pub keys: Vec<Key>,
+    pub kept_from: Stamp,
     pub deleted: Vec<Span>,
     /// `None` if others may have changed too.
     pub receipts: Option<NewReceipts>,
@@ -348,6 +367,8 @@ mod tests {
                 brief: None,
                 batch: None,
                 mirror: None,
+                erases: None,
+                keep: None,
             }),
         };
         let entry = |(index, name)| {

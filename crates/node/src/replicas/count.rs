@@ -1,4 +1,4 @@
-//! How many keys and bytes a range holds.
+//! How many keys and bytes a range holds. Kept versions count as internal keys, and only with their stored bytes.
 
 use oncekv_types::{Item, Key, Space, Tally};
 use std::ops::{Add, Sub};
@@ -19,9 +19,9 @@ impl Count {
         let count = |item: Option<&Item>| {
             item.map_or_else(Self::default, |item| Self {
                 keys: 1,
-                bytes: item.size_bytes() as i64,
-                stored_bytes: item.stored_bytes() as i64,
-                internal_keys: key.is_in(Space::Internal).into(),
+                bytes: if key.is_kept() { 0 } else { item.size_bytes() as i64 },
+                stored_bytes: item.counted_bytes() as i64,
+                internal_keys: (key.is_in(Space::Internal) || key.is_kept()).into(),
                 estimated: false,
             })
         };

@@ -53,5 +53,6 @@ pub fn decide(
         form,
         tail: None,
         stamped: None,
+        versioning: None,
     })
 }

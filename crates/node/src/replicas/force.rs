@@ -216,7 +216,9 @@ fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, rem
             // The writes after it did nothing.
             Command::Freeze { .. } => break,
             // No client was told of these, and the new range starts afresh.
-            Command::Age { .. } | Command::Anonymize(_) | Command::EraseTombstones { .. } => false,
+            Command::Age { .. } | Command::Anonymize(_) | Command::EraseTombstones { .. } | Command::EraseKept(_) => {
+                false
+            }
             Command::Barrier | Command::Check(_) | Command::CleanBundles(_) | Command::KeepBasesInPlace(_) => false,
             Command::Reconfigure { .. }
             | Command::FenceMirrors { .. }

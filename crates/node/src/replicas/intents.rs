@@ -6,6 +6,7 @@
 
 use super::{
     Replica, Replicas,
+    history::{self, Keeping},
     receipts::{bounds, filed_under, owner},
 };
 use minicbor::{CborLen, Decode, Encode};
@@ -21,6 +22,9 @@ pub struct Intent {
     pub holder: Holder,
     #[n(1)]
     pub aim: Aim,
+    /// If the key changes under a rule.
+    #[n(2)]
+    pub keeping: Option<Keeping>,
 }
 
 /// What becomes of a key if its intent's batch commits.
@@ -62,10 +66,11 @@ pub struct Taking {
 
 impl Taking {
     /// What the `taken` item becomes.
-    pub fn item(&self, taken: &Item, stamp: Stamp) -> Item {
+    pub fn item(&self, taken: &Item, stamp: Stamp, keeping: Option<&Keeping>) -> Item {
+        let versioning = keeping.map(|keeping| keeping.next.into());
         let origin = Some(taken.formed_version()).filter(|&origin| taken.tail.is_none() && origin != self.version);
         let stamped = Some(Stamped { stamp, origin, ..self.stamped });
-        Item { version: self.version, modified_unix_ms: self.modified_unix_ms, stamped, ..taken.clone() }
+        Item { version: self.version, modified_unix_ms: self.modified_unix_ms, stamped, versioning, ..taken.clone() }
     }
 }
 
@@ -177,27 +182,33 @@ pub(super) fn above_split(view: &View, replica: &Replica, at: &Key) -> Result<Op
 pub(super) fn mend_staged(store: &mut Store, span: &Span) -> Result<()> {
     let (view, mut takers) = (store.view().clone(), BTreeMap::new());
     for row in within(&view, span) {
-        if let (_, Intent { holder, aim: Aim::Take(taking) }) = row? {
+        if let (_, Intent { holder, aim: Aim::Take(taking), .. }) = row? {
             takers.insert(taking.from, holder);
         }
     }
     for key in view.keys(span).filter(|key| key.as_ref().map_or(true, Key::is_staged)) {
         let key = key?;
         match takers.remove(&key) {
-            Some(holder) => add(store, &mut Stamps::default(), &key, &Intent { holder, aim: Aim::Discard }),
+            Some(holder) => {
+                add(store, &mut Stamps::default(), &key, &Intent { holder, aim: Aim::Discard, keeping: None })
+            }
             None => view.item(&key)?.iter().for_each(|record| store.delete(&key, record)),
         }
     }
     Ok(())
 }
 
-/// Finds a key's blob for a peer. If it is a batch's, one of the two may still have it under its staged key.
-pub fn locate(view: &View, key: &Key, version: Version) -> Result<Option<Located>> {
+/// Finds a key's blob for a peer. One of the two may have it under its staged key, or with `has_kept`, as another version of that key.
+pub fn locate(view: &View, key: &Key, version: Version, has_kept: bool) -> Result<Option<Located>> {
     let under = |key: &Key| Ok(view.item(key)?.and_then(|record| record.locate_version(key, version)));
-    match under(key)? {
-        None => key.staged_for().or_else(|| key.staged(0, &Span::all())).map_or(Ok(None), |other| under(&other)),
-        found => Ok(found),
+    let mut found = under(key)?;
+    if found.is_none() {
+        found = key.staged_for().or_else(|| key.staged(0, &Span::all())).map_or(Ok(None), |other| under(&other))?;
     }
+    if found.is_none() && has_kept {
+        found = history::locate(view, key.staged_for().as_ref().unwrap_or(key), version)?;
+    }
+    Ok(found)
 }
 
 /// Checks that a complete replica counts its rows rightly, and that each staged item has the intent that will remove it.
@@ -221,7 +232,11 @@ mod tests {
         let (mut golden, holder) = (Golden::default(), Holder { batch: BatchId(UNIQUE), home: key() });
         let taking =
             Taking { from: key(), version: UNIQUE, modified_unix_ms: 1, stamped: Stamped::default(), is_shared: false };
-        golden.record(minicbor::bytes::ByteVec::from(decision_name(&holder))).record(Intent { holder, aim: Aim::Keep });
+        golden.record(minicbor::bytes::ByteVec::from(decision_name(&holder))).record(Intent {
+            holder,
+            aim: Aim::Keep,
+            keeping: None,
+        });
         golden.variants([
             Aim::Keep,
             Aim::Discard,

@@ -35,10 +35,10 @@ impl MissedBytes {
         if let Some((old, stamped)) = old.and_then(|old| Some((old, old.stamped?)))
             && let Some(stretch) = self.stretches.iter_mut().rfind(|it| it.after_stamp < stamped.stamp)
         {
-            stretch.bytes = stretch.bytes.saturating_sub(old.stored_bytes());
+            stretch.bytes = stretch.bytes.saturating_sub(old.counted_bytes());
         }
         if let Some((new, latest)) = new.zip(self.stretches.last_mut()) {
-            latest.bytes += new.stored_bytes();
+            latest.bytes += new.counted_bytes();
         }
     }
 

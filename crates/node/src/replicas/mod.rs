@@ -20,6 +20,7 @@ pub mod fates;
 pub mod force;
 mod gaps;
 mod guesses;
+pub mod history;
 mod holds;
 pub mod intents;
 mod latest;
@@ -50,6 +51,7 @@ pub mod steer;
 mod table;
 pub mod tick;
 pub mod tombstones;
+mod versions;
 mod watchers;
 mod write;
 

@@ -81,6 +81,7 @@ impl Remains {
         let mut needed = Vec::new();
         for (key, item, as_of) in rows {
             self.stamps.last = self.stamps.last.max(item.stamp());
+            self.stamps.has_kept |= key.is_kept();
             let own = store.view().item(&key)?;
             let theirs = self.guesses.get(&(copy, key.clone())).cloned().unwrap_or_default();
             let is_kept = match &own {
@@ -339,7 +340,10 @@ impl Remains {
     pub fn note(&mut self, key: Key, setback: Setback) {
         let (key, setback) = key.staged_for().map_or((key, setback), |key| (key, Setback::Torn));
         tracing::warn!(?key, ?setback, "a forced recovery may have cost this key its last write");
-        self.setbacks.insert(key, setback);
+        match key.is_kept() {
+            true => _ = self.setbacks.entry(key.client_key()).or_insert(Setback::LostVersion),
+            false => _ = self.setbacks.insert(key, setback),
+        }
     }
 
     pub fn report(self) -> Response {
@@ -378,7 +382,7 @@ fn is_guess(receipt: &Receipt) -> bool {
 fn made(receipt: &Receipt, item: Option<&Item>) -> bool {
     match (receipt.outcome, item) {
         (Outcome::Stored { version, .. }, Some(item)) => item.version == version,
-        (outcome, None) => outcome == Outcome::Deleted,
+        (outcome, None) => matches!(outcome, Outcome::Deleted | Outcome::Marked { .. }),
         _ => false,
     }
 }
@@ -421,6 +425,8 @@ mod tests {
             brief: None,
             batch: None,
             mirror: None,
+            erases: None,
+            keep: None,
         }
     }
 

@@ -60,6 +60,7 @@ pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, mu
             continue;
         }
         let replica = replicas.at(range);
+        command.follow_rules(|key| env.keep(key));
         replica.coming_locks.note(&command, last + (offered.len() as u64 + 1));
         // A resend has needed it only for that.
         command.brief.take_if(|_| command.idempotency_key.is_some());
@@ -176,6 +177,6 @@ pub fn current_part(
         serves && reached && !group.unapplied(commit.index).zip(group.applied().index.following()).any(is_touched)
     });
     let replica = current.ok_or_else(|| env.elsewhere(&span.start))?;
-    replica.meter.note_read(&span.start);
+    replica.meter.note_read(&span.start.client_key());
     Ok(span.intersection(&replica.range().span))
 }

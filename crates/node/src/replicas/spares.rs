@@ -29,7 +29,7 @@ pub(super) fn discard(store: &mut Store, at: usize) {
 pub fn reuse(replicas: &mut Replicas, env: &mut Env) -> Result<()> {
     let store = env.store.writable(replicas.custody);
     for (at, key, version) in list(store) {
-        let key = super::intents::locate(store.view(), &key, version)?.map_or(key, |blob| blob.key);
+        let key = super::intents::locate(store.view(), &key, version, true)?.map_or(key, |blob| blob.key);
         let waiting =
             store.view().item(&key)?.filter(|old| old.locate_missing(&key).any(|blob| blob.version == version));
         match (waiting, replicas.owner(&key).map(|owner| owner.phase().is_complete())) {

@@ -71,6 +71,12 @@ pub(super) fn split(
     if parent.stamps.have_begun() && has_room(&old.span.start, &at).and(has_room(&at, &old.span.end)).is_none() {
         return Ok(());
     }
+    for key in at.parted_keys().filter(|key| old.span.contains(key)) {
+        let has_history = parent.stamps.has_kept && env.store.view().keys(&key.history()).next().transpose()?.is_some();
+        if has_history || intents::get(env.store.view(), parent, &key)?.is_some_and(|it| it.keeping.is_some()) {
+            return Ok(());
+        }
+    }
     let Some(upper_intents) = intents::above_split(env.store.view(), parent, &at)? else { return Ok(()) };
     parent.stamps.intents -= upper_intents;
     let born = |node| epochs.iter().find(|(of, _)| *of == node).map_or_else(Epoch::default, |&(_, epoch)| epoch);

@@ -19,9 +19,9 @@ pub enum Fate {
     Void,
     /// A batch's entry met another batch's lock, or a key that has changed. It did nothing, but its leader may use its id again.
     Conflict,
-    /// It was never proposed.
+    /// It was never proposed, or it did nothing.
     Refused(Error),
-    /// Nor was this, since it seems to [repeat](super::repeats) another.
+    /// It was not proposed, since it seems to [repeat](super::repeats) another.
     Repeat(Box<WriteCommand>),
 }
 

@@ -5,6 +5,7 @@ use super::{
     decide::{Decision, decide},
     dirty,
     guesses::Certainty,
+    history,
     intents::{self, Aim, Intent},
     mirror, receipts,
     table::Replicas,
@@ -16,7 +17,7 @@ use oncekv_placement::rescue::era;
 use oncekv_replication::{BatchPhase, SpanDeletion, WriteCommand};
 use oncekv_storage::{Place, Record, Result};
 use oncekv_types::{
-    AsOf, EntryTime, GivenDate, Item, Key, Outcome, RangeId, Space, Stamp, Stamps, Step, Tombstone, Version,
+    AsOf, EntryTime, Error, GivenDate, Item, Key, Outcome, RangeId, Space, Stamp, Stamps, Step, Tombstone, Version,
 };
 use oncekv_wire::{Origin, Receipt};
 
@@ -47,14 +48,20 @@ impl Applying<'_> {
             store.discard(place);
             return Ok(Fate::Void);
         }
-        replica
-            .meter
-            .note_write(write.key.staged_for().as_ref().unwrap_or(&write.key), write.stored_bytes().unwrap_or(0));
+        replica.meter.note_write(
+            &write.key.staged_for().unwrap_or_else(|| write.key.client_key()),
+            write.stored_bytes().unwrap_or(0),
+        );
         let certainty = Certainty::of(store, &write, self.as_of);
         let fate = match write.batch.take() {
-            None => self.change(version, &mut write, &certainty, place)?,
+            None => match write.erases.take() {
+                Some(id) => Fate::Written(
+                    self.erase(&write.key, *id, &write.condition, version, |old| certainty.as_of(Some(old)))?,
+                ),
+                None => self.change(version, &mut write, &certainty, place)?,
+            },
             Some(batch) if batch.phase == BatchPhase::Stage => {
-                self.lock(&write.key, Intent { holder: batch.holder, aim: Aim::Discard })?;
+                self.lock(&write.key, Intent { holder: batch.holder, aim: Aim::Discard, keeping: None })?;
                 self.change(version, &mut write, &certainty, place)?
             }
             Some(batch) => self.batch(*batch, |old| certainty.as_of(old))?,
@@ -96,46 +103,88 @@ impl Applying<'_> {
             let (stamps, old) = (&self.replicas.at(self.range).stamps, old.map(|old| &old.item));
             decision = mirror::refusal(store.view(), stamps, key, old, command)?.map_or(decision, Decision::Refuse);
         }
-        Ok(Fate::Written(match decision {
-            Decision::Void => {
-                store.discard(place);
-                return Ok(Fate::Void);
+        let (new, is_same) = match decision {
+            Decision::Void => return Ok(self.refuse(place, Fate::Void)),
+            Decision::Refuse(outcome) => return Ok(self.refuse(place, Fate::Written(outcome))),
+            Decision::Store(item) => {
+                let is_same = old.is_some_and(|old| old.item.version == item.version);
+                (Some(item), is_same)
             }
-            Decision::Refuse(outcome) => {
-                store.discard(place);
-                outcome
+            Decision::Delete => (None, false),
+        };
+        let mut keeping = None;
+        if let Some(keep) = write.keep.take().filter(|_| !is_same) {
+            keeping = self.plan_keeping(key, old.map(|old| &old.item), *keep, new.is_none().then_some(version))?;
+            if keeping.is_none() {
+                return Ok(self.refuse(place, Fate::Refused(Error::TooManyVersions)));
             }
-            Decision::Store(mut item) => {
-                match old.filter(|old| old.item.version == item.version) {
-                    // A purge's rewrite is no change to a client. Nor is an entry that a forced recovery applies again.
-                    Some(Record { item: same, .. }) => {
-                        (item.stamped, item.modified_unix_ms) = (same.stamped, same.modified_unix_ms);
-                    }
-                    None => {
-                        self.replicas.client_bytes += body.map_or(0, |body| u64::from(body.size_bytes));
-                        self.date(key, old, &mut item, given)?;
-                        write.mirror.iter().for_each(|command| mirror::adopt(&mut item, command));
-                    }
-                }
-                self.store(key, old, item, certainty.as_of(old), place)
+        }
+        let Some(mut item) = new else {
+            match &keeping {
+                Some(keeping) => self.replace_keeping(key, old, None, keeping)?,
+                None => old.into_iter().for_each(|old| self.delete(key, old)),
             }
-            Decision::Delete => {
-                old.into_iter().for_each(|old| self.delete(key, old));
-                Outcome::Deleted
+            let marker = keeping.and_then(|keeping| keeping.marker_id());
+            return Ok(Fate::Written(marker.map_or(Outcome::Deleted, |id| Outcome::Marked { id })));
+        };
+        match old.filter(|_| is_same) {
+            // A purge's rewrite is no change to a client. Nor is an entry that a forced recovery applies again.
+            Some(Record { item: same, .. }) => {
+                (item.stamped, item.modified_unix_ms) = (same.stamped, same.modified_unix_ms);
+                item.versioning = same.versioning.clone();
+                item.versioning.iter_mut().for_each(|it| it.shared_bytes = 0);
             }
-        }))
+            None => {
+                self.replicas.client_bytes += body.map_or(0, |body| u64::from(body.size_bytes));
+                self.date(key, old, &mut item, given)?;
+write.mirror.iter().for_each(|command| mirror::adopt(&mut item, command));
+            }
+        }
+        let stored = Outcome::Stored { version: item.version, modified_unix_ms: item.modified_unix_ms };
+        match &keeping {
+            Some(keeping) => self.replace_keeping(key, old, Some((item, certainty.as_of(old), place)), keeping)?,
+            None => self.store(key, old, item, certainty.as_of(old), place),
+        }
+        Ok(Fate::Written(stored))
     }
 
-    pub fn delete_span(&mut self, SpanDeletion { step, found, idempotency_key }: SpanDeletion) -> Result<Step> {
+    fn refuse(&mut self, place: Place, fate: Fate) -> Fate {
+        self.env.store.writable(self.replicas.custody).discard(place);
+        fate
+    }
+
+    /// Any markers that it leaves get this version.
+    pub fn delete_span(
+        &mut self,
+        version: Version,
+        SpanDeletion { step, found, idempotency_key, keep }: SpanDeletion,
+    ) -> Result<Fate> {
         let (view, start) = (self.env.store.view().clone(), &self.replicas.at(self.range).range().span.start);
         if let Some(first) = receipts::find(&view, start, &step.start, &idempotency_key)?.and_then(|it| it.step) {
-            return Ok(first);
+            return Ok(Fate::Stepped(first));
+        }
+        for cramped in self.replicas.at(self.range).range().span.end.parted_keys() {
+            if keep.is_some() && found.contains(&cramped) && view.item(&cramped)?.is_some() {
+                return Ok(Fate::Refused(Error::TooManyVersions));
+            }
         }
         let mut done = Step { keys: 0, next: step.end };
-        for row in view.items(&found) {
-            let (key, record) = row?;
-            if !key.is_staged() {
-                self.delete(&key, &record);
+        for row in history::skipping(&view, &found) {
+            if let (key, Some(record)) = row?
+                && !key.is_staged()
+            {
+                match keep {
+                    Some(keep) => {
+                        let keeping = self.plan_keeping(&key, Some(&record.item), keep, Some(version))?;
+                        self.replace_keeping(
+                            &key,
+                            Some(&record),
+                            None,
+                            &keeping.expect("a value can always be deleted"),
+                        )?;
+                    }
+                    None => self.delete(&key, &record),
+                }
                 done.keys += 1;
             }
         }
@@ -143,27 +192,39 @@ impl Applying<'_> {
         let receipt = Receipt { step: Some(done.clone()), origin, ..Receipt::new(outcome) };
         let store = self.env.store.writable(self.replicas.custody);
         records::save_receipt(store, &receipts::key(&step.start, &idempotency_key), &receipt);
-        Ok(done)
+        Ok(Fate::Stepped(done))
     }
 
     /// Stamps and dates a key's next item, which takes the place of its tombstone.
     fn date(&mut self, key: &Key, old: Option<&Record>, item: &mut Item, given: Option<GivenDate>) -> Result<()> {
         let Some(EntryTime { unix_ms, .. }) = self.time else { return Ok(()) };
-        let Stamps { last: stamp, erased, has_had_tombstones, .. } = self.replicas.at(self.range).stamps;
         let before = match old {
             Some(Record { item: old, .. }) => {
                 Some(Tombstone { identity: given.and_then(|_| old.identity()), ..old.end(old.stamp(), unix_ms) })
             }
-            None if !has_had_tombstones => None,
-            None => tombstones::take(self.env.store.writable(self.replicas.custody), key, |_| true)?,
+            None => self.take_tombstone(key)?,
         };
         before.iter().for_each(|before| self.assert_follows(key, before.stamp));
+        self.begin(item, before, given);
+        Ok(())
+    }
+
+    pub fn take_tombstone(&mut self, key: &Key) -> Result<Option<Tombstone>> {
+        match self.replicas.at(self.range).stamps.has_had_tombstones {
+            true => tombstones::take(self.env.store.writable(self.replicas.custody), key, |_| true),
+            false => Ok(None),
+        }
+    }
+
+    /// `before` is what the key's last value has left, if that is known.
+    pub fn begin(&mut self, item: &mut Item, before: Option<Tombstone>, given: Option<GivenDate>) {
+        let unix_ms = self.time.expect("only format 5 stamps items").unix_ms;
+        let Stamps { last: stamp, erased, .. } = self.replicas.at(self.range).stamps;
         let before = before.unwrap_or(Tombstone { past: erased, ..Tombstone::default() });
         match given {
             Some(given) => item.begin_as_given(&before, stamp, unix_ms, given),
             None => item.begin(&before, stamp, unix_ms),
         }
-        Ok(())
     }
 
     fn flag_bundle(&mut self, key: &Key, old: Option<&Record>, new: Option<&Item>) {
@@ -176,16 +237,14 @@ impl Applying<'_> {
 
     /// A follower may apply a change long after a reader has had it.
     fn wake_readers(&mut self, key: &Key) {
-        if self.env.change_waiters.count() > 0 && !key.is_staged() && self.replicas.at(self.range).group.is_leader() {
+        if self.env.change_waiters.count() > 0 && !key.is_hidden() && self.replicas.at(self.range).group.is_leader() {
             self.env.change_waiters.on_change(key);
         }
     }
 
-    fn store(&mut self, key: &Key, old: Option<&Record>, item: Item, as_of: Option<AsOf>, place: Place) -> Outcome {
-        let stored = Outcome::Stored { version: item.version, modified_unix_ms: item.modified_unix_ms };
+    pub fn store(&mut self, key: &Key, old: Option<&Record>, item: Item, as_of: Option<AsOf>, place: Place) {
         self.note_stored(key, old, &item);
         self.env.store.writable(self.replicas.custody).put(key, old, item, as_of, place);
-        stored
     }
 
     pub fn delete(&mut self, key: &Key, old: &Record) {
@@ -206,7 +265,7 @@ impl Applying<'_> {
     }
 
     /// Every entry that gives a key an item comes through here.
-    fn note_stored(&mut self, key: &Key, old: Option<&Record>, item: &Item) {
+    pub fn note_stored(&mut self, key: &Key, old: Option<&Record>, item: &Item) {
         past_dates::note_stored(self.env, item);
         if self.time.is_some() && item.expires_unix_ms().is_some() {
             self.replicas.at(self.range).stamps.has_had_expiries = true;
@@ -218,7 +277,7 @@ impl Applying<'_> {
     }
 
     /// Every entry that takes a key's item away comes through here.
-    fn note_deleted(&mut self, key: &Key, old: &Record) {
+    pub fn note_deleted(&mut self, key: &Key, old: &Record) {
         self.flag_bundle(key, Some(old), None);
         self.wake_readers(key);
         let store = self.env.store.writable(self.replicas.custody);
@@ -228,7 +287,7 @@ impl Applying<'_> {
         match self.time {
             None => past_dates::note_deleted(self.env, key, &old.item),
             // No client reads the changes or the dates of the others.
-            Some(_) if !key.is_in(Space::User) || key.is_staged() => {}
+            Some(_) if !key.is_in(Space::User) || key.is_hidden() => {}
             Some(EntryTime { unix_ms, skips_tombstones, .. }) => {
                 let tombstone =
                     Tombstone { identity: old.item.identity(), ..old.item.end(replica.stamps.last, unix_ms) };

@@ -115,7 +115,9 @@ impl Services {
                 };
                 self.forwarder.write_taken(batch.into(), taken, caller.expect("a batch has one")).map_ok(answer).boxed()
             }
-            Request::GetWithin { key, room_bytes, range, receipt: None } if self.router.reads_here(&key) => {
+            Request::GetWithin { key, room_bytes, range, receipt: None }
+                if key.selector().is_none() && self.router.reads_here(&key) =>
+            {
                 self.get_here(key, room_bytes, range).boxed()
             }
             other => self.route_other(other, taken).boxed(),
@@ -138,13 +140,13 @@ impl Services {
             Request::Write(_) | Request::Batch(_) => unreachable!("a write finds its own way"),
             Request::Status => return self.coordination.status().await,
             Request::Get { ref key, value: true } | Request::GetWithin { ref key, receipt: None, .. }
-                if !self.has_replica(key) =>
+                if key.selector().is_none() && !self.has_replica(key) =>
             {
                 let key = key.clone();
                 let ask = |request| self.call_replica(&key, Who::Reader, request);
                 return Box::pin(self.hot.get(key.clone(), request, ask)).await;
             }
-            Request::Get { ref key, .. } | Request::GetWithin { ref key, .. } => (key.clone(), Who::Reader),
+            Request::Get { ref key, .. } | Request::GetWithin { ref key, .. } => (key.client_key(), Who::Reader),
             Request::GetStored { ref key, .. } => (key.clone(), Who::Reader),
             Request::FenceMirrors(ref span) => (span.start.clone(), Who::Leader),
             Request::Receipt { key, idempotency_key } => {
@@ -273,8 +275,9 @@ impl Services {
                 Box::pin(self.parts.open_held(&span, Duration::from_micros(hold_us))).await
             }
             Op::ConfirmPart(part, committed) => Box::pin(self.parts.confirm(part, committed.unwrap_or_default())).await,
-            Op::ReadPart { part, span, folders, size, is_first, since } => {
-                self.parts.read(PartRead { caller: from, part, span, folders, size, is_first, since }).await
+            Op::ReadPart { part, span, folders, size, is_first, since, versions } => {
+                let versions = versions == Some(true);
+                self.parts.read(PartRead { caller: from, part, span, folders, size, is_first, since, versions }).await
             }
             Op::RaiseStamps { span, least } => scans::raise_stamps(&self.cx, span, least).await.map(|()| DONE),
             Op::AwaitChange { wait, span, led } => self.change_waits.watch(wait, span, led).await.map(Reply::Client),

@@ -6,7 +6,7 @@
 use crate::replicas::intents::{Aim, Intent};
 use itertools::{EitherOrBoth, Itertools};
 use oncekv_storage::{Record, Result, View};
-use oncekv_types::{BatchId, Key, Span};
+use oncekv_types::{BatchId, Key, Span, Stamp};
 use std::collections::BTreeMap;
 
 /// What keys have in place of their records in a snapshot.
@@ -14,21 +14,36 @@ pub type Decided = BTreeMap<Key, Option<Record>>;
 
 /// An item has its intent's stamp. That is later than those of its key's earlier values, as the one that it will get is.
 pub fn decided(view: &View, intents: Vec<(Key, Intent)>, committed: &[BatchId]) -> Result<Decided> {
-    let outcome = |(key, Intent { aim, .. })| {
-        let Aim::Take(taking) = aim else { return Ok((key, None)) };
-        let mut record = view.item(&taking.from)?;
-        record.iter_mut().for_each(|record| record.item = taking.item(&record.item, taking.stamped.stamp));
-        Ok((key, record))
-    };
-    intents.into_iter().filter(|(_, intent)| committed.contains(&intent.holder.batch)).map(outcome).collect()
+    let mut decided = Decided::new();
+    for (key, Intent { aim, keeping, .. }) in intents.into_iter().filter(|(_, it)| committed.contains(&it.holder.batch))
+    {
+        let mut record = None;
+        if let Aim::Take(taking) = aim {
+            record = view.item(&taking.from)?;
+            record.iter_mut().for_each(|it| it.item = taking.item(&it.item, taking.stamped.stamp, keeping.as_ref()));
+        }
+        if let Some(keeping) = keeping {
+            decided.extend(keeping.erases.clone().map(|erased| (erased, None)));
+            // So they are the newest.
+            let stamp = Stamp(u64::MAX);
+            let kept = view.item(&key)?.and_then(|mut old| {
+                old.item = keeping.kept(&old.item, None, stamp)?;
+                Some(old)
+            });
+            let added = kept.into_iter().chain(keeping.marker(stamp).map(Record::empty));
+            decided.extend(added.map(|version| (version.item.position(&key), Some(version))));
+        }
+        decided.insert(key, record);
+    }
+    Ok(decided)
 }
 
-/// The span's rows as a client sees them. A key with no record has been deleted, and is left out unless those are wanted.
+/// The span's rows as a client sees them. A key with no record has been deleted.
 pub fn amend(
     rows: impl Iterator<Item = Result<(Key, Option<Record>)>>,
     decided: &Decided,
     span: Span,
-    wants_deleted: bool,
+    wants_versions: bool,
 ) -> impl Iterator<Item = Result<(Key, Option<Record>)>> {
     let decided = decided.range(span.start..).take_while(move |(key, _)| **key < span.end);
     let pairs = rows.merge_join_by(decided, |row, (key, _)| row.as_ref().ok().map(|row| &row.0).cmp(&Some(key)));
@@ -36,5 +51,5 @@ pub fn amend(
         EitherOrBoth::Left(row) => row,
         EitherOrBoth::Right((key, record)) | EitherOrBoth::Both(_, (key, record)) => Ok((key.clone(), record.clone())),
     });
-    amended.filter_ok(move |(key, record)| !key.is_staged() && (wants_deleted || record.is_some()))
+    amended.filter_ok(move |(key, record)| !key.is_hidden() || (wants_versions && key.is_kept() && record.is_some()))
 }

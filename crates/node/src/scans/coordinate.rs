@@ -281,7 +281,7 @@ impl Scans {
 
     async fn page(&self, cursor: Cursor, size: PageSize, is_first: bool) -> Served<Page> {
         let (mut entries, patience) = (Vec::new(), if is_first { Duration::ZERO } else { FIND_WITHIN });
-        let Scan { span, folders } = self.use_scan(cursor.scan, |open| open.scan.clone())?;
+        let Scan { span, folders, versions } = self.use_scan(cursor.scan, |open| open.scan.clone())?;
         let mut from = cursor.next.clone().max(span.start);
         let mut listed_bytes = 0;
         for visited in 0.. {
@@ -295,7 +295,15 @@ impl Scans {
             }
             let (span, size) = (Span { start: from, end: end.clone() }, PageSize { entries: room, ..size });
             let since = self.use_scan(cursor.scan, |open| Some(open.points.since.as_ref()?.within(&span)))?;
-            let op = Op::ReadPart { part, span, folders: folders.clone(), size, is_first, since };
+            let op = Op::ReadPart {
+                part,
+                span,
+                folders: folders.clone(),
+                size,
+                is_first,
+                since,
+                versions: versions.then_some(true),
+            };
             let Reply::PartPage { entries: more, next } = self.router.call_keeper(node, op, patience).await? else {
                 return Err(Error::ScanGone.into());
             };

@@ -11,14 +11,15 @@ use crate::{
     memory::{Line, Memory, Need},
     reads,
     recovery::ValueRepair,
-    replicas::{intents::Intent, receive},
+    replicas::{history, intents::Intent, receive},
     task::{Fail, Served, Shared},
 };
 use lru::LruCache;
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Located, PinId, Record, Result, View};
 use oncekv_types::{
-    BatchId, Error, Folders, Item, Key, Moment, NodeId, PageSize, RangeStamps, ScanEntry, Span, Stamp, Unique, Value,
+    BatchId, Error, Folders, Item, Key, Moment, NodeId, PageSize, RangeStamps, Scan, ScanEntry, Span, Stamp, Unique,
+    Value,
 };
 use oncekv_wire::{Holder, Reply};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -33,6 +34,8 @@ const SWEEP_TICKS: u64 = 50;
 const LIFE_WHILE_SHORT: Duration = Duration::from_secs(8);
 /// The same, until it is followed. Most listings are left after one page, and each keeps the changes made around it.
 const FIRST_LIFE_WHILE_SHORT: Duration = Duration::from_secs(3);
+/// A page ends after this many deleted keys that have kept versions.
+const MOST_PASSED: usize = 10_000;
 
 struct Part {
     view: View,
@@ -65,6 +68,7 @@ pub struct PartRead {
     pub size: PageSize,
     pub is_first: bool,
     pub since: Option<Vec<(Span, Stamp)>>,
+    pub versions: bool,
 }
 
 /// A page's entries without their values, where those are, and where the next page begins.
@@ -218,11 +222,11 @@ impl Parts {
     }
 
     pub async fn read(&self, read: PartRead) -> Served<Reply> {
-        let PartRead { caller, part: id, span, folders, size, is_first, since } = read;
+        let PartRead { caller, part: id, span, folders, size, is_first, since, versions } = read;
         let need = Need { line: Line::Listings, caller, bytes: size.listed_bytes() };
         let mut reservation = self.memory.take(need, !is_first).await?;
         let (view, decided) = self.keep(id)?;
-        let listing = move |view: &View| list(view, &decided, span, folders, since.as_deref(), size);
+        let listing = move |view: &View| list(view, &decided, Scan { span, folders, versions }, since.as_deref(), size);
         let (mut entries, wanted, next) = self.cx.unless_stalled(self.cx.read_index(&view, listing)).await??;
         if wanted.is_empty() {
             return Ok(Reply::PartPage { entries, next });
@@ -235,7 +239,7 @@ impl Parts {
             if let ScanEntry::Item { key, item, value } = entry {
                 *value = values.next().flatten();
                 if value.is_none() {
-                    let now = self.cx.env(|env| env.store.view().item(key))?;
+                    let now = self.cx.env(|env| env.store.view().item(&item.position(key)))?;
                     let current = now.is_some_and(|now| now.item == *item);
                     return Err(if current { Error::Unreadable } else { Error::ScanGone }.into());
                 }
@@ -276,13 +280,15 @@ impl Parts {
     }
 }
 
-/// The span's keys and records, or just those that have changed. Then a key that has been deleted comes too, with none.
+/// The span's keys and records, or just those that have changed. A key that has been deleted may come too, with none.
 fn rows<'a>(
     view: &'a View,
     span: Span,
     since: Option<&'a [(Span, Stamp)]>,
+    versions: bool,
 ) -> Box<dyn Iterator<Item = Result<(Key, Option<Record>)>> + 'a> {
     match since {
+        None if !versions => Box::new(history::skipping(view, &span)),
         None => Box::new(view.items(&span).map(|row| row.map(|(key, record)| (key, Some(record))))),
         Some(parts) => {
             Box::new(parts.iter().flat_map(move |(part, stamp)| view.changed_after(&part.intersection(&span), *stamp)))
@@ -293,16 +299,22 @@ fn rows<'a>(
 fn list(
     view: &View,
     decided: &Decided,
-    mut span: Span,
-    folders: Option<Folders>,
+    Scan { mut span, folders, versions }: Scan,
     since: Option<&[(Span, Stamp)]>,
     size: PageSize,
 ) -> Result<Listing> {
     let (mut entries, mut wanted) = (Vec::<ScanEntry>::new(), Vec::new());
-    let (mut value_bytes, mut listed_bytes) = (0, 0);
+    let (mut value_bytes, mut listed_bytes, mut passed) = (0, 0, 0);
     'seek: loop {
-        for row in batches::amend(rows(view, span.clone(), since), decided, span.clone(), since.is_some()) {
+        for row in batches::amend(rows(view, span.clone(), since, versions), decided, span.clone(), versions) {
             let (key, record) = row?;
+            if record.is_none() && since.is_none() {
+                passed += 1;
+                if passed == MOST_PASSED {
+                    return Ok((entries, wanted, Some(key)));
+                }
+                continue;
+            }
             let size_bytes = record.as_ref().map_or(0, |record| record.item.size_bytes());
             let fits = !size.values || value_bytes + size_bytes <= size.room_bytes.into();
             listed_bytes += entries.last().map_or(0, ScanEntry::memory_bytes);
@@ -311,7 +323,7 @@ fn list(
             if is_full || value_bytes >= PageSize::VALUE_BYTES || !(fits || entries.is_empty()) {
                 return Ok((entries, wanted, Some(key)));
             }
-            if let Some(folder) = folders.as_ref().and_then(|folders| folders.folder_of(&key)) {
+            if let Some(folder) = folders.as_ref().and_then(|folders| folders.folder_of(&key.client_key())) {
                 span.start = folder.prefix_end();
                 entries.push(ScanEntry::Folder(folder));
                 continue 'seek;
@@ -325,6 +337,7 @@ fn list(
                 wanted.extend(record.locate_all(&key));
             }
             let too_large = (!fits).then(|| key.successor());
+            let key = if key.is_kept() { key.client_key() } else { key };
             entries.push(ScanEntry::Item { key, item: record.item, value: None });
             if too_large.is_some() {
                 return Ok((entries, wanted, too_large));

@@ -142,7 +142,7 @@ impl ChangeWaits {
             parts
                 .iter()
                 .find_map(|(part, stamp)| {
-                    view.changed_after(part, *stamp).find(|row| !row.as_ref().is_ok_and(|(key, _)| key.is_staged()))
+                    view.changed_after(part, *stamp).find(|row| !row.as_ref().is_ok_and(|(key, _)| key.is_hidden()))
                 })
                 .transpose()
         };

@@ -129,7 +129,12 @@ impl Parcel {
             let index = after.index + 1 + at as u64;
             // Once an entry has been applied, the index decides: memory also holds values that are dead.
             let located = if index <= applied {
-                intents::locate(store.view(), &key, version)?
+                intents::locate(
+                    store.view(),
+                    &key,
+                    version,
+                    replicas.get(range).is_some_and(|own| own.stamps().has_kept),
+                )?
             } else {
                 entries[at].value = store.recent(version).cloned();
                 entries[at].value.is_none().then(|| store.locate_entry(range, index, &key, version)).flatten()

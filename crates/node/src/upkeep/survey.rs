@@ -8,14 +8,18 @@ use crate::{
 };
 use oncekv_storage::{Result, View};
 use oncekv_types::{Item, Key, RangeId, Span, Unique};
-use std::ops::ControlFlow;
+use std::{collections::BTreeMap, ops::ControlFlow, time::Duration};
 
 /// About 5 ms of work, so that lookups which wait for the same threads get their turn.
 const KEYS_PER_STEP: usize = 15_000;
+/// After a walk that has found only the versions of one key.
+const REST_WHEN_INDIVISIBLE: Duration = Duration::from_secs(10);
 
 pub async fn survey_forever(cx: Cx) -> Served<()> {
+    let mut resting = BTreeMap::new();
     loop {
         cx.tick().await;
+        resting.retain(|_, until| cx.now() < *until);
         let ranges = |wanted: fn(&Replica, &Env) -> bool| -> Vec<_> {
             cx.with(|replicas, env| {
                 replicas.iter().filter(|it| it.is_complete() && wanted(it, env)).map(|it| it.range().id).collect()
@@ -26,7 +30,9 @@ pub async fn survey_forever(cx: Cx) -> Served<()> {
             survive(recount(&cx, range).await)?;
         }
         for range in ranges(|replica, env| replica.standing().takes_entries() && is_oversized(replica, env)) {
-            survive(split(&cx, range).await)?;
+            if !resting.contains_key(&range) && survive(split(&cx, range).await)? == Some(false) {
+                resting.insert(range, cx.now() + REST_WHEN_INDIVISIBLE);
+            }
         }
     }
 }
@@ -80,16 +86,17 @@ async fn recount(cx: &Cx, range: RangeId) -> Served<()> {
     cx.with(|replicas, _| replicas.correct_count(range, shape, estimate, exact))
 }
 
-async fn split(cx: &Cx, range: RangeId) -> Served<()> {
+/// Returns whether it has found a place.
+async fn split(cx: &Cx, range: RangeId) -> Served<bool> {
     let (view, span, count, shape) = snapshot(cx, range)?;
     let by_bytes = cx.env(|env| count.tally().keys <= env.settings.range_max_keys);
     let middle =
         Middle { by_bytes, total: if by_bytes { count.stored_bytes } else { count.keys }, ..Middle::default() };
-    let at = walk(cx, &view, span, middle, Middle::visit).await?.best.ok_or(Fail::Lost)?;
+    let Some(at) = walk(cx, &view, span, middle, Middle::visit).await?.best else { return Ok(false) };
     cx.with(|replicas, env| {
         replicas.in_shape(range, shape)?;
         steer::propose_splits(replicas, env, range, vec![at]);
-        Ok(())
+        Ok(true)
     })
 }
 
@@ -108,7 +115,9 @@ impl Middle {
         if key.is_staged() {
             return ControlFlow::Continue(());
         }
-        if let Some(previous) = &self.previous {
+        let key = key.client_key();
+        let is_next = self.previous.as_ref() < Some(&key);
+        if let Some(previous) = self.previous.as_ref().filter(|_| is_next) {
             let here = boundary(previous, &key);
             // Before the middle, the latest gap stands in, in case a large value covers all of it.
             let before_middle = self.passed * 5 <= self.total * 2;
@@ -116,8 +125,10 @@ impl Middle {
                 self.best = Some(here);
             }
         }
-        self.passed += if self.by_bytes { item.stored_bytes() as i64 } else { 1 };
-        self.previous = Some(key);
+        self.passed += if self.by_bytes { item.counted_bytes() as i64 } else { 1 };
+        if is_next {
+            self.previous = Some(key);
+        }
         let is_past = self.passed * 5 > self.total * 3 && self.best.is_some();
         if is_past { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     }

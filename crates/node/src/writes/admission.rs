@@ -23,7 +23,7 @@ use oncekv_types::{
     BLOCK_BYTES, ClusterTime, Condition, Error, Format, KEEP_ALIVES, Key, Limit, Moment, NodeId, RangeId, Space, Term,
     Value, Version,
 };
-use oncekv_wire::{DiskQueue, Message, Party, ShortIndex};
+use oncekv_wire::{Deed, DiskQueue, Message, Party, ShortIndex};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::{collections::BTreeMap, time::Duration};
 
@@ -240,6 +240,17 @@ fn fits_short_index(env: &mut Env, command: &WriteCommand, short: ShortIndex) ->
     /// A row of an item is longer than a receipt by at least this, but for the value and the idempotency key.
     const ITEM_BYTES: u64 = 40;
     let WriteCommand { key, condition, idempotency_key, .. } = command;
+    let mut deleted = command
+        .batch
+        .iter()
+        .flat_map(|it| &it.clauses)
+        .filter(|it| it.deed == Deed::Delete)
+        .map(|it| &it.key)
+        .chain(command.is_deletion().then_some(key));
+    // It would add a marker, and free nothing. A flush does neither.
+    if *condition != Condition::never() && deleted.any(|key| env.keep(key).is_some()) {
+        return false;
+    }
     if let Some(batch) = &command.batch {
         let has_room = |text: &String| env.allows_lone_receipt(key.raw().len() + text.len());
         return !short.awaits_merge && batch.taken().next().is_none() && idempotency_key.as_ref().is_none_or(has_room);

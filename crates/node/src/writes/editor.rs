@@ -31,6 +31,7 @@ const MAX_TAIL_BYTES: usize = 32 << 10;
 
 /// A tail is full at this many times the cube root of its blobs' size: 2 KB for 9 KB, and 10 KB for a megabyte.
 const TAIL_SCALE: f64 = 96.0;
+const KEPT_TAIL_BYTES: usize = 1024;
 /// A fold copies the value for each patch but an append. A tail ends once that comes to about this much.
 const FOLD_COPY_BYTES: u64 = 512 << 20;
 
@@ -93,6 +94,8 @@ impl Plan {
             brief: None,
             batch: None,
             mirror: None,
+            erases: None,
+            keep: None,
         };
         (Ready { range, term, version, command, blob, waiter, expiry, guarded_at: None }, fate)
     }
@@ -192,6 +195,9 @@ impl Editor {
             true => MAX_TAIL_BYTES,
             false => MAX_TAIL_BYTES.min((copies * patch.edits.size_bytes()) as usize),
         };
+        // Each kept version has its own copy of the tail.
+        let keeps_all = self.cx.env(|env| env.keep(key)).is_some_and(|keep| keep.every_s.is_none());
+        let most_bytes = if keeps_all { most_bytes.min(KEPT_TAIL_BYTES) } else { most_bytes };
         // Those behind it may all do nothing, and leave this tail for good. An append's hides no removed bytes.
         if has_more && patch.reach.is_append && patch.claims.is_empty() {
             return most_bytes;

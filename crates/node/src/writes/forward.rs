@@ -53,6 +53,7 @@ impl Forwarder {
             permit: None,
             options: None,
             brief: None,
+            keep: None,
         })
         .await?;
         Ok(Response::Done)

@@ -109,14 +109,15 @@ impl Leader {
 
     async fn propose(self: &Arc<Self>, attempt: Attempt) -> Served<Outcome> {
         let Attempt { range, term, version, write, waited_ms, expiry, caller, encoding } = attempt;
-        let Write { key, change, condition, idempotency_key, permit, options, brief } = write;
+        let Write { key, change, condition, idempotency_key, permit, options, brief, keep } = write;
         // Earlier tries count towards a write's wait, but it still gets some time here.
         let waited = Duration::from_millis(waited_ms.into()).min(WAIT_AT_MOST / 2);
         let since = Moment(self.cx.now().0.saturating_sub(waited));
         let waiter = Waiter { caller, tenant: Tenant::of(permit, &key), since };
         let is_plain = matches!(change, Change::Put { .. } | Change::Delete)
             && condition == Condition::default()
-            && options.is_none();
+            && options.is_none()
+            && keep.is_none();
         let (idempotency_key, brief) =
             self.cx.env(|env| briefs::sort(env, &key, idempotency_key, brief.filter(|_| is_plain)));
         let digest =
@@ -155,6 +156,7 @@ impl Leader {
         let _turn = self.turns.share(&key).await;
         let (mut dated, mut mirror) = (None, None);
         let changes_nothing = matches!(change, Change::Nothing);
+        let erases = if let Change::Erase(id) = change { Some(id.into()) } else { None };
         let (put, blob) = match change {
             Change::Put { value, attributes, modified_unix_ms, .. } => {
                 let fingerprint = encoding.as_ref().map_or(value.fingerprint(), |it| it.fingerprint);
@@ -177,7 +179,7 @@ impl Leader {
                 }
                 Err(outcome) => return Ok(outcome),
             },
-            Change::Delete | Change::Nothing | Change::Patch(_) | Change::Batch(_) => (None, None),
+            Change::Delete | Change::Erase(_) | Change::Nothing | Change::Patch(_) | Change::Batch(_) => (None, None),
         };
         let command = WriteCommand {
             key,
@@ -191,6 +193,8 @@ impl Leader {
             brief,
             batch: None,
             mirror,
+            keep,
+            erases,
         };
         let outcome = self.submit(Ready { range, term, version, command, blob, waiter, expiry, guarded_at }).await;
         if let Some(dated) = dated {

@@ -10,7 +10,7 @@ use crate::{
     cx::Cx,
     env::{Env, Taken},
     reads,
-    replicas::{Fate, Replicas, lost_receipts, receipts, repeats},
+    replicas::{Fate, Replicas, history, lost_receipts, receipts, repeats},
     routing::{Router, response},
     task::{FIND_WITHIN, Fail, Served},
 };
@@ -118,7 +118,7 @@ async fn plan(cx: &Cx, delete: &DeleteSpan, most_keys: usize) -> Served<ControlF
             return Served::Ok(Break(first));
         }
         let (step, found) = measure(view, part, most_keys)?;
-        Ok(Continue(Plan { deletion: SpanDeletion { step, found, idempotency_key }, range, applied }))
+        Ok(Continue(Plan { deletion: SpanDeletion { step, found, idempotency_key, keep: None }, range, applied }))
     };
     cx.unless_stalled(cx.read_index(&view, look)).await?
 }
@@ -128,20 +128,23 @@ impl Plan {
     /// is still no repeat, and under one rule.
     fn propose(self, replicas: &mut Replicas, env: &mut Env, start: &Key) -> Option<Receiver<Fate>> {
         let own = replicas.owner(start).filter(|own| repeats::may_propose_step(own, env, &self.deletion))?;
-        let SpanDeletion { step, found, idempotency_key } = self.deletion;
+        let SpanDeletion { step, found, idempotency_key, .. } = self.deletion;
         if !own.knows_rules(env) || env.rules.latest().next_bound(&step.start) < step.end {
             return None;
         }
         let written = own.written_after(self.applied).filter(|_| *own.range() == self.range);
         let found = written.map_or_else(|| step.clone(), |keys| widen(found, &step, keys));
-        let command = Command::DeleteSpan(SpanDeletion { step, found, idempotency_key });
+        let command = Command::DeleteSpan(SpanDeletion { keep: env.keep(&step.start), step, found, idempotency_key });
         replicas.propose(env, own.range().id, command).map(|(_, fate)| fate)
     }
 }
 
-/// A step that deletes nothing frees no room for its receipt.
-fn fits_short_index(env: &mut Env, SpanDeletion { step, found, idempotency_key }: &SpanDeletion) -> bool {
-    !found.is_empty() || env.allows_lone_receipt(step.start.raw().len() + step.end.raw().len() + idempotency_key.len())
+/// A step that deletes nothing frees no room for its receipt, and one that keeps versions takes more.
+fn fits_short_index(env: &mut Env, SpanDeletion { step, found, idempotency_key, .. }: &SpanDeletion) -> bool {
+    if !found.is_empty() {
+        return env.keep(&step.start).is_none();
+    }
+    env.allows_lone_receipt(step.start.raw().len() + step.end.raw().len() + idempotency_key.len())
 }
 
 /// What the members' indexes have room for.
@@ -184,14 +187,18 @@ async fn await_followers(cx: &Cx, range: RangeId) -> Served<()> {
 /// The first step, and the part of it that has keys.
 fn measure(view: &View, mut step: Span, most_keys: usize) -> Result<(Span, Span)> {
     let (mut first, mut last) = (None, None);
-    for (number, row) in view.keys(&step.clone()).filter(|row| !row.as_ref().is_ok_and(Key::is_staged)).enumerate() {
-        let key = row?;
+    for (number, row) in
+        history::skipping(view, &step).filter(|row| !row.as_ref().is_ok_and(|(key, _)| key.is_staged())).enumerate()
+    {
+        let (key, record) = row?;
         if number == most_keys {
             step.end = key;
             break;
         }
-        first.get_or_insert_with(|| key.clone());
-        last = Some(key);
+        if record.is_some() {
+            first.get_or_insert_with(|| key.clone());
+            last = Some(key);
+        }
     }
     let found = Span { start: first.unwrap_or_default(), end: last.map(|key| key.successor()).unwrap_or_default() };
     Ok((step, found))

@@ -73,6 +73,7 @@ impl Call<'_> {
                 permit: None,
                 options: None,
                 brief: None,
+                keep: None,
             };
             if let Outcome::Stored { .. } = self.store.write(write).await? {
                 let Some(preparation) = preparation else { break };

@@ -249,7 +249,7 @@ impl Try {
 pub fn applied(outcome: Outcome) -> S3Result<Option<u64>> {
     match outcome {
         Outcome::Stored { modified_unix_ms, .. } => Ok(Some(modified_unix_ms)),
-        Outcome::Deleted => Ok(Some(0)),
+        Outcome::Deleted | Outcome::Marked { .. } | Outcome::Erased { .. } => Ok(Some(0)),
         Outcome::ConditionFailed { .. } => Ok(None),
         Outcome::IdempotencyMismatch
         | Outcome::Misfit(_)

@@ -189,7 +189,11 @@ impl Values {
         loop {
             client.sleep(secs(4)).await;
             let span = Span::prefix(Key::new(Space::Internal, "large"));
-            let list = types::Request::List { scan: Scan { span, folders: None }, entries: 10, room_bytes: None };
+            let list = types::Request::List {
+                scan: Scan { span, folders: None, versions: false },
+                entries: 10,
+                room_bytes: None,
+            };
             let answer = client.call(list).await;
             if matches!(&answer, Ok(Response::Page(page)) if page.entries.is_empty()) {
                 return client.hit("large: all collected");

@@ -79,7 +79,8 @@ impl Cluster {
     /// Their parts would stay for a day, and the status counts their bytes.
     fn delete_abandoned_uploads(&mut self) -> Result<(), String> {
         let (node, span) = (self.any_node(), Span::prefix(Key::new(Space::Internal, "s3/")));
-        let list = Request::List { scan: Scan { span, folders: None }, entries: 1000, room_bytes: None };
+        let list =
+            Request::List { scan: Scan { span, folders: None, versions: false }, entries: 1000, room_bytes: None };
         let Ok(Response::Page(page)) = self.call(node, list) else { return Err("uploads are not listed".into()) };
         page.entries.into_iter().try_for_each(|entry| {
             let delete = Request::Write(Write::new(entry.key().clone(), Change::Delete, Condition::default()));

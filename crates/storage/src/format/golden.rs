@@ -36,6 +36,7 @@ fn records() -> [Record; 3] {
         form,
         tail: None,
         stamped: None,
+        versioning: None,
     };
     let base = Base { blob: blob(2), expanded_bytes: None };
     let delta = Form::Delta { stored: blob(3).fingerprint, base, spent_bytes: 4, sketch: None };

@@ -173,7 +173,16 @@ pub(super) mod tests {
 
     pub fn record(modified_unix_ms: u64) -> Record {
         let (version, fingerprint, attributes, form) = Default::default();
-        let item = Item { version, fingerprint, modified_unix_ms, attributes, form, tail: None, stamped: None };
+        let item = Item {
+            version,
+            fingerprint,
+            modified_unix_ms,
+            attributes,
+            form,
+            tail: None,
+            stamped: None,
+            versioning: None,
+        };
         Record { item, as_of: None, own: Slot::default(), base: None }
     }
 

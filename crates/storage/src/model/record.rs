@@ -58,6 +58,10 @@ impl Located {
         Self { key: key.clone(), version, fingerprint, slot: slot.clone() }
     }
 
+    pub fn blob(&self) -> Blob {
+        Blob { version: self.version, fingerprint: self.fingerprint }
+    }
+
     /// Where these of its bytes are on the disk. The fingerprint is still that of the whole.
     pub(crate) fn part(&self, bytes: &std::ops::Range<usize>) -> Self {
         let place = self.place().part(bytes.start as u32..bytes.end as u32);
@@ -70,6 +74,12 @@ impl Located {
 }
 
 impl Record {
+    /// For an item whose value is empty.
+    pub fn empty(item: Item) -> Self {
+        assert_eq!(item.stored_bytes(), 0, "{item:?} has bytes");
+        Self { item, as_of: None, own: Slot::new(Place::inline(Default::default()), 0), base: None }
+    }
+
     /// Whether any of its blobs is absent or damaged here.
     pub fn needs_repair(&self) -> bool {
         self.slots().any(Slot::needs_repair)

@@ -17,7 +17,7 @@ use crate::{
     space::Target,
 };
 use bytes::Bytes;
-use oncekv_types::{AsOf, Epoch, Fingerprint, Item, Key, LogIndex, RangeId, Span, Value, Version};
+use oncekv_types::{AsOf, Blob, Epoch, Fingerprint, Item, Key, LogIndex, RangeId, Span, Value, Version};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -170,6 +170,11 @@ impl Store {
         self.items().put(key, old, item, as_of, place);
     }
 
+    /// For an item whose value is empty, and a key that has none.
+    pub fn put_empty(&mut self, key: &Key, item: Item, as_of: AsOf) {
+        self.items().replace(key, None, Some(Record { as_of: Some(as_of), ..Record::empty(item) }));
+    }
+
     /// Gives a place to the blob of `old` that has this version, if it waits for repair. Otherwise discards it.
     pub fn supply(&mut self, key: &Key, old: &Record, version: Version, place: Place) {
         self.items().supply(key, old, version, place);
@@ -183,6 +188,23 @@ impl Store {
     /// The same, but the first key keeps its item, and both own the blobs.
     pub fn share(&mut self, lent: (&Key, &Record), key: &Key, old: Option<&Record>, item: Item, as_of: Option<AsOf>) {
         self.items().share(lent, key, old, item, as_of);
+    }
+
+    /// Makes `kept` a version in the key's history, with the blobs of `old`. The key then has its `next` item, or none.
+    pub fn keep(&mut self, key: &Key, old: &Record, kept: Item, next: Option<crate::Next>) {
+        self.items().keep((key, old), (&kept.position(key), kept), next);
+    }
+
+    /// Gives a key the blob that it lacks, if the `lender` has that. One that is damaged is left to repair, as the lender's may be the same.
+    pub fn share_blob(&mut self, lender: &Key, key: &Key, blob: Blob) -> Result<()> {
+        let lent = self.view().item(lender)?.filter(|lent| lent.intact_blobs().contains(&blob));
+        let lacking = self.view().item(key)?.filter(|it| it.blobs().any(|it| it.0 == blob && it.1.place.is_nowhere()));
+        if let Some((lent, lacking)) = lent.zip(lacking) {
+            let loan = self.begin_loan(lender, lent, blob.version);
+            self.supply_lent(key, &lacking, blob.version, &loan);
+            self.end_loan(loan);
+        }
+        Ok(())
     }
 
     /// For a blob that other keys are about to get, while this key's record may change.

@@ -59,6 +59,7 @@ fn imported_values_are_read_where_they_lie_and_the_epoch_goes_on() {
         form: Form::Plain,
         tail: None,
         stamped: None,
+        versioning: None,
     };
     let mut import = Import::new(Epoch(77), 10, 20);
     import.item(&key(0), item.clone(), Place::blocks([(id, 3, 1), (id, 1, 1)]), false);

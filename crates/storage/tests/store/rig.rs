@@ -336,6 +336,7 @@ impl Rig {
                     form,
                     tail: None,
                     stamped: None,
+                    versioning: None,
                 },
             ));
         }

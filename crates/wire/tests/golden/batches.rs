@@ -31,6 +31,9 @@ pub fn prepare() -> Box<Prepare> {
         condition: condition(),
         deed: Deed::Delete,
         read: Some(UNIQUE),
+        is_transfer: false,
+        keep: None,
+        read_version: None,
     };
     let section = Section {
         clauses: vec![clause],

@@ -25,6 +25,7 @@ pub fn item() -> Item {
         form: COMPRESSED,
         tail: None,
         stamped: None,
+        versioning: None,
     }
 }
 
@@ -46,6 +47,7 @@ pub fn write() -> Write {
         permit,
         options: None,
         brief: None,
+        keep: None,
     }
 }
 
@@ -115,10 +117,14 @@ fn requests() {
     golden.variants([
         Request::Write(write()),
         Request::Get { key: key(), value: true },
-        Request::Scan { scan: Scan { span: span(), folders: folders() }, page: PAGE_SIZE },
+        Request::Scan { scan: Scan { span: span(), folders: folders(), versions: false }, page: PAGE_SIZE },
         Request::NextPage { cursor: cursor(), page: PAGE_SIZE },
         Request::CloseScan(cursor()),
-        Request::List { scan: Scan { span: span(), folders: folders() }, entries: 1001, room_bytes: None },
+        Request::List {
+            scan: Scan { span: span(), folders: folders(), versions: false },
+            entries: 1001,
+            room_bytes: None,
+        },
         Request::Status,
         Request::Routes(span()),
         Request::Metrics,
@@ -147,7 +153,11 @@ fn requests() {
         Request::Purge { node, purge: 1 },
         Request::Vouch { node, absent: vec![node] },
         Request::Receipt { key: key(), idempotency_key: "i".into() },
-        Request::ScanChanges { scan: Scan { span: span(), folders: None }, since: Some(point()), page: PAGE_SIZE },
+        Request::ScanChanges {
+            scan: Scan { span: span(), folders: None, versions: false },
+            since: Some(point()),
+            page: PAGE_SIZE,
+        },
         Request::AwaitChange { span: span(), since: point() },
     ]);
     insta::assert_snapshot!(golden);
@@ -166,7 +176,15 @@ fn a_scan_of_changes() {
     let (mut golden, since) = (Golden::default(), Some(vec![(span(), Stamp(3))]));
     golden.record(Page { point: Some(point()), ..Page::default() });
     golden.record(Reply::Part(UNIQUE, vec![span()], Some(vec![range_stamps(3)]), None));
-    golden.record(Op::ReadPart { part: UNIQUE, span: span(), folders: None, size: PAGE_SIZE, is_first: true, since });
+    golden.record(Op::ReadPart {
+        part: UNIQUE,
+        span: span(),
+        folders: None,
+        size: PAGE_SIZE,
+        is_first: true,
+        since,
+        versions: None,
+    });
     insta::assert_snapshot!(golden);
 }
 

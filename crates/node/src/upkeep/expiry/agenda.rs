@@ -132,7 +132,7 @@ fn list(
         if due_keys == step_keys || number == ROWS_FACTOR * step_keys {
             return Ok(Listed { expiring, next: Some(key) });
         }
-        if let Some(due) = rules.expiry_unix_ms(&key, &item).filter(|_| key.is_in(Space::User) && !key.is_staged()) {
+        if let Some(due) = rules.expiry_unix_ms(&key, &item).filter(|_| key.is_in(Space::User) && !key.is_hidden()) {
             due_keys += usize::from(due <= today_unix_ms);
             expiring.push((due, key, item.version));
         }

@@ -51,8 +51,9 @@ fn range_of(env: &Env, key: &Key) -> Option<RangeId> {
 
 /// Sections that only lock the batch's keys, in their order.
 pub fn locks(env: &Env, batch: &Batch) -> Vec<Section> {
-    let keys = batch.keys().chain(batch.guards.iter().map(|(key, _)| key));
-    divide(env, keys.map(|key| (vec![Clause::new(key.clone())], None)).collect())
+    let keys =
+        batch.operations.iter().flat_map(Operation::locked_keys).chain(batch.guards.iter().map(|(key, _)| key.clone()));
+    divide(env, keys.map(|key| (vec![Clause::new(key)], None)).collect())
 }
 
 /// By the routes that this node knows. An entry for keys that are in several ranges after all is void.
@@ -95,7 +96,8 @@ fn sort<'a>(env: &Env, batch: &'a Batch, rewritten: &BTreeSet<&Key>) -> (Vec<Uni
                 let (from, condition) = (source.key.clone(), source.condition.clone());
                 let (is_move, read) = (matches!(action, Action::Move(_)), Clause::new(from.clone()));
                 let read = Clause { operation: Some(number), is_source: true, condition, ..read };
-                if !rewritten.contains(&from) && moves_in_place(env, &from, key) {
+                let target = Clause { is_transfer: true, ..target };
+                if !rewritten.contains(&from) && from.selector().is_none() && moves_in_place(env, &from, key) {
                     let (give, take) = match is_move {
                         true => (Deed::Give(source.shared), Deed::Take(from)),
                         false => (Deed::Lend(source.shared), Deed::Share(from)),
@@ -167,7 +169,7 @@ impl Leader {
         let (put_bytes, mut bytes) = (puts.map(|(value, _)| value.size_bytes()).sum::<u64>(), 0);
         let mut sizes = Vec::new();
         for (derived, found) in derived.iter_mut().zip(found) {
-            let item = found?.map(|(item, _)| item);
+            let item = found?.map(|(item, _)| item).filter(|item| !item.is_marker());
             sizes.push(item.as_ref().map_or(0, |item| item.fingerprint.size_bytes));
             bytes += derived.settle_on(item)?.max(sizes[sizes.len() - 1].into());
             if put_bytes + bytes > MAX_BATCH_BYTES {
@@ -196,7 +198,7 @@ impl Leader {
         else {
             return Err(Halt::Conflict);
         };
-        let mut attributes = std::mem::take(&mut item.attributes);
+        let (mut attributes, read_version) = (std::mem::take(&mut item.attributes), Some(item.first_version()));
         if let Action::Edit(patch) = derived.action {
             attributes.retain(|name, _| !is_derived(name));
             let plain = Item { fingerprint: value.fingerprint(), form: Form::Plain, tail: None, ..item };
@@ -209,6 +211,13 @@ impl Leader {
             };
         }
         Ok(match derived.target {
+            Some(target) if derived.read.key.selector().is_some() => match derived.read.key.client_key() {
+                own if own == target.key => vec![(vec![Clause { read_version, ..target }], Some((value, attributes)))],
+                other => vec![
+                    (vec![Clause { read_version, ..Clause::new(other) }], None),
+                    (vec![target], Some((value, attributes))),
+                ],
+            },
             Some(target) => vec![(vec![derived.read], None), (vec![target], Some((value, attributes)))],
             None => vec![(vec![derived.read], Some((value, attributes)))],
         })

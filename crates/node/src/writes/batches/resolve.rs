@@ -77,6 +77,9 @@ fn resolutions(batch: BatchId, is_committed: bool, own: Vec<(Key, Intent)>, most
         _ => None,
     };
     let all_taken = BTreeSet::from_iter(own.iter().filter_map(|(_, intent)| taken_by(intent)));
+    let erased_by = |intent: &Intent| intent.keeping.as_ref()?.erases.clone();
+    let mut erased =
+        BTreeMap::from_iter(own.iter().filter_map(|(key, intent)| Some((key.clone(), erased_by(intent)?))));
     let (mut resolutions, mut bytes) = (Vec::new(), most_bytes);
     for (key, intent) in own.into_iter().filter(|(key, _)| !all_taken.contains(key)) {
         if bytes >= most_bytes {
@@ -84,8 +87,9 @@ fn resolutions(batch: BatchId, is_committed: bool, own: Vec<(Key, Intent)>, most
             bytes = 0;
         }
         let (last, taken) = (resolutions.last_mut().expect("one has been begun"), taken_by(&intent));
-        bytes += minicbor::len((&key, &taken));
-        last.keys.push(key);
+        let versions = Vec::from_iter(taken.iter().chain([&key]).filter_map(|key| erased.remove(key)));
+        bytes += minicbor::len((&key, &taken, &versions));
+        last.keys.extend([key].into_iter().chain(versions));
         last.taken.extend(taken);
     }
     resolutions
@@ -136,7 +140,7 @@ pub async fn sweep_forever(cx: Cx, router: Arc<Router>) -> Served<()> {
     }
 }
 
-async fn sweep(cx: &Cx, router: &Router, key: Key, Intent { holder, aim }: Intent) -> Served<()> {
+async fn sweep(cx: &Cx, router: &Router, key: Key, Intent { holder, aim, .. }: Intent) -> Served<()> {
     if let Aim::Committed(spans) = aim {
         everywhere(cx, router, holder.batch, true, spans).await?;
         return erase_decision(cx, holder).await;

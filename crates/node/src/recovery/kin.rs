@@ -1,0 +1,53 @@
+//! Lets the versions of one key share their blobs here too, so that a base is fetched and stored once.
+
+use crate::{cx::Cx, replicas::history};
+use oncekv_storage::{Located, Result, View};
+use oncekv_types::{Key, Version};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Gives each of these the blob from another version of its key, if one has it. Returns those that have to be fetched.
+pub(super) async fn share(cx: &Cx, wanted: Vec<Located>) -> Result<Vec<Located>> {
+    if wanted.is_empty() {
+        return Ok(wanted);
+    }
+    let mut sought = BTreeMap::<Key, BTreeSet<Version>>::new();
+    wanted.iter().for_each(|blob| _ = sought.entry(blob.key.client_key()).or_default().insert(blob.version));
+    let view = cx.env(|env| env.store.view().clone());
+    let lenders = cx.read_index(&view, move |view: &View| lenders(view, sought)).await?;
+    cx.env(|env| {
+        let mut left = Vec::new();
+        for blob in wanted {
+            let Some(lender) = lenders.get(&(blob.key.client_key(), blob.version)) else {
+                left.push(blob);
+                continue;
+            };
+            env.store.share_blob(lender, &blob.key, blob.blob())?;
+            let record = env.store.view().item(&blob.key)?;
+            left.extend(record.is_none_or(|record| !record.intact_blobs().contains(&blob.blob())).then_some(blob));
+        }
+        Ok(left)
+    })
+}
+
+fn lenders(view: &View, sought: BTreeMap<Key, BTreeSet<Version>>) -> Result<BTreeMap<(Key, Version), Key>> {
+    let mut lenders = BTreeMap::new();
+    for (key, mut names) in sought {
+        let mut versions = history::versions(view, &key);
+        while !names.is_empty()
+            && let Some((lender, record)) = versions.next().transpose()?
+        {
+            let found = record.intact_blobs().into_iter().filter(|blob| names.remove(&blob.version));
+            lenders.extend(found.map(|blob| ((key.clone(), blob.version), lender.clone())));
+        }
+    }
+    Ok(lenders)
+}
+
+/// Returns those to fetch now, and those that can share their blobs afterwards.
+pub(super) async fn sift(cx: &Cx, wanted: Vec<Located>) -> Result<(Vec<Located>, Vec<Located>)> {
+    if !wanted.iter().any(|blob| blob.key.is_kept()) {
+        return Ok((wanted, Vec::new()));
+    }
+    let mut seen = BTreeSet::new();
+    Ok(share(cx, wanted).await?.into_iter().partition(|blob| seen.insert((blob.key.client_key(), blob.version))))
+}

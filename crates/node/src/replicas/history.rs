@@ -1,0 +1,153 @@
+//! Reads keys' histories, and works out what a write adds to one.
+//!
+//! A kept version is an item under a hidden key. So cleanup, repair, catch-up, salvage and `verify` take it as any other.
+//!
+//! Invariant: a key and its history are in one range.
+
+use minicbor::{CborLen, Decode, Encode};
+use oncekv_storage::{Located, Record, Result, View};
+use oncekv_types::{
+    Fingerprint, Item, Keep, Key, MAX_VERSIONS, Selector, Span, Stamp, Stamped, Version, VersionId, VersionInfo,
+};
+
+/// Stepping over this many rows costs about as much as a seek.
+const STEPS_BEFORE_SEEK: usize = 8;
+/// A peer that is further behind asks under the version's own key, once it has that.
+const NEWEST_SEARCHED: usize = 64;
+
+/// The span's kept versions, each with its hidden key.
+pub fn within<'a>(view: &'a View, span: &Span) -> impl Iterator<Item = Result<(Key, Item)>> + use<'a> {
+    view.items(span).filter_map(|row| row.map(|(key, record)| key.is_kept().then_some((key, record.item))).transpose())
+}
+
+/// The key's current value, and then its kept versions.
+pub fn versions<'a>(view: &'a View, key: &Key) -> impl Iterator<Item = Result<(Key, Record)>> + use<'a> {
+    let current = view.item(key).transpose().map(|record| Ok((key.clone(), record?)));
+    current.into_iter().chain([key.history()].into_iter().flat_map(|history| view.items(&history)))
+}
+
+pub fn select(view: &View, key: &Key, selector: Selector) -> Result<Option<(Key, Record)>> {
+    versions(view, key).find(|row| !row.as_ref().is_ok_and(|(_, record)| !selector.matches(&record.item))).transpose()
+}
+
+/// Looks among the newest versions of the same client's key.
+pub fn locate(view: &View, key: &Key, blob: Version) -> Result<Option<Located>> {
+    let mut newest = versions(view, &key.client_key()).take(NEWEST_SEARCHED);
+    newest.find_map(|row| row.map(|(key, record)| record.locate_version(&key, blob)).transpose()).transpose()
+}
+
+/// The span's items, without the kept versions. A key that has only those comes with no record, so that a walk can count it as work.
+pub fn skipping<'a>(view: &'a View, span: &Span) -> impl Iterator<Item = Result<(Key, Option<Record>)>> + use<'a> {
+    let (span, mut rows, mut last) = (span.clone(), view.items(span), None);
+    std::iter::from_fn(move || {
+        for steps in 1.. {
+            let key = match rows.next()? {
+                Ok((key, _)) if key.is_kept() => key.client_key(),
+                row => return Some(row.map(|(key, record)| (last.insert(key).clone(), Some(record)))),
+            };
+            if steps % STEPS_BEFORE_SEEK == 0 {
+                rows = view.items(&span.from(&key.history().end));
+            }
+            if span.start <= key && last.as_ref() < Some(&key) {
+                return Some(Ok((last.insert(key).clone(), None)));
+            }
+        }
+        None
+    })
+}
+
+/// A write under a rule, before it changes its key.
+pub struct Replacement<'a> {
+    pub key: &'a Key,
+    pub old: Option<&'a Item>,
+    pub keep: Keep,
+    /// The version of its marker, if it deletes.
+    pub marker: Option<Version>,
+    pub unix_ms: u64,
+}
+
+/// What that write does to the key's history.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct Keeping {
+    #[n(0)]
+    keeps_old: bool,
+    /// The new value will be kept too, and so can count the blobs that the two share.
+    #[n(1)]
+    keeps_all: bool,
+    /// That of the new value, or of the marker.
+    #[n(2)]
+    pub next: VersionInfo,
+    #[n(3)]
+    marker: Option<Version>,
+    #[n(4)]
+    unix_ms: u64,
+    /// The kept version whose id the new one takes.
+    #[n(5)]
+    pub erases: Option<Key>,
+}
+
+impl Replacement<'_> {
+    /// `None` if the key can keep no more. A range whose end has a zero byte may have no room for its history at all.
+    pub fn plan(self, view: &View, range: &Span) -> Result<Option<Keeping>> {
+        let Self { key, old, keep, marker, unix_ms } = self;
+        let namesake = keep.given_id().map(|id| select(view, key, Selector::Version(id))).transpose()?.flatten();
+        let (is_old_namesake, erases) = match namesake {
+            Some((found, _)) => (found == *key, found.is_kept().then_some(found)),
+            None => (false, None),
+        };
+        let period = |unix_ms| keep.every_s.and_then(|every_s| u64::checked_div(unix_ms, u64::from(every_s) * 1000));
+        let ends_period = |old: &Item| period(unix_ms).is_none() || period(old.modified_unix_ms) != period(unix_ms);
+        let keeps_old = !is_old_namesake && old.is_some_and(|old| marker.is_some() || ends_period(old));
+        // The old value and the new one, or the marker.
+        let most_before = MAX_VERSIONS - usize::from(keeps_old) - 1 + usize::from(erases.is_some());
+        let before = match old.and_then(|old| old.versioning().most_kept).map(usize::from) {
+            Some(bound) if bound <= most_before => bound,
+            _ => view.keys(&key.history()).try_fold(0, |count, key| key.map(|_| count + 1))?,
+        };
+        let adds_none = old.is_some() && !keeps_old;
+        let has_room = before <= most_before || adds_none || (old.is_some() && marker.is_some());
+        let next = VersionInfo {
+            is_named: !keep.is_suspended,
+            most_kept: (before + usize::from(keeps_old)).try_into().ok(),
+            first_version: keep.restores,
+            ..VersionInfo::default()
+        };
+        let keeping = Keeping { keeps_old, keeps_all: period(unix_ms).is_none(), next, marker, unix_ms, erases };
+        Ok((has_room && range.covers(&key.history())).then_some(keeping))
+    }
+}
+
+impl Keeping {
+    /// What the old item becomes in the entry with this stamp, if it is kept.
+    pub fn kept(&self, old: &Item, new: Option<&Item>, stamp: Stamp) -> Option<Item> {
+        let is_shared = |blob: &_| self.keeps_all && new.is_some_and(|new| new.blobs().any(|other| other == *blob));
+        let versioning = VersionInfo {
+            most_kept: None,
+            shared_bytes: old.blobs().filter(is_shared).map(|blob| blob.fingerprint.size_bytes).sum(),
+            replaced_unix_ms: Some(self.unix_ms),
+            ..old.versioning()
+        };
+        let stamped = Stamped { stamp, shares_date: old.shares_date(), ..old.stamped.unwrap_or_default() };
+        self.keeps_old.then(|| Item { stamped: Some(stamped), versioning: Some(versioning.into()), ..old.clone() })
+    }
+
+    /// The one that a delete leaves.
+    pub fn marker(&self, stamp: Stamp) -> Option<Item> {
+        let versioning =
+            VersionInfo { is_marker: true, most_kept: None, replaced_unix_ms: Some(self.unix_ms), ..self.next };
+        Some(Item {
+            version: self.marker?,
+            fingerprint: Fingerprint::default(),
+            modified_unix_ms: self.unix_ms,
+            attributes: Default::default(),
+            form: Default::default(),
+            tail: None,
+            stamped: Some(Stamped { stamp, ..Stamped::default() }),
+            versioning: Some(versioning.into()),
+        })
+    }
+
+    pub fn marker_id(&self) -> Option<VersionId> {
+        Some(self.marker(Stamp(0))?.id())
+    }
+}

@@ -1,0 +1,142 @@
+//! Applies the changes to keys' [histories](history). None reads or writes a value.
+
+use super::{
+    history::{self, Keeping, Replacement},
+    intents,
+    write::Applying,
+};
+use oncekv_storage::{Next, Record, Result};
+use oncekv_types::{AsOf, Condition, GivenDate, Item, Keep, Key, Outcome, Selector, Version, VersionId, VersionInfo};
+
+impl Applying<'_> {
+    /// `None` if the key can keep no more.
+    pub fn plan_keeping(
+        &mut self,
+        key: &Key,
+        old: Option<&Item>,
+        keep: Keep,
+        marker: Option<Version>,
+    ) -> Result<Option<Keeping>> {
+        let unix_ms = self.time.expect("an entry with no time keeps nothing").unix_ms;
+        let range = &self.replicas.at(self.range).range().span;
+        Replacement { key, old, keep, marker, unix_ms }.plan(self.env.store.view(), range)
+    }
+
+    /// Gives the key its `next` item, or deletes it.
+    pub fn replace_keeping(
+        &mut self,
+        key: &Key,
+        old: Option<&Record>,
+        mut next: Option<Next>,
+        keeping: &Keeping,
+    ) -> Result<()> {
+        next.iter_mut().for_each(|(item, ..)| item.versioning = Some(keeping.next.into()));
+        let new = next.as_ref().map(|(item, ..)| item);
+        if let Some((old, kept)) = old.zip(self.extend_history(key, old, new, keeping)?) {
+            match new {
+                Some(new) => self.note_stored(key, Some(old), new),
+                None => self.note_deleted(key, old),
+            }
+            self.env.store.writable(self.replicas.custody).keep(key, old, kept, next);
+        } else if let Some((item, as_of, place)) = next {
+            self.store(key, old, item, as_of, place);
+        } else if let Some(old) = old {
+            self.delete(key, old);
+        }
+        Ok(())
+    }
+
+    /// For a key that is about to take another's item, or to give away its own. Until then it shares its blobs with the kept version.
+    pub fn keep_before_move(&mut self, key: &Key, keeping: &Keeping) -> Result<()> {
+        let old = self.env.store.writable(self.replicas.custody).replaced_by_entry(key)?;
+        if let Some((old, kept)) = old.as_deref().zip(self.extend_history(key, old.as_deref(), None, keeping)?) {
+            self.env.store.writable(self.replicas.custody).share(
+                (key, old),
+                &kept.position(key),
+                None,
+                kept,
+                old.as_of,
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns what is kept of the old item. That has been counted, and the caller must store it.
+    fn extend_history(
+        &mut self,
+        key: &Key,
+        old: Option<&Record>,
+        new: Option<&Item>,
+        keeping: &Keeping,
+    ) -> Result<Option<Item>> {
+        let stamps = &mut self.replicas.at(self.range).stamps;
+        stamps.has_kept = true;
+        let (kept, marker) =
+            (old.and_then(|old| keeping.kept(&old.item, new, stamps.last)), keeping.marker(stamps.last));
+        keeping.erases.iter().try_for_each(|hidden| self.erase_if_any(hidden))?;
+        for item in kept.iter().chain(&marker) {
+            // A forced recovery may apply an entry again.
+            self.erase_if_any(&item.position(key))?;
+            self.note_stored(&item.position(key), None, item);
+        }
+        if let Some(marker) = marker {
+            self.env.store.writable(self.replicas.custody).put_empty(&marker.position(key), marker, self.as_of);
+        }
+        Ok(kept)
+    }
+
+    fn erase_if_any(&mut self, hidden: &Key) -> Result<()> {
+        assert!(hidden.is_kept(), "{hidden:?} is no kept version");
+        self.env.store.view().item(hidden)?.iter().for_each(|record| self.delete(hidden, record));
+        Ok(())
+    }
+
+    pub fn erase_kept(&mut self, keys: &[Key]) -> Result<()> {
+        for hidden in keys {
+            if intents::get(self.env.store.view(), self.replicas.at(self.range), &hidden.client_key())?.is_none() {
+                self.erase_if_any(hidden)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A value that comes back gets this version.
+    pub fn erase(
+        &mut self,
+        key: &Key,
+        id: VersionId,
+        condition: &Condition,
+        version: Version,
+        as_of: impl Fn(&Record) -> Option<AsOf>,
+    ) -> Result<Outcome> {
+        let view = self.env.store.view();
+        let Some((found, erased)) = history::select(view, key, Selector::Version(id))? else {
+            return Ok(Outcome::Unchanged);
+        };
+        if !condition.holds(Some(&erased.item)) {
+            return Ok(Outcome::ConditionFailed { current: Some(erased.item.version) });
+        }
+        let (was_marker, newest) = (erased.item.is_marker(), history::versions(view, key).next().transpose()?);
+        // A key that was deleted under no rule has no marker, and stays deleted.
+        let was_latest = found == *key || (was_marker && newest.is_some_and(|(newest, _)| newest == found));
+        self.delete(&found, &erased);
+        let before = history::versions(self.env.store.view(), key).next().transpose()?;
+        if let Some((hidden, before)) = before.filter(|(_, before)| was_latest && !before.item.is_marker()) {
+            let item = self.brought_back(key, &before.item, version)?;
+            self.rename((&hidden, &before), key, None, item, as_of(&erased));
+        }
+        Ok(Outcome::Erased { was_marker })
+    }
+
+    /// It keeps its id and its date. Its version is new, since a condition on the old one must not hold again.
+    fn brought_back(&mut self, key: &Key, kept: &Item, version: Version) -> Result<Item> {
+        let (is_named, first_version) = (kept.versioning().is_named, Some(kept.first_version()));
+        let versioning = Some(VersionInfo { is_named, first_version, ..VersionInfo::default() }.into());
+        let mut item = Item { version, versioning, ..kept.clone() };
+        let given = GivenDate { unix_ms: kept.modified_unix_ms, is_shared: kept.shares_date() };
+        let before = self.take_tombstone(key)?;
+        self.begin(&mut item, before, Some(given));
+        item.stamped.iter_mut().for_each(|it| it.origin = kept.tail.is_none().then(|| kept.formed_version()));
+        Ok(item)
+    }
+}

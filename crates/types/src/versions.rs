@@ -1,0 +1,253 @@
+//! Kept versions. Under a rule, a write keeps the item that it replaces under a hidden key, in its key's *history*. Format 5.
+//!
+//! A hidden key is its client's key, a zero byte, a byte that no text has, and a few more. So it lies just after that key.
+
+use crate::{BootId, BundleName, Fingerprint, Item, Key, Span, Version};
+use minicbor::{CborLen, Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+/// Of one key, with its current value and its delete markers. They must all fit in one range. A delete of its value may add one more.
+pub const MAX_VERSIONS: usize = 10_000;
+
+/// What a receipt keeps of the erasure of a version in place of a body, so that no delete repeats it.
+pub const ERASURE_BODY: Fingerprint = Fingerprint { size_bytes: u32::MAX, checksum: 1 };
+
+const KEPT_MARK: u8 = 0xfe;
+const KEPT_DIGITS: usize = 10;
+const SELECTION_MARK: u8 = 0xfd;
+/// One for its kind, and the others for 128 bits.
+const SELECTION_DIGITS: usize = 20;
+
+/// What a write keeps of the value that it replaces. The default keeps every one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+pub struct Keep {
+    /// An overwrite keeps only the last value of each such period. A delete, a copy and a move keep any.
+    #[n(0)]
+    pub every_s: Option<u32>,
+    /// The write makes the [null version](VersionId::Null).
+    #[n(1)]
+    pub is_suspended: bool,
+    /// The write makes the version with this id, which a backup has.
+    #[n(2)]
+    pub restores: Option<Version>,
+}
+
+impl Keep {
+    /// The id of the write's version, if another may have it. That one is then erased.
+    pub fn given_id(&self) -> Option<VersionId> {
+        self.restores.map(VersionId::Named).or(self.is_suspended.then_some(VersionId::Null))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[cbor(flat)]
+pub enum VersionId {
+    /// As in S3, the newest that was written under no rule, or under a suspended one.
+    #[n(0)]
+    Null,
+    /// Its [first version](Item::first_version), or its present one.
+    #[n(1)]
+    Named(#[n(0)] Version),
+}
+
+/// What an item has if it was written or replaced under a rule.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct VersionInfo {
+    /// Otherwise it is a null version.
+    #[n(0)]
+    pub is_named: bool,
+    /// The key has no more kept versions than this. With `None`, they have to be counted.
+    #[n(1)]
+    pub most_kept: Option<u16>,
+    /// It has no value, and stands for a delete.
+    #[n(2)]
+    pub is_marker: bool,
+    /// Of its blobs that the next version has too. That one counts them.
+    #[n(3)]
+    pub shared_bytes: u32,
+    /// `None` while it is current.
+    #[n(4)]
+    pub replaced_unix_ms: Option<u64>,
+    /// If it has been brought back or restored.
+    #[n(5)]
+    pub first_version: Option<Version>,
+}
+
+impl Item {
+    pub fn versioning(&self) -> VersionInfo {
+        self.versioning.as_deref().copied().unwrap_or_default()
+    }
+
+    /// That of the write that made it. A value that is brought back gets another version, and keeps this.
+    pub fn first_version(&self) -> Version {
+        self.versioning().first_version.unwrap_or(self.version)
+    }
+
+    pub fn id(&self) -> VersionId {
+        if self.versioning().is_named { VersionId::Named(self.first_version()) } else { VersionId::Null }
+    }
+
+    pub fn is_marker(&self) -> bool {
+        self.versioning().is_marker
+    }
+
+    /// `None` for a key's current value. A marker has its own date.
+    pub fn replaced_unix_ms(&self) -> Option<u64> {
+        self.versioning().replaced_unix_ms
+    }
+
+    /// Where this version of the key is stored, and so where a scan has it.
+    pub fn position(&self, key: &Key) -> Key {
+        if self.replaced_unix_ms().is_none() {
+            return key.clone();
+        }
+        // A kept item has the stamp of the entry that replaced it. The newest comes first, and a marker before the value that it ends.
+        let order = u128::from(!self.stamp().0) << 1 | u128::from(!self.is_marker());
+        key.hidden(KEPT_MARK, &digits(order, KEPT_DIGITS))
+    }
+
+    /// Its [stored bytes](Self::stored_bytes) that no later version counts.
+    pub fn counted_bytes(&self) -> u64 {
+        self.stored_bytes() - u64::from(self.versioning().shared_bytes)
+    }
+}
+
+/// Chooses the newest of a key's versions that it [matches](Self::matches).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Selector {
+    Version(VersionId),
+    Bundle(BundleName),
+}
+
+impl Selector {
+    pub fn matches(self, item: &Item) -> bool {
+        match self {
+            Self::Version(VersionId::Null) => !item.versioning().is_named,
+            Self::Version(VersionId::Named(version)) => [item.version, item.first_version()].contains(&version),
+            Self::Bundle(bundle) => BundleName::of_item(item) == Some(bundle),
+        }
+    }
+}
+
+/// Of seven bits each, so that none can be taken for a mark.
+fn digits(number: u128, count: usize) -> Vec<u8> {
+    (0..count).rev().map(|place| (number >> (7 * place)) as u8 & 0x7f).collect()
+}
+
+impl Key {
+    fn hidden(&self, mark: u8, digits: &[u8]) -> Self {
+        Self::from_raw(&[self.raw(), &[0, mark], digits].concat())
+    }
+
+    /// Its client's key and its digits, if it has this mark.
+    fn split_at_mark(&self, mark: u8, digits: usize) -> Option<(&[u8], &[u8])> {
+        let (own, rest) = self.raw().split_at(self.raw().len().checked_sub(2 + digits)?);
+        Some((own, rest.strip_prefix(&[0, mark])?))
+    }
+
+    /// Whether it is the hidden key of a kept version.
+    pub fn is_kept(&self) -> bool {
+        self.split_at_mark(KEPT_MARK, KEPT_DIGITS).is_some()
+    }
+
+    /// Whether an item under it is no key's current value.
+    pub fn is_hidden(&self) -> bool {
+        self.is_staged() || self.is_kept()
+    }
+
+    /// The key whose version this keeps or selects. Any other is its own.
+    pub fn client_key(&self) -> Self {
+        let parts = self.split_at_mark(KEPT_MARK, KEPT_DIGITS).or(self.split_at_mark(SELECTION_MARK, SELECTION_DIGITS));
+        parts.map_or_else(|| self.clone(), |(own, _)| Self::from_raw(own))
+    }
+
+    /// The keys of its kept versions.
+    pub fn history(&self) -> Span {
+        Span { start: self.hidden(KEPT_MARK, &[]), end: self.hidden(KEPT_MARK + 1, &[]) }
+    }
+
+    /// Whether it is the start of a key's [history](Self::history).
+    pub fn starts_history(&self) -> bool {
+        !self.is_staged() && self.split_at_mark(KEPT_MARK, 0).is_some()
+    }
+
+    /// The key, its history, and between the two, any keys that go on from it with a zero byte.
+    pub fn with_history(&self) -> Span {
+        Span { start: self.clone(), end: self.history().end }
+    }
+
+    /// Stands for that version of the key, in a get or as a copy's source.
+    pub fn at(&self, id: VersionId) -> Self {
+        self.selecting(Selector::Version(id))
+    }
+
+    pub fn selecting(&self, selector: Selector) -> Self {
+        let (kind, number) = match selector {
+            Selector::Version(VersionId::Null) => (0, 0),
+            Selector::Version(VersionId::Named(it)) => (1, u128::from(it.boot.0) << 64 | u128::from(it.serial)),
+            Selector::Bundle(bundle) => (2, u128::from_be_bytes(bundle.0)),
+        };
+        self.hidden(SELECTION_MARK, &[vec![kind], digits(number, SELECTION_DIGITS - 1)].concat())
+    }
+
+    /// For a key from [`Key::selecting`].
+    pub fn selector(&self) -> Option<Selector> {
+        let (kind, digits) = self.split_at_mark(SELECTION_MARK, SELECTION_DIGITS)?.1.split_first()?;
+        let number = digits.iter().fold(0, |number, &digit| number << 7 | u128::from(digit));
+        let version = Version { boot: BootId((number >> 64) as u64), serial: number as u64 };
+        Some(match kind {
+            0 => Selector::Version(VersionId::Null),
+            1 => Selector::Version(VersionId::Named(version)),
+            _ => Selector::Bundle(BundleName(number.to_be_bytes())),
+        })
+    }
+
+    /// For a bound: the keys below it whose histories may reach above it. Only a bound with a zero byte has any.
+    pub fn parted_keys(&self) -> impl Iterator<Item = Self> {
+        (1..self.raw().len()).filter(|&at| self.raw()[at] == 0).map(|at| Self::from_raw(&self.raw()[..at]))
+    }
+}
+
+impl Span {
+    /// It also has the histories of all these keys.
+    pub fn with_histories(&self) -> Self {
+        let end = self.end.parted_keys().next().map(|key| key.history().end).unwrap_or_default();
+        Self { start: self.start.clone(), end: end.max(self.end.clone()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Stamp, Stamped};
+
+    fn kept(key: &Key, stamp: u64, is_marker: bool) -> Key {
+        let (version, fingerprint, modified_unix_ms, attributes, form, tail) = Default::default();
+        let stamped = Some(Stamped { stamp: Stamp(stamp), ..Stamped::default() });
+        let versioning = Some(VersionInfo { is_marker, replaced_unix_ms: Some(0), ..VersionInfo::default() }.into());
+        Item { version, fingerprint, modified_unix_ms, attributes, form, tail, stamped, versioning }.position(key)
+    }
+
+    #[test]
+    fn kept_versions_lie_between_their_key_and_the_next_with_the_newest_first() {
+        let [key, next] = ["a", "a\u{1}"].map(|name| Key::user(name).unwrap());
+        let all = [(u64::MAX, false), (1 << 40, true), (1 << 40, false), (0, false)].map(|it| kept(&key, it.0, it.1));
+        assert!([&key].into_iter().chain(&all).chain([&next]).is_sorted_by(|one, other| one < other));
+        for hidden in all {
+            assert!(
+                hidden.is_kept() && !hidden.is_staged() && hidden.selector().is_none() && !hidden.could_be_stored()
+            );
+            assert!(hidden.client_key() == key && Span::only(&key).with_histories().contains(&hidden));
+        }
+    }
+
+    #[test]
+    fn a_key_gives_back_the_selector_that_it_was_made_with() {
+        let (key, version) = (Key::user("a\0b").unwrap(), Version { boot: BootId(u64::MAX), serial: u64::MAX - 1 });
+        let [null, named] = [VersionId::Null, VersionId::Named(version)].map(Selector::Version);
+        for selector in [null, named, Selector::Bundle(BundleName([0xfe; 16]))] {
+            let made = key.selecting(selector);
+            assert_eq!((made.selector(), made.client_key(), made.is_hidden()), (Some(selector), key.clone(), false));
+        }
+    }
+}
