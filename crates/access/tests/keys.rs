@@ -123,6 +123,7 @@ async fn revoke_after_a_recovery(undoes_the_key: bool) {
         permit: None,
         options: None,
         brief: None,
+        keep: None,
     };
     cluster.store.call(Request::Write(set_back)).await.unwrap();
     sleep(2 * REFRESH_INTERVAL).await;
@@ -255,6 +256,7 @@ async fn the_table_of_format_1_is_read_and_its_keys_can_be_revoked() {
         permit: None,
         options: None,
         brief: None,
+        keep: None,
     };
     cluster.store.call(Request::Write(write)).await.unwrap();
 

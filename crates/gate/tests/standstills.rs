@@ -50,6 +50,7 @@ async fn a_connection_from_before_a_standstill_takes_no_write_and_a_new_one_does
             permit: None,
             options: None,
             brief: None,
+            keep: None,
         };
         let answer = node.call(Request::Write(write));
         async {

@@ -78,7 +78,7 @@ impl Large {
         };
         let slices = Manifest::decode(&found.bytes)?.slices(bundle, wanted);
         drop(found);
-        let keep_alive = self.keep_alive(Span { start: key.clone(), end: key.successor() });
+        let keep_alive = self.keep_alive(Span::only(&key.client_key()));
         let reader = Reader { large: self.clone(), slices, coming: VecDeque::new(), _keep_alive: keep_alive };
         let Some((first, reader)) = reader.next().await? else { return Ok(Content::Whole(Bytes::new())) };
         Ok(Content::Pieces(stream::iter([Ok(first)]).chain(stream::try_unfold(reader, Reader::next)).boxed()))

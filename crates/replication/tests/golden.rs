@@ -60,6 +60,7 @@ fn commands() {
         Command::EraseDecision(holder()),
         Command::FenceMirrors { generation: Generation(1) },
         Command::KeepBasesInPlace(oncekv_types::ClusterTime(1)),
+        Command::EraseKept(vec![key()]),
         Command::NoteRules(1),
     ]);
     golden.record(Proposal { command: Command::Barrier, id: UNIQUE, time: None });

@@ -145,9 +145,9 @@ impl Record {
                 history::BatchOutcome::Refused
             }
             Ok(Response::Batched(BatchOutcome::IdempotencyMismatch | BatchOutcome::TooLarge { .. }))
-            | Err(Error::Overloaded(_) | Error::Unavailable | Error::NoSpace | Error::Unreadable) => {
-                history::BatchOutcome::Refused
-            }
+            | Err(
+                Error::Overloaded(_) | Error::Unavailable | Error::NoSpace | Error::Unreadable | Error::TooManyVersions,
+            ) => history::BatchOutcome::Refused,
             Err(Error::OutcomeUnknown | Error::OutcomeForgotten) => history::BatchOutcome::Unknown,
             ref other => panic!("wrong answer: {batch:?} got {other:?}"),
         };

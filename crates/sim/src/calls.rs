@@ -51,6 +51,7 @@ impl Cluster {
         self.calls.made += 1;
         let id = self.calls.made;
         tracing::debug!("request {id} to n{node}: {request:?}");
+        self.versions.ledger.on_sent(&request, self.now);
         match self.life(node) {
             Some(life) => {
                 let now = self.now;
@@ -147,6 +148,8 @@ impl Cluster {
         let Some(answer) = self.answer_front_end(id, answer) else { return };
         self.coverage.add_answer(&call.request, &answer);
         self.record.add(&call, &answer, self.now);
+        self.versions.ledger.on_answer(&call.request, &answer, call.sent, self.now);
+        let Some(answer) = self.answer_about_versions(id, answer) else { return };
         let Some(answer) = self.answer_reader(id, &call, answer) else { return };
         match call.client {
             // Its client has long given up.

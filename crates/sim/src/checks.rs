@@ -139,10 +139,15 @@ impl Cluster {
     /// Reads all users' keys and values at one point in time.
     pub fn scan_all(&mut self, node: usize) -> Result<Vec<ScanEntry>, String> {
         let page = PageSize { entries: PageSize::MAX_ENTRIES, values: true, room_bytes: u32::MAX };
-        let (mut next, mut entries) = (
-            Some(Request::Scan { scan: Scan { span: user_keys(), folders: None, versions: false }, page }),
-            Vec::new(),
-        );
+        self.all_pages(
+            node,
+            Request::Scan { scan: Scan { span: user_keys(), folders: None, versions: false }, page },
+            page,
+        )
+    }
+
+    pub(crate) fn all_pages(&mut self, node: usize, first: Request, page: PageSize) -> Result<Vec<ScanEntry>, String> {
+        let (mut next, mut entries) = (Some(first), Vec::new());
         while let Some(request) = next {
             let answer = self.call(node, request);
             let Ok(Response::Page(got)) = answer else { return Err(format!("a scan got {answer:?}")) };
@@ -215,7 +220,10 @@ impl Cluster {
         let entries = self.scan_all(node)?;
         let size = |entry: &ScanEntry| if let ScanEntry::Item { item, .. } = entry { item.size_bytes() } else { 0 };
         let stored = |entry: &ScanEntry| if let ScanEntry::Item { item, .. } = entry { item.stored_bytes() } else { 0 };
-        let (bytes, stored_bytes) = (entries.iter().map(size).sum(), entries.iter().map(stored).sum());
+        let (bytes, stored_bytes) = (
+            entries.iter().map(size).sum(),
+            entries.iter().map(stored).sum::<u64>() + self.check_kept_versions(node, user_keys())?,
+        );
         let scanned = Tally { keys: entries.len() as u64, bytes, stored_bytes, internal_keys: 0 };
         let status = self.settled_status(is_healthy_but_for_space)?;
         if let Some(node) = status.nodes.iter().find(|node| node.up && node.metrics.replicas != node.replicas) {

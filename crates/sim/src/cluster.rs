@@ -9,6 +9,7 @@ use crate::{
     network::{Network, Packet},
     readers::Readers,
     record::Record,
+    versions::Versions,
 };
 use oncekv_node::{Event, Genesis};
 use oncekv_storage::disk::JobId;
@@ -59,6 +60,7 @@ pub struct Cluster {
     pub(crate) clients: Clients,
     pub(crate) front_ends: FrontEnds,
     pub(crate) readers: Readers,
+    pub(crate) versions: Versions,
     pub(crate) record: Record,
     agenda: BTreeMap<(Duration, u64), Happening>,
     planned: u64,
@@ -85,6 +87,7 @@ impl Cluster {
             clients: Clients::default(),
             front_ends: FrontEnds::default(),
             readers: Readers::default(),
+            versions: Versions::default(),
             record: Record::default(),
             agenda: BTreeMap::new(),
             planned: 0,

@@ -117,6 +117,7 @@ impl Coverage {
             (_, Err(Error::NoSpace)) => "answer: no space",
             (_, Err(Error::ScanGone)) => "answer: scan gone",
             (_, Err(Error::PointGone)) => "answer: point gone",
+            (_, Err(Error::TooManyVersions)) => "answer: too many versions",
             (_, Err(Error::Unreadable)) => "answer: unreadable",
             (_, Err(Error::Revoked)) => "answer: revoked",
         });

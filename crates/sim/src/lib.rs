@@ -38,6 +38,7 @@ mod stamps;
 mod succession;
 mod takeover;
 mod torn;
+mod versions;
 
 pub use calls::Urgency;
 pub use clients::Load;
@@ -54,3 +55,4 @@ pub use script::Script;
 pub use seeds::{Failure, Summary, has_front_ends, logger, run, run_many};
 pub use shape::Shape;
 pub use torn::run as run_index;
+pub use versions::Listed;

@@ -213,6 +213,7 @@ impl Cluster {
                 let first_tick = self.now + self.dice.spread(ms(1)..ms(100));
                 self.plan(first_tick, Happening::Tick(Life { node, boot }));
                 self.wake(Life { node, boot });
+                self.share_lasting_rules(node);
                 if has_found_none && stranger.is_none() {
                     self.seek_member(Life { node, boot });
                 }

@@ -102,7 +102,7 @@ impl Cluster {
         }
     }
 
-    fn gives_points(&self, node: usize) -> bool {
+    pub(crate) fn gives_points(&self, node: usize) -> bool {
         self.machines[node].process.as_ref().is_some_and(|process| process.node.outlook().format >= Format::FIFTH)
     }
 

@@ -80,7 +80,9 @@ pub(crate) fn write(write: &Write, answer: &Answer, patched: &BTreeMap<u64, Body
             Outcome::Misfit(Misfit::OutOfRange) => history::Outcome::OutOfRange,
             Outcome::Misfit(Misfit::TooLarge | Misfit::WrongDigest | Misfit::InPieces) => history::Outcome::Refused,
         },
-        Err(Error::Overloaded(_) | Error::Unavailable | Error::NoSpace | Error::Revoked) => history::Outcome::Refused,
+        Err(Error::Overloaded(_) | Error::Unavailable | Error::NoSpace | Error::Revoked | Error::TooManyVersions) => {
+            history::Outcome::Refused
+        }
         Err(Error::Unreadable) if matches!(write.change, Change::Patch(_)) => history::Outcome::Refused,
         Err(Error::OutcomeUnknown | Error::OutcomeForgotten) => history::Outcome::Unknown,
         other => panic!("wrong answer: a write got {other:?}"),
@@ -161,6 +163,7 @@ impl Record {
             self.operations.len() - 1
         };
         match (&call.request, answer) {
+            (request, _) if crate::versions::is_about_versions(request) => {}
             (Request::List { scan, .. }, _) if scan.span.start.is_in(Space::Internal) => {}
             (Request::Write(Write { change: Change::Nothing, .. }), _) => {}
             (Request::Write(sent), _) if sent.key.is_in(Space::User) && !is_front_key(&sent.key) => {

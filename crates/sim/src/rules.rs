@@ -1,20 +1,44 @@
 //! Gives rules to nodes that run without front ends.
 
 use crate::Cluster;
-use oncekv_types::{Key, Moment, NameHash, PrefixRules, RULES, Request, Response, Space, Span, TableCopy};
+use oncekv_types::{
+    BucketRules, History, Keep, Key, Moment, NameHash, PrefixRules, RULES, Request, Response, Rule, Space, Span,
+    TableCopy, Versioning,
+};
 use std::collections::BTreeMap;
 
 impl Cluster {
     /// Tells the nodes that are up, and has every range note the change. The result tells any other: a node that has been
     /// down or has restarted proposes no write until it gets that.
     pub fn set_rules(&mut self, rules: &[(&str, PrefixRules)]) -> Request {
-        let bytes = serde_json::to_vec(&BTreeMap::from_iter(rules.iter().cloned())).expect("its keys are text").into();
-        let (table, serial, records) = (NameHash::of(RULES), self.now.as_micros() as u64, Default::default());
-        let copy = TableCopy { table, serial, version: None, records, bytes, vouchers: None };
-        let share = Request::ShareTable(copy.into(), Moment::default());
+        let serial = self.now.as_micros() as u64;
+        let share = Self::sharing(rules, serial);
         self.nodes().for_each(|node| _ = self.call(node, share.clone()));
         self.note_rules(serial);
         share
+    }
+
+    fn sharing(rules: &[(&str, PrefixRules)], serial: u64) -> Request {
+        let bytes = serde_json::to_vec(&BTreeMap::from_iter(rules.iter().cloned())).expect("its keys are text").into();
+        let (table, records) = (NameHash::of(RULES), Default::default());
+        let copy = TableCopy { table, serial, version: None, records, bytes, vouchers: None };
+        Request::ShareTable(copy.into(), Moment::default())
+    }
+
+    /// From now on every node has these rules, even as it starts.
+    pub fn keep_versions(&mut self, prefixes: &[(&str, Keep)]) {
+        let rules = |Keep { every_s, is_suspended, .. }| PrefixRules {
+            rule: (!is_suspended).then_some(Rule { history: Some(History { every_s, for_s: None }), expire: None }),
+            bucket: is_suspended
+                .then(|| BucketRules { versioning: Some(Versioning::Suspended), ..BucketRules::default() }),
+        };
+        let rules = Vec::from_iter(prefixes.iter().map(|&(prefix, keep)| (prefix, rules(keep))));
+        self.versions.rules = Some(Self::sharing(&rules, 1 + self.now.as_micros() as u64));
+        self.nodes().for_each(|node| self.share_lasting_rules(node));
+    }
+
+    pub(crate) fn share_lasting_rules(&mut self, node: usize) {
+        self.versions.rules.clone().into_iter().for_each(|share| _ = self.submit(node, share));
     }
 
     /// The last step of a change, without the others.

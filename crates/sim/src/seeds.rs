@@ -89,6 +89,10 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
         tracing::info!("{shape:?}");
         let mut cluster = Cluster::new(seed, shape);
         cluster.draw_readers();
+        // Front ends have rules of their own.
+        if !has_front_ends(seed) {
+            cluster.draw_versions();
+        }
         match kind {
             0 | 1 => cluster.suffer_outages(),
             2 if loses_indexes => cluster.suffer_index_losses(),

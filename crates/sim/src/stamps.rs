@@ -21,7 +21,7 @@ pub(crate) struct Sightings {
     /// A scan may show a value of these, or of a front end's batches, while it has the stamp of its intent, and has yet to get its last.
     pub batched: std::collections::BTreeSet<Key>,
     /// From then on, keys may have gone back to earlier values.
-    has_forced: bool,
+    pub has_forced: bool,
 }
 
 impl Sightings {
@@ -43,7 +43,11 @@ impl Sightings {
     }
 
     fn see(&mut self, key: &Key, item: &Item, sent: Duration, answered: Duration) {
-        if item.stamped.is_none() || !key.is_in(Space::User) {
+        if item.stamped.is_none()
+            || key.selector().is_some()
+            || item.replaced_unix_ms().is_some()
+            || !key.is_in(Space::User)
+        {
             return;
         }
         match self.of_keys.entry(key.clone()).or_default().entry(item.version) {
@@ -71,7 +75,8 @@ impl Sightings {
                     let (first, second) = (&earlier.item, &later.item);
                     let is_in_order = first.stamp() < second.stamp() && earlier.sent <= later.answered;
                     assert!(is_in_order, "wrong stamp: {key:?} had {first:?} no sooner than {second:?}");
-                    let holds = second.is_unmodified_since(first.modified_unix_ms / 1000);
+                    let is_brought_back = first.first_version() == second.first_version();
+                    let holds = !is_brought_back && second.is_unmodified_since(first.modified_unix_ms / 1000);
                     assert!(!holds, "wrong date: for {key:?}, that of {first:?} holds for {second:?}");
                 }
             }

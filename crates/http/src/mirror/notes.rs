@@ -64,7 +64,7 @@ impl Api {
     }
 
     async fn notes_under(&self, call: &Call, prefix: Key) -> Result<Vec<(Content, Noted)>, Error> {
-        let start = Start::New(Scan { span: Span::prefix(prefix), folders: None });
+        let start = Start::New(Scan { span: Span::prefix(prefix), folders: None, versions: false });
         let (mut pages, mut notes) =
             (self.gate.scan(&call.service, call.caller(), start, true, None).await?, Vec::new());
         while let Some(batch) = pages.next().await? {

@@ -154,6 +154,7 @@ impl Api {
                 form: Default::default(),
                 tail: None,
                 stamped: Some(Stamped { shares_date: date.is_shared, ..Stamped::default() }),
+                versioning: None,
             });
             let (code, message) = match large
                 .write(tickets.write(key, |ticket| MirrorChange { item, blob, guard, ticket })?)

@@ -3,7 +3,7 @@
 use super::{KEYS, SIZE, world::*};
 use bytes::Bytes;
 use oncekv_large::{Audit, MAX_HOLDERS, ShareError, Sharing, collect_now};
-use oncekv_types::{Change, Condition, Key, Space, Span};
+use oncekv_types::{Change, Condition, Keep, Key, Request, Space, Span, VersionId, Write};
 use std::sync::atomic::Ordering::SeqCst;
 
 fn named(name: &str) -> Key {
@@ -151,4 +151,24 @@ async fn only_keys_that_have_a_value_or_still_may_get_it_count_towards_its_most_
     drop(many);
     pass(1).await;
     assert_eq!(one_more().await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_kept_version_has_its_pieces_until_it_is_erased() {
+    let (node, value) = Process::start().with_a_value().await;
+    let keep = Some(Keep::default().into());
+    node.send(Request::Write(Write { keep, ..Write::new(key(), Change::Delete, Condition::default()) })).await;
+    for is_record_lost in [false, true] {
+        if is_record_lost {
+            node.delete(node.record()).await;
+        }
+        pass(120).await;
+        collect_now(node.link.clone()).await.unwrap();
+        let kept = key().at(VersionId::Null);
+        let found = node.large.find(&kept, None, |_| true).await.unwrap().unwrap();
+        assert!(drain(node.large.read(&kept, found, 0..SIZE as u64).await.unwrap()).await.unwrap() == value);
+    }
+    node.write(key(), Change::Erase(VersionId::Null), Condition::default(), None).await;
+    pass(60).await;
+    assert_eq!(node.internal_keys(), 0);
 }

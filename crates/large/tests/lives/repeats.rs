@@ -34,6 +34,7 @@ async fn put(node: &Process, value: &Bytes, seconds: u64) -> Result<Outcome, Err
             permit: None,
             options: None,
             brief: None,
+            keep: None,
         })
     };
     staged.commit(Attributes::new(), write, |_| false).await.unwrap()
@@ -118,6 +119,7 @@ async fn an_edit_of_pieces_whose_body_outlasts_its_receipts_is_not_applied_again
             permit: None,
             options: None,
             brief: None,
+            keep: None,
         };
         let large = node.request(Caller::default()).for_edit(&write);
         let body = async {

@@ -151,6 +151,7 @@ impl Process {
             permit: None,
             options: None,
             brief: None,
+            keep: None,
         })
     }
 
@@ -171,8 +172,10 @@ impl Process {
 
     /// Of all keys, of which there must be two or more.
     pub async fn begin_scan(&self) -> Cursor {
-        let (scan, page) =
-            (Scan { span: Span::all(), folders: None }, PageSize { entries: 1, values: false, room_bytes: 0 });
+        let (scan, page) = (
+            Scan { span: Span::all(), folders: None, versions: false },
+            PageSize { entries: 1, values: false, room_bytes: 0 },
+        );
         let Ok(Response::Page(page)) = self.link.call(Request::Scan { scan, page }).await else { panic!("it failed") };
         page.cursor.unwrap()
     }
@@ -222,6 +225,7 @@ impl Process {
             permit: None,
             options: None,
             brief: None,
+            keep: None,
         };
         let Ok(Response::Written(outcome)) = self.link.call(Request::Write(write)).await else { panic!("it failed") };
         outcome

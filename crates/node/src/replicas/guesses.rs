@@ -24,7 +24,10 @@ impl Certainty {
         if loss.is_empty() {
             return Self { as_of, is_guess: false, may_be_repeat: false };
         }
-        let reads_item = write.condition != Condition::default() || write.edit.is_some() || write.mirror.is_some() || write.erases.is_some();
+        let reads_item = write.condition != Condition::default()
+            || write.edit.is_some()
+            || write.mirror.is_some()
+            || write.erases.is_some();
         let may_be_repeat = write.idempotency_key.as_ref().is_some_and(|text| {
             let name = receipts::key(&write.key, text);
             loss.touches_rows(NodeTable::Receipts, &name, &[&name[..], &[0]].concat())

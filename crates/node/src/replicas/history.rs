@@ -36,6 +36,12 @@ pub fn locate(view: &View, key: &Key, blob: Version) -> Result<Option<Located>> 
     newest.find_map(|row| row.map(|(key, record)| record.locate_version(&key, blob)).transpose()).transpose()
 }
 
+/// Whether a split of the range there would part a key from its kept versions.
+pub fn is_parted(view: &View, range: &Span, at: &Key) -> Result<bool> {
+    let mut parted = at.parted_keys().filter(|key| range.contains(key));
+    Ok(parted.find_map(|key| view.keys(&key.history()).next()).transpose()?.is_some())
+}
+
 /// The span's items, without the kept versions. A key that has only those comes with no record, so that a walk can count it as work.
 pub fn skipping<'a>(view: &'a View, span: &Span) -> impl Iterator<Item = Result<(Key, Option<Record>)>> + use<'a> {
     let (span, mut rows, mut last) = (span.clone(), view.items(span), None);

@@ -1,7 +1,7 @@
 //! Applies a split: the range keeps its lower part, and a new range on the same nodes takes the rest.
 
 use super::{
-    intents, receipts,
+    history, intents, receipts,
     replica::{Phase, Replica},
     standing::Title,
     table::{Notice, Replicas},
@@ -71,9 +71,11 @@ pub(super) fn split(
     if parent.stamps.have_begun() && has_room(&old.span.start, &at).and(has_room(&at, &old.span.end)).is_none() {
         return Ok(());
     }
+    if parent.stamps.has_kept && history::is_parted(env.store.view(), &old.span, &at)? {
+        return Ok(());
+    }
     for key in at.parted_keys().filter(|key| old.span.contains(key)) {
-        let has_history = parent.stamps.has_kept && env.store.view().keys(&key.history()).next().transpose()?.is_some();
-        if has_history || intents::get(env.store.view(), parent, &key)?.is_some_and(|it| it.keeping.is_some()) {
+        if intents::get(env.store.view(), parent, &key)?.is_some_and(|it| it.keeping.is_some()) {
             return Ok(());
         }
     }

@@ -137,7 +137,7 @@ impl Applying<'_> {
             None => {
                 self.replicas.client_bytes += body.map_or(0, |body| u64::from(body.size_bytes));
                 self.date(key, old, &mut item, given)?;
-write.mirror.iter().for_each(|command| mirror::adopt(&mut item, command));
+                write.mirror.iter().for_each(|command| mirror::adopt(&mut item, command));
             }
         }
         let stored = Outcome::Stored { version: item.version, modified_unix_ms: item.modified_unix_ms };

@@ -3,7 +3,7 @@
 use crate::{
     cx::Cx,
     env::Env,
-    replicas::{Count, Replica, boundary, steer},
+    replicas::{Count, Replica, boundary, history, steer},
     task::{Fail, Served, survive},
 };
 use oncekv_storage::{Result, View};
@@ -90,8 +90,14 @@ async fn recount(cx: &Cx, range: RangeId) -> Served<()> {
 async fn split(cx: &Cx, range: RangeId) -> Served<bool> {
     let (view, span, count, shape) = snapshot(cx, range)?;
     let by_bytes = cx.env(|env| count.tally().keys <= env.settings.range_max_keys);
-    let middle =
-        Middle { by_bytes, total: if by_bytes { count.stored_bytes } else { count.keys }, ..Middle::default() };
+    let has_kept = cx.with(|replicas, _| replicas.get(range).is_some_and(|own| own.stamps().has_kept));
+    let histories = has_kept.then(|| (view.clone(), span.clone()));
+    let middle = Middle {
+        by_bytes,
+        total: if by_bytes { count.stored_bytes } else { count.keys },
+        histories,
+        ..Middle::default()
+    };
     let Some(at) = walk(cx, &view, span, middle, Middle::visit).await?.best else { return Ok(false) };
     cx.with(|replicas, env| {
         replicas.in_shape(range, shape)?;
@@ -108,6 +114,8 @@ struct Middle {
     passed: i64,
     previous: Option<Key>,
     best: Option<Key>,
+    /// The range, if it has any.
+    histories: Option<(View, Span)>,
 }
 
 impl Middle {
@@ -121,7 +129,11 @@ impl Middle {
             let here = boundary(previous, &key);
             // Before the middle, the latest gap stands in, in case a large value covers all of it.
             let before_middle = self.passed * 5 <= self.total * 2;
-            if self.best.as_ref().is_none_or(|best| before_middle || here.raw().len() < best.raw().len()) {
+            let parts_none =
+                || self.histories.iter().all(|(view, span)| history::is_parted(view, span, &here) == Ok(false));
+            if self.best.as_ref().is_none_or(|best| before_middle || here.raw().len() < best.raw().len())
+                && parts_none()
+            {
                 self.best = Some(here);
             }
         }

@@ -20,7 +20,7 @@ use oncekv_storage::{Result, View};
 use oncekv_types::{
     DeleteSpan, Descriptor, Error, Key, Limit, Moment, Position, RangeId, Request, Response, Span, Step, checksum,
 };
-use oncekv_wire::Op;
+use oncekv_wire::{Op, Refusal};
 use std::{
     ops::ControlFlow::{self, Break, Continue},
     time::Duration,
@@ -40,7 +40,7 @@ pub async fn forward(cx: &Cx, router: &Router, delete: DeleteSpan, taken: Taken)
     let op = || Ok(Op::Client(Request::DeleteSpan(DeleteSpan { expiry: Some(expiry()?), ..delete.clone() })));
     match router.call_leader(&start, deadline, op).await {
         Ok((_, reply)) => response(reply),
-        Err(fatal @ Fail::Disk(_)) => Err(fatal),
+        Err(sure @ (Fail::Disk(_) | Fail::Refused(Refusal::Failed(Error::TooManyVersions)))) => Err(sure),
         // An earlier try may have been proposed, whatever the last was told.
         Err(_) => Err(Error::OutcomeUnknown.into()),
     }
@@ -83,10 +83,12 @@ async fn take_step(
     if room.is_short && !cx.env(|env| fits_short_index(env, &plan.deletion)) {
         return Err(Error::Overloaded(Limit::Space).into());
     }
-    if let Some(fate) = cx.with(|replicas, env| plan.propose(replicas, env, &delete.span.start))
-        && let Ok(Fate::Stepped(step)) = fate.await
-    {
-        return Ok(step);
+    if let Some(fate) = cx.with(|replicas, env| plan.propose(replicas, env, &delete.span.start)) {
+        match fate.await {
+            Ok(Fate::Stepped(step)) => return Ok(step),
+            Ok(Fate::Refused(error)) => return Err(error.into()),
+            _ => {}
+        }
     }
     Err(cx.elsewhere(&delete.span.start))
 }

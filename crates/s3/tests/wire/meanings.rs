@@ -172,6 +172,7 @@ async fn a_value_from_the_http_api_has_the_one_part_that_its_etag_claims() {
         permit: None,
         options: None,
         brief: None,
+        keep: None,
     }));
     let Ok(Response::Written(Outcome::Stored { version, .. })) = put.await else { panic!("it was not stored") };
     let part = server.request("HEAD", "/docs/a?partNumber=1").send().await;
@@ -209,7 +210,8 @@ async fn rclone_is_told_the_md5_of_a_value_that_came_through_http() {
     let (value, attributes) = (Value::new("hello".into()), [(name.into(), "from before an edit".into())].into());
     let change = Change::Put { value, attributes, modified_unix_ms: None, guard: None };
     let (key, condition) = (Key::user("docs/a").unwrap(), Default::default());
-    let write = Write { key, change, condition, idempotency_key: None, permit: None, options: None, brief: None };
+    let write =
+        Write { key, change, condition, idempotency_key: None, permit: None, options: None, brief: None, keep: None };
     server.store.call(Request::Write(write)).await.unwrap();
     let ask = |method| server.request(method, "/docs/a").unsigned_header("user-agent", "rclone/v1.60.1").send();
     assert_eq!(ask("HEAD").await.header(name), Some("XUFAKrxLKna5cZ2REBfFkg=="));

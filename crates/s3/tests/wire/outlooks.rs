@@ -23,7 +23,8 @@ async fn a_node_whose_clock_is_slow_lists_no_object_as_older_than_it_is() {
         guard: None,
     };
     let (key, condition) = (Key::user("docs/a").unwrap(), Condition::default());
-    let write = Write { key, change, condition, idempotency_key: None, permit: None, options: None, brief: None };
+    let write =
+        Write { key, change, condition, idempotency_key: None, permit: None, options: None, brief: None, keep: None };
     server.store.call(Request::Write(write)).await.unwrap();
     let listed = OffsetDateTime::parse(server.get("/docs").await.element("LastModified").unwrap(), &Iso8601::DEFAULT);
     assert_eq!(listed.unwrap().unix_timestamp(), seconds as i64);

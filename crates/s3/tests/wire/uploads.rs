@@ -118,6 +118,7 @@ async fn plant(server: &Server, parts: &[String]) -> (String, String) {
             permit: None,
             options: None,
             brief: None,
+            keep: None,
         };
         server.store.call(Request::Write(write)).await.unwrap();
     };
@@ -164,6 +165,7 @@ async fn parts_that_a_crash_left_without_their_record_are_swept() {
         permit: None,
         options: None,
         brief: None,
+        keep: None,
     };
     server.store.call(Request::Write(write)).await.unwrap();
     until_swept(&server).await;
@@ -211,6 +213,7 @@ async fn a_completion_is_repeated_after_a_crash_that_left_its_record() {
             permit: None,
             options: None,
             brief: None,
+            keep: None,
         });
     }
     assert_eq!(complete.clone().send().await.outcome(), "200");
@@ -380,6 +383,7 @@ async fn a_part_that_has_lost_a_piece_must_be_sent_again() {
         permit: None,
         options: None,
         brief: None,
+        keep: None,
     };
     server.store.call(Request::Write(loss)).await.unwrap();
 

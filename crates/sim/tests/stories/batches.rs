@@ -14,7 +14,7 @@ use oncekv_wire::{Message, Op};
 
 const KEYS: usize = 96;
 
-fn key(name: &str) -> Key {
+pub fn key(name: &str) -> Key {
     Key::new(Space::User, name)
 }
 
@@ -44,7 +44,7 @@ pub fn applied(answer: Answer) -> BatchId {
     id
 }
 
-fn saved_bytes(cluster: &Cluster) -> u64 {
+pub fn saved_bytes(cluster: &Cluster) -> u64 {
     cluster.nodes().map(|node| cluster.metrics(node).disk.saved_bytes_total).sum()
 }
 
@@ -130,7 +130,7 @@ fn a_scan_keeps_a_value_that_is_moved_out_of_its_span_and_then_deleted() {
     (shape.settings.range_max_bytes, shape.settings.placement.heavy_load_bytes_per_s) = (1 << 30, 1 << 40);
     tell(shape, |cluster| {
         ["a/1", "a/2"].iter().for_each(|name| _ = version(cluster.put(0, name, 9000)));
-        let scan = Scan { span: Span::prefix(key("a/")), folders: None };
+        let scan = Scan { span: Span::prefix(key("a/")), folders: None, versions: false };
         let page = PageSize { entries: 1, values: true, room_bytes: u32::MAX };
         let Ok(Response::Page(Page { cursor: Some(cursor), .. })) = cluster.call(0, Request::Scan { scan, page })
         else {

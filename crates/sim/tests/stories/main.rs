@@ -47,6 +47,7 @@ mod tombstones;
 mod two_histories;
 #[cfg(feature = "next-format")]
 mod upgrades;
+mod versions;
 mod vouching;
 
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};

@@ -25,7 +25,7 @@ fn noise(cluster: &mut Cluster, key: &str, size_bytes: usize, doomed: bool) -> R
     })
 }
 
-fn holders(cluster: &Cluster, bytes: &[u8]) -> Vec<usize> {
+pub fn holders(cluster: &Cluster, bytes: &[u8]) -> Vec<usize> {
     cluster.nodes().filter(|&node| cluster.machines[node].media().holds(bytes)).collect()
 }
 
@@ -65,7 +65,7 @@ impl Carrier for Simulated<'_> {
     fn show(&mut self, _: String) {}
 }
 
-fn purge(cluster: &mut Cluster) {
+pub fn purge(cluster: &mut Cluster) {
     let id = cluster.dice.within(0..=u64::MAX);
     let outcome = purge::run(&mut Simulated(cluster), id).now_or_never().expect("the cluster runs while it is asked");
     assert_eq!(outcome.unwrap().problems, []);
@@ -104,7 +104,7 @@ fn erases_every_dead_byte(shape: Shape) {
         }
         cluster.set_load(Some(Load::default()));
         cluster.sleep(secs(6));
-        let scan = Scan { span: Span::prefix(Key::new(Space::User, "p/")), folders: None };
+        let scan = Scan { span: Span::prefix(Key::new(Space::User, "p/")), folders: None, versions: false };
         insist(cluster, Request::Scan { scan, page: PageSize { entries: 1, values: true, room_bytes: 1 << 20 } });
 
         // It misses the deletes, and perhaps its ranges move away meanwhile.

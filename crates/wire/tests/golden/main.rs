@@ -4,3 +4,4 @@ mod batches;
 mod messages;
 mod placement;
 mod requests;
+mod versions;

@@ -297,7 +297,7 @@ fn remains_without_values_and_what_became_of_keys() {
     use oncekv_types::Setback;
     let (mut golden, unreadable) = (Golden::default(), Some(vec![(key(), item(), None)]));
     golden.record(Reply::Items { items: Vec::new(), next: None, as_of: None, unreadable, deleted: None });
-    golden.variants([Setback::Removed, Setback::Older, Setback::Guessed, Setback::Torn]);
+    golden.variants([Setback::Removed, Setback::Older, Setback::Guessed, Setback::Torn, Setback::LostVersion]);
     insta::assert_snapshot!(golden);
 }
 

@@ -2,7 +2,7 @@
 
 use crate::placement;
 use oncekv_golden::{Golden, samples::*};
-use oncekv_types::{BootId, Epoch, ReportingProcess, Term, Voucher, *};
+use oncekv_types::{BootId, Epoch, ReportingProcess, Term, VersionId, Voucher, *};
 use oncekv_wire::{Op, Reply};
 
 pub const PAGE_SIZE: PageSize = PageSize { entries: 1, values: true, room_bytes: 2 };
@@ -112,6 +112,7 @@ fn requests() {
             ticket: oncekv_types::Ticket { seen: Stamp(1), replaces: None },
         })),
         Change::Nothing,
+        Change::Erase(VersionId::Null),
         Change::Batch(crate::batches::batch()),
     ]);
     golden.variants([
@@ -199,6 +200,8 @@ fn answers() {
         Outcome::Misfit(Misfit::OutOfRange),
         Outcome::NotMirrored(oncekv_types::MirrorRefusal::LacksBase),
         Outcome::Unchanged,
+        Outcome::Marked { id: VersionId::Named(UNIQUE) },
+        Outcome::Erased { was_marker: true },
         Outcome::Batch(oncekv_types::BatchOutcome::GuardFailed),
     ]);
     golden.variants([
@@ -266,6 +269,7 @@ fn answers() {
         Error::Overloaded(oncekv_types::Limit::LostOutcomes),
         Error::OutcomeForgotten,
         Error::PointGone,
+        Error::TooManyVersions,
     ]);
     insta::assert_snapshot!(golden);
 }

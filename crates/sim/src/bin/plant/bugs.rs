@@ -6,7 +6,7 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 60] = [
+pub const BUGS: [Bug; 65] = [
     Bug {
         name: "shared-blob-dies-with-any-owner",
         edit: ("crates/storage/src/items.rs", "Some(_) => self.garbage.add_owner(extent),", "Some(_) => {}"),
@@ -46,6 +46,34 @@ pub const BUGS: [Bug; 60] = [
             "let before = before.unwrap_or(",
             "let before = before.filter(|_| old.is_some()).unwrap_or(",
         ),
+    },
+    Bug {
+        name: "kept-version-frees-its-base",
+        edit: ("crates/storage/src/items.rs", "if lent.is_shared {", "if false {"),
+    },
+    Bug {
+        name: "copy-misses-kept-versions",
+        edit: (
+            "crates/node/src/replicas/changes.rs",
+            "self.kept_from.min(Stamp::at(time.cluster))",
+            "Stamp::at(time.cluster)",
+        ),
+    },
+    Bug {
+        name: "move-keeps-no-version",
+        edit: (
+            "crates/node/src/replicas/batches.rs",
+            "clause.keep.filter(|_| aim.changes())",
+            "clause.keep.filter(|_| aim.changes() && aim != Aim::Give)",
+        ),
+    },
+    Bug {
+        name: "prefix-delete-keeps-no-version",
+        edit: ("crates/node/src/writes/spans.rs", "keep: env.keep(&step.start)", "keep: None"),
+    },
+    Bug {
+        name: "erasure-brings-nothing-back",
+        edit: ("crates/node/src/replicas/versions.rs", "found == *key || (was_marker", "found == *key || (!was_marker"),
     },
     Bug {
         name: "merge-forgets-horizon",

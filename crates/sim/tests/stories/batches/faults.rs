@@ -303,8 +303,10 @@ fn a_scan_that_shows_a_batch_shows_one_that_committed_earlier() {
             Message::Return { id, result } if first_question == Some(*id) => *result = Ok(Reply::Ruling(Ruling::Open)),
             _ => {}
         }));
-        let (via, scan) =
-            (members(cluster, &near)[0], Scan { span: Span::prefix(key(&format!("{near}/"))), folders: None });
+        let (via, scan) = (
+            members(cluster, &near)[0],
+            Scan { span: Span::prefix(key(&format!("{near}/"))), folders: None, versions: false },
+        );
         let answer = cluster.call(via, Request::List { scan, entries: 9, room_bytes: None });
         assert!(matches!(&answer, Ok(Response::Page(page)) if page.entries.len() == 2), "{answer:?}");
     });
@@ -344,5 +346,23 @@ fn the_preview_of_recover_names_a_staged_value_by_its_key() {
         }
         assert!(named.iter().all(|named| names.iter().any(|name| *named == key(name))), "{named:?}");
         assert!(!named.is_empty());
+    });
+}
+
+#[test]
+fn a_scan_of_versions_shows_what_a_committed_batch_has_replaced_while_a_range_still_has_its_intent() {
+    tell_on_many_ranges(|cluster| {
+        cluster.keep_versions(&[("", Default::default())]);
+        let [other, home] = far_apart(cluster);
+        withhold_resolutions(cluster);
+        let (old, moved) = (version(cluster.get(0, &other)), rename(cluster, &other, &home));
+        let id = applied(cluster.call(0, batch(vec![moved])));
+        for _ in ["with the intent", "without it"] {
+            let listed = cluster.scan_versions(0, key(&other).with_history()).unwrap();
+            let listed = Vec::from_iter(listed.iter().map(|(_, item, _)| (item.version, item.is_marker())));
+            assert_eq!(listed, [(id.0, true), (old, false)]);
+            cluster.script.censor = None;
+            cluster.sleep(secs(10));
+        }
     });
 }

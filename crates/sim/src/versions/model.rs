@@ -1,0 +1,128 @@
+//! A client that is alone with its key, and so knows each of its versions. It also erases the newest, and restores old ones.
+
+use crate::Cluster;
+use bytes::Bytes;
+use oncekv_types::{
+    Action, Answer, Batch, BatchOutcome, Change, Condition, Error, Item, Keep, Key, Operation, Outcome, Request,
+    Response, Source, Space, Value, VersionId, Write,
+};
+
+/// The check of linearizability leaves out such keys.
+pub const PREFIX: &str = "front-versions/";
+
+#[derive(Default)]
+pub struct Model {
+    key: Option<Key>,
+    /// The newest first. A marker has no bytes.
+    versions: Vec<(VersionId, Option<Bytes>)>,
+}
+
+impl Model {
+    fn add(&mut self, id: VersionId, bytes: Option<Bytes>) {
+        self.versions.retain(|(other, _)| *other != id);
+        self.versions.insert(0, (id, bytes));
+    }
+
+    fn outline(&self) -> Vec<(VersionId, Option<usize>)> {
+        self.versions.iter().map(|(id, bytes)| (*id, bytes.as_ref().map(Bytes::len))).collect()
+    }
+
+    fn matches(&self, place: usize, item: &Item, value: &Option<Value>) -> bool {
+        let (id, bytes) = &self.versions[place];
+        item.id() == *id
+            && item.is_marker() == bytes.is_none()
+            && item.replaced_unix_ms().is_none() == (place == 0 && bytes.is_some())
+            && value.as_ref().is_none_or(|value| *value.bytes() == bytes.clone().unwrap_or_default())
+    }
+}
+
+impl Cluster {
+    pub(super) fn follow_model(&mut self, mut model: Model) {
+        let name = format!("{PREFIX}{:x}", self.dice.within(0..u64::MAX));
+        let key = model.key.get_or_insert(Key::new(Space::User, &name)).clone();
+        let any = self.dice.pick_any(0..model.versions.len()).map(|any| self.dice.pick(&[0, any]));
+        match (self.dice.within(0..10), any) {
+            (0, _) => self.list_versions(key.with_history(), move |cluster, listed, _| {
+                let is_right = |listed: &Vec<super::Listed>| {
+                    listed.len() == model.versions.len()
+                        && (0..).zip(listed).all(|(at, it)| model.matches(at, &it.1, &it.2))
+                };
+                cluster.expect(listed.iter().all(is_right), &listed, model);
+            }),
+            (1, Some(place)) => self.ask_then(
+                Request::Get { key: key.at(model.versions[place].0), value: true },
+                move |cluster, answer| {
+                    let is_right =
+                        matches!(&answer, Ok(Response::Found { item, value }) if model.matches(place, item, value));
+                    cluster.expect(is_right || answer.is_err(), &answer, model);
+                },
+            ),
+            (2, Some(place)) => self.restore_version(key, place, model),
+            (draw, Some(place)) if draw < model.versions.len().max(5) => self.erase_version(key, place, model),
+            _ => self.add_version(key, model),
+        }
+    }
+
+    fn add_version(&mut self, key: Key, model: Model) {
+        let mut write = match self.dice.within(0..8) {
+            0 | 1 => self.write(&key.name(), None),
+            2 => self.write(&key.name(), Some(500)),
+            _ => self.save_draft(&key.name(), None),
+        };
+        let (is_suspended, bytes) = (self.dice.chance(15), write.change.body().map(|value| value.bytes().clone()));
+        write.keep = is_suspended.then(|| Keep { is_suspended, ..Keep::default() }.into());
+        self.change_model(Request::Write(write), model, move |model, response| {
+            let id = match *response {
+                Response::Written(Outcome::Stored { .. }) if is_suspended => VersionId::Null,
+                Response::Written(Outcome::Stored { version, .. }) => VersionId::Named(version),
+                Response::Written(Outcome::Marked { id }) => id,
+                _ => return false,
+            };
+            model.add(id, bytes);
+            is_suspended == (id == VersionId::Null)
+        });
+    }
+
+    fn erase_version(&mut self, key: Key, place: usize, model: Model) {
+        let write = Write::new(key, Change::Erase(model.versions[place].0), Condition::default());
+        self.change_model(Request::Write(write), model, move |model, response| {
+            *response == Response::Written(Outcome::Erased { was_marker: model.versions.remove(place).1.is_none() })
+        });
+    }
+
+    fn restore_version(&mut self, key: Key, place: usize, model: Model) {
+        let (id, bytes) = model.versions[place].clone();
+        let copy = Operation::new(key.clone(), Action::Copy(Source::new(key.at(id))));
+        self.change_model(Request::Batch(Batch::new(vec![copy]).into()), model, |model, response| match response {
+            Response::Batched(BatchOutcome::Applied(batch)) if bytes.is_some() => {
+                model.add(VersionId::Named(batch.version(0)), bytes);
+                true
+            }
+            Response::Batched(BatchOutcome::ConditionFailed { is_source: true, .. }) => bytes.is_none(),
+            _ => false,
+        });
+    }
+
+    /// `apply` returns whether the answer is right. After a change that may still land, the client takes a new key.
+    fn change_model(
+        &mut self,
+        request: Request,
+        mut model: Model,
+        apply: impl FnOnce(&mut Model, &Response) -> bool + 'static,
+    ) {
+        self.ask_then(request, |cluster, answer: Answer| match &answer {
+            Ok(response) => cluster.expect(apply(&mut model, response), &answer, model),
+            Err(Error::OutcomeUnknown) => cluster.follow_model(Model::default()),
+            Err(_) => cluster.follow_model(model),
+        });
+    }
+
+    fn expect(&mut self, is_right: bool, answer: &dyn std::fmt::Debug, model: Model) {
+        // A forced recovery may have undone any change.
+        if !self.record.sightings.has_forced {
+            assert!(is_right, "wrong version: it got {answer:?}, and expected {:?}", model.outline());
+            self.coverage.hit("versions: an answer compared with the model");
+            self.follow_model(model);
+        }
+    }
+}

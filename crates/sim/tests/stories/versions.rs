@@ -1,0 +1,176 @@
+//! Kept versions.
+
+mod copies;
+
+use crate::{
+    batches::{applied, batch, key, rename, saved_bytes},
+    purge::{holders, purge},
+    route, tell, version,
+};
+use bytes::Bytes;
+use oncekv_sim::{Cluster, Shape, ms, secs};
+use oncekv_types::{
+    Answer, Change, Condition, DeleteSpan, Error, Form, Keep, MAX_VERSIONS, Outcome, Request, Response, Span, Version,
+    VersionId, Write,
+};
+
+fn tell_keeping_all(shape: Shape, story: impl Fn(&mut Cluster)) {
+    tell(shape, |cluster| {
+        cluster.keep_versions(&[("", Keep::default())]);
+        story(cluster);
+    });
+}
+
+fn save(cluster: &mut Cluster, name: &str, new_bytes: Option<usize>) -> (Version, Bytes) {
+    let write = cluster.save_draft(name, new_bytes);
+    let bytes = write.change.body().unwrap().bytes().clone();
+    (version(cluster.call(0, Request::Write(write))), bytes)
+}
+
+/// The oldest first.
+fn autosave(cluster: &mut Cluster, name: &str, count: usize) -> Vec<(Version, Bytes)> {
+    (0..count).map(|number| (save(cluster, name, (number == 0).then_some(40_000)), cluster.sleep(ms(20))).0).collect()
+}
+
+/// The oldest first. A marker has no bytes.
+fn history(cluster: &mut Cluster, name: &str) -> Vec<(Version, Bytes)> {
+    let via = cluster.any_node();
+    let listed = cluster.scan_versions(via, key(name).with_history()).unwrap().into_iter().rev();
+    listed
+        .filter(|it| it.0 == key(name))
+        .map(|(_, item, value)| (item.first_version(), value.unwrap().bytes().clone()))
+        .collect()
+}
+
+fn erase(cluster: &mut Cluster, name: &str, version: Version) -> Answer {
+    let erase = Change::Erase(VersionId::Named(version));
+    cluster.call(0, Request::Write(Write::new(key(name), erase, Condition::default())))
+}
+
+#[test]
+fn every_autosave_of_a_draft_is_kept_in_under_4_kb_and_no_value_is_written_again() {
+    tell_keeping_all(Shape::default(), |cluster| {
+        let saves = autosave(cluster, "draft", 200);
+        assert_eq!(history(cluster, "draft"), saves);
+        cluster.sleep(secs(3));
+        let status = cluster.wait_until_healthy();
+        assert!(status.keys == 1 && status.stored_bytes < 200 * 4000, "{}", status.stored_bytes);
+        assert!(saved_bytes(cluster) / 3 < status.stored_bytes + 2000, "{}", saved_bytes(cluster));
+        let get = Request::Get { key: key("draft").at(VersionId::Named(saves[7].0)), value: true };
+        assert!(
+            matches!(cluster.call(1, get), Ok(Response::Found { value: Some(it), .. }) if *it.bytes() == saves[7].1)
+        );
+    });
+}
+
+#[test]
+fn a_rule_with_a_period_keeps_the_last_value_of_each_and_any_that_is_deleted() {
+    tell(Shape::default(), |cluster| {
+        cluster.keep_versions(&[("", Keep { every_s: Some(20), ..Keep::default() })]);
+        let period = |cluster: &mut Cluster| {
+            cluster.sleep(ms(30_000 - cluster.unix_ms() % 20_000));
+            autosave(cluster, "draft", 5).remove(4)
+        };
+        let last = [(); 3].map(|()| period(cluster));
+        cluster.delete(0, "draft").unwrap();
+        let kept = history(cluster, "draft");
+        assert!(kept.len() == 4 && kept[..3] == last && kept[3].1.is_empty());
+    });
+}
+
+#[test]
+fn a_prefix_delete_and_a_move_leave_markers_and_erasing_one_brings_the_value_back() {
+    tell_keeping_all(Shape::default(), |cluster| {
+        // The check of linearizability has no model of a value that comes back.
+        const DELETED: &str = "front-draft";
+        let [from, to, deleted] = ["a", "b", DELETED].map(|name| autosave(cluster, name, 3));
+        cluster.sleep(secs(1));
+        let (saved_before, moved) = (saved_bytes(cluster), rename(cluster, "a", "b"));
+        let id = applied(cluster.call(0, batch(vec![moved])));
+        assert_eq!(history(cluster, "b"), [to, vec![(id.version(0), from[2].1.clone())]].concat());
+        assert_eq!(history(cluster, "a"), [from, vec![(id.0, Bytes::new())]].concat());
+
+        let span = Span::prefix(key(DELETED));
+        cluster
+            .call(0, Request::DeleteSpan(DeleteSpan { span, idempotency_key: "d".into(), permit: None, expiry: None }))
+            .unwrap();
+        assert_eq!(cluster.scan_all(0).unwrap().len(), 1);
+        let (marker, _) = history(cluster, DELETED).remove(3);
+        assert_eq!(erase(cluster, DELETED, marker), Ok(Response::Written(Outcome::Erased { was_marker: true })));
+        assert_eq!(erase(cluster, DELETED, marker), Ok(Response::Written(Outcome::Unchanged)));
+        assert_eq!(history(cluster, DELETED), deleted);
+        assert_ne!(version(cluster.get(1, DELETED)), deleted[2].0);
+        assert_eq!(saved_bytes(cluster), saved_before);
+    });
+}
+
+#[test]
+fn a_key_with_10_000_versions_refuses_puts_but_can_be_deleted_and_takes_one_after_an_erasure() {
+    let cluster = &mut Cluster::new(0, Shape::default());
+    cluster.keep_versions(&[("", Keep::default())]);
+    cluster.wait_until_healthy();
+    let mut saved = Vec::new();
+    while saved.len() < MAX_VERSIONS {
+        let puts = [(); 100].map(|()| Request::Write(cluster.write("k", Some(8)))).map(|put| cluster.submit(0, put));
+        saved.extend(puts.map(|put| version(cluster.wait(put))));
+    }
+    assert_eq!(cluster.put(0, "k", 8), Err(Error::TooManyVersions));
+    let put = cluster.write("k", Some(8));
+    let put = cluster.batched(put);
+    assert_eq!(cluster.call(1, batch(vec![put])), Err(Error::TooManyVersions));
+    erase(cluster, "k", saved[0]).unwrap();
+    version(cluster.put(0, "k", 8));
+    cluster.delete(0, "k").unwrap();
+    assert_eq!(cluster.delete(0, "k"), Err(Error::TooManyVersions));
+    assert_eq!(history(cluster, "k").len(), MAX_VERSIONS + 1);
+}
+
+#[test]
+fn histories_count_towards_a_split_and_none_is_parted_from_its_key() {
+    tell_keeping_all(Shape::tiny(), |cluster| {
+        let names = ["a", "a\0b", "a\0c", "b"];
+        let saves = names.map(|name| autosave(cluster, name, 60));
+        cluster.sleep(secs(15));
+        assert!(route(cluster, &key("a")).range.span.end == key("b"));
+        assert_eq!(names.map(|name| history(cluster, name)), saves);
+    });
+}
+
+#[test]
+fn a_key_that_its_range_ends_just_after_refuses_a_write_that_could_keep_nothing() {
+    tell(Shape::tiny(), |cluster| {
+        ["k", "k\0x"].into_iter().for_each(|name| _ = version(cluster.put(0, name, 100_000)));
+        cluster.sleep(secs(5));
+        assert_eq!(route(cluster, &key("k")).range.span.end, key("k\0"));
+        cluster.keep_versions(&[("", Keep::default())]);
+        let span = DeleteSpan { span: Span::prefix(key("k")), idempotency_key: "d".into(), permit: None, expiry: None };
+        let answers = [cluster.delete(0, "k"), cluster.call(0, Request::DeleteSpan(span))];
+        assert_eq!(answers, [const { Err(Error::TooManyVersions) }; 2]);
+        cluster.keep_versions(&[]);
+    });
+}
+
+#[test]
+fn a_purge_spares_kept_versions_and_their_deltas_but_leaves_no_erased_one_inside_a_base() {
+    tell_keeping_all(Shape::default(), |cluster| {
+        // A draft with such a name doesn't compress, so its bytes can be found on the disks.
+        let ([mut secret, other], tell_tale) = (["3", "7"].map(|name| autosave(cluster, name, 1)), 100..200);
+        let mut saves = [secret.clone(), other];
+        for (name, saves) in ["3", "7"].into_iter().zip(&mut saves) {
+            for number in 0..4 {
+                let mut bytes = saves[0].1.to_vec();
+                bytes[tell_tale.clone()].fill(number);
+                let write = Cluster::write_of(name, Some(bytes.clone().into()));
+                saves.push((version(cluster.call(0, Request::Write(write))), bytes.into()));
+            }
+        }
+        erase(cluster, "3", saves[0].remove(0).0).unwrap();
+        let secret = secret.remove(0).1.slice(tell_tale);
+        assert_eq!(holders(cluster, &secret).len(), 3);
+        purge(cluster);
+        assert_eq!(holders(cluster, &secret), [0; 0]);
+        assert_eq!(["3", "7"].map(|name| history(cluster, name)), saves);
+        let spared = cluster.scan_versions(0, key("7").with_history()).unwrap();
+        assert_eq!(spared.iter().filter(|it| matches!(it.1.form, Form::Delta { .. })).count(), 4);
+    });
+}
