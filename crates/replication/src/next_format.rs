@@ -55,6 +55,8 @@ pub fn decode(bytes: &[u8]) -> Option<Proposal> {
 
 fn plain_delete(key: Key) -> WriteCommand {
     WriteCommand {
+        keep: None,
+        erases: None,
         key,
         put: None,
         condition: Condition::default(),

@@ -99,10 +99,10 @@ pub const BUGS: [Bug; 65] = [
         name: "move-pointer-blindly",
         edit: (
             "crates/storage/src/items.rs",
-            "match self.unchanged(from)? {",
+            "let Some(old) = self.unchanged(from)? else {",
             "let newer = self.index.view().item(&from.key)?;
             let from = &newer.as_ref().map_or(from.clone(), |newer| newer.locate(&from.key));
-            match newer {",
+            let Some(old) = newer else {",
         ),
     },
     Bug {
@@ -373,6 +373,6 @@ pub const BUGS: [Bug; 65] = [
     },
     Bug {
         name: "move-frees-blocks",
-        edit: ("crates/storage/src/items.rs", "self.garbage.add_owner(extent)", "_ = extent"),
+        edit: ("crates/storage/src/items.rs", "|&extent| self.garbage.add_owner(extent)", "|_| {}"),
     },
 ];
