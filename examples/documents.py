@@ -1,4 +1,4 @@
-"""A small document backend. It autosaves, keeps named drafts, renames, and syncs a folder.
+"""A small document backend. It autosaves, restores a draft, renames, and syncs a folder.
 
 Start `oncekv dev`, install the client with `pip install .`, and run: python examples/documents.py [URL]
 """
@@ -7,12 +7,12 @@ import sys
 import uuid
 from dataclasses import dataclass, field
 
-from oncekv import Client, ConditionFailed, Deleted, Operation, PointGone
+from oncekv import Client, ConditionFailed, Deleted, Operation, PointGone, Version
 
 
 @dataclass
 class Document:
-    """One that is open in an editor. Its text is at NAME/text, and each kept draft at NAME/drafts/LABEL."""
+    """One that is open in an editor. A rule keeps its drafts."""
 
     client: Client
     name: str
@@ -21,39 +21,34 @@ class Document:
 
     @staticmethod
     def create(client: Client, name: str, text: bytes) -> "Document":
-        return Document(client, name, text, client.put(f"{name}/text", text, if_absent=True))
+        return Document(client, name, text, client.put(name, text, if_absent=True))
 
     @staticmethod
     def open(client: Client, name: str) -> "Document":
-        found = client.get(f"{name}/text")
+        found = client.get(name)
         if found is None:
             raise FileNotFoundError(name)
         return Document(client, name, found.value, found.version)
 
     def autosave(self, text: bytes) -> None:
         """Sends only the edit. It raises `ConditionFailed` if another editor has saved or renamed the document."""
-        self.version, self.text = self.client.save(f"{self.name}/text", self.version, self.text, text), text
+        self.version, self.text = self.client.save(self.name, self.version, self.text, text), text
 
-    def keep_draft(self, label: str) -> None:
-        """The text gets a new version too, so a rename that has not listed this draft fails, and can't leave it behind."""
-        touch = Operation.save(f"{self.name}/text", self.version, self.text, self.text)
-        self.apply(touch, Operation.put(f"{self.name}/drafts/{label}", self.text, if_absent=True))
+    def drafts(self) -> list[Version]:
+        """The earlier texts under this name, the newest first."""
+        return [it for it in self.client.versions(self.name) if it.replaced and not it.deleted]
 
-    def restore_draft(self, label: str) -> None:
-        draft = self.client.get(f"{self.name}/drafts/{label}")
-        if draft is None:
-            raise FileNotFoundError(label)
-        self.autosave(draft.value)
+    def restore(self, draft: Version) -> None:
+        """The text that it replaces becomes a draft too."""
+        found = self.client.get(self.name, version=draft.version)
+        if found is None:
+            raise FileNotFoundError(draft.version)
+        self.autosave(found.value)
 
     def rename(self, name: str) -> None:
-        """Moves the text and all its drafts at one moment."""
-        text = Operation.move(f"{self.name}/text", f"{name}/text", if_source_version=self.version, if_absent=True)
-        drafts = self.client.scan(f"{self.name}/drafts/")
-        self.apply(text, *(Operation.move(it.key, name + it.key.removeprefix(self.name)) for it in drafts))
-        self.name = name
-
-    def apply(self, on_text: Operation, *others: Operation) -> None:
-        self.version = str(self.client.batch([on_text, *others])[0])
+        """It fails if another editor has saved, or the name is taken. The drafts stay under the old name."""
+        move = Operation.move(self.name, name, if_source_version=self.version, if_absent=True)
+        self.version, self.name = str(self.client.batch([move])[0]), name
 
 
 @dataclass
@@ -84,16 +79,16 @@ class Device:
 
 def main() -> None:
     client, folder = Client(*sys.argv[1:2]), f"example-{uuid.uuid4()}/"
+    client.set_rule(folder, keep_for="1h")
     laptop = Device(client, folder)
 
     plan = Document.create(client, f"{folder}plan", b"Write it once.")
     other_editor = Document.open(client, plan.name)
-    plan.keep_draft("first")
     plan.autosave(b"Write it twice.")
     laptop.sync()
     print("After an autosave:", laptop.files)
 
-    plan.restore_draft("first")
+    plan.restore(plan.drafts()[0])
     plan.rename(f"{folder}final")
     try:
         other_editor.autosave(b"Write it thrice.")

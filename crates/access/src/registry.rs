@@ -82,11 +82,16 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
     /// Never from before a change that has [settled](Self::settle). A miss is confirmed with the store, so a new record
     /// works on every node at once.
     pub async fn get(&self, name: &str) -> Result<Option<T>, Error> {
-        if let Some(record) = self.copy.current().await?.records.get(name) {
-            return Ok(Some(record.clone()));
+        if let Some(record) = self.leased(name).await? {
+            return Ok(Some(record));
         }
         self.refresh().await?;
         Ok(self.cached(name))
+    }
+
+    /// The same, but a miss is not confirmed.
+    pub(crate) async fn leased(&self, name: &str) -> Result<Option<T>, Error> {
+        Ok(self.copy.current().await?.records.get(name).cloned())
     }
 
     /// From the copy, however old that is.

@@ -2,7 +2,8 @@
 
 use crate::{Access, AccessError, Grant, Records, Role, barrier::pass_ranges};
 use oncekv_types::{
-    BucketRules, Error, Expire, History, Key, MAX_KEY_BYTES, PrefixRules, Request, Rule, Rules, Space, Span,
+    BucketRules, Error, Expire, History, Key, MAX_KEY_BYTES, PrefixRules, ReceiptOptions, Request, Rule, Rules, Space,
+    Span,
 };
 use serde_json::value::{RawValue, Value, to_raw_value};
 
@@ -32,15 +33,9 @@ impl Access {
         self.rules.all().await
     }
 
-    /// As of now.
+    /// Never from before a change that has been answered. It needs no system range, unless the cluster has no rules at all.
     pub async fn bucket_rules(&self, bucket: &str) -> Result<Option<BucketRules>, Error> {
-        self.rules.refresh().await?;
-        Ok(self.cached_bucket_rules(bucket))
-    }
-
-    /// On a node that is cut off from the system range, they may be out of date.
-    pub fn cached_bucket_rules(&self, bucket: &str) -> Option<BucketRules> {
-        self.rules.cached(&format!("{bucket}/"))?.bucket
+        Ok(self.rules.leased(&format!("{bucket}/")).await?.and_then(|rules| rules.bucket))
     }
 
     /// An expiry holds for the values that are written from now on, and for those that had one by a rule already.
@@ -53,7 +48,7 @@ impl Access {
     ) -> Result<(), AccessError> {
         caller.require(Role::Admin)?;
         let now_unix_ms = self.now_unix_ms();
-        self.change_rules(caller, prefix, |table| {
+        self.change_rules(caller, prefix, None, |table| {
             let before = Rules::from(table.clone()).rule(&Key::new(Space::User, prefix)).and_then(|rule| rule.expire);
             let since_unix_ms = before.map_or(now_unix_ms, |before| before.since_unix_ms);
             let expire = expire_after_s.map(|after_s| Expire { after_s, since_unix_ms });
@@ -64,7 +59,7 @@ impl Access {
 
     pub async fn remove_rule(&self, caller: &Grant, prefix: &str) -> Result<(), AccessError> {
         caller.require(Role::Admin)?;
-        self.change_rules(caller, prefix, |table| table.entry(prefix.into()).or_default().rule = None).await
+        self.change_rules(caller, prefix, None, |table| table.entry(prefix.into()).or_default().rule = None).await
     }
 
     /// The caller's right to the bucket must have been checked. With `None`, the bucket has no rules.
@@ -72,16 +67,18 @@ impl Access {
         &self,
         caller: &Grant,
         bucket: &str,
+        once: Option<&str>,
         edit: impl Fn(&mut Option<BucketRules>),
     ) -> Result<(), AccessError> {
         let prefix = format!("{bucket}/");
-        self.change_rules(caller, &prefix, |table| edit(&mut table.entry(prefix.clone()).or_default().bucket)).await
+        self.change_rules(caller, &prefix, once, |table| edit(&mut table.entry(prefix.clone()).or_default().bucket))
+            .await
     }
 
     /// Adds those of a backup. It replaces and removes none.
     pub async fn import_rules(&self, caller: &Grant, saved: &Records<PrefixRules>) -> Result<(), AccessError> {
         caller.require(Role::Admin)?;
-        self.change_rules(caller, "", |table| {
+        self.change_rules(caller, "", None, |table| {
             for (prefix, PrefixRules { rule, bucket }) in saved.clone() {
                 let present = table.entry(prefix).or_default();
                 (present.rule, present.bucket) = (present.rule.or(rule), present.bucket.take().or(bucket));
@@ -109,15 +106,16 @@ impl Access {
                 table.insert(prefix.into(), to.clone().unwrap_or_default());
             }
         };
-        self.change_rules(caller, prefix, swap).await?;
+        self.change_rules(caller, prefix, None, swap).await?;
         Ok(self.rules.cached(prefix) == to)
     }
 
-    /// Returns once the change holds for every write under the prefix that begins later.
+    /// Returns once the change holds for every write under the prefix that begins later. `once` is an idempotency key.
     async fn change_rules(
         &self,
         caller: &Grant,
         prefix: &str,
+        once: Option<&str>,
         edit: impl Fn(&mut Records<PrefixRules>),
     ) -> Result<(), AccessError> {
         let checked = |table: &mut Records<PrefixRules>| {
@@ -129,7 +127,8 @@ impl Access {
             let fits = serde_json::to_vec(table).expect("records have text keys").len() <= MAX_TABLE_BYTES;
             fits.then_some(()).ok_or(TOO_MUCH)
         };
-        self.rules.change(&*caller.guard(&self.service), checked).await?;
+        let options = ReceiptOptions { is_tentative: true, ..ReceiptOptions::default() };
+        self.rules.change_once(&*caller.guard(&self.service), once, Some(options), checked).await?;
         let (span, serial) = (Span::prefix(Key::new(Space::User, prefix)), self.rules.settled_serial().await?);
         Ok(pass_ranges(&*self.service, span, |span| Request::NoteRules { span, serial }).await?)
     }

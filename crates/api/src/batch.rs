@@ -32,6 +32,9 @@ pub struct BatchLine {
     pub if_none_match: Option<String>,
     #[serde(default, deserialize_with = "never_null", skip_serializing_if = "Option::is_none")]
     pub from_match: Option<String>,
+    /// Of a copy's source, which may be a kept one.
+    #[serde(default, deserialize_with = "never_null", skip_serializing_if = "Option::is_none")]
+    pub version: Option<String>,
 }
 
 /// A program that sends the version of an absent key as `null` means a condition, so that must not pass for none.

@@ -116,6 +116,12 @@ pub struct Record {
     /// Its put gave that date, as a restore's does. It comes only if it is asked for, and from format 5.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub modified_given: bool,
+    /// For a kept version: when it was overwritten or deleted, in RFC 3339.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaced: Option<String>,
+    /// It is a kept version that stands for a delete, and has no value.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub deleted: bool,
     /// Only if they were asked for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub attributes: Option<Attributes>,

@@ -52,6 +52,8 @@ enum Command {
     Ls(data::list::Options),
     /// List the keys that begin with a prefix, and then each change to them
     Watch(data::watch::Options),
+    /// List the versions that a rule has kept of a key, or bring one back
+    Versions(data::versions::Options),
     /// Copy a file or a folder to the store, or from it
     Cp(data::copy::Options),
     /// Save the keys under a prefix, or their changes, to a tar archive, a folder or a bucket
@@ -104,6 +106,7 @@ async fn run(Arguments { command, client }: Arguments) -> Result<()> {
         Command::Rm(options) => options.run(&client.connect()?).await,
         Command::Mv(options) => options.run(&client.connect()?).await,
         Command::Ls(options) => options.run(&client.connect()?).await,
+        Command::Versions(options) => options.run(&client.connect()?).await,
         Command::Watch(options) => options.run(&client.connect()?).await,
         Command::Cp(options) if options.recursive => options.run(&client.connect_as_bulk()?).await,
         Command::Cp(options) => options.run(&client.connect()?).await,

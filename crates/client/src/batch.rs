@@ -52,7 +52,14 @@ impl Operation {
         Self::new(BatchLine { copy: Some(from.into()), to: Some(to.into()), ..BatchLine::default() }, None)
     }
 
-    /// The same, and deletes `from`.
+    /// The same for one version of `from`. With `from` as `to`, that brings the version back, as a new one.
+    pub fn copy_version(from: &str, version: &str, to: &str) -> Self {
+        let mut copy = Self::copy(from, to);
+        copy.line.version = Some(version.into());
+        copy
+    }
+
+    /// As [`Operation::copy`], and deletes `from`.
     pub fn rename(from: &str, to: &str) -> Self {
         Self::new(BatchLine { r#move: Some(from.into()), to: Some(to.into()), ..BatchLine::default() }, None)
     }

@@ -56,6 +56,7 @@ mod rules;
 mod scan;
 mod setback;
 mod transport;
+mod versions;
 mod watch;
 mod window;
 mod write;

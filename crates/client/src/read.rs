@@ -26,6 +26,13 @@ pub struct Object {
     pub attributes: Attributes,
 }
 
+impl Object {
+    pub(crate) fn of(response: Response<Bytes>) -> Result<Self, Error> {
+        let (version, modified, attributes) = about(&response).ok_or_else(no_headers)?;
+        Ok(Self { version, modified, attributes, value: response.into_body() })
+    }
+}
+
 /// One version of a key's value, of any size, as it arrives.
 pub struct Download {
     /// Of the value, in bytes.
@@ -84,22 +91,25 @@ impl Client {
             self.0.hot.values().forget(&name);
             return Ok(None);
         };
-        let (version, modified, attributes) = about(&response).ok_or_else(no_headers)?;
-        let object = Object { version, modified, attributes, value: response.into_body() };
+        let object = Object::of(response)?;
         self.0.hot.values().note_read(&name, object.version.clone(), object.value.len() as u64, || object.clone());
         Ok(Some(object))
     }
 
     /// Like [`Client::get`], for a value that may be too large to hold in memory.
     pub async fn download(&self, key: &str) -> Result<Option<Download>, Error> {
-        let Some(response) = found(self.0.open(&Call::for_key(Method::GET, key)?).await)? else { return Ok(None) };
+        self.begin_download(&Call::for_key(Method::GET, key)?).await
+    }
+
+    pub(crate) async fn begin_download(&self, call: &Call) -> Result<Option<Download>, Error> {
+        let Some(response) = found(self.0.open(call).await)? else { return Ok(None) };
         let (version, modified, attributes) = about(&response).ok_or_else(no_headers)?;
         let size = text(&response, "content-length").and_then(|text| text.parse().ok()).ok_or_else(no_headers)?;
         Ok(Some(Download { size, version, modified, attributes, body: response.into_body() }))
     }
 }
 
-fn found<T>(answer: Result<T, Error>) -> Result<Option<T>, Error> {
+pub(crate) fn found<T>(answer: Result<T, Error>) -> Result<Option<T>, Error> {
     match answer {
         Err(Error::Refused { code, .. }) if code == "not_found" => Ok(None),
         answer => answer.map(Some),

@@ -65,6 +65,11 @@ impl Scan {
         Self { streams: true, ..self.values() }
     }
 
+    /// Gives each key's kept versions too, the newest first. They have [`Record::replaced`].
+    pub fn versions(self) -> Self {
+        self.with("versions", true)
+    }
+
     /// Gives the attributes too.
     pub fn attributes(self) -> Self {
         self.with("attributes", true)

@@ -15,14 +15,27 @@ use std::{
 const WINDOW: Duration = Duration::from_secs(10);
 const MOST_REFUSALS_IN_A_WINDOW: usize = 100;
 /// The only query parameters that are shown.
-const PARAMETERS: [&str; 8] = ["all", "cors", "delete", "end", "prefix", "renameObject", "start", "uploads"];
+const PARAMETERS: [&str; 12] = [
+    "all",
+    "cors",
+    "delete",
+    "end",
+    "lifecycle",
+    "prefix",
+    "renameObject",
+    "start",
+    "uploads",
+    "version",
+    "versionId",
+    "versioning",
+];
 /// Room for any key, percent-encoded.
 const MOST_TARGET_BYTES: usize = 4096;
 
 /// Each has all the requests of those before it.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub enum AuditLevel {
-    /// Admins' requests, changes of buckets, refused access keys, and deletes of many keys.
+    /// Admins' requests, changes of buckets, refused access keys, and deletes of many keys or of a version.
     Admin,
     Writes,
     All,
@@ -93,9 +106,15 @@ impl Asked {
             ("other", true) => shows_keys.then_some(AuditLevel::Admin),
             (_, true) | ("mirror_read", _) => Some(AuditLevel::All),
             ("other" | "delete_many" | "s3_delete_many" | "s3_bucket", false) => Some(AuditLevel::Admin),
+            ("delete" | "s3_delete", false) if self.names_version() => Some(AuditLevel::Admin),
             ("batch" | "mirror_notes", false) if note.remark.is_some() => Some(AuditLevel::Admin),
             (_, false) => Some(AuditLevel::Writes),
         }
+    }
+
+    fn names_version(&self) -> bool {
+        let pairs = oncekv_api::decode_pairs(self.uri.query().unwrap_or_default()).unwrap_or_default();
+        pairs.iter().any(|(name, _)| name.starts_with("version"))
     }
 
     /// The id that a refused request gave. Only its shape tells it from a secret, since clients mix the two up.

@@ -7,6 +7,7 @@ use crate::{
     failure::Failure,
     kv, patch,
     receive::{self, Restoring},
+    versions,
 };
 use bytes::{BufMut, Bytes};
 use http::StatusCode;
@@ -15,8 +16,8 @@ use oncekv_api::{BatchApplied, BatchLine};
 use oncekv_gate::Upload;
 use oncekv_large::ShareError;
 use oncekv_types::{
-    Action, BadBatch, Batch, BatchOutcome, Condition, Format, Key, MAX_BATCH_BYTES, MAX_BATCH_OPERATIONS,
-    MAX_VALUE_BYTES, Operation, Patch, Source, Value, ValueBuffer, Version, Versions,
+    Action, BadBatch, Batch, BatchOutcome, Condition, Key, MAX_BATCH_BYTES, MAX_BATCH_OPERATIONS, MAX_VALUE_BYTES,
+    Operation, Patch, Source, Value, ValueBuffer, Version, Versions,
 };
 use std::fmt::Display;
 
@@ -28,9 +29,7 @@ const MAX_LINE_BYTES: usize = 128 << 10;
 impl Api {
     pub(crate) async fn batch(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
         call.grant.require(Role::ReadWrite)?;
-        if self.gate.format() < Format::FIFTH {
-            return Err(Failure::new(StatusCode::CONFLICT, "old_format", "batches need `oncekv finish-upgrade`"));
-        }
+        self.needs_format_5("a batch")?;
         let (body, _reservation) = self.receive_up_to(MAX_BATCH_BYTES as usize, call, upload).await?;
         let batch = match body.len() <= patch::INLINE_BYTES {
             true => parse(body),
@@ -56,8 +55,8 @@ fn allow(grant: &Grant, operation: &Operation) -> Result<(), Failure> {
         Action::Copy(_) => [Role::ReadWrite, Role::ReadOnly],
         Action::Put { .. } | Action::Edit(_) | Action::Delete | Action::Move(_) => [Role::ReadWrite; 2],
     };
-    let require = |(key, role)| grant.require_key(role, key).map_err(|error| Failure::from(error).about(key));
-    operation.keys().zip(roles).try_for_each(require)
+    let require = |(key, role)| grant.require_key(role, &key).map_err(|error| Failure::from(error).about(&key));
+    operation.keys().map(Key::client_key).zip(roles).try_for_each(require)
 }
 
 fn answer(operations: &[Operation], outcome: BatchOutcome) -> Result<Reply, Failure> {
@@ -70,7 +69,7 @@ fn answer(operations: &[Operation], outcome: BatchOutcome) -> Result<Reply, Fail
         BatchOutcome::ConditionFailed { operation, is_source, current } => {
             let Operation { key, condition, action } = at(operation);
             match action.source().filter(|_| is_source) {
-                Some(source) => conditions::failed(current).about(&source.key),
+                Some(source) => conditions::failed(current).about(&source.key.client_key()),
                 None if *condition != Condition::default() => conditions::failed(current).about(key),
                 None => {
                     let message = "a value in pieces was written during an append to it; nothing changed";
@@ -154,7 +153,9 @@ fn take_operation(rest: &mut &[u8]) -> Result<Operation, Failure> {
     } else if let Some(name) = line.edit.take() {
         (name, Action::Edit(edits(bytes()?, &condition)?))
     } else if let Some(name) = line.copy.take() {
-        from(name).map(|(to, source)| (to, Action::Copy(source)))?
+        let (to, mut source) = from(name)?;
+        line.version.take().into_iter().for_each(|version| source.key = source.key.at(versions::id(&version)));
+        (to, Action::Copy(source))
     } else if let Some(name) = line.r#move.take() {
         from(name).map(|(to, source)| (to, Action::Move(source)))?
     } else if let Some(name) = line.delete.take() {

@@ -1,6 +1,6 @@
 //! A value's own expiry, which is kept among its attributes.
 
-use crate::{Api, Call, failure::Failure, receive::text};
+use crate::{Api, Call, failure::Failure, kv::rfc3339, receive::text};
 use http::HeaderValue;
 use oncekv_api::{EXPIRES, Period};
 use oncekv_types::Item;
@@ -23,6 +23,5 @@ impl Api {
 }
 
 pub fn header(item: &Item) -> Option<HeaderValue> {
-    let time = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(item.expires_unix_ms()?));
-    Some(time.to_string().try_into().expect("a date is plain text"))
+    Some(rfc3339(item.expires_unix_ms()?).try_into().expect("a date is plain text"))
 }

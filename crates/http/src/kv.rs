@@ -34,15 +34,15 @@ impl Api {
         commit(&self.large(call), deletion(call, path)?).await
     }
 
-    pub(crate) async fn get(&self, call: &Call, path: &str) -> Result<Reply, Failure> {
-        let (key, headers) = (key(call, path, Role::ReadOnly)?, &call.head.headers);
+    /// The key may select a version.
+    pub(crate) async fn get(&self, call: &Call, key: Key) -> Result<Reply, Failure> {
+        let headers = &call.head.headers;
         let (condition, head_only) = (ReadCondition::of(headers)?, call.head.method == Method::HEAD);
         // A client that has the value already should not cost a disk read.
         if head_only || condition.revalidates() {
-            let Response::Found { item, .. } =
-                call.service.call(Request::Get { key: key.clone(), value: false }).await?
-            else {
-                return Err(condition.absent());
+            let item = match call.service.call(Request::Get { key: key.clone(), value: false }).await? {
+                Response::Found { item, .. } if !item.is_marker() => item,
+                _ => return Err(condition.absent()),
             };
             let status = condition.judge(&item)?;
             if head_only || status != StatusCode::OK {
@@ -51,7 +51,7 @@ impl Api {
         }
         let (large, applies) = (self.large(call), |item: &Item| conditions::range_applies(headers, item.version));
         let found = large.find(&key, conditions::range(headers), applies).await?;
-        let found = found.ok_or_else(|| condition.absent())?;
+        let found = found.filter(|found| !found.item.is_marker()).ok_or_else(|| condition.absent())?;
         let (status, size) = (condition.judge(&found.item)?, size_bytes(&found.item));
         if status != StatusCode::OK {
             return Ok(describe(status, &found.item, size));
@@ -90,11 +90,15 @@ pub fn answer(outcome: Outcome) -> Result<Reply, Failure> {
     }
 }
 
-pub fn modified(item: &Item) -> SystemTime {
+pub fn rfc3339(unix_ms: u64) -> String {
+    humantime::format_rfc3339_millis(SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms)).to_string()
+}
+
+fn modified(item: &Item) -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::from_millis(item.modified_unix_ms)
 }
 
-fn key(call: &Call, path: &str, role: Role) -> Result<Key, Failure> {
+pub fn key(call: &Call, path: &str, role: Role) -> Result<Key, Failure> {
     let name = oncekv_api::decode_text(path).map_err(|error| Failure::bad("bad_key", error))?;
     let key = Key::user(&name).map_err(|error| Failure::bad("bad_key", error))?;
     call.grant.require_key(role, &key)?;

@@ -28,6 +28,7 @@ mod routes;
 mod rules;
 mod scan;
 mod traffic;
+mod versions;
 
 pub use audit::{Audit, AuditLevel};
 pub use pieces::SweepParts;
@@ -37,7 +38,7 @@ use body::Reply;
 use failure::Failure;
 use http::{Method, StatusCode, request::Parts};
 use hyper::body::Body as _;
-use oncekv_access::{Access, Exported, Grant};
+use oncekv_access::{Access, Exported, Grant, Role};
 use oncekv_gate::{Caller, Gate, PartlyFailed, Upload, Urgency};
 use oncekv_large::ScanKeepAlives;
 use oncekv_types::{ClusterStatus, Error, Format, NodeMetrics, RecentRequests, Request, Response, Service};
@@ -179,7 +180,7 @@ impl Api {
         grant.is_bulk.then(Urgency::make_current_bulk);
         receive::check_headers(&head)?;
         let (service, arrived) = (grant.guard(&self.service), self.gate.time_of_day());
-        let call = Call {
+        let mut call = Call {
             query: Query::parse(uri.query())?,
             head,
             service,
@@ -188,6 +189,12 @@ impl Api {
             began: tokio::time::Instant::now(),
         };
         call.caller().answer_under(&call.grant);
+        if let Some(key) = path.strip_prefix("/v1/kv/")
+            && let Some(version) = call.query.text("version")
+        {
+            call.query.finish()?;
+            return Box::pin(self.route_version(&call, key, &version)).await;
+        }
         if !matches!(
             path,
             "/v1/scan"
@@ -201,7 +208,7 @@ impl Api {
             call.query.finish()?;
         }
         match (path.strip_prefix("/v1/kv/"), method.as_str()) {
-            (Some(key), "GET" | "HEAD") => self.get(&call, key).await,
+            (Some(key), "GET" | "HEAD") => self.get(&call, kv::key(&call, key, Role::ReadOnly)?).await,
             (Some(key), "PUT") if call.head.headers.contains_key(oncekv_api::mirror::HEADER) => {
                 Box::pin(self.put_mirrored(&call, key, upload)).await
             }

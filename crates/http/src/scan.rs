@@ -5,7 +5,7 @@ use crate::{
     body::{self, Reply, push_json_line},
     cursor,
     failure::Failure,
-    kv::modified,
+    kv::rfc3339,
     point::Scope,
     query::{Query, bad_query},
 };
@@ -14,7 +14,6 @@ use futures_util::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use http::StatusCode;
 use hyper::body::Frame;
 use oncekv_access::{Grant, Role};
 use oncekv_api::{PART_SIZES, Record, ScanLine};
@@ -91,14 +90,16 @@ impl Api {
         }
         let scope = Scope::new(self.service.cluster_id(), span);
         let Start::New(scan) = start else { return Ok((start, scope)) };
-        let start = match (query.text("since"), self.gate.format() >= Format::FIFTH) {
-            (Some(_), false) => {
-                let message = "`since` needs format 5; run `oncekv finish-upgrade`";
-                return Err(Failure::new(StatusCode::CONFLICT, "old_format", message));
+        if scan.versions {
+            self.needs_format_5("`versions`")?;
+        }
+        let start = match query.text("since") {
+            Some(_) if scan.folders.is_some() || scan.versions => {
+                return Err(bad_query("`since` can't go with a `delimiter`, or with `versions`"));
             }
-            (Some(_), true) if scan.folders.is_some() => return Err(bad_query("`since` can't go with a `delimiter`")),
-            (None, _) => Start::Changes(scan, None),
-            (Some(text), true) => {
+            None => Start::Changes(scan, None),
+            Some(text) => {
+                self.needs_format_5("`since`")?;
                 let mut point = scope.decode(&text)?;
                 point.may_miss_deletes = query.flag("may_miss_deletes")? && point != Point::NOW;
                 Start::Changes(scan, Some(point))
@@ -137,7 +138,12 @@ fn start(query: &mut Query, grant: &Grant) -> Result<(Start, Span, Cohort), Fail
     if folders.as_ref().is_some_and(|folders| (folders.prefix_bytes as usize) < grant.prefix.len()) {
         return Err(bad_query("with a delimiter, `prefix` must begin with the access key's own"));
     }
-    Ok((Start::New(Scan { span: span.clone(), folders, versions: false }), span, Cohort::now()))
+    let versions = query.flag("versions")?;
+    Ok((
+        Start::New(Scan { span: if versions { span.with_histories() } else { span.clone() }, folders, versions }),
+        span,
+        Cohort::now(),
+    ))
 }
 
 /// A forged cursor can name someone else's scan, so every key is checked on its way out.
@@ -206,7 +212,9 @@ struct Writer {
 impl Writer {
     /// The next batch's chunks, or the last line.
     async fn send(&mut self, mut pages: Pages) -> Result<(Vec<Chunk>, Next), Error> {
-        if let Some(batch) = pages.next().await? {
+        if let Some(mut batch) = pages.next().await? {
+            // A bound with a zero byte can lie between a key and its kept versions.
+            batch.entries.retain(|entry| matches!(entry, ScanEntry::Folder(_)) || self.span.contains(entry.key()));
             batch.entries.iter().try_for_each(|entry| confine(&self.allowed, entry.key()))?;
             let retained = self.large.retain(&batch.entries).await;
             self.retained = pages.close_if_gone(retained).await?;
@@ -261,9 +269,11 @@ impl Writer {
                 key: name,
                 version: item.version.to_string(),
                 size: size_bytes(&item),
-                modified: humantime::format_rfc3339_millis(modified(&item)).to_string(),
+                modified: rfc3339(item.modified_unix_ms),
                 modified_shared: stored.is_some() && item.stamped.is_some_and(|stamped| stamped.shares_date),
                 modified_given: self.modified_given && item.stamped.is_some_and(|stamped| stamped.is_date_given),
+                replaced: item.replaced_unix_ms().map(rfc3339),
+                deleted: item.is_marker(),
                 attributes: self.attributes.then(shown),
                 parts,
             };

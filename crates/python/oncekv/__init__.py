@@ -3,7 +3,7 @@
 from ._clients import AsyncClient, Client
 from ._errors import ConditionFailed, Error, OutcomeUnknown, PointGone, Refused, ScanBroken, Unavailable
 from ._operations import Operation
-from ._results import Deleted, Download, Folder, Object, Record, Scan
+from ._results import Deleted, Download, Folder, Object, Record, Scan, Version
 
 __all__ = [
     "AsyncClient",
@@ -22,4 +22,5 @@ __all__ = [
     "Scan",
     "ScanBroken",
     "Unavailable",
+    "Version",
 ]

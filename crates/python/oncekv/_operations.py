@@ -14,6 +14,7 @@ class WriteOptions:
     if_absent: bool = False
     idempotency_key: str | None = None
     attributes: dict[str, str] | None = None
+    expires: str | None = None
 
 
 def described(content_type: str | None, attributes: Mapping[str, str] | None) -> dict[str, str] | None:
@@ -63,12 +64,13 @@ class Operation:
         source: str,
         key: str,
         *,
+        version: str | None = None
         if_source_version: str | None = None,
         if_version: str | None = None,
         if_absent: bool = False,
     ) -> Self:
-        """Gives `key` the value and attributes of `source`, which must exist."""
-        native = _native.Operation.copy(source, key)
+        """Gives `key` the value and attributes of `source`, which must exist, or of that `version` of it."""
+        native = _native.Operation.copy(source, version, key)
         return cls(native, if_source_version=if_source_version, if_version=if_version, if_absent=if_absent)
 
     @classmethod

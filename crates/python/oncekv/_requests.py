@@ -9,7 +9,7 @@ from pathlib import Path
 from . import _native
 from ._calls import Call
 from ._operations import Operation, WriteOptions, described
-from ._results import Deleted, Download, Folder, Object, Record, Scan, record, scan_with
+from ._results import Deleted, Download, Folder, Object, Record, Scan, Version, record, scan_with, version_of
 
 
 class Base:
@@ -46,14 +46,14 @@ class Base:
         return self._made[1]
 
 
-def get(self: Base, key: str) -> Call[Object | None]:
-    """The key's latest value, or `None` if it has none."""
-    return Call(self._native.get(key), lambda found: Object(*found) if found else None)
+def get(self: Base, key: str, *, version: str | None = None) -> Call[Object | None]:
+    """The key's latest value, or that `version` of it. `None` if it has none."""
+    return Call(self._native.get(key, version), lambda found: Object(*found) if found else None)
 
 
-def download(self: Base, key: str) -> Call[Download | None]:
+def download(self: Base, key: str, *, version: str | None = None) -> Call[Download | None]:
     """As `get`, for a value that may be too large for memory."""
-    return Call(self._native.download(key), lambda found: Download(*found) if found else None)
+    return Call(self._native.download(key, version), lambda found: Download(*found) if found else None)
 
 
 def put(
@@ -65,9 +65,10 @@ def put(
     if_absent: bool = False,
     content_type: str | None = None,
     attributes: Mapping[str, str] | None = None,
+    expires: str | None = None,
     idempotency_key: str | None = None,
 ) -> Call[str]:
-    """Stores some bytes, or the file at a `Path`, and gives the new version.
+    """Stores some bytes, or the file at a `Path`, and gives the new version. It `expires` after a time such as `1h`.
 
     Every write is tried again safely. With your own `idempotency_key`, you can repeat it too, for five minutes.
     """
@@ -75,6 +76,7 @@ def put(
         if_version=if_version,
         if_absent=if_absent,
         attributes=described(content_type, attributes),
+        expires=expires,
         idempotency_key=idempotency_key,
     )
     if isinstance(value, os.PathLike):
@@ -101,6 +103,35 @@ def delete(self: Base, key: str, *, if_version: str | None = None, idempotency_k
     """Deletes a key. It succeeds also if the key was absent."""
     options = WriteOptions(if_version=if_version, idempotency_key=idempotency_key)
     return Call(self._native.delete(key, options), lambda _: None)
+
+
+def versions(self: Base, key: str) -> Call[list[Version]]:
+    """The key's current version and those that a rule has kept, the newest first."""
+    return Call(self._native.versions(key), lambda items: [version_of(item) for item in items])
+
+
+def delete_version(self: Base, key: str, version: str) -> Call[None]:
+    """Destroys a version for good, which takes an owner's key. If it was the newest, the one before becomes current."""
+    return Call(self._native.delete_version(key, version), lambda _: None)
+
+
+def set_rule(
+    self: Base,
+    prefix: str,
+    *,
+    history: bool = False,
+    every: str | None = None,
+    keep_for: str | None = None,
+    expire: str | None = None,
+) -> Call[None]:
+    """As `oncekv rule set`, with times such as `10m`. It needs an admin key."""
+    history = history or every is not None or keep_for is not None
+    return Call(self._native.set_rule(prefix, history, every, keep_for, expire), lambda _: None)
+
+
+def remove_rule(self: Base, prefix: str) -> Call[None]:
+    """As `oncekv rule remove`."""
+    return Call(self._native.remove_rule(prefix), lambda _: None)
 
 
 def delete_prefix(self: Base, prefix: str) -> Call[int]:

@@ -36,6 +36,17 @@ class Record:
 
 
 @dataclass(frozen=True, slots=True)
+class Version:
+    """The current one has not been `replaced`. One that is `deleted` stands for a delete, and has no value."""
+
+    version: str
+    size: int
+    modified: datetime
+    replaced: datetime | None
+    deleted: bool
+
+
+@dataclass(frozen=True, slots=True)
 class Folder:
     prefix: str
 
@@ -118,6 +129,13 @@ class Download(_Stream[bytes]):
 def record(item: Any) -> Record:
     key, version, size, modified, attributes, value = item
     return Record(key, version, size, datetime.fromisoformat(modified), attributes, value)
+
+
+def version_of(item: Any) -> Version:
+    version, size, modified, replaced, deleted = item
+    return Version(
+        version, size, datetime.fromisoformat(modified), replaced and datetime.fromisoformat(replaced), deleted
+    )
 
 
 def scan_with(named: Callable[[str], T]) -> Callable[[_native.Stream], Scan[Record | T]]:

@@ -6,7 +6,7 @@ use crate::{
     streams::{Source, Stream},
 };
 use bytes::Bytes;
-use oncekv_client::{self as rust, Attributes, Edits, Write};
+use oncekv_client::{self as rust, Attributes, Edits, History, Period, Rule, Write};
 use pyo3::prelude::*;
 use std::{fs::File, path::PathBuf, time::Duration};
 use tokio_util::io::ReaderStream;
@@ -23,6 +23,13 @@ struct WriteOptions {
     if_absent: bool,
     idempotency_key: Option<String>,
     attributes: Option<Attributes>,
+    #[pyo3(from_py_with = period)]
+    expires: Option<Period>,
+}
+
+fn period(text: &Bound<'_, PyAny>) -> PyResult<Option<Period>> {
+    let parse = |text: String| text.parse().map_err(|error| exception(rust::Error::Invalid(format!("{error}"))));
+    text.extract::<Option<String>>()?.map(parse).transpose()
 }
 
 impl WriteOptions {
@@ -33,6 +40,7 @@ impl WriteOptions {
 
     fn call(self, write: Write<String>) -> Call {
         let write = self.attributes.iter().fold(self.for_any(write), Write::attributes);
+        let write = self.expires.into_iter().fold(write, Write::expires_in);
         Call::new(if self.if_absent { write.if_absent() } else { write }.into_future())
     }
 }
@@ -91,19 +99,29 @@ impl Client {
         Ok(Self(Local::new(if bulk { builder.bulk() } else { builder }.build().map_err(exception)?)))
     }
 
-    fn get(&self, key: String) -> PyResult<Call> {
+    fn get(&self, key: String, version: Option<String>) -> PyResult<Call> {
         let client = self.0.get()?.clone();
         Ok(Call::new(async move {
-            Ok(client.get(&key).await?.map(|it| (it.value, it.version, it.modified, it.attributes)))
+            let found = match version {
+                Some(version) => client.get_version(&key, &version).await?,
+                None => client.get(&key).await?,
+            };
+            Ok(found.map(|it| (it.value, it.version, it.modified, it.attributes)))
         }))
     }
 
-    fn download(&self, key: String) -> PyResult<Call> {
+    fn download(&self, key: String, version: Option<String>) -> PyResult<Call> {
         let client = self.0.get()?.clone();
         let parts = |it: rust::Download| {
             (it.size, it.version.clone(), it.modified, it.attributes.clone(), Stream::new(Source::Download(it)))
         };
-        Ok(Call::new(async move { Ok(client.download(&key).await?.map(parts)) }))
+        Ok(Call::new(async move {
+            let found = match version {
+                Some(version) => client.download_version(&key, &version).await?,
+                None => client.download(&key).await?,
+            };
+            Ok(found.map(parts))
+        }))
     }
 
     fn put(&self, key: &str, value: &[u8], options: WriteOptions) -> PyResult<Call> {
@@ -138,6 +156,33 @@ impl Client {
 
     fn delete(&self, key: &str, options: WriteOptions) -> PyResult<Call> {
         Ok(Call::new(options.for_any(self.0.get()?.delete(key)).into_future()))
+    }
+
+    fn versions(&self, key: String) -> PyResult<Call> {
+        let (client, parts) =
+            (self.0.get()?.clone(), |it: rust::Record| (it.version, it.size, it.modified, it.replaced, it.deleted));
+        Ok(Call::new(async move { Ok(Vec::from_iter(client.versions(&key).await?.into_iter().map(parts))) }))
+    }
+
+    fn delete_version(&self, key: &str, version: &str) -> PyResult<Call> {
+        Ok(Call::new(self.0.get()?.delete_version(key, version).into_future()))
+    }
+
+    fn set_rule(
+        &self,
+        prefix: String,
+        history: bool,
+        #[pyo3(from_py_with = period)] every: Option<Period>,
+        #[pyo3(from_py_with = period)] keep_for: Option<Period>,
+        #[pyo3(from_py_with = period)] expire: Option<Period>,
+    ) -> PyResult<Call> {
+        let (client, history) = (self.0.get()?.clone(), history.then_some(History { every, keep_for }));
+        Ok(Call::new(async move { client.set_rule(&prefix, &Rule { history, expire }).await }))
+    }
+
+    fn remove_rule(&self, prefix: String) -> PyResult<Call> {
+        let client = self.0.get()?.clone();
+        Ok(Call::new(async move { client.remove_rule(&prefix).await }))
     }
 
     fn delete_prefix(&self, prefix: &str) -> PyResult<Call> {
@@ -193,8 +238,11 @@ impl Operation {
     }
 
     #[staticmethod]
-    fn copy(source: &str, key: &str) -> Self {
-        Self(rust::Operation::copy(source, key))
+    fn copy(source: &str, version: Option<&str>, key: &str) -> Self {
+        Self(match version {
+            Some(version) => rust::Operation::copy_version(source, version, key),
+            None => rust::Operation::copy(source, key),
+        })
     }
 
     #[staticmethod]

@@ -106,3 +106,19 @@ def test_a_scan_whose_read_was_cancelled_gives_no_more(settings, folder):
             await anext(changes)
 
     asyncio.run(run())
+
+
+def test_a_deleted_value_comes_back_from_its_kept_version(client):
+    client.set_rule("kept/", keep_for="1d")
+    first, second = client.put("kept/a", b"first"), client.put("kept/a", b"second", expires="1d")
+    client.delete("kept/a")
+    marker, *kept = client.versions("kept/a")
+    assert marker.deleted and [(it.version, it.size) for it in kept] == [(second, 6), (first, 5)]
+    assert b"".join(client.download("kept/a", version=second)) == b"second"
+    client.delete_version("kept/a", second)
+    assert client.get("kept/a", version=second) is None
+    client.batch([Operation.copy("kept/a", "kept/a", version=first)])
+    assert client.get("kept/a").value == b"first"
+    with pytest.raises(ValueError, match="whole seconds"):
+        client.put("kept/a", b"", expires="60")
+    client.remove_rule("kept/")

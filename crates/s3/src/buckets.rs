@@ -12,6 +12,8 @@ use crate::{
     store::counted_answer,
 };
 use oncekv_access::Role;
+use oncekv_gate::Caller;
+use oncekv_types::{Error, Scan};
 use s3s::{S3ErrorCode as Code, S3Response, S3Result, dto::*, s3_error};
 
 const REGION: &str = "us-east-1";
@@ -45,10 +47,18 @@ impl Call<'_> {
     async fn create_if_absent(&self, name: &str) -> S3Result {
         let once = self.idempotency_key_for(|| format!("create {name}"))?;
         let create = async {
-            match self.store.buckets.keep(name).await? {
-                true => Err(Code::BucketAlreadyOwnedByYou.into()),
-                false => self.store.buckets.create(name, once.as_deref()).await,
+            let rules = match self.store.buckets.cached(name) {
+                Some(bucket) if !bucket.has_rules => None,
+                _ => self.store.access.bucket_rules(name).await.map_err(failed)?,
+            };
+            if self.store.buckets.keep(name).await? {
+                return Err(Code::BucketAlreadyOwnedByYou.into());
             }
+            // The deletion of an earlier bucket of this name was cut short.
+            if let Some(rules) = rules {
+                self.drop_rules(name, rules.created_unix_ms).await.map_err(|_| failed(Error::Unavailable))?;
+            }
+            self.store.buckets.create(name, once.as_deref()).await
         };
         match self
             .keeping_refusals(name, once.as_deref(), &[Code::BucketAlreadyOwnedByYou, Code::TooManyBuckets], create)
@@ -77,10 +87,16 @@ impl Call<'_> {
 
     async fn delete_if_empty(&self, name: &str, once: Option<&str>) -> S3Result {
         let (objects, bucket) = (self.objects(Role::ReadWrite, name, "").await?, self.require_bucket(name).await?);
-        let is_empty = || async { Ok(self.store.list(objects.clone(), None, 1).await?.entries.is_empty()) };
+        let is_empty = || async {
+            let scan = Scan { span: objects.clone(), folders: None, versions: self.versioning(name).await?.is_some() };
+            Ok(self.store.list_for(&Caller::default(), scan, 1).await?.entries.is_empty())
+        };
         self.store.buckets.delete(name, once, is_empty).await?;
         // It is still there if another attempt had deleted the one before it.
         if self.store.buckets.cached(name).is_none_or(|now| now.created_unix_ms != bucket.created_unix_ms) {
+            if bucket.has_rules {
+                self.drop_rules(name, bucket.created_unix_ms).await.map_err(|_| failed(Error::OutcomeUnknown))?;
+            }
             self.store.drop_uploads_in(name, bucket).await;
         }
         Ok(())
@@ -102,12 +118,6 @@ impl Call<'_> {
     pub async fn get_bucket_location(&self, input: GetBucketLocationInput) -> Reply<GetBucketLocationOutput> {
         self.require_bucket(&input.bucket).await?;
         Ok(S3Response::new(GetBucketLocationOutput { location_constraint: None }))
-    }
-
-    /// No status is how S3 says that versioning has never been on.
-    pub async fn get_bucket_versioning(&self, input: GetBucketVersioningInput) -> Reply<GetBucketVersioningOutput> {
-        self.require_bucket(&input.bucket).await?;
-        Ok(S3Response::new(GetBucketVersioningOutput::default()))
     }
 
     pub async fn list_buckets(&self, input: ListBucketsInput) -> Reply<ListBucketsOutput> {

@@ -4,6 +4,9 @@ use crate::{
     call::{Call, Reply},
     catalog::no_such_bucket,
     conditions::Conditions,
+    error::denied,
+    once::Written,
+    versions,
 };
 use futures_util::future::join_all;
 use oncekv_access::Role;
@@ -14,8 +17,13 @@ pub const MAX_BATCH_KEYS: usize = 1000;
 
 impl Call<'_> {
     pub async fn delete_object(&self, input: DeleteObjectInput) -> Reply<DeleteObjectOutput> {
-        self.delete(&input.bucket, &input.key, &Conditions::for_write(&self.headers)?).await?;
-        Ok(S3Response::new(DeleteObjectOutput::default()))
+        let conditions = Conditions::for_write(&self.headers)?;
+        let written = self.delete(&input.bucket, &input.key, input.version_id.as_deref(), &conditions).await?;
+        Ok(S3Response::new(DeleteObjectOutput {
+            delete_marker: written.is_marker.then_some(true),
+            version_id: input.version_id.or(written.id.map(versions::text)),
+            request_charged: None,
+        }))
     }
 
     pub async fn delete_objects(&self, input: DeleteObjectsInput) -> Reply<DeleteObjectsOutput> {
@@ -40,13 +48,18 @@ impl Call<'_> {
             return Err(no_such_bucket());
         }
         let (mut deleted, mut errors) = (Vec::new(), Vec::new());
-        for (key, outcome) in objects.into_iter().map(|object| Some(object.key)).zip(outcomes) {
+        for ((key, version_id), outcome) in objects.into_iter().map(|it| (Some(it.key), it.version_id)).zip(outcomes) {
             match outcome {
-                Ok(()) if quiet == Some(true) => {}
-                Ok(()) => deleted.push(DeletedObject { key, ..Default::default() }),
+                Ok(_) if quiet == Some(true) => {}
+                Ok(Written { id, is_marker, .. }) => deleted.push(DeletedObject {
+                    key,
+                    delete_marker: is_marker.then_some(true),
+                    delete_marker_version_id: version_id.clone().or(id.map(versions::text)).filter(|_| is_marker),
+                    version_id,
+                }),
                 Err(error) => {
                     let (code, message) = (Some(error.code().as_str().into()), error.message().map(String::from));
-                    errors.push(Error { code, key, message, version_id: None });
+                    errors.push(Error { code, key, message, version_id });
                 }
             }
         }
@@ -58,20 +71,32 @@ impl Call<'_> {
         Ok(response)
     }
 
-    async fn delete_listed(&self, bucket: &str, object: &ObjectIdentifier) -> S3Result {
+    async fn delete_listed(&self, bucket: &str, object: &ObjectIdentifier) -> S3Result<Written> {
         let ObjectIdentifier { key, e_tag, last_modified_time, size, version_id } = object;
-        if last_modified_time.is_some() || size.is_some() || version_id.as_ref().is_some_and(|id| id != "null") {
-            return Err(s3_error!(NotImplemented, "deleting by version, size or time is not supported"));
+        if last_modified_time.is_some() || size.is_some() {
+            return Err(s3_error!(NotImplemented, "deleting by size or time is not supported"));
         }
-        self.delete(bucket, key, &Conditions::if_match(e_tag.as_ref().map(ETag::value))?).await
+        self.delete(bucket, key, version_id.as_deref(), &Conditions::if_match(e_tag.as_ref().map(ETag::value))?).await
     }
 
-    async fn delete(&self, bucket: &str, name: &str, conditions: &Conditions) -> S3Result {
+    async fn delete(
+        &self,
+        bucket: &str,
+        name: &str,
+        version: Option<&str>,
+        conditions: &Conditions,
+    ) -> S3Result<Written> {
         let key = self.key(Role::ReadWrite, bucket, name)?;
         let target = self.object_target(key, self.idempotency_key()?, conditions, false, None).await?;
         if let Err(refusal) = self.require_bucket(bucket).await {
             Box::pin(target.settle(refusal)).await?;
         }
-        target.keeping_no_bucket(self.write_if(&target, Change::Delete, conditions, None)).await.map(drop)
+        let change = self.asked_version(bucket, version).await?.map_or(Change::Delete, Change::Erase);
+        if change != Change::Delete {
+            self.grant.require(Role::Owner).map_err(denied)?;
+        }
+        let has_versions = self.versioning(bucket).await?.is_some();
+        let written = target.keeping_no_bucket(self.write_if(&target, change, conditions, None)).await?;
+        Ok(if has_versions { written } else { Written::default() })
     }
 }

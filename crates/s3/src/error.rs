@@ -16,14 +16,21 @@ pub fn custom(status: StatusCode, code: &'static str, message: impl ToString) ->
     error
 }
 
+pub fn with_header(mut error: S3Error, name: HeaderName, text: &'static str) -> S3Error {
+    let headers = [(name, text), (CONTENT_TYPE, "application/xml")];
+    error.set_headers(headers.into_iter().map(|(name, text)| (name, HeaderValue::from_static(text))).collect());
+    error
+}
+
+pub fn old_format() -> S3Error {
+    custom(StatusCode::CONFLICT, "OldFormat", "this needs format 5; run `oncekv finish-upgrade`")
+}
+
 pub fn failed(error: Error) -> S3Error {
     let (status, code) = match error {
         Error::Overloaded(limit) => {
-            let mut refusal = custom(StatusCode::SERVICE_UNAVAILABLE, "SlowDown", error);
-            let reason = (HeaderName::from_static(OVERLOAD), HeaderValue::from_static(limit.name()));
-            let content_type = (CONTENT_TYPE, HeaderValue::from_static("application/xml"));
-            refusal.set_headers([reason, content_type].into_iter().collect());
-            return refusal;
+            let refusal = custom(StatusCode::SERVICE_UNAVAILABLE, "SlowDown", error);
+            return with_header(refusal, HeaderName::from_static(OVERLOAD), limit.name());
         }
         Error::Unavailable | Error::ScanGone | Error::PointGone | Error::Unreadable => {
             (StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailable")

@@ -12,7 +12,7 @@ use crate::{
     conditions::{Conditions, conflict, failed_on},
     digests::md5_hex,
     error::failed,
-    once::{KEPT, Target, Try, applied, derived, mismatch, refused_before},
+    once::{KEPT, Target, Try, Written, applied, derived, mismatch, refused_before},
     write::{TRIES, put},
 };
 use http::StatusCode;
@@ -63,7 +63,7 @@ impl Call<'_> {
         change: Change,
         conditions: &Conditions,
         is_copy: bool,
-    ) -> S3Result<u64> {
+    ) -> S3Result<Written> {
         if !conditions.are_plain() && decides(target).await? {
             return self.write_in_rounds(target, change, conditions).await;
         }
@@ -75,7 +75,7 @@ impl Call<'_> {
     }
 
     /// As [`Call::write_if`].
-    pub async fn write_in_rounds(&self, target: &Target, change: Change, conditions: &Conditions) -> S3Result<u64> {
+    pub async fn write_in_rounds(&self, target: &Target, change: Change, conditions: &Conditions) -> S3Result<Written> {
         let (mut first_refusal, mut outcomes) = (None, Vec::new());
         for round in 0..TRIES {
             let current = self.store.head(&target.key).await?;
@@ -89,8 +89,8 @@ impl Call<'_> {
             if let Some(refusal) = first_refusal.filter(|_| outcome == Outcome::IdempotencyMismatch) {
                 return Err(refusal);
             }
-            if let Some(modified_unix_ms) = applied(outcome)? {
-                return Ok(modified_unix_ms);
+            if let Some(written) = applied(outcome)? {
+                return Ok(written);
             }
             outcomes.push(outcome);
             first_refusal = Some(failed_on(outcome != Outcome::ConditionFailed { current: None }));

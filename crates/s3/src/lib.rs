@@ -29,6 +29,7 @@ mod screen;
 mod signature;
 mod store;
 mod support;
+mod versions;
 mod write;
 
 pub use address::Names;
@@ -74,11 +75,16 @@ impl S3 {
         upload_lifetime: Option<Duration>,
     ) -> Arc<Self> {
         let buckets = catalog::Catalog::start(service.clone(), gate.clone());
-        let store = Arc::new(store::Store { service, gate, buckets, long_receipts: Arc::default() });
-        tokio::spawn(multipart::keep_sweeping(
-            Arc::downgrade(&store),
-            upload_lifetime.unwrap_or(DEFAULT_UPLOAD_LIFETIME),
-        ));
+        let upload_lifetime = upload_lifetime.unwrap_or(DEFAULT_UPLOAD_LIFETIME);
+        let store = Arc::new(store::Store {
+            service,
+            gate,
+            buckets,
+            access: access.clone(),
+            upload_lifetime,
+            long_receipts: Arc::default(),
+        });
+        tokio::spawn(multipart::keep_sweeping(Arc::downgrade(&store), upload_lifetime));
 
         let mut config = S3Config::default();
         config.xml_max_body_size = screen::MAX_XML_BYTES;

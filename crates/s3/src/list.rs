@@ -8,7 +8,7 @@ use crate::{
 };
 use base64::prelude::*;
 use oncekv_access::Role;
-use oncekv_types::{Folders, Key, Space, Span};
+use oncekv_types::{Folders, Key, Scan, Space, Span};
 use s3s::{S3Result, dto::*, s3_error};
 
 pub const MAX_ENTRIES: usize = 1000;
@@ -120,50 +120,17 @@ impl Call<'_> {
         }))
     }
 
-    /// Each object has one version, whose id is `null`. Tools that empty a bucket list it this way.
-    pub async fn list_object_versions(&self, input: ListObjectVersionsInput) -> Reply<ListObjectVersionsOutput> {
-        let ListObjectVersionsInput { bucket, delimiter, encoding_type, key_marker, max_keys, prefix, .. } = input;
-        let null = || Some("null".to_owned());
-        if input.version_id_marker.as_deref().is_some_and(|id| !["", "null"].contains(&id)) {
-            return Err(s3_error!(InvalidArgument, "the only version id is null"));
-        }
-        let (marker, naming) = (key_marker, Naming::new("", &encoding_type)?);
-        let input =
-            ListObjectsInput { bucket, delimiter, encoding_type, marker, max_keys, prefix, ..Default::default() };
-        let listed = self.list_objects(input).await?;
-        let version = |Object { key, e_tag, size, last_modified, owner, .. }| ObjectVersion {
-            key,
-            e_tag,
-            size,
-            last_modified,
-            owner,
-            version_id: null(),
-            is_latest: Some(true),
-            storage_class: Some(ObjectVersionStorageClass::from_static(ObjectVersionStorageClass::STANDARD)),
-            ..Default::default()
-        };
-        Ok(listed.map_output(|page| ListObjectVersionsOutput {
-            name: page.name,
-            prefix: page.prefix.map(|prefix| naming.encode(prefix)),
-            delimiter: page.delimiter,
-            key_marker: page.marker,
-            max_keys: page.max_keys,
-            encoding_type: page.encoding_type,
-            versions: Some(page.contents.into_iter().flatten().map(version).collect()),
-            common_prefixes: page.common_prefixes,
-            is_truncated: page.is_truncated,
-            next_version_id_marker: page.next_marker.as_ref().and_then(|_| null()),
-            next_key_marker: page.next_marker,
-            ..Default::default()
-        }))
-    }
-
     async fn page(&self, input: &ListObjectsV2Input, marker: &str) -> S3Result<(Listing, Naming)> {
         let (start, prefix) = (format!("{}/", input.bucket), input.prefix.as_deref().unwrap_or_default());
         let span = self.objects(Role::ReadOnly, &input.bucket, prefix).await?;
         let naming = Naming::new(&start, &input.encoding_type)?;
         let folders = folders(&format!("{start}{prefix}"), &input.delimiter);
         let span = after(&span, folders.as_ref(), &Key::new(Space::User, &format!("{start}{marker}")));
-        Ok((self.store.list_for(&self.caller, span, folders, limit(input.max_keys, MAX_ENTRIES)?).await?, naming))
+        Ok((
+            self.store
+                .list_for(&self.caller, Scan { span, folders, versions: false }, limit(input.max_keys, MAX_ENTRIES)?)
+                .await?,
+            naming,
+        ))
     }
 }

@@ -5,15 +5,15 @@ use crate::{
     call::{Call, Reply},
     conditions::{Conditions, Verdict, precondition_failed},
     digests::{self, Algorithm, CHECKSUM_TYPE, FULL_OBJECT},
-    error::{failed, no_such_key},
+    error::failed,
     rclone, screen,
+    versions::refuse_marker,
 };
 use base64::prelude::*;
 use futures_util::TryStreamExt;
 use http::{HeaderMap, HeaderName, HeaderValue, header};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
-use oncekv_access::Role;
 use oncekv_gate::Download;
 use oncekv_large::{Content, Manifest, is_large, size_bytes};
 use oncekv_types::{ByteRange, Item, Key};
@@ -29,17 +29,18 @@ struct Selection {
 
 impl Call<'_> {
     pub async fn get_object(&self, input: GetObjectInput) -> Reply<GetObjectOutput> {
-        let key = self.object(Role::ReadOnly, &input.bucket, &input.key).await?;
+        let key = self.version_to_read(&input.bucket, &input.key, input.version_id.as_deref()).await?;
         let conditions = Conditions::for_read(&self.headers);
         if conditions.revalidates() {
-            check(&conditions, &self.store.head(&key).await?.ok_or_else(no_such_key)?)?;
+            check(&conditions, &self.head(&key).await?)?;
         }
         let range = input.range.map(|range| match range {
             Range::Int { first, last } => ByteRange::between(first, last),
             Range::Suffix { length } => ByteRange { start: None, len_bytes: length },
         });
         let found = self.large().find(&key, range, |item| self.range_applies(item)).await;
-        let found = found.map_err(failed)?.ok_or_else(no_such_key)?;
+        let found = self.or_refusal(&key, found.map_err(failed)?, |found| &found.item).await?;
+        let version_id = self.id_of_item(&input.bucket, &found.item).await?;
         check(&conditions, &found.item)?;
         let part = input.part_number.map(|number| (number, part_sizes(&found.item, Some(&found.bytes))));
         let Selection { bytes, content_range, headers } = self.select(&found.item, input.range, part)?;
@@ -47,13 +48,13 @@ impl Call<'_> {
             Content::Whole(bytes) => Body::from(bytes),
             Content::Pieces(pieces) => Body::http_body_unsync(StreamBody::new(pieces.map_ok(Frame::data))),
         };
-        let output = GetObjectOutput { body: Some(body.into()), content_range, ..Default::default() };
+        let output = GetObjectOutput { body: Some(body.into()), content_range, version_id, ..Default::default() };
         Ok(S3Response::with_headers(output, headers))
     }
 
     pub async fn head_object(&self, input: HeadObjectInput) -> Reply<HeadObjectOutput> {
-        let key = self.object(Role::ReadOnly, &input.bucket, &input.key).await?;
-        let (mut item, mut stored) = (self.store.head(&key).await?.ok_or_else(no_such_key)?, None);
+        let key = self.version_to_read(&input.bucket, &input.key, input.version_id.as_deref()).await?;
+        let (mut item, mut stored) = (self.head(&key).await?, None);
         if (input.part_number.is_some() && is_large(&item)) || self.rclone_lacks_md5(&item) {
             let found = self.download(&key).await?;
             (item, stored) = (found.item, Some(found.bytes));
@@ -64,18 +65,31 @@ impl Call<'_> {
         if let Some(value) = stored.filter(|_| self.rclone_lacks_md5(&item)) {
             headers.insert(rclone::MD5, rclone::md5(value).await.try_into().expect("base64 is plain text"));
         }
-        Ok(S3Response::with_headers(HeadObjectOutput { content_range, ..Default::default() }, headers))
+        let version_id = self.id_of_item(&input.bucket, &item).await?;
+        Ok(S3Response::with_headers(HeadObjectOutput { content_range, version_id, ..Default::default() }, headers))
     }
 
     /// No object has tags, since none can be set. The AWS CLI asks for them before it copies a large object.
     pub async fn get_object_tagging(&self, input: GetObjectTaggingInput) -> Reply<GetObjectTaggingOutput> {
-        let key = self.object(Role::ReadOnly, &input.bucket, &input.key).await?;
-        self.store.head(&key).await?.ok_or_else(no_such_key)?;
+        let key = self.version_to_read(&input.bucket, &input.key, input.version_id.as_deref()).await?;
+        self.head(&key).await?;
         Ok(S3Response::new(GetObjectTaggingOutput::default()))
     }
 
     async fn download(&self, key: &Key) -> S3Result<Download> {
-        self.store.gate.get(&*self.store.service, key, &self.caller).await.map_err(failed)?.ok_or_else(no_such_key)
+        let found = self.store.gate.get(&*self.store.service, key, &self.caller).await.map_err(failed)?;
+        self.or_refusal(key, found, |found| &found.item).await
+    }
+
+    async fn head(&self, key: &Key) -> S3Result<Item> {
+        self.or_refusal(key, self.store.head(key).await?, |item| item).await
+    }
+
+    async fn or_refusal<T>(&self, key: &Key, found: Option<T>, item: fn(&T) -> &Item) -> S3Result<T> {
+        match found {
+            Some(found) => refuse_marker(item(&found)).map(|()| found),
+            None => Err(self.not_found(key).await),
+        }
     }
 
     /// A download that is resumed must not mix two versions.

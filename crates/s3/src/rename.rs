@@ -38,7 +38,7 @@ impl Call<'_> {
         batch.check().map_err(|_| s3_error!(InvalidRequest, "an object can't be renamed to its own name"))?;
         let target = self.target(batch.home().clone(), idempotency_key);
         if !crate::format4::is_over(&self.store.gate) {
-            return Err(error::custom(StatusCode::CONFLICT, "OldFormat", "RenameObject needs `oncekv finish-upgrade`"));
+            return Err(error::old_format());
         }
         if !self.store.buckets.keep(bucket).await? {
             return target.settle(no_such_bucket()).await.map(|_| S3Response::new(PutObjectOutput::default()));

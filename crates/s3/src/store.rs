@@ -2,19 +2,22 @@
 
 use crate::{catalog::Catalog, error::failed, write::put};
 use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use oncekv_access::Access;
 use oncekv_gate::{Caller, Gate, Share};
 use oncekv_types::{
     Change, Condition, Folders, Item, Key, Outcome, PageSize, Request, Response, Scan, ScanEntry, Service, Span, Value,
     Write,
 };
 use s3s::{S3Response, S3Result};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 #[derive(Clone)]
 pub struct Store {
     pub service: Arc<dyn Service>,
     pub gate: Arc<Gate>,
     pub buckets: Catalog,
+    pub access: Access,
+    pub upload_lifetime: Duration,
     pub long_receipts: Arc<crate::once::LongReceipts>,
 }
 
@@ -123,21 +126,14 @@ impl Store {
     }
 
     pub async fn list(&self, span: Span, folders: Option<Folders>, limit: usize) -> S3Result<Listing> {
-        self.list_for(&Caller::default(), span, folders, limit).await
+        self.list_for(&Caller::default(), Scan { span, folders, versions: false }, limit).await
     }
 
     /// A listing that is to be sent to `caller`.
-    pub async fn list_for(
-        &self,
-        caller: &Caller,
-        span: Span,
-        folders: Option<Folders>,
-        limit: usize,
-    ) -> S3Result<Listing> {
-        if span.is_empty() || limit == 0 {
+    pub async fn list_for(&self, caller: &Caller, scan: Scan, limit: usize) -> S3Result<Listing> {
+        if scan.span.is_empty() || limit == 0 {
             return Ok(Listing { entries: Vec::new(), more: false, share: None });
         }
-        let scan = Scan { span, folders, versions: false };
         let (mut batch, is_short) =
             self.gate.list(&*self.service, caller, &scan, limit as u32 + 1).await.map_err(failed)?;
         let more = is_short || batch.entries.len() > limit;

@@ -91,6 +91,11 @@ fn allowed(operation: &str) -> Option<&'static [Allowed]> {
         "CreateBucket" => &[BODY, PLAIN],
         "DeleteBucket" | "HeadBucket" => &[],
         "GetBucketVersioning" => &[&["versioning"]],
+        "PutBucketVersioning" => &[BODY, PLAIN, &["versioning"]],
+        "GetBucketLifecycleConfiguration" | "DeleteBucketLifecycle" => &[&["lifecycle"]],
+        "PutBucketLifecycleConfiguration" => {
+            &[BODY, PLAIN, &["lifecycle", "x-amz-transition-default-minimum-object-size"]]
+        }
         "GetBucketCors" | "DeleteBucketCors" => &[&["cors"]],
         "PutBucketCors" => &[BODY, PLAIN, &["cors"]],
         "GetBucketLocation" => &[&["location"]],
@@ -98,8 +103,8 @@ fn allowed(operation: &str) -> Option<&'static [Allowed]> {
         "ListObjects" => &[LIST, &["max-keys", "marker"]],
         "ListObjectsV2" => &[LIST, &["max-keys", "list-type", "continuation-token", "start-after", "fetch-owner"]],
         "ListObjectVersions" => &[LIST, &["versions", "max-keys", "key-marker", "version-id-marker"]],
-        "GetObject" | "HeadObject" => &[RESPONSE, CONDITIONS, &["partNumber"]],
-        "GetObjectTagging" => &[&["tagging"]],
+        "GetObject" | "HeadObject" => &[RESPONSE, CONDITIONS, &["partNumber", "versionId"]],
+        "GetObjectTagging" => &[&["tagging", "versionId"]],
         "PutObject" => &[BODY, CONDITIONS, METADATA, &[CHECKSUM], &DIGEST_HEADERS],
         "CopyObject" => &[
             SOURCE,
@@ -108,7 +113,7 @@ fn allowed(operation: &str) -> Option<&'static [Allowed]> {
             &["x-amz-tagging-directive", "x-amz-object-annotation-directive", "x-amz-checksum-algorithm"],
         ],
         "RenameObject" => &[RENAMED, CONDITIONS, &["renameObject", "x-amz-client-token"]],
-        "DeleteObject" => &[CONDITIONS],
+        "DeleteObject" => &[CONDITIONS, &["versionId"]],
         "DeleteObjects" => &[BODY, PLAIN, &["delete"]],
         "CreateMultipartUpload" => &[METADATA, &["uploads", "x-amz-checksum-algorithm", "x-amz-checksum-type"]],
         "UploadPart" => &[PART, BODY, PLAIN, &["content-digest"]],

@@ -5,15 +5,15 @@ use crate::{
     call::{Call, Reply, bucket_of},
     conditions::{Conditions, Verdict, conflict, precondition_failed},
     digests::{Algorithm, Claims, Digests, with_checksum},
-    error::{self, bad_upload, failed, no_such_key},
+    error::{self, bad_upload, failed},
     format4,
-    once::{Target, applied, derived},
+    once::{Target, Written, applied, derived},
     store::Store,
 };
 use oncekv_access::Role;
 use oncekv_gate::{Caller, Download};
 use oncekv_large::{Body, Content, Digest, Large, MAX_PUT_BYTES, Staged, is_large, size_bytes};
-use oncekv_types::{Attributes, Change, Key, Value};
+use oncekv_types::{Attributes, Change, Key, Selector, Value};
 use s3s::{S3Response, S3Result, dto::*, s3_error, stream::ByteStream};
 use std::ops::Range;
 
@@ -35,6 +35,12 @@ impl Source {
 
 pub fn etag(digests: &Attributes) -> Option<ETag> {
     digests.get(ETAG).cloned().map(ETag::Strong)
+}
+
+/// The id that a copy named its source by.
+pub fn source_version(from: &Key) -> Option<String> {
+    let Selector::Version(id) = from.selector()? else { return None };
+    Some(crate::versions::text(id))
 }
 
 pub fn put(value: Value, attributes: Attributes) -> Change {
@@ -66,31 +72,38 @@ impl Call<'_> {
         let (staged, digests) = Box::pin(target.watching(receive)).await.map_err(bad_upload)?;
         let digests = claims.verify(self, digests)?;
         attributes.extend(digests.clone());
-        target
+        let written = target
             .keeping_no_bucket(
                 self.commit(staged, attributes, |change| self.write_if(&target, change, &conditions, None)),
             )
             .await?;
-        Ok(S3Response::new(with_checksum!(PutObjectOutput { e_tag: etag(&digests), ..Default::default() }, digests)))
+        let version_id = self.id_of_write(&input.bucket, written).await?;
+        let output = PutObjectOutput { e_tag: etag(&digests), version_id, ..Default::default() };
+        Ok(S3Response::new(with_checksum!(output, digests)))
     }
 
     pub async fn copy_object(&self, input: CopyObjectInput) -> Reply<CopyObjectOutput> {
         let key = self.key(Role::ReadWrite, &input.bucket, &input.key)?;
-        let (conditions, from) = (Conditions::for_write(&self.headers)?, self.source_key(&input.copy_source)?);
+        let (conditions, from) = (Conditions::for_write(&self.headers)?, self.source_key(&input.copy_source).await?);
         let is_onto_itself = from == key;
         let idempotency_key = self.idempotency_key_for(|| format!("{}\n{}", self.asked(), from.name()))?;
         let target = self.object_target(key, idempotency_key, &conditions, is_onto_itself, None).await?;
-        let (digests, modified_unix_ms) = match self.copy(&from, &target, &conditions).await {
+        let (digests, written) = match self.copy(&from, &target, &conditions).await {
             Ok(copied) => copied,
             Err(refusal) => self.first_copy(&target, refusal).await?,
         };
-        let (e_tag, last_modified) = (etag(&digests), timestamp(modified_unix_ms));
+        let (e_tag, last_modified) = (etag(&digests), timestamp(written.modified_unix_ms));
         let result = with_checksum!(CopyObjectResult { e_tag, last_modified, ..Default::default() }, digests);
-        Ok(S3Response::new(CopyObjectOutput { copy_object_result: Some(result), ..Default::default() }))
+        Ok(S3Response::new(CopyObjectOutput {
+            copy_object_result: Some(result),
+            version_id: self.id_of_write(&input.bucket, written).await?,
+            copy_source_version_id: source_version(&from),
+            ..Default::default()
+        }))
     }
 
-    /// Returns the copy's digests and time.
-    async fn copy(&self, from: &Key, target: &Target, conditions: &Conditions) -> S3Result<(Attributes, u64)> {
+    /// Also returns the copy's digests.
+    async fn copy(&self, from: &Key, target: &Target, conditions: &Conditions) -> S3Result<(Attributes, Written)> {
         self.require_bucket(&bucket_of(&target.key)).await?;
         let asked = Claims::of(&self.headers)?.algorithm;
         let replace = self.header("x-amz-metadata-directive").is_some_and(|it| it.eq_ignore_ascii_case("REPLACE"));
@@ -122,8 +135,8 @@ impl Call<'_> {
                     false => self.write_tentatively(target, change, condition, Some(&digests)).await?,
                 })
             };
-            if let Some(modified_unix_ms) = self.commit(staged, attributes, write).await? {
-                return Ok((digests, modified_unix_ms));
+            if let Some(written) = self.commit(staged, attributes, write).await? {
+                return Ok((digests, written));
             }
         }
         Err(conflict())
@@ -151,12 +164,16 @@ impl Call<'_> {
         staged.commit(attributes, write, error::is_unknown).await.map_err(error::bad_commit)?
     }
 
-    pub fn source_key(&self, source: &CopySource) -> S3Result<Key> {
+    pub async fn source_key(&self, source: &CopySource) -> S3Result<Key> {
         match source {
-            CopySource::Bucket { bucket, key, version_id } if version_id.as_deref().is_none_or(|id| id == "null") => {
-                self.key(Role::ReadOnly, bucket, key)
+            CopySource::Bucket { bucket, key, version_id: None } => self.key(Role::ReadOnly, bucket, key),
+            CopySource::Bucket { bucket, key, version_id: Some(id) } => {
+                let key = self.key(Role::ReadOnly, bucket, key)?;
+                // A missing bucket is refused only once the refusal can be kept.
+                self.store.buckets.find(bucket).await?;
+                Ok(self.asked_version(bucket, Some(id)).await?.map(|id| key.at(id)).unwrap_or(key))
             }
-            _ => Err(s3_error!(NotImplemented, "a copy's source must be BUCKET/KEY, with no version")),
+            _ => Err(s3_error!(NotImplemented, "a copy's source must be BUCKET/KEY")),
         }
     }
 
@@ -164,7 +181,14 @@ impl Call<'_> {
         self.require_bucket(&bucket_of(key)).await?;
         // These bytes don't go to the client, so it must not be blamed for how long they are held.
         let (Store { service, gate, .. }, nobody) = (self.store, Caller::default());
-        let found = gate.get(&**service, key, &nobody).await.map_err(failed)?.ok_or_else(no_such_key)?;
+        let found = gate.get(&**service, key, &nobody).await.map_err(failed)?;
+        let found = match found {
+            Some(found) if found.item.is_marker() => {
+                return Err(s3_error!(InvalidRequest, "the source is a delete marker"));
+            }
+            Some(found) => found,
+            None => return Err(self.not_found(key).await),
+        };
         match Conditions::for_source(&self.headers)?.judge(&found.item) {
             Verdict::Holds => {
                 Ok(Source { key: key.clone(), found, large: Large::new(service.clone(), gate.clone(), nobody) })

@@ -5,7 +5,7 @@
 
 use crate::{Item, Keep, Key, Space, Span};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, ops::Bound};
+use std::{collections::BTreeMap, ops::Bound, time::Duration};
 
 /// The name of the table that has a [`PrefixRules`] for each prefix.
 pub const RULES: &str = "rules";
@@ -127,6 +127,35 @@ impl Rules {
             rules.rule.is_some_and(|rule| rule.expire.is_some())
                 || rules.lifecycle().any(|it| it.expire_days.is_some() || it.expire_unix_ms.is_some())
         })
+    }
+
+    /// For a kept version, of which the key has so many `newer` ones.
+    pub fn end_of_version_unix_ms(&self, key: &Key, replaced_unix_ms: u64, newer: u32) -> Option<u64> {
+        let days =
+            self.lifecycle(key).filter(|it| Some(newer) >= it.newer_noncurrent).filter_map(|it| it.noncurrent_days);
+        days.map(|days| days_after(replaced_unix_ms, days)).chain(self.end_by_rule(key, replaced_unix_ms)).min()
+    }
+
+    /// For a delete marker that is all that is left of its key.
+    pub fn end_of_marker_unix_ms(&self, key: &Key, unix_ms: u64) -> Option<u64> {
+        let by_lifecycle = |it: &Lifecycle| match it.expires_lone_markers {
+            Some(true) => Some(unix_ms),
+            _ => it.expire_days.map(|days| days_after(unix_ms, days)),
+        };
+        self.lifecycle(key).filter_map(by_lifecycle).chain(self.end_by_rule(key, unix_ms)).min()
+    }
+
+    /// About the least time for which the span's versions are kept. `None` if all stay.
+    pub fn least_life_in(&self, span: &Span) -> Option<Duration> {
+        let lives_ms = self.overlapping(span).flat_map(|rules| {
+            let by_rule = rules.rule.and_then(|rule| rule.history?.for_s).map(|seconds| 1000 * u64::from(seconds));
+            rules.lifecycle().map(|_| DAY_MS).chain(by_rule)
+        });
+        lives_ms.min().map(Duration::from_millis)
+    }
+
+    fn end_by_rule(&self, key: &Key, replaced_unix_ms: u64) -> Option<u64> {
+        Some(replaced_unix_ms + 1000 * u64::from(self.history(key)?.for_s?))
     }
 
     /// A bucket's versioning is a rule too, so that of a shorter prefix takes none of its versions.

@@ -8,6 +8,7 @@ pub mod rename;
 mod rights;
 pub mod single;
 mod target;
+pub mod versions;
 pub mod watch;
 
 use oncekv_command::{is_plain_path, stream, transfer};

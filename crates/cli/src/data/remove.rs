@@ -25,6 +25,9 @@ pub struct Options {
     /// Only if the key still has this version
     #[arg(long, value_name = "VERSION", conflicts_with_all = ["recursive", "prefix"])]
     if_version: Option<String>,
+    /// Destroy just this version, for good. If it is the newest, the one before becomes current
+    #[arg(long, conflicts_with_all = ["recursive", "prefix", "all", "if_version"])]
+    version: Option<String>,
 }
 
 impl Options {
@@ -33,9 +36,10 @@ impl Options {
         // As when a script's variable is not set.
         ensure!(self.all || !key.is_empty(), "the name is empty; `rm --all` deletes every key");
         if !self.recursive && !self.prefix && !self.all {
-            match &self.if_version {
-                Some(version) => client.delete(key).if_version(version.trim_matches('"')).await?,
-                None => client.delete(key).exactly_once().await?,
+            match (&self.version, &self.if_version) {
+                (Some(version), _) => client.delete_version(key, version).await?,
+                (None, Some(version)) => client.delete(key).if_version(version.trim_matches('"')).await?,
+                (None, None) => client.delete(key).exactly_once().await?,
             }
             return if cluster.json { say(json!({ "key": key, "deleted": true })) } else { Ok(()) };
         }

@@ -42,6 +42,9 @@ pub struct Get {
     key: String,
     /// Standard output if it is left out, or is `-`
     file: Option<PathBuf>,
+    /// One that `oncekv versions` lists [default: the current one]
+    #[arg(long)]
+    version: Option<String>,
 }
 
 fn named(file: Option<PathBuf>) -> Option<PathBuf> {
@@ -104,7 +107,10 @@ impl Put {
 
 impl Get {
     pub async fn run(self, cluster: &Cluster) -> Result<()> {
-        let found = cluster.client.download(&self.key).await?;
+        let found = match &self.version {
+            Some(version) => cluster.client.download_version(&self.key, version).await?,
+            None => cluster.client.download(&self.key).await?,
+        };
         let download = &mut found.with_context(|| format!("{:?} was not found", self.key))?;
         let mut about = json!({
             "key": self.key,

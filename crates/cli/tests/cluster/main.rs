@@ -36,3 +36,4 @@ mod rules;
 mod scans;
 mod tar_archives;
 mod transfers;
+mod versions;

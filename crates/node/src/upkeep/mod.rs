@@ -2,6 +2,7 @@
 
 mod ageing;
 pub mod bundles;
+mod erasure;
 mod expiry;
 mod orphans;
 mod survey;

@@ -1,20 +1,18 @@
 //! A leader has tombstones erased: once they are older than `changes.keep`, when an index needs their room, and for a purge.
 
+use super::erasure::{ENTRY_BYTES, await_room, commit};
 use crate::{
     cx::Cx,
     env::Env,
-    replicas::{Fate, Replica, tombstones},
+    replicas::{Replica, tombstones},
     scans::point_lag,
     task::{Served, survive},
 };
 use oncekv_replication::Command;
 use oncekv_storage::{Result, View};
-use oncekv_types::{ClusterTime, Error, Key, Limit, Span, Stamp, Tombstone};
+use oncekv_types::{ClusterTime, Key, Span, Stamp, Tombstone};
 use std::time::Duration;
 
-/// For the keys in one entry.
-const ENTRY_BYTES: usize = 64 << 10;
-const ROOM_WITHIN: Duration = Duration::from_secs(3);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// So a tombstone is read about this often, and outlives `changes.keep` by up to this part of it.
 const WALKS_IN_A_LIFE: u32 = 8;
@@ -67,29 +65,7 @@ pub async fn erase_some(cx: &Cx, span: Span, is_due: impl Fn(&Tombstone) -> bool
     let Some(up_to) = due.iter().map(|(_, stamp)| *stamp).max() else { return Ok(next) };
     await_room(cx, &start, due.len()).await?;
     let command = Command::EraseTombstones { keys: due.into_iter().map(|(key, _)| key).collect(), up_to };
-    let proposed = cx.with(|replicas, env| replicas.propose(env, replicas.owner(&start)?.range().id, command));
-    match proposed {
-        Some((_, fate)) => (fate.await == Ok(Fate::Applied)).then_some(next),
-        None => None,
-    }
-    .ok_or_else(|| cx.elsewhere(&start))
-}
-
-/// Each erased row takes room until the index is merged. And steps that can't commit would pile up in the log.
-async fn await_room(cx: &Cx, start: &Key, rows: usize) -> Served<()> {
-    let deadline = cx.now() + ROOM_WITHIN;
-    while cx.now() < deadline {
-        let is_allowed = cx.with(|replicas, env| {
-            let own =
-                replicas.owner(start).filter(|own| own.group().is_leader()).ok_or_else(|| env.elsewhere(start))?;
-            Served::Ok(own.group().has_working_quorum(&env.peers) && env.allows_step(own.range(), rows))
-        })?;
-        if is_allowed {
-            return Ok(());
-        }
-        cx.tick().await;
-    }
-    Err(Error::Overloaded(Limit::Space).into())
+    commit(cx, &start, command).await.map(|()| next)
 }
 
 /// The first that are due, and where to go on.

@@ -84,7 +84,9 @@ impl S3Access for Admission {
         let Sent { uri, headers, .. } = extensions.get().expect("it was prepared for the library");
         support::check(&operation, uri, headers)?;
 
-        if matches!(&*operation, "CreateBucket" | "PutBucketCors" | "DeleteObjects" | "CompleteMultipartUpload") {
+        if operation.starts_with("PutBucket")
+            || matches!(&*operation, "CreateBucket" | "DeleteObjects" | "CompleteMultipartUpload")
+        {
             grant.require(Role::ReadWrite).map_err(denied)?;
             let declared_bytes = screen::text(headers, "content-length").and_then(|bytes| bytes.parse().ok());
             let most_writes = if operation == "DeleteObjects" { MAX_BATCH_KEYS } else { 0 };

@@ -30,6 +30,9 @@ pub struct BucketRecord {
     pub created_unix_ms: u64,
     #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
     pub cors: Arc<[Rule]>,
+    /// Format 5. Until it has had versioning or a lifecycle, its requests need no look at the cluster's rules.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_rules: bool,
     /// Names the deletion that is under way.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     mark: Option<u32>,
@@ -147,7 +150,8 @@ impl Catalog {
     }
 
     pub async fn create(&self, name: &str, once: Option<&str>) -> S3Result {
-        let record = BucketRecord { created_unix_ms: now_unix_ms(), cors: Arc::default(), mark: None };
+        let record =
+            BucketRecord { created_unix_ms: now_unix_ms(), cors: Arc::default(), has_rules: false, mark: None };
         self.change(once, |buckets| {
             buckets.entry(name.into()).or_insert_with(|| record.clone());
             if buckets.len() > MAX_BUCKETS {
@@ -174,7 +178,7 @@ impl Catalog {
         self.change(None, |buckets| Ok(_ = buckets.get_mut(name).ok_or_else(no_such_bucket)?.mark.get_or_insert(own)))
             .await?;
         let mark = self.cached(name).ok_or_else(no_such_bucket)?.mark.ok_or_else(not_empty)?;
-        self.registry.settle().await.map_err(failed)?;
+        self.settle().await?;
         if !is_empty().await? {
             self.keep(name).await?;
             return Err(not_empty());
@@ -196,6 +200,20 @@ impl Catalog {
             Ok(())
         })
         .await?;
+        self.settle().await
+    }
+
+    pub async fn note_rules(&self, name: &str) -> S3Result<BucketRecord> {
+        let note = |buckets: &mut Records<BucketRecord>| {
+            buckets.get_mut(name).ok_or_else(no_such_bucket)?.has_rules = true;
+            Ok(())
+        };
+        self.change(None, note).await?;
+        self.cached(name).ok_or_else(no_such_bucket)
+    }
+
+    /// Returns once the changes so far hold on every node.
+    pub async fn settle(&self) -> S3Result {
         self.registry.settle().await.map_err(failed)
     }
 

@@ -8,7 +8,7 @@ use crate::{
     digests::{self, Algorithm, CHECKSUM_TYPE, COMPOSITE, Digests, checksum_fields, with_checksum},
     error::{failed, is_unknown, too_large},
     format4,
-    once::{Target, Try, applied, is_passing, mismatch},
+    once::{Target, Try, Written, applied, is_passing, mismatch},
 };
 use base64::prelude::*;
 use futures_util::{StreamExt, TryStreamExt, future::ready, stream};
@@ -45,12 +45,12 @@ impl Call<'_> {
         let etag = composite_etag(named.iter().map(|part| part.e_tag.as_ref().map_or("", ETag::value)));
         // A separate call with the same parts is judged anew, so a refusal is kept under the call's own key.
         let call = self.target(object.clone(), self.idempotency_key_for(|| format!("{}\n{name}", self.asked()))?);
-        let attributes = match self.complete(&call, &name, &upload, &input, named).await {
-            Ok(attributes) => attributes,
+        let (attributes, written) = match self.complete(&call, &name, &upload, &input, named).await {
+            Ok(completed) => completed,
             Err(error) if is_passing(&error) => return Err(error),
             // An earlier attempt may be why the parts are gone, why the bundle has ended, or why the condition fails.
             Err(refusal) => match self.first_completion(&target, &input, etag, refusal).await {
-                Ok(attributes) => attributes,
+                Ok(completed) => completed,
                 Err(refusal) => return call.settle(refusal).await.and(Err(mismatch())),
             },
         };
@@ -59,6 +59,7 @@ impl Call<'_> {
         }
         let output = CompleteMultipartUploadOutput {
             location: Some(format!("/{}", oncekv_api::encode(&*object.name()))),
+            version_id: self.id_of_write(&input.bucket, written).await?,
             bucket: Some(input.bucket),
             key: Some(input.key),
             e_tag: attributes.get(ETAG).cloned().map(ETag::Strong),
@@ -83,14 +84,14 @@ impl Call<'_> {
         hex::encode(name.finalize())
     }
 
-    /// The attributes to answer with, if this very completion was applied before.
+    /// What to answer with, if this very completion was applied before.
     async fn first_completion(
         &self,
         target: &Target,
         input: &CompleteMultipartUploadInput,
         etag: Option<String>,
         refusal: S3Error,
-    ) -> S3Result<Attributes> {
+    ) -> S3Result<(Attributes, Written)> {
         let Some(etag) = etag else { return Err(refusal) };
         // The object shows it for longer than a receipt does.
         if let Some(item) = self.store.head(&target.key).await?
@@ -98,10 +99,11 @@ impl Call<'_> {
             && item.attributes.get(ETAG) == Some(&etag)
             && self.check_claims(input, size_bytes(&item), &item.attributes).is_ok()
         {
-            return Ok(item.attributes);
+            let id = Some(item.id());
+            return Ok((item.attributes, Written { id, ..Written::default() }));
         }
-        target.applied_despite(&refusal).await?.ok_or(refusal)?;
-        Ok(self.as_claimed(etag))
+        let first = target.applied_despite(&refusal).await?.ok_or(refusal)?;
+        Ok((self.as_claimed(etag), applied(first.outcome)?.unwrap_or_default()))
     }
 
     /// What is known of an object that has been replaced since.
@@ -140,7 +142,7 @@ impl Call<'_> {
         upload: &Upload,
         input: &CompleteMultipartUploadInput,
         named: Vec<CompletedPart>,
-    ) -> S3Result<Attributes> {
+    ) -> S3Result<(Attributes, Written)> {
         let conditions = Conditions::for_write(&self.headers)?;
         let record = self.record(upload).await?;
         let parts = self.find_parts(upload, named).await?;
@@ -173,7 +175,7 @@ impl Call<'_> {
             self.write_completion(target, change, &conditions)
         };
         let error = match staged.commit(attributes.clone(), write, is_unknown).await {
-            Ok(Ok(())) => return Ok(attributes),
+            Ok(Ok(written)) => return Ok((attributes, written)),
             Ok(Err(error)) => error,
             Err(CommitError::Store(error)) => failed(error),
             Err(CommitError::Lost(runs)) => self.drop_lost_parts(&parts, &runs).await.err().unwrap_or_else(lost_parts),
@@ -187,13 +189,13 @@ impl Call<'_> {
     }
 
     /// Its refusal leaves no receipt, as a separate call with the same parts is judged anew.
-    async fn write_completion(&self, target: &Target, change: Change, conditions: &Conditions) -> S3Result {
+    async fn write_completion(&self, target: &Target, change: Change, conditions: &Conditions) -> S3Result<Written> {
         if format4::decides(target).await? {
-            return self.complete_in_rounds(target, change, conditions).await;
+            return self.complete_in_rounds(target, change, conditions).await.map(|()| Written::default());
         }
         match self.write_tentatively(target, change, conditions.for_store(), None).await? {
             Outcome::ConditionFailed { current } => Err(conditions.refusal(current.is_some())),
-            outcome => applied(outcome).map(drop),
+            outcome => applied(outcome).map(Option::unwrap_or_default),
         }
     }
 

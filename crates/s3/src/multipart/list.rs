@@ -9,7 +9,7 @@ use crate::{
 };
 use futures_util::{StreamExt, TryStreamExt, future::ready, stream};
 use oncekv_access::Role;
-use oncekv_types::{Key, ScanEntry, Space, Span};
+use oncekv_types::{Key, Scan, ScanEntry, Space, Span};
 use s3s::{S3Result, dto::*, s3_error};
 
 const FOLDERS_AT_ONCE: usize = 16;
@@ -30,8 +30,14 @@ impl Call<'_> {
         let (upload, record) = self.upload(Role::ReadOnly, &input.bucket, &input.key, &input.upload_id).await?;
         let marker = input.part_number_marker.unwrap_or(0).clamp(0, MAX_PART_NUMBER);
         let limit = list::limit(input.max_parts, MAX_ENTRIES)?;
-        let listing =
-            self.store.list_for(&self.caller, upload.parts().from(&upload.part(marker + 1)), None, limit).await?;
+        let listing = self
+            .store
+            .list_for(
+                &self.caller,
+                Scan { span: upload.parts().from(&upload.part(marker + 1)), folders: None, versions: false },
+                limit,
+            )
+            .await?;
         let parts = listing.items().map(|(key, item)| {
             let part = Part {
                 part_number: Some(Upload::of_part(key).1),
@@ -77,7 +83,7 @@ impl Call<'_> {
         }
         let (naming, limit) =
             (Naming::new(&start, &input.encoding_type)?, list::limit(input.max_uploads, MAX_ENTRIES)?);
-        let mut listing = self.store.list_for(&self.caller, span, folders, limit).await?;
+        let mut listing = self.store.list_for(&self.caller, Scan { span, folders, versions: false }, limit).await?;
         let last = listing.last().map(|key| naming.plain(key));
         listing.entries = self.of_this_bucket(&input.bucket, std::mem::take(&mut listing.entries)).await?;
         let uploads = listing.items().map(|(key, record)| {

@@ -7,8 +7,8 @@ use crate::{
     conditions::conflict,
     digests::{Algorithm, Claims, Digests, with_checksum},
     error::{bad_copy, bad_upload, failed},
-    once::{Target, Try, applied, options},
-    write::{body_of, etag, put},
+    once::{Target, Try, Written, applied, options},
+    write::{body_of, etag, put, source_version},
 };
 use bytes::Bytes;
 use futures_util::Stream;
@@ -53,7 +53,7 @@ impl Call<'_> {
     pub async fn upload_part_copy(&self, input: UploadPartCopyInput) -> Reply<UploadPartCopyOutput> {
         let (upload, record) = self.upload(Role::ReadWrite, &input.bucket, &input.key, &input.upload_id).await?;
         check_number(input.part_number)?;
-        let (from, range) = (self.source_key(&input.copy_source)?, self.header("x-amz-copy-source-range"));
+        let (from, range) = (self.source_key(&input.copy_source).await?, self.header("x-amz-copy-source-range"));
         let idempotency_key = self.idempotency_key_for(|| format!("{range:?} {}", from.name()))?;
         let target = self.target(upload.part(input.part_number), idempotency_key);
         let copy = async {
@@ -64,19 +64,22 @@ impl Call<'_> {
             let digests = Digests::new(algorithm_of(&record)?.or(Some(UNASKED)));
             let (part, digests) = self.receive_part(&target, &upload, record, body, digests, bad_copy).await?;
             let digests = digests.finish();
-            let modified_unix_ms =
-                self.store_part(&target, &upload, part, digests.clone(), options(Some(&digests))).await?;
-            Ok((digests, modified_unix_ms))
+            let written = self.store_part(&target, &upload, part, digests.clone(), options(Some(&digests))).await?;
+            Ok((digests, written))
         };
-        let (digests, modified_unix_ms) = match copy.await {
+        let (digests, written) = match copy.await {
             Ok(copied) => copied,
             Err::<_, S3Error>(refusal) if *refusal.code() == S3ErrorCode::NoSuchUpload => return Err(refusal),
             Err(refusal) => self.first_copy(&target, refusal).await?,
         };
-        let last_modified = timestamp(modified_unix_ms);
+        let last_modified = timestamp(written.modified_unix_ms);
         let result = CopyPartResult { e_tag: etag(&digests), last_modified, ..Default::default() };
         let copy_part_result = Some(with_checksum!(result, digests));
-        Ok(S3Response::new(UploadPartCopyOutput { copy_part_result, ..Default::default() }))
+        Ok(S3Response::new(UploadPartCopyOutput {
+            copy_part_result,
+            copy_source_version_id: source_version(&from),
+            ..Default::default()
+        }))
     }
 
     async fn receive_part<E>(
@@ -125,7 +128,7 @@ impl Call<'_> {
         part: Part,
         mut attributes: Attributes,
         options: ReceiptOptions,
-    ) -> S3Result<u64> {
+    ) -> S3Result<Written> {
         let (value, _reservation) = match part {
             Part::Small { value, _reservation } => (value, Some(_reservation)),
             Part::Run(run) => {

@@ -21,8 +21,8 @@ use http::StatusCode;
 use oncekv_gate::Gate;
 use oncekv_large::{ATTEMPTS_WITHIN, FIRST_LOOK_WITHIN, Large, ReceiveError};
 use oncekv_types::{
-    Attributes, Change, Condition, FirstWrite, Item, Key, MAX_IDEMPOTENCY_KEY_BYTES, Outcome, ReceiptOptions, Write,
-    checksum,
+    Attributes, Change, Condition, FirstWrite, Item, Key, MAX_IDEMPOTENCY_KEY_BYTES, Outcome, ReceiptOptions,
+    VersionId, Write, checksum,
 };
 use s3s::{S3Error, S3Result, s3_error};
 use shared_ids::SharedId;
@@ -143,12 +143,12 @@ impl Call<'_> {
         Ok(Target { shared_id, ..target })
     }
 
-    /// The digests and the time that an applied copy was answered with, now that this attempt at it has failed.
-    pub async fn first_copy(&self, target: &Target, error: S3Error) -> S3Result<(Attributes, u64)> {
+    /// What an applied copy was answered with, now that this attempt at it has failed.
+    pub async fn first_copy(&self, target: &Target, error: S3Error) -> S3Result<(Attributes, Written)> {
         if let Some(own) = target.shared_id.as_ref().filter(|own| own.may_have_applied() && !is_passing(&error)) {
             return Err(self.leave_unknown(own).await);
         }
-        let FirstWrite { outcome: Outcome::Stored { version, modified_unix_ms }, answer, .. } =
+        let FirstWrite { outcome: outcome @ Outcome::Stored { version, .. }, answer, .. } =
             target.settle(error).await?
         else {
             return Err(mismatch());
@@ -157,7 +157,7 @@ impl Call<'_> {
             Some(digests) => digests.into_iter().collect(),
             None => self.digests_of_version(&target.key, version).await?,
         };
-        Ok((digests, modified_unix_ms))
+        Ok((digests, applied(outcome)?.expect("it was stored")))
     }
 }
 
@@ -245,11 +245,23 @@ impl Try {
     }
 }
 
+/// What an applied write has made, or erased.
+#[derive(Clone, Copy, Default)]
+pub struct Written {
+    pub id: Option<VersionId>,
+    pub modified_unix_ms: u64,
+    pub is_marker: bool,
+}
+
 /// `None` if the condition failed.
-pub fn applied(outcome: Outcome) -> S3Result<Option<u64>> {
+pub fn applied(outcome: Outcome) -> S3Result<Option<Written>> {
     match outcome {
-        Outcome::Stored { modified_unix_ms, .. } => Ok(Some(modified_unix_ms)),
-        Outcome::Deleted | Outcome::Marked { .. } | Outcome::Erased { .. } => Ok(Some(0)),
+        Outcome::Stored { version, modified_unix_ms } => {
+            Ok(Some(Written { id: Some(VersionId::Named(version)), modified_unix_ms, is_marker: false }))
+        }
+        Outcome::Deleted => Ok(Some(Written::default())),
+        Outcome::Marked { id } => Ok(Some(Written { id: Some(id), modified_unix_ms: 0, is_marker: true })),
+        Outcome::Erased { was_marker } => Ok(Some(Written { is_marker: was_marker, ..Written::default() })),
         Outcome::ConditionFailed { .. } => Ok(None),
         Outcome::IdempotencyMismatch
         | Outcome::Misfit(_)

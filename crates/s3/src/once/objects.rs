@@ -1,6 +1,6 @@
 //! The one write with which a call changes an object. The store judges its conditions, and keeps its outcome for retries.
 
-use super::{Target, Try, applied, mismatch, options};
+use super::{Target, Try, Written, applied, mismatch, options};
 use crate::{
     call::{Call, bucket_of},
     catalog::no_such_bucket,
@@ -11,14 +11,14 @@ use oncekv_types::{Attributes, Change, Condition, Outcome, ReceiptOptions};
 use s3s::S3Result;
 
 impl Call<'_> {
-    /// Returns the time of a put. A retry gets the first answer, although the condition no longer holds. `digests` are a copy's.
+    /// A retry gets the first answer, although the condition no longer holds. `digests` are a copy's.
     pub async fn write_if(
         &self,
         target: &Target,
         change: Change,
         conditions: &Conditions,
         digests: Option<&Attributes>,
-    ) -> S3Result<u64> {
+    ) -> S3Result<Written> {
         // The attempts under an id that calls may share are told apart by their bodies alone.
         if conditions.are_plain() && (digests.is_none() || target.shared_id.is_some()) {
             let outcome = self.write_object(target, Try::new(change, conditions.for_store())).await?;
@@ -59,6 +59,7 @@ impl Call<'_> {
             // A repeat only gets its first answer.
             target.applied_despite(&no_such_bucket()).await?.ok_or_else(no_such_bucket)?;
         }
+        let is_erasure = matches!(write.change, Change::Erase(_));
         let outcome = match &target.shared_id {
             Some(own) => self.write_with_shared_id(own, write).await?,
             None => target.write(write).await?,
@@ -69,6 +70,7 @@ impl Call<'_> {
         {
             return Err(error::bucket_may_be_gone());
         }
-        Ok(outcome)
+        // As on Amazon, deleting a version that is gone succeeds.
+        Ok(if is_erasure && outcome == Outcome::Unchanged { Outcome::Erased { was_marker: false } } else { outcome })
     }
 }

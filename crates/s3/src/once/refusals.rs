@@ -14,7 +14,7 @@ use oncekv_types::{Error, FirstWrite, Outcome, ReceiptOptions, checksum};
 use s3s::{S3Error, S3ErrorCode, S3Result};
 
 /// Those that depend on what is stored. Any other comes again by itself, or tells the client to try again.
-pub const KEPT: [S3ErrorCode; 10] = [
+pub const KEPT: [S3ErrorCode; 11] = [
     S3ErrorCode::BadDigest,
     S3ErrorCode::EntityTooLarge,
     S3ErrorCode::EntityTooSmall,
@@ -24,6 +24,7 @@ pub const KEPT: [S3ErrorCode; 10] = [
     S3ErrorCode::InvalidRequest,
     S3ErrorCode::NoSuchBucket,
     S3ErrorCode::NoSuchKey,
+    S3ErrorCode::NoSuchVersion,
     S3ErrorCode::PreconditionFailed,
 ];
 

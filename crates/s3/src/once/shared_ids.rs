@@ -228,8 +228,9 @@ impl Call<'_> {
         fn public(attributes: &Attributes) -> impl Iterator<Item = (&String, &String)> {
             attributes.iter().filter(|(name, _)| !is_reserved(name))
         }
+        let key = if let Change::Erase(id) = change { &key.at(*id) } else { key };
         Ok(match (change, self.store.head(key).await?) {
-            (Change::Delete, None) => Some(Outcome::Deleted),
+            (Change::Delete | Change::Erase(_), None) => Some(Outcome::Deleted),
             (Change::Put { attributes, .. }, Some(item)) if public(attributes).eq(public(&item.attributes)) => {
                 Some(Outcome::Stored { version: item.version, modified_unix_ms: item.modified_unix_ms })
             }

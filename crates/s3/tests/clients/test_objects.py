@@ -195,7 +195,7 @@ def test_the_rest_is_not_implemented(s3, bucket):
         with refused("NotImplemented"):
             s3.put_object(Bucket=bucket, Key="a", **extra)
     with refused("NotImplemented"):
-        s3.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})
+        s3.put_bucket_tagging(Bucket=bucket, Tagging={"TagSet": []})
     assert s3.list_objects_v2(Bucket=bucket)["KeyCount"] == 0
 
 

@@ -61,7 +61,7 @@ async fn what_is_not_supported_changes_nothing() {
         server.request("PUT", "/docs/a?partNumber=1"),
         server.request("PUT", "/docs/a?x-amz-acl=public-read"),
         server.request("DELETE", "/docs/a?acl="),
-        server.request("DELETE", "/docs/a?versionId=3"),
+        server.request("PUT", "/docs/a?versionId=3"),
         server.request("DELETE", "/docs?metadataConfiguration="),
         put().header("x-amz-server-side-encryption", "AES256"),
         put().header("x-amz-write-offset-bytes", 4),

@@ -5,7 +5,7 @@
 //! | `runtime.rs` | A Tokio runtime that moves only with its node's clock |
 //! | `server.rs` | One process's front ends, and their calls to its node |
 //! | `client.rs` | Clients, as `async` functions |
-//! | `large.rs`, `access.rs`, `objects.rs`, `retries.rs` | What clients do, and what each may expect |
+//! | `large.rs`, `access.rs`, `objects.rs`, `retries.rs`, `rules.rs` | What clients do, and what each may expect |
 
 mod access;
 mod client;
@@ -13,6 +13,7 @@ mod copies;
 mod large;
 mod objects;
 mod retries;
+mod rules;
 mod runtime;
 mod s3;
 mod server;
@@ -51,6 +52,7 @@ impl Cluster {
         }
         if access {
             self.spawn_client(access::revoke_keys_in_use);
+            self.spawn_client(rules::switch_history);
         }
         if objects {
             self.spawn_client(objects::race_on_objects);

@@ -1,7 +1,8 @@
-//! A leader deletes the values that have expired. No read looks at a clock, so one may be served a little longer.
+//! A leader deletes the values and the kept versions that have expired. No read looks at a clock, so one may be served a little longer.
 
 mod agenda;
 mod calendar;
+mod versions;
 
 use crate::{
     cx::Cx,
@@ -14,6 +15,7 @@ use agenda::Agenda;
 use calendar::Calendar;
 use oncekv_types::{RangeId, Rules, Span, Term};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use versions::Sweep;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
@@ -47,6 +49,7 @@ impl Basis {
 /// Ranges take steps in turn, so one in which everything is due delays no other.
 pub async fn expire_forever(cx: Cx, forwarder: Arc<Forwarder>) -> Served<()> {
     let (mut calendar, mut agendas, mut has_more) = (Calendar::default(), BTreeMap::<RangeId, Agenda>::new(), false);
+    let mut sweeps = BTreeMap::<RangeId, Sweep>::new();
     loop {
         if !std::mem::take(&mut has_more) {
             cx.sleep(LOOK_EVERY).await;
@@ -57,6 +60,13 @@ pub async fn expire_forever(cx: Cx, forwarder: Arc<Forwarder>) -> Served<()> {
             let kept = earlier.remove(&basis.range).filter(|agenda| agenda.basis == basis);
             let agenda = agendas.entry(basis.range).or_insert(kept.unwrap_or_else(|| Agenda::new(basis)));
             has_more |= survive(agenda.step(&cx, &forwarder, today_unix_ms).await)? == Some(true);
+        }
+        let mut earlier = std::mem::take(&mut sweeps);
+        for basis in bases(&cx, |own, rules| own.stamps().has_kept && rules.least_life_in(&own.range().span).is_some())
+        {
+            let kept = earlier.remove(&basis.range).filter(|sweep| sweep.basis == basis);
+            let sweep = sweeps.entry(basis.range).or_insert(kept.unwrap_or_else(|| Sweep::new(basis)));
+            has_more |= survive(sweep.step(&cx, today_unix_ms).await)? == Some(true);
         }
     }
 }

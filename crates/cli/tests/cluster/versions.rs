@@ -1,0 +1,100 @@
+//! Kept versions, through HTTP and the commands.
+
+use crate::{
+    harness::{Cluster, until},
+    http::Node,
+};
+use serde_json::json;
+
+/// Each one's key and value. A delete marker has `-`.
+fn history(node: &Node, query: &str) -> Vec<String> {
+    let (mut lines, mut found) = (node.get(&format!("/v1/scan?versions=true&limit=2&{query}")).lines(), Vec::new());
+    loop {
+        let end = lines.pop().unwrap();
+        for line in lines {
+            let (key, version) = (line["key"].as_str().unwrap(), line["version"].as_str().unwrap());
+            let got = node.get(&format!("{}?version={version}", crate::http::kv(key)));
+            assert_eq!(got.status, if line["deleted"] == true { 404 } else { 200 });
+            found.push(format!("{key}={}", if got.status == 200 { got.text() } else { "-" }));
+        }
+        let Some(cursor) = end["cursor"].as_str() else { return found };
+        lines = node.get(&format!("/v1/scan?limit=2&cursor={cursor}")).lines();
+    }
+}
+
+#[test]
+fn every_kind_of_write_under_a_rule_keeps_what_it_replaces_and_that_can_be_brought_back() {
+    let cluster = Cluster::start("");
+    let (node, first) = (cluster.node(2), cluster.node(1).put("d/a", "1"));
+    cluster.run("rule set d/ --history").text();
+    cluster.run("rule set d/tmp/").text();
+    for (key, value) in [("d/a", "2"), ("d/tmp/a", "1"), ("d/tmp/a", "2"), ("d/z", "1")] {
+        node.put(key, value);
+    }
+    cluster.pipe(b"3", "put d/a --append").text();
+    cluster.run("mv d/a d/b").text();
+    cluster.run("rm -r d/").text();
+    assert_eq!(cluster.run("ls").text(), "");
+    let all = ["d/a=-", "d/a=23", "d/a=2", "d/a=1", "d/b=-", "d/b=23", "d/z=-", "d/z=1"];
+    assert_eq!(history(&node, "prefix=d/"), all);
+
+    cluster.run(&format!("versions d/a --restore {first}")).text();
+    assert_eq!(cluster.run("get d/a").text(), "1");
+    let marker = cluster.run("versions d/b --json").json()["versions"][0]["version"].take();
+    cluster.run(&format!("rm d/b --version {}", marker.as_str().unwrap())).text();
+    assert_eq!(cluster.run("get d/b").text(), "23");
+    cluster.run(&format!("rm d/a --version {first}")).text();
+    cluster.run(&format!("get d/a --version {first}")).fails_with("not found");
+    cluster.run(&format!("rm d/a --version {first}")).fails_with("no such version");
+    cluster.run(&format!("versions d/a --restore {first}")).fails_with("no value with the version");
+    assert_eq!(node.send("PUT", &format!("/v1/kv/d/a?version={first}"), &[], b"x").status, 400);
+    assert_eq!(node.send("DELETE", "/v1/kv/d/a?version=", &[], b"").status, 404);
+    assert_eq!(history(&node, "end=d/z"), ["d/a=1", "d/a=-", "d/a=23", "d/a=2", "d/b=23"]);
+    cluster.run("verify").text();
+}
+
+#[test]
+fn a_bound_with_a_zero_byte_gives_the_versions_of_just_its_own_keys() {
+    let cluster = Cluster::start("--nodes 1");
+    let node = cluster.node(1);
+    cluster.run("rule set --all --history").text();
+    for value in ["1", "2"] {
+        ["a", "a\0"].into_iter().for_each(|key| _ = node.put(key, value));
+    }
+    assert_eq!(history(&node, "end=a%00"), ["a=2", "a=1"]);
+    assert_eq!(history(&node, "start=a%00"), ["a\0=2", "a\0=1"]);
+}
+
+#[test]
+fn versions_go_once_their_time_is_over_by_the_rule_of_the_day() {
+    let cluster = Cluster::start("");
+    let node = cluster.node(1);
+    cluster.run("rule set --all --for 1d").text();
+    for value in ["1", "2"] {
+        ["long", "short/deleted", "short/live"].into_iter().for_each(|key| _ = node.put(key, value));
+    }
+    cluster.run("rm short/deleted").text();
+    cluster.run("rule set short/ --for 1s").text();
+    until("they are gone", || node.get("/v1/scan?versions=true").lines().last().unwrap()["count"] == json!(3));
+    assert_eq!(history(&node, ""), ["long=2", "long=1", "short/live=2"]);
+    cluster.run("verify").text();
+}
+
+#[test]
+fn a_large_value_keeps_its_pieces_as_a_version_through_a_purge() {
+    let (cluster, large) = (Cluster::start("--nodes 1"), Vec::from_iter(rand::random_iter::<u8>().take(17 << 20)));
+    let node = cluster.node(1);
+    cluster.run("rule set --all --history").text();
+    let version = node.put("a", &large);
+    node.put("a", "small");
+    cluster.run("purge").text();
+    assert!(node.get(&format!("/v1/kv/a?version={version}")).body == large);
+    assert_eq!(
+        node.send("GET", &format!("/v1/kv/a?version={version}"), &[("range", "bytes=5-9")], b"").body,
+        large[5..10]
+    );
+    cluster.run(&format!("versions a --restore {version}")).text();
+    cluster.run(&format!("rm a --version {version}")).text();
+    cluster.run("purge").text();
+    assert!(node.get("/v1/kv/a").body == large);
+}

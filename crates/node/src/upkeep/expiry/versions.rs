@@ -1,0 +1,86 @@
+//! Erases one range's kept versions once their time is over. It walks over the range now and then, as none is due to the minute.
+
+use super::Basis;
+use crate::{
+    cx::Cx,
+    task::Served,
+    upkeep::erasure::{ENTRY_BYTES, await_room, commit},
+};
+use itertools::Itertools;
+use oncekv_replication::Command;
+use oncekv_storage::{Result, View};
+use oncekv_types::{Key, Moment, Rules, Span};
+use std::time::Duration;
+
+/// So a version outlives its time by up to this part of it.
+const WALKS_IN_A_LIFE: u32 = 8;
+const LONGEST_REST: Duration = Duration::from_secs(3 * 3600);
+
+pub struct Sweep {
+    pub(super) basis: Basis,
+    /// Where the walk goes on, and when.
+    next: (Key, Moment),
+}
+
+impl Sweep {
+    pub(super) fn new(basis: Basis) -> Self {
+        Self { next: (basis.span.start.clone(), Moment::default()), basis }
+    }
+
+    /// Returns whether there is more to do at once.
+    pub async fn step(&mut self, cx: &Cx, today_unix_ms: u64) -> Served<bool> {
+        if cx.now() < self.next.1 {
+            return Ok(false);
+        }
+        let (Basis { span, rules, .. }, step_keys) = (&self.basis, cx.env(|env| env.settings.step_keys));
+        let (rest, its_rules) = (span.from(&self.next.0), rules.clone());
+        let read = move |view: &View| list(view, rest, &its_rules, today_unix_ms, step_keys);
+        let (due, next) = cx.unless_stalled(cx.read_index(&cx.env(|env| env.store.view().clone()), read)).await??;
+        let longest_bytes = due.iter().map(|key| key.raw().len()).max().unwrap_or(1);
+        // The oldest go first, so that no marker goes before the versions behind it.
+        for keys in due.rchunks(step_keys.min(ENTRY_BYTES / longest_bytes)) {
+            await_room(cx, &span.start, keys.len()).await?;
+            if !self.basis.holds(cx) {
+                return Ok(false);
+            }
+            commit(cx, &span.start, Command::EraseKept(keys.into())).await?;
+        }
+        let pause = LONGEST_REST.min(rules.least_life_in(span).unwrap_or(Duration::MAX) / WALKS_IN_A_LIFE);
+        let has_more = next < span.end;
+        self.next = if has_more { (next, cx.now()) } else { (span.start.clone(), cx.now() + pause) };
+        Ok(has_more)
+    }
+}
+
+/// The hidden keys that are due among the span's first rows, and where to go on. It takes each history whole.
+fn list(view: &View, span: Span, rules: &Rules, today_unix_ms: u64, step_keys: usize) -> Result<(Vec<Key>, Key)> {
+    let (mut due, mut judged_until) = (Vec::new(), Key::default());
+    for (number, row) in view.keys(&span).enumerate() {
+        let row = row?;
+        if row >= judged_until && (due.len() >= step_keys || number >= 16 * step_keys) {
+            return Ok((due, row));
+        }
+        if row >= judged_until && row.is_kept() {
+            let key = row.client_key();
+            due.extend(due_of(view, &key, rules, today_unix_ms)?);
+            judged_until = key.history().end;
+        }
+    }
+    Ok((due, span.end))
+}
+
+/// The newest first.
+fn due_of(view: &View, key: &Key, rules: &Rules, today_unix_ms: u64) -> Result<Vec<Key>> {
+    let has_come = |end: Option<u64>| end.is_some_and(|end| end <= today_unix_ms);
+    let rows = view.items(&key.history()).map_ok(|(hidden, record)| {
+        (hidden, record.item.replaced_unix_ms().expect("it is kept"), record.item.is_marker())
+    });
+    let mut rows: Vec<_> = rows.try_collect()?;
+    let is_deleted = matches!(rows[..], [(_, _, true), ..]) && view.item(key)?.is_none();
+    let (marker, count) = (is_deleted.then(|| rows.remove(0)), rows.len());
+    let due =
+        rows.into_iter().zip(0..).filter(|(row, newer)| has_come(rules.end_of_version_unix_ms(key, row.1, *newer)));
+    let due = Vec::from_iter(due.map(|(row, _)| row));
+    let marker = marker.filter(|marker| due.len() == count && has_come(rules.end_of_marker_unix_ms(key, marker.1)));
+    Ok(marker.into_iter().chain(due).map(|(hidden, ..)| hidden).collect())
+}

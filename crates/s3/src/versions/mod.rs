@@ -1,0 +1,154 @@
+//! Versioning. It is a rule for the bucket's prefix, so writes through the HTTP API keep their versions too.
+
+mod lifecycle;
+mod list;
+
+use crate::{
+    call::{Call, Reply, bucket_of, span},
+    error::{self, denied, failed},
+    once::Written,
+};
+use http::HeaderName;
+use oncekv_access::{AccessError, Role};
+use oncekv_types::{BucketRules, Error, Format, Item, Key, Scan, VersionId, Versioning};
+use s3s::{S3Error, S3ErrorCode, S3Response, S3Result, dto::*, s3_error};
+
+const NULL: &str = "null";
+const DELETE_MARKER: HeaderName = HeaderName::from_static("x-amz-delete-marker");
+
+pub fn text(id: VersionId) -> String {
+    match id {
+        VersionId::Null => NULL.into(),
+        VersionId::Named(version) => version.to_string(),
+    }
+}
+
+fn parse(text: &str) -> S3Result<VersionId> {
+    let named =
+        || text.parse().map(VersionId::Named).map_err(|_| s3_error!(InvalidArgument, "Invalid version id specified"));
+    if text == NULL { Ok(VersionId::Null) } else { named() }
+}
+
+/// Only a version that is asked for by its id can be one.
+pub fn refuse_marker(item: &Item) -> S3Result {
+    if !item.is_marker() {
+        return Ok(());
+    }
+    Err(error::with_header(s3_error!(MethodNotAllowed, "this version is a delete marker"), DELETE_MARKER, "true"))
+}
+
+impl Call<'_> {
+    /// No status is how S3 says that versioning has never been on.
+    pub async fn get_bucket_versioning(&self, input: GetBucketVersioningInput) -> Reply<GetBucketVersioningOutput> {
+        self.require_bucket(&input.bucket).await?;
+        let status = self.versioning(&input.bucket).await?.map(|versioning| match versioning {
+            Versioning::Enabled => BucketVersioningStatus::from_static(BucketVersioningStatus::ENABLED),
+            Versioning::Suspended => BucketVersioningStatus::from_static(BucketVersioningStatus::SUSPENDED),
+        });
+        Ok(S3Response::new(GetBucketVersioningOutput { status, mfa_delete: None }))
+    }
+
+    pub async fn put_bucket_versioning(&self, input: PutBucketVersioningInput) -> Reply<PutBucketVersioningOutput> {
+        let VersioningConfiguration { mfa_delete, status } = input.versioning_configuration;
+        if mfa_delete.is_some_and(|it| it.as_str() != MFADelete::DISABLED) {
+            return Err(s3_error!(
+                NotImplemented,
+                "MFA delete is not supported; only an owner's key destroys versions"
+            ));
+        }
+        let (versioning, role) = match status.as_ref().map(BucketVersioningStatus::as_str) {
+            Some(BucketVersioningStatus::ENABLED) => (Versioning::Enabled, Role::ReadWrite),
+            Some(BucketVersioningStatus::SUSPENDED) => (Versioning::Suspended, Role::Owner),
+            _ => return Err(s3_error!(MalformedXML, "the status is Enabled or Suspended")),
+        };
+        let set = |rules: &mut BucketRules| rules.versioning = Some(versioning);
+        self.change_rules(role, &input.bucket, format!("{versioning:?}"), set).await?;
+        Ok(S3Response::new(PutBucketVersioningOutput {}))
+    }
+
+    /// `asked` tells the change from others.
+    async fn change_rules(&self, role: Role, name: &str, asked: String, edit: impl Fn(&mut BucketRules)) -> S3Result {
+        self.grant.require_span(role, &span(name, "")).map_err(denied)?;
+        if self.store.gate.format() < Format::FIFTH {
+            return Err(error::old_format());
+        }
+        let once = self.idempotency_key_for(|| format!("rules {name} {asked}"))?;
+        let change = async {
+            let created_unix_ms = self.store.buckets.note_rules(name).await?.created_unix_ms;
+            let edit = |rules: &mut Option<BucketRules>| {
+                let rules = rules.get_or_insert_default();
+                rules.created_unix_ms = created_unix_ms;
+                edit(rules);
+            };
+            let change = self.store.access.change_bucket_rules(&self.grant, name, once.as_deref(), edit);
+            let (changed, settled) = tokio::join!(change, self.store.buckets.settle());
+            changed.map_err(denied).and(settled)
+        };
+        self.keeping_refusals(name, once.as_deref(), &[S3ErrorCode::NoSuchBucket], Box::pin(change)).await
+    }
+
+    /// Those of the bucket that was made then, which is gone.
+    pub async fn drop_rules(&self, name: &str, created_unix_ms: u64) -> Result<(), AccessError> {
+        let remove = |rules: &mut Option<BucketRules>| drop(rules.take_if(|it| it.created_unix_ms == created_unix_ms));
+        Box::pin(self.store.access.change_bucket_rules(&self.grant, name, None, remove)).await
+    }
+
+    /// For a bucket that has just been looked for.
+    async fn rules_of(&self, bucket: &str) -> S3Result<BucketRules> {
+        match self.store.buckets.cached(bucket).is_some_and(|record| record.has_rules) {
+            true => Ok(Box::pin(self.store.access.bucket_rules(bucket)).await.map_err(failed)?.unwrap_or_default()),
+            false => Ok(BucketRules::default()),
+        }
+    }
+
+    pub async fn versioning(&self, bucket: &str) -> S3Result<Option<Versioning>> {
+        Ok(self.rules_of(bucket).await?.versioning)
+    }
+
+    /// `None` for the object itself. That is what `null` names until the bucket has versioning.
+    pub async fn asked_version(&self, bucket: &str, text: Option<&str>) -> S3Result<Option<VersionId>> {
+        match text.map(parse).transpose()? {
+            Some(VersionId::Null) if self.versioning(bucket).await?.is_none() => Ok(None),
+            Some(_) if self.store.gate.format() < Format::FIFTH => Err(error::old_format()),
+            id => Ok(id),
+        }
+    }
+
+    /// As [`Call::object`], for a read of the version that the request names.
+    pub async fn version_to_read(&self, bucket: &str, name: &str, text: Option<&str>) -> S3Result<Key> {
+        let key = self.object(Role::ReadOnly, bucket, name).await?;
+        Ok(self.asked_version(bucket, text).await?.map(|id| key.at(id)).unwrap_or(key))
+    }
+
+    /// What a read's answer says.
+    pub async fn id_of_item(&self, bucket: &str, item: &Item) -> S3Result<Option<String>> {
+        Ok(self.versioning(bucket).await?.map(|_| text(item.id())))
+    }
+
+    /// What the answer says to a write that has stored an object.
+    pub async fn id_of_write(&self, bucket: &str, written: Written) -> S3Result<Option<String>> {
+        let versioning = self.versioning(bucket).await.map_err(|_| failed(Error::OutcomeUnknown))?;
+        Ok(written.id.filter(|_| versioning == Some(Versioning::Enabled)).map(text))
+    }
+
+    /// For a read that has found nothing under the key.
+    pub async fn not_found(&self, key: &Key) -> S3Error {
+        if key.selector().is_some() {
+            return s3_error!(NoSuchVersion, "the object has no such version");
+        }
+        match Box::pin(self.is_marked(key)).await {
+            Ok(is_marked) => {
+                error::with_header(error::no_such_key(), DELETE_MARKER, if is_marked { "true" } else { "false" })
+            }
+            Err(error) => error,
+        }
+    }
+
+    async fn is_marked(&self, key: &Key) -> S3Result<bool> {
+        if self.versioning(&bucket_of(key)).await?.is_none() {
+            return Ok(false);
+        }
+        let newest = self.store.list_for(&self.caller, Scan { span: key.history(), folders: None, versions: true }, 1);
+        Ok(newest.await?.items().any(|(_, item)| item.is_marker()))
+    }
+}
