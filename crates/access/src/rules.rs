@@ -2,8 +2,8 @@
 
 use crate::{Access, AccessError, Grant, Records, Role, barrier::pass_ranges};
 use oncekv_types::{
-    BucketRules, Error, Expire, History, Key, MAX_KEY_BYTES, PrefixRules, ReceiptOptions, Request, Rule, Rules, Space,
-    Span,
+    BucketRules, Change, Condition, Error, Expire, History, Key, MAX_KEY_BYTES, Outcome, PrefixRules, ReceiptOptions,
+    Request, Response, Rule, Rules, Space, Span, Value, Write,
 };
 use serde_json::value::{RawValue, Value, to_raw_value};
 
@@ -47,7 +47,7 @@ impl Access {
         expire_after_s: Option<u32>,
     ) -> Result<(), AccessError> {
         caller.require(Role::Admin)?;
-        let now_unix_ms = self.now_unix_ms();
+        let now_unix_ms = self.leaders_unix_ms().await?.max(self.now_unix_ms());
         self.change_rules(caller, prefix, None, |table| {
             let before = Rules::from(table.clone()).rule(&Key::new(Space::User, prefix)).and_then(|rule| rule.expire);
             let since_unix_ms = before.map_or(now_unix_ms, |before| before.since_unix_ms);
@@ -55,6 +55,17 @@ impl Access {
             table.entry(prefix.into()).or_default().rule = Some(Rule { history, expire });
         })
         .await
+    }
+
+    /// As the system range's leader dates a write. This node may have yet to learn that its clock is slow.
+    async fn leaders_unix_ms(&self) -> Result<u64, Error> {
+        let (value, attributes) = (Value::new(Default::default()), Default::default());
+        let put = Change::Put { value, attributes, modified_unix_ms: None, guard: None };
+        let write = Write::new(Key::new(Space::System, "date-of-rules"), put, Condition::default());
+        match self.service.call(Request::Write(write)).await {
+            Ok(Response::Written(Outcome::Stored { modified_unix_ms, .. })) => Ok(modified_unix_ms),
+            _ => Err(Error::Unavailable),
+        }
     }
 
     pub async fn remove_rule(&self, caller: &Grant, prefix: &str) -> Result<(), AccessError> {

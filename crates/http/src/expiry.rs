@@ -3,16 +3,18 @@
 use crate::{Api, Call, failure::Failure, kv::rfc3339, receive::text};
 use http::HeaderValue;
 use oncekv_api::{EXPIRES, Period};
-use oncekv_types::Item;
-use std::time::{Duration, UNIX_EPOCH};
+use oncekv_types::{Item, expiry_in};
+use std::time::UNIX_EPOCH;
 
 impl Api {
     /// The attribute for a put's header.
     pub(crate) fn expiry(&self, call: &Call) -> Result<Option<(String, String)>, Failure> {
         let Some(text) = text(&call.head.headers, EXPIRES)? else { return Ok(None) };
         self.needs_format_5("an expiry")?;
-        let from_now = text.parse().map(|period: Period| call.arrived + Duration::from_secs(period.seconds().into()));
-        let Ok(time) = from_now.or_else(|_| humantime::parse_rfc3339(text)) else {
+        if let Ok(period) = text.parse::<Period>() {
+            return Ok(Some((oncekv_types::EXPIRES.into(), expiry_in(period.seconds()))));
+        }
+        let Ok(time) = humantime::parse_rfc3339(text) else {
             let message =
                 format!("{EXPIRES} is a time such as 2027-01-05T14:30:00Z, or whole seconds such as 90s or 1h");
             return Err(Failure::bad("bad_header", message));

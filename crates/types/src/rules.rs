@@ -3,7 +3,7 @@
 //! A leader looks up what a write keeps as it proposes that. When things are due is in no log: it follows from their dates and
 //! the rules of the day, so a rule that is lengthened or removed spares what is still there.
 
-use crate::{Item, Keep, Key, Space, Span};
+use crate::{Attributes, Item, Keep, Key, Space, Span};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::Bound, time::Duration};
 
@@ -208,6 +208,20 @@ impl PrefixRules {
 
     fn lifecycle(&self) -> impl Iterator<Item = &Lifecycle> {
         self.bucket.iter().flat_map(|bucket| &bucket.lifecycle).filter(|it| it.is_enabled)
+    }
+}
+
+/// What [`EXPIRES`] has for a time from now, until the write's leader [fixes](fix_expiry) it. The node that took the write may
+/// have yet to learn that its clock is wrong. It is no shorter than any date, as it counts towards the attributes' limit.
+pub fn expiry_in(seconds: u32) -> String {
+    format!("{seconds:014}s")
+}
+
+pub fn fix_expiry(attributes: &mut Attributes, now_unix_ms: u64) {
+    if let Some(text) = attributes.get_mut(EXPIRES)
+        && let Some(seconds) = text.strip_suffix('s').and_then(|seconds| seconds.parse::<u32>().ok())
+    {
+        *text = (now_unix_ms + 1000 * u64::from(seconds)).to_string();
     }
 }
 

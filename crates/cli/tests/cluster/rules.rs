@@ -11,6 +11,9 @@ fn keys_expire_by_a_header_or_a_rule_and_others_stay() {
     cluster.run("rule set tmp/ --expire 2s").text();
     cluster.run("rule set tmp/kept/").text();
     ["tmp/later", "tmp/kept/a"].into_iter().for_each(|key| _ = cluster.node(2).put(key, "a"));
+    cluster.pipe(b"a", "put upload --expires 1h").text();
+    cluster.run("mv upload moved").text();
+    assert_eq!(node.get("/v1/kv/moved").header("oncekv-expires"), "");
     cluster.pipe(b"a", "put own --expires 2s").text();
     cluster.pipe(b"b", "put own --append").text();
     assert_eq!(node.send("PUT", "/v1/kv/tmp/far", &[("oncekv-expires", "2999-01-02T03:04:05Z")], b"a").status, 200);
@@ -20,7 +23,7 @@ fn keys_expire_by_a_header_or_a_rule_and_others_stay() {
     node.send("PUT", "/v1/kv/copy", &[("oncekv-attributes", far.header("oncekv-attributes"))], b"a");
     assert_eq!(cluster.run("get copy --json").json()["attributes"].as_object().unwrap().len(), 1);
 
-    until("two keys have expired", || cluster.run("ls").text() == "copy\ntmp/earlier\ntmp/far\ntmp/kept/a\n");
+    until("two keys have expired", || cluster.run("ls").text() == "copy\nmoved\ntmp/earlier\ntmp/far\ntmp/kept/a\n");
     cluster.run("verify").text();
 }
 

@@ -135,6 +135,11 @@ impl Env {
         self.time_of_day.unix_ms(self.now.unix_ms)
     }
 
+    /// For a date from which an expiry counts.
+    pub fn late_unix_ms(&self) -> u64 {
+        self.time_of_day.late_unix_ms(self.now.unix_ms)
+    }
+
     /// Most nodes' clocks have passed this.
     pub fn past_unix_ms(&self) -> u64 {
         self.time_of_day.past_unix_ms()

@@ -50,6 +50,12 @@ impl TimeOfDay {
         self.bounds.map_or(0, |(least, _)| least.saturating_sub(MOST_BEHIND_MS + 1000))
     }
 
+    /// Where half of the clocks disagree with the others, it takes the later time. So nothing expires early for it.
+    pub(super) fn late_unix_ms(&self, own_unix_ms: u64) -> u64 {
+        let (unix_ms, most) = (self.unix_ms(own_unix_ms), self.bounds.map_or(0, |(_, most)| most));
+        if unix_ms + MOST_BEHIND_MS < most { most } else { unix_ms }
+    }
+
     pub(super) fn unix_ms(&self, own_unix_ms: u64) -> u64 {
         match self.bounds {
             Some((least, _)) if own_unix_ms + MOST_BEHIND_MS < least => least,

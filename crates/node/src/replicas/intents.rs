@@ -65,12 +65,14 @@ pub struct Taking {
 }
 
 impl Taking {
-    /// What the `taken` item becomes.
+    /// What the `taken` item becomes. An expiry belongs to the put that gave it.
     pub fn item(&self, taken: &Item, stamp: Stamp, keeping: Option<&Keeping>) -> Item {
         let versioning = keeping.map(|keeping| keeping.next.into());
         let origin = Some(taken.formed_version()).filter(|&origin| taken.tail.is_none() && origin != self.version);
         let stamped = Some(Stamped { stamp, origin, ..self.stamped });
-        Item { version: self.version, modified_unix_ms: self.modified_unix_ms, stamped, versioning, ..taken.clone() }
+        let mut taken = taken.clone();
+        taken.attributes.remove(oncekv_types::EXPIRES);
+        Item { version: self.version, modified_unix_ms: self.modified_unix_ms, stamped, versioning, ..taken }
     }
 }
 

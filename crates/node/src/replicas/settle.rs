@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures_channel::oneshot::Sender;
 use oncekv_replication::{Command, Durable, Proposal, WriteCommand};
 use oncekv_storage::{Result, log::NewEntry};
-use oncekv_types::{EntryTime, Format, LogIndex, Position, RangeId, Span, Value, Version};
+use oncekv_types::{EntryTime, Format, LogIndex, Position, RangeId, Span, Value, Version, fix_expiry};
 use oncekv_wire::Message;
 use std::collections::VecDeque;
 
@@ -39,7 +39,7 @@ pub(super) struct Offered {
 pub(super) fn entry_time(replica: &Replica, env: &Env) -> Option<EntryTime> {
     (env.formats.active() >= Format::FIFTH || replica.stamps.have_begun()).then(|| EntryTime {
         cluster: env.clock.time(),
-        unix_ms: env.today_unix_ms(),
+        unix_ms: if replica.stamps.rules > 0 { env.late_unix_ms() } else { env.today_unix_ms() },
         skips_tombstones: env.short_index_in(replica.range()).is_some(),
         format_4: (!replica.stamps.covers_format_4).then(|| past_dates::of_deleted(env, replica)),
     })
@@ -62,6 +62,7 @@ pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, mu
         let replica = replicas.at(range);
         command.follow_rules(|key| env.keep(key));
         replica.coming_locks.note(&command, last + (offered.len() as u64 + 1));
+        command.put.iter_mut().for_each(|put| fix_expiry(&mut put.attributes, env.late_unix_ms()));
         // A resend has needed it only for that.
         command.brief.take_if(|_| command.idempotency_key.is_some());
         command.brief.iter_mut().for_each(|brief| brief.text = Box::default());

@@ -3,7 +3,7 @@
 use crate::{members, tell, version};
 use oncekv_sim::{Cluster, Shape, secs};
 use oncekv_types::{
-    BucketRules, Change, EXPIRES, Error, Expire, Lifecycle, Limit, PrefixRules, Request, Response, Rule,
+    BucketRules, Change, EXPIRES, Error, Expire, Lifecycle, Limit, PrefixRules, Request, Response, Rule, expiry_in,
 };
 
 const DAY_MS: i64 = 86_400_000;
@@ -16,9 +16,13 @@ fn today_unix_ms(cluster: &mut Cluster) -> u64 {
 }
 
 fn put_until(cluster: &mut Cluster, key: &str, unix_ms: u64) {
+    put_expiring(cluster, key, unix_ms.to_string());
+}
+
+fn put_expiring(cluster: &mut Cluster, key: &str, expiry: String) {
     let mut write = cluster.write(key, Some(3000));
     if let Change::Put { attributes, .. } = &mut write.change {
-        attributes.insert(EXPIRES.into(), unix_ms.to_string());
+        attributes.insert(EXPIRES.into(), expiry);
     }
     version(cluster.call(0, Request::Write(write)));
 }
@@ -158,5 +162,25 @@ fn a_leader_that_has_lost_the_rules_proposes_no_write_until_it_has_them_again() 
         assert_eq!(cluster.put(0, "a", 100), Err(Error::Overloaded(Limit::RangeChange)));
         cluster.nodes().for_each(|node| _ = cluster.call(node, share.clone()));
         version(cluster.put(0, "a", 100));
+    });
+}
+
+#[test]
+fn nothing_expires_early_for_having_been_written_while_one_of_two_clocks_was_slow() {
+    tell(Shape::default(), |cluster| {
+        let share = cluster.set_rules(&[("front-rule", expiring(3600, 0))]);
+        for slow in [Some(0), Some(1), None] {
+            cluster.nodes().for_each(|node| cluster.kill(node));
+            for node in 0..if slow.is_some() { 2 } else { 3 } {
+                cluster.machines[node].wall_skew_ms = -DAY_MS * i64::from(Some(node) == slow);
+                cluster.start(node);
+            }
+            cluster.sleep(secs(10));
+            cluster.nodes().for_each(|node| _ = cluster.call(node, share.clone()));
+            put_expiring(cluster, &format!("front-own {slow:?}"), expiry_in(3600));
+            version(cluster.put(0, &format!("front-rule {slow:?}"), 100));
+        }
+        cluster.sleep(secs(10));
+        assert_eq!(left(cluster).len(), 6);
     });
 }
