@@ -3,7 +3,7 @@
 use crate::{Access, AccessError, Grant, Records, Role, barrier::pass_ranges};
 use oncekv_types::{
     BucketRules, Change, Condition, Error, Expire, History, Key, MAX_KEY_BYTES, Outcome, PrefixRules, ReceiptOptions,
-    Request, Response, Rule, Rules, Space, Span, Value, Write,
+    Request, Response, Rule, Rules, Space, Span, Write,
 };
 use serde_json::value::{RawValue, Value, to_raw_value};
 
@@ -59,7 +59,7 @@ impl Access {
 
     /// As the system range's leader dates a write. This node may have yet to learn that its clock is slow.
     async fn leaders_unix_ms(&self) -> Result<u64, Error> {
-        let (value, attributes) = (Value::new(Default::default()), Default::default());
+        let (value, attributes) = (oncekv_types::Value::new(Default::default()), Default::default());
         let put = Change::Put { value, attributes, modified_unix_ms: None, guard: None };
         let write = Write::new(Key::new(Space::System, "date-of-rules"), put, Condition::default());
         match self.service.call(Request::Write(write)).await {

@@ -64,7 +64,7 @@ class Operation:
         source: str,
         key: str,
         *,
-        version: str | None = None
+        version: str | None = None,
         if_source_version: str | None = None,
         if_version: str | None = None,
         if_absent: bool = False,

@@ -51,6 +51,7 @@ operations! {
     list_object_versions: ListObjectVersionsInput => ListObjectVersionsOutput,
     get_object: GetObjectInput => GetObjectOutput,
     head_object: HeadObjectInput => HeadObjectOutput,
+    get_object_attributes: GetObjectAttributesInput => GetObjectAttributesOutput,
     get_object_tagging: GetObjectTaggingInput => GetObjectTaggingOutput,
     put_object: PutObjectInput => PutObjectOutput,
     copy_object: CopyObjectInput => CopyObjectOutput,

@@ -4,13 +4,14 @@ use crate::{
     call::{Call, Reply},
     catalog::no_such_bucket,
     conditions::Conditions,
+    digests::md5_hex,
     error::denied,
-    once::Written,
+    once::{Target, Written},
     versions,
 };
 use futures_util::future::join_all;
 use oncekv_access::Role;
-use oncekv_types::{Change, MAX_KEY_BYTES};
+use oncekv_types::{Change, Key, MAX_KEY_BYTES, VersionId};
 use s3s::{S3ErrorCode, S3Response, S3Result, dto::*, s3_error};
 
 pub const MAX_BATCH_KEYS: usize = 1000;
@@ -87,16 +88,27 @@ impl Call<'_> {
         conditions: &Conditions,
     ) -> S3Result<Written> {
         let key = self.key(Role::ReadWrite, bucket, name)?;
-        let target = self.object_target(key, self.idempotency_key()?, conditions, false, None).await?;
-        if let Err(refusal) = self.require_bucket(bucket).await {
+        let found = self.require_bucket(bucket).await;
+        let (target, change) = match self.asked_version(bucket, version).await? {
+            None => (self.object_target(key, self.idempotency_key()?, conditions, false, None).await?, Change::Delete),
+            Some(id) => (Box::pin(self.version_target(key, id, conditions)).await?, Change::Erase(id)),
+        };
+        if let Err(refusal) = found {
             Box::pin(target.settle(refusal)).await?;
-        }
-        let change = self.asked_version(bucket, version).await?.map_or(Change::Delete, Change::Erase);
-        if change != Change::Delete {
-            self.grant.require(Role::Owner).map_err(denied)?;
         }
         let has_versions = self.versioning(bucket).await?.is_some();
         let written = target.keeping_no_bucket(self.write_if(&target, change, conditions, None)).await?;
         Ok(if has_versions { written } else { Written::default() })
+    }
+
+    /// One call may name several versions of a key.
+    async fn version_target(&self, key: Key, id: VersionId, conditions: &Conditions) -> S3Result<Target> {
+        self.grant.require(Role::Owner).map_err(denied)?;
+        let once = self.idempotency_key()?.map(|text| md5_hex(format!("{text}\n{}", versions::text(id)).as_bytes()));
+        match id {
+            VersionId::Null => self.object_target(key, once, conditions, false, None).await,
+            // No later write has that id, so a repeat does no harm.
+            VersionId::Named(_) => Ok(self.target(key, once)),
+        }
     }
 }

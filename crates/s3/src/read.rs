@@ -4,7 +4,7 @@ use crate::{
     attributes::{self, DOWNLOAD_HEADERS},
     call::{Call, Reply},
     conditions::{Conditions, Verdict, precondition_failed},
-    digests::{self, Algorithm, CHECKSUM_TYPE, FULL_OBJECT},
+    digests::{self, Algorithm, CHECKSUM_TYPE, FULL_OBJECT, with_checksum},
     error::failed,
     rclone, screen,
     versions::refuse_marker,
@@ -16,7 +16,7 @@ use http_body_util::StreamBody;
 use hyper::body::Frame;
 use oncekv_gate::Download;
 use oncekv_large::{Content, Manifest, is_large, size_bytes};
-use oncekv_types::{ByteRange, Item, Key};
+use oncekv_types::{Attributes, ByteRange, Item, Key};
 use s3s::{Body, S3Error, S3ErrorCode, S3Response, S3Result, dto::*, s3_error};
 use std::ops;
 
@@ -67,6 +67,37 @@ impl Call<'_> {
         }
         let version_id = self.id_of_item(&input.bucket, &item).await?;
         Ok(S3Response::with_headers(HeadObjectOutput { content_range, version_id, ..Default::default() }, headers))
+    }
+
+    /// It counts the parts, and lists none, as Amazon does where it has kept no checksums of them.
+    pub async fn get_object_attributes(&self, input: GetObjectAttributesInput) -> Reply<GetObjectAttributesOutput> {
+        let key = self.version_to_read(&input.bucket, &input.key, input.version_id.as_deref()).await?;
+        let asked = Vec::from_iter(input.object_attributes.iter().flat_map(|it| it.as_str().split(',')).map(str::trim));
+        let (mut item, mut stored) = (self.head(&key).await?, None);
+        if asked.contains(&ObjectAttributes::OBJECT_PARTS) && is_large(&item) {
+            let found = self.download(&key).await?;
+            (item, stored) = (found.item, Some(found.bytes));
+        }
+        let parts = part_sizes(&item, stored.as_deref()).filter(|_| asked.contains(&ObjectAttributes::OBJECT_PARTS));
+        let described = |sums: Attributes| {
+            let checksum_type = sums.get(CHECKSUM_TYPE).cloned().map(Into::into);
+            with_checksum!(Checksum { checksum_type, ..Default::default() }, sums)
+        };
+        Ok(S3Response::new(GetObjectAttributesOutput {
+            version_id: self.id_of_item(&input.bucket, &item).await?,
+            last_modified: attributes::timestamp(item.modified_unix_ms),
+            e_tag: asked.contains(&ObjectAttributes::ETAG).then(|| attributes::etag(&item)),
+            checksum: with_checksums(&item).filter(|_| asked.contains(&ObjectAttributes::CHECKSUM)).map(described),
+            object_size: asked.contains(&ObjectAttributes::OBJECT_SIZE).then(|| size_bytes(&item) as i64),
+            object_parts: parts.map(|sizes| GetObjectAttributesParts {
+                total_parts_count: Some(sizes.len() as i32),
+                ..Default::default()
+            }),
+            storage_class: asked
+                .contains(&ObjectAttributes::STORAGE_CLASS)
+                .then(|| StorageClass::from_static(StorageClass::STANDARD)),
+            ..Default::default()
+        }))
     }
 
     /// No object has tags, since none can be set. The AWS CLI asks for them before it copies a large object.
@@ -136,7 +167,7 @@ impl Call<'_> {
         let bytes = wanted.clone().unwrap_or(0..size_bytes);
         headers.insert(header::CONTENT_LENGTH, (bytes.end - bytes.start).into());
         if bytes == (0..size_bytes) && self.headers.contains_key("x-amz-checksum-mode") {
-            headers.extend(checksum(item));
+            headers.extend(attributes::to_headers(&with_checksums(item).unwrap_or_default(), digests::is_checksum));
         }
         let content_range = wanted.filter(|bytes| !bytes.is_empty());
         let content_range = content_range.map(|bytes| format!("bytes {}-{}/{size_bytes}", bytes.start, bytes.end - 1));
@@ -166,15 +197,15 @@ fn validators(item: &Item) -> [(HeaderName, HeaderValue); 2] {
     ]
 }
 
-/// The one that the object came with, or else the store's own, which is S3's default too.
-fn checksum(item: &Item) -> HeaderMap {
+/// Its attributes, with the checksum that it came with, or else the store's own, which is S3's default too.
+fn with_checksums(item: &Item) -> Option<Attributes> {
     let mut attributes = item.attributes.clone();
     if Algorithm::stored(&attributes).is_none() {
-        let Some(own) = oncekv_large::checksum(item) else { return HeaderMap::new() };
+        let own = oncekv_large::checksum(item)?;
         attributes.insert(Algorithm::Crc64Nvme.header().into(), BASE64_STANDARD.encode(own.to_be_bytes()));
     }
     attributes.entry(CHECKSUM_TYPE.into()).or_insert(FULL_OBJECT.into());
-    attributes::to_headers(&attributes, digests::is_checksum)
+    Some(attributes)
 }
 
 /// `None` for an object that was put whole, which is its own first part.

@@ -104,6 +104,7 @@ fn allowed(operation: &str) -> Option<&'static [Allowed]> {
         "ListObjectsV2" => &[LIST, &["max-keys", "list-type", "continuation-token", "start-after", "fetch-owner"]],
         "ListObjectVersions" => &[LIST, &["versions", "max-keys", "key-marker", "version-id-marker"]],
         "GetObject" | "HeadObject" => &[RESPONSE, CONDITIONS, &["partNumber", "versionId"]],
+        "GetObjectAttributes" => &[&["attributes", "versionId", "x-amz-object-attributes", "x-amz-max-parts"]],
         "GetObjectTagging" => &[&["tagging", "versionId"]],
         "PutObject" => &[BODY, CONDITIONS, METADATA, &[CHECKSUM], &DIGEST_HEADERS],
         "CopyObject" => &[

@@ -25,7 +25,7 @@ fn history(node: &Node, query: &str) -> Vec<String> {
 #[test]
 fn every_kind_of_write_under_a_rule_keeps_what_it_replaces_and_that_can_be_brought_back() {
     let cluster = Cluster::start("");
-    let (node, first) = (cluster.node(2), cluster.node(1).put("d/a", "1"));
+    let (node, first) = (cluster.node(2), cluster.node(1).put("d/a", "1").replace('"', ""));
     cluster.run("rule set d/ --history").text();
     cluster.run("rule set d/tmp/").text();
     for (key, value) in [("d/a", "2"), ("d/tmp/a", "1"), ("d/tmp/a", "2"), ("d/z", "1")] {
@@ -85,7 +85,7 @@ fn a_large_value_keeps_its_pieces_as_a_version_through_a_purge() {
     let (cluster, large) = (Cluster::start("--nodes 1"), Vec::from_iter(rand::random_iter::<u8>().take(17 << 20)));
     let node = cluster.node(1);
     cluster.run("rule set --all --history").text();
-    let version = node.put("a", &large);
+    let version = node.put("a", &large).replace('"', "");
     node.put("a", "small");
     cluster.run("purge").text();
     assert!(node.get(&format!("/v1/kv/a?version={version}")).body == large);

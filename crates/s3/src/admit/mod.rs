@@ -22,7 +22,8 @@ use s3s::{
 use std::sync::Arc;
 use tokio::time::Instant;
 
-const LIBRARY_HEADERS: [&str; 4] = ["content-length", "range", "x-amz-checksum-type", "x-amz-mp-object-size"];
+const LIBRARY_HEADERS: [&str; 5] =
+    ["content-length", "range", "x-amz-checksum-type", "x-amz-mp-object-size", "x-amz-object-attributes"];
 const COPY_SOURCE: &str = "x-amz-copy-source";
 
 /// The request as its client sent it.

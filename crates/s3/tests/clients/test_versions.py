@@ -32,6 +32,8 @@ def test_a_deleted_object_comes_back_when_its_marker_is_deleted(cluster, s3, buc
     with refused("BucketNotEmpty"):
         s3.delete_bucket(Bucket=bucket)
     assert read(s3, bucket, VersionId=in_parts, PartNumber=2) == b"y"
+    about = s3.get_object_attributes(**where, VersionId=in_parts, ObjectAttributes=["ObjectSize", "ObjectParts"])
+    assert (about["ObjectSize"], about["ObjectParts"]["TotalPartsCount"]) == (5 * MIB + 1, 2)
 
     assert s3.delete_object(**where, VersionId=marker["VersionId"])["DeleteMarker"]
     assert s3.head_object(**where)["VersionId"] == in_parts
@@ -60,14 +62,15 @@ def test_a_tool_that_deletes_each_page_empties_a_bucket_and_the_next_of_that_nam
     made |= {s3.delete_object(Bucket=bucket, Key=key)["VersionId"]: key for key in "aaab"}
     latest = {key: version for version, key in made.items()}
 
-    def listed():
+    def pages():
         for page in s3.get_paginator("list_object_versions").paginate(Bucket=bucket, MaxKeys=2):
-            yield from page.get("DeleteMarkers", []) + page.get("Versions", [])
+            yield page.get("DeleteMarkers", []) + page.get("Versions", [])
 
-    found = sorted((it["VersionId"], it["IsLatest"]) for it in listed())
+    found = sorted((it["VersionId"], it["IsLatest"]) for page in pages() for it in page)
     assert found == sorted((version, latest[key] == version) for version, key in made.items())
-    for it in listed():
-        s3.delete_objects(Bucket=bucket, Delete={"Objects": [{"Key": it["Key"], "VersionId": it["VersionId"]}]})
+    for page in pages():
+        listed = [{"Key": it["Key"], "VersionId": it["VersionId"]} for it in page]
+        assert "Errors" not in s3.delete_objects(Bucket=bucket, Delete={"Objects": listed})
     s3.delete_bucket(Bucket=bucket)
     s3.create_bucket(Bucket=bucket)
     assert "Status" not in s3.get_bucket_versioning(Bucket=bucket)

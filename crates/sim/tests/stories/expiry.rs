@@ -3,7 +3,8 @@
 use crate::{members, tell, version};
 use oncekv_sim::{Cluster, Shape, secs};
 use oncekv_types::{
-    BucketRules, Change, EXPIRES, Error, Expire, Lifecycle, Limit, PrefixRules, Request, Response, Rule, expiry_in,
+    BucketRules, Change, EXPIRES, Error, Expire, History, Key, Lifecycle, Limit, PrefixRules, Request, Response, Rule,
+    Scan, ScanEntry, Span, Versioning, expiry_in,
 };
 
 const DAY_MS: i64 = 86_400_000;
@@ -171,16 +172,61 @@ fn nothing_expires_early_for_having_been_written_while_one_of_two_clocks_was_slo
         let share = cluster.set_rules(&[("front-rule", expiring(3600, 0))]);
         for slow in [Some(0), Some(1), None] {
             cluster.nodes().for_each(|node| cluster.kill(node));
-            for node in 0..if slow.is_some() { 2 } else { 3 } {
-                cluster.machines[node].wall_skew_ms = -DAY_MS * i64::from(Some(node) == slow);
-                cluster.start(node);
-            }
+            (0..if slow.is_some() { 2 } else { 3 }).for_each(|node| cluster.start(node));
             cluster.sleep(secs(10));
+            slow.into_iter().for_each(|node: usize| cluster.machines[node].wall_skew_ms = -DAY_MS);
+            cluster.sleep(secs(2));
             cluster.nodes().for_each(|node| _ = cluster.call(node, share.clone()));
             put_expiring(cluster, &format!("front-own {slow:?}"), expiry_in(3600));
             version(cluster.put(0, &format!("front-rule {slow:?}"), 100));
+            cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 0);
+            cluster.sleep(secs(2));
         }
         cluster.sleep(secs(10));
         assert_eq!(left(cluster).len(), 6);
+    });
+}
+
+#[test]
+fn a_lifecycle_erases_old_versions_but_the_newest_and_then_a_marker_that_is_left_alone() {
+    tell(Shape::default(), |cluster| {
+        let rule = |prefix: &str, newer_noncurrent| Lifecycle {
+            prefix: prefix.into(),
+            is_enabled: true,
+            noncurrent_days: Some(1),
+            newer_noncurrent,
+            expires_lone_markers: Some(true),
+            ..Lifecycle::default()
+        };
+        let (lifecycle, versioning) = (vec![rule("all", None), rule("but", Some(2))], Some(Versioning::Enabled));
+        let bucket = Some(BucketRules { lifecycle, versioning, created_unix_ms: 0 });
+        let share = cluster.set_rules(&[("front-b/", PrefixRules { rule: None, bucket })]);
+        let keys = ["all", "but", "none"].map(|name| format!("front-b/{name}"));
+        for key in &keys {
+            (101..105).for_each(|size_bytes| _ = version(cluster.put(0, key, size_bytes)));
+            cluster.delete(0, key).unwrap();
+        }
+        let sizes = |cluster: &mut Cluster, key: &str| {
+            let scan = Scan { span: Key::user(key).unwrap().with_history(), folders: None, versions: true };
+            let listed = cluster.call(0, Request::List { scan, entries: 100, room_bytes: None });
+            let Ok(Response::Page(page)) = listed else { panic!("{listed:?}") };
+            let size = |entry| if let ScanEntry::Item { item, .. } = entry { Some(item.size_bytes()) } else { None };
+            Vec::from_iter(page.entries.into_iter().filter_map(size))
+        };
+        cluster.sleep(secs(10));
+        assert!(keys.iter().all(|key| sizes(cluster, key) == [0, 104, 103, 102, 101]));
+
+        cluster.nodes().for_each(|node| cluster.kill(node));
+        cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 2 * DAY_MS);
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.wait_until_healthy();
+        cluster.nodes().for_each(|node| _ = cluster.call(node, share.clone()));
+        cluster.sleep(secs(10));
+        assert_eq!(keys.map(|key| sizes(cluster, &key)), [&[][..], &[0, 104, 103], &[0, 104, 103, 102, 101]]);
+
+        let rule = Some(Rule { history: Some(History { every_s: None, for_s: Some(1) }), expire: None });
+        cluster.set_rules(&[("front-", PrefixRules { rule, bucket: None })]);
+        cluster.sleep(secs(10));
+        assert_eq!(cluster.scan_versions(0, Span::prefix(Key::user("front-").unwrap())), Ok(Vec::new()));
     });
 }
