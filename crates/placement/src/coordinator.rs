@@ -250,7 +250,7 @@ impl Coordinator {
         status.repair_holds =
             RepairHolds { paused: self.holds.marks.is_paused, lost_zones: self.holds.waiting_zones(), no_room };
         let timed = self.awaited(now, unanswered).filter(|node| !node.is_held);
-        match timed.map(|node| now - node.heard.max(node.zone_lost_at)).max() {
+        match timed.map(|node| node.awaited_for(now)).max() {
             Some(silent) if has_hosts_enough => {
                 status.repair_starts_in_seconds = Some(self.settings.repair_after.saturating_sub(silent).as_secs());
             }
@@ -284,6 +284,11 @@ impl Coordinator {
 
     fn take(&mut self, now: Moment, slot: Slot, report: Report, synced: bool) {
         self.atlas.describe(slot, report.info);
+        for (id, seconds) in report.silences {
+            let Some(silent) = self.atlas.nodes.find(id).map(|slot| &mut self.atlas.nodes.all[slot]) else { continue };
+            let earlier = Duration::from_secs(seconds).saturating_sub(now - silent.heard);
+            silent.earlier_silence = silent.earlier_silence.max(earlier);
+        }
         let node = &mut self.atlas.nodes.all[slot];
         let same_boot = node.contact.is_some_and(|contact| contact.boot == report.boot);
         let is_continuous = same_boot && node.is_up(now, &self.settings);

@@ -52,6 +52,8 @@ pub struct Node {
     pub draining: bool,
     /// When it last reported, or else when we first heard of it.
     pub heard: Moment,
+    /// How long it had been silent when we first heard of it, by its peers' word.
+    pub earlier_silence: Duration,
     /// Whether its replicas may not be rebuilt, however long it is silent. See [`crate::holds`].
     pub is_held: bool,
     /// When that was last so for its zone. The last nodes of a zone that is coming back get the usual time to follow.
@@ -125,7 +127,18 @@ impl Node {
             return now - self.heard >= settings.down_after;
         }
         let wait = if self.was_dead && self.contact.is_none() { Duration::ZERO } else { settings.repair_after };
-        !self.is_held && now - self.heard.max(self.zone_lost_at) >= wait.max(settings.down_after)
+        !self.is_held && self.awaited_for(now) >= wait && now - self.heard.max(self.zone_lost_at) >= settings.down_after
+    }
+
+    pub fn silent_for(&self, now: Moment) -> Duration {
+        now - self.heard + if self.contact.is_none() { self.earlier_silence } else { Duration::ZERO }
+    }
+
+    /// The part of its silence that counts towards its repair.
+    pub fn awaited_for(&self, now: Moment) -> Duration {
+        let since_zone_lost =
+            if self.zone_lost_at == Moment::default() { Duration::MAX } else { now - self.zone_lost_at };
+        self.silent_for(now).min(since_zone_lost)
     }
 
     /// Whether it is meant to hold a share of the data, though it may be down for a moment.

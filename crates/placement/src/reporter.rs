@@ -5,8 +5,8 @@
 
 use crate::range::load_of;
 use oncekv_types::{
-    Backlog, BootId, BulletinCursor, Descriptor, Epoch, NodeInfo, NodeMetrics, RangeId, RangeReport, Report, Unique,
-    Update,
+    Backlog, BootId, BulletinCursor, Descriptor, Epoch, NodeId, NodeInfo, NodeMetrics, RangeId, RangeReport, Report,
+    Unique, Update,
 };
 use std::collections::BTreeMap;
 
@@ -34,6 +34,7 @@ pub struct Reporter {
     dropped_in: BTreeMap<RangeId, u64>,
     unled: Vec<Descriptor>,
     backlog: Backlog,
+    silences: Vec<(NodeId, u64)>,
 }
 
 impl Reporter {
@@ -51,6 +52,7 @@ impl Reporter {
             dropped_in: BTreeMap::new(),
             unled: Vec::new(),
             backlog: Backlog::default(),
+            silences: Vec::new(),
         }
     }
 
@@ -88,6 +90,10 @@ impl Reporter {
         self.backlog = backlog;
     }
 
+    pub fn set_silences(&mut self, silences: impl Iterator<Item = (NodeId, std::time::Duration)>) {
+        self.silences = silences.map(|(node, time)| (node, time.as_secs())).collect();
+    }
+
     pub fn report(&mut self, metrics: NodeMetrics) -> Report {
         let report = self.report_since(self.base, metrics);
         self.next_serial += 1;
@@ -123,6 +129,7 @@ impl Reporter {
             dropped: self.dropped_in.keys().copied().collect(),
             unled: self.unled.clone(),
             backlog: Some(self.backlog),
+            silences: self.silences.clone(),
         }
     }
 

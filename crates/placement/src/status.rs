@@ -102,7 +102,7 @@ impl<'a> Row<'a> {
             zone,
             http_url,
             up,
-            silent_seconds: if up { 0 } else { (now - node.heard).as_secs() },
+            silent_seconds: if up { 0 } else { node.silent_for(now).as_secs() },
             draining: node.draining,
             slow: node.pace.slowness().filter(|_| up),
             flapping: node.is_flapping.then_some(true),

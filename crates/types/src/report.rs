@@ -164,6 +164,9 @@ pub struct Report {
     /// `None` from release 0.4.0.
     #[n(11)]
     pub backlog: Option<Backlog>,
+    /// The peers that it pings in vain, each with the seconds for which it has done so.
+    #[cbor(n(12), skip_if = "Vec::is_empty", decode_with = "format::strict")]
+    pub silences: Vec<(NodeId, u64)>,
 }
 
 /// How far the members of one leader's ranges are with catching up and copying.

@@ -255,6 +255,12 @@ impl Peers {
         self.is_silent_for(node, time) && self.all.get(&node).is_some_and(is_sought)
     }
 
+    /// Those that it misses, each with the time for which it has.
+    pub fn silences(&self) -> impl Iterator<Item = (NodeId, Duration)> {
+        let missed = self.all.keys().filter(|&&node| self.is_missed_for(node, TICK * DOWN_AFTER_TICKS as u32));
+        missed.map(|&node| (node, TICK.mul_f64(self.silent_ticks(node) as f64)))
+    }
+
     /// Whether at least half of the nodes that it pings, itself counted, have been silent for that long.
     pub fn misses_half_for(&self, time: Duration) -> bool {
         let pinged = self.all.iter().filter(|(_, peer)| self.tick < peer.watched_until);

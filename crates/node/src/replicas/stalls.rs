@@ -6,7 +6,7 @@
 use super::{steer, table::Replicas};
 use crate::{TICK, env::Env};
 use oncekv_replication::Surroundings;
-use oncekv_types::{Format, Moment};
+use oncekv_types::{Format, Moment, RangeId};
 use oncekv_wire::Op;
 use std::time::Duration;
 
@@ -58,7 +58,8 @@ impl Stalls {
                 peers.into_iter().for_each(|node| _ = env.call(node, Op::Backlogged));
             }
             let led = replicas.iter().filter(|replica| replica.group().takes_proposals());
-            let ranges = Vec::from_iter(led.map(|replica| replica.range().id));
+            // No save waits for the system range, and its next leader would have to learn the whole cluster again.
+            let ranges = Vec::from_iter(led.map(|replica| replica.range().id).filter(|&id| id != RangeId::SYSTEM));
             ranges.into_iter().for_each(|range| steer::hand_over_without_disk(replicas, env, range));
         }
     }

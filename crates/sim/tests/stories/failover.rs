@@ -1,8 +1,8 @@
 //! Leaders that crash, go silent or stall, and leaders that only seem to.
 
-use crate::{elections, failovers, fill, members, members_of, tell, time_to_write, version};
+use crate::{elections, failovers, fill, members, members_of, route, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
-use oncekv_types::{Error, Key, Request, Space};
+use oncekv_types::{Error, Key, Order, Request, Space};
 use oncekv_wire::{Body, Message, Op, Reply};
 use std::time::Duration;
 use std::{cell::Cell, rc::Rc};
@@ -287,5 +287,40 @@ fn a_node_that_has_handed_over_for_a_stall_is_given_no_range_back_while_that_las
         cluster.sleep((cluster.machines[stalled].stalled_until).saturating_sub(cluster.now));
         assert_eq!(cluster.metrics(stalled).leaders, 0);
         cluster.script.censor = None;
+    });
+}
+
+#[test]
+fn a_disk_that_stalls_for_a_second_does_not_move_placement() {
+    tell(Shape::default(), |cluster| {
+        cluster.sleep(secs(5));
+        let [coordinator, ..] = members_of(cluster, &Key::default());
+        let range = route(cluster, &Key::new(Space::User, "k")).range.id;
+        cluster.script.orders = Some(vec![Order::Lead { range, to: cluster.id(coordinator) }]);
+        cluster.sleep(secs(3));
+        cluster.script.orders = Some(Vec::new());
+        cluster.machines[coordinator].stalled_until = cluster.now + secs(1);
+        version(cluster.put(coordinator, "k", 20_000));
+        cluster.sleep(secs(2));
+        assert_ne!(members(cluster, "k")[0], coordinator);
+        assert_eq!(members_of(cluster, &Key::default())[0], coordinator);
+        cluster.script.orders = None;
+    });
+}
+
+#[test]
+fn a_new_coordinator_counts_a_dead_node_s_silence_from_its_death() {
+    let mut shape = Shape { nodes: 4, founders: 4, ..Shape::default() };
+    (shape.settings.suspend_after, shape.settings.repair_after) = (secs(100), secs(100));
+    tell(shape, |cluster| {
+        cluster.sleep(secs(30));
+        let [coordinator, dead, other] = members_of(cluster, &Key::default());
+        cluster.kill(dead);
+        cluster.sleep(secs(60));
+        cluster.kill(coordinator);
+        cluster.start(coordinator);
+        cluster.sleep(secs(10));
+        let left = cluster.status(other).unwrap().repair_starts_in_seconds.unwrap();
+        assert!((25..35).contains(&left), "the repair starts in {left} s");
     });
 }

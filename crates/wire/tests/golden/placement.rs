@@ -128,6 +128,7 @@ pub fn report() -> Box<Report> {
         info: node_info(),
         boot: BootId(1),
         backlog: None,
+        silences: Vec::new(),
         epoch: Epoch(2),
         serial: 3,
         base: Some((UNIQUE, 4)),
@@ -191,6 +192,7 @@ fn broken_links_and_shared_zones() {
 fn a_report_with_a_backlog() {
     let mut golden = Golden::default();
     golden.record(Report { backlog: Some(Backlog { missed_bytes: 1, sent_bytes: 2 }), ..*report() });
+    golden.record(Report { silences: vec![(NodeId(1), 2)], ..*report() });
     insta::assert_snapshot!(golden);
 }
 
