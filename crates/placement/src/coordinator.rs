@@ -306,6 +306,10 @@ impl Coordinator {
         let mut pace = std::mem::take(&mut node.pace);
         pace.judge(node, now, self.norm, is_continuous);
         node.pace = pace;
+        match node.metrics.delays.zip(self.norm).filter(|_| self.outlook.heavy && is_continuous) {
+            Some((own, norm)) => node.strain.note(now, own.round_trip_us, norm.round_trip_us()),
+            None => node.strain = Default::default(),
+        }
 
         let starts_over = report.base.is_none() || !synced;
         let dropped = if starts_over { node.claims.iter().copied().collect() } else { report.dropped };

@@ -26,6 +26,7 @@ pub mod rescue;
 mod settings;
 mod shares;
 mod status;
+mod strain;
 mod streak;
 mod survivors;
 

@@ -1,6 +1,6 @@
 //! What placement knows of one node.
 
-use crate::{Settings, events::Logged, flaps::Flaps, pace::Pace, streak::Streak};
+use crate::{Settings, events::Logged, flaps::Flaps, pace::Pace, strain::Strain, streak::Streak};
 use oncekv_types::{Backlog, BootId, Epoch, Moment, NodeId, NodeInfo, NodeMetrics, RangeId};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -73,6 +73,7 @@ pub struct Node {
     /// When it last had replicas and was not `recovered`.
     pub recovered_at: Moment,
     pub pace: Pace,
+    pub strain: Strain,
     pub flaps: Flaps,
     /// By its flaps, unless most nodes have had as many. The fault is then not its own.
     pub is_flapping: bool,

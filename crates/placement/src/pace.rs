@@ -116,6 +116,10 @@ impl Norm {
         })
     }
 
+    pub fn round_trip_us(&self) -> u64 {
+        self.delays.round_trip_us
+    }
+
     fn is_burdened(&self, node: &Node) -> bool {
         work(node) > self.most_work || (self.are_routes_spreading && node.claims.contains(&RangeId::SYSTEM))
     }

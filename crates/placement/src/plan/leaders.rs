@@ -1,4 +1,4 @@
-//! Spreads leaders, by their number and their load together. Handing over copies nothing.
+//! Spreads leaders, by their number and their load together, and by each node's [strain](crate::strain). Handing over copies nothing.
 //!
 //! Leadership goes only to a member that is caught up, on a node that is ready and has caught up in all its ranges.
 
@@ -55,29 +55,34 @@ impl Planner<'_> {
         }
     }
 
-    /// The weight below which another node should lead the range.
-    fn successor_limit(&self, range: &Range) -> f64 {
+    /// Whether the successor has so much less to do that it should lead the range.
+    fn is_lighter(&self, successor: &Node, range: &Range) -> bool {
         let (all, this) = (self.weight(self.node(self.leader).leads), self.weight(range.footprint.size));
+        let (theirs, advantage) = (self.weight(successor.leads), self.advantage(successor));
         if self.must_leave() {
-            f64::INFINITY
+            true
         } else if self.now - range.elected < self.settings.leader_rest {
             // Only a gap that no noise explains cuts a leader's rest short.
-            (all - this) / 2.0
+            theirs < advantage * (all - this) / 2.0
         } else {
             let tolerance = if self.outlook.heavy { HEAVY_TOLERANCE } else { IDLE_TOLERANCE };
-            all - this - (all * tolerance).max(this / 4.0)
+            theirs + this < advantage * (all - (all * tolerance).max(this / 4.0))
         }
+    }
+
+    /// How many times as much as the leader it should lead.
+    fn advantage(&self, successor: &Node) -> f64 {
+        self.node(self.leader).strain.cost() / successor.strain.cost()
     }
 
     /// The members that would better lead the range, going by this moment's load.
     pub(super) fn successors(&self, range: &Range) -> impl Iterator<Item = &Node> {
         let homes = if self.may_hand_over(range) { &range.footprint.homes[..] } else { &[] };
-        let limit = self.successor_limit(range);
         let is_other_voter = |slot: Slot| slot != self.leader && range.footprint.learner != Some(slot);
         let others = homes.iter().filter(move |&&slot| is_other_voter(slot)).map(|&slot| self.node(slot));
         others.filter(move |node| {
             let has_all = !range.lagging.contains(&node.id) && !range.route.range.is_stand_in(node.id);
-            self.weight(node.leads) < limit && self.may_lead(node) && has_all
+            self.is_lighter(node, range) && self.may_lead(node) && has_all
         })
     }
 
@@ -86,7 +91,7 @@ impl Planner<'_> {
     fn is_due(&self, successor: &Node) -> bool {
         let leader = self.node(self.leader);
         self.must_leave()
-            || successor.leads.count + 1 < leader.leads.count
+            || ((successor.leads.count + 1) as f64) < self.advantage(successor) * leader.leads.count as f64
             || leader.leads_too_much.has_lasted(self.now, self.settings.load_window)
     }
 
@@ -96,7 +101,8 @@ impl Planner<'_> {
         let limit = self.orders.len() + MOST_HAND_OVERS;
         for id in ids {
             let due = self.successors(self.range(id)).filter(|node| self.is_due(node));
-            let best = due.min_by(|a, b| self.weight(a.leads).total_cmp(&self.weight(b.leads))).map(|node| node.id);
+            let burden = |node: &Node| self.weight(node.leads) * node.strain.cost();
+            let best = due.min_by(|a, b| burden(a).total_cmp(&burden(b))).map(|node| node.id);
             if let Some(to) = best.filter(|_| self.orders.len() < limit) {
                 self.order(Order::Lead { range: id, to });
             }

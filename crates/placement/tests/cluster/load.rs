@@ -74,3 +74,24 @@ fn a_cluster_stays_healthy_while_it_splits_and_spreads() {
     }
     assert!(cluster.costs.moves > 100 && cluster.costs.splits > 50 && cluster.costs.hand_overs > 50);
 }
+
+#[test]
+fn a_weaker_node_leads_only_what_it_can_and_its_share_again_once_it_is_as_strong() {
+    let mut cluster = Layout::new(12, 480).build();
+    cluster.traffic = Some(Traffic::uniform(100 * MIB));
+    let run_with = |cluster: &mut Cluster, first_leads_with_ease, seconds| {
+        for node in cluster.nodes.values_mut() {
+            node.leads_with_ease = Some(if node.info.name == "n1" { first_leads_with_ease } else { 100 });
+        }
+        cluster.run(seconds);
+        let first = cluster.status().nodes.into_iter().find(|node| node.name == "n1").unwrap();
+        assert_eq!(first.slow, None);
+        first.leaders
+    };
+    assert!(run_with(&mut cluster, 100, 30) >= 35);
+    assert!((8..=22).contains(&dbg!(run_with(&mut cluster, 15, 8))), "{}", cluster.summary());
+    cluster.costs = Costs::default();
+    assert!((8..=22).contains(&dbg!(run_with(&mut cluster, 15, 120))), "{}", cluster.summary());
+    assert!(cluster.costs.hand_overs <= 60, "{}", cluster.summary());
+    assert!(run_with(&mut cluster, 100, 90) >= 30, "{}", cluster.summary());
+}

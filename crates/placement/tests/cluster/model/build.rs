@@ -128,6 +128,7 @@ impl Cluster {
                 learners: 0,
                 missing_values: 0,
                 overwritten_percent: 0,
+                leads_with_ease: None,
                 led: BTreeSet::new(),
                 next_report: self.now + STEP * self.rng.random_range(0..10),
                 info,
