@@ -3,7 +3,7 @@
 //!
 //! A base that is let go costs a read of the disk, and nothing else. See `journal/memory.md`.
 //!
-//! Over the goal, the allocator also keeps no free pages. If that and the bases are not enough, memory is *short*: bodies
+//! Over the goal, the allocator's free pages also go back, and far over it none are kept. If that and the bases are not enough, memory is *short*: bodies
 //! get less, and idle scans are closed. Both states outlast their cause, since large values come in bursts, and what is
 //! handed out between two would be there when the next one comes.
 
@@ -24,8 +24,10 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 /// The rest of 512 MiB is for what comes faster than bases go.
 const GOAL_BYTES: u64 = 440 << 20;
-/// A steady load swings about the goal by less.
+/// Above this, each page goes back as it is freed. That takes a quarter of a busy node's processor time.
 const SHORT_ABOVE_BYTES: u64 = 460 << 20;
+/// What the bases fill up to. The swings of a steady load then stay under the goal, and cost it no page faults.
+const FILLED_BYTES: u64 = 420 << 20;
 const BASES_BYTES: RangeInclusive<u64> = 32 << 20..=128 << 20;
 /// Above half of the goal. A burst of large values can take 100 MiB within a tick.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
@@ -72,6 +74,9 @@ fn watch_over(bases_bytes: u64, inbox: &Inbox, shortage: &watch::Sender<bool>, s
             inbox.post(Event::RoomForBases { bytes: division.bases_bytes });
         }
         free_pages.keep(!division.is_over(now));
+        if resident_bytes > GOAL_BYTES {
+            free_pages.give_back();
+        }
         sleep(if resident_bytes > GOAL_BYTES / 2 { LOOK_EVERY } else { TICK });
     }
 }
@@ -89,19 +94,19 @@ impl Division {
 
     fn look(&mut self, resident_bytes: u64, now: Instant) {
         let (least_bytes, most_bytes) = BASES_BYTES.into_inner();
-        if resident_bytes > GOAL_BYTES {
+        if resident_bytes > SHORT_ABOVE_BYTES {
             self.over_until = now + OVER_FOR;
-            if resident_bytes > SHORT_ABOVE_BYTES || self.bases_bytes == least_bytes {
-                self.short_until = now + SHORT_FOR;
-            }
+        }
+        if resident_bytes > if self.bases_bytes == least_bytes { GOAL_BYTES } else { SHORT_ABOVE_BYTES } {
+            self.short_until = now + SHORT_FOR;
         }
         let most_bytes = if self.is_short(now) { self.bases_bytes } else { most_bytes };
-        let spare_bytes = GOAL_BYTES as i64 - resident_bytes as i64;
+        let spare_bytes = FILLED_BYTES as i64 - resident_bytes as i64;
         self.bases_bytes = self.bases_bytes.saturating_add_signed(spare_bytes / STEPS).clamp(least_bytes, most_bytes);
     }
 
     fn is_over(&self, now: Instant) -> bool {
-        now < self.over_until || self.is_short(now)
+        now < self.over_until
     }
 
     fn is_short(&self, now: Instant) -> bool {
@@ -135,7 +140,7 @@ mod tests {
     fn bases_settle_at_what_the_rest_leaves() {
         let mut now = Instant::now();
         let mut division = Division::new(56 << 20, now);
-        for (rest_mib, share_mib) in [(100, 128), (360, 80), (600, 32), (340, 100), (100, 128)] {
+        for (rest_mib, share_mib) in [(100, 128), (340, 80), (600, 32), (320, 100), (100, 128)] {
             // They have two seconds, from when a shortage no longer holds them down.
             if division.is_short(now) {
                 look_for(&mut division, &mut now, SHORT_FOR - LOOK_EVERY, rest_mib);
@@ -154,13 +159,13 @@ mod tests {
     fn no_free_pages_are_kept_until_five_seconds_after_an_excess() {
         let start = Instant::now();
         let mut division = Division::new(90 << 20, start);
-        division.look(GOAL_BYTES, start);
+        division.look(SHORT_ABOVE_BYTES, start);
         assert!(!division.is_over(start));
-        division.look(GOAL_BYTES + 1, start);
+        division.look(SHORT_ABOVE_BYTES + 1, start);
         for (after_ms, is_over) in [(0, true), (4999, true), (5000, false)] {
             let now = start + Duration::from_millis(after_ms);
             division.look(GOAL_BYTES / 2, now);
-            assert_eq!((division.is_over(now), division.is_short(now)), (is_over, false));
+            assert_eq!((division.is_over(now), division.is_short(now)), (is_over, true));
         }
     }
 
@@ -173,10 +178,11 @@ mod tests {
     }
 
     #[test]
-    fn a_steady_load_at_the_goal_is_not_short() {
+    fn a_steady_load_that_fills_the_memory_is_not_short_and_keeps_its_free_pages() {
         let mut now = Instant::now();
         let mut division = Division::new(90 << 20, now);
-        run(&mut division, &mut now, |look| 340 + u64::from(look % 20));
+        let peak_mib = run(&mut division, &mut now, |look| 320 + u64::from(look % 20));
         assert!(division.bases_bytes > 80 << 20 && !division.is_short(now));
+        assert!(peak_mib << 20 < GOAL_BYTES && !division.is_over(now));
     }
 }

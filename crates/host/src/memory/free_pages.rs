@@ -19,6 +19,14 @@ impl FreePages {
             same => same,
         };
     }
+
+    /// Once, and on this thread. Each return interrupts all of the node's cores, which no thread with work should wait for.
+    pub fn give_back(&mut self) {
+        if self.usual_ms.is_none() {
+            self.keep(false);
+            self.keep(true);
+        }
+    }
 }
 
 impl Drop for FreePages {
