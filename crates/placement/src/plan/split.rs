@@ -99,10 +99,13 @@ impl Planner<'_> {
     }
 
     /// The learner of a move for balance, if the range has since become far too busy for any node. Such a copy takes
-    /// long, and ends in no relief.
+    /// long, and ends in no relief. A range that is only too busy to move gets some time, but a member that can't keep up with it
+    /// would keep the move from ever ending.
     pub(super) fn hopeless_learner(&self, range: &Range) -> Option<NodeId> {
         let descriptor = &range.route.range;
-        let is_hopeless = self.is_too_busy_to_move(range) && range.load > self.mean_load() * HOPELESS_SHARES;
+        let is_overdue = range.left.is_some_and(|(_, ordered)| self.now - ordered >= self.settings.load_window);
+        let is_hopeless =
+            self.is_too_busy_to_move(range) && (is_overdue || range.load > self.mean_load() * HOPELESS_SHARES);
         let may_end = range.moves_for_balance && range.can_hand_over();
         descriptor.nodes().find(|&node| is_hopeless && may_end && descriptor.is_learner(node))
     }

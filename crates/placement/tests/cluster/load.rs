@@ -89,9 +89,20 @@ fn a_weaker_node_leads_only_what_it_can_and_its_share_again_once_it_is_as_strong
         first.leaders
     };
     assert!(run_with(&mut cluster, 100, 30) >= 35);
-    assert!((8..=22).contains(&dbg!(run_with(&mut cluster, 15, 8))), "{}", cluster.summary());
+    assert!((8..=22).contains(&run_with(&mut cluster, 15, 8)), "{}", cluster.summary());
     cluster.costs = Costs::default();
-    assert!((8..=22).contains(&dbg!(run_with(&mut cluster, 15, 120))), "{}", cluster.summary());
+    assert!((8..=22).contains(&run_with(&mut cluster, 15, 120)), "{}", cluster.summary());
     assert!(cluster.costs.hand_overs <= 60, "{}", cluster.summary());
     assert!(run_with(&mut cluster, 100, 90) >= 30, "{}", cluster.summary());
+}
+
+#[test]
+fn a_move_that_does_not_end_keeps_no_busy_range_from_splitting() {
+    let mut cluster = Layout { copy_bytes_per_s: 10, range_bytes: MIB, ..Layout::new(9, 12) }.build();
+    cluster.add_nodes(3);
+    cluster.run_until(60, |cluster| cluster.ranges.values().any(|range| !range.route.range.is_settled()));
+    cluster.traffic = Some(Traffic::uniform(100 * MIB));
+    cluster.run(30);
+    let loads = || cluster.ranges.values().map(|range| range.load);
+    assert!(loads().fold(0.0, f64::max) < loads().sum::<f64>() / 24.0, "{}", cluster.summary());
 }
