@@ -10,7 +10,7 @@ use super::{
     standing::{Standing, Title},
     watchers::Watchers,
 };
-use crate::env::Env;
+use crate::env::{Env, Peers};
 use oncekv_replication::{Group, Proposal, Surroundings};
 use oncekv_storage::{Result, Store};
 use oncekv_types::{
@@ -297,10 +297,12 @@ impl Replica {
     }
 
     /// Whether it leads, and knows every member to hold the entry of this applied write. Learners and suspended members
-    /// don't count: they will copy each value along with its base.
-    pub fn has_spread(&self, version: Version) -> bool {
+    /// don't count: they will copy each value along with its base. Nor does one in a lost zone, since the other zones
+    /// would have to store six times as much, just when they have half as much work again.
+    pub fn has_spread(&self, version: Version, peers: &Peers) -> bool {
         let members =
             self.range().members.iter().filter(|member| !matches!(member.role, Role::Learner { .. } | Role::Suspended));
+        let members = members.filter(|member| !peers.is_in_lost_zone(member.node));
         let applied = self.group.applied().index;
         let held = members.map(|member| self.group.matched(member.node)).fold(applied, LogIndex::min);
         self.group.is_leader() && self.recent.excludes(version, held, applied)

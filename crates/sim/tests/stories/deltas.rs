@@ -164,6 +164,28 @@ fn deltas_go_on_once_a_dead_member_has_lost_its_vote_and_it_gets_their_bases_whe
 }
 
 #[test]
+fn deltas_go_on_within_seconds_of_a_zone_s_loss_and_its_nodes_get_their_bases_when_they_return() {
+    tell(Shape { nodes: 6, founders: 6, zones: 3, ..uncached() }, |cluster| {
+        cluster.sleep(secs(30));
+        let [leader, _, dead] = members(cluster, "k");
+        let zone = [dead, (dead + 3) % 6];
+        let mut text = None;
+        for (lost, blobs) in zone.into_iter().zip([1, 2]) {
+            cluster.kill(lost);
+            cluster.sleep(secs(5));
+            save(cluster, leader, "k", Some(100_000));
+            text = Some(save(cluster, leader, "k", None));
+            assert_eq!(read(cluster, leader, "k").0.blobs().count(), blobs);
+        }
+        zone.into_iter().for_each(|node| cluster.start(node));
+        cluster.wait_until_healthy();
+        cluster.kill(leader);
+        time_to_write(cluster, dead, "other");
+        assert_eq!(Some(read(cluster, dead, "k").1), text);
+    });
+}
+
+#[test]
 fn a_new_photo_does_not_read_the_one_that_it_replaces() {
     tell(uncached(), |cluster| {
         let leader = members(cluster, PHOTO)[0];

@@ -226,7 +226,7 @@ pub const BUGS: [Bug; 65] = [
     },
     Bug {
         name: "delta-before-its-base-has-spread",
-        edit: ("crates/node/src/writes/encoder.rs", "replica.has_spread(base)", "true || replica.has_spread(base)"),
+        edit: ("crates/node/src/writes/encoder.rs", "it.has_spread(base", "true || it.has_spread(base"),
     },
     Bug {
         name: "merge-by-the-clock",
