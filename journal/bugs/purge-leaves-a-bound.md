@@ -1,16 +1,16 @@
-# A range's bound keeps the beginning of a deleted key's name
+# A range's bound kept the beginning of a deleted key's name
 
-**Found by** [the fix](purge-said-ok-beside-bounds.md) that made `purge` report such bounds. It is still open.
+**Found by** [the fix](purge-said-ok-beside-bounds.md) that made `purge` report such bounds.
 
-**How it shows.** A range has split between `ada` and `zoe`, and `zoe` is deleted. `purge` waits 45 s, and fails for the bound `z`. It never says OK while one is left.
+**How it showed.** A range has split between `ada` and `zoe`, and `zoe` is deleted. `purge` waited 45 s, and failed for the bound `z`. After ordinary use, it failed three times of three.
 
-**Cause.** Only a merge removes a bound, and two ranges merge only if both are cold and together small.
+**Cause.** Only a merge removed a bound, and two ranges merge only if both are cold and together small.
 
 **A fix that failed.** Placement merged an empty range with a cold neighbour of any size. Its own tests passed, and the case did not: the neighbour counted as cold only
 after 71 s, so it took a second purge. The rule also made every cold range a candidate in each report, and it can't touch the common bound, which has live keys on both
-sides. It was not kept.
+sides.
 
-**What a fix needs.** The bound must move to a live key. That is a split of the upper range at its first live key, a move of the empty part to the lower range's nodes, and a merge that
-heeds neither size nor load, all on a purge's order. Nothing rules that out. It is a new kind of order between nodes and a new task for placement, which must also keep splits for load from undoing it.
+**The fix.** The purge has the upper range split at its first live key. It then has placement pair the empty part with the range before, whatever that one's size or load.
+It asks twice a second until the bound is gone, so nothing has to survive a failover.
 
-**Test.** The case `purge-leaves-a-bound`, which is expected to fail.
+**Tests.** `purge_removes_the_range_bounds_that_only_deleted_keys_began_with`, and on five nodes `the_purge_of_a_prefix_leaves_its_name_in_no_file_though_ranges_began_there_and_an_upload_was_open`.

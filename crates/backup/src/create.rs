@@ -32,6 +32,8 @@ use std::{
 const SYNC_EVERY: Duration = Duration::from_millis(100);
 /// By default one part is read from each node at a time, up to this many for a machine.
 const MOST_JOBS: usize = 16;
+/// For one archive. Together they keep up with one stream from the nodes.
+const PACKING_THREADS: usize = 4;
 
 const USE_PARTS: &str = "Back up in parts, to `FOLDER/` or `s3://BUCKET/PATH`, since each part is a short scan";
 
@@ -48,6 +50,9 @@ pub struct Options {
     /// Replace the file if it is there
     #[arg(long)]
     overwrite: bool,
+    /// How to compress it [default: zstd, but none on standard output]
+    #[arg(long, value_name = "KIND")]
+    compress: Option<Compression>,
     /// Help with a backup in parts that another machine begins: wait for its plan, and succeed once it is finished
     #[arg(long)]
     join: bool,
@@ -57,6 +62,12 @@ pub struct Options {
     /// The most that a part holds, unless one value is larger
     #[arg(long, default_value = "4GiB", value_name = "SIZE")]
     part_size: ByteSize,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Compression {
+    Zstd,
+    None,
 }
 
 impl Options {
@@ -107,11 +118,13 @@ impl Options {
             began: SystemTime::now(),
             scans_ended_before,
             meter: Meter::new(),
+            compresses: self.compress.map_or(self.file.as_os_str() != "-", |kind| kind == Compression::Zstd),
         })
     }
 
     fn fill_stream(&self, cluster: &Cluster, out: File) -> Result<Summary> {
-        let (job, mut pipe) = (self.job(cluster)?, Pipe::new(out));
+        let job = self.job(cluster)?;
+        let mut pipe = Pipe::new(packed(&job, out));
         retrying_scan(&job, USE_PARTS, || pipe.attempt(|out| write_archive(&job, out)))
     }
 
@@ -121,7 +134,7 @@ impl Options {
         retrying_scan(&job, USE_PARTS, || {
             out.set_len(0)?;
             out.rewind()?;
-            write_archive(&job, &out)
+            write_archive(&job, packed(&job, &out))
         })
     }
 
@@ -195,6 +208,10 @@ impl Options {
             repository.create_json(PLAN, &Plan::new(job, self.part_size.0, jobs)?)?;
         }
     }
+}
+
+fn packed<'a>(job: &Job, out: impl Write + 'a) -> Box<dyn Write + 'a> {
+    crate::pack::packer(out, if job.compresses { PACKING_THREADS } else { 0 })
 }
 
 fn write_archive(job: &Job, out: impl Write) -> Result<Summary> {

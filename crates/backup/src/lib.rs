@@ -16,6 +16,7 @@ mod listing;
 mod manifest;
 mod members;
 pub mod mirror;
+mod pack;
 mod parts;
 mod pipe;
 mod plan;

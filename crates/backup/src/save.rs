@@ -38,6 +38,7 @@ pub struct Job {
     /// How often the nodes had ended scans for their space by then.
     pub scans_ended_before: u64,
     pub meter: Meter,
+    pub compresses: bool,
 }
 
 fn now() -> String {
@@ -60,7 +61,7 @@ impl Job {
 
     /// Reads through the node with that URL, if there is one. Also gives the archive's listing.
     pub fn save_part(&self, span: &Span, node: &str, out: &mut dyn Write) -> Result<(Ending, Spool)> {
-        self.save(&self.header, now(), span, node, out)
+        self.save(&self.header, now(), span, node, &mut crate::pack::packer(out, self.compresses.into()))
     }
 
     /// That of the earlier backup's archive for just these keys.

@@ -1,7 +1,7 @@
 //! Opens a backup of any kind, wherever it is, as a list of archives.
 
 use crate::{
-    archive::{self, EMPTY_TAR_BYTES, Ending, Header, Listed, Reader, Saved, Summary, Value},
+    archive::{self, EMPTY_BACKUP_BYTES, EMPTY_TAR_BYTES, Ending, Header, Listed, Reader, Saved, Summary, Value},
     foreign::{self, Naming},
     input::Input,
     listing::{self, Lines},
@@ -20,8 +20,6 @@ use std::{
     path::{Path, PathBuf},
     sync::Mutex,
 };
-
-const EMPTY_BACKUP_BYTES: usize = 1024;
 
 /// What a backup is opened for.
 #[derive(Clone, Copy, PartialEq)]

@@ -43,6 +43,8 @@ pub fn open(start: &[u8], source: Source) -> Result<Source> {
 trait Frame: Read + Sized {
     fn begin(source: BufReader<Source>) -> io::Result<Self>;
     fn rest(self) -> BufReader<Source>;
+    /// If so, a failure was the decoder's own, and not its source's.
+    fn has_input(&self) -> bool;
 }
 
 impl Frame for GzDecoder<BufReader<Source>> {
@@ -52,6 +54,10 @@ impl Frame for GzDecoder<BufReader<Source>> {
 
     fn rest(self) -> BufReader<Source> {
         self.into_inner()
+    }
+
+    fn has_input(&self) -> bool {
+        !self.get_ref().buffer().is_empty()
     }
 }
 
@@ -63,6 +69,10 @@ impl Frame for zstd::Decoder<'static, BufReader<Source>> {
     fn rest(self) -> BufReader<Source> {
         self.finish()
     }
+
+    fn has_input(&self) -> bool {
+        !self.get_ref().buffer().is_empty()
+    }
 }
 
 /// Frames in a row. Zeros may follow each, since bsdtar fills up the last block that it writes to a pipe.
@@ -71,7 +81,10 @@ struct Frames<F>(Option<F>);
 impl<F: Frame> Read for Frames<F> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         while let Some(frame) = &mut self.0 {
-            let count = frame.read(buffer)?;
+            let count = frame.read(buffer).map_err(|error| match frame.has_input() {
+                true => io::Error::other(format!("the archive is damaged: {error}")),
+                false => error,
+            })?;
             if count > 0 || buffer.is_empty() {
                 return Ok(count);
             }

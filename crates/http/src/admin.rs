@@ -151,7 +151,7 @@ impl Api {
         match &request {
             Routes(span) | StartCheck(span) | DropBases(span) if !span.is_empty() => {}
             PollCheck { .. } | Purge { .. } | Replicas { .. } => {}
-            Vouch { .. } => self.require_format_5(call)?,
+            Vouch { .. } | TrimRange(_) | AbsorbRange(_) => self.require_format_5(call)?,
             ForceRange { node, range, .. } if !range.span.is_empty() => {
                 tracing::warn!(%node, range = %range.id, "an admin is forcing a range back into service");
             }

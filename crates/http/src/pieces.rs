@@ -27,8 +27,22 @@ const POLL_FOR: Duration = Duration::from_secs(1);
 
 type Collection = Shared<BoxFuture<'static, PurgeProgress>>;
 
-/// Deletes the parts that S3's ended uploads have left behind.
-pub type SweepParts = Box<dyn Fn() -> BoxFuture<'static, Result<(), String>> + Send + Sync>;
+/// Deletes the parts that S3's ended uploads have left behind. With a prefix, it first ends all uploads there.
+pub type SweepParts = Box<dyn Fn(Option<String>) -> BoxFuture<'static, Result<(), String>> + Send + Sync>;
+
+#[derive(serde::Deserialize)]
+struct Asked {
+    purge: u64,
+    prefix: Option<String>,
+}
+
+#[derive(serde::Deserialize)]
+#[serde(untagged)]
+enum Body {
+    /// The number of a purge of all keys. Release 0.4.0 knows only this.
+    All(u64),
+    Some(Asked),
+}
 
 pub struct Collections {
     sweep_parts: SweepParts,
@@ -41,12 +55,12 @@ impl Collections {
         Self { sweep_parts, runs: Mutex::default() }
     }
 
-    fn find_or_begin(&self, purge: u64, service: &Arc<dyn Service>) -> Collection {
+    fn find_or_begin(&self, Asked { purge, prefix }: Asked, service: &Arc<dyn Service>) -> Collection {
         let mut runs = self.runs.lock().expect("no holder panics");
         if let Some((_, run)) = runs.iter().find(|(other, _)| *other == purge) {
             return run.clone();
         }
-        let run = collect((self.sweep_parts)(), service.clone()).boxed().shared();
+        let run = collect((self.sweep_parts)(prefix.clone()), service.clone(), prefix).boxed().shared();
         tokio::spawn(run.clone());
         runs.truncate(KEPT - 1);
         runs.push_front((purge, run.clone()));
@@ -54,11 +68,15 @@ impl Collections {
     }
 }
 
-async fn collect(sweep: impl Future<Output = Result<(), String>>, service: Arc<dyn Service>) -> PurgeProgress {
+async fn collect(
+    sweep: impl Future<Output = Result<(), String>>,
+    service: Arc<dyn Service>,
+    prefix: Option<String>,
+) -> PurgeProgress {
     if let Err(reason) = sweep.await {
         return PurgeProgress::Failed(reason);
     }
-    match oncekv_large::collect_now(service).await {
+    match oncekv_large::collect_under(service, &prefix.unwrap_or_default()).await {
         Ok(()) => PurgeProgress::Finished,
         Err(error) => PurgeProgress::Failed(error.to_string()),
     }
@@ -71,10 +89,13 @@ impl Api {
         Ok(body::json(&audit.step(call.service.clone()).await?))
     }
 
-    /// The body is the number of the purge.
     pub(crate) async fn collect_pieces(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
         call.grant.require(Role::Admin)?;
-        let run = self.collections.find_or_begin(self.read_json(call, upload).await?, &self.service);
+        let asked = match self.read_json(call, upload).await? {
+            Body::All(purge) => Asked { purge, prefix: None },
+            Body::Some(asked) => asked,
+        };
+        let run = self.collections.find_or_begin(asked, &self.service);
         let ended = tokio::time::timeout(POLL_FOR, run).await;
         Ok(body::json(&ended.unwrap_or_else(|_| PurgeProgress::UnderWay("deleting unused pieces".into()))))
     }

@@ -16,6 +16,7 @@ mod merge;
 mod pace;
 mod parity;
 mod policy;
+mod prune;
 mod records;
 mod salvage;
 mod snapshot;
@@ -31,7 +32,7 @@ use folder::TableFolder;
 use janitor::Chore;
 use manifest::Manifest;
 use merge::Merge;
-use oncekv_storage::disk::{Changes, DiskError, Tables};
+use oncekv_storage::disk::{Changes, DiskError, Scope, Tables};
 use oncekv_system::{
     errors::{if_present, io_error},
     files::{Depth, FileSystem},
@@ -248,7 +249,24 @@ impl Index {
     /// Merges all the runs, and durably removes every table that has been replaced. A snapshot reads on from its open
     /// files.
     pub fn compact(&self) -> Result<(), DiskError> {
-        self.shared.merge_all()?;
+        self.shared.with_all_runs(|merge| self.shared.merge(merge))?;
+        self.remove_replaced()
+    }
+
+    /// Afterwards no file has a row within the scope that an earlier commit removed or replaced.
+    pub fn erase(&self, scope: &Scope) -> Result<(), DiskError> {
+        let sizes = Vec::from_iter(self.shared.latest.lock().runs.iter().map(Run::len_bytes));
+        // That costs little more than pruning would, and leaves the next erasure next to nothing to read.
+        let has_changed_much =
+            sizes.split_last().is_some_and(|(oldest, newer)| newer.iter().sum::<u64>() > oldest / 16);
+        if *scope == Scope::all() && has_changed_much {
+            return self.compact();
+        }
+        self.shared.prune(scope)?;
+        self.remove_replaced()
+    }
+
+    fn remove_replaced(&self) -> Result<(), DiskError> {
         let replaced = self.shared.state.lock().stack.replaced_files();
         let TableFolder { files, path: folder, .. } = &self.shared.folder;
         let removed = replaced.iter().try_for_each(|file| if_present(files.remove(&file.path)).map(drop));

@@ -62,8 +62,7 @@ impl Merge {
     pub(super) fn step(&mut self, shared: &Shared) -> Result<Option<Duration>, DiskError> {
         let (keep_tombstones, table_bytes) =
             (self.keep_tombstones, self.table_bytes.min(shared.table_bytes.load(Relaxed)));
-        let lacks_room = || shared.room_for_merges.get().is_some_and(|room_bytes| room_bytes() < table_bytes as u64);
-        if self.input_bytes > table_bytes as u64 && lacks_room() {
+        if self.input_bytes > table_bytes as u64 && shared.lacks_room_for(table_bytes) {
             return Err(DiskError::Full);
         }
         let entries = match &mut self.entries {
@@ -94,19 +93,26 @@ impl Shared {
         }
     }
 
-    /// Merges every run that has been committed so far, on this thread.
-    pub(super) fn merge_all(self: &Arc<Self>) -> Result<(), DiskError> {
+    /// Keeps other merges off every run that has been committed so far, while `work` runs on this thread.
+    pub(super) fn with_all_runs(
+        self: &Arc<Self>,
+        work: impl FnOnce(Merge) -> Result<(), DiskError>,
+    ) -> Result<(), DiskError> {
         let mut state = self.state.lock();
         self.merge_ended.wait_while(&mut state, |state| state.stack.is_merging());
         let all = 0..state.stack.slots().len();
         let merge = Merge::begin(&mut state, all);
         drop(state);
-        let (id, result) = (merge.id, self.merge(merge));
+        let (id, result) = (merge.id, work(merge));
         self.finish_merge(id, result.clone());
         if self.state.lock().closed { Err(DiskError::Io("the node is stopping".into())) } else { result }
     }
 
-    fn merge(&self, mut merge: Merge) -> Result<(), DiskError> {
+    pub(super) fn lacks_room_for(&self, table_bytes: usize) -> bool {
+        self.room_for_merges.get().is_some_and(|room_bytes| room_bytes() < table_bytes as u64)
+    }
+
+    pub(super) fn merge(&self, mut merge: Merge) -> Result<(), DiskError> {
         while let Some(sync_time) = merge.step(self)? {
             // Leave the disk to others for as long as we had it, unless merging is falling behind.
             if self.state.lock().stack.slots().len() <= policy::CROWDED_RUNS {
@@ -118,7 +124,7 @@ impl Shared {
     }
 
     /// It gives up in the end, since a commit may be waiting for this merge, and a snapshot's owner for that commit.
-    fn await_removal_of_replaced(&self) -> Result<(), DiskError> {
+    pub(super) fn await_removal_of_replaced(&self) -> Result<(), DiskError> {
         let deadline = Instant::now() + SNAPSHOTS_GO_WITHIN;
         while self.unlisted_bytes() > self.most_unlisted_bytes.load(Relaxed) {
             if Instant::now() > deadline || self.state.lock().closed {

@@ -86,7 +86,7 @@ impl Record {
     }
 
     /// Whether its pieces may name a key that no longer has them.
-    fn may_have_moved(&self) -> bool {
+    pub(crate) fn may_have_moved(&self) -> bool {
         !self.holders.is_empty() || self.keeper == self.object
     }
 }

@@ -25,8 +25,13 @@ struct Doubt {
 
 /// Walks every range, from this node. It may be repeated after an error.
 pub async fn collect_now(service: Arc<dyn Service>) -> Result<(), Error> {
+    collect_under(service, "").await
+}
+
+/// The same, but it passes over the bundles that no key with this prefix can have had.
+pub async fn collect_under(service: Arc<dyn Service>, prefix: &str) -> Result<(), Error> {
     let store = &Store::new(service);
-    let doubts = store.collect_within(layout::all_bundles()).await?;
+    let doubts = store.collect_within(layout::all_bundles(), prefix).await?;
     if doubts.is_empty() {
         return Ok(());
     }
@@ -38,7 +43,7 @@ pub async fn collect_now(service: Arc<dyn Service>) -> Result<(), Error> {
 
 impl Store {
     /// Collects what is settled, and returns what has to be looked at again.
-    async fn collect_within(&self, all: Span) -> Result<BTreeMap<BundleId, Doubt>, Error> {
+    async fn collect_within(&self, all: Span, prefix: &str) -> Result<BTreeMap<BundleId, Doubt>, Error> {
         let (mut doubts, unnamed) = (BTreeMap::new(), Mutex::default());
         for span in self.by_range(all).await? {
             let mut rest = Some(span);
@@ -51,7 +56,7 @@ impl Store {
                         .into_iter()
                         .for_each(|(bundle, run)| met.entry(bundle).or_default().extend(run));
                 }
-                let visits = stream::iter(met).map(|(bundle, runs)| self.collect(bundle, runs, &unnamed));
+                let visits = stream::iter(met).map(|(bundle, runs)| self.collect(bundle, runs, prefix, &unnamed));
                 let found: Vec<_> = visits.buffer_unordered(BUNDLES_AT_ONCE).try_collect().await?;
                 doubts.extend(found.into_iter().flatten().map(|doubt| (doubt.bundle, doubt)));
             }
@@ -67,6 +72,7 @@ impl Store {
         &self,
         bundle: BundleId,
         runs: Vec<u64>,
+        prefix: &str,
         unnamed: &Mutex<Unnamed>,
     ) -> Result<Option<Doubt>, Error> {
         // A step fails only if a batch or a collector has just changed the record.
@@ -78,6 +84,9 @@ impl Store {
                 }
                 return Ok(None);
             };
+            if !found.record.may_have_moved() && !found.record.object.name().starts_with(prefix) {
+                return Ok(None);
+            }
             if found.record.phase != Phase::Settled {
                 break found.record;
             }
@@ -113,6 +122,6 @@ impl Store {
             }
         }
         let all = Span { start: bundle.record(), end: bundle.pieces().end };
-        self.collect_within(all).await.map(drop)
+        self.collect_within(all, "").await.map(drop)
     }
 }

@@ -109,6 +109,11 @@ impl Coordinator {
         }
     }
 
+    /// For a purge, which has found the range that begins there empty.
+    pub fn absorb(&mut self, now: Moment, bound: &oncekv_types::Key) {
+        crate::plan::force_pairing(&mut self.atlas, now, bound);
+    }
+
     /// Call it with [`Self::set_roster`].
     pub fn set_repair_marks(&mut self, marks: RepairMarks) {
         self.holds.marks = marks;

@@ -4,7 +4,7 @@
 //! then does each node erase what it knows to be dead. A [`Carrier`] takes each step to the cluster, so the command and the
 //! simulator share this order.
 
-use oncekv_types::{NodeId, PurgeProgress, Request, Response, Span};
+use oncekv_types::{Key, NodeId, PurgeProgress, Request, Response, Span};
 use std::collections::BTreeSet;
 
 /// It repeats a call for as long as that may help. Its errors are for an operator.
@@ -14,6 +14,10 @@ pub trait Carrier {
     async fn collect_pieces(&mut self) -> Result<(), String>;
     /// Spans that cover all keys, and how many of them to work on at once.
     async fn spans(&mut self) -> Result<(Vec<Span>, usize), String>;
+    /// The front ends' keys that are named after those with this prefix.
+    fn spans_of(&self, _prefix: &Key) -> Vec<Span> {
+        Vec::new()
+    }
     async fn nodes(&mut self) -> Result<Nodes, String>;
     /// Sends the requests at the same time, and gives their answers in order.
     async fn ask(&mut self, requests: Vec<Request>) -> Vec<Result<Response, String>>;
@@ -54,11 +58,11 @@ pub struct Outcome {
     pub problems: Vec<Problem>,
 }
 
-/// `id` must be new. A step that fails stops no later one.
-pub async fn run(carrier: &mut impl Carrier, id: u64) -> Result<Outcome, String> {
+/// For the keys that begin with `prefix`, or for all. `id` must be new. A step that fails stops no later one.
+pub async fn run(carrier: &mut impl Carrier, id: u64, prefix: Option<Key>) -> Result<Outcome, String> {
     let mut outcome = Outcome::default();
     outcome.problems.extend(carrier.collect_pieces().await.err().map(Problem::Pieces));
-    drop_bases(carrier, &mut outcome).await?;
+    drop_bases(carrier, prefix.clone(), &mut outcome).await?;
     // A node that joins meanwhile may copy names before any other node knows of the purge. Later ones are told of it.
     let mut seen = BTreeSet::new();
     loop {
@@ -72,14 +76,21 @@ pub async fn run(carrier: &mut impl Carrier, id: u64) -> Result<Outcome, String>
         if up.is_empty() {
             break;
         }
-        erase(carrier, up, id, &mut outcome).await;
+        erase(carrier, up, id, &prefix, &mut outcome).await;
     }
     outcome.purged.sort();
     Ok(outcome)
 }
 
-async fn drop_bases(carrier: &mut impl Carrier, outcome: &mut Outcome) -> Result<(), String> {
+async fn drop_bases(carrier: &mut impl Carrier, prefix: Option<Key>, outcome: &mut Outcome) -> Result<(), String> {
     let (mut left, at_once) = carrier.spans().await?;
+    if let Some(prefix) = prefix {
+        // `rm -r ada` deletes that key too, and leaves its name in a receipt.
+        let folder = prefix.raw().strip_suffix(b"/").map(|name| Span::only(&Key::from_raw(name)));
+        let wanted = Vec::from_iter(carrier.spans_of(&prefix).into_iter().chain(folder).chain([Span::prefix(prefix)]));
+        left = wanted.iter().flat_map(|wanted| left.iter().map(|span| span.intersection(wanted))).collect();
+        left.retain(|span| !span.is_empty());
+    }
     carrier.show("storing deltas whole".into());
     while !left.is_empty() {
         let spans = left.split_off(left.len().saturating_sub(at_once.max(1)));
@@ -98,11 +109,22 @@ async fn drop_bases(carrier: &mut impl Carrier, outcome: &mut Outcome) -> Result
     Ok(())
 }
 
-async fn erase(carrier: &mut impl Carrier, mut left: Vec<String>, purge: u64, outcome: &mut Outcome) {
+async fn erase(
+    carrier: &mut impl Carrier,
+    mut left: Vec<String>,
+    purge: u64,
+    prefix: &Option<Key>,
+    outcome: &mut Outcome,
+) {
     while !left.is_empty() {
         // A node holds this for a second, unless it finishes. One that has restarted begins again.
-        let answers =
-            carrier.ask(left.iter().map(|name| Request::Purge { node: NodeId::of(name), purge }).collect()).await;
+        let answers = carrier
+            .ask(
+                left.iter()
+                    .map(|name| Request::Purge { node: NodeId::of(name), purge, prefix: prefix.clone() })
+                    .collect(),
+            )
+            .await;
         for (node, answer) in std::mem::take(&mut left).into_iter().zip(answers) {
             match answer {
                 Ok(Response::Purge(PurgeProgress::UnderWay(doing))) => {

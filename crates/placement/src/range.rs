@@ -28,6 +28,8 @@ pub struct Pairing {
     pub right: RangeId,
     /// The one whose replicas move.
     pub mover: RangeId,
+    /// The right one is empty, and a purge wants its bound gone. Then neither size nor load counts.
+    pub is_forced: bool,
     pub expires: Moment,
 }
 

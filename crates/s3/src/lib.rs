@@ -33,7 +33,7 @@ mod versions;
 mod write;
 
 pub use address::Names;
-pub use multipart::object_in_bound;
+pub use multipart::{object_in_bound, uploads_under};
 
 use address::Address;
 use bytes::Bytes;
@@ -103,8 +103,12 @@ impl S3 {
     }
 
     /// For a purge. Deletes at once the parts of uploads that have ended.
-    pub async fn sweep_parts(self: Arc<Self>) -> Result<(), String> {
-        self.store.drop_ended().await.map_err(|error| error.to_string())
+    pub async fn sweep_parts(self: Arc<Self>, prefix: Option<String>) -> Result<(), String> {
+        let swept = match prefix {
+            Some(prefix) => self.store.drop_all_under(&prefix).await,
+            None => self.store.drop_ended().await,
+        };
+        swept.map_err(|error| error.to_string())
     }
 
     /// The label that metrics count a request under.

@@ -65,7 +65,7 @@ impl Coverage {
             Job::Commit(_) => "disk: checkpoint",
             Job::Relink => "disk: names checked",
             Job::Scrub { .. } => "disk: index scrubbed",
-            Job::Compact => "disk: index rewritten",
+            Job::Compact | Job::Erase(_) => "disk: index rewritten",
         });
     }
 

@@ -5,7 +5,7 @@
 
 pub use crate::{
     changes::Changes,
-    format::stamp_of,
+    format::{Scope, stamp_of},
     work::{Output, Work},
 };
 use bytes::Bytes;
@@ -91,6 +91,8 @@ pub enum Job {
     /// Rewrites the index, until none of its files holds a row that an earlier commit removed or replaced, even after
     /// a crash. Snapshots can still be read, and commits go on meanwhile.
     Compact,
+    /// The same, but only for the rows that this covers.
+    Erase(Scope),
     /// Puts back each file that has been deleted or replaced, but that the disk still has open. Until then, reads
     /// see what a restart would not. It may end as [`Done::JournalCutShort`].
     Relink,

@@ -43,3 +43,19 @@ pub enum PurgeProgress {
     #[n(2)]
     Failed(#[n(0)] String),
 }
+
+/// What a leader has found at a range's first bound.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[cbor(index_only)]
+pub enum Bound {
+    #[n(0)]
+    Gone,
+    /// Some key begins with it.
+    #[n(1)]
+    InUse,
+    #[n(2)]
+    Splitting,
+    /// Its range has no keys.
+    #[n(3)]
+    Empty,
+}

@@ -398,6 +398,9 @@ pub enum Request {
         node: NodeId,
         #[n(1)]
         purge: u64,
+        /// Only the keys that begin with this are meant. Release 0.4.0 takes all.
+        #[n(2)]
+        prefix: Option<Key>,
     },
     /// `Done`, once every write to the key that its leader had proposed is decided, and no [`Guard`] that was read
     /// earlier still counts.
@@ -423,6 +426,12 @@ pub enum Request {
     /// Format 5. `Step`. For the keys that it passes, no mirror's change takes effect whose ticket was taken before.
     #[n(111)]
     FenceMirrors(#[n(0)] Span),
+    /// Format 5. `Bound`. If a range begins at this key, and none of its keys does, it is split at its first.
+    #[n(112)]
+    TrimRange(#[n(0)] Key),
+    /// Format 5. `Done`, at once. For some seconds, placement tries to have the empty range that begins there absorbed.
+    #[n(113)]
+    AbsorbRange(#[n(0)] Key),
     /// `Receipt`, as of now, or `Done` if there is none.
     #[n(54)]
     Receipt {
@@ -451,6 +460,8 @@ impl Request {
             | Self::GetWithin { .. }
             | Self::GetStored { .. }
             | Self::FenceMirrors(_)
+            | Self::TrimRange(_)
+            | Self::AbsorbRange(_)
             | Self::Scan { .. }
             | Self::ScanChanges { .. }
             | Self::AwaitChange { .. }
@@ -539,6 +550,8 @@ pub enum Response {
     Receipt(#[n(0)] FirstWrite),
     #[n(90)]
     Batched(#[n(0)] crate::BatchOutcome),
+    #[n(110)]
+    Bound(#[n(0)] crate::Bound),
 }
 
 /// What a forced recovery knows that it has done to a key.

@@ -31,8 +31,10 @@ use std::{fmt, io::Read};
 
 pub const FORMAT: u32 = 2;
 pub const FORMAT_SINCE_POINTS: u32 = 3;
-/// What `tar` writes for no files, all zeros. No backup is of this size, so that one which was wiped is refused.
+/// What `tar` writes for no files, all zeros.
 pub const EMPTY_TAR_BYTES: u64 = 10_240;
+/// What release 0.1 wrote for no keys, all zeros.
+pub const EMPTY_BACKUP_BYTES: usize = 1024;
 /// Begins the names of our extended attributes.
 const FIELD: &str = "user.oncekv.";
 const HEADER: &str = ".oncekv/backup.json";
@@ -194,6 +196,11 @@ impl Saved {
         }
         format!("{:016x}", checksum(about.as_bytes()))
     }
+}
+
+/// No backup is of such a size, so that one which was wiped is refused.
+pub fn is_size_of_nothing(bytes: u64) -> bool {
+    bytes == EMPTY_TAR_BYTES || bytes == EMPTY_BACKUP_BYTES as u64
 }
 
 /// The checksum of some checksums, and one more.

@@ -37,7 +37,7 @@ pub fn is_ours(member: &Member, is_first: bool) -> bool {
         || (is_first && member.path == SUMMARY)
 }
 
-/// The ending of an uncompressed archive, found without going through its members. `None` unless it has the header's id, as
+/// The ending of an archive, found without going through its members. `None` unless it has the header's id, as
 /// an archive that was cut short may end in a value that is itself a backup.
 pub fn ending_of_file(file: &File, header: &Header) -> Result<Option<Ending>> {
     let len_bytes = file.metadata()?.len();
@@ -50,7 +50,8 @@ pub fn ending_of_file(file: &File, header: &Header) -> Result<Option<Ending>> {
         Ok(ending)
     };
     let last_start = (0..tail.len()).step_by(HEADER_SIZE).rfind(|&start| begins_as_ours(&tail[start..]));
-    Ok(last_start.and_then(|start| ending_at(start).ok()))
+    let frames = (0..tail.len()).rev().filter(|&start| tail[start..].starts_with(&crate::pack::MAGIC)).take(2);
+    Ok(last_start.into_iter().chain(frames).find_map(|start| ending_at(start).ok()))
 }
 
 fn field<'a>(member: &'a Member, name: &str) -> Option<&'a str> {

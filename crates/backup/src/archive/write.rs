@@ -1,8 +1,8 @@
 //! Writes an archive. One that is not finished has neither a summary nor an end mark.
 
 use super::{
-    EMPTY_TAR_BYTES, Ending, FIELD, HEADER, Header, LATE_CHECKSUM, LISTING, Listed, MAX_HEADER_BYTES, SUMMARY, Saved,
-    Summary, Value, chained, paths::Paths,
+    Ending, FIELD, HEADER, Header, LATE_CHECKSUM, LISTING, Listed, MAX_HEADER_BYTES, SUMMARY, Saved, Summary, Value,
+    chained, is_size_of_nothing, paths::Paths,
 };
 use crate::{listing, spool::Spool};
 use anyhow::{Result, ensure};
@@ -60,6 +60,7 @@ impl<'a> Writer<'a> {
         let header = serde_json::to_vec(header)?;
         ensure!(header.len() <= MAX_HEADER_BYTES, "the buckets' settings are over {} MiB", MAX_HEADER_BYTES >> 20);
         writer.append(HEADER, &Saved::default(), Value::Whole(header.into()))?;
+        writer.tar.get_mut().flush()?;
         Ok(writer)
     }
 
@@ -81,9 +82,10 @@ impl<'a> Writer<'a> {
         let (size, mut file) = (listing.open()?.metadata()?.len(), listing.open()?);
         self.append(LISTING, &Saved::default(), Value::read(&mut file, size)?)?;
         let ending = Ending { summary, checksum: self.checksum.clone(), id: Some(self.id.clone()), point, listed };
+        self.tar.get_mut().flush()?;
         self.append(SUMMARY, &Saved::default(), Value::Whole(serde_json::to_vec(&ending)?.into()))?;
         let mut out = ManuallyDrop::into_inner(self.tar).into_inner()?;
-        if out.bytes == EMPTY_TAR_BYTES {
+        if is_size_of_nothing(out.bytes) {
             out.write_all(&[0; HEADER_SIZE])?;
         }
         out.flush()?;

@@ -1,13 +1,13 @@
 //! The range bounds that keep deleted keys' names. A range begins with as much of a key's name as tells it from the key
-//! before, and only a merge removes that.
+//! before.
 
 use super::Map;
 use crate::connect::Cluster;
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
-use oncekv_types::{Key, Space, Span};
+use oncekv_types::{Bound, Key, Request, Response, Space, Span};
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     time::{Duration, Instant},
 };
 
@@ -22,32 +22,65 @@ fn name_in(bound: &Key) -> Option<String> {
     Some(name).filter(|name| !name.is_empty())
 }
 
-async fn names(cluster: &Cluster) -> Result<BTreeSet<String>> {
-    let routes = Map::fetch(cluster, Span::all()).await?.routes;
-    Ok(routes.iter().filter_map(|route| name_in(&route.range.span.start)).collect())
+pub struct Bounds<'a> {
+    pub cluster: &'a Cluster,
+    /// Only those count that have this, or a part of it.
+    pub prefix: &'a str,
+    /// Before format 5, one goes only if its two ranges merge by themselves.
+    pub can_move: bool,
 }
 
-/// Those that no live key begins with. One that can't be looked up counts too.
-pub async fn of_deleted_keys(cluster: &Cluster) -> Result<BTreeSet<String>> {
-    let if_left = async |name: String| {
-        let has_key = async { anyhow::Ok(cluster.client.scan(&name).limit(1).await?.next().await?.is_some()) };
-        (!has_key.await.unwrap_or(false)).then_some(name)
-    };
-    let lookups = stream::iter(names(cluster).await?).map(if_left).buffered(LOOKUPS_AT_ONCE);
-    Ok(lookups.filter_map(async |left| left).collect().await)
-}
-
-/// Waits for as long as such bounds keep going. It reads no key meanwhile, which would keep its range warm.
-pub async fn await_merges(cluster: &Cluster) -> Result<()> {
-    let (mut left, mut changed) = (of_deleted_keys(cluster).await?, Instant::now());
-    while !left.is_empty() && changed.elapsed() < MERGES_WITHIN {
-        tokio::time::sleep(POLL_EVERY).await;
-        let now = &left & &names(cluster).await?;
-        if now != left {
-            (left, changed) = (now, Instant::now());
-        }
+impl Bounds<'_> {
+    async fn names(&self) -> Result<BTreeMap<Key, String>> {
+        let routes = Map::fetch(self.cluster, Span::all()).await?.routes;
+        let named = routes
+            .into_iter()
+            .filter_map(|route| Some((route.range.span.start.clone(), name_in(&route.range.span.start)?)));
+        Ok(named.filter(|(_, name)| name.starts_with(self.prefix) || self.prefix.starts_with(name)).collect())
     }
-    Ok(())
+
+    /// Those that no live key begins with. One that can't be looked up counts too. Looking takes each a step on its way out.
+    async fn left(&self, bounds: BTreeMap<Key, String>) -> BTreeMap<Key, String> {
+        let if_left = async |(bound, name): (Key, String)| {
+            self.is_left(&bound, &name).await.unwrap_or(true).then_some((bound, name))
+        };
+        stream::iter(bounds).map(if_left).buffered(LOOKUPS_AT_ONCE).filter_map(async |left| left).collect().await
+    }
+
+    async fn is_left(&self, bound: &Key, name: &str) -> Result<bool> {
+        if !self.can_move {
+            return Ok(self.cluster.client.scan(name).limit(1).await?.next().await?.is_none());
+        }
+        let found = self.cluster.maintain(Request::TrimRange(bound.clone())).await?;
+        if found == Response::Bound(Bound::Empty) {
+            self.cluster.maintain(Request::AbsorbRange(bound.clone())).await?;
+        }
+        Ok(!matches!(found, Response::Bound(Bound::Gone | Bound::InUse)))
+    }
+
+    pub async fn of_deleted_keys(&self) -> Result<BTreeSet<String>> {
+        Ok(self.left(self.names().await?).await.into_values().collect())
+    }
+
+    /// Goes on for as long as they keep going.
+    pub async fn remove(&self) -> Result<()> {
+        let (mut left, mut changed) = (self.left(self.names().await?).await, Instant::now());
+        while !left.is_empty() && changed.elapsed() < MERGES_WITHIN {
+            tokio::time::sleep(POLL_EVERY).await;
+            let count = left.len();
+            if self.can_move {
+                left = self.left(left).await;
+            } else {
+                // Reading a key would keep its range warm.
+                let names = self.names().await?;
+                left.retain(|bound, _| names.contains_key(bound));
+            }
+            if left.len() < count {
+                changed = Instant::now();
+            }
+        }
+        Ok(())
+    }
 }
 
 #[cfg(test)]

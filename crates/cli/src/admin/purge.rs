@@ -1,6 +1,6 @@
 //! `purge`. It succeeds only if every node has erased all that was deleted or overwritten before it began.
 
-use super::{Map, bounds, describe};
+use super::{Map, bounds::Bounds, describe};
 use crate::{
     connect::Cluster,
     output::{counted, progress, say},
@@ -10,19 +10,22 @@ use futures_util::future::join_all;
 use indicatif::ProgressBar;
 use oncekv_client::Method;
 use oncekv_placement::purge::{self, Carrier, Nodes, Outcome, Problem};
-use oncekv_types::{NodeStatus, PurgeProgress, Request, Response, Span};
+use oncekv_types::{Format, Key, NodeStatus, PurgeProgress, Request, Response, Span};
 use serde::Serialize;
 use std::{collections::BTreeSet, time::Duration};
 
 /// Enough to sit out an election, or a node's restart.
 const ATTEMPTS: usize = 5;
-/// A range may split at a key that has just been deleted, since its traffic was there. Another pass waits for that to merge.
+/// A range may split at a key that has just been deleted, since its traffic was there. Another pass moves that bound.
 const PASSES: usize = 3;
 const PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// Succeed though range bounds still have the beginnings of deleted keys' names, and don't wait for them to merge
+    /// Only for the keys that begin with this. It also ends their open uploads
+    #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    prefix: Option<String>,
+    /// Succeed though range bounds still have the beginnings of deleted keys' names, and don't move them
     #[arg(long)]
     accept_bounds: bool,
 }
@@ -40,10 +43,15 @@ struct Report {
     bounds_left: BTreeSet<String>,
 }
 
-pub async fn run(Options { accept_bounds }: Options, cluster: &Cluster) -> Result<()> {
-    cluster.status().await?;
+pub async fn run(Options { prefix, accept_bounds }: Options, cluster: &Cluster) -> Result<()> {
+    let key = prefix.as_deref().map(Key::user).transpose()?;
+    let is_fifth =
+        cluster.status().await?.nodes.iter().all(|node| !node.up || node.metrics.formats.active >= Format::FIFTH);
+    ensure!(is_fifth || prefix.is_none(), "--prefix needs format 5; run `oncekv finish-upgrade`");
+    let bounds =
+        Bounds { cluster, prefix: prefix.as_deref().unwrap_or_default(), can_move: is_fifth && !accept_bounds };
     let bar = progress("{spinner} {elapsed}: {msg}");
-    let mut carrier = OverHttp { cluster, bar, accept_bounds, bounds_left: Ok(BTreeSet::new()) };
+    let mut carrier = OverHttp { cluster, prefix: key, bounds, bar, accept_bounds, bounds_left: Ok(BTreeSet::new()) };
     let outcome = carrier.passes().await;
     carrier.bar.finish_and_clear();
     let Outcome { rewritten, purged, problems } = outcome.map_err(anyhow::Error::msg)?;
@@ -72,15 +80,18 @@ pub async fn run(Options { accept_bounds }: Options, cluster: &Cluster) -> Resul
         format!("Left: the beginnings of deleted keys' names in {bounds}, such as {first:?}. `--json` lists all")
     });
     let refused = note.take_if(|_| !accept_bounds);
-    report
-        .problems
-        .extend(refused.map(|note| format!("{note}. Purge again once they have merged, or give --accept-bounds")));
+    report.problems.extend(
+        refused.map(|note| format!("{note}. Purge again once `oncekv status` is healthy, or give --accept-bounds")),
+    );
 
     report.ok = report.problems.is_empty();
     let purged = counted(report.purged.len() as u64, "node");
+    let under = prefix.map(|prefix| format!(" under {prefix:?}")).unwrap_or_default();
     let verdict = match report.ok {
-        true if note.is_some() => format!("OK: deleted and overwritten values are gone from the files of {purged}"),
-        true => format!("OK: what was deleted or overwritten is gone from the files of {purged}"),
+        true if note.is_some() => {
+            format!("OK: deleted and overwritten values{under} are gone from the files of {purged}")
+        }
+        true => format!("OK: what was deleted or overwritten{under} is gone from the files of {purged}"),
         false => format!("INCOMPLETE: {}", counted(report.problems.len() as u64, "problem")),
     };
     cluster.report(&report, verdict)?;
@@ -102,8 +113,9 @@ async fn patiently<T>(call: impl AsyncFn() -> Result<T>) -> Result<T> {
     call().await
 }
 
-async fn collect_pieces(cluster: &Cluster, bar: &ProgressBar) -> Result<()> {
+async fn collect_pieces(cluster: &Cluster, prefix: Option<&Key>, bar: &ProgressBar) -> Result<()> {
     let purge: u64 = rand::random();
+    let purge = prefix.map_or(purge.into(), |prefix| serde_json::json!({ "purge": purge, "prefix": prefix.name() }));
     loop {
         match cluster.client.call_json(Method::POST, "/v1/maintenance/pieces", Some(&purge)).await? {
             PurgeProgress::UnderWay(doing) => bar.set_message(doing),
@@ -115,6 +127,8 @@ async fn collect_pieces(cluster: &Cluster, bar: &ProgressBar) -> Result<()> {
 
 struct OverHttp<'a> {
     cluster: &'a Cluster,
+    prefix: Option<Key>,
+    bounds: Bounds<'a>,
     bar: ProgressBar,
     accept_bounds: bool,
     /// Noted before the nodes erase too, since one that merges meanwhile may stay in their files.
@@ -125,11 +139,11 @@ impl OverHttp<'_> {
     async fn passes(&mut self) -> Result<Outcome, String> {
         let (mut passes, mut rewritten) = (0, 0);
         loop {
-            let outcome = purge::run(self, rand::random()).await?;
+            let outcome = purge::run(self, rand::random(), self.prefix.clone()).await?;
             (passes, rewritten) = (passes + 1, rewritten + outcome.rewritten);
             let mut are_all_new = false;
             if let Ok(before) = &mut self.bounds_left {
-                match patiently(async || bounds::of_deleted_keys(self.cluster).await).await {
+                match patiently(async || self.bounds.of_deleted_keys().await).await {
                     Ok(after) => {
                         are_all_new = before.is_empty() && !after.is_empty();
                         before.extend(after);
@@ -150,19 +164,25 @@ fn in_words(error: impl Into<anyhow::Error>) -> String {
 
 impl Carrier for OverHttp<'_> {
     async fn collect_pieces(&mut self) -> Result<(), String> {
-        let collected = patiently(async || collect_pieces(self.cluster, &self.bar).await).await.map_err(in_words);
+        let collected = patiently(async || collect_pieces(self.cluster, self.prefix.as_ref(), &self.bar).await)
+            .await
+            .map_err(in_words);
         // Only now are the ranges of dead pieces and parts empty.
         if !self.accept_bounds {
-            self.bar.set_message("waiting for emptied ranges to merge");
-            let _or_they_are_listed = bounds::await_merges(self.cluster).await;
+            self.bar.set_message("moving range bounds");
+            let _or_they_are_listed = self.bounds.remove().await;
         }
-        self.bounds_left = patiently(async || bounds::of_deleted_keys(self.cluster).await).await;
+        self.bounds_left = patiently(async || self.bounds.of_deleted_keys().await).await;
         collected
     }
 
     async fn spans(&mut self) -> Result<(Vec<Span>, usize), String> {
         let map = Map::fetch(self.cluster, Span::all()).await.map_err(in_words)?;
         Ok((map.pieces(&Span::all()), map.nodes.len()))
+    }
+
+    fn spans_of(&self, prefix: &Key) -> Vec<Span> {
+        oncekv_s3::uploads_under(&prefix.name()).into()
     }
 
     async fn nodes(&mut self) -> Result<Nodes, String> {

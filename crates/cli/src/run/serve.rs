@@ -56,7 +56,7 @@ impl Options {
             oncekv_s3::Names { domain: config.s3.domain.clone(), own: Some(config.http_address().host().into()) };
         let s3 = S3::start(service.clone(), gate.clone(), access.clone(), names, config.s3.upload_lifetime);
         let sweeper = s3.clone();
-        let sweep_parts = Box::new(move || sweeper.clone().sweep_parts().boxed());
+        let sweep_parts = Box::new(move |prefix| sweeper.clone().sweep_parts(prefix).boxed());
         let api = Api::new(service.clone(), gate.clone(), access, s3.buckets(), sweep_parts);
         audit.into_iter().for_each(|audit| api.keep_audit(audit));
         let counter = api.clone();

@@ -149,3 +149,25 @@ fn any_mix_of_files_parts_and_purges_restores_as_a_chain_and_one_by_one() {
         assert_eq!(checked["keys"], cluster.run("ls").text().lines().count());
     }
 }
+
+#[test]
+fn files_and_parts_are_compressed_and_chain_with_plain_ones() {
+    let [cluster, standby] = [(); 2].map(|()| Cluster::start("--nodes 1"));
+    let (text, mut chain) = (crate::deltas::words(700_000), Vec::<String>::new());
+    for (name, options, is_small) in
+        [("0.tar", "--compress none", false), ("1.tar", "", true), ("2/", "", true), ("3/", "--compress none", false)]
+    {
+        cluster.node(1).put(name, &text);
+        let since = chain.last().map(|last| format!("--since {last}")).unwrap_or_default();
+        cluster.run(&format!("backup '' {name} {options} {since}")).text();
+        let files =
+            fs::read_dir(cluster.path(name).join("parts")).into_iter().flatten().map(|file| file.unwrap().path());
+        let bytes: u64 = files.chain([cluster.path(name)]).map(|file| fs::metadata(file).unwrap().len()).sum();
+        assert_eq!(bytes < text.len() as u64 / 2, is_small, "{name} has {bytes} bytes");
+        chain.push(cluster.path(name).display().to_string());
+    }
+    standby.run(&format!("restore {}", chain.join(" "))).text();
+    assert!(contents(&standby) == contents(&cluster));
+    let piped = zstd::decode_all(&cluster.run("backup '' --compress zstd").out[..]).unwrap();
+    assert_eq!(piped.len(), cluster.run("backup ''").out.len());
+}

@@ -90,6 +90,20 @@ impl Node {
         exchange(self.s3_port(), if method == "LIST" { "GET" } else { method }, &path, headers, body)
     }
 
+    /// Gives a function that puts the upload's first part, and returns the status.
+    pub fn begin_upload(self, bucket: &str, object: &str) -> impl Fn(&[u8]) -> u16 + use<> {
+        let (endpoint, day) = (format!("http://127.0.0.1:{}", self.s3_port()), Duration::from_secs(86_400));
+        let bucket = Bucket::new(endpoint.parse().unwrap(), UrlStyle::Path, bucket.to_owned(), "us-east-1").unwrap();
+        let (key, object) = (Credentials::new(Self::OPEN.0, Self::OPEN.1), object.to_owned());
+        let send =
+            move |method, url: &str, body: &[u8]| exchange(self.s3_port(), method, &url[endpoint.len()..], &[], body);
+        let begun = send("POST", bucket.create_multipart_upload(Some(&key), &object).sign(day).as_str(), b"");
+        let begun = rusty_s3::actions::CreateMultipartUpload::parse_response(begun.text()).unwrap();
+        move |body| {
+            send("PUT", bucket.upload_part(Some(&key), &object, 1, begun.upload_id()).sign(day).as_str(), body).status
+        }
+    }
+
     pub fn get(&self, path: &str) -> Answer {
         self.send("GET", path, &[], b"")
     }

@@ -2,7 +2,7 @@
 
 use crate::{
     harness::{Cluster, until},
-    http::kv,
+    http::{Node, kv},
 };
 use serde_json::json;
 use std::{collections::BTreeSet, fs, io::Write, net::TcpStream, path::Path, thread};
@@ -120,7 +120,7 @@ fn purge_erases_the_names_of_deleted_keys_and_their_writes_still_take_effect_onc
 }
 
 #[test]
-fn purge_fails_for_the_range_bounds_that_only_deleted_keys_began_with() {
+fn purge_removes_the_range_bounds_that_only_deleted_keys_began_with() {
     let cluster = Cluster::start("--nodes 1 --set range.max_size=1MiB");
     let bounds = || {
         let routes = cluster.node(1).get("/v1/routes").json()["routes"].take();
@@ -131,11 +131,37 @@ fn purge_fails_for_the_range_bounds_that_only_deleted_keys_began_with() {
     until("it has split", || bounds() == ["z"]);
     assert_eq!(cluster.run("purge --json").json()["bounds_left"], json!([]));
     cluster.run("rm zoe").text();
-    // The other range is too large to take this one in.
-    let refused = cluster.run("purge");
-    refused.fails_with("may remain");
-    assert!(refused.out.starts_with(b"INCOMPLETE"));
     assert_eq!(cluster.run("purge --accept-bounds --json").json()["bounds_left"], json!(["z"]));
+    // The other range is too large to take this one in by itself.
+    cluster.run("purge").text();
+    assert_eq!(bounds(), [""; 0]);
+}
+
+#[test]
+fn the_purge_of_a_prefix_leaves_its_name_in_no_file_though_ranges_began_there_and_an_upload_was_open() {
+    let cluster = Cluster::start("--nodes 5 --set range.max_size=1MiB");
+    let (node, account, mark) = (cluster.node(1), format!("{:x}", rand::random::<u128>()), noise(MARK_BYTES));
+    let holders = |bytes: &[u8]| (1..=5).filter(|node| holds(&cluster.path(&format!("data/n{node}")), bytes)).count();
+    let has_bound = || node.get("/v1/routes").text().contains(&account);
+    assert_eq!(node.s3(Node::OPEN, "PUT", "/docs", &[], b"").status, 200);
+    for number in 0..24 {
+        let doomed = [&mark[..], &noise([200, 1300, 500_000][number % 3])].concat();
+        node.put(&format!("docs/m{account}/{number:02}"), doomed);
+        ["ada", "zoe"].into_iter().for_each(|other| _ = node.put(&format!("docs/{other}/{number}"), noise(15_000)));
+    }
+    node.put(&format!("docs/m{account}/film"), [&mark[..], &noise(17 << 20)].concat());
+    cluster.pipe(b"an edit", "put --append docs/ada/0").text();
+    let uploads = [format!("m{account}/open"), "zoe/open".into()].map(|object| node.begin_upload("docs", &object));
+    assert_eq!([uploads[0](&[&mark[..], &noise(5000)].concat()), uploads[1](b"part")], [200, 200]);
+    until("a range begins within the account", has_bound);
+    cluster.run(&format!("rm -r docs/m{account}")).text();
+    assert!(holders(&mark) >= 3 && holders(account.as_bytes()) >= 3);
+
+    let (before, report) =
+        (cluster.run("ls --json").out, cluster.run(&format!("purge --prefix docs/m{account}/ --json")).json());
+    assert_eq!((holders(&mark), holders(account.as_bytes()), &report["rewritten"]), (0, 0, &json!(0)));
+    assert_eq!(uploads.map(|put_part| put_part(b"part")), [404, 200]);
+    assert!(cluster.run("ls --json").out == before);
 }
 
 #[test]

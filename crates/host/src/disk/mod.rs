@@ -131,9 +131,13 @@ impl RealDisk {
             Job::Read(_) => &self.reads,
             Job::Commit(_) => &self.commits,
             Job::Warm(_) | Job::Work(_) => &self.lookups,
-            Job::Create { .. } | Job::Punch(_) | Job::Remove(_) | Job::Compact | Job::Relink | Job::Scrub { .. } => {
-                &self.chores
-            }
+            Job::Create { .. }
+            | Job::Punch(_)
+            | Job::Remove(_)
+            | Job::Compact
+            | Job::Erase(_)
+            | Job::Relink
+            | Job::Scrub { .. } => &self.chores,
         };
         let disk = self.clone();
         pool.spawn(move || finished(disk.run(job)));
@@ -253,6 +257,7 @@ impl Disk for RealDisk {
             Job::Remove(file) => self.files.remove(file),
             Job::Commit(changes) => self.commit(&changes),
             Job::Compact => self.index.compact(),
+            Job::Erase(scope) => self.index.erase(&scope),
             Job::Relink => match self.relink() {
                 Ok(()) if self.files.is_journal_cut_short() => return Done::JournalCutShort,
                 result => result,

@@ -38,7 +38,7 @@ impl Exported for NoBuckets {
 }
 
 pub async fn serve(service: Arc<dyn Service>, gate: &Arc<Gate>, access: Access) -> SocketAddr {
-    let is_ready = Box::new(|| Box::pin(async { Ok(()) }) as _);
+    let is_ready = Box::new(|_| Box::pin(async { Ok(()) }) as _);
     let api = oncekv_http::Api::new(service, gate.clone(), access, Arc::new(NoBuckets), is_ready);
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();

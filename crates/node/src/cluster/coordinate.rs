@@ -118,6 +118,11 @@ impl Coordination {
         Self { cx, router, writes, running: Shared::default() }
     }
 
+    pub fn absorb(&self, bound: &Key) -> Served<Response> {
+        let now = self.cx.now();
+        self.with_running(|running| running.coordinator.absorb(now, bound)).map(|()| Response::Done)
+    }
+
     pub fn on_tick(self: &Arc<Self>, replicas: &Replicas, env: &mut Env) -> Result<()> {
         if env.peers.tick().is_multiple_of(STRANGERS_EVERY_TICKS) {
             let counted = forgotten::gone(env).into_iter().filter(|info| !env.peers.is_visitor(info.id()));

@@ -64,8 +64,8 @@ impl StoreHandle {
         self.0.start_work(work)
     }
 
-    pub fn start_erasing(&mut self) {
-        self.0.start_erasing();
+    pub fn start_erasing(&mut self, scope: oncekv_storage::disk::Scope) {
+        self.0.start_erasing(scope);
     }
 
     pub fn room(&mut self, bytes: u64) -> Room {

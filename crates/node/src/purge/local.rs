@@ -6,12 +6,13 @@
 use crate::{
     checks::Checks,
     cx::Cx,
+    replicas::receipts,
     routing::{Router, Who, response},
     task::{FIND_WITHIN, Served, Shared, survive},
     upkeep::has_orphans,
 };
-use oncekv_storage::Erasing;
-use oncekv_types::{Key, PurgeProgress, Request, Response, Span};
+use oncekv_storage::{Erasing, disk::Scope};
+use oncekv_types::{Key, PurgeProgress, Request, Response, Space, Span};
 use oncekv_wire::Op;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -29,16 +30,23 @@ pub struct Purges {
     runs: Shared<VecDeque<(u64, PurgeProgress)>>,
 }
 
+/// With the pieces and uploads, whose keys have no prefix, and with each bound that is a part of the prefix.
+fn scope_of(prefix: Key) -> Scope {
+    let bounds = (1..prefix.raw().len()).map(|len| Span::only(&Key::from_raw(&prefix.raw()[..len])));
+    let spans = [Key::new(Space::Internal, ""), prefix.clone()].map(Span::prefix).into_iter().chain(bounds);
+    Scope::of(spans.collect(), receipts::bounds)
+}
+
 impl Purges {
     pub fn new(cx: Cx, router: Arc<Router>, checks: Arc<Checks>) -> Self {
         Self { cx, router, checks, runs: Shared::default() }
     }
 
     /// Begins the purge if it is new and no other is under way, and waits a little for it to end.
-    pub async fn poll(self: &Arc<Self>, id: u64) -> PurgeProgress {
+    pub async fn poll(self: &Arc<Self>, id: u64, prefix: Option<Key>) -> PurgeProgress {
         let deadline = self.cx.now() + POLL_FOR;
         loop {
-            let progress = self.find_or_begin(id);
+            let progress = self.find_or_begin(id, prefix.clone());
             if !matches!(progress, PurgeProgress::UnderWay(_)) || self.cx.now() >= deadline {
                 return progress;
             }
@@ -46,7 +54,7 @@ impl Purges {
         }
     }
 
-    fn find_or_begin(self: &Arc<Self>, id: u64) -> PurgeProgress {
+    fn find_or_begin(self: &Arc<Self>, id: u64, prefix: Option<Key>) -> PurgeProgress {
         self.runs.with(|runs| {
             if let Some((_, progress)) = runs.iter().find(|(other, _)| *other == id) {
                 return progress.clone();
@@ -59,7 +67,7 @@ impl Purges {
             let this = self.clone();
             self.cx.spawn(async move {
                 tracing::info!("a purge has begun");
-                let result = this.purge().await?;
+                let result = this.purge(prefix.map_or_else(Scope::all, scope_of)).await?;
                 tracing::info!(?result, "a purge has ended");
                 this.show(result);
                 Ok(())
@@ -73,14 +81,14 @@ impl Purges {
     }
 
     /// It fails only if the disk does.
-    async fn purge(&self) -> Served<PurgeProgress> {
+    async fn purge(&self, scope: Scope) -> Served<PurgeProgress> {
         if !(self.catch_up().await? && self.apply_stored_entries().await) {
             let reason = "its replicas are behind, or still being moved; try again once `oncekv status` is healthy";
             return Ok(PurgeProgress::Failed(reason.into()));
         }
         self.cx.env(|env| {
             env.renew_lasting_routes();
-            env.store.start_erasing();
+            env.store.start_erasing(scope);
         });
         loop {
             match self.cx.env(|env| env.store.erasing()) {

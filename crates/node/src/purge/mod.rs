@@ -1,9 +1,11 @@
 //! A node's parts in `oncekv purge`: first each [`step`] in the ranges that it leads, and then [`Purges`].
 
 mod bases;
+mod bounds;
 mod local;
 mod names;
 
+pub use bounds::trim;
 pub use local::Purges;
 
 use crate::{cx::Cx, reads, recovery::ValueRepair, task::Served, upkeep::erase_tombstones, writes::Leader};

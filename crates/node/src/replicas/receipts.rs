@@ -166,7 +166,7 @@ pub fn owner(receipt_key: &[u8]) -> Key {
 }
 
 /// The span's receipts are filed from the first of these to before the second.
-pub(super) fn bounds(span: &Span) -> (Vec<u8>, Vec<u8>) {
+pub fn bounds(span: &Span) -> (Vec<u8>, Vec<u8>) {
     (escape(&span.start), escape(&span.end))
 }
 

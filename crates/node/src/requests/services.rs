@@ -148,6 +148,8 @@ impl Services {
             }
             Request::Get { ref key, .. } | Request::GetWithin { ref key, .. } => (key.client_key(), Who::Reader),
             Request::GetStored { ref key, .. } => (key.clone(), Who::Reader),
+            Request::TrimRange(ref bound) => (bound.clone(), Who::Leader),
+            Request::AbsorbRange(_) => (Key::default(), Who::Leader),
             Request::FenceMirrors(ref span) => (span.start.clone(), Who::Leader),
             Request::Receipt { key, idempotency_key } => {
                 let read = Op::Client(self.cx.env(|env| format4::receipts::read(env, key.clone(), idempotency_key)));
@@ -361,9 +363,11 @@ impl Services {
             Request::NoteRules { span, serial } => {
                 Box::pin(rules::note(&self.cx, span, serial)).await.map(Response::Step)
             }
-            Request::Purge { purge, .. } => {
+            Request::TrimRange(bound) => Box::pin(purge::trim(&self.cx, bound)).await.map(Response::Bound),
+            Request::AbsorbRange(bound) => self.coordination.absorb(&bound),
+            Request::Purge { purge, prefix, .. } => {
                 self.hot.clear();
-                Ok(Response::Purge(self.purges.poll(purge).await))
+                Ok(Response::Purge(self.purges.poll(purge, prefix).await))
             }
             Request::DirtyBundles(from) => {
                 Box::pin(bundles::list_dirty(&self.cx, from)).await.map(Response::DirtyBundles)

@@ -4,10 +4,12 @@
 
 use super::{Planner, cold_load, target::Haste};
 use crate::{
+    atlas::Atlas,
     node::Slot,
     range::{Pairing, Range},
 };
-use oncekv_types::{Order, REPLICAS, RangeId};
+use oncekv_types::{Key, Moment, Order, REPLICAS, RangeId};
+use std::time::Duration;
 
 /// The most ranges whose neighbours are looked up, for one report.
 const LOOK_UPS: usize = 64;
@@ -15,6 +17,28 @@ const LOOK_UPS: usize = 64;
 const EMPTY_HASTE: u32 = 10;
 /// A merged range stays below this part of a node's bytes, or the bytes could no longer be balanced.
 const PARTS_OF_A_NODE: u64 = 48;
+/// A purge asks again and again.
+const FORCED_FOR: Duration = Duration::from_secs(5);
+
+/// Pairs the range that begins at `bound` with the one before, unless either is in another forced pairing.
+pub fn force_pairing(atlas: &mut Atlas, now: Moment, bound: &Key) -> Option<()> {
+    let right = atlas.routes.find(bound).filter(|route| route.range.span.start == *bound)?.range.id;
+    let left = atlas.routes.iter().find(|route| route.range.span.end == *bound)?.range.id;
+    let is_taken = |id| {
+        let other = atlas.ranges[id].pairing(now).filter(|it| it.is_forced && it.right != right);
+        other.is_some_and(|other| atlas.ranges.contains_key(&other.right))
+    };
+    if left == RangeId::SYSTEM || is_taken(&left) || is_taken(&right) {
+        return None;
+    }
+    let pairing = Pairing { left, right, mover: right, is_forced: true, expires: now + FORCED_FOR };
+    for id in [left, right] {
+        atlas.edit(now, id, |range| range.pairing = Some(pairing));
+        // So that it is looked at with its leader's next report.
+        atlas.ranges[&id].claimant.inspect(|&leader| atlas.nodes.all[leader].calm = false);
+    }
+    Some(())
+}
 
 impl Planner<'_> {
     pub(super) fn is_cold(&self, range: &Range) -> bool {
@@ -31,6 +55,10 @@ impl Planner<'_> {
     }
 
     pub(super) fn may_merge(&self, range: &Range) -> bool {
+        range.pairing(self.now).is_some_and(|pairing| pairing.is_forced) || self.is_small_and_cold(range)
+    }
+
+    fn is_small_and_cold(&self, range: &Range) -> bool {
         range.tally.stored_bytes <= self.merged_max_bytes()
             && range.id() != RangeId::SYSTEM
             && self.is_cold(range)
@@ -38,10 +66,13 @@ impl Planner<'_> {
     }
 
     fn fit_together(&self, left: &Range, right: &Range) -> bool {
-        left.route.range.span.end == right.route.range.span.start
-            && left.tally.stored_bytes + right.tally.stored_bytes <= self.merged_max_bytes()
+        let is_forced = left.pairing(self.now).is_some_and(|pairing| pairing.is_forced && pairing.right == right.id());
+        let are_small = left.tally.stored_bytes + right.tally.stored_bytes <= self.merged_max_bytes()
             && left.tally.keys + right.tally.keys <= self.settings.range_max_keys / 4
-            && [left, right].iter().all(|range| self.may_merge(range) && range.lagging.is_empty() && range.is_free())
+            && [left, right].iter().all(|range| self.is_small_and_cold(range));
+        left.route.range.span.end == right.route.range.span.start
+            && (is_forced || are_small)
+            && [left, right].iter().all(|range| range.lagging.is_empty() && range.is_free())
     }
 
     /// The range's pairing, or a new one with its upper neighbour.
@@ -55,7 +86,7 @@ impl Planner<'_> {
             return None;
         }
         let mover = if left.tally.stored_bytes < right.tally.stored_bytes { id } else { right.id() };
-        Some(self.renew(Pairing { left: id, right: right.id(), mover, expires: self.now }))
+        Some(self.renew(Pairing { left: id, right: right.id(), mover, is_forced: false, expires: self.now }))
     }
 
     fn renew(&mut self, pairing: Pairing) -> Pairing {

@@ -20,6 +20,7 @@ use crate::{
     range::{Pending, Range},
     shares::Outlook,
 };
+pub use merge::force_pairing;
 use oncekv_types::{Epoch, Moment, NodeId, Order, RangeId};
 use precedence::Precedence;
 pub use split::cold_load;

@@ -97,6 +97,11 @@ pub fn object_in_bound(bound: &Key) -> Option<String> {
     Some(upload.rsplit_once('\0').map_or(upload, |(object, _id)| object).into())
 }
 
+/// The keys of the uploads and parts of the objects with this prefix.
+pub fn uploads_under(prefix: &str) -> [Span; 2] {
+    [RECORDS, PARTS].map(|root| sweep::under(root, prefix))
+}
+
 /// An id begins with the time.
 fn begun_unix_ms(record: &Key) -> u64 {
     let name = record.name();

@@ -30,7 +30,7 @@ pub async fn keep_sweeping(store: Weak<Store>, lifetime: Duration) {
         let cutoff_unix_ms = now_unix_ms().saturating_sub(lifetime.as_millis() as u64);
         let swept = async {
             counts = store.drop_abandoned(&counts, cutoff_unix_ms).await?;
-            store.drop_orphans().await
+            store.drop_orphans("").await
         };
         if let Err(error) = swept.await {
             tracing::warn!(%error, "a sweep of abandoned uploads was cut short");
@@ -38,7 +38,7 @@ pub async fn keep_sweeping(store: Weak<Store>, lifetime: Duration) {
     }
 }
 
-fn under(root: &str, prefix: &str) -> Span {
+pub(super) fn under(root: &str, prefix: &str) -> Span {
     Span::prefix(Key::new(Space::Internal, &format!("{root}{prefix}")))
 }
 
@@ -119,11 +119,20 @@ impl Store {
                 self.abandon(&Upload::of_record(&key), &record).await?;
             }
         }
-        self.drop_orphans().await
+        self.drop_orphans("").await
     }
 
-    async fn drop_orphans(&self) -> S3Result {
-        let (mut parts, mut last) = (self.list_all(under(PARTS, "")), None);
+    /// For the purge of a prefix.
+    pub async fn drop_all_under(&self, prefix: &str) -> S3Result {
+        let mut records = self.list_all(under(RECORDS, prefix));
+        while let Some((key, record)) = records.try_next().await? {
+            self.abandon(&Upload::of_record(&key), &record).await?;
+        }
+        self.drop_orphans(prefix).await
+    }
+
+    async fn drop_orphans(&self, prefix: &str) -> S3Result {
+        let (mut parts, mut last) = (self.list_all(under(PARTS, prefix)), None);
         while let Some((key, _)) = parts.try_next().await? {
             let (upload, _) = Upload::of_part(&key);
             if last.as_ref() != Some(&upload) && self.head(&upload.record()).await?.is_none() {

@@ -183,7 +183,7 @@ async fn a_purge_ends_an_upload_that_may_have_become_an_object_and_no_other() {
     let completion = server.request("POST", &cut_short).body(&*parts);
     assert_eq!(cut_short_at_its_write(&server, completion).await, "504 InternalError");
 
-    server.s3.clone().sweep_parts().await.unwrap();
+    server.s3.clone().sweep_parts(None).await.unwrap();
     assert_eq!(server.keys_in(Space::Internal), 4);
     for (target, outcome) in [(cut_short, "404 NoSuchUpload"), (refused, "200"), (untouched, "200")] {
         assert_eq!(server.request("POST", &target).body(&*parts).send().await.outcome(), outcome);
@@ -234,7 +234,7 @@ async fn a_purge_leaves_an_upload_whose_overlapping_completions_were_all_refused
         assert_eq!(answer.outcome(), "412 PreconditionFailed");
     }
     server.store.delay(Duration::ZERO);
-    server.s3.clone().sweep_parts().await.unwrap();
+    server.s3.clone().sweep_parts(None).await.unwrap();
     oncekv_large::collect_now(server.store.clone()).await.unwrap();
     assert_eq!(server.request("POST", &target).body(parts).send().await.outcome(), "200");
     assert_eq!(server.get("/docs/a").await.body.len(), 2 << 20);

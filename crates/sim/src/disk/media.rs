@@ -187,6 +187,10 @@ impl Media {
                     self.sync_metadata();
                 })
             }
+            Job::Erase(scope) => {
+                Arc::make_mut(&mut self.index).forget_earlier_rows_of(&scope);
+                Ok(())
+            }
             Job::Compact => {
                 Arc::make_mut(&mut self.index).forget_earlier_rows();
                 Ok(())

@@ -102,7 +102,7 @@ impl Handlers {
         oncekv_large::start_collecting(service.clone(), node);
         let s3 = S3::start(service.clone(), gate.clone(), access.clone(), Default::default(), None);
         let sweeper = s3.clone();
-        let sweep_parts = Box::new(move || sweeper.clone().sweep_parts().boxed());
+        let sweep_parts = Box::new(move |prefix| sweeper.clone().sweep_parts(prefix).boxed());
         Self { http: Api::new(service, gate.clone(), access, s3.buckets(), sweep_parts), gate, s3 }
     }
 

@@ -146,6 +146,15 @@ impl Run {
                     let goes_on = stepped.step_merge(which, self.dice.pick(&[500, 8000, 1 << 20]));
                     self.coverage.hit(if goes_on { "index: a merge half done" } else { "index: a merge ended" });
                 }
+                7 if self.dice.chance(50) => {
+                    // A row's first byte is its table's.
+                    let [start, end] =
+                        [self.draw_key(), self.draw_key()].map(|row| oncekv_types::Key::from_raw(&row[1..]));
+                    let scope = oncekv_storage::disk::Scope::of(vec![oncekv_types::Span { start, end }], |_| {
+                        Default::default()
+                    });
+                    _ = stepped.index.erase(&scope).inspect_err(|error| self.excuse(error));
+                }
                 7 => _ = stepped.index.compact().inspect_err(|error| self.excuse(error)),
                 8 => snapshots.push((stepped.index.tables(), self.rows.clone())),
                 _ => stepped.tidy(self.dice.chance(50)),

@@ -66,8 +66,13 @@ impl Carrier for Simulated<'_> {
 }
 
 pub fn purge(cluster: &mut Cluster) {
+    purge_under(cluster, None);
+}
+
+fn purge_under(cluster: &mut Cluster, prefix: Option<Key>) {
     let id = cluster.dice.within(0..=u64::MAX);
-    let outcome = purge::run(&mut Simulated(cluster), id).now_or_never().expect("the cluster runs while it is asked");
+    let outcome =
+        purge::run(&mut Simulated(cluster), id, prefix).now_or_never().expect("the cluster runs while it is asked");
     assert_eq!(outcome.unwrap().problems, []);
 }
 
@@ -269,8 +274,11 @@ fn a_delta_loses_its_base_and_keeps_its_version_and_time() {
 fn purges_harm_nothing_whatever_goes_wrong() {
     fn keep_purging(cluster: &mut Cluster, rounds: u64) {
         let start = Key::new(Space::User, &Load::key(cluster.dice.within(0..48)));
-        let purges =
-            Vec::from_iter(cluster.nodes().map(|node| Request::Purge { node: cluster.id(node), purge: rounds }));
+        let purges = Vec::from_iter(cluster.nodes().map(|node| Request::Purge {
+            node: cluster.id(node),
+            purge: rounds,
+            prefix: None,
+        }));
         for request in purges.into_iter().chain([Request::DropBases(Span::all().from(&start))]) {
             let via = cluster.any_node();
             cluster.submit(via, request);
@@ -398,5 +406,36 @@ fn a_rewrite_compresses_no_key_that_is_excepted() {
         purge(cluster);
         let Ok(Response::Found { item, .. }) = cluster.get(0, "k") else { panic!("it is absent") };
         assert!(matches!(item.form, Form::Rewritten { compressed: false, .. }), "{item:?}");
+    });
+}
+
+#[test]
+fn the_purge_of_a_prefix_erases_its_values_and_names_and_spares_the_scans_and_tombstones_of_others() {
+    tell(Shape::default(), |cluster| {
+        let name = |number: usize| format!("{}/{number:02}", ["erased-account", "other-account"][number % 2]);
+        ["scanned/a", "scanned/b"].into_iter().for_each(|key| _ = version(cluster.put(0, key, 8192)));
+        // The second round dies in segments that the first purge has left clean.
+        for round in [0..30, 30..60] {
+            let puts = Vec::from_iter(round.clone().map(|number| {
+                let put = noise(cluster, &name(number), [300, 1300, 9000][number % 3], number % 2 == 0);
+                cluster.submit(0, put)
+            }));
+            assert!(cluster.run_until(secs(10), |cluster| puts.iter().all(|&put| cluster.answer(put).is_some())));
+            cluster.delete(0, &name(round.start + 1)).unwrap();
+            let scan = Scan { span: Span::prefix(Key::new(Space::User, "scanned")), folders: None };
+            let page = PageSize { entries: 1, values: true, room_bytes: u32::MAX };
+            let Response::Page(first) = insist(cluster, Request::Scan { scan, page }) else {
+                panic!("it gave no page")
+            };
+            // This one keeps values that share their blocks with the erased ones.
+            let scan = Scan { span: Span::prefix(Key::new(Space::User, "other")), folders: None };
+            insist(cluster, Request::Scan { scan, page });
+            round.step_by(2).for_each(|number| _ = cluster.delete(0, &name(number)).unwrap());
+            assert_eq!(holders(cluster, MARK).len(), 3);
+            purge_under(cluster, Some(Key::new(Space::User, "erased-account/")));
+            assert_eq!((holders(cluster, MARK), holders(cluster, b"erased-account")), (vec![], vec![]));
+            assert_eq!(holders(cluster, name(1).as_bytes()).len(), 3);
+            cluster.call(0, Request::NextPage { cursor: first.cursor.unwrap(), page }).unwrap();
+        }
     });
 }

@@ -275,7 +275,7 @@ fn a_purge_takes_a_deleted_name_from_a_stand_in_that_never_had_its_value() {
         let span = range(cluster).span;
         cluster.call(a, Request::DropBases(span)).unwrap();
         cluster.eventually("not purged", |cluster| {
-            match cluster.call(a, Request::Purge { node: cluster.id(stand_in), purge: 1 }) {
+            match cluster.call(a, Request::Purge { node: cluster.id(stand_in), purge: 1, prefix: None }) {
                 Ok(Response::Purge(PurgeProgress::Finished)) => Ok(()),
                 other => Err(format!("{other:?}")),
             }

@@ -5,25 +5,19 @@ use super::search::{disk_bytes, tenant};
 use crate::{
     Result,
     index::{Live, View},
-    model::{BLOCK, Extent, Located},
+    model::{BLOCK, Located},
 };
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
-/// `live` are all those of one segment.
-pub fn beside_dead_bytes(live: Vec<Live>) -> VecDeque<Live> {
-    let mut filled = BTreeMap::<u32, u32>::new();
-    for (block, bytes) in live.iter().flat_map(|(extent, _)| partial_blocks(*extent)) {
-        *filled.entry(block).or_default() += bytes;
-    }
-    live.into_iter().filter(|(extent, _)| partial_blocks(*extent).any(|(block, _)| filled[&block] < BLOCK)).collect()
-}
-
-/// Each block that the extent has only a part of, and the size of that part.
-fn partial_blocks(extent: Extent) -> impl Iterator<Item = (u32, u32)> {
-    let (first, last) = (extent.offset_bytes / BLOCK, (extent.end_bytes() - 1) / BLOCK);
-    let part = move |block: u32| extent.end_bytes().min((block + 1) * BLOCK) - extent.offset_bytes.max(block * BLOCK);
-    let ends = [first].into_iter().chain((last > first).then_some(last));
-    ends.map(move |block| (block, part(block))).filter(|&(_, bytes)| bytes < BLOCK)
+/// `live` are all those of one segment. Blobs that are packed together move together, or one would leave a copy of its end
+/// in the next one's block.
+pub fn beside_dead_bytes(mut live: Vec<Live>) -> VecDeque<Live> {
+    live.sort_unstable_by_key(|(extent, _)| *extent);
+    let is_whole = |bytes: u32| bytes.is_multiple_of(BLOCK);
+    let packs = live.chunk_by(|(one, _), (next, _)| one.adjoins(next) && !is_whole(next.offset_bytes));
+    let has_dead_bytes =
+        |pack: &&[Live]| !is_whole(pack[0].0.offset_bytes) || !is_whole(pack[pack.len() - 1].0.end_bytes());
+    packs.filter(has_dead_bytes).flatten().cloned().collect()
 }
 
 /// The next blobs to move, up to about `limit_bytes`. An extent leaves the list only once it is seen to be dead.
@@ -44,11 +38,14 @@ pub fn next_blobs(view: &View, left: &mut VecDeque<Live>, limit_bytes: u64) -> R
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::disk::{SegmentId, SegmentKind};
+    use crate::{
+        disk::{SegmentId, SegmentKind},
+        model::Extent,
+    };
     use oncekv_types::Key;
 
     #[test]
-    fn only_those_that_share_a_block_with_dead_bytes_move() {
+    fn only_packs_that_share_a_block_with_dead_bytes_move() {
         let moved = |bounds: &[(u32, u32)]| {
             let segment = SegmentId { number: 1, kind: SegmentKind::Log };
             let live = bounds.iter().map(|&(start, end)| (Extent::between(segment, start, end), Key::default()));
@@ -56,6 +53,6 @@ mod tests {
         };
         assert_eq!(moved(&[(0, 1500), (1500, 4096), (8192, 13000), (13000, 16384)]), []);
         assert_eq!(moved(&[(0, 1200), (1200, 2400), (4096, 8192)]), [0, 1200]);
-        assert_eq!(moved(&[(1500, 6000), (6000, 8192)]), [1500]);
+        assert_eq!(moved(&[(1500, 6000), (6000, 8192)]), [1500, 6000]);
     }
 }

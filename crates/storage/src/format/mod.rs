@@ -28,6 +28,9 @@ mod golden;
 pub mod header;
 mod place;
 pub mod rows;
+mod scope;
+
+pub use scope::Scope;
 
 use crate::{
     Result,

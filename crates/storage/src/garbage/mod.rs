@@ -120,6 +120,10 @@ impl Garbage {
         self.pins.newest()
     }
 
+    pub fn pins_keeping(&self, scope: &crate::disk::Scope) -> Vec<PinId> {
+        self.pins.keeping(scope)
+    }
+
     pub fn oldest_pin(&self) -> Option<PinId> {
         self.pins.oldest()
     }

@@ -197,6 +197,15 @@ impl Pins {
         self.pins.get_max().map(|&(id, _)| id)
     }
 
+    /// Those that may keep dead bytes of these keys. An extent of any key may, if it shares a block.
+    pub fn keeping(&self, scope: &crate::disk::Scope) -> Vec<PinId> {
+        let is_packed = |dead: &Dead| dead.extent.own_blocks() != Some(dead.extent);
+        let holds_packed = |id| self.held.get(id).is_some_and(|held| held.dead.iter().any(is_packed));
+        let keeping =
+            self.pins.iter().filter(|(id, pin)| pin.spans.iter().any(|span| scope.overlaps(span)) || holds_packed(*id));
+        keeping.map(|(&id, _)| id).collect()
+    }
+
     pub fn oldest(&self) -> Option<PinId> {
         self.pins.get_min().map(|&(id, _)| id)
     }

@@ -37,6 +37,8 @@ pub struct Segment {
     pub stranded: u32,
     /// Held on the file system.
     pub backed: u32,
+    /// Its free blocks are zeros, and no other has dead bytes but those that are busy. A start doesn't know that.
+    pub is_clean: bool,
 }
 
 impl Segment {
@@ -187,7 +189,7 @@ impl Segments {
 
     pub fn insert(&mut self, id: SegmentId, size: u32, state: State) {
         self.accounts.insert(id, Account::default());
-        self.update(id, |segment| *segment = Segment { state, size, backed: size, ..*segment });
+        self.update(id, |segment| *segment = Segment { state, size, backed: size, is_clean: true, ..*segment });
     }
 
     pub fn remove(&mut self, id: SegmentId) {
@@ -211,6 +213,10 @@ impl Segments {
 
     pub fn set_backed(&mut self, id: SegmentId, backed: u32) {
         self.update(id, |segment| segment.backed = backed);
+    }
+
+    pub fn set_clean(&mut self, id: SegmentId, is_clean: bool) {
+        self.update(id, |segment| segment.is_clean = is_clean);
     }
 
     pub fn set_stranded(&mut self, id: SegmentId, stranded: u32) {
@@ -242,6 +248,7 @@ impl Segments {
     pub fn release(&mut self, extent: Extent) {
         self.change(extent.segment, |account| {
             account.let_go(extent);
+            account.segment.is_clean = false;
             if account.segment.live + account.segment.busy == 0 {
                 account.segment.stranded = 0;
             }

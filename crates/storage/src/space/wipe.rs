@@ -46,6 +46,8 @@ impl Space {
         self.open.close(id);
         let was_retired = self.segments[id].state == State::Retired;
         self.segments.set_state(id, State::Reserved);
+        // So that what is released from now on is noticed.
+        self.segments.set_clean(id, true);
         let survey = Survey::start(id, &self.segments, index, jobs);
         let job = survey.job();
         Some((
@@ -79,7 +81,15 @@ impl Space {
         Ok(Some(jobs.start(job, Task::Erase)))
     }
 
-    pub fn end_wipe(&mut self, Wipe { id, was_retired, is_punched, is_syncing, .. }: Wipe, jobs: &mut Jobs) {
+    pub fn end_wipe(
+        &mut self,
+        Wipe { id, was_retired, is_punched, is_syncing, .. }: Wipe,
+        has_failed: bool,
+        jobs: &mut Jobs,
+    ) {
+        if has_failed || self.segments[id].stranded > 0 {
+            self.segments.set_clean(id, false);
+        }
         // A file that could not be punched may be missing, and must not be made anew.
         if was_retired || is_punched != is_syncing {
             self.segments.set_state(id, State::Retired);

@@ -8,13 +8,15 @@
 //! | In the journal | All that replay doesn't need is overwritten |
 //! | In the index's tables | They are rewritten |
 //!
+//! Rows outside its [`Scope`] are left alone, and so are most pins. Nothing tells whose a dead blob was, so it visits each segment that has any.
+//!
 //! Each step is safe to crash in. Nothing is remembered of an erasure, so after a crash it has to begin again.
 
 use super::Store;
 use crate::{
     Result,
     cleanup::unpack,
-    disk::{BLOCK_BYTES, DiskError, Done, FileId, Job, JobId, Output, Region, Run, SegmentId},
+    disk::{BLOCK_BYTES, DiskError, Done, FileId, Job, JobId, Output, Region, Run, Scope, SegmentId},
     garbage::PinId,
     index::Live,
     jobs::Task,
@@ -54,7 +56,8 @@ enum Stage {
     Write(VecDeque<Live>),
     Moved(VecDeque<Live>),
     Unpin(Option<PinId>),
-    Sift,
+    Sift(Option<PinId>),
+    Sifted(Option<PinId>),
     Checkpoint(Option<u64>),
     Choose,
     Wipe(Wipe),
@@ -74,6 +77,7 @@ impl Stage {
 
 pub(super) struct Erasure {
     stage: Stage,
+    scope: Scope,
     /// Those that the current pass has yet to visit.
     segments: VecDeque<SegmentId>,
     /// The next step waits for this job of its own, for all the jobs up to `after`, and until `resume_at`.
@@ -87,7 +91,16 @@ pub(super) struct Erasure {
 impl Erasure {
     pub fn new() -> Self {
         let (stage, segments, at) = (Stage::Ended, VecDeque::new(), Moment::default());
-        Self { stage, segments, job: None, after: JobId(0), resume_at: at, progress_at: at, failure: None }
+        Self {
+            stage,
+            scope: Scope::all(),
+            segments,
+            job: None,
+            after: JobId(0),
+            resume_at: at,
+            progress_at: at,
+            failure: None,
+        }
     }
 
     pub fn is_under_way(&self) -> bool {
@@ -106,16 +119,18 @@ impl Erasure {
 
 impl Store {
     /// None may be under way. Every entry that was appended before the last of those blobs died must have been taken.
-    pub fn start_erasing(&mut self) {
+    pub fn start_erasing(&mut self, scope: Scope) {
         assert!(!self.erasure.is_under_way(), "two erasures at once");
-        self.erasure = Erasure { stage: Stage::Begun, progress_at: self.now, ..Erasure::new() };
+        self.erasure = Erasure { stage: Stage::Begun, scope, progress_at: self.now, ..Erasure::new() };
         self.await_all_jobs();
     }
 
     pub fn erasing(&self) -> Erasing {
         Erasing::UnderWay(match self.erasure.stage {
             Stage::Ended => return self.erasure.failure.clone().map_or(Erasing::Finished, Erasing::Failed),
-            Stage::Unpin(_) | Stage::Sift | Stage::Checkpoint(_) => "waiting for scans and a checkpoint",
+            Stage::Unpin(_) | Stage::Sift(_) | Stage::Sifted(_) | Stage::Checkpoint(_) => {
+                "waiting for scans and a checkpoint"
+            }
             Stage::Choose | Stage::Wipe(_) => "erasing free blocks",
             Stage::Journal(_) => "erasing the journal",
             Stage::SyncFolder | Stage::Synced => "rewriting the index",
@@ -157,12 +172,14 @@ impl Store {
             Stage::Read(_) | Stage::Write(_) => unreachable!("the end of its job moves it on"),
             Stage::Moved(left) => self.locate(move || Ok(left)),
             Stage::Unpin(newest) => self.unpin_through(newest),
-            Stage::Sift => {
+            Stage::Sift(newest) => {
                 self.cleanup.forget_deleted_keys(self.index.view())?;
                 self.garbage.sift(self.now, true, &self.settings, &mut self.jobs);
                 self.await_all_jobs();
-                Stage::Checkpoint(None)
+                Stage::Sifted(newest)
             }
+            Stage::Sifted(newest) if self.pins_in_the_way(newest).is_empty() => Stage::Checkpoint(None),
+            Stage::Sifted(newest) => Stage::Unpin(newest),
             Stage::Checkpoint(None) => Stage::Checkpoint(Some(self.request_checkpoint())),
             Stage::Checkpoint(Some(number)) if self.checkpointed() < number => {
                 if self.checkpoints.has_failed() {
@@ -230,7 +247,8 @@ impl Store {
     }
 
     fn begin_pass(&mut self, stage: Stage) -> Stage {
-        self.erasure.segments = self.space.segments().iter().map(|(id, _)| id).collect();
+        let suspects = self.space.segments().iter().filter(|(_, segment)| !segment.is_clean || segment.busy > 0);
+        self.erasure.segments = suspects.map(|(id, _)| id).collect();
         self.erasure.progress_at = self.now;
         stage
     }
@@ -278,22 +296,26 @@ impl Store {
     }
 
     /// Later pins can't need what is dead by now.
+    fn pins_in_the_way(&self, newest: Option<PinId>) -> Vec<PinId> {
+        self.garbage.pins_keeping(&self.erasure.scope).into_iter().filter(|&pin| Some(pin) <= newest).collect()
+    }
+
     fn unpin_through(&mut self, newest: Option<PinId>) -> Stage {
-        while let Some(oldest) = self.garbage.oldest_pin().filter(|&oldest| Some(oldest) <= newest) {
+        for pin in self.pins_in_the_way(newest) {
             if self.now - self.erasure.progress_at < GRACE {
                 self.erasure.resume_at = self.now + PAUSE;
                 return Stage::Unpin(newest);
             }
-            self.garbage.unpin(oldest);
+            self.garbage.unpin(pin);
         }
         // A sift that is under way may give extents to those pins.
         self.await_all_jobs();
-        Stage::Sift
+        Stage::Sift(newest)
     }
 
     fn wipe_next_segment(&mut self) -> Stage {
         let Some(id) = self.erasure.segments.pop_front() else { return Stage::Journal(0) };
-        if self.space.segments().get(id).is_none() {
+        if self.space.segments().get(id).is_none_or(|segment| segment.is_clean) {
             return Stage::Choose;
         }
         let Some((wipe, job)) = self.space.begin_wipe(id, self.log.queued_bytes(), &self.index, &mut self.jobs) else {
@@ -312,7 +334,7 @@ impl Store {
         if self.erasure.job.is_some() {
             return Ok(Stage::Wipe(wipe));
         }
-        self.space.end_wipe(wipe, &mut self.jobs);
+        self.space.end_wipe(wipe, self.erasure.failure.is_some(), &mut self.jobs);
         self.erasure.progress_at = self.now;
         Ok(Stage::Choose)
     }
@@ -320,7 +342,7 @@ impl Store {
     fn overwrite_journal(&mut self, from: u64) -> Stage {
         let end_bytes = seal::ring_bytes(self.settings.journal_bytes);
         if from >= end_bytes {
-            self.start_step(Job::Compact);
+            self.start_step(Job::Erase(self.erasure.scope.clone()));
             return Stage::SyncFolder;
         }
         let to = end_bytes.min(from + JOURNAL_STEP_BYTES);

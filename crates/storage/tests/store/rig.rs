@@ -100,7 +100,7 @@ impl Disk for Memory {
                     None => _ = rows.0.remove(key),
                 }
             }),
-            Job::Compact => {
+            Job::Compact | Job::Erase(_) => {
                 *index_bytes =
                     index_bytes.map(|_| rows.0.iter().map(|(key, row)| (key.len() + row.len()) as u64).sum());
             }

@@ -183,7 +183,7 @@ fn a_running_store_seals_its_journal_again_once_it_needs_none_of_it() {
 #[test]
 fn neither_a_purge_nor_another_length_breaks_the_seal() {
     let mut rig = with_puts();
-    rig.store.start_erasing();
+    rig.store.start_erasing(oncekv_storage::disk::Scope::all());
     (0..20).for_each(|_| rig.tick());
     assert_eq!(rig.store.erasing(), oncekv_storage::Erasing::Finished);
     for journal_bytes in [4 * MIB, 2 * MIB, 3 * MIB, 3 * MIB] {
