@@ -13,7 +13,9 @@ from changes import changes
 from cluster import Cluster, Figures, Results
 from deaths import silent_deaths, stand_in
 from disk import run
+from mirror import mirror
 from overload import TRIALS
+from purge import purge
 from scale import loss, scale
 
 # Gigabytes of live values on a 4 GiB disk, by the percentage that they fill.
@@ -244,6 +246,11 @@ CASES: dict[str, Callable[[Cluster], Results]] = {
     **{f"{s}-delete": partial(delete, s) for s in SHAPES},
     **{f"{s}-uncapped-{n}x{w}": partial(uncapped, s, n, w) for s in RATES for n in (1, 3) for w in (32, 256)},
     "changes": changes,
+    "mirror-autosave": partial(mirror, "--workload=autosave --load=800MB"),
+    "mirror-edits": partial(mirror, "--workload=autosave --load=800MB --edits"),
+    "mirror-documents": partial(mirror, "--workload=half-text --load=1GB"),
+    "mirror-small": partial(mirror, "--size=8KiB --load=1GB --zipf=0"),
+    "purge": purge,
     **{f"{case.__name__}-{n}": partial(case, n) for case in (scale, loss, backup) for n in (3, 12, 40, 120)},
     **{f"loss-in-zones-{n}": partial(loss, n, zones=3) for n in (12, 30, 60)},
     "zone-returns": partial(zones.under_load, zones.returns),
