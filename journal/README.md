@@ -34,6 +34,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [The change feed](change-feed.md) | A scan since a point: finding the changes, idle ranges, and waiting |
 | [Shared blobs](shared-blobs.md) | Copies that write no value, and what damage does to their owners |
 | [Incremental backups](incremental-backups.md) | Backups that cost what changed, and what they do once a point is gone |
+| [The mirror](mirror.md) | Tickets from the target keep many workers in order, with no clock |
 | [Purge](purge.md) | How deleted values are erased, and how a prefix is deleted |
 | [Formats](formats.md) | CBOR with numbered fields, and one active format for the cluster |
 | [One earlier release](one-earlier-release.md) | Links only from format 4 on; older folders are raised at a full stop |

@@ -72,3 +72,24 @@ A range's bound is the beginning of a key's name too, and only a merge removes i
 in a large cluster, for good. So `purge` succeeds, and names the bounds that no live key begins with.
 
 The manifest was also overwritten in place and never cut, so the end of a longer one could keep a key at which a merge had paused.
+
+## One prefix
+
+Erasing one account should not cost the whole disk. The index is sorted by key, so `--prefix` rewrites only the tables that overlap the prefix. It
+rewrites deltas and moves bounds only there, too. The log is harder, because a free block has no owner. These were reasoned, not measured:
+
+| Option | Why not, or why |
+|---|---|
+| A row for each dead blob, under its key | One more index write for every overwrite, on every cluster, for a rare command |
+| A trail of former places in the key's row | It grows with each save, and must outlive the key |
+| A Bloom filter of prefixes for each segment | It must be durable before the blob is, and nobody knows how long a prefix will be |
+| Zeros over the dead part of a shared block | A torn write would harm a live value |
+| **Pass over the segments in which nothing has died since they were erased** | Chosen. It is a flag in memory, and costs writes nothing |
+
+So the log's share follows all deletes since the last purge, not only the prefix's, and the first purge after a restart visits every segment.
+A repeat was at first no quicker: a value that moved out of a shared block left a dead copy beside its other neighbour. Values that share blocks now move together.
+
+Searching the raw files found two leaks before the option was released. A scan of *other* keys held a block that a dead value shared. And the receipt
+of `rm -r ada/` is filed under the key `ada`, just outside the prefix.
+
+Bounds are now [moved](bugs/purge-leaves-a-bound.md), which supersedes the paragraph on them above.

@@ -159,7 +159,7 @@ pub struct Notes {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub struct Progress {
-    /// The target has every write that the source had acknowledged this long ago. Until it first has, this is the mirror's age.
+    /// The target has every write that the source had acknowledged this long ago. Until it first has, this is infinite.
     pub lag_seconds: f64,
     pub parts: u64,
     pub parts_comparing: u64,
@@ -200,12 +200,11 @@ impl Notes {
 
     /// `None` if there is no plan.
     pub fn progress(&self) -> Option<Progress> {
-        let (mut progress, planned_unix_ms) = (Progress::default(), self.plan()?.1.unix_ms);
+        let mut progress = self.plan().map(|_| Progress::default())?;
         for (span, note) in self.spans() {
             let part = note.map(|(part, _)| part).filter(|part| part.span == span);
-            let current_unix_ms = part.and_then(|part| part.current_unix_ms).unwrap_or(planned_unix_ms);
-            progress.lag_seconds =
-                progress.lag_seconds.max(self.now_unix_ms.saturating_sub(current_unix_ms) as f64 / 1e3);
+            let lag_ms = part.and_then(|part| Some(self.now_unix_ms.saturating_sub(part.current_unix_ms?)));
+            progress.lag_seconds = progress.lag_seconds.max(lag_ms.map_or(f64::INFINITY, |ms| ms as f64 / 1e3));
             progress.parts += 1;
             progress.parts_comparing += u64::from(part.is_none_or(|part| part.compares_from.is_some()));
             progress.conflicts += part.map_or(0, |part| part.conflicts);
@@ -232,6 +231,9 @@ mod tests {
         let spans =
             notes.spans().into_iter().map(|(it, note)| format!("{}-{}{}", it.start, it.end, note.map_or("?", |_| "")));
         assert_eq!(Vec::from_iter(spans), ["-b?", "b-d", "d-f", "f-m?", "m-x?", "x-"]);
-        assert_eq!(notes.progress(), Some(Progress { lag_seconds: 10.0, parts: 6, parts_comparing: 4, conflicts: 0 }));
+        assert_eq!(
+            notes.progress(),
+            Some(Progress { lag_seconds: f64::INFINITY, parts: 6, parts_comparing: 4, conflicts: 0 })
+        );
     }
 }

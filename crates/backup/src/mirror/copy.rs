@@ -42,6 +42,7 @@ pub struct Memory {
     /// What it has written since its last whole pass, and in that.
     written: [HashSet<u64>; 2],
     pub conflicts: HashSet<u64>,
+    overtaken: HashSet<String>,
     /// A write may yet apply.
     pub needs_fence: bool,
 }
@@ -85,7 +86,7 @@ impl Wanted {
     fn new((key, reason): (String, Reason)) -> Self {
         let (size, has_base) = match &reason {
             Reason::Changed(source) => (source.as_ref().map(|it| it.size), true),
-            Reason::Written(_) => (None, false),
+            Reason::Overtaken | Reason::Written(_) => (None, false),
             Reason::Differs { source, .. } => (source.as_ref().map(|it| it.size), false),
         };
         Self { key, reason, room_bytes: size.map_or(0, room_for), has_base }
@@ -105,8 +106,9 @@ pub struct Copier<'a> {
     pub link: &'a Link,
     pub permission: &'a Permission,
     pub memory: &'a Mutex<Memory>,
-    /// Unless it is in doubt: a point of the source since which it has lost nothing, as far as is known.
-    pub source_point: Option<&'a str>,
+    /// That of this pass, once its changes have been listed.
+    pub source_point: &'a str,
+    pub doubts_source: bool,
     pub is_bulk: bool,
 }
 
@@ -137,6 +139,13 @@ impl Copier<'_> {
         }
     }
 
+    /// The next pass would hear of them too. But this one must not end with a value from before it began.
+    pub async fn copy_overtaken(&self) -> Result<()> {
+        let keys = std::mem::take(&mut self.memory().overtaken);
+        self.copy(futures_util::stream::iter(Vec::from_iter(keys.into_iter().map(|key| Ok((key, Reason::Overtaken))))))
+            .await
+    }
+
     async fn copy_batch(&self, mut left: Vec<Wanted>) -> Result<()> {
         let _job = self.link.jobs.acquire().await?;
         let mut round = Round::default();
@@ -160,10 +169,12 @@ impl Copier<'_> {
 
     async fn try_batch(&self, batch: Vec<Wanted>, has_bases: bool, round: &mut Round) -> Result<()> {
         let mut found = self.read(&batch, has_bases).await?;
-        let may_lose = batch
-            .iter()
-            .any(|it| matches!(it.reason, Reason::Written(Some(_)) | Reason::Differs { target: Some(_), .. }));
-        let trusts_source = self.link.overwrites || (may_lose && self.has_lost_nothing().await?);
+        let may_lose = |it: &Wanted| {
+            matches!(it.reason, Reason::Overtaken | Reason::Written(Some(_)) | Reason::Differs { target: Some(_), .. })
+        };
+        if batch.iter().any(may_lose) {
+            self.check_source().await?;
+        }
         let (mut sent, mut body) = (Vec::new(), Vec::new());
         for wanted in batch {
             let Some(stored) = found.remove(&Key::user(&wanted.key)?) else {
@@ -171,7 +182,7 @@ impl Copier<'_> {
                 continue;
             };
             match &stored.item {
-                item if !self.is_to_send(&wanted, item.as_ref(), trusts_source) => {}
+                item if !self.is_to_send(&wanted, item.as_ref()) => {}
                 Some(item) if item.attributes.contains_key(PIECES) => {
                     let (written, size) = self.copy_pieces(&wanted.key, item.version.to_string()).await?;
                     self.account(wanted, Some((item.version.to_string(), size)), written, round);
@@ -218,24 +229,23 @@ impl Copier<'_> {
         Ok(found)
     }
 
-    /// Whether `recover` has left the source alone until now, and so until after what has been read.
-    async fn has_lost_nothing(&self) -> Result<bool> {
-        if self.source_point.is_none() {
-            return Ok(false);
-        }
+    /// Fails unless `recover` has left the source alone until now, and so until after what has been read.
+    async fn check_source(&self) -> Result<()> {
         let (changes, forgotten) =
-            listing::changes(&self.link.source, &self.permission.seen.span, self.source_point).await?;
+            listing::changes(&self.link.source, &self.permission.seen.span, Some(self.source_point)).await?;
         ensure!(forgotten != Forgotten::All, "the source has just been through `recover`");
-        listing::point_after(&self.link.source, changes).await.map(|_| true)
+        listing::point_after(&self.link.source, changes).await.map(drop)
     }
 
-    fn is_to_send(&self, Wanted { key, reason, .. }: &Wanted, item: Option<&Item>, trusts_source: bool) -> bool {
+    fn is_to_send(&self, Wanted { key, reason, .. }: &Wanted, item: Option<&Item>) -> bool {
         let is = |listed: &Listed| item.is_some_and(|item| item.version.to_string() == listed.version);
         let follows = |listed: &Listed| item.is_some_and(|item| item.modified_unix_ms > listed.modified_unix_ms);
         match reason {
-            Reason::Changed(None) => true,
-            // Otherwise the next pass hears of it, and of why.
-            Reason::Changed(Some(listed)) => is(listed) || follows(listed),
+            Reason::Changed(Some(listed)) if !is(listed) && !follows(listed) => {
+                self.memory().overtaken.insert(key.clone());
+                false
+            }
+            Reason::Changed(_) | Reason::Overtaken => true,
             // It may be one of the target's own last writes before a switch, which must become the mirror's.
             Reason::Written(Some(target)) if is(target) && self.permission.replaces.is_some() => true,
             Reason::Written(target) | Reason::Differs { target, .. } => match target {
@@ -243,7 +253,7 @@ impl Copier<'_> {
                     self.memory().conflicts.remove(&digest(key, None));
                     false
                 }
-                Some(target) if !trusts_source && !follows(target) => {
+                Some(target) if self.doubts_source && !self.link.overwrites && !follows(target) => {
                     self.memory().note_conflict(
                         key,
                         "the source has no later value, and may have lost this one or never had it",
@@ -262,7 +272,7 @@ impl Copier<'_> {
             (if value.is_some() { &copied.keys } else { &copied.deleted }).fetch_add(1, Relaxed);
             copied.bytes.fetch_add(value.as_ref().map_or(0, |&(_, size)| size), Relaxed);
             if let Reason::Written(None) = wanted.reason {
-                warn(format_args!("{:?} was deleted at the target, and has been copied again", wanted.key));
+                warn(format_args!("{:?} was missing at the target, and has been copied again", wanted.key));
             }
         }
         match written {

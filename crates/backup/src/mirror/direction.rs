@@ -87,7 +87,7 @@ async fn turn_round(opposite: &Notes, target: &Site, generation: u64) -> Result<
 
 /// Nothing is known of how the two sites differ there.
 pub fn unknown_part(generation: u64, span: Span) -> Part {
-    Part { generation, compares_from: Some(span.start.clone()), doubts_source: true, span, ..Part::default() }
+    Part { generation, compares_from: Some(span.start.clone()), span, ..Part::default() }
 }
 
 /// Once it has returned, no worker's change applies, however long that has stalled. Gives how far the mirror had got.

@@ -4,7 +4,7 @@ use super::link::{Link, Site};
 use crate::span::Span;
 use anyhow::{Context, Result};
 use oncekv_api::SINCE_NOW;
-use oncekv_client::{Change, Changes, Record};
+use oncekv_client::{Change, Changes, Record, Scan};
 
 /// One step of a comparison lists this many keys at most, and ends early after this many differences, or bytes of theirs.
 const STEP_KEYS: usize = 100_000;
@@ -40,6 +40,8 @@ pub async fn next(site: &Site, changes: &mut Changes) -> Result<Option<(String, 
 pub enum Reason {
     /// The source's changes have this value for it, or a delete.
     Changed(Option<Listed>),
+    /// By the time that it was read, it had changed again, and not for a later value.
+    Overtaken,
     /// The target's changes have this, and this worker didn't write it.
     Written(Option<Listed>),
     /// A comparison found these.
@@ -73,6 +75,10 @@ pub async fn changes(site: &Site, span: &Span, since: Option<&str>) -> Result<(C
 pub async fn point_after(site: &Site, mut changes: Changes) -> Result<String> {
     while changes.next().await.context(site.name)?.is_some() {}
     Ok(changes.point().context("a scan ended without a point")?.into())
+}
+
+pub async fn has_keys(site: &Site, scan: Scan) -> Result<bool> {
+    Ok(next(site, &mut scan.limit(1).changes().await.context(site.name)?).await?.is_some())
 }
 
 pub async fn point_now(site: &Site, span: &Span) -> Result<String> {

@@ -110,10 +110,22 @@ impl Worker {
         let (mut changes, forgotten) = listing::changes(&link.source, &span, self.part.source_point.as_deref()).await?;
         if forgotten != Forgotten::Nothing {
             self.part.compares_from = Some(span.start.clone());
-            self.part.doubts_source |= forgotten == Forgotten::All;
+        }
+        if forgotten == Forgotten::All {
+            // The point is noted before anything is copied, so that every later delete of such a key is heard of.
+            self.part.doubts_source = listing::has_keys(&link.target, link.target.scan(&span)).await?;
+            self.part.source_point = Some(listing::point_after(&link.source, changes).await?);
+            return Ok(());
         }
         let memory = &self.memory;
-        let mut copier = Copier { link, permission, memory, source_point: None, is_bulk: false };
+        let mut copier = Copier {
+            link,
+            permission,
+            memory,
+            source_point: "",
+            doubts_source: self.part.doubts_source,
+            is_bulk: false,
+        };
         let listed = stream::try_unfold(&mut changes, |changes| async move {
             Ok(listing::next(&link.source, changes).await?.map(|change| (change, changes)))
         });
@@ -126,7 +138,8 @@ impl Worker {
         copier.copy(unsent.map_ok(|(key, value)| (key, Reason::Changed(value))).boxed()).await?;
         let source_point = listing::point_after(&link.source, changes).await?;
 
-        copier.source_point = Some(&*source_point).filter(|_| !self.part.doubts_source);
+        copier.source_point = &source_point;
+        copier.copy_overtaken().await?;
         copier.copy(stream::iter(written.into_iter().map(Ok))).await?;
         if let Some(start) = self.part.compares_from.clone() {
             let (differences, next) = listing::differences(link, &Span { start, ..span }).await?;

@@ -77,7 +77,7 @@ impl Copier {
                     }
                     let is_in_use = registry == BUCKETS
                         && to.is_none()
-                        && link.target.client.scan(&keys).limit(1).await?.next().await?.is_some();
+                        && super::listing::has_keys(&link.target, link.target.client.scan(&keys)).await?;
                     if is_in_use {
                         continue;
                     }

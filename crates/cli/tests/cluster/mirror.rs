@@ -140,7 +140,7 @@ fn a_mirror_keeps_and_names_what_others_wrote_at_the_target_until_it_is_told_to_
     remove(&source, "b");
     let ran = mirror(&source, &target, "--once");
     ran.fails_with("5 conflicting values");
-    ran.fails_with("was deleted at the target");
+    ran.fails_with("was missing at the target");
     assert_eq!(
         values(&target, ["a", "b", "c", "d", "only", "new"]),
         ["own", "own", "first and own", "first", "own", "second"]
@@ -257,14 +257,9 @@ fn late_write_is_refused(meanwhile: impl Fn(&Cluster, &Cluster)) {
     let running = Running::start(&source, &target, "mirror.log");
     until("the mirror has caught up", || last_report(&source, "mirror.log")["parts_comparing"] == 0);
     let ((tell, told), (release, released)) = (mpsc::channel(), mpsc::channel());
-    let first = Mutex::new(Some((tell, released)));
-    relay.set(move |line| {
-        let held = first.lock().unwrap().take_if(|_| line.contains("/mirror/write"));
-        if let Some((tell, released)) = held {
-            tell.send(()).unwrap();
-            released.recv().unwrap()
-        }
-        Verdict::Pass
+    before_next(&relay, "/mirror/write", move || {
+        tell.send(()).unwrap();
+        released.recv().unwrap()
     });
     put(&source, "late", "old");
     told.recv().unwrap();
@@ -274,7 +269,7 @@ fn late_write_is_refused(meanwhile: impl Fn(&Cluster, &Cluster)) {
         target.node(1).get("/metrics").text().lines().filter(|it| it.contains("\"mirror_write\"")).collect::<String>()
     };
     let before = requests();
-    release.send(()).unwrap();
+    release.send(Verdict::Pass).unwrap();
     until("the late request is answered", || requests() != before);
     assert_eq!(values(&target, ["late"]), ["-"]);
 }
@@ -290,6 +285,67 @@ fn a_stalled_worker_s_write_does_not_bring_back_a_key_that_its_successor_found_d
 #[test]
 fn a_stalled_worker_s_write_does_not_reach_a_target_that_has_taken_over() {
     late_write_is_refused(|source, target| _ = mirror(source, target, "--promote").text());
+}
+
+/// Has the next request with these words in its first line wait for `meanwhile`.
+fn before_next(relay: &Relay, words: &'static str, meanwhile: impl FnOnce() -> Verdict + Send + 'static) {
+    let first = Mutex::new(Some(meanwhile));
+    relay.set(move |line| {
+        let meanwhile = first.lock().unwrap().take_if(|_| line.contains(words));
+        meanwhile.map_or(Verdict::Pass, |run| run())
+    });
+}
+
+#[test]
+fn a_key_that_is_deleted_after_a_first_copy_broke_off_is_deleted_at_the_target() {
+    let (source, (relay, target)) = (Cluster::start("--nodes 1"), Relay::with_cluster());
+    put(&source, "a b", "first");
+    let node = source.node(1);
+    before_next(&relay, "/mirror/write", move || {
+        node.send("DELETE", &kv("a"), &[], b"");
+        Verdict::CutAfter(1)
+    });
+    mirror(&source, &target, "--once").text();
+    assert_eq!(values(&target, ["a", "b"]), ["-", "first"]);
+}
+
+#[test]
+fn a_key_that_is_deleted_between_its_listing_and_its_read_is_deleted_in_that_same_pass() {
+    let ((relay, source), target) = (Relay::with_cluster(), Cluster::start("--nodes 1"));
+    put(&source, "a", "first");
+    mirror(&source, &target, "--once").text();
+    put(&source, "a", "second");
+    let ([from, to], (tell, told)) = ([&source, &target].map(|site| site.node(1)), mpsc::channel());
+    let passes = move || {
+        ureq::get(format!("http://127.0.0.1:{}/v1/mirror", to.port))
+            .config()
+            .proxy(None)
+            .build()
+            .call()
+            .unwrap()
+            .body_mut()
+            .read_to_string()
+            .unwrap()
+            .split_once("\"passes\":")
+            .unwrap()
+            .1
+            .split(',')
+            .next()
+            .unwrap()
+            .to_owned()
+    };
+    let read_in = Mutex::new(None);
+    relay.set(move |line| {
+        let mut read_in = read_in.lock().unwrap();
+        if line.contains("/mirror/read") && read_in.replace(passes()).is_none() {
+            from.send("DELETE", &kv("a"), &[], b"");
+        } else if line.contains("since=") && read_in.as_ref().is_some_and(|pass| *pass != passes()) {
+            tell.send(to.get(&kv("a")).status).unwrap();
+        }
+        Verdict::Pass
+    });
+    mirror(&source, &target, "--once").text();
+    assert_eq!(told.recv().unwrap(), 404);
 }
 
 #[test]
