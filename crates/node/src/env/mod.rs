@@ -9,6 +9,7 @@ mod lasting_routes;
 mod links;
 mod peers;
 mod progress;
+mod read_rounds;
 mod roll;
 mod routes;
 mod rules;
@@ -37,6 +38,8 @@ use oncekv_wire::{Message, Op, Refusal, Reply, Vitals};
 pub use peers::{PeerNews, Peers};
 use progress::{HeardProgress, OwnProgress};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
+pub use read_rounds::Question;
+use read_rounds::ReadRounds;
 use roll::Roll;
 use routes::Routes;
 use rules::RulesCopy;
@@ -63,6 +66,7 @@ pub struct Env {
     pub rules: RulesCopy,
     pub waiters: Waiters,
     pub change_waiters: ChangeWaiters,
+    pub read_rounds: ReadRounds,
     pub waits: Waits,
     pub past_dates: PastDates,
     pub formats: FormatKeeper,
@@ -108,6 +112,7 @@ impl Env {
             rules: RulesCopy::default(),
             waiters,
             change_waiters: ChangeWaiters::default(),
+            read_rounds: ReadRounds::default(),
             waits: Waits::default(),
             past_dates,
             formats,

@@ -31,6 +31,7 @@ mod mirror;
 mod overload;
 mod placement;
 mod purge;
+mod read_rounds;
 mod reboots;
 mod receipts;
 mod replaced_disks;
