@@ -105,7 +105,9 @@ pub fn find(view: &View, start: &Key, owner: &Key, idempotency_key: &str) -> Res
     }
     let receipt_key = key(owner, idempotency_key);
     match records::receipt(view, &receipt_key)? {
-        None => Ok(records::receipt(view, &anonymous_key(start, &receipt_key))?.map(|it| mask(it, &receipt_key))),
+        None if view.may_have_binary_receipts() => {
+            Ok(records::receipt(view, &anonymous_key(start, &receipt_key))?.map(|it| mask(it, &receipt_key)))
+        }
         named => Ok(named),
     }
 }
@@ -137,6 +139,9 @@ pub(super) fn copy_anonymous(store: &mut Store, from: &Key, to: &Key) -> Result<
 /// About how many anonymous receipts the range that begins at `start` has, if that is no more than [`MOST_TO_COPY`]. Digests
 /// are spread evenly, so it counts only those that begin with a zero.
 fn count_anonymous(view: &View, start: &Key) -> usize {
+    if !view.may_have_binary_receipts() {
+        return 0;
+    }
     let [first, end] = [0, 1].map(|byte| filed_under(start, &[ANONYMOUS, byte]));
     256 * records::receipts(view, &first, &end).take(MOST_TO_COPY / 256 + 1).count()
 }

@@ -1,4 +1,4 @@
-//! The changes to items between two checkpoints.
+//! The changes to items, or to receipts, between two checkpoints.
 //!
 //! Each write makes one, so the loop does the least that it can: it files the record under its key's hash, as it is.
 //! The checkpoint's job encodes the records, and whoever first reads a span puts the keys in order.
@@ -11,6 +11,7 @@ use oncekv_types::{Key, Span};
 use parking_lot::{Mutex, RwLock};
 use std::{
     collections::BTreeMap,
+    ops::Deref,
     sync::{Arc, Weak},
 };
 
@@ -18,39 +19,37 @@ use std::{
 const STEP_KEYS: usize = 32;
 
 /// `None` if the key has been deleted.
-pub type Change = Option<Arc<Record>>;
+pub type Change<V = Arc<Record>> = Option<V>;
 
-#[derive(Clone, Default)]
-pub struct Layer {
-    shared: Arc<Shared>,
+#[derive(Clone)]
+pub struct Layer<V = Arc<Record>> {
+    shared: Arc<Shared<V>>,
     /// How many of the changes it sees.
     changes: usize,
 }
 
-#[derive(Default)]
-struct Shared {
-    written: RwLock<Written>,
+struct Shared<V> {
+    written: RwLock<Written<V>>,
     /// The first keys of `Written::latest`, each with its place there.
     ordered: Mutex<BTreeMap<Key, usize>>,
 }
 
-#[derive(Default)]
-struct Written {
+struct Written<V> {
     /// In the order of the keys' first changes.
-    latest: IndexMap<Key, Numbered, foldhash::fast::RandomState>,
-    replaced: Vec<Numbered>,
+    latest: IndexMap<Key, Numbered<V>, foldhash::fast::RandomState>,
+    replaced: Vec<Numbered<V>>,
 }
 
-struct Numbered {
+struct Numbered<V> {
     number: usize,
-    change: Change,
+    change: Change<V>,
     /// Where the key's change before it is in `Written::replaced`.
     earlier: Option<u32>,
 }
 
-impl Written {
+impl<V> Written<V> {
     /// The last change that is among the first `changes`, from this one back.
-    fn seen<'a>(&'a self, mut numbered: &'a Numbered, changes: usize) -> Option<&'a Change> {
+    fn seen<'a>(&'a self, mut numbered: &'a Numbered<V>, changes: usize) -> Option<&'a Change<V>> {
         while numbered.number >= changes {
             numbered = &self.replaced[numbered.earlier? as usize];
         }
@@ -58,16 +57,30 @@ impl Written {
     }
 }
 
-impl Layer {
-    /// An empty one, with room for as many keys as this has.
-    pub fn successor(&self) -> Self {
-        let latest = IndexMap::with_capacity_and_hasher(self.keys(), Default::default());
+impl<V: Clone + Deref> Default for Layer<V> {
+    fn default() -> Self {
+        Self::with_capacity(0)
+    }
+}
+
+impl<V: Clone + Deref> Layer<V> {
+    /// Moves its changes to `frozen`, which may still have those of a commit that failed.
+    pub fn freeze(&mut self, frozen: &mut Option<Self>) {
+        let ended = std::mem::replace(self, Self::with_capacity(self.keys()));
+        match frozen {
+            Some(failed) => failed.absorb(&ended),
+            None => *frozen = Some(ended),
+        }
+    }
+
+    fn with_capacity(keys: usize) -> Self {
+        let latest = IndexMap::with_capacity_and_hasher(keys, Default::default());
         let written = RwLock::new(Written { latest, replaced: Vec::new() });
         Self { shared: Arc::new(Shared { written, ordered: Mutex::default() }), changes: 0 }
     }
 
     /// Only the index calls this, and never on a clone. Returns whether it is the key's first change.
-    pub fn insert(&mut self, key: &Key, change: Change) -> bool {
+    pub fn insert(&mut self, key: &Key, change: Change<V>) -> bool {
         let Written { latest, replaced } = &mut *self.shared.written.write();
         let new = Numbered { number: self.changes, change, earlier: None };
         self.changes += 1;
@@ -84,12 +97,12 @@ impl Layer {
     }
 
     /// Takes over the changes of the layer that followed it. Neither may be a snapshot.
-    pub fn absorb(&mut self, later: &Self) {
+    fn absorb(&mut self, later: &Self) {
         let written = later.shared.written.read();
         written.latest.iter().for_each(|(key, numbered)| _ = self.insert(key, numbered.change.clone()));
     }
 
-    pub fn get(&self, key: &Key) -> Option<Change> {
+    pub fn get(&self, key: &Key) -> Option<Change<V>> {
         let written = self.shared.written.read();
         written.seen(written.latest.get(key)?, self.changes).cloned()
     }
@@ -110,7 +123,7 @@ impl Layer {
     }
 
     /// In key order.
-    pub fn range(&self, mut span: Span) -> impl Iterator<Item = (Key, Change)> + use<'_> {
+    pub fn range(&self, mut span: Span) -> impl Iterator<Item = (Key, Change<V>)> + use<'_, V> {
         self.order_new_keys();
         let step = move || {
             let ordered = self.shared.ordered.lock();
@@ -139,13 +152,15 @@ impl Layer {
     }
 
     /// In key order, for a layer that is no snapshot and doesn't grow meanwhile.
-    pub fn for_each(&self, mut visit: impl FnMut(&Key, Option<&Record>)) {
+    pub fn for_each(&self, mut visit: impl FnMut(&Key, Option<&V::Target>)) {
         let written = self.shared.written.read();
         let mut latest = Vec::from_iter(&written.latest);
         latest.sort_unstable_by_key(|&(key, _)| key);
         latest.into_iter().for_each(|(key, numbered)| visit(key, numbered.change.as_deref()));
     }
+}
 
+impl Layer {
     pub fn downgrade(&self) -> WeakLayer {
         WeakLayer { shared: Arc::downgrade(&self.shared), changes: self.changes }
     }
@@ -154,7 +169,7 @@ impl Layer {
 /// A layer, for as long as something else keeps it.
 #[derive(Clone, Default)]
 pub struct WeakLayer {
-    shared: Weak<Shared>,
+    shared: Weak<Shared<Arc<Record>>>,
     changes: usize,
 }
 

@@ -43,12 +43,14 @@ pub type SegmentRows = Arc<[(u32, Option<rows::SegmentRow>)]>;
 /// Any lookup may wait for the disk, unless a job has just made the same one.
 #[derive(Clone)]
 pub struct View {
-    /// Of all tables but the items'.
+    /// Of all tables but the items' and the receipts'.
     fresh: Rows,
     /// On their way into the tables.
     frozen: Rows,
     fresh_items: Layer,
     frozen_items: Option<Layer>,
+    fresh_receipts: Layer<Bytes>,
+    frozen_receipts: Option<Layer<Bytes>>,
     /// See `Index::cached_items`.
     cached_items: WeakLayer,
     tables: Arc<dyn Tables>,
@@ -165,6 +167,11 @@ impl View {
         self.receipts.as_ref().is_none_or(|filter| !filter.is_empty())
     }
 
+    /// Whether any receipt's key may have the byte `0xff`, which no text has.
+    pub fn may_have_binary_receipts(&self) -> bool {
+        self.receipts.as_ref().is_none_or(|filter| filter.has_binary_keys())
+    }
+
     /// A new store has the default.
     pub(crate) fn checkpoint(&self) -> Result<Checkpoint> {
         Ok(self.get(Table::Checkpoint, &[], rows::checkpoint)?.unwrap_or_default())
@@ -175,7 +182,9 @@ impl View {
             return Ok(None);
         }
         let tagged = tagged(table, key);
-        match self.fresh.get(&tagged).or_else(|| self.frozen.get(&tagged)) {
+        let receipt = matches!(table, Table::Receipts).then(|| Key::from_raw(key));
+        let receipt = receipt.and_then(|key| self.receipt_layers().find_map(|layer| layer.get(&key)));
+        match receipt.as_ref().or_else(|| self.fresh.get(&tagged)).or_else(|| self.frozen.get(&tagged)) {
             Some(change) => change.as_deref().map(decode).transpose(),
             None => self.tables.get(&tagged)?.as_deref().map(decode).transpose(),
         }
@@ -189,6 +198,9 @@ impl View {
         start: &[u8],
         end: Option<&[u8]>,
     ) -> impl Iterator<Item = Result<Pair>> + use<'a> {
+        // A receipt's key begins with an item's.
+        let receipts = matches!(table, Table::Receipts)
+            .then(|| Span { start: Key::from_raw(start), end: end.map_or(Key::END, Key::from_raw) });
         let start = table.key(start);
         let end = end.map_or_else(|| vec![table as u8 + 1].into(), |end| table.key(end));
         let merged = (start < end).then(|| {
@@ -196,10 +208,22 @@ impl View {
             let within = |changes: &'a Rows| changes.range(bounds.clone()).map(|(key, row)| (key.into(), row.clone()));
             overlay(within(&self.fresh), overlay(within(&self.frozen), self.tables.range(&start, &end)))
         });
-        merged.into_iter().flatten().map_ok(|(mut key, value)| {
+        let rows: Box<dyn Iterator<Item = _>> = Box::new(merged.into_iter().flatten().map_ok(|(mut key, value)| {
             bytes::Buf::advance(&mut key, 1);
             (key, value)
+        }));
+        let Some(span) = receipts else { return rows };
+        self.receipt_layers().rfold(rows, |older, layer| {
+            Box::new(overlay(
+                layer.range(span.clone()).map(|(key, row)| (Bytes::copy_from_slice(key.raw()), row)),
+                older,
+            ))
         })
+    }
+
+    /// Newest first.
+    fn receipt_layers(&self) -> impl DoubleEndedIterator<Item = &Layer<Bytes>> {
+        once(&self.fresh_receipts).chain(&self.frozen_receipts)
     }
 }
 
@@ -250,6 +274,7 @@ pub struct Frozen {
     rows: Rows,
     segments: Vec<SegmentRows>,
     items: Option<Layer>,
+    receipts: Option<Layer<Bytes>>,
     extents: Arc<ExtentChanges>,
     /// It is only here to be freed off the loop.
     outdated: Option<Layer>,
@@ -264,6 +289,9 @@ impl Frozen {
         if let Some(layer) = &self.items {
             layer.for_each(|key, record| changes.encode(Table::Items, key.raw(), record.map(rows::RecordRow::from)));
         }
+        if let Some(layer) = &self.receipts {
+            layer.for_each(|key, row| changes.push(&tagged(Table::Receipts, key.raw()), row));
+        }
         for (number, row) in self.segments.iter().flat_map(|rows| &**rows).sorted_by_key(|(number, _)| *number) {
             changes.encode(Table::Segments, &number.to_be_bytes(), row.as_ref());
         }
@@ -273,7 +301,7 @@ impl Frozen {
 
     /// Of all but the extents and the segments.
     pub fn rows(&self) -> usize {
-        self.rows.len() + self.items.as_ref().map_or(0, Layer::keys)
+        self.rows.len() + self.items.as_ref().map_or(0, Layer::keys) + self.receipts.as_ref().map_or(0, Layer::keys)
     }
 }
 
@@ -301,9 +329,21 @@ pub struct Index {
 
 impl Index {
     pub fn new(tables: Arc<dyn Tables>) -> Self {
-        let (fresh, frozen, fresh_items, frozen_items, cached_items) = Default::default();
+        let (fresh, frozen, fresh_items, frozen_items, cached_items, fresh_receipts, frozen_receipts) =
+            Default::default();
         Self {
-            view: View { fresh, frozen, fresh_items, frozen_items, cached_items, tables, receipts: None, commits: 0 },
+            view: View {
+                fresh,
+                frozen,
+                fresh_items,
+                frozen_items,
+                fresh_receipts,
+                frozen_receipts,
+                cached_items,
+                tables,
+                receipts: None,
+                commits: 0,
+            },
             recent: Default::default(),
             frozen_segments: Vec::new(),
             filters: Default::default(),
@@ -501,7 +541,10 @@ impl Index {
         }
         self.changes += 1;
         self.fresh_bytes += CHANGE_OVERHEAD_BYTES + (key.len() + row.as_ref().map_or(0, Bytes::len)) as u64;
-        self.view.fresh.insert(key, row);
+        match key.strip_prefix(&[Table::Receipts as u8]) {
+            Some(receipt) => _ = self.view.fresh_receipts.insert(&Key::from_raw(receipt), row),
+            None => _ = self.view.fresh.insert(key, row),
+        }
     }
 
     /// Everything that the tables lack, for a commit. The changes of a commit that failed take in the later ones, so
@@ -512,11 +555,8 @@ impl Index {
             true => self.view.frozen = fresh,
             false => self.view.frozen.extend(fresh),
         }
-        match &mut self.view.frozen_items {
-            Some(failed) => failed.absorb(&self.view.fresh_items),
-            none => *none = Some(self.view.fresh_items.clone()),
-        }
-        self.view.fresh_items = self.view.fresh_items.successor();
+        self.view.fresh_items.freeze(&mut self.view.frozen_items);
+        self.view.fresh_receipts.freeze(&mut self.view.frozen_receipts);
         self.frozen_bytes += std::mem::take(&mut self.fresh_bytes);
         self.freezes += 1;
         Arc::make_mut(&mut self.frozen_extents).absorb(std::mem::take(&mut self.fresh_extents));
@@ -526,6 +566,7 @@ impl Index {
             rows,
             segments: self.frozen_segments.clone(),
             items,
+            receipts: self.view.frozen_receipts.clone(),
             extents: self.frozen_extents.clone(),
             outdated: self.take_cached(),
         }
@@ -543,6 +584,7 @@ impl Index {
             rows,
             segments: std::mem::take(&mut self.frozen_segments),
             items,
+            receipts: self.view.frozen_receipts.take(),
             extents: std::mem::take(&mut self.frozen_extents),
             outdated: None,
         }

@@ -23,11 +23,16 @@ const LEAST_KEYS: usize = 1 << 16;
 pub struct Filter {
     words: Box<[AtomicU64]>,
     has_keys: AtomicBool,
+    has_binary_keys: AtomicBool,
 }
 
 impl Filter {
     fn with_capacity(keys: usize) -> Self {
-        Self { words: (0..keys.div_ceil(KEYS_PER_WORD)).map(|_| AtomicU64::new(0)).collect(), has_keys: false.into() }
+        Self {
+            words: (0..keys.div_ceil(KEYS_PER_WORD)).map(|_| AtomicU64::new(0)).collect(),
+            has_keys: false.into(),
+            has_binary_keys: false.into(),
+        }
     }
 
     /// All of a key's bits are in one word, so that it costs one cache miss.
@@ -41,6 +46,13 @@ impl Filter {
         let (word, mask) = self.bits(key);
         word.fetch_or(mask, Relaxed);
         self.has_keys.store(true, Relaxed);
+        if key.contains(&0xff) {
+            self.has_binary_keys.store(true, Relaxed);
+        }
+    }
+
+    pub fn has_binary_keys(&self) -> bool {
+        self.has_binary_keys.load(Relaxed)
     }
 
     pub fn is_empty(&self) -> bool {
