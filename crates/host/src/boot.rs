@@ -112,7 +112,15 @@ impl Site {
         peers.learn_formats(self.folder.formats_in_use());
         // A membership is good for this run only, so its failure is final.
         let (node, disk) = opened.map_err(|error| if afresh { anyhow!("{error:#}") } else { error })?;
-        let driver = Driver::start(node, disk.clone(), peers.clone(), &self.door, self.began, self.stop.clone())?;
+        let driver = Driver::start(
+            node,
+            disk.clone(),
+            peers.clone(),
+            &self.door,
+            self.began,
+            self.stop.clone(),
+            self.config.limits.gather,
+        )?;
         self.door.cluster_id.send_replace(self.folder.charter().map(|charter| charter.id.0));
         let result = self.run(driver, &peers).await;
         self.door.lead_to(None);

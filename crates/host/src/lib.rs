@@ -18,6 +18,7 @@ mod memory;
 mod migration;
 mod peers;
 mod secrets;
+mod shared_task;
 mod tls;
 mod uptime;
 mod write_off;

@@ -147,8 +147,17 @@ impl Cx {
 
     /// Does work on bytes off the loop.
     pub async fn compute<T: Send + 'static>(&self, compute: impl FnOnce() -> T + Send + 'static) -> T {
+        self.compute_on(None, compute).await
+    }
+
+    /// The same. If it has few bytes to work on, it may share a thread with other such work.
+    pub async fn compute_on<T: Send + 'static>(
+        &self,
+        bytes: Option<u64>,
+        compute: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
         let (work, output) = Work::new(compute);
-        self.env(|env| env.waiters.compute(work)).await.ok();
+        self.env(|env| env.waiters.compute(work.on_bytes(bytes))).await.ok();
         output.take()
     }
 }

@@ -176,5 +176,5 @@ pub async fn values(cx: &Cx, repair: &ValueRepair, items: &[&Item], blobs: Vec<L
     });
     let stored: Vec<_> = stored.collect();
     let decode = move || stored.into_iter().map(|(item, blobs)| oncekv_codec::rebuild(&item, &blobs));
-    Ok(cx.compute(move || decode().collect()).await)
+    Ok(cx.compute_on(Some(items.iter().map(|item| reading_bytes(item)).sum()), move || decode().collect()).await)
 }

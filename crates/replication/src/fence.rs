@@ -89,5 +89,6 @@ impl Fence {
 
 /// Whether `known` shows that the replica is no longer the incarnation that it `claims` to be.
 pub fn is_ended(replica: ReplicaId, claims: &Incarnations, known: &Incarnations) -> bool {
-    claims.of(replica).join(known.of(replica)) != claims.of(replica)
+    let claimed = claims.of(replica);
+    claimed.join(known.of(replica)) != claimed
 }

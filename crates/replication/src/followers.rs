@@ -190,7 +190,10 @@ impl Followers {
         let follower = self.get_mut(raft, from);
         let is_news = index > follower.held_ack;
         follower.held_ack = follower.held_ack.max(index);
-        raft.step(from, raft.term(), Body::Appended { index: index.min(raft.persisted()), rejected: None });
+        let counted = index.min(raft.persisted());
+        if raft.matched_by(from) < Some(counted) {
+            raft.step(from, raft.term(), Body::Appended { index: counted, rejected: None });
+        }
         let awaits_own_disk = is_news && index == raft.last().index && index > raft.persisted();
         if awaits_own_disk && raft.hands_over_to(from) {
             raft.say(from, Body::TakeOver);
@@ -208,7 +211,8 @@ impl Followers {
 
     /// The leader's own disk has more entries now.
     pub fn count_held_acks(&mut self, raft: &mut Consensus) {
-        for member in raft.others() {
+        for at in 0..raft.range().members.len() {
+            let member = raft.range().members[at];
             let held_ack = self.get(raft, member.node).map_or(LogIndex(0), |follower| follower.held_ack);
             if raft.matched_by(member.replica).is_some_and(|matched| matched < held_ack) {
                 self.count_ack(raft, member.replica, held_ack);

@@ -11,7 +11,11 @@ use std::{
 type Closure = Box<dyn FnOnce() + Send>;
 
 #[derive(Clone)]
-pub struct Work(Arc<Mutex<Option<Closure>>>);
+pub struct Work {
+    closure: Arc<Mutex<Option<Closure>>>,
+    /// How many it works on, if its time follows from that.
+    pub bytes: Option<u64>,
+}
 
 /// Where a [`Work`] leaves its result.
 pub struct Output<T>(Arc<Mutex<Option<T>>>);
@@ -21,12 +25,16 @@ impl Work {
         let result = Arc::new(Mutex::new(None));
         let output = Output(result.clone());
         let closure = move || *result.lock().expect("only the closure holds it") = Some(work());
-        (Self(Arc::new(Mutex::new(Some(Box::new(closure))))), output)
+        (Self { closure: Arc::new(Mutex::new(Some(Box::new(closure)))), bytes: None }, output)
+    }
+
+    pub fn on_bytes(self, bytes: Option<u64>) -> Self {
+        Self { bytes, ..self }
     }
 
     /// Does nothing the second time.
     pub fn run(&self) {
-        let closure = self.0.lock().expect("nothing panics under it").take();
+        let closure = self.closure.lock().expect("nothing panics under it").take();
         closure.into_iter().for_each(|closure| closure());
     }
 }

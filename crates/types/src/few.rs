@@ -72,6 +72,10 @@ impl<C, T: CborLen<C>, const N: usize> CborLen<C> for Few<T, N> {
 
 impl<'a, C, T: Decode<'a, C>, const N: usize> Decode<'a, C> for Few<T, N> {
     fn decode(from: &mut Decoder<'a>, context: &mut C) -> Result<Self, decode::Error> {
-        from.array_iter_with(context)?.collect()
+        let mut members = SmallVec::new();
+        for member in from.array_iter_with(context)? {
+            members.push(member?);
+        }
+        Ok(Self(members))
     }
 }

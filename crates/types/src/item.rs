@@ -16,6 +16,11 @@ pub fn checksum(bytes: &[u8]) -> u64 {
     crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, bytes)
 }
 
+/// XXH3, for long inputs: it uses the widest vectors that the processor has. Unlike a [`checksum`], it is not linear.
+pub fn hash_bytes(seed: u64, bytes: &[u8]) -> u64 {
+    twox_hash::XxHash3_64::oneshot_with_seed(seed, bytes)
+}
+
 /// The [`checksum`] of earlier bytes, which had this one, and then these. That of no bytes is 0.
 pub fn checksum_after(earlier: u64, bytes: &[u8]) -> u64 {
     // This CRC ends by inverting its state.
@@ -62,6 +67,11 @@ impl Value {
     /// `None` unless these are the bytes that the fingerprint was taken of.
     pub fn checked(bytes: Bytes, fingerprint: Fingerprint) -> Option<Self> {
         Some(Self::new(bytes)).filter(|value| value.fingerprint == fingerprint)
+    }
+
+    /// In memory of its own, so that it keeps no larger buffer alive.
+    pub fn copied(&self) -> Self {
+        Self { bytes: Bytes::copy_from_slice(&self.bytes), ..*self }
     }
 
     pub fn fingerprint(&self) -> Fingerprint {
@@ -294,5 +304,18 @@ impl Item {
 
     pub fn size_bytes(&self) -> u64 {
         self.fingerprint.size_bytes.into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bytes_have_the_hash_that_earlier_releases_stored() {
+        let bytes = Vec::from_iter((0..70_000u32).map(|number| (number % 251) as u8));
+        for (len, seed) in (0..2200).chain([70_000]).flat_map(|len| [(len, 0), (len, u64::MAX - 7)]) {
+            assert_eq!(hash_bytes(seed, &bytes[..len]), xxhash_rust::xxh3::xxh3_64_with_seed(&bytes[..len], seed));
+        }
     }
 }

@@ -138,10 +138,12 @@ impl Descriptor {
 
     /// Whether the nodes that `agrees` picks are a majority, of both halves if the configuration is joint.
     pub fn has_quorum(&self, agrees: impl Fn(NodeId) -> bool) -> bool {
-        [Role::Incoming, Role::Outgoing].into_iter().all(|half| {
+        let has_majority = |half| {
             let voters = self.members.iter().filter(|member| member.role == Role::Voter || member.role == half);
             voters.clone().filter(|member| agrees(member.node)).count() * 2 > voters.count()
-        })
+        };
+        let is_joint = || self.members.iter().any(|member| matches!(member.role, Role::Incoming | Role::Outgoing));
+        has_majority(Role::Incoming) && (!is_joint() || has_majority(Role::Outgoing))
     }
 }
 

@@ -51,7 +51,7 @@ mod tests {
         let Err(error) = store_forever(heard, Formats::at(Format(3)), store, &inbox).await;
         assert_eq!(error.downcast_ref().map(io::Error::kind), Some(io::ErrorKind::PermissionDenied));
         let mut told = Vec::new();
-        inbox.take(&mut told, Instant::now());
+        inbox.take(&mut told, Instant::now(), None);
         assert!(matches!(told[..], [(Event::FormatsStored(formats), _)] if formats.active == Format(4)));
     }
 }

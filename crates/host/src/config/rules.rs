@@ -94,6 +94,8 @@ impl Config {
                 "must be from 1s to 30days (`m` is minutes, and `M` months)",
             )?;
         }
+        let gather = self.limits.gather.is_none_or(|time| time <= Duration::from_millis(20));
+        require(gather, "limits.gather", "must be at most 20ms")?;
         let connections = self.limits.connections.is_none_or(|count| (1..=1_000_000).contains(&count));
         require(connections, "limits.connections", "must be from 1 to 1000000")
     }

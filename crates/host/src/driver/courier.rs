@@ -1,5 +1,7 @@
-//! Carries out the effects of the node's loop. It runs among the sockets' tasks, where waking one is cheap.
+//! Carries out the effects of the node's loop. It runs among the sockets' tasks, where waking one is cheap, or on the
+//! loop's own thread while that has time to spare.
 
+use super::computation::Computation;
 use crate::{
     disk::RealDisk,
     inbox::Inbox,
@@ -40,11 +42,12 @@ impl Courier {
     }
 
     /// Returns once the loop has ended.
-    pub async fn deliver_all(&mut self) {
+    pub async fn deliver_all(mut self) -> Self {
         while let Some(bag) = self.bags.recv().await {
             self.deliver(bag);
         }
         self.inbox.close();
+        self
     }
 
     fn deliver(&mut self, effects: Vec<Effect>) {
@@ -57,7 +60,7 @@ impl Courier {
                 Effect::Reply { answer, .. } => {
                     _ = callers.next().expect("each reply has one").map(|it| it.send(answer).is_ok())
                 }
-                Effect::Send { to, message } => self.links.get(&to).expect("a peer is met first").1.send(message),
+                Effect::Send { to, message } => self.links.get_mut(&to).expect("a peer is met first").1.send(message),
                 Effect::Meet(peer) => self.meet(peer),
                 Effect::Forget(node) => self.peers.forget(node),
                 Effect::Footing(footing) => self.peers.set_footing(footing),
@@ -68,20 +71,15 @@ impl Courier {
                     tokio::spawn(async move { peers.store_forgotten(folders).await });
                 }
                 Effect::Disk { id, job } => jobs.push((id, job)),
-                Effect::Compute { id, work: next } => {
-                    let inbox = self.inbox.clone();
-                    work.push(move || {
-                        next.run();
-                        inbox.post(Event::Computed(id));
-                    });
-                }
+                Effect::Compute { id, work: next } => Computation::add(&mut work, id, next),
                 Effect::Forked(reason) => self.peers.write_off(reason),
                 Effect::Stopped => {}
             }
         }
         let inbox = self.inbox.clone();
         self.disk.submit_all(jobs, move |id, done| inbox.post(Event::Disk { id, done }));
-        self.compute.spawn_all(work);
+        self.compute.spawn_all(work.into_iter().map(|it| it.into_task(self.inbox.clone())).collect());
+        self.links.values_mut().for_each(|(_, link)| link.flush());
     }
 
     fn meet(&mut self, peer: NodeInfo) {

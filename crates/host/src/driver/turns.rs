@@ -1,7 +1,8 @@
 //! The node's loop. Each turn feeds in everything that waits, flushes once, and hands on the effects. So the busier
 //! the node is, the larger its batches become.
 
-use crate::{disk::RealDisk, inbox::Inbox, uptime::Uptime};
+use super::{courier::Courier, load::Load};
+use crate::{disk::RealDisk, inbox::Inbox, shared_task::SharedTask, uptime::Uptime};
 use oncekv_node::{Effect, Event, Node, Now, TICK};
 use oncekv_storage::disk::DiskError;
 use oncekv_types::Moment;
@@ -17,7 +18,11 @@ pub struct Loop {
     disk: Arc<RealDisk>,
     inbox: Inbox,
     outbox: UnboundedSender<Vec<Effect>>,
+    courier: Arc<SharedTask<Courier>>,
+    load: Load,
     began: Uptime,
+    /// The least time between two turns that take requests.
+    gather: Option<Duration>,
     stop_began: Option<Moment>,
     stopped: bool,
 }
@@ -27,10 +32,22 @@ impl Loop {
         node: Node,
         disk: Arc<RealDisk>,
         inbox: Inbox,
-        outbox: UnboundedSender<Vec<Effect>>,
+        (outbox, courier): (UnboundedSender<Vec<Effect>>, Arc<SharedTask<Courier>>),
         began: Uptime,
+        gather: Option<Duration>,
     ) -> Self {
-        Self { node, disk, inbox, outbox, began, stop_began: None, stopped: false }
+        Self {
+            node,
+            disk,
+            inbox,
+            outbox,
+            courier,
+            load: Load::default(),
+            began,
+            gather,
+            stop_began: None,
+            stopped: false,
+        }
     }
 
     /// Returns once the node has stopped or failed, or the inbox has been closed.
@@ -40,11 +57,14 @@ impl Loop {
         back_at: &watch::Sender<Moment>,
         outlook: &watch::Sender<oncekv_types::Outlook>,
     ) -> Result<(), DiskError> {
-        let (mut inputs, mut tick_at) = (Vec::new(), Moment::default());
+        let (mut inputs, mut tick_at, mut requests_at) = (Vec::new(), Moment::default(), None);
         while !self.stopped {
             let wake_at = self.node.wake_at().map_or(tick_at, |at| at.min(tick_at));
-            self.stopped = !self.inbox.take(&mut inputs, self.began.instant(wake_at));
+            let Some(requests) = self.inbox.take(&mut inputs, self.began.instant(wake_at), requests_at) else { break };
             let now = self.began.now();
+            if requests > 0 {
+                requests_at = self.gather.map(|gather| self.began.instant(now.moment + gather));
+            }
             for (event, _room) in inputs.drain(..) {
                 // The front ends must know of a format before any report says that this node does.
                 let is_format = matches!(event, Event::FormatsStored(_));
@@ -65,8 +85,18 @@ impl Loop {
             }
             self.hand_on(effects);
             self.inbox.set_wants_log(self.node.wants_log());
+            self.load.on_turn(now.moment, Moment(self.began.elapsed()));
         }
         Ok(())
+    }
+
+    /// Waking a thread costs more than most effects do. So the loop wakes only the courier, and not even that if it has time.
+    fn hand_on(&mut self, effects: Vec<Effect>) {
+        self.stopped |= effects.iter().any(|effect| matches!(effect, Effect::Stopped));
+        if !effects.is_empty() {
+            let send = || _ = self.outbox.send(effects);
+            if self.load.is_high() { send() } else { self.courier.help(send) }
+        }
     }
 
     fn tick(&mut self, now: Now, stop: &CancellationToken) -> Result<(), DiskError> {
@@ -78,13 +108,5 @@ impl Loop {
         }
         self.stopped |= self.stop_began.is_some_and(|began| now.moment - began > STOP_PATIENCE);
         Ok(())
-    }
-
-    /// Waking a thread costs more than most effects do, so the loop wakes only the courier, which wakes the others.
-    fn hand_on(&mut self, effects: Vec<Effect>) {
-        self.stopped |= effects.iter().any(|effect| matches!(effect, Effect::Stopped));
-        if !effects.is_empty() {
-            self.outbox.send(effects).ok();
-        }
     }
 }

@@ -22,6 +22,7 @@ use crate::{
     task::{ANSWER_WITHIN, Fail, Served},
 };
 use futures_channel::oneshot::Receiver;
+use indexmap::IndexMap;
 use oncekv_replication::{Ballot, Command, Group, Proposal, Start, Surroundings};
 use oncekv_storage::{PinId, Result, View};
 use oncekv_types::{
@@ -29,6 +30,7 @@ use oncekv_types::{
     Unique, Version,
 };
 use oncekv_wire::{Basis, GroupMessage, RangeState};
+use rustc_hash::FxBuildHasher;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// As the least id of a range's next replica here: there will be none.
@@ -80,7 +82,8 @@ pub struct Replicas {
     pub(super) briefs: Briefs,
     pub(super) client_bytes: u64,
     pub(super) fork: Option<Fork>,
-    by_range: BTreeMap<RangeId, Replica>,
+    /// In order. Each entry is looked up a dozen times, so it is hashed.
+    by_range: IndexMap<RangeId, Box<Replica>, FxBuildHasher>,
     /// Those that own keys, by their first.
     owners: BTreeMap<Key, RangeId>,
     /// Those that have something to write, apply or send.
@@ -108,7 +111,7 @@ impl Replicas {
             briefs: Briefs::default(),
             client_bytes: 0,
             fork: None,
-            by_range: BTreeMap::new(),
+            by_range: IndexMap::default(),
             owners: BTreeMap::new(),
             dirty: BTreeSet::new(),
             syncing: BTreeSet::new(),
@@ -118,11 +121,11 @@ impl Replicas {
     }
 
     pub fn get(&self, range: RangeId) -> Option<&Replica> {
-        self.by_range.get(&range)
+        self.by_range.get(&range).map(Box::as_ref)
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &Replica> {
-        self.by_range.values()
+        self.by_range.values().map(Box::as_ref)
     }
 
     /// The replica, provided that its keys have changed only by writes since `shape` was taken.
@@ -133,7 +136,7 @@ impl Replicas {
     /// The replica that owns the key, complete or not.
     pub fn owner(&self, key: &Key) -> Option<&Replica> {
         let (_, id) = self.owners.range(..=key).next_back()?;
-        Some(&self.by_range[id]).filter(|replica| replica.range().span.contains(key))
+        Some(&*self.by_range[id]).filter(|replica| replica.range().span.contains(key))
     }
 
     /// The replica that may answer for the key, once a majority has confirmed the answer.
@@ -143,7 +146,7 @@ impl Replicas {
 
     /// The last owner whose span starts below the key.
     pub fn owner_below(&self, key: &Key) -> Option<&Replica> {
-        self.owners.range(..key).next_back().map(|(_, id)| &self.by_range[id])
+        self.owners.range(..key).next_back().map(|(_, id)| &*self.by_range[id])
     }
 
     /// Where the next owner's span starts, from the key on.
@@ -226,7 +229,7 @@ impl Replicas {
     }
 
     pub(super) fn get_mut(&mut self, range: RangeId) -> Option<&mut Replica> {
-        self.by_range.get_mut(&range)
+        self.by_range.get_mut(&range).map(Box::as_mut)
     }
 
     /// For a replica that is known to exist.
@@ -235,7 +238,7 @@ impl Replicas {
     }
 
     pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Replica> {
-        self.by_range.values_mut()
+        self.by_range.values_mut().map(Box::as_mut)
     }
 
     /// The replica may have something to write, apply or send.
@@ -337,7 +340,7 @@ impl Replicas {
             has_gap: env.store.has_lost_batches(),
         };
         let group = Group::new(start, env.id, env.store.epoch());
-        self.by_range.insert(id, Replica::new(group, phase, merge, count, env.unique(), env.now.moment));
+        self.by_range.insert_sorted(id, Replica::new(group, phase, merge, count, env.unique(), env.now.moment).into());
         self.at(id).stamps = stamps;
         self.dirty.insert(id);
     }
@@ -502,7 +505,7 @@ impl Replicas {
 
     /// Ends a replica. Its keys stay, for whichever replica owns them next, or until they are found to be orphans.
     pub(super) fn remove(&mut self, env: &mut Env, range: RangeId, least_next: ReplicaId) {
-        let replica = self.by_range.remove(&range).expect("the caller found it");
+        let replica = self.by_range.shift_remove(&range).expect("the caller found it");
         tracing::debug!(%range, "dropped a replica");
         if replica.phase() != Phase::Empty {
             self.owners.remove(&replica.range().span.start);

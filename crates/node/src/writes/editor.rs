@@ -216,11 +216,12 @@ impl Editor {
     async fn new_value(&self, key: &Key, item: &Item, patch: &Patch) -> Served<Option<Value>> {
         let blobs = self.blobs(key, item).await?;
         let (item, Patch { edits, claims, .. }) = (item.clone(), patch.clone());
+        let bytes = item.size_bytes() + item.stored_bytes() + edits.size_bytes();
         let work = move || {
             let value = oncekv_codec::patch(&item, &blobs, edits.bytes())?;
             Some(has_digests(&value, claims).then_some(value))
         };
-        Ok(self.cx.compute(work).await.ok_or(Error::Unreadable)?)
+        Ok(self.cx.compute_on(Some(bytes), work).await.ok_or(Error::Unreadable)?)
     }
 
     async fn blobs(&self, key: &Key, item: &Item) -> Served<Vec<Value>> {

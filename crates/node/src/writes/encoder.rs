@@ -224,7 +224,7 @@ impl Encoder {
     async fn whole(&self, put: &Subject<'_>) -> Encoded {
         let value = put.value.clone();
         match put.looks_compressible {
-            true => self.cx.compute(move || oncekv_codec::compress(&value)).await,
+            true => self.cx.compute_on(Some(value.size_bytes()), move || oncekv_codec::compress(&value)).await,
             false => Encoded { blob: value, form: Form::Plain },
         }
     }
@@ -232,15 +232,14 @@ impl Encoder {
     /// A delta, or else the value whole.
     async fn differ(&self, put: &Subject<'_>, prospect: Prospect, BaseBlob { blob, was_cached }: BaseBlob) -> Encoded {
         let (value, looks_compressible) = (put.value.clone(), put.looks_compressible);
+        let bytes = value.size_bytes() + blob.size_bytes();
         let attempt = move || match oncekv_codec::differ(&value, prospect.ancestry, blob.bytes()) {
             // A blob from the disk may share a larger buffer, which the cache would keep without counting it.
-            Difference::Small(delta) => {
-                (delta, true, (!was_cached).then(|| Value::new(Bytes::copy_from_slice(blob.bytes()))))
-            }
+            Difference::Small(delta) => (delta, true, (!was_cached).then(|| blob.copied())),
             other if looks_compressible => (oncekv_codec::compress(&value), matches!(other, Difference::Drifted), None),
             _ => (Encoded { blob: value, form: Form::Plain }, false, None),
         };
-        let (encoded, resembled, base_to_cache) = self.cx.compute(attempt).await;
+        let (encoded, resembled, base_to_cache) = self.cx.compute_on(Some(bytes), attempt).await;
         self.state.with(|State { bases, odds, .. }| {
             if prospect.is_guess {
                 odds.note(put.range, resembled);

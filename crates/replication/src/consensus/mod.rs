@@ -153,8 +153,8 @@ impl Consensus {
     }
 
     pub fn take_messages(&mut self) -> Vec<Outgoing> {
-        let mut messages = Vec::new();
-        for mut message in std::mem::take(&mut self.raft.msgs) {
+        let (mut messages, mut made) = (Vec::new(), std::mem::take(&mut self.raft.msgs));
+        for mut message in made.drain(..) {
             let to = ReplicaId(message.to);
             let term = Term(message.term);
             // A probe is sent again and again, so it goes without entries and their values.
@@ -163,6 +163,8 @@ impl Consensus {
             }
             messages.extend(convert::from_raft(message).map(|body| (to, term, body)));
         }
+        made.shrink_to(4);
+        self.raft.msgs = made;
         messages.append(&mut self.said);
         messages
     }

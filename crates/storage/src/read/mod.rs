@@ -144,7 +144,7 @@ impl Reads {
             let one_value = wanted.len() <= 2 && wanted[0].key == wanted[wanted.len() - 1].key;
             if let Some(value) = value.as_ref().filter(|_| source == Source::Cache && one_value) {
                 let small = value.size_bytes() < COPY_BELOW_BYTES;
-                let kept = if small { Value::new(Bytes::copy_from_slice(value.bytes())) } else { value.clone() };
+                let kept = if small { value.copied() } else { value.clone() };
                 self.cache.insert(blob.version, kept);
             }
         }
