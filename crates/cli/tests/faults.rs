@@ -16,6 +16,7 @@ scenarios! {
     crashes_under_load_and_cleanup_lose_and_revive_nothing: Crashes,
     every_kind_of_fault_keeps_the_record_right: EveryFault,
     crashes_while_sorting_lose_and_revive_nothing: SortingBriefly,
+    kept_versions_outlast_faults: VersionsBriefly,
     any_two_of_three_serve_after_all_are_killed: AnyTwo,
     the_cut_off_side_refuses: CutOff,
     an_empty_disk_makes_no_majority: EmptyDisk,

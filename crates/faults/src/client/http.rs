@@ -148,7 +148,7 @@ impl Client {
         self.call_with(method, path, "")
     }
 
-    fn call_with(&self, method: &str, path: &str, body: &str) -> Result<String> {
+    pub fn call_with(&self, method: &str, path: &str, body: &str) -> Result<String> {
         let sent = self.send(self.request(method, path), body.as_bytes());
         let reply = sent.reply.ok().with_context(|| format!("{} got no answer", sent.request))?;
         let text = String::from_utf8(reply.body)?;

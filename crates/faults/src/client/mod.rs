@@ -8,6 +8,7 @@ mod http;
 mod reader;
 mod s3;
 mod s3_writes;
+mod versions;
 
 pub use access::Access;
 pub use batches::BatchPlan;
@@ -15,6 +16,7 @@ pub use http::ScanPlan;
 pub use reader::Reader;
 pub use s3::BUCKET;
 pub use s3_writes::Upload;
+pub use versions::Author;
 
 use crate::record::Record;
 use oncekv_history::{Action, Body, Condition, Entry, Operation, Outcome, Seen, Write, appendix, split_appends};

@@ -11,6 +11,7 @@ mod repair;
 mod replaced;
 mod shared_ids;
 mod sorting;
+mod versions;
 
 use crate::{Bench, Fault, Pace, Soak, client::Change, cluster::name, nemesis::Nemesis, trial::Trial};
 use anyhow::{Result, ensure};
@@ -86,6 +87,10 @@ pub enum Scenario {
     Sorting,
     /// The same, with one round for each node
     SortingBriefly,
+    /// Each version that a rule keeps stays readable under faults, until it is destroyed. Takes minutes
+    Versions,
+    /// The same, with 15 s of faults
+    VersionsBriefly,
 }
 
 impl Scenario {
@@ -129,6 +134,8 @@ impl Scenario {
             Self::MirrorBriefly => mirror::mirror(&secure, Duration::from_secs(20)),
             Self::Sorting => sorting::sorting(bench, 10),
             Self::SortingBriefly => sorting::sorting(bench, 3),
+            Self::Versions => versions::versions(bench, Duration::from_secs(150)),
+            Self::VersionsBriefly => versions::versions(bench, Duration::from_secs(15)),
         }
     }
 }
