@@ -194,6 +194,23 @@ fn a_slow_commit_is_not_ruled_out_while_its_leader_still_runs_it() {
 }
 
 #[test]
+fn a_commit_that_its_leader_has_stopped_waiting_for_is_not_ruled_out_while_it_is_in_the_log() {
+    tell_on_many_ranges(|cluster| {
+        let [other, home] = far_apart(cluster);
+        let (leader, range) = (members(cluster, &home)[0], route(cluster, &key(&home)).range.id);
+        let (target, moved) = (format!("{other}/new"), rename(cluster, &home, &format!("{other}/new")));
+        cluster.script.censor = Some(Box::new(
+            move |_, _, message| matches!(message, Message::Group(it) if it.range == range && matches!(it.body, Body::Append { .. })),
+        ));
+        assert!(cluster.call(leader, batch(vec![moved])).is_err());
+        cluster.sleep(secs(3));
+        cluster.script.censor = None;
+        cluster.sleep(secs(10));
+        assert!(lists(cluster, &target) && !lists(cluster, &home));
+    });
+}
+
+#[test]
 fn a_scan_shows_a_committed_batch_while_a_range_still_has_its_intent() {
     tell_on_many_ranges(|cluster| {
         let [target, home] = commit_only(cluster);
