@@ -42,6 +42,9 @@ pub enum BatchPhase {
     /// It only leaves a receipt.
     #[n(3)]
     Refuse(#[n(0)] BatchOutcome),
+    /// Each clause's key is a staged one, and gets the item that it borrows. A replica that lacks the blobs has to fetch them.
+    #[n(4)]
+    Borrow,
 }
 
 impl BatchCommand {
@@ -55,12 +58,17 @@ impl BatchCommand {
         self.clauses.iter().map(|clause| &clause.key).chain(self.taken().filter(|key| key.is_staged()))
     }
 
+    /// Whether it gives any key an item.
+    pub fn stores(&self) -> bool {
+        self.phase == BatchPhase::Borrow || self.taken().next().is_some()
+    }
+
     /// Whether it can wait for another batch's locks with no risk of a deadlock.
     pub fn may_wait(&self) -> bool {
         match &self.phase {
             BatchPhase::Prepare { waits } => *waits,
             BatchPhase::Commit { prepared, .. } => prepared.is_empty(),
-            BatchPhase::Stage | BatchPhase::Refuse(_) => false,
+            BatchPhase::Stage | BatchPhase::Borrow | BatchPhase::Refuse(_) => false,
         }
     }
 }

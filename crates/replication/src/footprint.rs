@@ -166,14 +166,7 @@ impl WriteCommand {
         if let Some(batch) = self.batch.as_ref().filter(|batch| batch.phase != BatchPhase::Stage) {
             let (keys, bases) = (batch.keys().collect(), all_blobs(batch.taken()));
             let histories = batch.clauses.iter().flat_map(|clause| &clause.keep).map(HistoryChange::of).max();
-            return Footprint {
-                keys,
-                histories,
-                grows_index: !bases.is_empty(),
-                bases,
-                receipt,
-                ..Footprint::default()
-            };
+            return Footprint { keys, histories, grows_index: batch.stores(), bases, receipt, ..Footprint::default() };
         }
         let bases = match self.put.as_ref().map(|put| put.form) {
             Some(Form::Delta { base, .. }) => Some(Bases::One(base.blob.version)),

@@ -215,6 +215,7 @@ fn a_write_that_carries_a_batch() {
         BatchPhase::Prepare { waits: true },
         BatchPhase::Commit { prepared: vec![span()], generation: Generation(1) },
         BatchPhase::Refuse(oncekv_types::BatchOutcome::GuardFailed),
+        BatchPhase::Borrow,
     ]);
     insta::assert_snapshot!(golden);
 }

@@ -2,7 +2,7 @@
 
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{
-    Attributes, BatchId, BatchOutcome, ClusterTime, Condition, Keep, Key, NameHash, RangeId, Term, Value, Version,
+    Attributes, BatchId, BatchOutcome, ClusterTime, Condition, Item, Keep, Key, NameHash, RangeId, Term, Value, Version,
 };
 
 /// One try at a batch, and where to ask how it ended.
@@ -62,6 +62,9 @@ pub enum Deed {
     /// As `Take`, from a source that lends it.
     #[n(5)]
     Share(#[n(0)] Key),
+    /// It gets this item of a key in another range on the same nodes. Its leader first stages that, and then has it taken.
+    #[n(6)]
+    Borrow(#[n(0)] Key, #[n(1)] Box<Item>),
 }
 
 impl Clause {
@@ -82,6 +85,10 @@ impl Clause {
 
     pub fn taken(&self) -> Option<&Key> {
         if let Deed::Take(from) | Deed::Share(from) = &self.deed { Some(from) } else { None }
+    }
+
+    pub fn borrowed(&self) -> Option<(&Key, &Item)> {
+        if let Deed::Borrow(from, item) = &self.deed { Some((from, item)) } else { None }
     }
 
     /// What the batch is told if the condition fails.

@@ -197,6 +197,9 @@ pub enum Op {
         #[n(1)]
         generation: Generation,
     },
+    /// Format 5. `Client(Done)`, once a checkpoint has the blobs of these items, which one committed entry has staged.
+    #[n(96)]
+    Secure(#[n(0)] Vec<(Key, Version)>),
     /// `Routes`: those that the callee knows for these keys, where they are later than the given generations.
     #[n(17)]
     LaterRoutes(#[n(0)] Vec<(Key, Generation)>),

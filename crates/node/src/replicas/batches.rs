@@ -8,9 +8,10 @@ use super::{
     write::Applying,
 };
 use oncekv_replication::{BatchCommand, BatchPhase, Resolution};
-use oncekv_storage::{Record, Result};
+use oncekv_storage::{Place, Record, Result};
 use oncekv_types::{
-    AsOf, BatchId, BatchOutcome, Error, Item, Keep, Key, Misfit, Outcome, PIECES, Selector, Tombstone, VersionId,
+    AsOf, BatchId, BatchOutcome, Error, Item, Keep, Key, Misfit, Outcome, PIECES, Selector, Stamped, Tombstone,
+    VersionId,
 };
 use oncekv_wire::{Clause, Deed, Holder};
 
@@ -29,6 +30,9 @@ impl Applying<'_> {
     /// For any phase but the staging. `as_of` is for the row that replaces a given one.
     pub fn batch(&mut self, command: BatchCommand, as_of: impl Fn(Option<&Record>) -> Option<AsOf>) -> Result<Fate> {
         let BatchCommand { holder, phase, clauses } = command;
+        if phase == BatchPhase::Borrow {
+            return self.borrow(holder, &clauses);
+        }
         let mut intents = Vec::with_capacity(clauses.len());
         for clause in &clauses {
             let aim = match self.judge(holder.batch, clause)? {
@@ -41,7 +45,7 @@ impl Applying<'_> {
             intents.push((&clause.key, intent));
         }
         match phase {
-            BatchPhase::Stage => unreachable!("a staged value is applied as a put"),
+            BatchPhase::Stage | BatchPhase::Borrow => unreachable!("staging judges no clause"),
             BatchPhase::Refuse(outcome) => return Ok(Fate::Written(Outcome::Batch(outcome))),
             BatchPhase::Prepare { .. } => {
                 intents.into_iter().try_for_each(|(key, intent)| self.lock(key, intent))?;
@@ -58,6 +62,27 @@ impl Applying<'_> {
                     );
                 }
             }
+        }
+        Ok(Fate::Written(Outcome::Batch(BatchOutcome::Applied(holder.batch))))
+    }
+
+    /// Which blobs this node has depends on its other replicas, and so decides nothing here.
+    fn borrow(&mut self, holder: Holder, clauses: &[Clause]) -> Result<Fate> {
+        let borrowed = || clauses.iter().map(|clause| (&clause.key, clause.borrowed().expect("each borrows")));
+        let replica = self.replicas.at(self.range);
+        let (bases_stay, stamp) =
+            (self.time.map(|time| time.cluster) < replica.stamps.bases_stay_until, replica.stamps.last);
+        for (staged, (_, item)) in borrowed() {
+            if (bases_stay && item.keeps_earlier()) || intents::get(self.env.store.view(), replica, staged)?.is_some() {
+                return Ok(Fate::Conflict);
+            }
+        }
+        for (staged, (from, item)) in borrowed() {
+            self.lock(staged, Intent { holder: holder.clone(), aim: Aim::Discard, keeping: None })?;
+            let old = self.env.store.writable(self.replicas.custody).replaced_by_entry(staged)?;
+            let stamped = item.stamped.map(|stamped| Stamped { stamp, ..stamped });
+            self.store(staged, old.as_deref(), Item { stamped, ..item.clone() }, Some(self.as_of), Place::default());
+            item.blobs().try_for_each(|blob| self.env.store.share_blob(from, staged, blob))?;
         }
         Ok(Fate::Written(Outcome::Batch(BatchOutcome::Applied(holder.batch))))
     }
@@ -111,6 +136,7 @@ impl Applying<'_> {
                 return Ok(Err(Fate::Conflict));
             }
             Deed::Give(_) => return Ok(Ok(Aim::Give)),
+            Deed::Borrow(..) => unreachable!("its leader has staged the item"),
             Deed::Lend(_) => return Ok(Ok(Aim::Keep)),
             Deed::Take(from) | Deed::Share(from) => from.clone(),
         };

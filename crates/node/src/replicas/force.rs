@@ -253,6 +253,12 @@ pub(super) fn absent_blob(proposal: &Proposal) -> Option<Located> {
     Some(Located::absent(key, Blob { version: proposal.id, fingerprint }))
 }
 
+fn borrowed_blobs(proposal: &Proposal) -> Vec<Located> {
+    let Command::Write(write) = &proposal.command else { return Vec::new() };
+    let borrowed = write.batch.iter().flat_map(|it| &it.clauses).filter_map(|it| Some((&it.key, it.borrowed()?.1)));
+    borrowed.flat_map(|(staged, item)| item.blobs().map(|blob| Located::absent(staged, blob))).collect()
+}
+
 /// The blobs that the range's keys and its log's last writes lack here, in key order.
 pub fn missing_blobs(env: &Env, lost: &Descriptor, remains: &Remains) -> Result<Vec<Located>> {
     let mut missing = Vec::new();
@@ -262,7 +268,11 @@ pub fn missing_blobs(env: &Env, lost: &Descriptor, remains: &Remains) -> Result<
     }
     let entries = env.store.groups().get(&lost.id).into_iter().flat_map(|log| &log.entries);
     let proposals = entries.filter(|entry| entry.value.is_none()).filter_map(|entry| Proposal::decode(&entry.command));
-    missing.extend(proposals.filter_map(|proposal| absent_blob(&proposal)).chain(remains.other_logs.blobs()));
+    missing.extend(
+        proposals
+            .flat_map(|proposal| absent_blob(&proposal).into_iter().chain(borrowed_blobs(&proposal)))
+            .chain(remains.other_logs.blobs()),
+    );
     missing.sort_by(|a, b| a.key.cmp(&b.key));
     Ok(missing)
 }

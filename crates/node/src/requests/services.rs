@@ -251,6 +251,7 @@ impl Services {
                 Ok(Reply::Encoded { blob, form })
             }
             Op::Prepare { prepare, .. } => Box::pin(self.leader.prepare(from, *prepare)).await,
+            Op::Secure(staged) => Box::pin(batches::borrow::secure(&self.cx, staged)).await.map(|()| DONE),
             Op::Ruling { holder, is_final } => {
                 Box::pin(self.leader.running.rule(&self.cx, holder, is_final)).await.map(Reply::Ruling)
             }

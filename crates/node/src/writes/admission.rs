@@ -253,7 +253,7 @@ fn fits_short_index(env: &mut Env, command: &WriteCommand, short: ShortIndex) ->
     }
     if let Some(batch) = &command.batch {
         let has_room = |text: &String| env.allows_lone_receipt(key.raw().len() + text.len());
-        return !short.awaits_merge && batch.taken().next().is_none() && idempotency_key.as_ref().is_none_or(has_room);
+        return !short.awaits_merge && !batch.stores() && idempotency_key.as_ref().is_none_or(has_room);
     }
     // An error here is met again when the entry is applied.
     let old = env.store.look_up_to_replace(key).ok().flatten();

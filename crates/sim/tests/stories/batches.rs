@@ -1,5 +1,6 @@
 //! Batches, in one range and across ranges.
 
+mod borrowing;
 mod copies;
 mod faults;
 mod old_keys;

@@ -78,6 +78,7 @@ fn batches() {
         Deed::Take(key()),
         Deed::Lend(Some(UNIQUE)),
         Deed::Share(key()),
+        Deed::Borrow(key(), crate::requests::item().into()),
     ]);
     golden.variants([Ruling::Committed, Ruling::Open, Ruling::Aborted]);
     golden.record(key().staged(1, &oncekv_types::Span::all()).unwrap());

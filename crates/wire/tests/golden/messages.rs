@@ -125,6 +125,7 @@ fn calls() {
         Op::Report(report()),
         Op::ReportNow,
         Op::ConfirmValues { span: span(), generation },
+        Op::Secure(vec![(key(), UNIQUE)]),
         Op::LaterRoutes(vec![(key(), generation)]),
         Op::Describe,
         Op::ListRemains(span()),

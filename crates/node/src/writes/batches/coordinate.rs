@@ -127,7 +127,8 @@ impl Leader {
             Err(Halt::Conflict) => return Ok(Some(Fate::Conflict)),
             Err(Halt::Failed(fail)) => return Err(fail),
         };
-        this.touched.extend((!section.values.is_empty()).then(|| span_of(&section)));
+        let stages = !section.values.is_empty() || section.clauses.iter().any(|it| it.borrowed().is_some());
+        this.touched.extend(stages.then(|| span_of(&section)));
         let phase = BatchPhase::Commit {
             prepared: outline(&prepared, self.cx.env(|env| entry_bytes(env)) / 4),
             generation: this.generation,
@@ -156,7 +157,7 @@ impl Leader {
                 }
             }
         }
-        let (mut sections, reservation) = self.plan(this.batch, this.conflicts > 1).await?;
+        let (mut sections, reservation) = self.plan(this.batch, this.conflicts).await?;
         let at = sections.iter().rposition(|section| section.clauses.iter().any(|clause| clause.key == *home));
         let own = sections.remove(at.expect("the home is one of its keys"));
         let prepared = Vec::from_iter(sections.iter().map(span_of));

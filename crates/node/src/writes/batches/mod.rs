@@ -12,6 +12,7 @@
 //! Invariant: a try commits only by an entry that its own leader proposes, in the term and generation in which the try began, and
 //! while it counts as running there. So whoever finds an intent can learn for good how its batch ended, and no clock is involved.
 
+pub mod borrow;
 mod coordinate;
 mod plan;
 mod propose;

@@ -137,6 +137,31 @@ impl Derived<'_> {
     }
 }
 
+/// Takes out the copies and moves that can [borrow](super::borrow) their blobs, if they are worth a checkpoint.
+fn take_borrowed(env: &Env, derived: &mut Vec<(Derived, Option<Item>)>) -> Result<Vec<Unit>, Halt> {
+    let voters = |key: &Key| env.routes.find(key).map(|route| BTreeSet::from_iter(route.range.voters()));
+    let can_borrow = |Derived { read: Clause { key: from, .. }, target, .. }: &Derived| {
+        target.as_ref().is_some_and(|Clause { key: to, .. }| {
+            from.selector().is_none()
+                && voters(from) == voters(to)
+                && env.settings.compression.treats_alike(from, to)
+                && env.store.most_owners(from).is_ok_and(|owners| owners < MOST_OWNERS)
+        })
+    };
+    let sizes = derived.iter().filter(|(it, _)| can_borrow(it)).flat_map(|(_, item)| item).map(Item::stored_bytes);
+    if sizes.sum::<u64>() < env.settings.message_bytes {
+        return Ok(Vec::new());
+    }
+    let mut units = Vec::new();
+    for (mut derived, item) in derived.extract_if(.., |(derived, _)| can_borrow(derived)) {
+        derived.settle_on(item.clone())?;
+        let deed = Deed::Borrow(derived.read.key.clone(), item.expect("it has been judged").into());
+        let target = Clause { deed, ..derived.target.expect("it is a copy or a move") };
+        units.extend([(vec![derived.read], None), (vec![target], None)]);
+    }
+    Ok(units)
+}
+
 /// Each is awaited to its end, whatever becomes of the others.
 async fn some_at_once<T>(reads: Vec<impl Future<Output = T>>) -> Vec<T> {
     stream::iter(reads).buffered(READS_AT_ONCE).collect().await
@@ -147,8 +172,9 @@ impl Leader {
     pub(super) async fn plan(
         &self,
         batch: &Batch,
-        leaves_bases: bool,
+        conflicts: u32,
     ) -> Result<(Vec<Section>, Option<Reservation<'_>>), Halt> {
+        let leaves_bases = conflicts > 1;
         let mut rewritten = if leaves_bases { self.sources_with_bases(batch).await? } else { BTreeSet::new() };
         let copied = Vec::from_iter(
             batch
@@ -156,20 +182,25 @@ impl Leader {
                 .iter()
                 .filter_map(|it| if let Action::Copy(from) = &it.action { Some(&from.key) } else { None }),
         );
-        self.cx.warm(copied.clone()).await?;
+        self.cx.warm(Vec::from_iter(batch.operations.iter().filter_map(|it| Some(&it.action.source()?.key)))).await?;
         for source in copied {
             // Only a conflict tells of the owners on another range's leader.
             if leaves_bases || self.cx.env(|env| env.store.most_owners(source))? >= MOST_OWNERS {
                 rewritten.insert(source);
             }
         }
-        let (mut units, mut derived) = self.cx.env(|env| sort(env, batch, &rewritten));
+        let (mut units, derived) = self.cx.env(|env| sort(env, batch, &rewritten));
         let found = some_at_once(derived.iter().map(|it| self.get(it.read.key.clone(), None)).collect()).await;
+        let found = found.into_iter().map(|found| Ok(found?.map(|(item, _)| item).filter(|item| !item.is_marker())));
+        let mut derived = Vec::from_iter(derived.into_iter().zip(found.collect::<Served<Vec<_>>>()?));
+        if conflicts == 0 {
+            units.extend(self.cx.env(|env| take_borrowed(env, &mut derived))?);
+        }
+        let (mut derived, found): (Vec<_>, Vec<_>) = derived.into_iter().unzip();
         let puts = units.iter().flat_map(|(_, value)| value);
         let (put_bytes, mut bytes) = (puts.map(|(value, _)| value.size_bytes()).sum::<u64>(), 0);
         let mut sizes = Vec::new();
-        for (derived, found) in derived.iter_mut().zip(found) {
-            let item = found?.map(|(item, _)| item).filter(|item| !item.is_marker());
+        for (derived, item) in derived.iter_mut().zip(found) {
             sizes.push(item.as_ref().map_or(0, |item| item.fingerprint.size_bytes));
             bytes += derived.settle_on(item)?.max(sizes[sizes.len() - 1].into());
             if put_bytes + bytes > MAX_BATCH_BYTES {

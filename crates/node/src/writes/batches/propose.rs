@@ -30,9 +30,9 @@ impl Proposer {
 }
 
 /// Staged keys that may have no intent yet. Dropping it frees them.
-struct Claimed<'a> {
+pub(super) struct Claimed<'a> {
     leader: &'a Leader,
-    keys: Vec<Key>,
+    pub keys: Vec<Key>,
 }
 
 impl Drop for Claimed<'_> {
@@ -104,6 +104,9 @@ impl Leader {
         }
         let (mut values, mut entries) = (values.into_iter().peekable(), Vec::new());
         let mut claimed = Claimed { leader: self, keys: Vec::new() };
+        if !self.borrow(proposer, &mut clauses, &mut claimed).await? {
+            return Ok(Some(Fate::Conflict));
+        }
         while values.peek().is_some() {
             for fate in self.propose_all(proposer, std::mem::take(&mut entries)).await {
                 self.check_staged(&carrier.key, fate)?;
@@ -131,7 +134,7 @@ impl Leader {
     /// False if a source has too many owners. A copy takes room as a put does, though it writes nothing yet.
     fn may_share(&self, range: RangeId, clauses: &[Clause]) -> Served<bool> {
         self.cx.with(|replicas, env| {
-            let mut bytes = 0;
+            let mut bytes: u64 = clauses.iter().flat_map(Clause::borrowed).map(|(_, item)| item.stored_bytes()).sum();
             for Clause { key, .. } in clauses.iter().filter(|clause| matches!(clause.deed, Deed::Lend(_))) {
                 if env.store.most_owners(key)? >= MOST_OWNERS {
                     return Ok(false);
@@ -147,7 +150,7 @@ impl Leader {
     /// Has the clause take a staged key. Returns that, and the version to put there.
     ///
     /// It takes the first that is free, since a scan has to pass over each that has ever been used, until the index is merged.
-    fn take_staged(&self, proposer: &Proposer, clause: &mut Clause) -> Served<(Key, Version)> {
+    pub(super) fn take_staged(&self, proposer: &Proposer, clause: &mut Clause) -> Served<(Key, Version)> {
         let key = self.cx.with(|replicas, env| {
             let own = replicas.serving(&clause.key).ok_or_else(|| env.elsewhere(&clause.key))?;
             let span = &own.range().span;
@@ -173,7 +176,7 @@ impl Leader {
         Ok((version, WriteCommand { put, batch, ..WriteCommand::deletion(key) }, Some(blob)))
     }
 
-    fn check_staged(&self, key: &Key, fate: Option<Fate>) -> Served<()> {
+    pub(super) fn check_staged(&self, key: &Key, fate: Option<Fate>) -> Served<()> {
         match fate {
             Some(Fate::Written(_)) => Ok(()),
             Some(Fate::Refused(error)) => Err(error.into()),
@@ -182,7 +185,7 @@ impl Leader {
     }
 
     /// They keep their order, and share a round of syncs if the scheduler has room.
-    async fn propose_all(&self, proposer: &Proposer, entries: Vec<Entry>) -> Vec<Option<Fate>> {
+    pub(super) async fn propose_all(&self, proposer: &Proposer, entries: Vec<Entry>) -> Vec<Option<Fate>> {
         let &Proposer { range, term, expiry, .. } = proposer;
         let queue = |(version, command, blob)| {
             let waiter = Waiter { since: self.cx.now(), ..proposer.waiter.clone() };
