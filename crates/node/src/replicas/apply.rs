@@ -131,7 +131,13 @@ fn is_void(replica: &Replica, command: &Command, has_time: bool) -> bool {
     (replica.is_frozen() && *command != Command::Barrier)
         || !command.is_for(replica.range())
         || (is_undated && changes_items())
-        || (!has_time && command.footprint().histories.is_some())
+        || (!has_time && needs_stamps(command))
+}
+
+/// Another node may ask for such a command before the leader has heard of format 5. A copy of a range with no stamps would miss its rows.
+fn needs_stamps(command: &Command) -> bool {
+    matches!(command, Command::Write(write) if write.batch.is_some() || write.mirror.is_some())
+        || command.footprint().histories.is_some()
 }
 
 /// A change of bounds or members, for the range's current generation. A node has one index, so none moves a value.

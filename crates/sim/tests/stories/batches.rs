@@ -8,10 +8,10 @@ mod old_keys;
 use crate::{fill, in_format_4, members, route, spoil, tell, version};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_types::{
-    Action, Answer, Batch, BatchId, BatchOutcome, Condition, DeleteSpan, Error, Key, Operation, Page, PageSize,
+    Action, Answer, Batch, BatchId, BatchOutcome, Condition, DeleteSpan, Error, Format, Key, Operation, Page, PageSize,
     Request, Response, Scan, Space, Span, Write,
 };
-use oncekv_wire::{Message, Op};
+use oncekv_wire::{Message, Op, Reply};
 
 const KEYS: usize = 96;
 
@@ -360,5 +360,30 @@ fn format_4_takes_no_batch() {
     tell(in_format_4(Shape::default()), |cluster| {
         let operations = vec![put(cluster, "k", 100)];
         assert_eq!(cluster.call(0, batch(operations)), Err(Error::Unavailable));
+    });
+}
+
+#[test]
+fn a_leader_that_has_not_heard_of_format_5_prepares_no_batch() {
+    tell(in_format_4(Shape { nodes: 6, founders: 6, ..Shape::tiny() }), |cluster| {
+        fill(cluster, 0, 0..KEYS, 8000);
+        crate::tombstones::install_format_5(cluster);
+        cluster.sleep(secs(30));
+        cluster.script.orders = Some(Vec::new());
+        cluster.sleep(secs(5));
+        let home = Load::key(KEYS - 1);
+        let ahead = [members(cluster, &home)[0], crate::members_of(cluster, &Key::default())[0]];
+        let other = (0..KEYS).map(Load::key).find(|other| !ahead.contains(&members(cluster, other)[0])).unwrap();
+        cluster.script.alter = Some(Box::new(move |to, message| match message {
+            Message::Return { result: Ok(Reply::Update(it)), .. } if !ahead.contains(&to) => {
+                it.formats.active = Format::FOURTH
+            }
+            _ => {}
+        }));
+        crate::tombstones::require_format_5(cluster);
+        cluster.sleep(secs(20));
+        assert_eq!(cluster.machines[ahead[0]].media().formats.active, Format::FIFTH);
+        let deletes = [&other, &home].map(|name| Operation::new(key(name), Action::Delete));
+        assert_eq!(cluster.call(ahead[0], batch(deletes.into())), Err(Error::Unavailable));
     });
 }
