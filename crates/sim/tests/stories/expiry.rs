@@ -43,7 +43,7 @@ fn expiring(after_s: u32, since_unix_ms: u64) -> PrefixRules {
 #[test]
 fn more_values_than_a_leader_remembers_each_go_in_their_time_across_splits_and_a_failover() {
     let mut shape = Shape::default();
-    shape.settings.range_max_bytes = 64 << 10;
+    (shape.settings.range_max_bytes, shape.settings.step_keys) = (64 << 10, 2);
     tell(shape, |cluster| {
         let (began_unix_ms, began) = (today_unix_ms(cluster), cluster.now);
         let due_s = |number: u64| 60 + number * 37 % 200;
