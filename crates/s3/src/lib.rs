@@ -156,6 +156,11 @@ impl S3 {
                 tracing::debug!(id, %method, status, ?answer, "an S3 request was refused");
                 xml = format!("{answer}<RequestId>{id}</RequestId></Error>").into();
             }
+            // The library quotes every ETag, and Amazon all but this one.
+            if response.extensions().get::<read::HasBareEtag>().is_some() {
+                xml =
+                    String::from_utf8_lossy(&xml).replace("<ETag>\"", "<ETag>").replace("\"</ETag>", "</ETag>").into();
+            }
             if let Some(share) = response.extensions_mut().remove::<oncekv_gate::Share>() {
                 xml = share.hold(xml);
             }

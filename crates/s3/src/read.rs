@@ -27,6 +27,9 @@ struct Selection {
     headers: HeaderMap,
 }
 
+#[derive(Clone)]
+pub struct HasBareEtag;
+
 impl Call<'_> {
     pub async fn get_object(&self, input: GetObjectInput) -> Reply<GetObjectOutput> {
         let key = self.version_to_read(&input.bucket, &input.key, input.version_id.as_deref()).await?;
@@ -83,7 +86,7 @@ impl Call<'_> {
             let checksum_type = sums.get(CHECKSUM_TYPE).cloned().map(Into::into);
             with_checksum!(Checksum { checksum_type, ..Default::default() }, sums)
         };
-        Ok(S3Response::new(GetObjectAttributesOutput {
+        let mut response = S3Response::new(GetObjectAttributesOutput {
             version_id: self.id_of_item(&input.bucket, &item).await?,
             last_modified: attributes::timestamp(item.modified_unix_ms),
             e_tag: asked.contains(&ObjectAttributes::ETAG).then(|| attributes::etag(&item)),
@@ -97,7 +100,9 @@ impl Call<'_> {
                 .contains(&ObjectAttributes::STORAGE_CLASS)
                 .then(|| StorageClass::from_static(StorageClass::STANDARD)),
             ..Default::default()
-        }))
+        });
+        response.extensions.insert(HasBareEtag);
+        Ok(response)
     }
 
     /// No object has tags, since none can be set. The AWS CLI asks for them before it copies a large object.

@@ -12,10 +12,12 @@ fn keys_expire_by_a_header_or_a_rule_and_others_stay() {
     cluster.run("rule set tmp/kept/").text();
     ["tmp/later", "tmp/kept/a"].into_iter().for_each(|key| _ = cluster.node(2).put(key, "a"));
     cluster.pipe(b"a", "put upload --expires 1h").text();
+    cluster.pipe(b"b", "put upload --append").text();
+    assert_eq!(node.send("POST", "/v1/batch", &[], b"{\"edit\":\"upload\",\"size\":9}\nend 0 1\nc\n").status, 200);
+    assert_ne!(node.get("/v1/kv/upload").header("oncekv-expires"), "");
     cluster.run("mv upload moved").text();
     assert_eq!(node.get("/v1/kv/moved").header("oncekv-expires"), "");
     cluster.pipe(b"a", "put own --expires 2s").text();
-    cluster.pipe(b"b", "put own --append").text();
     assert_eq!(node.send("PUT", "/v1/kv/tmp/far", &[("oncekv-expires", "2999-01-02T03:04:05Z")], b"a").status, 200);
     let far = node.get("/v1/kv/tmp/far");
     assert_eq!(far.header("oncekv-expires"), "2999-01-02T03:04:05.000Z");

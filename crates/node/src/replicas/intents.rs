@@ -65,13 +65,15 @@ pub struct Taking {
 }
 
 impl Taking {
-    /// What the `taken` item becomes. An expiry belongs to the put that gave it.
+    /// What the `taken` item becomes. A copy or a move drops an expiry.
     pub fn item(&self, taken: &Item, stamp: Stamp, keeping: Option<&Keeping>) -> Item {
         let versioning = keeping.map(|keeping| keeping.next.into());
         let origin = Some(taken.formed_version()).filter(|&origin| taken.tail.is_none() && origin != self.version);
         let stamped = Some(Stamped { stamp, origin, ..self.stamped });
         let mut taken = taken.clone();
-        taken.attributes.remove(oncekv_types::EXPIRES);
+        if !self.from.is_staged() {
+            taken.attributes.remove(oncekv_types::EXPIRES);
+        }
         Item { version: self.version, modified_unix_ms: self.modified_unix_ms, stamped, versioning, ..taken }
     }
 }

@@ -32,7 +32,10 @@ def test_a_deleted_object_comes_back_when_its_marker_is_deleted(cluster, s3, buc
     with refused("BucketNotEmpty"):
         s3.delete_bucket(Bucket=bucket)
     assert read(s3, bucket, VersionId=in_parts, PartNumber=2) == b"y"
-    about = s3.get_object_attributes(**where, VersionId=in_parts, ObjectAttributes=["ObjectSize", "ObjectParts"])
+    about = s3.get_object_attributes(
+        **where, VersionId=in_parts, ObjectAttributes=["ETag", "ObjectSize", "ObjectParts"]
+    )
+    assert about["ETag"].endswith("-2")
     assert (about["ObjectSize"], about["ObjectParts"]["TotalPartsCount"]) == (5 * MIB + 1, 2)
 
     assert s3.delete_object(**where, VersionId=marker["VersionId"])["DeleteMarker"]

@@ -240,6 +240,8 @@ impl Leader {
                 (true, edited) => edited,
                 (false, _) => return Err(derived.misfit(Misfit::WrongDigest)),
             };
+        } else {
+            attributes.remove(oncekv_types::EXPIRES);
         }
         Ok(match derived.target {
             Some(target) if derived.read.key.selector().is_some() => match derived.read.key.client_key() {
