@@ -188,13 +188,13 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
     /// second, or four or more if a node is silent or has just started.
     /// If half of them are, it fails with [`Error::OutcomeUnknown`].
     pub async fn settle(&self) -> Result<(), Error> {
-        self.settled_serial().await.map(drop)
+        let table = self.fresh().await.map_err(|_| Error::OutcomeUnknown)?;
+        peers::settle(&*self.service, &table.raw).await
     }
 
-    /// The same, and names the last of those changes.
-    pub(crate) async fn settled_serial(&self) -> Result<u64, Error> {
-        let table = self.fresh().await.map_err(|_| Error::OutcomeUnknown)?;
-        peers::settle(&*self.service, &table.raw).await.map(|()| table.raw.serial)
+    /// Names the last change, as of now.
+    pub(crate) async fn serial(&self) -> Result<u64, Error> {
+        Ok(self.fresh().await?.raw.serial)
     }
 
     /// Brings the copy up to the moment of the call. Callers share reads, so a flood of misses has only one in flight.

@@ -1,11 +1,12 @@
 //! The cluster's rules for versions and expiry: reading and changing them, for both APIs. Leaders carry them out.
 
-use crate::{Access, AccessError, Grant, Records, Role, barrier::pass_ranges};
+use crate::{Access, AccessError, Grant, REFRESH_INTERVAL, Records, Role, barrier::pass_ranges};
 use oncekv_types::{
     BucketRules, Change, Condition, Error, Expire, History, Key, MAX_KEY_BYTES, Outcome, PrefixRules, ReceiptOptions,
     Request, Response, Rule, Rules, Space, Span, Write,
 };
 use serde_json::value::{RawValue, Value, to_raw_value};
+use tokio::time::timeout;
 
 /// Every node parses all of them at each change.
 const MAX_TABLE_BYTES: usize = 2 << 20;
@@ -83,7 +84,8 @@ impl Access {
     ) -> Result<(), AccessError> {
         let prefix = format!("{bucket}/");
         self.change_rules(caller, &prefix, once, |table| edit(&mut table.entry(prefix.clone()).or_default().bucket))
-            .await
+            .await?;
+        Ok(self.rules.settle().await?)
     }
 
     /// Adds those of a backup. It replaces and removes none.
@@ -140,7 +142,9 @@ impl Access {
         };
         let options = ReceiptOptions { is_tentative: true, ..ReceiptOptions::default() };
         self.rules.change_once(&*caller.guard(&self.service), once, Some(options), checked).await?;
-        let (span, serial) = (Span::prefix(Key::new(Space::User, prefix)), self.rules.settled_serial().await?);
+        let serial = self.rules.serial().await.map_err(|_| Error::OutcomeUnknown)?;
+        let _or_writes_wait_for_their_leader_s_copy = timeout(REFRESH_INTERVAL * 3 / 2, self.rules.settle()).await;
+        let span = Span::prefix(Key::new(Space::User, prefix));
         Ok(pass_ranges(&*self.service, span, |span| Request::NoteRules { span, serial }).await?)
     }
 }

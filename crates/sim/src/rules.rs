@@ -2,8 +2,8 @@
 
 use crate::Cluster;
 use oncekv_types::{
-    BucketRules, History, Keep, Key, Moment, NameHash, PrefixRules, RULES, Request, Response, Rule, Space, Span,
-    TableCopy, Versioning,
+    BucketRules, History, Keep, Key, Moment, NameHash, Outcome, PrefixRules, RULES, Request, Response, Rule, Space,
+    Span, TableCopy, Versioning, Write,
 };
 use std::collections::BTreeMap;
 
@@ -12,17 +12,22 @@ impl Cluster {
     /// down or has restarted proposes no write until it gets that.
     pub fn set_rules(&mut self, rules: &[(&str, PrefixRules)]) -> Request {
         let serial = self.now.as_micros() as u64;
-        let share = Self::sharing(rules, serial);
+        let mut copy = Self::table(rules, serial);
+        let write = Write { key: Key::new(Space::System, RULES), ..Self::write_of(RULES, Some(copy.bytes.clone())) };
+        copy.version = self.eventually("no progress", |cluster| match cluster.call(0, Request::Write(write.clone())) {
+            Ok(Response::Written(Outcome::Stored { version, .. })) => Ok(Some(version)),
+            other => Err(format!("a put of the rules got {other:?}")),
+        });
+        let share = Request::ShareTable(copy.into(), Moment::default());
         self.nodes().for_each(|node| _ = self.call(node, share.clone()));
         self.note_rules(serial);
         share
     }
 
-    fn sharing(rules: &[(&str, PrefixRules)], serial: u64) -> Request {
+    fn table(rules: &[(&str, PrefixRules)], serial: u64) -> TableCopy {
         let bytes = serde_json::to_vec(&BTreeMap::from_iter(rules.iter().cloned())).expect("its keys are text").into();
         let (table, records) = (NameHash::of(RULES), Default::default());
-        let copy = TableCopy { table, serial, version: None, records, bytes, vouchers: None };
-        Request::ShareTable(copy.into(), Moment::default())
+        TableCopy { table, serial, version: None, records, bytes, vouchers: None }
     }
 
     /// From now on every node has these rules, even as it starts.
@@ -33,7 +38,8 @@ impl Cluster {
                 .then(|| BucketRules { versioning: Some(Versioning::Suspended), ..BucketRules::default() }),
         };
         let rules = Vec::from_iter(prefixes.iter().map(|&(prefix, keep)| (prefix, rules(keep))));
-        self.versions.rules = Some(Self::sharing(&rules, 1 + self.now.as_micros() as u64));
+        let copy = Self::table(&rules, 1 + self.now.as_micros() as u64);
+        self.versions.rules = Some(Request::ShareTable(copy.into(), Moment::default()));
         self.nodes().for_each(|node| self.share_lasting_rules(node));
     }
 

@@ -165,7 +165,7 @@ impl Replica {
             self.group.applied().term == self.group.term()
                 || !self.group.unapplied(self.group.last().index).any(|entry| Proposal::notes_rules(entry))
         };
-        env.rules.is_leased(env.now.moment) || (self.stamps.rules <= env.rules.serial() && has_applied_all_notes())
+        self.stamps.rules <= env.rules.serial() && has_applied_all_notes()
     }
 
     pub fn count(&self) -> Count {

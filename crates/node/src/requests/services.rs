@@ -382,7 +382,7 @@ impl Services {
             }
             Request::ShareTable(copy, leased_until) => {
                 let (now, table) = (self.cx.now(), copy.table);
-                self.cx.env(|env| env.rules.share(&copy, leased_until));
+                self.cx.env(|env| env.rules.share(&copy));
                 self.leader.permits.with(|permits| permits.share(copy, leased_until, now));
                 Ok(self.report_table(table, Some(u64::MAX)))
             }

@@ -1,8 +1,17 @@
 //! Has a range note a change of the rules, so that no leader with an older copy proposes a write to it.
 
-use crate::{cx::Cx, replicas::Fate, task::Served};
+use crate::{
+    cx::Cx,
+    replicas::Fate,
+    routing::{Router, Who, response},
+    task::{FIND_WITHIN, Served, survive},
+};
 use oncekv_replication::Command;
-use oncekv_types::{Span, Step};
+use oncekv_types::{Key, RULES, Request, Response, Space, Span, Step};
+use oncekv_wire::Op;
+use std::{sync::Arc, time::Duration};
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// For the span's first range, which is led here. A split passes the note on, and so does a merge.
 pub async fn note(cx: &Cx, span: Span, serial: u64) -> Served<Step> {
@@ -15,6 +24,25 @@ pub async fn note(cx: &Cx, span: Span, serial: u64) -> Served<Step> {
         let proposed = cx.with(|replicas, env| replicas.propose(env, range.id, Command::NoteRules(serial)));
         if proposed.ok_or_else(|| cx.elsewhere(&span.start))?.1.await != Ok(Fate::Applied) {
             return Err(cx.elsewhere(&span.start));
+        }
+    }
+}
+
+/// `recover` may undo a change that ranges have noted. Their leaders would wait for it for ever.
+pub async fn confirm_forever(cx: Cx, router: Arc<Router>) -> Served<()> {
+    let key = Key::new(Space::System, RULES);
+    loop {
+        cx.sleep(LOOK_EVERY).await;
+        let noted = cx.with(|replicas, _| replicas.iter().map(|own| own.stamps().rules).max()).unwrap_or(0);
+        if noted <= cx.env(|env| env.rules.serial()) {
+            continue;
+        }
+        let get = Op::Client(Request::Get { key: key.clone(), value: false });
+        let answer = router.call(&key, Who::Reader, cx.now() + FIND_WITHIN, get).await;
+        match survive(answer.and_then(|(_, reply)| response(reply)))? {
+            Some(Response::Found { item, .. }) => cx.env(|env| env.rules.confirm(noted, Some(item.version))),
+            Some(Response::Absent) => cx.env(|env| env.rules.confirm(noted, None)),
+            _ => {}
         }
     }
 }

@@ -230,3 +230,14 @@ fn a_lifecycle_erases_old_versions_but_the_newest_and_then_a_marker_that_is_left
         assert_eq!(cluster.scan_versions(0, Span::prefix(Key::user("front-").unwrap())), Ok(Vec::new()));
     });
 }
+
+#[test]
+fn writes_go_on_when_ranges_have_noted_a_change_that_the_system_range_has_lost() {
+    tell(Shape::default(), |cluster| {
+        cluster.note_rules(1);
+        version(cluster.put(0, "a", 100));
+        cluster.set_rules(&[("front-", expiring(20, 0))]);
+        cluster.note_rules(u64::MAX);
+        version(cluster.put(0, "a", 100));
+    });
+}
