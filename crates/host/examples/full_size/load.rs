@@ -53,13 +53,17 @@ pub fn put(size_bytes: usize) -> Change {
     Change::Put { value, attributes: Default::default(), modified_unix_ms: None, guard: None }
 }
 
-/// Log-normal, from 8 KB to 2 MB.
 pub fn document() -> Change {
+    of_mean_size(MEAN_BYTES)
+}
+
+/// Log-normal, from 8 KB to 2 MB.
+pub fn of_mean_size(mean_bytes: u64) -> Change {
+    /// The median is then half of the mean.
     const SIGMA: f64 = 1.2;
-    const MEDIAN_BYTES: f64 = 75_000.0;
     let [radius, turn] = [(); 2].map(|()| 1.0 - rand::random::<f64>());
     let normal = (-2.0 * radius.ln()).sqrt() * (std::f64::consts::TAU * turn).cos();
-    put((MEDIAN_BYTES * (SIGMA * normal).exp()).clamp(8e3, 2e6) as usize)
+    put((mean_bytes as f64 / 2.0 * (SIGMA * normal).exp()).clamp(8e3, 2e6) as usize)
 }
 
 /// Makes so many writes, each until it succeeds, at that rate or else flat out. Returns their p99, from when each was due.

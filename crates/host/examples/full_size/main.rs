@@ -6,7 +6,8 @@
 //! ```
 //!
 //! It makes the nodes in `DIR` unless they are there, and then runs the trials: by default all but `salvage-all` and `mass-delete`.
-//! Those need three nodes. A trial such as `rate:10000:5000:60`, of so many puts and gets a second for so many seconds, needs only one.
+//! Those need three nodes. Two others need only one: `rate:10000:5000:40:60` makes 10,000 puts of 40 KB and 5,000 gets a second for
+//! a minute, and `merge` begins a merge of the whole index, which goes on during the next trials.
 
 mod cluster;
 mod load;
@@ -42,6 +43,7 @@ async fn main() -> Result<()> {
             "salvage" => trials::salvage(&mut cluster, Harm::Items).await?,
             "salvage-extents" => trials::salvage(&mut cluster, Harm::Extents).await?,
             "salvage-all" => trials::salvage(&mut cluster, Harm::Newest).await?,
+            "merge" => oncekv_host::disk::phantom::ask_for_merge(),
             "mass-delete" => trials::mass_delete(&cluster).await?,
             _ if trial.starts_with("rate:") => rate::run(&cluster, &trial).await?,
             _ => bail!("there is no trial {trial:?}"),

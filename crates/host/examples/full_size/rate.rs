@@ -18,14 +18,16 @@ use tokio::{
 /// For each kind. It is what 20,000 a second have under way if each takes 25 ms.
 const WORKERS: u32 = 512;
 
-/// The trial is `rate:PUTS:GETS:SECONDS`.
+/// The trial is `rate:PUTS:GETS:KB:SECONDS`.
 pub async fn run(cluster: &Cluster, trial: &str) -> Result<()> {
     let numbers = trial.split(':').skip(1).map(str::parse).collect::<Result<Vec<u32>, _>>()?;
-    let [puts_per_s, gets_per_s, seconds] = numbers[..] else { bail!("{trial:?} must have three numbers") };
+    let [puts_per_s, gets_per_s, mean_kb, seconds] = numbers[..] else { bail!("{trial:?} must have four numbers") };
     let (time, process) = (Duration::from_secs(seconds.into()), Process::myself()?);
     let (before, io, stat) = (cluster.node(0).await?.metrics.disk, process.io()?, process.stat()?);
     phantom::enable(u64::MAX);
-    let put = |keys: Keys| Request::Write(Write::new(keys.any(), load::document(), Condition::default()));
+    let put = move |keys: Keys| {
+        Request::Write(Write::new(keys.any(), load::of_mean_size(u64::from(mean_kb) * 1000), Condition::default()))
+    };
     let get = |keys: Keys| Request::Get { key: keys.any(), value: true };
     let (puts, gets) = tokio::join!(offer(cluster, puts_per_s, time, put), offer(cluster, gets_per_s, time, get));
     phantom::enable(DISK_BYTES_PER_S);
@@ -50,7 +52,12 @@ pub async fn run(cluster: &Cluster, trial: &str) -> Result<()> {
 }
 
 /// Returns how long each request took from when it was due, in order. Those that are not sent in time are left out.
-async fn offer(cluster: &Cluster, per_s: u32, time: Duration, make: fn(Keys) -> Request) -> Vec<Duration> {
+async fn offer(
+    cluster: &Cluster,
+    per_s: u32,
+    time: Duration,
+    make: impl Fn(Keys) -> Request + Copy + Send + 'static,
+) -> Vec<Duration> {
     let (began, keys) = (Instant::now(), cluster.keys);
     let worker = |(first, node): (u32, Arc<dyn Service>)| async move {
         let mut times = Vec::new();

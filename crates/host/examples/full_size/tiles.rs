@@ -18,14 +18,18 @@ use oncekv_storage::{
     view_of,
 };
 use oncekv_types::{Epoch, Health, RangeId, format};
+use parking_lot::Mutex;
 use std::{
     path::Path,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
 /// The layout is steady after that many.
 const TURNOVERS: u64 = 2;
 const STEP_BYTES: u64 = 256 << 20;
+/// For each node. They keep one commit going at all times.
+const THREADS: usize = 3;
 
 pub async fn make(cluster: &mut Cluster) -> Result<()> {
     let (began, keys) = (Instant::now(), cluster.keys);
@@ -70,20 +74,34 @@ fn copy(folder: &Path, keys: Keys) -> Result<()> {
     let records = (0..keys.in_tile).map(|number| view.item(&keys.key(number))?.context("a node is behind"));
     let records = records.collect::<Result<Vec<_>>>()?;
 
+    let (next_tile, committing) = (AtomicU64::new(1), Mutex::new(()));
+    let commit = |changes| {
+        let _alone = committing.lock();
+        disk.run(Job::Commit(changes)).into_result()
+    };
+    let add_tiles = || {
+        let mut import = Import::new(Epoch::default(), 0, 0);
+        for tile in std::iter::repeat_with(|| next_tile.fetch_add(1, Relaxed)).take_while(|&tile| tile < keys.tiles) {
+            let shift = tile as u32 * stride;
+            for &(id, len_bytes) in &segments {
+                let file = FileId::Segment(SegmentId { number: id.number + shift, ..id });
+                disk.run(Job::Create { file, len_bytes }).into_result()?;
+            }
+            for (record, number) in records.iter().zip(tile * keys.in_tile..) {
+                import.shifted_item(&keys.key(number), record, shift);
+            }
+            if import.pending_bytes() > STEP_BYTES {
+                commit(import.take_changes())?;
+            }
+        }
+        commit(import.finish_items())
+    };
+    std::thread::scope(|scope| {
+        let threads = [(); THREADS].map(|()| scope.spawn(add_tiles));
+        threads.into_iter().try_for_each(|thread| thread.join().expect("no copy panics"))
+    })?;
+
     let mut import = Import::new(Epoch::default(), 0, 0);
-    for tile in 1..keys.tiles {
-        let shift = tile as u32 * stride;
-        for &(id, len_bytes) in &segments {
-            let file = FileId::Segment(SegmentId { number: id.number + shift, ..id });
-            disk.run(Job::Create { file, len_bytes }).into_result()?;
-        }
-        for (record, number) in records.iter().zip(tile * keys.in_tile..) {
-            import.shifted_item(&keys.key(number), record, shift);
-        }
-        if import.pending_bytes() > STEP_BYTES {
-            disk.run(Job::Commit(import.take_changes())).into_result()?;
-        }
-    }
     for row in view.rows::<SavedReplica>(NodeTable::State, b"r", b"s") {
         let (key, replica): (Bytes, _) = row?;
         if replica.state.range.id != RangeId::SYSTEM {

@@ -154,6 +154,7 @@ impl RealDisk {
             match job {
                 #[cfg(feature = "phantom")]
                 job if phantom::is_enabled() => {
+                    phantom::extra_job().into_iter().for_each(|extra| self.submit(extra, drop));
                     let finished = finished.clone();
                     self.submit(job, move |done| finished(id, done));
                 }

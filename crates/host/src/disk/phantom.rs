@@ -14,13 +14,14 @@ use std::{
     path::Path,
     sync::{
         LazyLock,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
 
 /// Zero until it is enabled.
 static BYTES_PER_S: AtomicU64 = AtomicU64::new(0);
+static WANTS_MERGE: AtomicBool = AtomicBool::new(false);
 /// Never written, so it takes no memory.
 static ZEROS: LazyLock<Bytes> = LazyLock::new(|| vec![0; 512 << 20].into());
 
@@ -31,6 +32,15 @@ pub fn enable(bytes_per_s: u64) {
 
 pub(crate) fn is_enabled() -> bool {
     BYTES_PER_S.load(Relaxed) > 0
+}
+
+/// The next disk to get a job also begins to merge its whole index.
+pub fn ask_for_merge() {
+    WANTS_MERGE.store(true, Relaxed);
+}
+
+pub(super) fn extra_job() -> Option<Job> {
+    WANTS_MERGE.swap(false, Relaxed).then_some(Job::Compact)
 }
 
 pub fn zeros(len_bytes: usize) -> Bytes {
