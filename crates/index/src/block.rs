@@ -59,6 +59,15 @@ impl Block {
         (at == bytes.len()).then(|| Self { bytes: bytes.into(), starts: starts.into() })
     }
 
+    /// A copy with only its first entry.
+    pub fn first_alone(&self) -> Self {
+        let end = self.starts.get(1).map_or(self.bytes.len(), |&second| second as usize);
+        Self {
+            bytes: Bytes::copy_from_slice(&self.bytes[..end]),
+            starts: self.starts.iter().copied().take(1).collect(),
+        }
+    }
+
     pub fn len(&self) -> usize {
         self.starts.len()
     }

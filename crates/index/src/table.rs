@@ -23,14 +23,20 @@ use std::sync::{
 /// A walk takes so many blocks through the cache. A longer one reads a partition's at once, and pushes nothing out.
 const CACHED_BLOCKS: usize = 8;
 
-/// By table number and offset.
-pub type Cache = quick_cache::sync::Cache<(u64, u32), Arc<Block>, ByMemory>;
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Part {
+    Block { offset_bytes: u32 },
+    Filter { partition: u32 },
+}
+
+/// By the table's number, and its part.
+pub type Cache = quick_cache::sync::Cache<(u64, Part), Arc<Block>, ByMemory>;
 
 #[derive(Clone)]
 pub struct ByMemory;
 
-impl quick_cache::Weighter<(u64, u32), Arc<Block>> for ByMemory {
-    fn weight(&self, _: &(u64, u32), block: &Arc<Block>) -> u64 {
+impl quick_cache::Weighter<(u64, Part), Arc<Block>> for ByMemory {
+    fn weight(&self, _: &(u64, Part), block: &Arc<Block>) -> u64 {
         block.memory_bytes() as u64
     }
 }
@@ -136,29 +142,48 @@ impl Table {
 
     /// The block that an entry of the root or of a partition names.
     fn child(&self, parent: &Block, at: usize, kind: Kind, reach: Reach) -> Result<Arc<Block>, Miss> {
-        let malformed = || Miss::Failed(malformed(&self.file));
         let handle = self.listed_at(parent, at)?.handle();
-        let name = (self.label.number, handle.offset_bytes);
-        if let Some(block) = (reach != Reach::DiskOnce).then(|| self.cache.get(&name)).flatten() {
-            return Ok(block);
+        let name = (self.label.number, Part::Block { offset_bytes: handle.offset_bytes });
+        match (reach != Reach::DiskOnce).then(|| self.cache.get(&name)) {
+            Some(Some(block)) => Ok(block),
+            Some(None) => self.load(handle, kind, reach).inspect(|block| self.cache.insert(name, block.clone())),
+            None => self.load(handle, kind, reach),
         }
+    }
+
+    fn load(&self, handle: Handle, kind: Kind, reach: Reach) -> Result<Arc<Block>, Miss> {
         let record = match reach {
             Reach::Memory => self.file.read_without_waiting(handle).ok_or(Miss::NotInMemory)?,
             Reach::Disk | Reach::DiskOnce => self.file.read(handle).map_err(Miss::Failed)?,
         };
-        let block = Arc::new(Block::decode(&record, kind).ok_or_else(malformed)?);
-        if reach != Reach::DiskOnce {
-            self.cache.insert(name, block.clone());
+        Block::decode(&record, kind).map(Arc::new).ok_or_else(|| Miss::Failed(malformed(&self.file)))
+    }
+
+    /// The key's partition, unless its filter rules the key out. One that does is cached without its list of blocks, which
+    /// takes up to three times the room. Most lookups only pass through all but the oldest run.
+    fn partition_with(&self, key: &[u8], hash: KeyHash, reach: Reach) -> Result<Option<Arc<Block>>, Miss> {
+        let at = self.root.seek(key);
+        let filter = (self.label.number, Part::Filter { partition: at as u32 });
+        if self.cache.get(&filter).is_some_and(|filter| !hash.may_be_in(head(&filter))) {
+            return Ok(None);
         }
-        Ok(block)
+        let handle = self.listed_at(&self.root, at)?.handle();
+        let whole = (self.label.number, Part::Block { offset_bytes: handle.offset_bytes });
+        let cached = self.cache.get(&whole);
+        let partition = cached.clone().map_or_else(|| self.load(handle, Kind::Partition, reach), Ok)?;
+        if !hash.may_be_in(head(&partition)) {
+            self.cache.insert(filter, partition.first_alone().into());
+            return Ok(None);
+        }
+        if cached.is_none() {
+            self.cache.insert(whole, partition.clone());
+        }
+        Ok(Some(partition))
     }
 
     /// The key is between the table's first and last. `Some(None)` is a tombstone. The value is a copy.
     pub fn get(&self, key: &[u8], hash: KeyHash, reach: Reach) -> Result<Option<Option<Bytes>>, Miss> {
-        let partition = self.child(&self.root, self.root.seek(key), Kind::Partition, reach)?;
-        if !hash.may_be_in(head(&partition)) {
-            return Ok(None);
-        }
+        let Some(partition) = self.partition_with(key, hash, reach)? else { return Ok(None) };
         let block = self.child(&partition, partition.seek(key), Kind::Data, reach)?;
         let found = block.get(block.seek(key)).filter(|(found, _)| *found == key);
         Ok(found.map(|(_, value)| value.map(Bytes::copy_from_slice)))

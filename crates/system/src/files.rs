@@ -26,7 +26,7 @@ pub enum Depth {
 
 /// Each call waits out a shortage.
 pub trait FileSystem: Send + Sync {
-    /// For reading. With [`Depth::Device`], reads must be aligned to blocks, in the file and in memory.
+    /// For reading, with no reading ahead. With [`Depth::Device`], reads must be aligned to blocks, in the file and in memory.
     fn open(&self, path: &Path, depth: Depth) -> io::Result<Box<dyn OpenFile>>;
 
     fn read(&self, path: &Path, depth: Depth) -> io::Result<Vec<u8>>;
@@ -72,7 +72,10 @@ struct Real;
 impl FileSystem for Real {
     fn open(&self, path: &Path, depth: Depth) -> io::Result<Box<dyn OpenFile>> {
         let flags = if depth == Depth::Device { OFlags::DIRECT } else { OFlags::empty() };
-        Ok(Box::new(patiently(|| File::options().read(true).custom_flags(flags.bits() as i32).open(path))?))
+        let file = patiently(|| File::options().read(true).custom_flags(flags.bits() as i32).open(path))?;
+        // Or a read that happens to follow cached pages brings in up to megabytes.
+        fadvise(&file, 0, None, Advice::Random)?;
+        Ok(Box::new(file))
     }
 
     fn read(&self, path: &Path, depth: Depth) -> io::Result<Vec<u8>> {

@@ -23,6 +23,8 @@ use std::{
 };
 
 const SIFT_EVERY: Duration = Duration::from_secs(1);
+/// A checkpoint may free 100,000 extents, which would hold up the loop for 50 ms.
+const RELEASED_AT_ONCE: usize = 2048;
 
 #[derive(Clone, Copy, Default)]
 pub struct Freed {
@@ -182,14 +184,22 @@ impl Garbage {
 
     /// Reads up to `last_job` may have been given these extents. After a checkpoint that fails, they wait for the next.
     pub fn on_checkpoint_end(&mut self, last_job: JobId) {
-        self.unread.push_back((last_job, std::mem::take(&mut self.in_checkpoint)));
+        self.in_checkpoint.sort_unstable();
+        let mut length = 0;
+        let is_same_step = |one: &Extent, next: &Extent| {
+            length = if length < RELEASED_AT_ONCE || one.adjoins(next) { length + 1 } else { 0 };
+            length > 0
+        };
+        self.unread.extend(
+            std::mem::take(&mut self.in_checkpoint).chunk_by(is_same_step).map(|step| (last_job, step.to_vec())),
+        );
     }
 
-    /// `oldest_read` gives the oldest read that is under way.
-    pub fn release(&mut self, oldest_read: impl Fn() -> Option<JobId>, space: &mut Space) {
-        while let Some((_, mut dead)) = self.unread.pop_front_if(|(last, _)| oldest_read().is_none_or(|it| it > *last))
-        {
-            dead.sort_unstable();
+    /// `oldest_read` gives the oldest read that is under way. It takes only one step if it `is_called_again` soon.
+    pub fn release(&mut self, oldest_read: impl Fn() -> Option<JobId>, is_called_again: bool, space: &mut Space) {
+        let steps =
+            std::iter::from_fn(|| self.unread.pop_front_if(|(last, _)| oldest_read().is_none_or(|it| it > *last)));
+        for (_, dead) in steps.take(if is_called_again { 1 } else { usize::MAX }) {
             self.dying_bytes -= total_bytes(&dead);
             self.freed.bytes += total_bytes(&dead);
             for run in dead.chunk_by(Extent::adjoins) {

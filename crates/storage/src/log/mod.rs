@@ -138,7 +138,7 @@ impl Log {
         self.in_flight.front().map(|batch| batch.started).or(self.blocked_since)
     }
 
-    fn in_flight_bytes(&self) -> u64 {
+    pub fn in_flight_bytes(&self) -> u64 {
         self.in_flight.iter().map(|batch| batch.value_bytes).sum()
     }
 

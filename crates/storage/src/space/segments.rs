@@ -99,7 +99,8 @@ struct Account {
 
 #[derive(Default)]
 pub struct Segments {
-    accounts: BTreeMap<SegmentId, Account>,
+    accounts: foldhash::HashMap<SegmentId, Account>,
+    in_order: BTreeSet<SegmentId>,
     totals: Totals,
     /// So that no step has to look at every segment.
     by_emptiness: BTreeSet<(u8, Reverse<SegmentId>)>,
@@ -131,6 +132,7 @@ impl Segments {
         let mut segments = Self::default();
         segments.set_roomy_percent(Thrift::default().roomy_percent());
         found.keys().for_each(|&id| _ = segments.accounts.insert(id, Account::default()));
+        segments.in_order.extend(found.keys());
         held.iter().for_each(|&extent| segments.hold(extent));
         for (id, loaded) in found {
             let state = if is_kept(id) { State::Kept } else { loaded.resting_state() };
@@ -158,7 +160,7 @@ impl Segments {
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (SegmentId, &Segment)> + DoubleEndedIterator {
-        self.accounts.iter().map(|(&id, account)| (id, &account.segment))
+        self.in_order.iter().map(|&id| (id, &self[id]))
     }
 
     pub fn retired(&self) -> impl Iterator<Item = (SegmentId, &Segment)> {
@@ -189,11 +191,13 @@ impl Segments {
 
     pub fn insert(&mut self, id: SegmentId, size: u32, state: State) {
         self.accounts.insert(id, Account::default());
+        self.in_order.insert(id);
         self.update(id, |segment| *segment = Segment { state, size, backed: size, is_clean: true, ..*segment });
     }
 
     pub fn remove(&mut self, id: SegmentId) {
         self.totals.add(&self.accounts.remove(&id).expect("only one job removes a file").segment, -1);
+        self.in_order.remove(&id);
         self.emptied.remove(&id);
         self.retired.remove(&id);
     }

@@ -161,7 +161,7 @@ impl Store {
         if finished.as_ref().is_err_and(|error| !matches!(error, DiskError::Malformed(_))) {
             self.disk.set_witness(None)?;
         }
-        self.garbage.release(|| self.reads.oldest(), &mut self.space);
+        self.garbage.release(|| self.reads.oldest(), self.log.in_flight_bytes() > 0, &mut self.space);
         if self.space.ready_bytes() > ready_before {
             self.waiters.on_more_ready();
         }
