@@ -81,6 +81,23 @@ fn reboot_all(cluster: &mut Cluster) {
     cluster.nodes().for_each(|node| cluster.start(node));
 }
 
+/// A node that stops beside a stopped member saves the end of its log.
+#[test]
+fn a_clean_stop_after_a_purge_brings_no_deleted_name_back_to_a_disk() {
+    tell(Shape::default(), |cluster| {
+        version(cluster.put(0, "secret", 100));
+        cluster.delete(0, "secret").unwrap();
+        purge(cluster);
+        for node in cluster.nodes() {
+            cluster.stop(node);
+            cluster.sleep(ms(500));
+        }
+        cluster.sleep(secs(10));
+        assert_eq!(holders(cluster, b"secret"), [0; 0]);
+        cluster.nodes().for_each(|node| cluster.start(node));
+    });
+}
+
 #[test]
 fn no_dead_byte_is_left_wherever_it_was() {
     erases_every_dead_byte(Shape { nodes: 4, ..Shape::tiny() });

@@ -17,7 +17,7 @@ use crate::{
     owners,
 };
 use bytes::Bytes;
-use itertools::Itertools;
+use itertools::{EitherOrBoth, Itertools};
 use oncekv_types::{Key, Span};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -43,9 +43,9 @@ pub struct Rebuild<'a> {
     /// The items that have to be read.
     to_read: Vec<Span>,
     sketch: Sketch,
-    file_bytes: BTreeMap<SegmentId, u32>,
+    file_bytes: foldhash::HashMap<SegmentId, u32>,
     /// By number. Rows of extents have no more than that.
-    segments: BTreeMap<u32, SegmentId>,
+    segments: foldhash::HashMap<u32, SegmentId>,
     /// The numbers of those whose rows may be wrong.
     unsettled: BTreeSet<u32>,
     /// The extents of blobs that have lost a contest for one of them.
@@ -59,8 +59,9 @@ fn place(extent: Extent) -> [u8; 8] {
 
 impl<'a> Rebuild<'a> {
     pub fn new(disk: &'a dyn Disk, index: &'a mut Index, loss: &Loss, files: &[FileInfo], step_bytes: u64) -> Self {
-        let file_bytes =
-            BTreeMap::from_iter(files.iter().filter_map(|info| Some((info.file.segment()?, info.len_bytes as u32))));
+        let file_bytes = foldhash::HashMap::from_iter(
+            files.iter().filter_map(|info| Some((info.file.segment()?, info.len_bytes as u32))),
+        );
         let lost_items = loss.within(Table::Items);
         let needs_all = loss.is_total()
             || loss.hides_owners()
@@ -89,7 +90,9 @@ impl<'a> Rebuild<'a> {
         self.read_items(Self::sketch_item)?;
         self.note_segments()?;
         self.sketch_listed()?;
-        self.read_items(Self::list_claims)?;
+        if self.sketch.may_differ() {
+            self.read_items(Self::list_claims)?;
+        }
         let held = held.iter().map(|&extent| (extent.segment.number, extent)).into_group_map();
         while let Some(number) = self.unsettled.pop_first() {
             self.settle(number, held.get(&number).map_or(&[], Vec::as_slice))?;
@@ -221,24 +224,24 @@ impl<'a> Rebuild<'a> {
         let listed: Vec<Owned> = listed.try_collect()?;
         claims.sort();
 
-        // Such a row is all that knows whose a blob was, if its item is lost.
-        let is_unlisted = |owned @ (extent, key): &&Owned| {
-            self.may_differ(*extent, key) && self.lost_items.contains(key.raw()) && claims.binary_search(owned).is_err()
-        };
-        for (extent, key) in Vec::from_iter(listed.iter().filter(is_unlisted)) {
-            self.list(Table::Unlisted, *extent, key);
+        let mut agreed = Vec::with_capacity(listed.len());
+        for owned @ (extent, key) in &listed {
+            if !self.may_differ(*extent, key) {
+                agreed.push(owned.clone());
+            } else if self.lost_items.contains(key.raw()) && claims.binary_search(owned).is_err() {
+                // Such a row is all that knows whose a blob was, if its item is lost.
+                self.list(Table::Unlisted, *extent, key);
+            }
         }
-        claims.extend(listed.iter().filter(|(extent, key)| !self.may_differ(*extent, key)).cloned());
+        claims.append(&mut agreed);
         claims.retain(|claim| !self.disowned.contains(claim));
         claims.sort();
         let live = self.drop_overlaps(claims, held)?;
 
-        for (extent, _) in listed.iter().filter(|owned| live.binary_search(owned).is_err()) {
-            self.index.remove(Table::Extents, &place(*extent));
-        }
-        for (extent, key) in live.iter().filter(|owned| listed.binary_search(owned).is_err()) {
-            self.list(Table::Extents, *extent, key);
-        }
+        let differences = listed.iter().merge_join_by(&live, Ord::cmp).filter(|pair| !pair.is_both());
+        let (wrong, missing): (Vec<_>, Vec<_>) = differences.map(EitherOrBoth::left_and_right).unzip();
+        wrong.into_iter().flatten().for_each(|(extent, _)| self.index.remove(Table::Extents, &place(*extent)));
+        missing.into_iter().flatten().for_each(|(extent, key)| self.list(Table::Extents, *extent, key));
         self.write_segment(segment, &live)
     }
 

@@ -23,6 +23,10 @@ impl Sketch {
         self.0[self.locate(extent).0] != 0
     }
 
+    pub fn may_differ(&self) -> bool {
+        self.0.iter().any(|&sum| sum != 0)
+    }
+
     fn locate(&self, extent: Extent) -> (usize, u64) {
         let place = xxh3_64(&format::extent_key(extent.segment, extent.offset_bytes));
         ((place % self.0.len() as u64) as usize, place)

@@ -288,3 +288,25 @@ fn an_item_from_the_past_that_lacks_its_blob_is_listed_for_repair_unless_it_is_r
         assert_eq!(rig.store.metrics().missing_values, u64::from(!is_replaced));
     }
 }
+
+#[test]
+fn no_new_file_takes_the_name_of_a_removed_one_that_an_item_from_the_past_has() {
+    let mut rig = Rig::new(Settings::new(64 * MIB));
+    (0..KEYS).step_by(20).for_each(|first| assert!(rig.put(first..first + 20, 90_000)));
+    rig.checkpoint();
+    let last_file = |rig: &Rig| rig.disk.image().files.keys().max().copied();
+    let past = rig.disk.image().rows.clone();
+    let last = last_file(&rig);
+    for number in 20..KEYS {
+        let record = rig.record(&key(number));
+        rig.store.delete(&key(number), &record);
+    }
+    (0..600).for_each(|_| rig.tick());
+    assert!(last_file(&rig) < last, "the last file is still there");
+
+    reopen_with_past_rows(&mut rig, &past, ("k", "l"));
+    rig.mending_steps = 0;
+    (KEYS..KEYS + 100).step_by(20).for_each(|first| assert!(rig.put(first..first + 20, 90_000)));
+    rig.end_salvage();
+    rig.store.audit().unwrap();
+}
