@@ -333,7 +333,9 @@ impl Core {
                 replicas.start_checkpoint(env);
             }
             effects.extend(env.store.flush(env.now.moment)?.into_iter().map(|(id, job)| Effect::Disk { id, job }));
-            effects.extend(env.drain_effects());
+            let others = env.drain_effects();
+            effects.reserve(others.size_hint().0 + self.requests.replies());
+            effects.extend(others);
             Result::Ok(())
         })?;
         self.requests.drain_replies(&mut effects);

@@ -49,19 +49,29 @@ impl Fingerprint {
 ///
 /// Only the fingerprint is serialised. The bytes travel after the message that names them, so that they are never
 /// copied into it; the receiver puts them back with [`Value::checked`].
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[derive(Clone, Default, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Value {
     #[n(0)]
     fingerprint: Fingerprint,
     #[serde(skip)]
     #[cbor(skip)]
     bytes: Bytes,
+    /// If it has been taken already.
+    #[serde(skip)]
+    #[cbor(skip)]
+    digest: Option<std::num::NonZeroU64>,
+}
+
+impl PartialEq for Value {
+    fn eq(&self, other: &Self) -> bool {
+        (self.fingerprint, &self.bytes) == (other.fingerprint, &other.bytes)
+    }
 }
 
 impl Value {
     pub fn new(bytes: Bytes) -> Self {
         let size_bytes = bytes.len().try_into().expect("callers refuse values over the limit");
-        Self { fingerprint: Fingerprint { size_bytes, checksum: checksum(&bytes) }, bytes }
+        Self { fingerprint: Fingerprint { size_bytes, checksum: checksum(&bytes) }, bytes, digest: None }
     }
 
     /// `None` unless these are the bytes that the fingerprint was taken of.
@@ -72,6 +82,16 @@ impl Value {
     /// In memory of its own, so that it keeps no larger buffer alive.
     pub fn copied(&self) -> Self {
         Self { bytes: Bytes::copy_from_slice(&self.bytes), ..*self }
+    }
+
+    /// See [`Change::digest`](crate::Change::digest).
+    pub fn digest(&self) -> u64 {
+        self.digest.map_or_else(|| hash_bytes(0, &self.bytes), u64::from)
+    }
+
+    /// For the thread that has the bytes in its cache, to spare another reading them.
+    pub fn take_digest(&mut self) {
+        self.digest = self.digest().try_into().ok();
     }
 
     pub fn fingerprint(&self) -> Fingerprint {

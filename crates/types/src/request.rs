@@ -64,7 +64,7 @@ impl Change {
             Self::Put { guard: Some(guard), .. } => guard.digest,
             Self::Batch(batch) => Some(batch.digest),
             Self::Erase(id) => Some(xxhash_rust::xxh3::xxh3_64(&crate::format::encode(id))),
-            _ => self.body().map(|body| crate::hash_bytes(0, body.bytes())),
+            _ => self.body().map(Value::digest),
         }
     }
 

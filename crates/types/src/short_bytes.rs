@@ -39,7 +39,7 @@ impl ShortBytes {
 
 impl From<&[u8]> for ShortBytes {
     fn from(bytes: &[u8]) -> Self {
-        Self::concat(&[], bytes)
+        if bytes.len() > INLINE_BYTES { Self(Inner::Shared(bytes.into())) } else { Self::concat(&[], bytes) }
     }
 }
 

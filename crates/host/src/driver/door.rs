@@ -4,7 +4,7 @@ use crate::{inbox::Inbox, uptime::Uptime};
 use futures_util::FutureExt;
 use oncekv_node::{Event, RequestId};
 use oncekv_types::{
-    Answer, Arrival, Departure, Error, Moment, Outlook, Request, Service, timeouts::HOST_ANSWERS_WITHIN,
+    Answer, Arrival, Change, Departure, Error, Moment, Outlook, Request, Service, Write, timeouts::HOST_ANSWERS_WITHIN,
 };
 use std::{pin::Pin, time::Duration};
 use tokio::{
@@ -96,7 +96,16 @@ struct Call {
 }
 
 impl Call {
-    fn post(inbox: &Inbox, arrival: Arrival, departure: Option<Departure>, request: Request) -> Self {
+    fn post(inbox: &Inbox, arrival: Arrival, departure: Option<Departure>, mut request: Request) -> Self {
+        if let Request::Write(Write {
+            change: Change::Put { value, guard: None, .. },
+            idempotency_key: Some(_),
+            brief: None,
+            ..
+        }) = &mut request
+        {
+            value.take_digest();
+        }
         let (id, answer) = inbox.call(arrival, request);
         Self { id, answer, watched: departure.map(|departure| (departure, inbox.clone())) }
     }

@@ -23,6 +23,8 @@ use tokio_util::{io::InspectReader, sync::CancellationToken};
 
 /// Small, so that most of a large value is read straight into its own memory.
 const READ_BUFFER_BYTES: usize = 16 << 10;
+/// Many small values come at once on this lane.
+const LOG_BUFFER_BYTES: usize = 64 << 10;
 /// Three for each of a thousand peers, and as many again.
 const MAX_CONNECTIONS: usize = 6000;
 /// Large messages from all peers share this much in each lane, or a hundred peers could each be sending 16 MiB at once.
@@ -144,7 +146,8 @@ impl Receiver<'_> {
     pub async fn run(&self, stream: impl AsyncRead + AsyncWrite, sender_takes_reports: bool) -> Result<Infallible> {
         let ((lane, reports), tally) = (tokio::io::split(stream), Tally::default());
         let lane = InspectReader::new(lane, |bytes| tally.note_bytes(bytes.len()));
-        let mut receive = pin!(self.receive(BufReader::with_capacity(READ_BUFFER_BYTES, lane), &tally));
+        let buffer_bytes = if self.lane == Lane::Log { LOG_BUFFER_BYTES } else { READ_BUFFER_BYTES };
+        let mut receive = pin!(self.receive(BufReader::with_capacity(buffer_bytes, lane), &tally));
         // The node is woken once the lane has run dry, so that what was sent together shares a turn.
         let receive = poll_fn(|context| {
             let polled = receive.as_mut().poll(context);

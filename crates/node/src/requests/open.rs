@@ -154,6 +154,10 @@ impl Requests {
         });
     }
 
+    pub fn replies(&self) -> usize {
+        self.state.with(|state| state.replies.len())
+    }
+
     pub fn drain_replies(&self, effects: &mut Vec<Effect>) {
         self.state.with(|state| effects.append(&mut state.replies));
     }

@@ -238,7 +238,7 @@ impl Services {
                 let outcome = self
                     .leader
                     .settle(
-                        Attempt { range, term, version, write, waited_ms, expiry, caller, encoding },
+                        Attempt { range, term, version, write, waited_ms, expiry, caller, encoding }.into(),
                         self.cx.now() + ANSWER_WITHIN,
                     )
                     .await?;

@@ -45,7 +45,7 @@ pub struct Ready {
 }
 
 struct Waiting {
-    write: Ready,
+    write: Box<Ready>,
     fate: Sender<Fate>,
     party: Party,
     /// An edit builds on the one before it, as a batch does on its values, and in format 4 a put is dated after that.
@@ -58,7 +58,7 @@ struct Waiting {
 
 impl Scheduled for Waiting {
     fn ticket(&self) -> Ticket<'_> {
-        let Ready { range, version, command, waiter, .. } = &self.write;
+        let Ready { range, version, command, waiter, .. } = &*self.write;
         Ticket {
             id: *version,
             ordered_by: self.is_ordered.then(|| command.batch.as_ref().map_or(&command.key, |it| &it.holder.home)),
@@ -120,7 +120,7 @@ impl Admission {
         self.flushes
     }
 
-    pub fn queue(&mut self, env: &Env, write: Ready) -> Receiver<Fate> {
+    pub fn queue(&mut self, env: &Env, write: Box<Ready>) -> Receiver<Fate> {
         self.flushes += u64::from(write.command.condition == Condition::never());
         let (fate, receiver) = oneshot::channel();
         let is_ordered =

@@ -93,7 +93,7 @@ impl Forwarder {
             }
             let (waited, caller) = (self.cx.now() - began, waiter.caller.clone());
             let waited_ms = waited.as_millis() as u32;
-            let mut attempt = Attempt {
+            let mut attempt = Box::new(Attempt {
                 range,
                 term,
                 version,
@@ -102,7 +102,7 @@ impl Forwarder {
                 expiry: Some(expiry),
                 caller,
                 encoding: None,
-            };
+            });
             // Only once, since a delta may be the very reason why an attempt is void.
             if leader != own_id
                 && take(&mut may_encode)
@@ -146,7 +146,7 @@ impl Forwarder {
         }
     }
 
-    async fn settle(self: &Arc<Self>, leader: NodeId, attempt: Attempt, deadline: Moment) -> Served<Outcome> {
+    async fn settle(self: &Arc<Self>, leader: NodeId, attempt: Box<Attempt>, deadline: Moment) -> Served<Outcome> {
         match leader == self.cx.env(|env| env.id) {
             true => self.leader.settle(attempt, deadline).await,
             false => {
@@ -158,8 +158,8 @@ impl Forwarder {
     }
 
     /// It fails with `Elsewhere` only if the attempt will never apply, and with `Lost` if no answer came.
-    async fn forward(&self, leader: NodeId, attempt: Attempt, deadline: Moment) -> Served<Outcome> {
-        let Attempt { range, term, version, write, waited_ms, expiry, caller, encoding } = attempt;
+    async fn forward(&self, leader: NodeId, attempt: Box<Attempt>, deadline: Moment) -> Served<Outcome> {
+        let Attempt { range, term, version, write, waited_ms, expiry, caller, encoding } = *attempt;
         let (callee, seen_here, kept) = self.cx.with(|replicas, env| {
             // If the leader's answer is lost, a replica here still sees what became of the write.
             let (seen_here, now) = (replicas.watch(range, version, term, deadline), env.now.moment);

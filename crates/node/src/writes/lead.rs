@@ -36,7 +36,8 @@ use std::{sync::Arc, time::Duration};
 /// The most edits of one key that are proposed together.
 const ROUND_EDITS: usize = 256;
 
-/// One try at a write, which only the leader of this range in this term may propose.
+/// One try at a write, which only the leader of this range in this term may propose. It is passed on in a box, since each
+/// `async` function keeps two copies of its arguments.
 pub struct Attempt {
     pub range: RangeId,
     pub term: Term,
@@ -88,27 +89,27 @@ impl Leader {
     }
 
     /// It refuses with `Elsewhere` only a write that will never apply.
-    pub async fn settle(self: &Arc<Self>, attempt: Attempt, deadline: Moment) -> Served<Outcome> {
+    pub async fn settle(self: &Arc<Self>, attempt: Box<Attempt>, deadline: Moment) -> Served<Outcome> {
         let (this, own_id) = (self.clone(), self.cx.env(|env| env.id));
         let lead = |attempt| async move { this.lead(attempt).await }.boxed();
         verdicts::settle(&self.cx, own_id, attempt, deadline, lead).await
     }
 
-    async fn lead(self: &Arc<Self>, attempt: Attempt) -> Served<Outcome> {
+    async fn lead(self: &Arc<Self>, attempt: Box<Attempt>) -> Served<Outcome> {
         let version = attempt.version;
         if let Some(permit) = attempt.write.permit {
             super::permits::begin(&self.cx, &self.permits, version, permit).await?;
         }
         let outcome = match attempt.write.change {
-            Change::Batch(_) => Box::pin(self.run_batch(attempt)).await,
+            Change::Batch(_) => Box::pin(self.run_batch(*attempt)).await,
             _ => self.propose(attempt).await,
         };
         self.permits.with(|permits| permits.end(version));
         outcome
     }
 
-    async fn propose(self: &Arc<Self>, attempt: Attempt) -> Served<Outcome> {
-        let Attempt { range, term, version, write, waited_ms, expiry, caller, encoding } = attempt;
+    async fn propose(self: &Arc<Self>, attempt: Box<Attempt>) -> Served<Outcome> {
+        let Attempt { range, term, version, write, waited_ms, expiry, caller, encoding } = *attempt;
         let Write { key, change, condition, idempotency_key, permit, options, brief, keep } = write;
         // Earlier tries count towards a write's wait, but it still gets some time here.
         let waited = Duration::from_millis(waited_ms.into()).min(WAIT_AT_MOST / 2);
@@ -196,7 +197,8 @@ impl Leader {
             keep,
             erases,
         };
-        let outcome = self.submit(Ready { range, term, version, command, blob, waiter, expiry, guarded_at }).await;
+        let outcome =
+            self.submit(Ready { range, term, version, command, blob, waiter, expiry, guarded_at }.into()).await;
         if let Some(dated) = dated {
             self.dates.with(|dates| dates.end(dated, version, &outcome));
         }
@@ -268,10 +270,11 @@ impl Leader {
             since: self.cx.now(),
         };
         let expiry = Some(self.cx.env(|env| env.clock.expiry()));
-        self.submit(Ready { range, term, version, command, blob: Some(blob), waiter, expiry, guarded_at: None }).await
+        self.submit(Ready { range, term, version, command, blob: Some(blob), waiter, expiry, guarded_at: None }.into())
+            .await
     }
 
-    async fn submit(&self, write: Ready) -> Served<Outcome> {
+    async fn submit(&self, write: Box<Ready>) -> Served<Outcome> {
         let (key, version) = (write.command.key.clone(), write.version);
         let is_delta = matches!(write.command.put, Some(Put { form: Form::Delta { .. }, .. }));
         if !is_delta {
@@ -285,8 +288,8 @@ impl Leader {
         self.outcome(&key, version, fate.ok()).await
     }
 
-    pub(super) fn queue(&self, write: Ready) -> oneshot::Receiver<Fate> {
-        self.cx.env(|env| self.admission.with(|admission| admission.queue(env, write)))
+    pub(super) fn queue(&self, write: impl Into<Box<Ready>>) -> oneshot::Receiver<Fate> {
+        self.cx.env(|env| self.admission.with(|admission| admission.queue(env, write.into())))
     }
 
     pub(super) fn on_answered(&self, version: Version) {

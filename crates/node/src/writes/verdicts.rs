@@ -27,9 +27,9 @@ const FIRST_PAUSE: Duration = Duration::from_millis(5);
 pub async fn settle(
     cx: &Cx,
     leader: NodeId,
-    attempt: Attempt,
+    attempt: Box<Attempt>,
     deadline: Moment,
-    make: impl FnOnce(Attempt) -> BoxFuture<'static, Served<Outcome>>,
+    make: impl FnOnce(Box<Attempt>) -> BoxFuture<'static, Served<Outcome>>,
 ) -> Served<Outcome> {
     let (range, key) = (attempt.range, attempt.write.key.clone());
     let after = cx.with(|replicas, _| replicas.get(range).map(|replica| replica.group().applied().index));

@@ -460,7 +460,7 @@ impl Index {
         }
         self.buffer.extend_from_slice(&self.encoded);
         let row = self.buffer.split().freeze();
-        self.change(tagged(table, key), Some(row));
+        self.change(table, key, Some(row));
     }
 
     /// Call it just before [`Index::freeze`].
@@ -471,13 +471,11 @@ impl Index {
 
     /// For a row that is encoded already.
     pub fn insert_bytes(&mut self, table: Table, key: &[u8], row: Bytes) {
-        let key = tagged(table, key);
-        self.change(key, Some(row));
+        self.change(table, key, Some(row));
     }
 
     pub fn remove(&mut self, table: Table, key: &[u8]) {
-        let key = tagged(table, key);
-        self.change(key, None);
+        self.change(table, key, None);
     }
 
     /// As [`Index::remove`], but it leaves a tombstone only if there is an older row to hide.
@@ -527,24 +525,23 @@ impl Index {
         if present && matches!(table, Table::Damaged) {
             self.intact.get_mut().note_missing(&Key::from_raw(key));
         }
-        let key = tagged(table, key);
-        if self.view.fresh.remove(&key).is_none() {
-            self.change(key, present.then(Bytes::new));
+        if self.view.fresh.remove(&tagged(table, key)).is_none() {
+            self.change(table, key, present.then(Bytes::new));
         }
     }
 
-    fn change(&mut self, key: ShortBytes, row: Option<Bytes>) {
-        match (key.strip_prefix(&[Table::Receipts as u8]), &row) {
-            (Some(key), Some(_)) => self.filters.on_insert(&self.view, key),
-            (Some(_), None) => self.filters.on_remove(),
-            (None, _) => {}
-        }
+    fn change(&mut self, table: Table, key: &[u8], row: Option<Bytes>) {
         self.changes += 1;
-        self.fresh_bytes += CHANGE_OVERHEAD_BYTES + (key.len() + row.as_ref().map_or(0, Bytes::len)) as u64;
-        match key.strip_prefix(&[Table::Receipts as u8]) {
-            Some(receipt) => _ = self.view.fresh_receipts.insert(&Key::from_raw(receipt), row),
-            None => _ = self.view.fresh.insert(key, row),
+        self.fresh_bytes += CHANGE_OVERHEAD_BYTES + (1 + key.len() + row.as_ref().map_or(0, Bytes::len)) as u64;
+        if !matches!(table, Table::Receipts) {
+            self.view.fresh.insert(tagged(table, key), row);
+            return;
         }
+        match row {
+            Some(_) => self.filters.on_insert(&self.view, key),
+            None => self.filters.on_remove(),
+        }
+        self.view.fresh_receipts.insert(&Key::from_raw(key), row);
     }
 
     /// Everything that the tables lack, for a commit. The changes of a commit that failed take in the later ones, so
