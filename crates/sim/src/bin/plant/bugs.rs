@@ -6,7 +6,15 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 65] = [
+pub const BUGS: [Bug; 66] = [
+    Bug {
+        name: "write-under-old-rules",
+        edit: (
+            "crates/node/src/replicas/replica.rs",
+            "self.stamps.rules <= env.rules.serial() &&",
+            "env.rules.serial() < u64::MAX ||",
+        ),
+    },
     Bug {
         name: "shared-blob-dies-with-any-owner",
         edit: ("crates/storage/src/items.rs", "Some(_) => self.garbage.add_owner(extent),", "Some(_) => {}"),
@@ -309,7 +317,7 @@ pub const BUGS: [Bug; 65] = [
     Bug { name: "revoke-without-waiting", edit: ("crates/access/src/access.rs", "self.keys.settle().await?;", "") },
     Bug {
         name: "delete-a-bucket-without-waiting",
-        edit: ("crates/s3/src/catalog/mod.rs", "self.registry.settle().await.map_err(failed)?;", ""),
+        edit: ("crates/s3/src/catalog/mod.rs", "self.settle().await?;", ""),
     },
     Bug {
         name: "forget-a-refusal",
