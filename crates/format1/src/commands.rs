@@ -80,6 +80,7 @@ impl From<Command> for today::Command {
                 mirror: None,
                 erases: None,
                 keep: None,
+                searched: None,
             }),
             Command::Barrier => Self::Barrier,
             Command::Split { generation, at, right, epochs } => Self::Split {

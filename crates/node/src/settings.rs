@@ -41,6 +41,8 @@ pub struct Settings {
     pub remembered_fates: usize,
     /// The values in one message, unless a single one is larger.
     pub message_bytes: u64,
+    /// A batch that moves or copies this much between ranges on the same nodes takes a checkpoint, and writes no value.
+    pub borrow_from_bytes: u64,
     /// The keys in one step of catch-up, or of any other walk that sends them.
     pub step_keys: usize,
     /// An idempotency key is remembered for at least this long, and at most about twice as long.
@@ -122,6 +124,7 @@ impl Settings {
             waiting_bytes: 128 * MIB,
             remembered_fates: 50_000,
             message_bytes: MIB,
+            borrow_from_bytes: MIB,
             step_keys: 1000,
             receipt_life: oncekv_types::timeouts::RECEIPT_LASTS,
             keep_changes: Duration::from_secs(24 * 3600),

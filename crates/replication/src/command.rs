@@ -179,6 +179,20 @@ pub struct WriteCommand {
     /// Format 5.
     #[n(12)]
     pub mirror: Option<Box<MirrorCommand>>,
+    /// Format 5. For the version that it erases, or whose id it takes.
+    #[n(13)]
+    pub searched: Option<Box<Searched>>,
+}
+
+/// What a leader has found in a key's history, so that applying its entry need not walk that.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct Searched {
+    /// It has seen every kept version with this stamp or a lesser one.
+    #[n(0)]
+    pub up_to: Stamp,
+    /// The hidden key of the newest of those that has the id.
+    #[n(1)]
+    pub found: Option<Key>,
 }
 
 /// Makes a put or a delete a mirror's.
@@ -245,6 +259,7 @@ impl WriteCommand {
             mirror: None,
             erases: None,
             keep: None,
+            searched: None,
         }
     }
 

@@ -68,5 +68,6 @@ fn plain_delete(key: Key) -> WriteCommand {
         brief: None,
         batch: None,
         mirror: None,
+        searched: None,
     }
 }

@@ -2,7 +2,7 @@
 
 use oncekv_golden::{Golden, samples::*};
 use oncekv_replication::{
-    Ballot, Command, EditCommand, Effect, Parked, Proposal, Put, ReceiptName, SpanDeletion, WriteCommand,
+    Ballot, Command, EditCommand, Effect, Parked, Proposal, Put, ReceiptName, Searched, SpanDeletion, WriteCommand,
 };
 use oncekv_types::{
     ClusterTime, Condition, EntryTime, Epoch, Extension, Form, Format, Generation, GivenDate, LogIndex, Misfit, NodeId,
@@ -32,6 +32,7 @@ fn commands() {
             mirror: None,
             erases: None,
             keep: None,
+            searched: None,
         })
     };
     golden.variants([
@@ -148,6 +149,7 @@ fn edits() {
         mirror: None,
         erases: None,
         keep: None,
+        searched: None,
     });
     golden.variants([
         Effect::Nothing,
@@ -177,6 +179,7 @@ fn a_write_with_a_digest() {
         mirror: None,
         erases: None,
         keep: None,
+        searched: None,
     });
     insta::assert_snapshot!(golden);
 }
@@ -229,5 +232,20 @@ fn the_commands_of_a_mirror() {
     golden.record(WriteCommand { mirror: Some(mirror.into()), ..WriteCommand::deletion(key()) });
     golden.record(Stamped { mirrored: Some(mirrored), ..Stamped::default() });
     golden.record(Stamps { mirror_fence: Stamp(3), ..Stamps::default() });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn the_commands_that_keep_and_erase_versions() {
+    let (mut golden, keep) = (Golden::default(), oncekv_types::Keep::default());
+    let (erases, searched) =
+        (oncekv_types::VersionId::Null, Searched { up_to: oncekv_types::Stamp(1), found: Some(key()) });
+    golden.record(WriteCommand {
+        keep: Some(keep.into()),
+        erases: Some(erases.into()),
+        searched: Some(searched.into()),
+        ..WriteCommand::deletion(key())
+    });
+    golden.record(SpanDeletion { step: span(), found: span(), idempotency_key: "once".into(), keep: Some(keep) });
     insta::assert_snapshot!(golden);
 }

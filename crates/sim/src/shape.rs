@@ -89,6 +89,7 @@ impl Shape {
             changed_keys_bytes: 16 * KIB,
             waiting_bytes: 512 * KIB,
             message_bytes: 16 * KIB,
+            borrow_from_bytes: 2 * KIB,
             step_keys: 5,
             ..settings
         };

@@ -56,9 +56,9 @@ pub struct VersionInfo {
     /// Otherwise it is a null version.
     #[n(0)]
     pub is_named: bool,
-    /// The key has no more kept versions than this. With `None`, they have to be counted.
+    /// The key has no more older versions than this. Erasing one doesn't lower it.
     #[n(1)]
-    pub most_kept: Option<u16>,
+    pub most_older: u32,
     /// It has no value, and stands for a delete.
     #[n(2)]
     pub is_marker: bool,

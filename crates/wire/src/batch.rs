@@ -32,9 +32,9 @@ pub struct Clause {
     /// The version from which a new value was made. If the key has another, the batch must be tried again.
     #[n(5)]
     pub read: Option<Version>,
-    /// The same for a copy of one of its versions, which it must still have, whether as its value or in its history.
+    /// The same for a copy of one of its versions, which must still be at that [position](Item::position).
     #[n(6)]
-    pub read_version: Option<Version>,
+    pub read_version: Option<(Key, Version)>,
     /// The range's leader sets it.
     #[n(7)]
     pub keep: Option<Keep>,

@@ -1,7 +1,6 @@
 //! Applies a batch's entries. None reads or writes a value: an item only goes from one key of the range to another, or to both.
 
 use super::{
-    history,
     intents::{self, Aim, Intent, Taking},
     tombstones,
     watchers::Fate,
@@ -9,10 +8,7 @@ use super::{
 };
 use oncekv_replication::{BatchCommand, BatchPhase, Resolution};
 use oncekv_storage::{Place, Record, Result};
-use oncekv_types::{
-    AsOf, BatchId, BatchOutcome, Error, Item, Keep, Key, Misfit, Outcome, PIECES, Selector, Stamped, Tombstone,
-    VersionId,
-};
+use oncekv_types::{AsOf, BatchId, BatchOutcome, Error, Item, Keep, Key, Misfit, Outcome, PIECES, Stamped, Tombstone};
 use oncekv_wire::{Clause, Deed, Holder};
 
 /// Why the key's item keeps the batch from being applied, if it does.
@@ -120,8 +116,8 @@ impl Applying<'_> {
         if clause.read.is_some_and(|read| old.as_ref().is_none_or(|old| old.version != read)) {
             return Ok(Err(Fate::Conflict));
         }
-        if let Some(read) = clause.read_version
-            && history::select(view, &clause.key, Selector::Version(VersionId::Named(read)))?.is_none()
+        if let Some((position, read)) = &clause.read_version
+            && view.item(position)?.is_none_or(|record| record.item.version != *read)
         {
             return Ok(Err(Fate::Conflict));
         }
@@ -166,7 +162,8 @@ impl Applying<'_> {
         // No blob has the batch's own name.
         let marker = (!matches!(aim, Aim::Take(_))).then_some(holder.batch.0);
         let keep = Keep { every_s: keep.every_s.filter(|_| !clause.is_transfer), ..keep };
-        let keeping = self.plan_keeping(&clause.key, old.as_ref().map(|old| &old.item), keep, marker)?;
+        let keeping =
+            self.plan_keeping(&clause.key, old.as_ref().map(|old| &old.item), (keep, &Default::default()), marker)?;
         Ok(keeping.map(|keeping| Intent { holder: holder.clone(), aim, keeping: Some(keeping) }))
     }
 

@@ -369,6 +369,7 @@ mod tests {
                 mirror: None,
                 erases: None,
                 keep: None,
+                searched: None,
             }),
         };
         let entry = |(index, name)| {

@@ -5,10 +5,12 @@
 //! Invariant: a key and its history are in one range.
 
 use minicbor::{CborLen, Decode, Encode};
+use oncekv_replication::Searched;
 use oncekv_storage::{Located, Record, Result, View};
 use oncekv_types::{
-    Fingerprint, Item, Keep, Key, MAX_VERSIONS, Selector, Span, Stamp, Stamped, Version, VersionId, VersionInfo,
+    Fingerprint, Item, Keep, Key, MAX_VERSIONS, Selector, Span, Stamp, Stamped, Unique, Version, VersionId, VersionInfo,
 };
+use std::collections::BTreeMap;
 
 /// Stepping over this many rows costs about as much as a seek.
 const STEPS_BEFORE_SEEK: usize = 8;
@@ -26,8 +28,30 @@ pub fn versions<'a>(view: &'a View, key: &Key) -> impl Iterator<Item = Result<(K
     current.into_iter().chain([key.history()].into_iter().flat_map(|history| view.items(&history)))
 }
 
+/// It may take 10 ms, so it is not for the loop.
 pub fn select(view: &View, key: &Key, selector: Selector) -> Result<Option<(Key, Record)>> {
-    versions(view, key).find(|row| !row.as_ref().is_ok_and(|(_, record)| !selector.matches(&record.item))).transpose()
+    first_match(versions(view, key), selector)
+}
+
+/// The same walk, for a leader whose range has this stamp in the view.
+pub fn search(view: &View, key: &Key, id: VersionId, up_to: Stamp) -> Result<Searched> {
+    Ok(Searched { up_to, found: first_match(view.items(&key.history()), Selector::Version(id))?.map(|(key, _)| key) })
+}
+
+/// As [`select`], but it looks only at what the search could not see.
+pub fn select_after(view: &View, key: &Key, id: VersionId, searched: &Searched) -> Result<Option<(Key, Record)>> {
+    let was_seen = |(key, record): &(Key, Record)| key.is_kept() && record.item.stamp() <= searched.up_to;
+    let newer = versions(view, key).take_while(|row| !row.as_ref().is_ok_and(was_seen));
+    // Only the null id can have passed to an older version, if the one that was found has been erased since.
+    let older = searched.found.iter().flat_map(|found| view.items(&key.history().from(found)));
+    first_match(newer.chain(older.take(if id == VersionId::Null { usize::MAX } else { 1 })), Selector::Version(id))
+}
+
+fn first_match(
+    mut rows: impl Iterator<Item = Result<(Key, Record)>>,
+    selector: Selector,
+) -> Result<Option<(Key, Record)>> {
+    rows.find(|row| !row.as_ref().is_ok_and(|(_, record)| !selector.matches(&record.item))).transpose()
 }
 
 /// Looks among the newest versions of the same client's key.
@@ -67,9 +91,34 @@ pub struct Replacement<'a> {
     pub key: &'a Key,
     pub old: Option<&'a Item>,
     pub keep: Keep,
+    pub searched: &'a Searched,
     /// The version of its marker, if it deletes.
     pub marker: Option<Version>,
     pub unix_ms: u64,
+}
+
+/// The keys that a replica in some shape has found to be full, and their counts. A client that insists then costs no walk each time.
+#[derive(Default)]
+pub struct FullKeys(BTreeMap<Key, (Unique, usize)>);
+
+impl FullKeys {
+    const MOST: usize = 1024;
+
+    pub fn note_erased(&mut self, hidden: &Key) {
+        self.0.remove(&hidden.client_key());
+    }
+
+    /// How many kept versions the key has, unless that is over `most`.
+    fn count(&mut self, view: &View, shape: Unique, key: &Key, most: usize) -> Result<Option<usize>> {
+        if self.0.get(key).is_some_and(|&(then, count)| then == shape && count > most) {
+            return Ok(None);
+        }
+        let count = view.keys(&key.history()).try_fold(0, |count, key| key.map(|_| count + 1))?;
+        if count > most && self.0.insert(key.clone(), (shape, count)).is_none() && self.0.len() > Self::MOST {
+            self.0.clear();
+        }
+        Ok((count <= most).then_some(count))
+    }
 }
 
 /// What that write does to the key's history.
@@ -94,9 +143,9 @@ pub struct Keeping {
 
 impl Replacement<'_> {
     /// `None` if the key can keep no more. A range whose end has a zero byte may have no room for its history at all.
-    pub fn plan(self, view: &View, range: &Span) -> Result<Option<Keeping>> {
-        let Self { key, old, keep, marker, unix_ms } = self;
-        let namesake = keep.given_id().map(|id| select(view, key, Selector::Version(id))).transpose()?.flatten();
+    pub fn plan(self, view: &View, (range, shape): (&Span, Unique), full: &mut FullKeys) -> Result<Option<Keeping>> {
+        let Self { key, old, keep, searched, marker, unix_ms } = self;
+        let namesake = keep.given_id().map(|id| select_after(view, key, id, searched)).transpose()?.flatten();
         let (is_old_namesake, erases) = match namesake {
             Some((found, _)) => (found == *key, found.is_kept().then_some(found)),
             None => (false, None),
@@ -106,20 +155,25 @@ impl Replacement<'_> {
         let keeps_old = !is_old_namesake && old.is_some_and(|old| marker.is_some() || ends_period(old));
         // The old value and the new one, or the marker.
         let most_before = MAX_VERSIONS - usize::from(keeps_old) - 1 + usize::from(erases.is_some());
-        let before = match old.and_then(|old| old.versioning().most_kept).map(usize::from) {
-            Some(bound) if bound <= most_before => bound,
-            _ => view.keys(&key.history()).try_fold(0, |count, key| key.map(|_| count + 1))?,
+        let mut before = match old.and_then(|old| old.versioning.as_deref()) {
+            Some(info) => info.most_older,
+            None => {
+                view.items(&key.history()).next().transpose()?.map_or(0, |it| it.1.item.versioning().most_older + 1)
+            }
         };
-        let adds_none = old.is_some() && !keeps_old;
-        let has_room = before <= most_before || adds_none || (old.is_some() && marker.is_some());
+        // A value can always be deleted, or overwritten if it isn't kept.
+        if before as usize > most_before && (old.is_none() || (keeps_old && marker.is_none())) {
+            let Some(count) = full.count(view, shape, key, most_before)? else { return Ok(None) };
+            before = count as u32;
+        }
         let next = VersionInfo {
             is_named: !keep.is_suspended,
-            most_kept: (before + usize::from(keeps_old)).try_into().ok(),
+            most_older: before + u32::from(keeps_old),
             first_version: keep.restores,
             ..VersionInfo::default()
         };
         let keeping = Keeping { keeps_old, keeps_all: period(unix_ms).is_none(), next, marker, unix_ms, erases };
-        Ok((has_room && range.covers(&key.history())).then_some(keeping))
+        Ok(range.covers(&key.history()).then_some(keeping))
     }
 }
 
@@ -128,7 +182,7 @@ impl Keeping {
     pub fn kept(&self, old: &Item, new: Option<&Item>, stamp: Stamp) -> Option<Item> {
         let is_shared = |blob: &_| self.keeps_all && new.is_some_and(|new| new.blobs().any(|other| other == *blob));
         let versioning = VersionInfo {
-            most_kept: None,
+            most_older: self.next.most_older.saturating_sub(1),
             shared_bytes: old.blobs().filter(is_shared).map(|blob| blob.fingerprint.size_bytes).sum(),
             replaced_unix_ms: Some(self.unix_ms),
             ..old.versioning()
@@ -139,8 +193,7 @@ impl Keeping {
 
     /// The one that a delete leaves.
     pub fn marker(&self, stamp: Stamp) -> Option<Item> {
-        let versioning =
-            VersionInfo { is_marker: true, most_kept: None, replaced_unix_ms: Some(self.unix_ms), ..self.next };
+        let versioning = VersionInfo { is_marker: true, replaced_unix_ms: Some(self.unix_ms), ..self.next };
         Some(Item {
             version: self.marker?,
             fingerprint: Fingerprint::default(),

@@ -427,6 +427,7 @@ mod tests {
             mirror: None,
             erases: None,
             keep: None,
+            searched: None,
         }
     }
 

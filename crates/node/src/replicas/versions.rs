@@ -5,8 +5,9 @@ use super::{
     intents,
     write::Applying,
 };
+use oncekv_replication::Searched;
 use oncekv_storage::{Next, Record, Result};
-use oncekv_types::{AsOf, Condition, GivenDate, Item, Keep, Key, Outcome, Selector, Version, VersionId, VersionInfo};
+use oncekv_types::{AsOf, Condition, GivenDate, Item, Keep, Key, Outcome, Version, VersionId, VersionInfo};
 
 impl Applying<'_> {
     /// `None` if the key can keep no more.
@@ -14,12 +15,17 @@ impl Applying<'_> {
         &mut self,
         key: &Key,
         old: Option<&Item>,
-        keep: Keep,
+        (keep, searched): (Keep, &Searched),
         marker: Option<Version>,
     ) -> Result<Option<Keeping>> {
         let unix_ms = self.time.expect("an entry with no time keeps nothing").unix_ms;
-        let range = &self.replicas.at(self.range).range().span;
-        Replacement { key, old, keep, marker, unix_ms }.plan(self.env.store.view(), range)
+        let replica = self.replicas.at(self.range);
+        let range = (&replica.group.range().span, replica.shape());
+        Replacement { key, old, keep, searched, marker, unix_ms }.plan(
+            self.env.store.view(),
+            range,
+            &mut replica.full_keys,
+        )
     }
 
     /// Gives the key its `next` item, or deletes it.
@@ -104,13 +110,13 @@ impl Applying<'_> {
     pub fn erase(
         &mut self,
         key: &Key,
-        id: VersionId,
+        (id, searched): (VersionId, &Searched),
         condition: &Condition,
         version: Version,
         as_of: impl Fn(&Record) -> Option<AsOf>,
     ) -> Result<Outcome> {
         let view = self.env.store.view();
-        let Some((found, erased)) = history::select(view, key, Selector::Version(id))? else {
+        let Some((found, erased)) = history::select_after(view, key, id, searched)? else {
             return Ok(Outcome::Unchanged);
         };
         if !condition.holds(Some(&erased.item)) {
@@ -130,8 +136,8 @@ impl Applying<'_> {
 
     /// It keeps its id and its date. Its version is new, since a condition on the old one must not hold again.
     fn brought_back(&mut self, key: &Key, kept: &Item, version: Version) -> Result<Item> {
-        let (is_named, first_version) = (kept.versioning().is_named, Some(kept.first_version()));
-        let versioning = Some(VersionInfo { is_named, first_version, ..VersionInfo::default() }.into());
+        let (VersionInfo { is_named, most_older, .. }, first_version) = (kept.versioning(), Some(kept.first_version()));
+        let versioning = Some(VersionInfo { is_named, most_older, first_version, ..VersionInfo::default() }.into());
         let mut item = Item { version, versioning, ..kept.clone() };
         let given = GivenDate { unix_ms: kept.modified_unix_ms, is_shared: kept.shares_date() };
         let before = self.take_tombstone(key)?;

@@ -55,9 +55,13 @@ impl Applying<'_> {
         let certainty = Certainty::of(store, &write, self.as_of);
         let fate = match write.batch.take() {
             None => match write.erases.take() {
-                Some(id) => Fate::Written(
-                    self.erase(&write.key, *id, &write.condition, version, |old| certainty.as_of(Some(old)))?,
-                ),
+                Some(id) => Fate::Written(self.erase(
+                    &write.key,
+                    (*id, &write.searched.take().unwrap_or_default()),
+                    &write.condition,
+                    version,
+                    |old| certainty.as_of(Some(old)),
+                )?),
                 None => self.change(version, &mut write, &certainty, place)?,
             },
             Some(batch) if batch.phase == BatchPhase::Stage => {
@@ -114,7 +118,12 @@ impl Applying<'_> {
         };
         let mut keeping = None;
         if let Some(keep) = write.keep.take().filter(|_| !is_same) {
-            keeping = self.plan_keeping(key, old.map(|old| &old.item), *keep, new.is_none().then_some(version))?;
+            keeping = self.plan_keeping(
+                key,
+                old.map(|old| &old.item),
+                (*keep, &write.searched.take().map(|it| *it).unwrap_or_default()),
+                new.is_none().then_some(version),
+            )?;
             if keeping.is_none() {
                 return Ok(self.refuse(place, Fate::Refused(Error::TooManyVersions)));
             }
@@ -175,7 +184,8 @@ impl Applying<'_> {
             {
                 match keep {
                     Some(keep) => {
-                        let keeping = self.plan_keeping(&key, Some(&record.item), keep, Some(version))?;
+                        let keeping =
+                            self.plan_keeping(&key, Some(&record.item), (keep, &Default::default()), Some(version))?;
                         self.replace_keeping(
                             &key,
                             Some(&record),
@@ -286,8 +296,9 @@ impl Applying<'_> {
         replica.missed.replace(Some(&old.item), None);
         match self.time {
             None => past_dates::note_deleted(self.env, key, &old.item),
+            Some(_) if key.is_kept() => replica.full_keys.note_erased(key),
             // No client reads the changes or the dates of the others.
-            Some(_) if !key.is_in(Space::User) || key.is_hidden() => {}
+            Some(_) if !key.is_in(Space::User) || key.is_staged() => {}
             Some(EntryTime { unix_ms, skips_tombstones, .. }) => {
                 let tombstone =
                     Tombstone { identity: old.item.identity(), ..old.item.end(replica.stamps.last, unix_ms) };

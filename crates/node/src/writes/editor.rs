@@ -96,6 +96,7 @@ impl Plan {
             mirror: None,
             erases: None,
             keep: None,
+            searched: None,
         };
         (Ready { range, term, version, command, blob, waiter, expiry, guarded_at: None }, fate)
     }

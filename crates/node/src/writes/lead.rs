@@ -16,8 +16,8 @@ use crate::{
     memory::Memory,
     reads,
     recovery::ValueRepair,
-    replicas::briefs,
     replicas::{Fate, Replicas},
+    replicas::{briefs, history},
     routing::Router,
     scheduler::{Caller, Tenant, WAIT_AT_MOST, Waiter},
     task::{Fail, Served, Shared},
@@ -25,10 +25,10 @@ use crate::{
 use futures_channel::oneshot;
 use futures_util::FutureExt;
 use oncekv_codec::Encoded;
-use oncekv_replication::{Command, Put, WriteCommand};
+use oncekv_replication::{Command, Put, Searched, WriteCommand};
 use oncekv_types::{
     Blob, Change, ClusterTime, Condition, Error, Form, GivenDate, Guard, Item, Key, Limit, Moment, NodeId, Outcome,
-    RangeId, Response, Term, Value, Version, Write,
+    RangeId, Response, Term, Value, Version, VersionId, Write,
 };
 use oncekv_wire::{DiskQueue, Encoding, Refusal};
 use std::{sync::Arc, time::Duration};
@@ -157,7 +157,11 @@ impl Leader {
         let _turn = self.turns.share(&key).await;
         let (mut dated, mut mirror) = (None, None);
         let changes_nothing = matches!(change, Change::Nothing);
-        let erases = if let Change::Erase(id) = change { Some(id.into()) } else { None };
+        let erases = if let Change::Erase(id) = change { Some(id) } else { None };
+        let searched = match erases.or_else(|| keep.as_ref()?.given_id()) {
+            Some(id) => Some(Box::pin(self.search(&key, id)).await?.into()),
+            None => None,
+        };
         let (put, blob) = match change {
             Change::Put { value, attributes, modified_unix_ms, .. } => {
                 let fingerprint = encoding.as_ref().map_or(value.fingerprint(), |it| it.fingerprint);
@@ -195,7 +199,8 @@ impl Leader {
             batch: None,
             mirror,
             keep,
-            erases,
+            erases: erases.map(Box::new),
+            searched,
         };
         let outcome =
             self.submit(Ready { range, term, version, command, blob, waiter, expiry, guarded_at }.into()).await;
@@ -203,6 +208,13 @@ impl Leader {
             self.dates.with(|dates| dates.end(dated, version, &outcome));
         }
         outcome
+    }
+
+    async fn search(&self, key: &Key, id: VersionId) -> Served<Searched> {
+        let own = self.cx.with(|replicas, env| Some((replicas.serving(key)?.stamps().last, env.store.view().clone())));
+        let ((up_to, view), key) = (own.ok_or_else(|| self.cx.elsewhere(key))?, key.clone());
+        let search = self.cx.read_index(&view, move |view| history::search(view, &key, id, up_to));
+        Ok(self.cx.unless_stalled(search).await??)
     }
 
     fn spawn_rounds(self: &Arc<Self>, key: Key) {

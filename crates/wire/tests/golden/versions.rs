@@ -10,7 +10,7 @@ fn versions() {
     let mut golden = Golden::default();
     let info = VersionInfo {
         is_named: true,
-        most_kept: Some(1),
+        most_older: 1,
         is_marker: false,
         shared_bytes: 2,
         replaced_unix_ms: Some(3),
@@ -19,7 +19,7 @@ fn versions() {
     let kept = Item { versioning: Some(info.into()), ..item() };
     let keep = Some(Keep { every_s: Some(600), is_suspended: true, restores: Some(UNIQUE) });
     golden.record(kept.position(&key())).record(kept).record(key().at(VersionId::Named(UNIQUE)));
-    golden.record(Clause { read_version: Some(UNIQUE), keep, is_transfer: true, ..Clause::new(key()) });
+    golden.record(Clause { read_version: Some((key(), UNIQUE)), keep, is_transfer: true, ..Clause::new(key()) });
     golden.record(Scan { span: span(), folders: None, versions: true });
     golden.variants([VersionId::Null, VersionId::Named(UNIQUE)]);
     insta::assert_snapshot!(golden);

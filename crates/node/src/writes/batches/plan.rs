@@ -149,7 +149,7 @@ fn take_borrowed(env: &Env, derived: &mut Vec<(Derived, Option<Item>)>) -> Resul
         })
     };
     let sizes = derived.iter().filter(|(it, _)| can_borrow(it)).flat_map(|(_, item)| item).map(Item::stored_bytes);
-    if sizes.sum::<u64>() < env.settings.message_bytes {
+    if sizes.sum::<u64>() < env.settings.borrow_from_bytes {
         return Ok(Vec::new());
     }
     let mut units = Vec::new();
@@ -229,7 +229,8 @@ impl Leader {
         else {
             return Err(Halt::Conflict);
         };
-        let (mut attributes, read_version) = (std::mem::take(&mut item.attributes), Some(item.first_version()));
+        let read_version = Some((item.position(&derived.read.key.client_key()), item.version));
+        let mut attributes = std::mem::take(&mut item.attributes);
         if let Action::Edit(patch) = derived.action {
             attributes.retain(|name, _| !is_derived(name));
             let plain = Item { fingerprint: value.fingerprint(), form: Form::Plain, tail: None, ..item };

@@ -11,7 +11,7 @@ const FILES: usize = 12;
 /// The story gets a batch that moves the first files to the last range.
 fn tell_of_a_move(story: impl Fn(&mut Cluster, Request)) {
     let mut shape = Shape::default();
-    (shape.settings.range_max_bytes, shape.settings.message_bytes) = (250_000, 50_000);
+    (shape.settings.range_max_bytes, shape.settings.borrow_from_bytes) = (250_000, 50_000);
     tell(shape, |cluster| {
         fill(cluster, 0, 0..40, 9000);
         cluster.sleep(secs(10));

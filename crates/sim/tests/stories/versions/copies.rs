@@ -72,7 +72,8 @@ fn a_follower_that_has_missed_one_save_compares_only_the_new_part_of_the_history
         cluster.sleep(secs(3));
         cluster.eventually("not verified", Cluster::verify);
         let bytes = cluster.metrics(2).catch_up_bytes_total;
-        assert!((1..5000).contains(&bytes), "{bytes}");
+        // The other keys take 6,000 of them, and the whole history would take 25,000 more.
+        assert!((1..8000).contains(&bytes), "{bytes}");
     });
 }
 
