@@ -11,7 +11,7 @@ from backups import backup
 from catch_up import catch_up
 from changes import changes
 from cluster import Cluster, Figures, Results
-from deaths import silent_deaths, stand_in
+from deaths import silent_deaths, silent_deaths_s3, stand_in
 from disk import run
 from mirror import mirror
 from overload import TRIALS
@@ -253,10 +253,12 @@ CASES: dict[str, Callable[[Cluster], Results]] = {
     "purge": purge,
     **{f"{case.__name__}-{n}": partial(case, n) for case in (scale, loss, backup) for n in (3, 12, 40, 120)},
     **{f"loss-in-zones-{n}": partial(loss, n, zones=3) for n in (12, 30, 60)},
+    "surge-in-repair-30": partial(loss, 30, zones=3, surges=True),
     "zone-returns": partial(zones.under_load, zones.returns),
     "zone-is-rebuilt": partial(zones.under_load, zones.is_rebuilt),
     **{f"catch-up-{n}k": partial(catch_up, n * 1000) for n in (200, 1000, 2000, 10_000)},
     "silent-deaths": silent_deaths,
+    "silent-deaths-s3": silent_deaths_s3,
     **{f"stand-in-{n}k": partial(stand_in, n * 1000) for n in (200, 2500, 10_000)},
     **{f"fio-{n}": partial(fio, n) for n in (1, 3)},
     **TRIALS,

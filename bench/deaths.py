@@ -1,17 +1,23 @@
 """How soon a cluster gets over the death of a node."""
 
+import json
 import os
 import random
 import signal
+import tempfile
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
 from urllib.request import Request, urlopen
 
 from catch_up import PREFIX, key
 from cluster import Cluster, Figures, Results
+from disk import run
+from overload import S3_PORT_OFFSET
 
 VALUE_BYTES = 32
+SMALL_RANGES = "range.max_size=8MiB"
 DRAFTS, DRAFT_BYTES = 4000, 40_000
 # The seconds at which the first three nodes fall silent, and for how long.
 DEATHS, SILENCE_S = (10, 25, 40), 5
@@ -63,28 +69,48 @@ def timed_put(endpoint: str, delay_s: float) -> float:
         return 1000 * (time.monotonic() - began)
 
 
-def silent_deaths(cluster: Cluster) -> Results:
-    """Three of six nodes freeze in turn, which closes no connection. Saves go through the Rust client, and plain HTTP."""
-    plain: list[Future[float]] = []
+def freeze_in_turn(cluster: Cluster, more: str, each_second: Callable[[], None] = lambda: None) -> Results:
+    """Three of six nodes freeze in turn, which closes no connection."""
 
-    def each_second(figures: Figures) -> None:
+    def on_second(figures: Figures) -> None:
         if figures["phase"] == "steady":
-            plain.extend(pool.submit(timed_put, cluster.endpoint.split(",")[-1], at / 50) for at in range(50))
+            each_second()
             for pid, death in zip(cluster.pids, DEATHS, strict=False):
                 if figures["second"] in (death, death + SILENCE_S):
                     os.kill(pid, signal.SIGSTOP if figures["second"] == death else signal.SIGCONT)
 
-    cluster.start(6, setting=("range.max_size=8MiB",))
     for pid in cluster.pids:
         cluster.callback(os.kill, pid, signal.SIGCONT)
-    with ThreadPoolExecutor(200) as pool:
-        sizes = f"--size={DRAFT_BYTES} --load={DRAFTS * DRAFT_BYTES} --steady=100GB --duration={DEATHS[-1] + 15}s"
-        load = f"--prefix={PREFIX} --mix=put=70,get=30 --rate={cluster.options.rate or 500} --workers=512"
-        results = cluster.bench(f"{sizes} {load}", each_second)
+    sizes = f"--size={DRAFT_BYTES} --load={DRAFTS * DRAFT_BYTES} --steady=100GB --duration={DEATHS[-1] + 15}s"
+    load = f"--mix=put=70,get=30 --rate={cluster.options.rate or 500} --workers=512"
+    results = cluster.bench(f"{sizes} {load} {more}", on_second)
     slowest = {f"{kind}_ms": figures["max_ms"] for kind, figures in results["steady"]["latency"].items()}
     status = cluster.status()
     failovers = sum(node["metrics"]["failovers_total"] for node in status["nodes"])
-    return results | {
-        "slowest": slowest | {"plain_put_ms": round(max(put.result() for put in plain))},
-        "elections": {"ranges": status["ranges"], "failovers": failovers},
-    }
+    return results | {"slowest": slowest, "elections": {"ranges": status["ranges"], "failovers": failovers}}
+
+
+def silent_deaths(cluster: Cluster) -> Results:
+    """Saves go through the Rust client, and plain HTTP."""
+    plain: list[Future[float]] = []
+
+    def each_second() -> None:
+        plain.extend(pool.submit(timed_put, cluster.endpoint.split(",")[-1], at / 50) for at in range(50))
+
+    cluster.start(6, setting=(SMALL_RANGES,))
+    with ThreadPoolExecutor(200) as pool:
+        results = freeze_in_turn(cluster, f"--prefix={PREFIX}", each_second)
+    results["slowest"]["plain_put_ms"] = round(max(put.result() for put in plain))
+    return results
+
+
+def silent_deaths_s3(cluster: Cluster) -> Results:
+    """Saves go through S3 on the nodes that stay, under a stored access key, whose lease needs the system range."""
+    secrets = Path(cluster.enter_context(tempfile.TemporaryDirectory()), "secrets")
+    run(cluster.options.binary, "secrets", secrets, "localhost")
+    os.environ["ONCEKV_TOKEN"] = (secrets / "admin.key").read_text()
+    cluster.callback(os.environ.pop, "ONCEKV_TOKEN")
+    cluster.start(6, setting=(SMALL_RANGES, f"auth.admin_key={secrets}/admin.key"))
+    os.environ["ONCEKV_TOKEN"] = json.loads(cluster.command("key", "create", "--role=admin"))["token"]
+    staying = (f"http://127.0.0.1:{cluster.options.port + S3_PORT_OFFSET + node}" for node in range(len(DEATHS), 6))
+    return freeze_in_turn(cluster, f"--s3={','.join(staying)}")

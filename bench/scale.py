@@ -61,6 +61,8 @@ class Run(threading.Thread):
                     left = sum(node["replicas"] for node in status["nodes"] if not node["up"])
                     status["ranges_short"] = max(left, sum(len(urls - down) < 3 for urls in voters))
                     status["most_peers"] = most_peers([urls - down for urls in voters])
+                    hot = json.loads(self.ask("routes?prefix=hot/"))["routes"]
+                    status["hot_nodes"] = len({url for route in hot for url in route["replicas"]} - down)
                 if status["complete"]:
                     self.seen.append((time.time(), status))
 
@@ -116,12 +118,20 @@ def scale(nodes: int, cluster: Cluster) -> Results:
     return results | {"settled": figures}
 
 
-def loss(nodes: int, cluster: Cluster, zones: int = 0) -> Results:
-    """In an open loop, the fullest node goes silent. With `--endpoint`, destroy the machine that it names."""
+def loss(nodes: int, cluster: Cluster, zones: int = 0, surges: bool = False) -> Results:
+    """In an open loop, the fullest node goes silent. With `--endpoint`, destroy the machine that it names.
+
+    If it `surges`, one new folder gets a disk's worth of puts once the repair has begun.
+    """
     run = Run(nodes, cluster, zones)
     lost: list[int] = []
 
     def each_second() -> None:
+        nonlocal surges
+        if surges and lost and run.seen[-1][1]["nodes"][lost[0]]["silent_seconds"] > REPAIR_AFTER_S:
+            surges, rate = False, int(cluster.options.disk_mib_s * 2**20) // 40_000
+            shape = f"--prefix=hot/ --size=40KB --load=8MB --zipf=0 --mix=put=1 --steady=1TB --rate={rate} --keep"
+            cluster.spawn("bench", f"--endpoint={cluster.endpoint}", "--timeout=60s", *shape.split(), client=True)
         if lost or not run.seen or time.time() < run.settled_at + MEASURE_S:
             return
         members = run.seen[-1][1]["nodes"]
@@ -161,6 +171,7 @@ def judge_loss(seen: list[tuple[float, Figures]], puts: list[tuple[float, float]
         "p99_ms_in_repair": put_ms(0.99, start, end or seen[-1][0]),
         "repair_s": end and round(end - start, 1),
         "ranges_short": [status["ranges_short"] for at, status in seen if start <= at <= (end or at)][::4],
+        "hot_nodes": [status["hot_nodes"] for at, status in seen if start <= at <= (end or at)][::4],
     }
     if end:
         # A peer's pace is that of its best stretch between two looks, so that waits and part seconds don't lower it.

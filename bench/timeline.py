@@ -92,7 +92,7 @@ def main() -> None:
     rows = [
         {"seconds": f"{start}..{end}"} | run.row(range(zero + start, zero + end)) for start, end in pairwise(bounds)
     ]
-    for cells in (rows[0].keys(), *(row.values() for row in rows)):
+    for cells in (list(rows[0]), *(list(row.values()) for row in rows)):
         print(*(f"{cell:>10}" for cell in cells))
 
 
