@@ -35,3 +35,15 @@ under uneven traffic moved more than its test allows. With no zones, a repair ov
 
 In the second row a receiver's disk stalled for a moment, so it handed over all its ranges. It then led nothing, tripled its copies, and starved its own log.
 The share is a third, since the third row copied only just 0.27.
+
+## On a quiet machine
+
+Four busy cores leave three questions open: the pace on 30 nodes, whether a hot range moves meanwhile, and whether 60 nodes get back to 32 peers.
+There, a surge beside the repair only showed that the processors were full. One machine of 32 idle cores can answer all three.
+
+[Sizing](../docs/sizing.md#slow-disks-and-repair) has the figures. The two runs of 30 shared the machine.
+
+- The pace was 0.21 to 0.25, where the busy machine had shown 0.32. That counts from when the repair is due. With `repair.after` at 10 s, it includes making the stand-ins, and a tail with
+  few copies left. In 15 TB neither would count, but that was not measured.
+- The hot folder moved during the repair, but only after 30 s. We did not find which of the waits took that long.
+- Peers ended at 33. All ranges of that run are warm, and only cold ones are gathered.

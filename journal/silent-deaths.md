@@ -23,6 +23,8 @@ It waits for format 5, because before that a write whose leader is given up ends
 
 We took the 1,806 ms to be a forwarder that had seen a delay during the first load, while the followers had not. That was not traced, but only elections need the patience.
 
+On a quiet machine the client's slowest put took 623 ms, and a plain one 568. Through S3 with a stored access key (`silent-deaths-s3`) it took 899 ms, and a get 527. That is one run each, with three deaths.
+
 **Flapping.** Placement counts a report after a gap of 2.5 s, or from a new process, unless the last said that the stop was clean. One failure must not count, or every
 crashed node would stay idle for minutes. Shorter silences are left to the patience above.
 

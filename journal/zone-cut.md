@@ -7,3 +7,26 @@ minute, is the p99 under 100 ms again within 10 s, and does its return bring a s
 
 Processes on one machine can't say. With `bench/zone_cut.py`, six nodes on four cores take a twentieth of that rate, and the nodes that stay get the cores of
 those that are cut off. Twelve is the least size at which a zone has several nodes and a node has only some of the ranges.
+
+## The first runs
+
+Eight client machines each saved 20,000 open drafts. A machine lost up to four of its eight cores to other tenants, and a different one from minute to minute. Its tunnels took about one more.
+Each row is one run, from before the fixes below. No request failed, no answer was wrong, and `verify` passed each time.
+
+| Nodes | Saves a second | Put p50 and p99, ms | From 10 s into the cut | Stored meanwhile |
+|---|---|---|---|---|
+| Release 0.4.0 | 40,000 | 117; 8,700 | Not tried | |
+| Ours | 40,000 | 33; 18,000 | 24,000; 71,000 | |
+| Ours | 24,000 | 19; 61 | 66; 4,600 | 3.7 times as much, on two thirds of the nodes |
+| Ours, with the caches of a full-size disk | 40,000 | 26; 87 | 56 to 87; 7,800 to 10,400 | 3.8 times |
+
+Edits reached 65,000 a second, in a closed loop. `bench` has at most 512 requests open, so once a client's mean passes 93 ms it falls behind for good. Hence the seconds.
+
+We had expected the elections to be the trouble. They were not: 41 to 44 failovers, one for each range that had lost its leader. No stand-in or repair began, and the zone's return brought no spike.
+
+| What limited it | How we knew | What we did |
+|---|---|---|
+| The weakest machine's loop was full, while others had a third to spare | Its pings took 50 to 70 ms, and the median node's 10. That is just short of slow | [Strain](../docs/placement.md#slow-nodes). A loop's busy time would not do: it batches, so it is 0.7 busy with ease and 0.9 in trouble |
+| Free pages went back one by one | A profile | [Fixed](bugs/full-memory-costs-a-quarter.md) |
+| For 50 s after the cut, no base got its first delta | The bytes stored, and a p50 that halved at 50 s | A member doesn't count once its whole zone is silent. That takes the [risk](damaged-bases.md) of a suspension 48 s early. For one node's absence the gain is small, and the rule stays |
+| One range kept five clients' load for a minute | It was moving, and a member that could not keep up kept the move from ending | Such a move is given up after 10 s. Why an idle follower took only 38 of 55 MB/s was not traced |
