@@ -295,10 +295,13 @@ fn a_disk_that_stalls_for_a_second_does_not_move_placement() {
     tell(Shape::default(), |cluster| {
         cluster.sleep(secs(5));
         let [coordinator, ..] = members_of(cluster, &Key::default());
-        let range = route(cluster, &Key::new(Space::User, "k")).range.id;
-        cluster.script.orders = Some(vec![Order::Lead { range, to: cluster.id(coordinator) }]);
-        cluster.sleep(secs(3));
+        cluster.eventually("no hand-over", |cluster| {
+            let range = route(cluster, &Key::new(Space::User, "k")).range.id;
+            cluster.script.orders = Some(vec![Order::Lead { range, to: cluster.id(coordinator) }]);
+            (members(cluster, "k")[0] == coordinator).then_some(()).ok_or("another leads".into())
+        });
         cluster.script.orders = Some(Vec::new());
+        cluster.sleep(secs(2));
         cluster.machines[coordinator].stalled_until = cluster.now + secs(1);
         version(cluster.put(coordinator, "k", 20_000));
         cluster.sleep(secs(2));
