@@ -2,7 +2,7 @@
 
 use crate::{Client, Error, pool::Pool, routes::Routes, transport::Transport};
 use http::{HeaderValue, Uri};
-use hyper_rustls::{ConfigBuilderExt, HttpsConnectorBuilder};
+use hyper_rustls::ConfigBuilderExt;
 use hyper_util::client::legacy::connect::HttpConnector;
 use std::{
     fmt::Display,
@@ -81,8 +81,7 @@ impl Builder {
         tcp.enforce_http(false);
         tcp.set_nodelay(true);
         tcp.set_connect_timeout(Some(CONNECT_TIME));
-        let tls = HttpsConnectorBuilder::new().with_tls_config(self.tls(secure)?).https_or_http().enable_http1();
-        let pool = Pool::new(tls.wrap_connector(tcp));
+        let pool = Pool::new(tcp, Arc::new(self.tls(secure)?).into());
         let authorization = self.token.as_deref().map(bearer).transpose()?;
         let routes = Mutex::new(Routes::new(endpoints, secure, self.zone));
         let (cluster, clock, hot, slow_uploads) = Default::default();

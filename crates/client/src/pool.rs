@@ -12,7 +12,6 @@ use hyper::{
     body::{Frame, Incoming, SizeHint},
     client::conn::http1,
 };
-use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
 use hyper_util::{client::legacy::connect::HttpConnector, rt::TokioIo};
 use std::{
     collections::BTreeMap,
@@ -26,18 +25,23 @@ use std::{
     time::Duration,
 };
 use tokio::{
+    io::BufReader,
     net::TcpStream,
     task::{JoinHandle, unconstrained},
     time::{Instant, sleep},
 };
+use tokio_rustls::{TlsConnector, client::TlsStream};
 use tower_service::Service;
 
 /// Well under the time after which a node closes a quiet connection.
 const KEEP_IDLE: Duration = Duration::from_secs(20);
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
+/// rustls asks its socket for only 4 KiB at a time.
+const TLS_READ_BYTES: usize = 32 << 10;
 
 type Cause = Box<dyn std::error::Error + Send + Sync>;
-type Driver = Box<http1::Connection<MaybeHttpsStream<TokioIo<TcpStream>>, Body>>;
+type Stream = tokio_util::either::Either<TcpStream, Box<TlsStream<BufReader<TcpStream>>>>;
+type Driver = Box<http1::Connection<TokioIo<Stream>, Body>>;
 
 pub(crate) enum Failure {
     /// Nothing was sent.
@@ -46,7 +50,8 @@ pub(crate) enum Failure {
 }
 
 pub(crate) struct Pool {
-    connector: HttpsConnector<HttpConnector>,
+    tcp: HttpConnector,
+    tls: TlsConnector,
     idle: Arc<Mutex<Idle>>,
 }
 
@@ -90,8 +95,8 @@ impl Connection {
 }
 
 impl Pool {
-    pub fn new(connector: HttpsConnector<HttpConnector>) -> Self {
-        Self { connector, idle: Arc::default() }
+    pub fn new(tcp: HttpConnector, tls: TlsConnector) -> Self {
+        Self { tcp, tls, idle: Arc::default() }
     }
 
     /// The request has only a path. `is_connected` is set before any of it can leave.
@@ -131,8 +136,16 @@ impl Pool {
 
     async fn connect(&self, url: &Url) -> Result<Connection, Cause> {
         let origin: Uri = url.parse()?;
-        let host = origin.authority().ok_or("the URL has no host")?.as_str().try_into()?;
-        let (sender, driver) = http1::handshake(self.connector.clone().call(origin).await?).await?;
+        let authority = origin.authority().ok_or("the URL has no host")?;
+        let (host, tcp) = (authority.as_str().try_into()?, self.tcp.clone().call(origin.clone()).await?.into_inner());
+        let stream = match origin.scheme_str() {
+            Some("http") => Stream::Left(tcp),
+            _ => {
+                let name = authority.host().trim_matches(['[', ']']).to_owned().try_into()?;
+                Stream::Right(self.tls.connect(name, BufReader::with_capacity(TLS_READ_BYTES, tcp)).await?.into())
+            }
+        };
+        let (sender, driver) = http1::handshake(TokioIo::new(stream)).await?;
         let sweeper = &mut lock(&self.idle).sweeper;
         if sweeper.as_ref().is_none_or(JoinHandle::is_finished) {
             *sweeper = Some(tokio::spawn(sweep(Arc::downgrade(&self.idle))));

@@ -18,6 +18,7 @@ mod listen;
 mod outlook;
 mod pages;
 mod rare;
+mod read_ahead;
 mod seats;
 mod sending;
 mod sips;
@@ -98,6 +99,7 @@ pub struct Gate {
     seats: Seats,
     /// Places for connections that keep their buffers between requests.
     warm: Semaphore,
+    tls_buffers: Semaphore,
     lobby: Arc<Semaphore>,
     lobby_size: usize,
     turned_away: AtomicU64,
@@ -122,6 +124,7 @@ impl Gate {
             sending: Sending::default(),
             seats: Seats::new(limits.connections.min(most_seats)),
             warm: Semaphore::new(connection::WARM_CONNECTIONS),
+            tls_buffers: Semaphore::new(read_ahead::BUFFERS),
             lobby: Arc::new(Semaphore::new(lobby_size)),
             lobby_size,
             turned_away: AtomicU64::new(0),

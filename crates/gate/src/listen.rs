@@ -8,6 +8,7 @@ use crate::{
     connection::Ending,
     dating::{DatingListener, OPENED_AFTER},
     rare::rare,
+    read_ahead::ReadAhead,
     socket::Link,
     stall::Watched,
 };
@@ -123,12 +124,14 @@ impl Gate {
         };
         let mut stream = match tls {
             None => Either::Left(socket),
-            Some(tls) => match timeout(patience(HANDSHAKE_TIME), Box::pin(TlsAcceptor::from(tls).accept(socket))).await
-            {
-                Ok(Ok(stream)) => Either::Right(Box::new(stream)),
-                Ok(Err(error)) => return tracing::debug!(%error, "a TLS handshake failed"),
-                Err(_) => return,
-            },
+            Some(tls) => {
+                let handshake = Box::pin(TlsAcceptor::from(tls).accept(ReadAhead::new(socket, &self.tls_buffers)));
+                match timeout(patience(HANDSHAKE_TIME), handshake).await {
+                    Ok(Ok(stream)) => Either::Right(Box::new(stream)),
+                    Ok(Err(error)) => return tracing::debug!(%error, "a TLS handshake failed"),
+                    Err(_) => return,
+                }
+            }
         };
         let ending = tokio::select! {
             biased;

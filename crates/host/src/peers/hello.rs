@@ -5,7 +5,7 @@ use super::{
     HELLO_TIMEOUT,
     frame::read_sealed,
     names::Names,
-    socket::{self, Duplex, Stream},
+    socket::{self, Duplex},
 };
 use crate::{
     Config,
@@ -246,7 +246,7 @@ pub async fn exchange(stream: &mut impl Duplex, hello: &Hello) -> Result<Reply> 
 }
 
 /// The callee's side, up to its reply. `None` if the caller only wanted to know the version.
-pub async fn accept(stream: &mut Stream) -> Result<Option<Hello>> {
+pub async fn accept(stream: &mut impl Duplex) -> Result<Option<Hello>> {
     let (version, body) = receive(stream).await?;
     if version == VERSION {
         return Ok(Some(format::decode(&body)?));

@@ -16,7 +16,7 @@ use std::{
     time::Duration,
 };
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
+    io::{AsyncRead, AsyncWrite, BufReader},
     net::TcpStream,
     time::{sleep, timeout},
 };
@@ -27,6 +27,8 @@ const ATTEMPTS: u32 = 6;
 const CONTROL_SILENCE: Duration = Duration::from_millis(2500);
 const CALLER_SILENCE: Duration = Duration::from_secs(5);
 const PROBE_PAUSE: Duration = Duration::from_secs(1);
+/// rustls asks its socket for only 4 KiB at a time.
+const TLS_READ_BYTES: usize = 64 << 10;
 
 pub trait Duplex: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Duplex for T {}
@@ -68,11 +70,11 @@ async fn reach(candidates: &[SocketAddr]) -> Result<TcpStream> {
     Ok(timeout(ATTEMPT_PAUSE * ATTEMPTS, first).await.ok().context("no answer")?.0?)
 }
 
-pub async fn accept(tcp: TcpStream, tls: Option<&Certificates>) -> Result<Stream> {
+pub async fn accept(tcp: TcpStream, tls: Option<&Certificates>) -> Result<Box<dyn Duplex>> {
     tcp.set_nodelay(true)?;
     watch(&tcp, CALLER_SILENCE)?;
     Ok(match tls.and_then(Certificates::for_peers) {
-        Some(tls) => Box::new(tls.acceptor.accept(tcp).await.context("TLS")?),
+        Some(tls) => Box::new(tls.acceptor.accept(BufReader::with_capacity(TLS_READ_BYTES, tcp)).await.context("TLS")?),
         None => Box::new(tcp),
     })
 }
