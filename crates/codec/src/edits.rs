@@ -3,8 +3,8 @@
 //! A tail may hold hundreds, so its reader rearranges pieces and copies the bytes once. That changes nothing that is
 //! stored. Before a tail is folded, its patches are also made one by one, by plain copying, and both ways must agree.
 
-use crate::{decode, passes_check, step::Step};
-use oncekv_types::{Edit, Item, Value};
+use crate::{ExpandedBase, base_of, compress, decode, delta, passes_check, step::Step};
+use oncekv_types::{Edit, Form, Item, Value};
 use std::collections::VecDeque;
 
 /// A value, as the pieces that it is made of. The old ones are of its formed value, and keep their order.
@@ -80,8 +80,22 @@ pub fn rebuild(item: &Item, blobs: &[Value]) -> Option<Value> {
 }
 
 /// The item's value after one more patch. `None` if the blobs don't give that value, or the patch doesn't fit it.
-pub fn patch(item: &Item, blobs: &[Value], mut patch: &[u8]) -> Option<Value> {
-    let formed = decode(item.formed_fingerprint(), item.form, blobs)?;
+pub fn patch(item: &Item, blobs: &[Value], patch: &[u8]) -> Option<Value> {
+    fold(item, blobs, patch).map(|(value, _)| value)
+}
+
+/// The same, for a value that is to be stored.
+pub fn fold(item: &Item, blobs: &[Value], mut patch: &[u8]) -> Option<(Value, ExpandedBase)> {
+    let (base, base_blob, fingerprint) = (base_of(item), blobs.last()?.bytes(), item.formed_fingerprint());
+    let old = match base.expanded_bytes {
+        Some(size_bytes) => compress::expand(base_blob, size_bytes as usize)?.into(),
+        None => base_blob.clone(),
+    };
+    let formed = match (item.form, blobs) {
+        (Form::Delta { .. }, [own, _]) => delta::apply(&old, own.bytes(), fingerprint.size_bytes as usize)?.into(),
+        _ => old.clone(),
+    };
+    let formed = Value::checked(formed, fingerprint)?;
     let pieces = Pieces::of(item)?;
     let mut value = Vec::with_capacity(formed.bytes().len() + item.tail_bytes() + patch.len());
     value.extend_from_slice(formed.bytes());
@@ -90,7 +104,7 @@ pub fn patch(item: &Item, blobs: &[Value], mut patch: &[u8]) -> Option<Value> {
         return None;
     }
     splice(&mut value, &mut patch)?;
-    patch.is_empty().then(|| Value::new(value.into()))
+    patch.is_empty().then(|| (Value::new(value.into()), ExpandedBase { base, bytes: old }))
 }
 
 /// `take` takes one patch off the bytes that it is given.

@@ -26,7 +26,7 @@ mod step;
 pub use adopt::{adopt, adopt_on_base};
 use bytes::Bytes;
 pub use digests::{Digests, sha256};
-pub use edits::{patch, rebuild};
+pub use edits::{fold, patch, rebuild};
 pub use excerpt::Excerpt;
 pub use frames::FRAME_BYTES;
 use oncekv_types::{Base, Blob, Fingerprint, Form, Item, Sketch, Value};
@@ -118,24 +118,40 @@ pub fn compress(value: &Value) -> Encoded {
 ///
 /// The delta has a sketch if the ancestry's item has.
 pub fn differ(value: &Value, ancestry: Ancestry, base_blob: &[u8]) -> Difference {
+    with_base(ancestry.base, base_blob, |old| differ_from(value, ancestry, old)).unwrap_or(Difference::Unrelated)
+}
+
+/// A base as a [`fold`] has expanded it. The delta that follows then need not do that again.
+#[derive(Clone)]
+pub struct ExpandedBase {
+    base: Base,
+    bytes: Bytes,
+}
+
+impl ExpandedBase {
+    /// As [`differ`]. `None` if the ancestry has another base.
+    pub fn differ(&self, value: &Value, ancestry: Ancestry) -> Option<Difference> {
+        (ancestry.base == self.base).then(|| differ_from(value, ancestry, &self.bytes))
+    }
+}
+
+fn differ_from(value: &Value, ancestry: Ancestry, old: &[u8]) -> Difference {
     let (Ancestry { base, spent_bytes, deltas, .. }, bytes) = (ancestry, value.bytes());
-    let found = with_base(base, base_blob, |old| {
-        let Some((delta, unused_bytes)) = delta::encode(old, bytes) else { return Difference::Unrelated };
-        if delta.len() > ancestry.worth_bytes(bytes.len()) || !passes_check(delta::gives(old, &delta, bytes)) {
-            return Difference::Drifted;
-        }
-        // The bytes that the value no longer has may be most of what the base takes, if the others compress well.
-        let together_bytes = base_blob.len() + delta.len();
-        if 2 * unused_bytes > base_blob.len() && frames::compress(bytes, together_bytes / 2).is_some() {
-            return Difference::Drifted;
-        }
-        let blob = Value::new(delta);
-        let stored = blob.fingerprint();
-        let sketch = deltas.map(|deltas| Sketch { deltas: deltas + 1, ..sketch(bytes) });
-        let spent_bytes = spent_bytes.saturating_add(stored.size_bytes);
-        Difference::Small(Encoded { blob, form: Form::Delta { stored, base, spent_bytes, sketch } })
-    });
-    found.unwrap_or(Difference::Unrelated)
+    let base_bytes = base.blob.fingerprint.size_bytes as usize;
+    let Some((delta, unused_bytes)) = delta::encode(old, bytes) else { return Difference::Unrelated };
+    if delta.len() > ancestry.worth_bytes(bytes.len()) || !passes_check(delta::gives(old, &delta, bytes)) {
+        return Difference::Drifted;
+    }
+    // The bytes that the value no longer has may be most of what the base takes, if the others compress well.
+    let together_bytes = base_bytes + delta.len();
+    if 2 * unused_bytes > base_bytes && frames::compress(bytes, together_bytes / 2).is_some() {
+        return Difference::Drifted;
+    }
+    let blob = Value::new(delta);
+    let stored = blob.fingerprint();
+    let sketch = deltas.map(|deltas| Sketch { deltas: deltas + 1, ..sketch(bytes) });
+    let spent_bytes = spent_bytes.saturating_add(stored.size_bytes);
+    Difference::Small(Encoded { blob, form: Form::Delta { stored, base, spent_bytes, sketch } })
 }
 
 /// The value beneath an item's tail: see [`rebuild`] for the item's own.

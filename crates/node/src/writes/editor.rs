@@ -18,7 +18,7 @@ use crate::{
     task::Served,
 };
 use futures_channel::oneshot::Sender;
-use oncekv_codec::{Digests, Encoded};
+use oncekv_codec::{Digests, Encoded, ExpandedBase};
 use oncekv_replication::{EditCommand, Effect, Put, WriteCommand};
 use oncekv_types::{
     Claim, ClusterTime, Condition, Error, Form, Format, GivenDate, Item, Key, Misfit, PIECES, Patch, RangeId,
@@ -151,9 +151,11 @@ impl Editor {
             && (item.tail.is_some() || self.encoder.spreads(asked.range, item.blob().version).await);
         if !joins_tail || !claims.is_empty() {
             draft.is_closed = true;
-            // The blobs, and the value as they give it, as the patches make it, and as it is moved about.
+            // The blobs, a delta's base, and the value as they give it, as the patches make it, and as it is moved about.
             let formed_bytes = u64::from(item.formed_fingerprint().size_bytes);
-            let bytes = item.stored_bytes() + formed_bytes + item.size_bytes() + size_bytes;
+            let base_bytes = if let Form::Delta { base, .. } = item.form { base.expanded_bytes } else { None };
+            let bytes =
+                item.stored_bytes() + base_bytes.map_or(0, u64::from) + formed_bytes + item.size_bytes() + size_bytes;
             let need = Need { line: Line::Edits, caller: self.cx.env(|env| env.id), bytes };
             let _reservation = self.memory.take(need, false).await?;
             let Some(value) = Box::pin(self.new_value(&draft.key, item, &asked.patch)).await? else {
@@ -214,13 +216,13 @@ impl Editor {
     }
 
     /// `None` if it has not the digests that are claimed for it.
-    async fn new_value(&self, key: &Key, item: &Item, patch: &Patch) -> Served<Option<Value>> {
+    async fn new_value(&self, key: &Key, item: &Item, patch: &Patch) -> Served<Option<(Value, ExpandedBase)>> {
         let blobs = self.blobs(key, item).await?;
         let (item, Patch { edits, claims, .. }) = (item.clone(), patch.clone());
         let bytes = item.size_bytes() + item.stored_bytes() + edits.size_bytes();
         let work = move || {
-            let value = oncekv_codec::patch(&item, &blobs, edits.bytes())?;
-            Some(has_digests(&value, claims).then_some(value))
+            let (value, base) = oncekv_codec::fold(&item, &blobs, edits.bytes())?;
+            Some(has_digests(&value, claims).then_some((value, base)))
         };
         Ok(self.cx.compute_on(Some(bytes), work).await.ok_or(Error::Unreadable)?)
     }
@@ -247,9 +249,16 @@ impl Editor {
         }
     }
 
-    async fn fold(&self, key: &Key, item: &Item, asked: &Asked, value: Value) -> Served<(Put, Value)> {
+    async fn fold(
+        &self,
+        key: &Key,
+        item: &Item,
+        asked: &Asked,
+        (value, base): (Value, ExpandedBase),
+    ) -> Served<(Put, Value)> {
         let fingerprint = value.fingerprint();
-        let Encoded { blob, form } = self.encoder.encode_if_suited(asked.range, key, asked.version, value).await?;
+        let Encoded { blob, form } =
+            self.encoder.encode_beside(asked.range, key, asked.version, value, Some(base)).await?;
         // The encoder keeps the base. The next fold will also need this delta, and no longer the last.
         if let Form::Delta { .. } = item.form {
             self.encoder.uncache(item.blob().version);

@@ -19,7 +19,7 @@ use crate::{
 };
 use bytes::Bytes;
 use futures_util::future::{Either, select};
-use oncekv_codec::{Ancestry, Comparison, Difference, Encoded};
+use oncekv_codec::{Ancestry, Comparison, Difference, Encoded, ExpandedBase};
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Record, Result};
 use oncekv_types::{Blob, Error, Form, Item, Key, Limit, RangeId, Span, Value, Version};
@@ -55,6 +55,7 @@ struct Subject<'a> {
     version: Version,
     value: &'a Value,
     looks_compressible: bool,
+    expanded: Option<ExpandedBase>,
 }
 
 /// The base that a value probably resembles.
@@ -117,7 +118,25 @@ impl Encoder {
     }
 
     /// Queue the result with no `await` in between.
-    pub async fn encode_if_suited(&self, range: RangeId, key: &Key, version: Version, value: Value) -> Served<Encoded> {
+    pub fn encode_if_suited(
+        &self,
+        range: RangeId,
+        key: &Key,
+        version: Version,
+        value: Value,
+    ) -> impl Future<Output = Served<Encoded>> {
+        self.encode_beside(range, key, version, value, None)
+    }
+
+    /// The same, for a caller that may have the key's base at hand.
+    pub async fn encode_beside(
+        &self,
+        range: RangeId,
+        key: &Key,
+        version: Version,
+        value: Value,
+        expanded: Option<ExpandedBase>,
+    ) -> Served<Encoded> {
         let looks_compressible = self.cx.env(|env| env.settings.compression.suits(key, &value));
         let is_sketched = self.cx.env(|env| env.settings.compression.sketches(key, &value));
         if !looks_compressible && !is_sketched {
@@ -131,6 +150,7 @@ impl Encoder {
             version,
             value: &value,
             looks_compressible,
+            expanded,
         }))
         .await?;
         if is_sketched && encoded.form == Form::Plain {
@@ -151,7 +171,15 @@ impl Encoder {
         let Some(range) = range else { return Ok(None) };
         let looks_compressible = self.cx.env(|env| env.settings.compression.suits(key, &value));
         match self
-            .encode(Subject { part: Part::Follower, range, key, version, value: &value, looks_compressible })
+            .encode(Subject {
+                part: Part::Follower,
+                range,
+                key,
+                version,
+                value: &value,
+                looks_compressible,
+                expanded: None,
+            })
             .await
         {
             Err(Fail::Refused(_)) => Ok(None),
@@ -233,7 +261,12 @@ impl Encoder {
     async fn differ(&self, put: &Subject<'_>, prospect: Prospect, BaseBlob { blob, was_cached }: BaseBlob) -> Encoded {
         let (value, looks_compressible) = (put.value.clone(), put.looks_compressible);
         let bytes = value.size_bytes() + blob.size_bytes();
-        let attempt = move || match oncekv_codec::differ(&value, prospect.ancestry, blob.bytes()) {
+        let (expanded, ancestry) = (put.expanded.clone(), prospect.ancestry);
+        let differ = move |value: &Value, blob: &Value| {
+            let found = expanded.and_then(|base| base.differ(value, ancestry));
+            found.unwrap_or_else(|| oncekv_codec::differ(value, ancestry, blob.bytes()))
+        };
+        let attempt = move || match differ(&value, &blob) {
             // A blob from the disk may share a larger buffer, which the cache would keep without counting it.
             Difference::Small(delta) => (delta, true, (!was_cached).then(|| blob.copied())),
             other if looks_compressible => (oncekv_codec::compress(&value), matches!(other, Difference::Drifted), None),
