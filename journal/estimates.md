@@ -22,6 +22,24 @@ a stalled disk gave ten times the truth. The mean since the peak was best, times
 Each range that is done takes all its writes again, where a waiting one needs only each key's last. With overwrites at 80% of the disk, the pace falls to a fifth.
 The factor stands in for that. Leaders could count the overwrites instead, but the final pace would then be a small difference of two noisy rates.
 
-**The goal is missed.** In `stories/estimates.rs`, 0 to 10% of the looks were wrong, against 19 to 58% or no estimate at all when going by whole ranges. Beside the changes that came with [rations](rations.md),
+**At first the goal was missed.** In `stories/estimates.rs`, 0 to 10% of the looks were wrong, against 19 to 58% or no estimate at all when going by whole ranges. Beside the changes that came with [rations](rations.md),
 20 to 41% are, wherever ranges are copied: a refill now takes up to 140 s, not 90, and is far quicker at first. To weigh the latter half more gained nothing, and nor did freeing a node that is behind from
 the copies' ration. So the cause is not known. Only a catch-up from the log still holds. On real nodes that gave 0.39 to 0.65 of the truth, over 26 s.
+
+## Why the pace fell
+
+The wrong guess was rations. A trace of the refilled node's budget showed that it had *sorted* 35 MB while it copied 32. Each row adds one change, and has four simulated runs of each story.
+
+| Change | Refill, s | Repair, s | Wrong looks of all five stories |
+|---|---|---|---|
+| None | 88 to 126 | 53 to 64 | 11 to 37%, and one story mostly had no estimate |
+| A disk that takes copies is never idle. Under 1 MiB a second it had been, and an idle disk sorts flat out | 60 to 74 | 120 to 136 | 0 to 50%, likewise |
+| A node tells its peers that it is behind. Leaders whose disks stalled had handed it up to half of the ranges | 57 to 63 | 122 to 138 | 0 to 45%, and two had none |
+| Such leaders keep the system range, so placement keeps its clock. A stand-in counts what it has, since overwrites bring it most of that | | | 0 to 98% |
+| A value that doesn't come costs no budget. A fill had paid twice for each one that was overwritten while it waited | 56 to 64 | 67 to 69 | 0, but 25% where ranges split |
+| The receiver counts what it has fetched, so a new leader doesn't start from nothing (six runs) | 56 to 74 | | 0, 0, 1, 4 and 6%: 23 of 892 |
+
+The repair had been quick only because sorting's bursts made the disk's speed seem twice what it is. A new copy of the data at the disk's full speed takes 40 s.
+
+17 of the wrong looks are the last 25 s of one refill, in which clients took nearly all of the disk. By hand, neither the last quarter's pace nor the last halving's would have shown that in time.
+To drop the term for the busiest sender made placement's model fail.

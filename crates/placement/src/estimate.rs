@@ -2,7 +2,7 @@
 //!
 //! Until there is enough to go by, there is no estimate, since a copy takes a moment to reach its speed.
 
-use crate::{Settings, atlas::Nodes, node::Node};
+use crate::{Settings, atlas::Nodes};
 use oncekv_types::{Backlog, Moment};
 use std::{collections::VecDeque, time::Duration};
 
@@ -21,7 +21,7 @@ fn count_left_bytes(nodes: &Nodes, now: Moment, settings: &Settings) -> u64 {
     let up = || nodes.all.iter().filter(|node| node.is_up(now, settings));
     let Some(backlog) = up().map(|node| node.backlog).sum::<Option<Backlog>>() else { return nodes.lacking_bytes };
     let whole_copies_bytes = nodes.lacking_bytes.saturating_sub(up().map(|node| node.behind.bytes).sum());
-    (whole_copies_bytes + backlog.missed_bytes).saturating_sub(backlog.sent_bytes)
+    (whole_copies_bytes + backlog.missed_bytes).saturating_sub(backlog.copied_bytes)
 }
 
 #[derive(Default)]
@@ -53,10 +53,10 @@ impl RepairClock {
         let sending = nodes.all.iter().filter(|node| node.sending.count > 0);
         self.senders = (self.senders.0 + 1, self.senders.1 + sending.clone().count() as u64);
         // It lasts at least as long as the leader with the most to send needs.
-        let unsent = |node: &Node| node.owed_bytes.saturating_sub(node.backlog.map_or(0, |it| it.sent_bytes));
         let is_any_behind = nodes.all.iter().any(|node| node.backlog.is_some_and(|it| it.missed_bytes > 0));
-        let longest_bytes = sending.map(unsent).max().filter(|_| !is_any_behind).unwrap_or(0);
-        let as_if_bytes = left_bytes.max(longest_bytes / self.senders.0 * self.senders.1);
+        let longest_bytes = sending.map(|node| node.owed_bytes).max().filter(|_| !is_any_behind).unwrap_or(0);
+        let unevenness = (longest_bytes / self.senders.0 * self.senders.1) as f64 / nodes.lacking_bytes.max(1) as f64;
+        let as_if_bytes = (left_bytes as f64 * unevenness.max(1.0)) as u64;
         self.seconds_left = time_left((now - self.peak.0).mul_f64(SLOWING), self.peak.1 - left_bytes, as_if_bytes);
     }
 

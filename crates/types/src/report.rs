@@ -169,22 +169,22 @@ pub struct Report {
     pub silences: Vec<(NodeId, u64)>,
 }
 
-/// How far the members of one leader's ranges are with catching up and copying.
+/// What one node knows of the catch-ups and copies that are under way.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct Backlog {
     /// What the voters and suspended members that are up still lack.
     #[n(0)]
     pub missed_bytes: u64,
-    /// What it has sent to new members that are still copying.
+    /// What its own replicas that are still copying or filling already have.
     #[n(1)]
-    pub sent_bytes: u64,
+    pub copied_bytes: u64,
 }
 
 impl std::iter::Sum for Backlog {
     fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
         parts.fold(Self::default(), |sum, part| Self {
             missed_bytes: sum.missed_bytes + part.missed_bytes,
-            sent_bytes: sum.sent_bytes + part.sent_bytes,
+            copied_bytes: sum.copied_bytes + part.copied_bytes,
         })
     }
 }

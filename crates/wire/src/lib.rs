@@ -68,6 +68,9 @@ pub struct Vitals {
     /// How many nodes it can't reach, though a peer can, and one more if most of its links are lossy. `None` for none.
     #[n(9)]
     pub broken_links: Option<u16>,
+    /// It is copying a range in which it has a vote, so its disk has no time to spare.
+    #[cbor(n(10), default, skip_if = "oncekv_types::format::is_default")]
+    pub is_behind: bool,
 }
 
 /// How far a node's disk has got.

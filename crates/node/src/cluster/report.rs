@@ -142,7 +142,7 @@ impl Reports {
                     replicas.iter().filter(|it| !it.group().has_able_leader(&env.peers) && !it.is_being_forced());
                 reporter.set_unled(unled.map(|replica| replica.range().clone()).collect());
                 reporter.set_silences(env.peers.silences());
-                reporter.set_backlog(replicas.backlog(&env.peers));
+                reporter.set_backlog(replicas.backlog(&env.peers, metrics.disk.missing_values));
                 write(reporter, metrics)
             })
         })

@@ -248,6 +248,11 @@ impl Peers {
         self.is_able(node) && !self.is_quiet(node) && !self.slow.contains(&node)
     }
 
+    /// Whether it is prompt, and is not catching up.
+    pub fn is_fit_to_lead(&self, node: NodeId) -> bool {
+        self.is_prompt(node) && self.vitals(node).is_some_and(|vitals| !vitals.is_behind)
+    }
+
     pub fn is_silent_for(&self, node: NodeId, time: Duration) -> bool {
         self.silent_ticks(node) > time.div_duration_f64(TICK) as u64
     }
@@ -432,6 +437,10 @@ impl Peers {
             (self.pressure, self.own.backlogged) = (MOST_PRESSURE, true);
         }
         self.all.entry(node).and_modify(|peer| peer.vitals.backlogged = true);
+    }
+
+    pub fn set_behind(&mut self, is_behind: bool) {
+        self.own.is_behind = is_behind;
     }
 
     pub fn set_short_index(&mut self, short_index: Option<ShortIndex>) {

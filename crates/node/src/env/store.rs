@@ -129,7 +129,7 @@ impl StoreHandle {
         self.0.begin_copy(bytes)
     }
 
-    pub fn end_copy(&mut self) {
-        self.0.end_copy();
+    pub fn end_copy(&mut self, unused_bytes: u64) {
+        self.0.end_copy(unused_bytes);
     }
 }

@@ -69,6 +69,7 @@ impl ValueRepair {
         let lacks_copy = |it: &Replica| it.range().voters().filter(|&node| env.peers.is_up(node)).count() < REPLICAS;
         let is_repairing =
             replicas.iter().any(|it| it.group().is_standing_in() || (!it.is_complete() && lacks_copy(it)));
+        env.peers.set_behind(is_behind);
         env.store.set_duty(Duty { leads, is_behind, is_repairing, hurry });
     }
 
@@ -113,15 +114,8 @@ impl ValueRepair {
                 .await??;
             found = look()?;
         }
-        let (held, reading) = self.cx.with(|replicas, env| -> Served<_> {
-            let (mut held, mut located) = (Vec::new(), Vec::new());
-            for ((key, _), found) in wanted.iter().zip(found) {
-                held.push(found.is_some());
-                replicas.note_lent(key, found.as_ref().map_or(0, |blob| blob.fingerprint.size_bytes.into()));
-                located.extend(found);
-            }
-            Ok((held, env.store.read(located)))
-        })?;
+        let held = Vec::from_iter(found.iter().map(Option::is_some));
+        let reading = self.cx.env(|env| env.store.read(found.into_iter().flatten().collect()));
         let mut values = self.cx.unless_stalled(self.cx.values(reading)).await?.into_iter();
         Ok(Reply::Values(held.into_iter().map(|held| held.then(|| values.next().flatten()).flatten()).collect()))
     }
@@ -193,15 +187,16 @@ impl ValueRepair {
             while !self.cx.env(|env| env.store.begin_copy(bytes)) {
                 self.cx.tick().await;
             }
-            let mut values = vec![None; chunk.len()];
+            let (mut values, mut unused_bytes) = (vec![None; chunk.len()], 0);
             let copied = async {
                 self.fetch(from, &chunk, &mut values).await?;
                 let arrived = chunk.iter().zip(&values).filter(|(_, value)| value.is_some());
                 arrived.for_each(|(blob, _)| note_arrival(blob));
+                unused_bytes = bytes - values.iter().flatten().map(Value::size_bytes).sum::<u64>();
                 self.store(chunk, values).await
             };
             let copied = copied.await;
-            self.cx.env(|env| env.store.end_copy());
+            self.cx.env(|env| env.store.end_copy(unused_bytes));
             if copied? == Stored::NotAll {
                 stored = Stored::NotAll;
             }
@@ -284,7 +279,10 @@ impl ValueRepair {
         for ((located, slot), value) in gaps.iter_mut().zip(fetched) {
             **slot = value.filter(|value| value.fingerprint() == located.fingerprint);
             match slot {
-                Some(value) => self.state.with(|state| state.fetched_bytes += value.size_bytes()),
+                Some(value) => {
+                    self.state.with(|state| state.fetched_bytes += value.size_bytes());
+                    self.cx.with(|replicas, _| replicas.note_fetched(&located.key, value.size_bytes()));
+                }
                 None => self.cx.with(|replicas, _| replicas.note_lacking(node, &located.key, located.version)),
             }
         }

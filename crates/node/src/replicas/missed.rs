@@ -5,7 +5,7 @@
 use super::Replicas;
 use crate::env::Peers;
 use oncekv_replication::{Group, Surroundings};
-use oncekv_types::{Backlog, Descriptor, Epoch, Item, Key, LogIndex, NodeId, Stamp};
+use oncekv_types::{Backlog, Epoch, Item, Key, LogIndex, NodeId, Stamp};
 
 /// A range's history is divided into no more than this.
 const MOST_STRETCHES: usize = 16;
@@ -17,8 +17,8 @@ pub struct MissedBytes {
     /// The members that were down at that time.
     absent: Vec<(NodeId, Epoch)>,
     is_any_down: bool,
-    /// What the members that are still copying have fetched from here.
-    lent_bytes: u64,
+    /// By this replica, for a copy that has yet to end.
+    fetched_bytes: u64,
 }
 
 /// Some entries of the log. It ends where the next begins.
@@ -45,7 +45,6 @@ impl MissedBytes {
     /// Returns the other half's.
     pub(super) fn split(&mut self) -> Self {
         self.stretches.iter_mut().for_each(|stretch| stretch.bytes /= 2);
-        self.lent_bytes /= 2;
         // Its log begins anew.
         let stretches = self.stretches.iter().map(|&stretch| Stretch { after: LogIndex(0), ..stretch }).collect();
         Self { stretches, ..self.clone() }
@@ -61,8 +60,12 @@ impl MissedBytes {
         if self.stretches.last().is_none_or(|latest| latest.bytes > 0) {
             self.begin_stretch(Stretch { after: group.applied().index, after_stamp: last_stamp, bytes: 0 });
         }
-        if !is_lending(group) {
-            self.lent_bytes = 0;
+        // After a split, nothing would show that a member has had them.
+        while self.stretches.get(1).is_some_and(|next| Some(next.after) < group.least_matched()) {
+            self.stretches.remove(0);
+        }
+        if !is_copying(group) {
+            self.fetched_bytes = 0;
         }
     }
 
@@ -85,16 +88,12 @@ impl MissedBytes {
         self.stretches.iter().zip(ends).map(part).sum()
     }
 
-    /// For a range of `stored_bytes`. Only its leader knows who is behind, but any replica may send to a new member.
+    /// For a range of `stored_bytes`. Its leader knows who is behind, and a member that is copying knows how far it has got.
     fn backlog(&self, group: &Group, stored_bytes: u64, peers: &Peers) -> Backlog {
         let members = group.range().voters().chain(group.range().suspended());
         let behind = members.filter(|&node| group.is_leader() && peers.is_up(node) && !group.is_near(node, peers));
-        let missed_bytes: u64 = behind.map(|node| self.missed_by(node, group, peers).min(stored_bytes)).sum();
-        let lent_bytes = if is_lending(group) { self.lent_bytes.min(stored_bytes) } else { 0 };
-        match has_newcomer(group.range()) {
-            true => Backlog { missed_bytes, sent_bytes: lent_bytes },
-            false => Backlog { missed_bytes: missed_bytes.saturating_sub(lent_bytes), sent_bytes: 0 },
-        }
+        let missed_bytes = behind.map(|node| self.missed_by(node, group, peers).min(stored_bytes)).sum();
+        Backlog { missed_bytes, copied_bytes: if is_copying(group) { self.fetched_bytes } else { 0 } }
     }
 
     fn missed_by(&self, node: NodeId, group: &Group, peers: &Peers) -> u64 {
@@ -110,25 +109,32 @@ impl MissedBytes {
     }
 }
 
-fn has_newcomer(range: &Descriptor) -> bool {
-    range.has_stand_in() || range.nodes().any(|node| range.is_learner(node))
-}
-
-fn is_lending(group: &Group) -> bool {
-    has_newcomer(group.range()) || group.range().nodes().any(|node| group.is_catching_up(node))
+/// Whether others still count all that it lacked when its copy began.
+fn is_copying(group: &Group) -> bool {
+    !group.is_whole() || group.range().is_learner(group.node())
 }
 
 impl Replicas {
-    pub fn backlog(&self, peers: &Peers) -> Backlog {
+    /// `missing_values` are those that this node's index lists, and its disk lacks.
+    pub fn backlog(&self, peers: &Peers, missing_values: u64) -> Backlog {
         self.iter()
             .map(|replica| replica.missed.backlog(&replica.group, replica.count().tally().stored_bytes, peers))
+            .chain([Backlog { missed_bytes: 0, copied_bytes: self.filled_bytes(missing_values) }])
             .sum()
     }
 
-    /// A peer is fetching this much of the key's values.
-    pub fn note_lent(&mut self, key: &Key, bytes: u64) {
+    /// What the stand-ins here have. Their senders can't tell, since each overwrite spares them a fetch.
+    fn filled_bytes(&self, missing_values: u64) -> u64 {
+        let stand_ins = self.iter().filter(|it| it.is_complete() && it.range().is_stand_in(it.group.node()));
+        let (keys, bytes) =
+            stand_ins.map(|it| it.count().tally()).fold((0, 0), |all, it| (all.0 + it.keys, all.1 + it.stored_bytes));
+        bytes / keys.max(1) * keys.saturating_sub(missing_values)
+    }
+
+    /// This node has fetched this much of the key's values.
+    pub fn note_fetched(&mut self, key: &Key, bytes: u64) {
         if let Some(range) = self.owner(key).map(|replica| replica.range().id) {
-            self.at(range).missed.lent_bytes += bytes;
+            self.at(range).missed.fetched_bytes += bytes;
         }
     }
 }

@@ -210,7 +210,7 @@ fn is_as_reachable(env: &Env, node: NodeId) -> bool {
 
 fn successor_among(replica: &Replica, env: &Env, suits: impl Fn(NodeId) -> bool) -> Option<NodeId> {
     let stays = |node| suits(node) && env.peers.vitals(node).is_some_and(|vitals| !vitals.stopping);
-    let prompt = replica.group.successor(&env.peers, |node| stays(node) && env.peers.is_prompt(node));
+    let prompt = replica.group.successor(&env.peers, |node| stays(node) && env.peers.is_fit_to_lead(node));
     prompt.or_else(|| replica.group.successor(&env.peers, stays))
 }
 
@@ -295,8 +295,8 @@ fn carry_out(replicas: &mut Replicas, env: &mut Env, order: Order) {
     let descriptor = replica.range();
     // A node that is still working off other ranges' entries would keep this one's writes waiting behind them.
     // A slow leader is worse still.
-    let is_busy = |vitals: &Vitals| vitals.backlogged || is_owed_entries;
-    let may_lead = |vitals: &Vitals| !vitals.stopping && (!is_busy(vitals) || !env.peers.is_prompt(env.id));
+    let is_busy = |vitals: &Vitals| vitals.backlogged || vitals.is_behind || is_owed_entries;
+    let may_lead = |vitals: &Vitals| !vitals.stopping && (!is_busy(vitals) || !env.peers.is_fit_to_lead(env.id));
     match order {
         Order::Lead { to, .. } if env.peers.vitals(to).is_some_and(may_lead) && is_as_reachable(env, to) => {
             replica.group.hand_over(to, &env.peers);

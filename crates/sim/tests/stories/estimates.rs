@@ -7,6 +7,9 @@ use std::{cell::RefCell, ops::Range, time::Duration};
 
 const KEYS: usize = 2000;
 const VALUE_BYTES: usize = 16_000;
+const DISK_BYTES_PER_S: usize = 800_000;
+/// 1.3 times what all the values take at half of a disk's speed. Clients leave less than that.
+const MOST_SECONDS: usize = 13 * KEYS * VALUE_BYTES / (DISK_BYTES_PER_S / 2) / 10;
 
 fn with_many_ranges(nodes: usize, retained_log_bytes: u64) -> Shape {
     let mut shape = Shape { nodes, ..Shape::default() };
@@ -19,7 +22,7 @@ fn with_many_ranges(nodes: usize, retained_log_bytes: u64) -> Shape {
 
 /// Clients then write half or more of what the disks can.
 fn fill_and_overwrite(cluster: &mut Cluster, keys: Range<usize>) {
-    cluster.machines.iter_mut().for_each(|machine| machine.cap_disk(Some(800_000)));
+    cluster.machines.iter_mut().for_each(|machine| machine.cap_disk(Some(DISK_BYTES_PER_S as u64)));
     fill(cluster, 0, 0..KEYS, VALUE_BYTES);
     cluster.sleep(secs(20));
     let (gap, value_bytes) = (ms(30)..ms(50), VALUE_BYTES..VALUE_BYTES + 1);
@@ -41,12 +44,12 @@ fn watch(cluster: &mut Cluster) -> Vec<(u64, Option<u64>)> {
             return looks.into_iter().map(|(at, given): (Duration, _)| ((cluster.now - at).as_secs(), given)).collect();
         }
         looks.push((cluster.now, status.repair_seconds_left));
-        assert!(looks.len() < 600, "it never ends");
+        assert!(looks.len() < MOST_SECONDS, "it takes too long");
         cluster.sleep(secs(1));
     }
 }
 
-/// With so few ranges, one that splits or waits for a stalled disk upsets some looks. So four in five must hold.
+/// With so few ranges, one that splits or waits for a stalled disk upsets some looks. So nine in ten must hold.
 fn assert_estimates_hold(shape: Shape, written_keys: Range<usize>, fault: fn(&mut Cluster)) {
     let looks = RefCell::new(Vec::new());
     tell(shape, |cluster| {
@@ -59,7 +62,7 @@ fn assert_estimates_hold(shape: Shape, written_keys: Range<usize>, fault: fn(&mu
     // A range is reported to be whole a few seconds after its last byte.
     let wrong = Vec::from_iter(pairs.iter().filter(|&&(left, given)| given > 2 * left + 4 || left > 2 * given + 4));
     println!("{} of {} estimates are wrong", wrong.len(), pairs.len());
-    assert!(5 * wrong.len() <= pairs.len(), "the true and the given seconds differ: {wrong:?}");
+    assert!(10 * wrong.len() <= pairs.len(), "the true and the given seconds differ: {wrong:?}");
 }
 
 fn return_after_a_minute(cluster: &mut Cluster) {
@@ -73,9 +76,7 @@ fn a_catch_up_from_the_log_is_estimated_to_a_factor_of_two() {
     assert_estimates_hold(with_many_ranges(3, 64 << 20), 0..KEYS, return_after_a_minute);
 }
 
-/// A known issue: see `journal/estimates.md`.
 #[test]
-#[should_panic(expected = "the true and the given seconds differ")]
 fn the_refill_of_an_empty_disk_is_estimated_to_a_factor_of_two() {
     assert_estimates_hold(with_many_ranges(3, 16 << 10), 0..KEYS, |cluster| {
         cluster.swap_disk(2, None);
@@ -84,9 +85,23 @@ fn the_refill_of_an_empty_disk_is_estimated_to_a_factor_of_two() {
     });
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "most looks have no estimate")]
+fn a_leader_whose_disk_stalls_hands_nothing_to_a_node_that_is_being_refilled() {
+    tell(with_many_ranges(3, 16 << 10), |cluster| {
+        fill_and_overwrite(cluster, 0..KEYS);
+        cluster.swap_disk(2, None);
+        cluster.start(2);
+        cluster.sleep(secs(25));
+        for node in [0, 1] {
+            cluster.machines[node].stalled_until = cluster.now + secs(1);
+            cluster.sleep(secs(4));
+            let status = cluster.eventually("no status", |cluster| cluster.status(0).ok_or("placement is away".into()));
+            assert_eq!((status.health, status.nodes[2].leaders), (Health::Degraded, 0));
+        }
+    });
+}
+
+#[test]
 fn a_repair_under_load_is_estimated_to_a_factor_of_two() {
     assert_estimates_hold(with_many_ranges(4, 16 << 10), 0..KEYS, |cluster| {
         cluster.kill(2);
@@ -94,16 +109,12 @@ fn a_repair_under_load_is_estimated_to_a_factor_of_two() {
     });
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the true and the given seconds differ")]
 fn a_catch_up_that_copies_ranges_in_turn_is_estimated_to_a_factor_of_two() {
     assert_estimates_hold(with_many_ranges(3, 16 << 10), 0..KEYS, return_after_a_minute);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "most looks have no estimate")]
 fn a_catch_up_of_ranges_that_keep_splitting_is_estimated_to_a_factor_of_two() {
     assert_estimates_hold(with_many_ranges(3, 16 << 10), KEYS..4 * KEYS, return_after_a_minute);
 }

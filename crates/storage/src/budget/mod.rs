@@ -55,6 +55,8 @@ const CHUNK_OF_TRAFFIC: Duration = Duration::from_millis(40);
 const COPIES_RATION: Duration = Duration::from_millis(30);
 /// The most that batches are spaced for that.
 const RATIONED_SPACING: Duration = Duration::from_millis(20);
+/// A slow disk is busy with less than the settings call idle: with one part in so many of what it is known to do.
+const IDLE_SHARE: u64 = 8;
 const TICK_S: f64 = 0.1;
 
 /// Those who wait their turn.
@@ -174,7 +176,13 @@ impl Budget {
         self.on_traffic(bytes);
     }
 
-    /// A read for a client or a peer, or a repair.
+    /// Values from a peer are being written. However slowly they come, sorting must not take the disk from them.
+    pub fn on_repair(&mut self, bytes: u64) {
+        self.on_traffic(bytes);
+        self.busy_at = self.ticked_at;
+    }
+
+    /// A read for a client or a peer.
     pub fn on_traffic(&mut self, bytes: u64) {
         self.traffic.since_tick += bytes;
     }
@@ -247,7 +255,8 @@ impl Budget {
         self.priming.tick(elapsed);
         self.limits.tick(elapsed, written);
         self.virtual_queue.tick(now, self.is_backlogged);
-        if self.traffic.per_s > self.settings.idle_bytes_per_s {
+        let speed = self.virtual_queue.bytes_per_s().unwrap_or(u64::MAX);
+        if self.traffic.per_s > self.settings.idle_bytes_per_s.min(speed / IDLE_SHARE) {
             self.busy_at = now;
         }
         self.thrift.tick(&self.limits, self.saves.per_s);
@@ -348,7 +357,8 @@ impl Budget {
         allowed
     }
 
-    pub fn end_copy(&mut self) {
+    pub fn end_copy(&mut self, unused_bytes: u64) {
+        self.shares[User::Copies as usize].credit_bytes += unused_bytes as f64;
         self.copies_under_way -= 1;
     }
 

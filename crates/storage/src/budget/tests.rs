@@ -37,7 +37,7 @@ fn copied(saves_mb: u64, duty: Duty) -> f64 {
     for tick in 0..610 {
         for _ in 0..100 - saves_mb {
             if under_way {
-                disk.budget.end_copy();
+                disk.budget.end_copy(0);
                 disk.written.bytes += CHUNK_BYTES;
                 chunks += u64::from(tick >= 10);
             }

@@ -375,7 +375,6 @@ impl Store {
             }
         }
         let bytes = self.bytes_for(&large);
-        self.budget.on_traffic(bytes);
         let target = match () {
             () if large.is_empty() => return Ok(None),
             () if bytes >= self.settings.step_bytes / 8 && self.space.make_sorted_room(bytes, &mut self.jobs) => {
@@ -384,6 +383,7 @@ impl Store {
             () if self.room(bytes) == Room::Now => Target::Holes,
             () => return Ok(None),
         };
+        self.budget.on_repair(bytes);
         Ok(Some(self.rewrites.start(large, target, Task::Repair, &mut self.space, &mut self.jobs)))
     }
 
@@ -407,8 +407,9 @@ impl Store {
         self.budget.begin_copy(bytes)
     }
 
-    pub fn end_copy(&mut self) {
-        self.budget.end_copy();
+    /// `unused_bytes` of the chunk did not come, as when their keys have been overwritten meanwhile.
+    pub fn end_copy(&mut self, unused_bytes: u64) {
+        self.budget.end_copy(unused_bytes);
     }
 }
 

@@ -191,7 +191,7 @@ fn broken_links_and_shared_zones() {
 #[test]
 fn a_report_with_a_backlog() {
     let mut golden = Golden::default();
-    golden.record(Report { backlog: Some(Backlog { missed_bytes: 1, sent_bytes: 2 }), ..*report() });
+    golden.record(Report { backlog: Some(Backlog { missed_bytes: 1, copied_bytes: 2 }), ..*report() });
     golden.record(Report { silences: vec![(NodeId(1), 2)], ..*report() });
     insta::assert_snapshot!(golden);
 }

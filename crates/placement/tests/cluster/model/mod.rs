@@ -197,10 +197,10 @@ impl Cluster {
             self.node(id).reporter.set_range(report);
         }
         let sending = self.copies.iter().filter(|(range, _)| self.nodes[&id].led.contains(range));
-        let sent_bytes = sending.map(|(range, (_, left))| self.ranges[range].bytes.saturating_sub(*left)).sum();
+        let copied_bytes = sending.map(|(range, (_, left))| self.ranges[range].bytes.saturating_sub(*left)).sum();
         let (now, hole_percent) = (self.now, self.layout.hole_percent);
         let node = self.node(id);
-        node.reporter.set_backlog(Backlog { missed_bytes: 0, sent_bytes });
+        node.reporter.set_backlog(Backlog { missed_bytes: 0, copied_bytes });
         node.next_report = now + Duration::from_secs(1);
         let disk = DiskMetrics {
             capacity_bytes: node.capacity_bytes,
