@@ -142,13 +142,21 @@ impl Reservation {
     /// Unless the memory is granted, the reservation stays in line until it is dropped.
     pub(crate) async fn wait_for(&mut self, bytes: usize, patience: Duration, can_spool: bool) -> Wait {
         let granted = {
-            let ledger = &mut self.budget.state().ledger;
+            let state = &mut *self.budget.state();
+            let ledger = &mut state.ledger;
             if bytes > ledger.in_turn_limit_bytes() {
                 return Wait::TooLong;
             }
-            (!ledger.try_resize(self.line, self.ticket, bytes)).then(|| ledger.join(self.line, self.ticket, bytes))
+            if ledger.try_resize(self.line, self.ticket, bytes) {
+                return Wait::Granted;
+            }
+            let slowest = state.slowest_lately(Instant::now());
+            // One that can't go to the spool has come from there, and took long to send.
+            if can_spool && state.ledger.refuses(self.line, self.ticket, bytes, slowest) {
+                return Wait::TooLong;
+            }
+            state.ledger.join(self.line, self.ticket, bytes)
         };
-        let Some(granted) = granted else { return Wait::Granted };
         let began = Instant::now();
         let outcome = self.stand_in_line(granted, began, patience, can_spool).await;
         self.budget.state().waited += began.elapsed();

@@ -5,13 +5,14 @@
 //! may take half of what is free there.
 //!
 //! Uploads also wait while the store has enough of them queued. Here a wait costs nothing, whereas the store refuses
-//! what has waited too long, and then the body has been sent in vain.
+//! what has waited too long, and then the body has been sent in vain. In a [surge](Surge) they are refused as they come.
 //!
 //! Reads wait likewise while they hold half of the budget and the spool is nearly full. Any of them may turn out to be
 //! slow, and would then keep its memory from uploads.
 
+use crate::surge::{Ahead, Surge};
 use rustc_hash::FxHashMap;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 use tokio::{sync::oneshot, time::Instant};
 
 const KEPT_SHARE: usize = 8;
@@ -77,6 +78,9 @@ pub(crate) struct Ledger {
     /// Uploads that are with the store, or are expected there at once.
     queued: FxHashMap<Ticket, usize>,
     queued_bytes: usize,
+    /// Of the uploads in line.
+    waiting_bytes: usize,
+    surge: Option<Surge>,
     reads_bytes: usize,
     is_spool_short: bool,
     next_ticket: u64,
@@ -98,6 +102,8 @@ impl Ledger {
             orders,
             queued,
             queued_bytes,
+            waiting_bytes: 0,
+            surge: None,
             reads_bytes,
             is_spool_short,
             next_ticket,
@@ -156,19 +162,42 @@ impl Ledger {
         true
     }
 
+    /// Whether one that would have to wait should be refused instead.
+    pub fn refuses(&mut self, line: Line, ticket: Ticket, bytes: usize, slowest: Duration) -> bool {
+        let (now, ahead) =
+            (Instant::now(), Ahead { waiting_bytes: self.waiting_bytes, queued_bytes: self.queued_bytes, slowest });
+        let waits_for_store = line == Line::Uploads && !self.is_open(line) && self.held_bytes(ticket) == 0;
+        waits_for_store && self.surge.get_or_insert_with(|| Surge::new(now)).refuses(bytes, ahead, now)
+    }
+
     /// The receiver hears once the reservation has been resized.
     pub fn join(&mut self, line: Line, ticket: Ticket, bytes: usize) -> oneshot::Receiver<()> {
         let (granted, receiver) = oneshot::channel();
+        self.take_waiter(line, ticket);
         self.lines[line as usize].insert(ticket, Waiter { bytes, granted });
+        self.waiting_bytes += if line == Line::Uploads { bytes } else { 0 };
         self.serve();
         receiver
     }
 
     /// Gives up the reservation's share, and its place in line.
     pub fn leave(&mut self, line: Line, ticket: Ticket) {
-        self.lines[line as usize].remove(&ticket);
+        self.take_waiter(line, ticket);
+        if let Some((surge, &bytes)) = self.surge.as_mut().zip(self.queued.get(&ticket)) {
+            surge.on_answer(bytes, Instant::now());
+        }
         self.set_queued(ticket, false);
         self.try_resize(line, ticket, 0);
+        // The line comes and goes with each batch, so only a store that has half caught up ends it.
+        if self.queued_bytes < self.total_bytes / QUEUED_SHARE / 2 {
+            self.surge = None;
+        }
+    }
+
+    fn take_waiter(&mut self, line: Line, ticket: Ticket) -> Option<Waiter> {
+        let waiter = self.lines[line as usize].remove(&ticket)?;
+        self.waiting_bytes -= if line == Line::Uploads { waiter.bytes } else { 0 };
+        Some(waiter)
     }
 
     /// After taking one off the store's queue, call `serve`.
@@ -232,7 +261,7 @@ impl Ledger {
     }
 
     fn tell(&mut self, line: Line, ticket: Ticket) {
-        let _about_to_leave = self.lines[line as usize].remove(&ticket).expect("it was just in line").granted.send(());
+        let _about_to_leave = self.take_waiter(line, ticket).expect("it was just in line").granted.send(());
     }
 
     /// No reservation can be larger.

@@ -26,6 +26,7 @@ mod socket;
 mod spool;
 mod stall;
 mod stream;
+mod surge;
 mod transfers;
 mod upload;
 mod urgency;

@@ -17,6 +17,11 @@ async fn fill(budget: &Arc<Budget>, bytes: usize) -> Vec<Reservation> {
     reservations
 }
 
+async fn upload(budget: &Arc<Budget>, bytes: usize) -> Option<Reservation> {
+    let mut reservation = budget.reservation(Line::Uploads);
+    (reservation.wait_for(bytes, patience(bytes), true).await == Wait::Granted).then_some(reservation)
+}
+
 /// Clients that upload one value after another to a disk of 100 MiB/s. Gives the longest wait for memory.
 async fn longest_wait(budget: &Arc<Budget>, sizes: impl Iterator<Item = usize>) -> Duration {
     let (disk, mut clients) = (Arc::new(tokio::sync::Mutex::new(())), JoinSet::new());
@@ -26,7 +31,7 @@ async fn longest_wait(budget: &Arc<Budget>, sizes: impl Iterator<Item = usize>) 
             let mut longest = Duration::ZERO;
             for _ in 0..20 {
                 let began = Instant::now();
-                let _reservation = budget.reserve(Line::Uploads, bytes).await.expect("nobody is refused");
+                let _reservation = upload(&budget, bytes).await.expect("nobody is refused");
                 assert!(budget.used_bytes() <= (32 + 16 + 4) * MIB, "the queue for the disk stays short");
                 longest = longest.max(began.elapsed());
                 let _writing = disk.lock().await;
@@ -77,6 +82,28 @@ async fn a_line_that_moves_but_is_too_long_refuses_in_time() {
     }
     let stored = clients.join_all().await.into_iter().flatten().count();
     assert_eq!(stored, 2 + 5000 / 160, "the disk was busy throughout");
+}
+
+/// The store takes 100 uploads a second.
+#[tokio::test(start_paused = true)]
+async fn in_a_surge_each_upload_is_refused_at_once_or_stored_in_time() {
+    for times in [2, 5] {
+        let (budget, disk, mut clients) = (budget(), Arc::new(tokio::sync::Mutex::new(())), JoinSet::new());
+        for _ in 0..1000 * times {
+            let (budget, disk, began) = (budget.clone(), disk.clone(), Instant::now());
+            clients.spawn(async move {
+                let Some(_reservation) = upload(&budget, MIB / 3).await else { return Err(began.elapsed()) };
+                let _writing = disk.lock().await;
+                sleep(Duration::from_millis(10)).await;
+                Ok(began.elapsed())
+            });
+            sleep(Duration::from_millis(10) / times).await;
+        }
+        let answers = clients.join_all().await;
+        let late = answers.iter().filter(|it| it.map_or_else(|took| !took.is_zero(), |took| took.as_secs() >= 2));
+        assert_eq!(late.count(), 0, "at {times} times");
+        assert!(answers.iter().flatten().count() > 1000, "the disk was not busy throughout");
+    }
 }
 
 #[tokio::test(start_paused = true)]
