@@ -141,6 +141,18 @@ impl Router {
         Err(if self.cx.env(|env| env.peers.is_up(node)) { Error::Unavailable } else { Error::ScanGone }.into())
     }
 
+    /// Serves [`Op::Locate`]. The caller asks only once a tick, so a range that has just split is given that long to elect its leader.
+    pub async fn answer_locate(&self, key: &Key) -> Fail {
+        let deadline = self.cx.now() + crate::TICK;
+        let is_electing = |env: &mut Env| {
+            env.routes.find(key).is_some_and(|route| route.leader.is_none() && route.range.member(env.id).is_some())
+        };
+        while self.cx.env(is_electing) && self.cx.now() < deadline {
+            self.cx.news().await;
+        }
+        self.cx.elsewhere(key)
+    }
+
     /// Asks the node for its route. Requests for one range share one inquiry a tick. A key with no route shares
     /// none, since its neighbours' inquiries may never end.
     fn locate(&self, env: &mut Env, node: NodeId, key: &Key) {

@@ -262,7 +262,7 @@ impl Services {
             Op::ReadState(_) | Op::ReadStates(_) | Op::Withdraw(_) | Op::Backlogged => unreachable!("it needs no task"),
             Op::Fate(sought) => Ok(Reply::Verdict(self.cx.with(|replicas, _| fates::verdict(replicas, sought)))),
             Op::LaterRoutes(ranges) => Ok(recovery::later_routes(&self.cx, &ranges).await),
-            Op::Locate(key) => Err(self.cx.elsewhere(&key)),
+            Op::Locate(key) => Err(self.router.answer_locate(&key).await),
             Op::Fetch(wanted) => {
                 wanted.first().into_iter().for_each(|(key, _)| self.snapshots.keep(from, key));
                 self.repair.lend(wanted).await

@@ -653,6 +653,23 @@ fn no_split_is_proposed_while_a_member_reboots_beside_a_stalled_disk() {
     });
 }
 
+/// The stranger hears of the new range before that has elected its leader.
+#[test]
+fn a_put_that_meets_a_split_waits_for_no_tick_on_a_node_with_no_replica() {
+    tell(Shape { nodes: 4, ..Shape::default() }, |cluster| {
+        let whole = prepare(cluster);
+        let stranger = cluster.nodes().find(|&node| whole.member(cluster.id(node)).is_none()).unwrap();
+        version(cluster.put(stranger, HIGH, 100));
+        cluster.script.orders = Some(vec![halve(&whole)]);
+        for _ in 0..1000 {
+            let began = cluster.now;
+            version(cluster.put(stranger, HIGH, 100));
+            assert!(cluster.now - began < ms(40), "a put took {:?}", cluster.now - began);
+        }
+        assert_ne!(range_of(cluster, HIGH).id, whole.id);
+    });
+}
+
 #[test]
 fn a_follower_that_cannot_take_a_merge_is_not_sent_it_at_each_round_trip() {
     // What follows the merge takes a second message, which the follower rejects.
