@@ -56,7 +56,7 @@ impl Thrift {
     }
 
     /// No hole is shorter than a block.
-    fn needs_long_holes(self) -> bool {
+    pub fn needs_long_holes(self) -> bool {
         self.wanted_hole_bytes > BLOCK
     }
 

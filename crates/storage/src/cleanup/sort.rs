@@ -49,9 +49,14 @@ impl Sorter {
         if self.walk.begin_if_due(tools) {
             self.vacate.try_all_again();
         }
+        // Sorted values take their space twice, until their old files are empty.
+        let lacks_space = tools.space.is_at_repair_limit() && !tools.budget.is_idle();
+        if lacks_space {
+            self.walk.pause();
+        }
         if self.vacate.search(self.walk.is_sorting(), tools) {
             self.step = Step::FindingSurvivors;
-        } else if self.walk.search(tools) {
+        } else if !lacks_space && self.walk.search(tools) {
             self.step = Step::FindingScattered;
         } else {
             tools.space.close_sorted();

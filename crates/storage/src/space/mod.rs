@@ -25,6 +25,7 @@ pub use allocate::runs;
 use bytes::Bytes;
 use files::Files;
 use holes::Holes;
+use oncekv_types::REPAIR_FILLS_PERCENT;
 pub use open::Demand;
 use open::OpenSegments;
 pub use reclaim::reclaim_now;
@@ -47,6 +48,8 @@ pub struct Space {
     files: Files,
     /// The unwritten end of the sorted file being filled.
     sorted: Option<Extent>,
+    is_repairing: bool,
+    needs_long_holes: bool,
 }
 
 impl Space {
@@ -61,7 +64,15 @@ impl Space {
     ) -> Result<Self> {
         let segments = Segments::load(view, files, held, is_kept)?;
         let files = Files::new(settings.clone(), &segments, least_number);
-        Ok(Self { settings, segments, open: OpenSegments::default(), files, sorted: None })
+        Ok(Self {
+            settings,
+            segments,
+            open: OpenSegments::default(),
+            files,
+            sorted: None,
+            is_repairing: false,
+            needs_long_holes: false,
+        })
     }
 
     pub fn save(&mut self, index: &mut Index) {
@@ -82,8 +93,27 @@ impl Space {
 
     pub fn tick(&mut self, usage: Usage, thrift: Thrift) {
         self.files.set_usage(usage);
+        self.needs_long_holes = thrift.needs_long_holes();
         self.segments.set_roomy_percent(thrift.roomy_percent());
         self.open.set_least_hole_bytes(thrift.least_hole_bytes());
+    }
+
+    pub fn set_repairing(&mut self, is_repairing: bool) {
+        self.is_repairing = is_repairing;
+    }
+
+    /// Whether new files would fill the disk further than a repair may, though the live values alone would not.
+    pub fn is_at_repair_limit(&self) -> bool {
+        let used_bytes = self.used_bytes();
+        let capacity_bytes = self.settings.capacity_bytes.min(used_bytes.saturating_add(self.usage().free_bytes));
+        // One of each kind may be under way.
+        let limit_bytes = (capacity_bytes / 100 * REPAIR_FILLS_PERCENT).saturating_sub(2 * self.usual_segment_bytes());
+        (self.totals().live as u64..used_bytes).contains(&limit_bytes)
+    }
+
+    /// Whether the log makes do with the free blocks of any file, however few each has.
+    fn is_frugal(&self) -> bool {
+        self.is_at_repair_limit() && (self.is_repairing || !self.needs_long_holes)
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -196,7 +226,7 @@ impl Space {
         let spare_bytes = self.roomy_bytes() - demand.total_bytes();
         let is_wanted = budget.wants_priming() && spare_bytes >= 0 && demand.awaited_bytes == 0;
         // Room can fall by half a file at once, when the one being written stops counting as roomy.
-        let is_due = spare_bytes < usual_bytes * 3 / 2;
+        let is_due = spare_bytes < usual_bytes * 3 / 2 && !self.is_frugal();
         match self.files.early_file() {
             Some(id) if !is_wanted || self.files.is_all_primed() => {
                 self.files.stop_priming(id);
@@ -219,6 +249,7 @@ impl Space {
     pub fn supply(&mut self, demand: Demand, sorting: bool, index: &Index, jobs: &mut Jobs) -> bool {
         // Sorting needs new files more, and may have just made way for one.
         let cramped = sorting && self.growable_bytes() < 2 * self.usual_segment_bytes() as i64;
+        let cramped = cramped || self.is_frugal();
         let short_bytes = demand.total_bytes() - if cramped { self.totals().free } else { self.roomy_bytes() };
         let mut short = short_bytes > 0 && !self.is_growing(SegmentKind::Log);
         if short {
@@ -269,7 +300,7 @@ impl Space {
     /// Whether the sorted file has room for `bytes`. If not, a new one is begun, provided the disk can spare it.
     pub fn make_sorted_room(&mut self, bytes: u64, jobs: &mut Jobs) -> bool {
         let has_room = self.sorted_room_bytes() >= bytes.max(1);
-        if !has_room && !self.is_growing(SegmentKind::Sorted) {
+        if !has_room && !self.is_growing(SegmentKind::Sorted) && !(self.is_repairing && self.is_at_repair_limit()) {
             self.files.grow(SegmentKind::Sorted, bytes, &self.segments, jobs);
         }
         has_room

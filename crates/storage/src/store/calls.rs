@@ -390,6 +390,7 @@ impl Store {
     /// Call each tick. It sets the share of the disk that copies from peers get.
     pub fn set_duty(&mut self, duty: Duty) {
         self.budget.set_duty(duty);
+        self.space.set_repairing(duty.is_repairing);
     }
 
     /// Whether clients' writes keep to rations of the [virtual queue](Store::virtual_queue). Copies then do too.
