@@ -43,3 +43,7 @@ The repair had been quick only because sorting's bursts made the disk's speed se
 
 17 of the wrong looks are the last 25 s of one refill, in which clients took nearly all of the disk. By hand, neither the last quarter's pace nor the last halving's would have shown that in time.
 To drop the term for the busiest sender made placement's model fail.
+
+Once saturated disks had stopped sorting too, it turned out that those stories' clients asked for *all* of the disks: two in five go on to another put. Sorting's stalls had been holding them back.
+With no speed to spare, a catch-up of new keys took over 104 s. At 70% of the disks, a refill takes 65 to 70 s, where 1.3 times its bytes over the spare speed is 190. There 15 of 702 looks are wrong.
+A node that follows the log also sorted a quarter of its time, since no batch ends during a long step. Now a backlog stops sorting too.

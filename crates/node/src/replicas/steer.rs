@@ -68,13 +68,14 @@ pub(super) fn steer(replicas: &mut Replicas, env: &mut Env, range: RangeId) {
     }
 }
 
-/// Hands over to a member that more nodes can reach, that can finish a merge, or that has the values which a stand-in must
-/// fetch for each read. Placement may be out of reach too.
+/// Hands over to a member that more nodes can reach, that can finish a merge, that has the values which a stand-in must
+/// fetch for each read, or that is not catching up while this node is. Placement may be out of reach too.
 fn yield_to_better(replicas: &mut Replicas, env: &Env, range: RangeId) {
     let (replica, peers) = (replicas.at(range), &env.peers);
     let own = peers.broken_links(env.id);
     let merger = better_merger(replica, env);
-    let does_better = |node| (Some(node) == merger || replica.group.is_standing_in()) && is_as_reachable(env, node);
+    let relieves = |node| replica.group.is_standing_in() || (peers.own().is_behind && peers.is_fit_to_lead(node));
+    let does_better = |node| (Some(node) == merger || relieves(node)) && is_as_reachable(env, node);
     let to = successor_among(replica, env, |node| peers.broken_links(node) < own || does_better(node));
     if let Some(to) = to.filter(|_| replica.may_steer(env.now.moment)) {
         replica.group.hand_over(to, peers);

@@ -8,6 +8,7 @@
 //! Invariant: no write begins once its caller is gone. A key's ordered writes are offered in the order in which they came.
 //! Time decides only whether a write is refused, and a refused one has not begun.
 
+mod backlog;
 mod caller;
 mod pressure;
 mod rations;
@@ -16,6 +17,7 @@ mod shares;
 mod tests;
 mod window;
 
+pub use backlog::Backlog;
 pub use caller::Caller;
 use oncekv_types::{Key, Limit, Moment, RangeId, Version, checksum};
 use oncekv_wire::Party;
@@ -130,6 +132,8 @@ struct Line<T> {
     /// Of the writes that others passed in the last round. They are no sign of overload.
     passed_bytes: u64,
     begun_bytes: u64,
+    /// How many of the writes that wait are not the [heaviest](Window::is_heaviest) party's.
+    light_writes: usize,
     /// Whether the last round left writes for lack of room.
     stands: bool,
     shares: Shares,
@@ -191,6 +195,7 @@ impl<T: Scheduled> Scheduler<T> {
         self.arrivals += 1;
         line.waiting_bytes += bytes;
         let party = party(waiter.tenant, value_bytes, waiter.caller.is_bulk);
+        line.light_writes += usize::from(!self.window.is_heaviest(party));
         let account = Account { is_bulk, flow, party, bytes, waiter: waiter.clone() };
         let waiting = Waiting { write, account, key_hash, follows, queued_at: now, waits_for: None };
         line.waiting.insert((start, self.arrivals), Box::new(waiting));
@@ -207,13 +212,16 @@ impl<T: Scheduled> Scheduler<T> {
         let (mut served, mut is_stopped) = (Vec::new(), false);
         for at in 0..self.lines.len() {
             let line = &mut self.lines[at];
-            let (mut exits, mut overtaken) = (Vec::new(), 0);
+            let (mut exits, mut overtaken, mut light_overtaken, mut light_left) = (Vec::new(), 0, 0, line.light_writes);
             (line.passed_bytes, line.stands) = (0, false);
             for (&place, waiting) in &mut line.waiting {
-                if is_stopped || overtaken >= LOOK_AHEAD {
+                // Others that send more than the heaviest party gets through stand behind all of its writes.
+                if is_stopped || light_overtaken >= LOOK_AHEAD || (overtaken >= LOOK_AHEAD && light_left == 0) {
                     line.stands = true;
                     break;
                 }
+                let light = usize::from(!self.window.is_heaviest(waiting.account.party));
+                light_left -= light;
                 let caller = &waiting.account.waiter.caller;
                 let timely_bytes = caller.deadline.and_then(|deadline| line.pressure.bytes_in(deadline - now));
                 if caller.is_gone(now) || timely_bytes.is_some_and(|bytes| bytes < line.begun_bytes) {
@@ -228,6 +236,7 @@ impl<T: Scheduled> Scheduler<T> {
                 let has_room = !self.window.is_full_for(party, &bounds.least_open_bytes) || self.window.dwarfs(bytes);
                 if !has_room || (waiting.follows && overtaken > 0) {
                     (self.limit, line.stands, overtaken) = (bounds.limit, true, overtaken + 1);
+                    light_overtaken += light;
                     continue;
                 }
                 match judge(&mut waiting.write, waiting.account.is_bulk) {
@@ -280,6 +289,7 @@ impl<T: Scheduled> Scheduler<T> {
         for line in &mut self.lines {
             line.pressure.on_tick(line.stands && !line.waiting.is_empty(), self.window.moves(now));
             line.shares.on_tick();
+            line.light_writes = line.waiting.values().filter(|it| !self.window.is_heaviest(it.account.party)).count();
             let bytes = line.waiting_bytes;
             assert!(bytes == 0 || !line.waiting.is_empty(), "an empty line is counted as {bytes} bytes");
         }
@@ -298,6 +308,7 @@ impl<T: Scheduled> Scheduler<T> {
         let Waiting { write, account, key_hash, queued_at, waits_for, .. } =
             *line.waiting.remove(&place).expect("it was just found");
         line.waiting_bytes -= account.bytes;
+        line.light_writes -= usize::from(!self.window.is_heaviest(account.party));
         if let Some(hash) = key_hash {
             let latest = self.keys.get_mut(&hash).expect("its key has a write that waits");
             latest.writes -= 1;
@@ -321,8 +332,8 @@ impl<T: Scheduled> Scheduler<T> {
 impl<T> Line<T> {
     fn new() -> Self {
         let (waiting, shares, pressure) = Default::default();
-        let (waiting_bytes, passed_bytes, begun_bytes, stands) = Default::default();
-        Self { waiting, waiting_bytes, passed_bytes, begun_bytes, stands, shares, pressure }
+        let (waiting_bytes, passed_bytes, begun_bytes, light_writes, stands) = Default::default();
+        Self { waiting, waiting_bytes, passed_bytes, begun_bytes, light_writes, stands, shares, pressure }
     }
 
     fn takes(&self, flow: Flow, bytes: u64, waiter: &Waiter, memory_bytes: u64, now: Moment) -> bool {

@@ -16,8 +16,8 @@ const FULL_RATION: Duration = Duration::from_millis(150);
 /// With more than this, one follower alone doesn't hold up small writes. It may be working off a stall, and a majority
 /// can do without it.
 const MODEST_RATION: Duration = Duration::from_millis(40);
-/// With less, the queue stays too short to space batches, and they run out of operations.
-const BULK_RATION: Duration = Duration::from_millis(20);
+/// Any party but the hungriest keeps its full ration for so long, which works off the backlog of a second.
+const GRACE_TICKS: f64 = 40.0;
 const MOST_HUNGRY_TICKS: f64 = 250.0;
 /// Each tick in which a party has had all that it wanted.
 const FADE: f64 = 0.95;
@@ -117,12 +117,16 @@ impl Rations {
     /// get out.
     fn ration(&self, party: Party) -> Duration {
         match (party.kind, self.hungry.get(&party)) {
-            (PartyKind::Bulk, _) => self.hungriest.map_or(BULK_RATION, |(it, _)| BULK_RATION.min(self.ration(it) / 2)),
-            (_, Some(&Hunger { ticks, .. })) => {
+            (PartyKind::Bulk, _) => {
+                self.hungriest.map_or(MODEST_RATION, |(it, _)| MODEST_RATION.min(self.ration(it) / 2))
+            }
+            (_, Some(&Hunger { ticks, .. }))
+                if ticks > GRACE_TICKS || self.hungriest.is_none_or(|it| it.0 == party) =>
+            {
                 let most_ticks = ticks.max(self.hungriest.map_or(0.0, |(_, ticks)| ticks.into()));
                 FULL_RATION.div_f64(((1.0 + ticks) / (1.0 + most_ticks).sqrt()).max(1.0))
             }
-            (_, None) => FULL_RATION,
+            _ => FULL_RATION,
         }
     }
 

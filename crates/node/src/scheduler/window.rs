@@ -3,6 +3,7 @@
 //! A write that has been proposed or forwarded can't be taken back. Behind slow followers or links it would time out
 //! with its outcome unknown, where one that still waits can be refused.
 
+use super::Backlog;
 use oncekv_types::Moment;
 use oncekv_wire::Party;
 use rustc_hash::FxHashMap;
@@ -13,14 +14,12 @@ const FADE: f64 = 0.8;
 /// A write that takes longer shows how little its way carries, which is then remembered for [`SLOW_FOR`].
 const SLOW_ANSWER: Duration = Duration::from_secs(1);
 const SLOW_FOR: Duration = Duration::from_secs(5);
-const DWARFED_BY: u64 = 64;
 /// A capped disk may answer nothing for two ticks.
 const MOVES_FOR: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub struct Window {
-    writes: u64,
-    bytes: u64,
+    open: Backlog,
     answered_bytes: f64,
     answered_at: Moment,
     /// What the last slow answer showed to get through in [`SLOW_ANSWER`], and when it came.
@@ -46,13 +45,15 @@ impl Window {
         let least_bytes =
             self.slow.map_or(u64::MAX, |(bytes, _)| bytes).max(*least_bytes.start()).min(*least_bytes.end());
         let uncounted_bytes = self.heaviest.filter(|&(heaviest, _)| heaviest != party).map_or(0, |(_, bytes)| bytes);
-        self.bytes - uncounted_bytes > least_bytes.max(self.answered_bytes as u64)
+        self.open.bytes() - uncounted_bytes > least_bytes.max(self.answered_bytes as u64)
     }
 
-    /// Whether a write is so much smaller than their average that holding it back would gain nothing. Each one that is
-    /// let in lowers the average, so together they add only a little.
+    pub fn is_heaviest(&self, party: Party) -> bool {
+        self.heaviest.is_some_and(|(heaviest, _)| heaviest == party)
+    }
+
     pub fn dwarfs(&self, bytes: u64) -> bool {
-        bytes * self.writes * DWARFED_BY < self.bytes
+        self.open.dwarfs(bytes)
     }
 
     pub fn moves(&self, now: Moment) -> bool {
@@ -60,9 +61,9 @@ impl Window {
     }
 
     pub fn begin(&mut self, party: Party, bytes: u64, now: Moment) -> Slot {
-        (self.writes, self.bytes) = (self.writes + 1, self.bytes + bytes);
+        self.open.add(bytes);
         self.heaviest.iter_mut().filter(|it| it.0 == party).for_each(|it| it.1 += bytes);
-        Slot { since: now, party, bytes, queued_bytes: self.bytes }
+        Slot { since: now, party, bytes, queued_bytes: self.open.bytes() }
     }
 
     pub fn on_answer(&mut self, slot: Slot, now: Moment) {
@@ -75,7 +76,7 @@ impl Window {
     }
 
     pub fn give_up(&mut self, slot: Slot) {
-        (self.writes, self.bytes) = (self.writes - 1, self.bytes - slot.bytes);
+        self.open.remove(slot.bytes);
         self.heaviest.iter_mut().filter(|it| it.0 == slot.party).for_each(|it| it.1 -= slot.bytes);
     }
 

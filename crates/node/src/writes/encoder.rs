@@ -8,13 +8,11 @@
 //! on a base is made only once all members hold the base. One damaged copy and one node away then still leave a copy.
 //! See `journal/damaged-bases.md`.
 
-use super::{
-    backlog::Backlog,
-    bases::{BaseCache, BaseReads, Odds, Part, Replacing},
-};
+use super::bases::{BaseCache, BaseReads, Odds, Part, Replacing};
 use crate::{
     cx::Cx,
     replicas::Replica,
+    scheduler::Backlog,
     task::{Fail, Served, Shared},
 };
 use bytes::Bytes;

@@ -5,7 +5,6 @@
 
 mod admission;
 mod ahead;
-mod backlog;
 mod bases;
 pub mod batches;
 mod editor;

@@ -4,7 +4,8 @@
 //! edits right: it is what lets them succeed on a busy key. Puts and deletes share a turn, and edits take theirs in
 //! rounds, with all that have been waiting.
 
-use super::{backlog::Backlog, editor::Asked};
+use super::editor::Asked;
+use crate::scheduler::Backlog;
 use crate::task::Shared;
 
 use foldhash::HashMap;

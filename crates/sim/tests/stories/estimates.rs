@@ -20,12 +20,12 @@ fn with_many_ranges(nodes: usize, retained_log_bytes: u64) -> Shape {
     shape
 }
 
-/// Clients then write half or more of what the disks can.
+/// Two clients in five go on to another put, so they then keep the disks 70% busy.
 fn fill_and_overwrite(cluster: &mut Cluster, keys: Range<usize>) {
     cluster.machines.iter_mut().for_each(|machine| machine.cap_disk(Some(DISK_BYTES_PER_S as u64)));
     fill(cluster, 0, 0..KEYS, VALUE_BYTES);
     cluster.sleep(secs(20));
-    let (gap, value_bytes) = (ms(30)..ms(50), VALUE_BYTES..VALUE_BYTES + 1);
+    let (gap, value_bytes) = (ms(50)..ms(70), VALUE_BYTES..VALUE_BYTES + 1);
     cluster.set_load(Some(Load { gap, keys, value_bytes, write_percent: 100, delete_percent: 0, ..Load::default() }));
     cluster.sleep(secs(5));
 }

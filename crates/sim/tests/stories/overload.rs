@@ -244,7 +244,7 @@ fn a_put_does_not_wait_behind_bulk_puts_of_its_key() {
 
 #[test]
 fn an_import_that_is_not_marked_as_bulk_gives_way_once_it_has_slowed_others() {
-    for (percent, p99) in [(40, ms(100)), (50, ms(200))] {
+    for (percent, p99) in [(40, ms(100)), (50, ms(200)), (60, ms(200))] {
         tell_on_slow_disks(|cluster| {
             let import = &mut Crowd { prefix: "import/", rate: 3 * CAPACITY, ..Crowd::default() };
             let others = &mut Crowd { prefix: "user/", rate: CAPACITY * percent / 100, ..Crowd::default() };

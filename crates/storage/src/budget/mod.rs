@@ -254,13 +254,14 @@ impl Budget {
         self.traffic.tick(elapsed);
         self.priming.tick(elapsed);
         self.limits.tick(elapsed, written);
-        self.virtual_queue.tick(now, self.is_backlogged);
+        self.virtual_queue.tick(now, written.bytes, self.is_backlogged);
         let speed = self.virtual_queue.bytes_per_s().unwrap_or(u64::MAX);
-        if self.traffic.per_s > self.settings.idle_bytes_per_s.min(speed / IDLE_SHARE) {
+        if self.traffic.per_s > self.settings.idle_bytes_per_s.min(speed / IDLE_SHARE) || self.limits.is_saturated() {
             self.busy_at = now;
         }
         self.thrift.tick(&self.limits, self.saves.per_s);
-        if self.limits.is_saturated() || self.copies_under_way > 0 {
+        // No batch ends during a long step, so its stalls alone would let the next one begin.
+        if self.limits.is_saturated() || self.is_backlogged || self.copies_under_way > 0 {
             self.crowded_until = now + Duration::from_millis(300);
         }
         self.haste_part = if self.is_backlogged { self.haste_part * 0.9 } else { (self.haste_part + 0.02).min(1.0) };

@@ -103,6 +103,6 @@ impl ReadLine {
 
     pub fn tick(&mut self, now: Moment) {
         let is_slow = self.running.values().next().is_some_and(|oldest| now - oldest.since > SLOW_READ);
-        self.queue.tick(now, is_slow && self.running_bytes >= BACKLOG_BYTES);
+        self.queue.tick(now, self.bytes_total - self.running_bytes, is_slow && self.running_bytes >= BACKLOG_BYTES);
     }
 }

@@ -36,7 +36,7 @@ pub struct VirtualQueue {
     most_bytes_per_s: f64,
     empty_at: Moment,
     bytes_total: u64,
-    /// The totals at the last ticks.
+    /// How much of that had been done at the last ticks. What has only begun grows faster than the disk works, while a backlog forms.
     history: VecDeque<(Moment, u64)>,
     late_until: Moment,
     /// A bit for each of the last ticks, this one lowest.
@@ -68,9 +68,10 @@ impl VirtualQueue {
     }
 
     /// `is_backlogged` says that more waits for the disk than it is given at a time. Nobody knows how much.
-    pub fn tick(&mut self, now: Moment, is_backlogged: bool) {
+    pub fn tick(&mut self, now: Moment, done_bytes_total: u64, is_backlogged: bool) {
         let elapsed = self.history.back().map_or(Duration::ZERO, |&(last, _)| now - last);
-        self.history.push_back((now, self.bytes_total));
+        // Jobs that are running are half done, on average.
+        self.history.push_back((now, done_bytes_total.midpoint(self.bytes_total)));
         self.history.drain(..self.history.len().saturating_sub(MEASURED_TICKS + 1));
         // A disk that has stopped shows nothing of its speed.
         let moves = self.done_bytes_per_s(SATURATED_FROM - 2) > 0.0;
@@ -95,7 +96,9 @@ impl VirtualQueue {
 
     fn done_bytes_per_s(&self, ticks: usize) -> f64 {
         let ends = self.history.iter().nth_back(ticks).zip(self.history.back());
-        ends.map_or(0.0, |(first, last)| (last.1 - first.1) as f64 / (last.0 - first.0).as_secs_f64().max(0.1))
+        ends.map_or(0.0, |(first, last)| {
+            last.1.saturating_sub(first.1) as f64 / (last.0 - first.0).as_secs_f64().max(0.1)
+        })
     }
 
     fn next_speed(&mut self, now: Moment, speed: f64, done: f64) -> f64 {
@@ -149,7 +152,7 @@ mod tests {
             self.now = self.now + TICK;
             self.queue.fill(self.now, self.queue.bytes_total + bytes_per_s / 10);
             self.queue.on_done(self.now, self.load_bytes, late);
-            self.queue.tick(self.now, is_backlogged);
+            self.queue.tick(self.now, self.queue.bytes_total, is_backlogged);
         }
 
         fn saturated_at(bytes_per_s: u64) -> Self {

@@ -9,6 +9,10 @@ pub struct Backlog {
 }
 
 impl Backlog {
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
     pub fn add(&mut self, bytes: u64) {
         self.writes += 1;
         self.bytes += bytes;
@@ -21,7 +25,7 @@ impl Backlog {
 
     /// Whether a write is so much smaller than their average that holding it back would gain nothing. Each one that is
     /// let in lowers the average, so together they add only a little.
-    fn dwarfs(&self, bytes: u64) -> bool {
+    pub fn dwarfs(&self, bytes: u64) -> bool {
         bytes * self.writes * DWARFED_BY < self.bytes
     }
 
