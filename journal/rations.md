@@ -64,3 +64,14 @@ A party with no neighbour has no ration, so one tenant alone still gets all of t
 ## Reads
 
 They have the same throttle, and so a virtual queue of their own, which reads of over 512 KiB wait for. It needs no messages, and has no tenants.
+
+## Getting out of an equal share
+
+Beside an import, others at half of the disks were held to an equal share in 4 of 16 simulated runs, and at 60% always.
+
+| Change | Runs that failed at 50% | At 60% |
+|---|---|---|
+| A forwarder looks past the heaviest party's writes, however many. The disk's speed goes by finished writes: begun ones gave up to 5.9 MB/s for a disk of 4.15 | 2 of 12 | All |
+| Any party but the hungriest keeps its full ration for 4 s | 0 of 8 | 0 of 8 |
+
+The others had got hungry only nine ticks after the import, so their rations soon differed by a tenth. Finished writes alone gave too low a speed, and two tenants then got only 84% of the disks. So running jobs count for half.

@@ -105,7 +105,7 @@ impl Planner<'_> {
             let is_for_zone = range.footprint.homes.iter().any(|&home| self.node(home).is_zone_given_up);
             let in_files_bytes = (disk.used_bytes + disk.available_bytes).saturating_sub(disk.capacity_bytes);
             // The log needs some of them, however few it has just now.
-            let in_files_bytes = in_files_bytes.max(2 * disk.least_spare_bytes());
+            let in_files_bytes = in_files_bytes.max(disk.least_spare_bytes());
             let unusable_bytes = if is_for_zone && range.id() != RangeId::SYSTEM { in_files_bytes } else { 0 };
             (spare_bytes + unusable_bytes, self.could_repair_to(node))
         } else {
