@@ -300,7 +300,8 @@ impl Space {
     /// Whether the sorted file has room for `bytes`. If not, a new one is begun, provided the disk can spare it.
     pub fn make_sorted_room(&mut self, bytes: u64, jobs: &mut Jobs) -> bool {
         let has_room = self.sorted_room_bytes() >= bytes.max(1);
-        if !has_room && !self.is_growing(SegmentKind::Sorted) && !(self.is_repairing && self.is_at_repair_limit()) {
+        let takes_holes = self.is_repairing && self.is_at_repair_limit();
+        if !has_room && !self.is_growing(SegmentKind::Sorted) && !takes_holes {
             self.files.grow(SegmentKind::Sorted, bytes, &self.segments, jobs);
         }
         has_room
