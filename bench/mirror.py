@@ -2,6 +2,7 @@
 
 import copy
 import json
+import math
 import statistics
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -64,7 +65,7 @@ def mirror(workload: str, source: Cluster) -> Results:
             ended.set()
             began.set()
         figures = {"peak_per_s": round(peak), "probed_s": spread(probes.result()), "parts": shown[-1]["parts"]}
-        figures["shown_s"] = spread([report["lag_seconds"] for report in shown])
+        figures["shown_s"] = spread([report["lag_seconds"] or math.inf for report in shown])
         keys, size, sent = (shown[-1][name] - shown[len(shown) // 4][name] for name in ("keys", "bytes", "sent_bytes"))
         figures |= {"bytes_per_value": size // keys, "sent_per_value": sent // keys}
         source.command(*words, "--once")

@@ -2,6 +2,7 @@
 
 import time
 
+from changes import scan
 from cluster import Cluster, Figures, Results
 
 
@@ -24,7 +25,9 @@ def purge(cluster: Cluster) -> Results:
         figures = timed(cluster, "backup", "b/", str(path), f"--compress={kind}")
         results[f"backup_{kind}"] = {"seconds": figures["seconds"], "MB": path.stat().st_size // 10**6}
         path.unlink()
-    for name, account in [("first_account", "b/u00000007/"), ("next_account", "b/u00000011/")]:
+    keys = scan(cluster.options.port, "prefix=b/")[0]
+    for name, key in [("first_account", keys[len(keys) // 3]), ("next_account", keys[len(keys) // 2])]:
+        account = key.rsplit("/", 2)[0] + "/"
         deleted = cluster.command("rm", "-r", account).strip()
         results[name] = timed(cluster, "purge", f"--prefix={account}") | {"rm": deleted}
     return results | {name: timed(cluster, "purge") for name in ("all", "again")}

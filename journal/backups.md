@@ -50,6 +50,16 @@ that a default run lacks. Leaving secrets out would make every client's key usel
 first admin key, which an operator has to keep anyway, and the API still gives out no secret. A restore into a cluster that
 has had keys leaves them out by default, or it would undo revocations.
 
+## Kept versions
+
+| Choice | Options | Why |
+|---|---|---|
+| The unit of a change | A key with all its versions; **each version** | A draft with 4,000 versions would be saved whole every night |
+| Finding changes | The change feed; **comparing listings** | Erasing a version leaves no tombstone, so a chain would bring back destroyed and expired ones. Ranges that have never kept any still use the feed |
+| Restoring | A command that inserts a kept row; **writing them again, the oldest first** | A row's place is a stamp of its range, on which catch-up and salvage rely. Ordinary writes also make the deltas and pieces again |
+
+The price is that a restore must reverse each key's versions, and that they count as replaced at its time. Ranges with versions list all their keys in each backup.
+
 ## Libraries
 
 - **`tar`** splits extended headers at line ends, so an attribute with one breaks it, and it knows no POSIX sparse files. It

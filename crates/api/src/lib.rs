@@ -19,8 +19,19 @@ use serde::{Deserialize, Serialize};
 /// How the names of our own headers begin.
 pub const HEADER_PREFIX: &str = "oncekv-";
 /// Those of them that a request may have.
-pub const REQUEST_HEADERS: [&str; 10] =
-    [ATTEMPT, ATTRIBUTES, CLUSTER, EXPIRES, mirror::HEADER, MODIFIED, MODIFIED_SHARED, PRIORITY, RESTORE, TIMEOUT];
+pub const REQUEST_HEADERS: [&str; 11] = [
+    ATTEMPT,
+    ATTRIBUTES,
+    CLUSTER,
+    EXPIRES,
+    mirror::HEADER,
+    MODIFIED,
+    MODIFIED_SHARED,
+    PRIORITY,
+    RESTORE,
+    RESTORE_ID,
+    TIMEOUT,
+];
 
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
 /// Beside an idempotency key: an [`oncekv_types::Brief`].
@@ -55,6 +66,12 @@ pub const OVERLOAD: &str = "oncekv-overload";
 pub const RESTORE: &str = "oncekv-restore";
 /// In place of `true`, this and a count say that the body begins with that many sizes of parts, in 8 big-endian bytes each.
 pub const RESTORE_PARTS: &str = "parts=";
+/// On a put or a delete: the [id](Record::id) of the version that it makes. It keeps the value that it replaces, whatever the rules.
+pub const RESTORE_ID: &str = "oncekv-restore-id";
+/// In place of an id, has a delete leave no marker.
+pub const NO_ID: &str = "none";
+/// Begins the id of a version that S3 calls `null`.
+pub const NULL_ID: &str = "null:";
 pub const MAX_PARTS: usize = 10_000;
 
 /// The content type of a `PATCH`.
@@ -122,6 +139,13 @@ pub struct Record {
     /// It is a kept version that stands for a delete, and has no value.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub deleted: bool,
+    /// What a version is known by even after it has been brought back or restored. Only one that a rule has touched has it.
+    /// A current value's comes only with `modified_given`, or with values and attributes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub id: Option<String>,
+    /// For a kept version: a text that never changes, and sorts as a scan gives the key's versions.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub order: Option<String>,
     /// Only if they were asked for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub attributes: Option<Attributes>,

@@ -39,6 +39,14 @@ impl<'a> Audit<'a> {
         Ok(Some(Self { name: &backup.name, prefix, listed, before, last }))
     }
 
+    /// The same for its kept versions, by their names.
+    pub fn of_versions(chain: &'a [Backup], number: usize, archive: usize, prefix: &'a str) -> Result<Self> {
+        let walk = |backup: &'a Backup| backup.walk_versions(&chain[number].spans[archive]);
+        let before = Some(chain[..number].last().map_or_else(|| Walk::new(std::iter::empty()), walk)?);
+        let last = chain[number + 1..].last().map(walk).transpose()?;
+        Ok(Self { name: &chain[number].name, prefix, listed: walk(&chain[number])?, before, last })
+    }
+
     /// For each of the archive's values that counts, in order.
     pub fn found(&mut self, key: &str, version: &str) -> Result<()> {
         self.pass_over(Some(key))?;
@@ -55,11 +63,12 @@ impl<'a> Audit<'a> {
     fn pass_over(&mut self, end: Option<&str>) -> Result<()> {
         while let Some(line) = self.listed.next_before(end)? {
             let is_in = |walk: &mut Walk| anyhow::Ok(walk.version_of(&line.key)? == line.version);
-            let counts = line.key.starts_with(self.prefix) && self.last.as_mut().map_or(Ok(true), is_in)?;
+            let key = if line.is_kept { &line.own_key() } else { &line.key };
+            let counts = key.starts_with(self.prefix) && self.last.as_mut().map_or(Ok(true), is_in)?;
             ensure!(
                 !counts || self.before.as_mut().map_or(Ok(false), is_in)?,
                 "no backup has the value of {:?} that {} lists; one of them has been made anew, or mixed with another",
-                line.key,
+                key,
                 self.name
             );
         }

@@ -97,9 +97,11 @@ impl Chain {
             return backup.each_value(place.archive, each);
         }
         let mut needed = still_needed(&self.0[place.backup..], self.span(place))?;
-        backup.each_value(place.archive, |saved, value| match needed.version_of(&saved.key)? {
-            Some(version) if version == saved.version => each(saved, value),
-            _ => Ok(()),
+        let mut kept = self.last().walk_versions(self.span(place))?;
+        backup.each_value(place.archive, |saved, value| {
+            let listed =
+                saved.kept_name().map_or_else(|| needed.version_of(&saved.key), |name| kept.version_of(&name))?;
+            if listed.as_ref() == Some(&saved.version) { each(saved, value) } else { Ok(()) }
         })
     }
 
@@ -113,11 +115,15 @@ impl Chain {
         let Some(mut audit) = Audit::new(&self.0, place.backup, place.archive, prefix)? else {
             return self.each_value(place, each);
         };
+        let mut of_versions = Audit::of_versions(&self.0, place.backup, place.archive, prefix)?;
         let summary = self.each_value(place, |saved, value| {
-            audit.found(&saved.key, &saved.version)?;
+            match saved.kept_name() {
+                Some(name) => of_versions.found(&name, &saved.version)?,
+                None => audit.found(&saved.key, &saved.version)?,
+            }
             each(saved, value)
         })?;
-        audit.finish().map(|()| summary)
+        audit.finish().and(of_versions.finish()).map(|()| summary)
     }
 
     /// Hands over the keys that the archive has as deleted, unless a later backup has them again.
@@ -144,6 +150,20 @@ impl Chain {
             }
         }
         Ok(())
+    }
+
+    /// Tells, for keys in order, whether the archive lists the key's last value. `None` if it holds all that it lists.
+    pub fn lists_last_value(&self, place: Place) -> Result<Option<impl FnMut(&str) -> Result<bool>>> {
+        let backup = &self.0[place.backup];
+        if backup.is_full() || !backup.lists_versions() {
+            return Ok(None);
+        }
+        let (mut own, mut last) =
+            (Walk::new(backup.lines(place.archive, self.span(place).clone())?)?, self.walk_from(place)?);
+        Ok(Some(move |key: &str| {
+            let listed = own.version_of(key)?;
+            Ok(listed.is_some() && listed == last.version_of(key)?)
+        }))
     }
 
     pub fn span(&self, place: Place) -> &Span {

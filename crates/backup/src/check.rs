@@ -55,7 +55,11 @@ pub(crate) fn check(
     for_each(JOBS, &chain.places(prefix), |&place| {
         let mut meter = all.sibling();
         let summary = chain.audit(place, prefix, |saved, value| {
-            meter.count(value.size());
+            if saved.lineage.order.is_some() {
+                meter.count_version(value.size())
+            } else {
+                meter.count(value.size())
+            }
             judge(saved, value.size())
         })?;
         chain.each_deleted(place, |_| Ok(()))?;

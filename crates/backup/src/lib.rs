@@ -10,6 +10,7 @@ pub mod check;
 pub mod create;
 mod earlier;
 mod foreign;
+mod history;
 mod input;
 mod last_restore;
 mod listing;

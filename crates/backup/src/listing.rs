@@ -1,10 +1,12 @@
 //! What a backup says of the keys in its span: the version that it stands for, or that the key has been deleted
 //! since the backup before. It is JSON lines in key order, compressed with zstd.
+//!
+//! Among them are the lines of all kept versions, in the order of their [names](kept_name). Readers take one kind or the other.
 
 use crate::spool::Spool;
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
-use oncekv_client::Change;
+use oncekv_client::{Change, Record};
 use serde::{Deserialize, Serialize};
 use std::{
     cmp::Ordering,
@@ -13,7 +15,8 @@ use std::{
 };
 
 /// Enough for the longest key, even if JSON has to escape every byte of it.
-const MAX_LINE_BYTES: u64 = 8 << 10;
+const MAX_LINE_BYTES: u64 = 16 << 10;
+const KEPT_MARK: &str = "\0\u{1}";
 const DAMAGED: &str = "a backup's list of keys is damaged";
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -21,6 +24,9 @@ pub struct Line {
     pub key: String,
     /// `None` if it has been deleted.
     pub version: Option<String>,
+    /// Then `key` is its name.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_kept: bool,
     /// It is from a listing of changes, and so the value is in that archive.
     #[serde(skip)]
     pub is_change: bool,
@@ -28,14 +34,31 @@ pub struct Line {
 
 impl Line {
     pub fn new(key: String, version: Option<String>) -> Self {
-        Self { key, version, is_change: false }
+        Self { key, version, is_kept: false, is_change: false }
+    }
+
+    /// For a kept version.
+    pub fn own_key(&self) -> String {
+        self.key.rsplit_once(KEPT_MARK).unwrap_or_default().0.replace("\0\0", "\0")
+    }
+}
+
+/// These sort as a scan gives the versions: after any keys that go on from theirs with a zero byte.
+pub fn kept_name(key: &str, order: &str) -> String {
+    [&key.replace('\0', "\0\0"), KEPT_MARK, order].concat()
+}
+
+impl From<&Record> for Line {
+    fn from(record: &Record) -> Self {
+        let name = record.order.as_ref().map_or_else(|| record.key.clone(), |order| kept_name(&record.key, order));
+        Self { is_kept: record.order.is_some(), ..Self::new(name, Some(record.version.clone())) }
     }
 }
 
 impl From<&Change> for Line {
     fn from(change: &Change) -> Self {
         match change {
-            Change::Stored(record, _) => Self::new(record.key.clone(), Some(record.version.clone())),
+            Change::Stored(record, _) => record.into(),
             Change::Deleted(key) => Self::new(key.clone(), None),
         }
     }
@@ -55,18 +78,22 @@ pub fn overlay<'a>(earlier: Lines<'a>, changes: Lines<'a>) -> Lines<'a> {
     Box::new(earlier.merge_join_by(changes, order).map(|pair| pair.into_right()))
 }
 
-pub struct Writer(BufWriter<zstd::Encoder<'static, File>>);
+pub struct Writer {
+    out: BufWriter<zstd::Encoder<'static, File>>,
+    pub versions: u64,
+}
 
 impl Writer {
     pub fn new() -> Result<Self> {
         let mut encoder = zstd::Encoder::new(tempfile::tempfile().context("can't make a temporary file")?, 1)?;
         encoder.include_checksum(true)?;
-        Ok(Self(BufWriter::new(encoder)))
+        Ok(Self { out: BufWriter::new(encoder), versions: 0 })
     }
 
     pub fn add(&mut self, line: &Line) -> Result<()> {
-        serde_json::to_writer(&mut self.0, line)?;
-        Ok(self.0.write_all(b"\n")?)
+        self.versions += u64::from(line.is_kept);
+        serde_json::to_writer(&mut self.out, line)?;
+        Ok(self.out.write_all(b"\n")?)
     }
 
     pub fn into_lines(self) -> Result<Lines<'static>> {
@@ -74,7 +101,7 @@ impl Writer {
     }
 
     pub fn finish(self) -> Result<Spool> {
-        Ok(Spool::new(self.0.into_inner().map_err(|error| error.into_error())?.finish()?))
+        Ok(Spool::new(self.out.into_inner().map_err(|error| error.into_error())?.finish()?))
     }
 }
 
@@ -92,12 +119,13 @@ pub fn lines(compressed: impl Read) -> Result<impl Iterator<Item = Result<Line>>
 /// Line by line, so that only a real listing can take up room in the temporary folder.
 pub fn copy(compressed: impl Read) -> Result<Spool> {
     let mut copy = Writer::new()?;
-    let mut latest = String::new();
+    let mut latest = [String::new(), String::new()];
     for line in lines(compressed)? {
         let line = line?;
-        ensure!(line.key > latest, DAMAGED);
+        let latest = &mut latest[usize::from(line.is_kept)];
+        ensure!(line.key > *latest, DAMAGED);
         copy.add(&line)?;
-        latest = line.key;
+        *latest = line.key;
     }
     copy.finish()
 }

@@ -1,6 +1,9 @@
 //! Restores one value. The value that a key has is the saved one only if its bytes and all its attributes are.
 
-use crate::{archive::Saved, threads::wait};
+use crate::{
+    archive::{Saved, Value},
+    threads::wait,
+};
 use anyhow::Result;
 use bytes::Bytes;
 use oncekv_client::{Attributes, Client, Download, Entry, Error, Record, Scan, Write};
@@ -47,8 +50,10 @@ async fn restored_version(client: &Client, key: &str) -> Result<Option<String>, 
 }
 
 /// Says whether the key now has no value.
-pub async fn delete(client: Client, key: String, existing: Existing) -> Result<bool, Error> {
+pub async fn delete(client: Client, key: String, existing: Existing, has_markers: bool) -> Result<bool, Error> {
     let outdated = match existing {
+        // A second delete would leave a second marker.
+        Existing::Overwrite if has_markers && look_up(&client, &key).await?.is_none() => return Ok(true),
         Existing::Overwrite => return client.delete(&key).exactly_once().await.map(|()| true),
         Existing::Update => restored_version(&client, &key).await?,
         Existing::Compare | Existing::Keep => None,
@@ -75,7 +80,7 @@ pub fn restoring(put: Write<String>, saved: &Saved, list: &[u8]) -> Write<String
     if list.is_empty() { put.restoring() } else { put.restoring_parts(list.len() / size_of::<u64>()) }
 }
 
-/// Its public methods say whether the key now has the saved value.
+/// `whole` and `streamed` say whether the key now has the saved value.
 pub struct Put {
     client: Client,
     saved: Saved,
@@ -99,9 +104,7 @@ impl Put {
     pub async fn whole(mut self, bytes: Bytes) -> Result<bool, Error> {
         self.find_outdated().await?;
         let size = bytes.len() as u64;
-        let list = if self.saved.attributes_fit() { Vec::new() } else { self.saved.take_list(size) };
-        let body = if list.is_empty() { bytes.clone() } else { [&list[..], &bytes].concat().into() };
-        match self.options(self.client.put(&self.saved.key, body), &list).await {
+        match self.send_whole(&bytes).await {
             Err(Error::ConditionFailed { .. }) if self.existing == Existing::Keep => Ok(false),
             // As after a restore that was interrupted.
             Err(Error::ConditionFailed { .. }) => {
@@ -110,6 +113,24 @@ impl Put {
                 Ok(found.next_bytes().await?.unwrap_or_default() == bytes)
             }
             answer => answer.map(|_| true),
+        }
+    }
+
+    fn send_whole(&mut self, bytes: &Bytes) -> Write<String> {
+        let list = if self.saved.attributes_fit() { Vec::new() } else { self.saved.take_list(bytes.len() as u64) };
+        let body = if list.is_empty() { bytes.clone() } else { [&list[..], bytes].concat().into() };
+        self.options(self.client.put(&self.saved.key, body), &list)
+    }
+
+    /// Stores it only if the key has that version, or no value. Gives the new version.
+    pub fn replace(mut self, version: Option<String>, value: Value) -> Result<Result<String, Error>> {
+        (self.outdated, self.existing) = (version, Existing::Keep);
+        match value {
+            Value::Whole(bytes) => Ok(wait(self.send_whole(&bytes))),
+            Value::Streamed { size, source } => {
+                let list = self.saved.take_list(size);
+                self.send_stream(size, &list, source)
+            }
         }
     }
 
@@ -130,16 +151,20 @@ impl Put {
         Ok(is_same)
     }
 
-    fn store(&self, size: u64, list: &[u8], source: &mut dyn Read) -> Result<bool> {
+    fn send_stream(&self, size: u64, list: &[u8], source: &mut dyn Read) -> Result<Result<String, Error>> {
         let (body_bytes, options) = (list.len() as u64 + size, |put| self.options(put, list));
-        match put_reader(&self.client, &self.saved.key, Some(body_bytes), &mut list.chain(source), options)? {
+        put_reader(&self.client, &self.saved.key, Some(body_bytes), &mut list.chain(source), options)
+    }
+
+    fn store(&self, size: u64, list: &[u8], source: &mut dyn Read) -> Result<bool> {
+        match self.send_stream(size, list, source)? {
             Err(Error::ConditionFailed { .. }) => Ok(false),
             answer => Ok(answer.map(|_| true)?),
         }
     }
 
     fn options(&self, put: Write<String>, list: &[u8]) -> Write<String> {
-        let put = restoring(put, &self.saved, list);
+        let put = self.saved.lineage.id.iter().fold(restoring(put, &self.saved, list), |put, id| put.restoring_id(id));
         match &self.outdated {
             Some(version) => put.if_version(version),
             None if self.existing == Existing::Overwrite => put.exactly_once(),

@@ -1,12 +1,13 @@
 //! `restore`. It replaces no value that a client wrote unless told to, and a damaged backup changes nothing.
 
 use crate::{
-    archive::{Saved, Value},
+    archive::Saved,
     chain::{Chain, Place},
     check::{check, check_storable},
     foreign::Naming,
+    history::Histories,
     last_restore::Note,
-    put::{Existing, Put, delete},
+    put::{Existing, delete},
     source::Settings,
     span::Span,
     threads::{for_each, retrying, run_blocking, wait},
@@ -86,13 +87,21 @@ impl Options {
         let registries =
             self.restore_registries(client, registries.unwrap_or_default()).context("no value was restored")?;
 
+        let has_versions = chain.last().lists_versions();
         let (meter, mut places) = (Meter::new(), chain.places(&self.prefix));
         // Neighbours would all write to the same few ranges.
         rand::seq::SliceRandom::shuffle(&mut places[..], &mut rand::rng());
-        let restored = for_each(jobs, &places, |&place| {
-            let restore = || self.restore_archive(client, &chain, place, &meter);
-            if chain.backups()[place.backup].is_in_parts() { retrying(restore) } else { restore() }
-        })?;
+        // A key's versions are written in order.
+        let turn = |place: &Place| if has_versions { place.backup } else { 0 };
+        places.sort_by_key(turn);
+        let (histories, mut restored) = (Histories::default(), Vec::new());
+        for places in places.chunk_by(|one, next| turn(one) == turn(next)) {
+            restored.extend(for_each(jobs, places, |&place| {
+                let restore = || self.restore_archive(client, &chain, place, &meter, &histories);
+                if chain.backups()[place.backup].is_in_parts() { retrying(restore) } else { restore() }
+            })?);
+        }
+        histories.warn_of_those_left_out();
         let totals = restored.into_iter().fold(meter.finish(), |sum, totals| sum + totals);
         report(cluster, totals, registries)?;
         let misnamed = chain.last().foreign_names().map_or(0, |names| names.misnamed);
@@ -177,39 +186,42 @@ impl Options {
         self.target(key).filter(|target| !(target.is_empty() && key.ends_with('/') && size == 0))
     }
 
-    fn restore_archive(&self, client: &Client, chain: &Chain, place: Place, meter: &Meter) -> Result<Totals> {
+    fn restore_archive(
+        &self,
+        client: &Client,
+        chain: &Chain,
+        place: Place,
+        meter: &Meter,
+        histories: &Histories,
+    ) -> Result<Totals> {
         let existing = match (self.overwrite, self.keep_existing) {
             (true, _) => Existing::Overwrite,
             _ if !chain.begins_with_full_backup() => Existing::Update,
             (_, true) => Existing::Keep,
             _ => Existing::Compare,
         };
-        let mut puts = Uploads::new(meter.sibling());
-        chain.each_value(place, |mut saved, value| {
+        let (mut puts, mut lists_last_value) =
+            (histories.restorer(client, existing, meter), chain.lists_last_value(place)?);
+        let read = chain.each_value(place, |mut saved, value| {
             let Some(key) = self.target_of_value(&saved.key, value.size()) else { return Ok(()) };
             // Release 0.1 let clients set it.
             if saved.attributes.remove(PIECES).is_some() {
                 warn(format_args!("Left out the attribute {PIECES:?} of {key:?}, which is now the store's own"));
             }
-            let (size, put) = (value.size(), Put::new(client.clone(), Saved { key: key.clone(), ..saved }, existing));
-            match value {
-                Value::Whole(bytes) => wait(puts.start(key, size, put.whole(bytes))),
-                Value::Streamed { source, .. } => {
-                    let stored = put.streamed(size, source).with_context(|| format!("stopped at {key:?}"))?;
-                    wait(puts.start(key, size, std::future::ready(Ok(stored))))
-                }
-            }
-        })?;
+            let is_listed = lists_last_value.as_mut().map_or(Ok(false), |lists| lists(&saved.key))?;
+            puts.add(Saved { key, ..saved }, value, is_listed)
+        });
+        let (puts, has_markers) = (puts.finish(read)?, chain.last().lists_versions());
         let mut deletes = Uploads::new(meter.sibling());
         let delete = |key: String| {
             let Some(key) = self.target(&key).filter(|key| Key::user(key).is_ok()) else { return Ok(()) };
-            wait(deletes.start(key.clone(), 0, delete(client.clone(), key, existing)))
+            wait(deletes.start(key.clone(), 0, delete(client.clone(), key, existing, has_markers)))
         };
         match chain.lacks_deletes(place) {
             true => self.each_unlisted(client, chain, place, delete)?,
             false => chain.each_deleted(place, delete)?,
         }
-        let (puts, deletes) = (wait(puts.finish())?, wait(deletes.finish())?);
+        let deletes = wait(deletes.finish())?;
         Ok(Totals { deleted: deletes.keys, skipped: puts.skipped + deletes.skipped, ..puts })
     }
 

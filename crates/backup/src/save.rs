@@ -2,11 +2,12 @@
 //!
 //! Changes come from a scan since the earlier archive's point. Without one, they are found by comparing every key's version with
 //! the earlier backup's. Their values are then read through the cursor of the scan that listed them, and so belong to the
-//! same point. Neither way trusts a clock.
+//! same point. Neither way trusts a clock. Kept versions are always compared, since their erasure is no change that a scan gives.
 
 use crate::{
     archive::{self, Ending, Header, Listed, Saved, Summary, Value},
     earlier::{Earlier, unless_gone},
+    history::is_among_versions,
     listing::{self, Line, Walk},
     source::Backup,
     span::Span,
@@ -83,23 +84,44 @@ impl Job {
         let mut saver =
             Saver { client: &self.client, node, archive, listing, meter: self.meter.sibling(), opened: None };
         let scan = || crate::span::scan(span, &self.client, &self.header.prefix).via(node);
+        let (point, listed) = match self.add_keys(&mut saver, span, || scan().versions()) {
+            // Before format 5 there are none, and release 0.4.0 doesn't know the word.
+            Err(error)
+                if saver.opened.is_none()
+                    && matches!(error.downcast_ref(), Some(Error::Refused { status: 400 | 409, .. })) =>
+            {
+                self.add_keys(&mut saver, span, scan)?
+            }
+            added => added?,
+        };
+        let to = saver.opened.expect("a scan was opened");
+        saver.archive.finish(saver.listing, Summary { totals: saver.meter.finish(), from, to }, point, listed)
+    }
+
+    /// Returns the scan's point.
+    fn add_keys(&self, saver: &mut Saver, span: &Span, scan: impl Fn() -> Scan) -> Result<(Option<String>, Listed)> {
         let since = self.earlier_point(span).map(|point| unless_gone(saver.open(with_values(scan()).since(point))));
-        let (point, listed) = match (since.transpose()?.flatten(), &self.earlier) {
+        Ok(match (since.transpose()?.flatten(), &self.earlier) {
             (Some(changes), _) => (saver.add_all(changes)?, Listed::Changes),
             (None, Some(backup)) => {
                 let earlier =
-                    Earlier { client: &self.client, prefix: &header.prefix, backup, lacks_deletes: false.into() };
-                let point = saver.compare(scan, earlier.walk(span)?)?;
+                    Earlier { client: &self.client, prefix: &self.header.prefix, backup, lacks_deletes: false.into() };
+                let point = saver
+                    .compare(scan, Listings { keys: earlier.walk(span)?, versions: backup.walk_versions(span)? })?;
                 (point, if earlier.lacks_deletes.get() { Listed::AllButDeletes } else { Listed::All })
             }
             (None, None) => {
                 let everything = saver.open(with_values(scan()).changes())?;
                 (saver.add_all(everything)?, Listed::All)
             }
-        };
-        let to = saver.opened.expect("a scan was opened");
-        saver.archive.finish(saver.listing, Summary { totals: saver.meter.finish(), from, to }, point, listed)
+        })
     }
+}
+
+/// Those of the earlier backup.
+struct Listings<'a> {
+    keys: Walk<'a>,
+    versions: Walk<'a>,
 }
 
 struct Saver<'a> {
@@ -115,6 +137,8 @@ struct Saver<'a> {
 /// Neighbouring keys that have changed.
 struct Run {
     start: String,
+    /// The entries between that key and the kept version with which it begins.
+    skipped: u64,
     keys: u64,
     bytes: u64,
 }
@@ -191,12 +215,13 @@ impl Saver<'_> {
     }
 
     /// Lists every key, and adds those that have changed. Returns the scan's point.
-    fn compare(&mut self, scan: impl Fn() -> Scan, mut earlier: Walk) -> Result<Option<String>> {
+    fn compare(&mut self, scan: impl Fn() -> Scan, mut earlier: Listings) -> Result<Option<String>> {
         // A cursor comes only after a first entry, so that one's value can't be asked for later. It is left out only
         // if it is known not to be needed.
         let mut first = self.open(scan().limit(1))?;
         let mut entry = wait(first.next())?;
-        if matches!(&entry, Some(Entry::Key(record, _)) if !earlier.is_next(&record.key, &record.version)) {
+        let is_known = |record: &Record| record.order.is_none() && earlier.keys.is_next(&record.key, &record.version);
+        if matches!(&entry, Some(Entry::Key(record, _)) if !is_known(record)) {
             first = self.open(with_values(scan()).limit(1))?;
             entry = wait(first.next())?;
         }
@@ -218,16 +243,16 @@ impl Saver<'_> {
         self.add_whole(unwritten)?;
         while let Some(cursor) = next {
             let mut page = wait(self.client.resume(&cursor).via(self.node).limit(PAGE_KEYS))?;
-            let records = wait(collect(&mut page))?.into_iter().map(|(record, _)| record);
-            let runs = self.list_page(records, &mut earlier)?;
+            let records = wait(collect(&mut page))?;
+            let runs = self.list_page(&records, &mut earlier)?;
             self.add_runs(&cursor, runs)?;
             (next, point) = (page.cursor().map(String::from), page.point().map(String::from));
         }
         self.list_deleted(None, &mut earlier).map(|()| point)
     }
 
-    fn list_deleted(&mut self, before: Option<&str>, earlier: &mut Walk) -> Result<()> {
-        while let Some(Line { key, .. }) = earlier.next_before(before)? {
+    fn list_deleted(&mut self, before: Option<&str>, earlier: &mut Listings) -> Result<()> {
+        while let Some(Line { key, .. }) = earlier.keys.next_before(before)? {
             self.listing.add(&Line::new(key, None))?;
             self.meter.count_deleted();
         }
@@ -235,23 +260,32 @@ impl Saver<'_> {
     }
 
     /// Says whether the key has changed.
-    fn list(&mut self, record: &Record, earlier: &mut Walk) -> Result<bool> {
+    fn list(&mut self, record: &Record, earlier: &mut Listings) -> Result<bool> {
         self.list_deleted(Some(&record.key), earlier)?;
-        let line = Line::new(record.key.clone(), Some(record.version.clone()));
+        let line = Line::from(record);
         self.listing.add(&line)?;
-        Ok(earlier.version_of(&record.key)? != line.version)
+        let walk = if line.is_kept { &mut earlier.versions } else { &mut earlier.keys };
+        Ok(walk.version_of(&line.key)? != line.version)
     }
 
-    fn list_page(&mut self, records: impl Iterator<Item = Record>, earlier: &mut Walk) -> Result<Vec<Run>> {
+    fn list_page(&mut self, records: &Entries, earlier: &mut Listings) -> Result<Vec<Run>> {
         let (mut runs, mut follows_change) = (Vec::<Run>::new(), false);
-        for record in records {
-            let changed = self.list(&record, earlier)?;
+        for (at, (record, _)) in records.iter().enumerate() {
+            let changed = self.list(record, earlier)?;
             match runs.last_mut() {
                 _ if !changed => {}
                 Some(run) if follows_change && run.bytes + record.size <= RUN_BYTES => {
                     (run.keys, run.bytes) = (run.keys + 1, run.bytes + record.size);
                 }
-                _ => runs.push(Run { start: record.key, keys: 1, bytes: record.size }),
+                _ => {
+                    let skipped = records[..at].iter().rev().take_while(|it| is_among_versions(&it.0.key, &record.key));
+                    runs.push(Run {
+                        start: record.key.clone(),
+                        skipped: skipped.count() as u64,
+                        keys: 1,
+                        bytes: record.size,
+                    });
+                }
             }
             follows_change = changed;
         }
@@ -260,7 +294,18 @@ impl Saver<'_> {
 
     fn add_runs(&mut self, cursor: &str, runs: Vec<Run>) -> Result<()> {
         let (client, node) = (self.client, self.node);
-        let scan = |run: &Run| with_values(client.resume(cursor).via(node).start(&run.start).limit(run.keys));
+        let scan = |run: &Run| {
+            let (client, node, Run { skipped, keys, .. }) = (client.clone(), node.to_owned(), run);
+            let (mut scan, skipped, keys) = (client.resume(cursor).via(&node).start(&run.start), *skipped, *keys);
+            async move {
+                if skipped > 0 {
+                    let mut before = scan.limit(skipped).await?;
+                    collect(&mut before).await?;
+                    scan = client.resume(before.cursor().unwrap_or_default()).via(&node);
+                }
+                with_values(scan.limit(keys)).await
+            }
+        };
         let read_ahead = |run: Run| {
             let scan = (run.bytes <= MAX_VALUE_BYTES as u64).then(|| scan(&run));
             let read = async move {
@@ -304,8 +349,19 @@ impl Saver<'_> {
 
     fn add(&mut self, record: Record, value: Value) -> Result<()> {
         let size = record.size;
-        self.archive.add(&Saved::of(record)?, value)?;
-        self.meter.count(size);
+        let mut saved = Saved::of(record)?;
+        if matches!(value, Value::Streamed { .. }) && saved.lineage.order.is_none() {
+            saved.lineage.is_followed = match wait(self.client.versions(&saved.key)) {
+                Err(Error::Refused { status: 400 | 409, .. }) => false,
+                versions => versions?.iter().any(|version| version.order.is_some()),
+            };
+        }
+        self.archive.add(&saved, value)?;
+        if saved.lineage.order.is_some() {
+            self.meter.count_version(size)
+        } else {
+            self.meter.count(size)
+        }
         Ok(())
     }
 }

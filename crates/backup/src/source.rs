@@ -4,7 +4,7 @@ use crate::{
     archive::{self, EMPTY_BACKUP_BYTES, EMPTY_TAR_BYTES, Ending, Header, Listed, Reader, Saved, Summary, Value},
     foreign::{self, Naming},
     input::Input,
-    listing::{self, Lines},
+    listing::{self, Line, Lines, Walk},
     manifest::{self, MANIFEST, Manifest, PLAN},
     members::{Members, is_zero},
     repository::Repository,
@@ -12,6 +12,7 @@ use crate::{
     spool::{Recorder, Spool},
 };
 use anyhow::{Context, Result, bail, ensure};
+use itertools::Itertools;
 use oncekv_command::output::warn;
 use std::{
     fs::File,
@@ -275,10 +276,36 @@ impl Backup {
         Ok(Box::new(Cursor::new(bytes)))
     }
 
+    fn lines_of_kind(&self, archive: usize, is_kept: bool) -> Result<Lines<'static>> {
+        let lines = listing::lines(self.listing_of(archive).with_context(|| self.name.clone())?)?;
+        Ok(Box::new(lines.filter_ok(move |line| line.is_kept == is_kept)))
+    }
+
+    pub fn lists_versions(&self) -> bool {
+        self.endings.iter().any(|ending| ending.listed_versions > 0)
+    }
+
+    /// Along all the kept versions of the span's keys.
+    pub fn walk_versions(&self, span: &Span) -> Result<Walk<'_>> {
+        let of_archive = |(archive, part): (usize, Span)| {
+            anyhow::Ok(self.lines_of_kind(archive, true)?.filter_ok(move |line| part.contains(&line.own_key())))
+        };
+        let merged = move |neighbours: Vec<_>| {
+            let each: Vec<_> = neighbours.into_iter().map(of_archive).try_collect()?;
+            anyhow::Ok(each.into_iter().kmerge_by(|one: &Result<Line>, other: &Result<Line>| {
+                one.as_ref().ok().map(|line| &line.key) < other.as_ref().ok().map(|line| &line.key)
+            }))
+        };
+        let mut archives = self.archives_within(span);
+        archives.retain(|(archive, _)| self.endings[*archive].listed_versions > 0);
+        // Only across a bound with a zero byte are two archives' versions out of order.
+        let groups = archives.chunk_by(|_, (_, next)| next.start.contains('\0')).map(Vec::from).collect_vec();
+        Walk::new(groups.into_iter().map(merged).flatten_ok().map(Result::flatten))
+    }
+
     /// The archive's own lines, for the keys within `span`.
     pub fn lines(&self, archive: usize, span: Span) -> Result<Lines<'static>> {
-        let (lines, start) =
-            (listing::lines(self.listing_of(archive).with_context(|| self.name.clone())?)?, span.start.clone());
+        let (lines, start) = (self.lines_of_kind(archive, false)?, span.start.clone());
         let from_start = lines.skip_while(move |line| line.as_ref().is_ok_and(|line| line.key < start));
         Ok(Box::new(from_start.take_while(move |line| line.as_ref().map_or(true, |line| span.contains(&line.key)))))
     }

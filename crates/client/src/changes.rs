@@ -65,6 +65,7 @@ impl IntoFuture for ChangeScan {
 
 /// What has become of one key.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "nearly all are records")]
 pub enum Change {
     /// Its latest record, and its value if values were asked for.
     Stored(Record, Option<Bytes>),

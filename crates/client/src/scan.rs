@@ -137,6 +137,7 @@ impl IntoFuture for Scan {
 
 /// What a scan gives.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "nearly all are records")]
 pub enum Entry {
     /// A key, and its value if values were asked for.
     Key(Record, Option<Bytes>),

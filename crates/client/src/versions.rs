@@ -6,7 +6,8 @@ use http::Method;
 impl Client {
     /// The key's current version and its kept ones, the newest first.
     pub async fn versions(&self, key: &str) -> Result<Vec<Record>, Error> {
-        let (mut scanner, mut records) = (self.scan(key).end(&format!("{key}\0")).versions().await?, Vec::new());
+        let (mut scanner, mut records) =
+            (self.scan(key).end(&format!("{key}\0")).versions().modified_given().await?, Vec::new());
         while let Some(Entry::Key(record, _)) = scanner.next().await? {
             records.push(record);
         }

@@ -119,6 +119,16 @@ impl<T> Write<T> {
         if self.has_idempotency_key() { self } else { self.idempotency_key(&new_idempotency_key()) }
     }
 
+    /// Only if the key has no value. Otherwise it fails with [`Error::ConditionFailed`].
+    pub fn if_absent(self) -> Self {
+        self.header(header::IF_NONE_MATCH, "*").exactly_once()
+    }
+
+    /// For a put or a delete: makes the version with this [id](Record::id), and keeps the value that it replaces. It takes an owner's key.
+    pub fn restoring_id(self, id: &str) -> Self {
+        self.header(HeaderName::from_static(oncekv_api::RESTORE_ID), id)
+    }
+
     /// Sends no idempotency key at all. If the write's outcome is unknown, it then fails with
     /// [`Error::OutcomeUnknown`].
     pub fn at_most_once(mut self) -> Self {
@@ -136,11 +146,6 @@ impl<T> Write<T> {
 }
 
 impl Write<String> {
-    /// Only if the key has no value. Otherwise it fails with [`Error::ConditionFailed`].
-    pub fn if_absent(self) -> Self {
-        self.header(header::IF_NONE_MATCH, "*").exactly_once()
-    }
-
     /// Kept with the value.
     pub fn content_type(self, text: &str) -> Self {
         self.header(HeaderName::from_static(CONTENT_TYPE), text)

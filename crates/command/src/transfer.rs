@@ -17,6 +17,13 @@ pub struct Totals {
     pub bytes: u64,
     pub skipped: u64,
     pub deleted: u64,
+    /// Kept versions. Their bytes count above.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub versions: u64,
+}
+
+pub fn is_zero(count: &u64) -> bool {
+    *count == 0
 }
 
 impl std::ops::Add for Totals {
@@ -28,13 +35,18 @@ impl std::ops::Add for Totals {
             bytes: self.bytes + other.bytes,
             skipped: self.skipped + other.skipped,
             deleted: self.deleted + other.deleted,
+            versions: self.versions + other.versions,
         }
     }
 }
 
 impl fmt::Display for Totals {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{} ({})", counted(self.keys, "key"), bytes(self.bytes))?;
+        write!(f, "{}", counted(self.keys, "key"))?;
+        if self.versions > 0 {
+            write!(f, " and {}", counted(self.versions, "kept version"))?;
+        }
+        write!(f, " ({})", bytes(self.bytes))?;
         if self.deleted > 0 {
             write!(f, " and {}", counted(self.deleted, "delete"))?;
         }
@@ -69,6 +81,12 @@ impl Meter {
 
     pub fn count(&mut self, size: u64) {
         self.totals.keys += 1;
+        self.totals.bytes += size;
+        self.bar.inc(size);
+    }
+
+    pub fn count_version(&mut self, size: u64) {
+        self.totals.versions += 1;
         self.totals.bytes += size;
         self.bar.inc(size);
     }

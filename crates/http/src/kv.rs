@@ -20,7 +20,8 @@ use std::time::{Duration, SystemTime};
 
 impl Api {
     pub(crate) async fn put(&self, call: &Call, path: &str, upload: Upload) -> Result<Reply, Failure> {
-        let (write, attributes) = (deletion(call, path)?, attributes(&call.head.headers, self.expiry(call)?)?);
+        let (write, attributes) =
+            (self.write_with_id(call, path)?, attributes(&call.head.headers, self.expiry(call)?)?);
         let modified_unix_ms = given_date(&call.head.headers, self.gate.format())?;
         let large = self.large_for(call, &write);
         let staged = receive::value(&large, &call.head.headers, &write.key, upload).await?;
@@ -31,7 +32,7 @@ impl Api {
     }
 
     pub(crate) async fn delete(&self, call: &Call, path: &str) -> Result<Reply, Failure> {
-        commit(&self.large(call), deletion(call, path)?).await
+        commit(&self.large(call), self.write_with_id(call, path)?).await
     }
 
     /// The key may select a version.

@@ -45,6 +45,9 @@ pub fn check_headers(head: &Parts) -> Result<(), Failure> {
             }
             MODIFIED | MODIFIED_SHARED | RESTORE if path == "/v1/batch" => "only a put by itself sets that",
             EXPIRES if !names_key || head.method != Method::PUT => "only a put by itself sets that",
+            oncekv_api::RESTORE_ID if !names_key || !matches!(head.method, Method::PUT | Method::DELETE) => {
+                "only a put or a delete by itself sets that"
+            }
             ATTRIBUTES if !reads && !names_key => "only values have attributes",
             _ => continue,
         };

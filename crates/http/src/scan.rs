@@ -94,8 +94,8 @@ impl Api {
             self.needs_format_5("`versions`")?;
         }
         let start = match query.text("since") {
-            Some(_) if scan.folders.is_some() || scan.versions => {
-                return Err(bad_query("`since` can't go with a `delimiter`, or with `versions`"));
+            Some(_) if scan.folders.is_some() => {
+                return Err(bad_query("`since` can't go with a `delimiter`"));
             }
             None => Start::Changes(scan, None),
             Some(text) => {
@@ -114,6 +114,7 @@ fn wait_time(start: &Start, query: &mut Query) -> Result<Option<Duration>, Failu
     match start {
         _ if *time > LONGEST_WAIT => Err(bad_query("`wait` may be 10m at most")),
         Start::Changes(scan, Some(_)) if scan.span.is_empty() => Err(bad_query("no key can be within these bounds")),
+        Start::Changes(scan, _) if scan.versions => Err(bad_query("`wait` can't go with `versions`")),
         Start::Changes(_, Some(_)) => Ok(Some(*time)),
         _ => Err(bad_query("`wait` needs `since`")),
     }
@@ -265,6 +266,7 @@ impl Writer {
             let shown = || item.attributes.clone().into_iter().filter(|(name, _)| !is_reserved(name)).collect();
             let stored = value.as_ref().filter(|_| self.attributes);
             let parts = stored.map(|stored| unlisted_parts(&item, stored.bytes())).transpose()?.flatten();
+            let is_kept = item.replaced_unix_ms().is_some();
             let record = Record {
                 key: name,
                 version: item.version.to_string(),
@@ -274,6 +276,8 @@ impl Writer {
                 modified_given: self.modified_given && item.stamped.is_some_and(|stamped| stamped.is_date_given),
                 replaced: item.replaced_unix_ms().map(rfc3339),
                 deleted: item.is_marker(),
+                id: crate::versions::lasting_id(&item).filter(|_| is_kept || self.modified_given || stored.is_some()),
+                order: is_kept.then(|| format!("{:017x}", item.order())),
                 attributes: self.attributes.then(shown),
                 parts,
             };

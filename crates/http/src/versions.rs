@@ -6,17 +6,42 @@ use crate::{
     failure::Failure,
     kv::{self, deletion},
     query::bad_query,
+    receive::text,
 };
-use http::StatusCode;
+use http::{Method, StatusCode};
 use oncekv_access::Role;
-use oncekv_types::{Change, Outcome, VersionId, Write};
+use oncekv_api::{NO_ID, NULL_ID, RESTORE_ID};
+use oncekv_types::{Change, Item, Keep, Outcome, Version, VersionId, Write};
 
 /// A text that is no version names none that exists, as no write has the default one.
 pub fn id(text: &str) -> VersionId {
     VersionId::Named(text.trim_matches('"').parse().unwrap_or_default())
 }
 
+/// For [`oncekv_api::Record::id`].
+pub fn lasting_id(item: &Item) -> Option<String> {
+    let kind = if item.versioning.as_ref()?.is_named { "" } else { NULL_ID };
+    Some(format!("{kind}{}", item.first_version()))
+}
+
 impl Api {
+    /// What a put and a delete have in common. One that gives an id destroys any version that has it, and so takes an owner.
+    pub(crate) fn write_with_id(&self, call: &Call, path: &str) -> Result<Write, Failure> {
+        let write = deletion(call, path)?;
+        let Some(id) = text(&call.head.headers, RESTORE_ID)? else { return Ok(write) };
+        self.needs_format_5(RESTORE_ID)?;
+        call.grant.require(Role::Owner)?;
+        let restores = match id.strip_prefix(NULL_ID).unwrap_or(id).parse() {
+            Ok(version) if version != Version::default() => Some(version),
+            _ if id == NO_ID && call.head.method == Method::DELETE => Some(Version::default()),
+            _ => return Err(Failure::bad("bad_header", format!("{RESTORE_ID} is an `id` that a scan gave"))),
+        };
+        Ok(Write {
+            keep: Some(Keep { every_s: None, is_suspended: id.starts_with(NULL_ID), restores }.into()),
+            ..write
+        })
+    }
+
     pub(crate) async fn route_version(&self, call: &Call, path: &str, version: &str) -> Result<Reply, Failure> {
         self.needs_format_5("`version`")?;
         match call.head.method.as_str() {

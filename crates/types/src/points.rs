@@ -20,6 +20,9 @@ pub struct RangeStamps {
     pub horizon: Option<Stamp>,
     #[n(3)]
     pub era: u64,
+    /// It has had kept versions. Their erasure leaves no row.
+    #[n(4)]
+    pub has_kept: Option<bool>,
 }
 
 impl RangeStamps {
@@ -134,7 +137,7 @@ mod tests {
     }
 
     fn range(span: Span, last: u64, horizon: u64) -> RangeStamps {
-        RangeStamps { span, last: Stamp(last), horizon: Some(Stamp(horizon)), era: 0 }
+        RangeStamps { span, last: Stamp(last), horizon: Some(Stamp(horizon)), era: 0, has_kept: None }
     }
 
     #[test]

@@ -27,12 +27,16 @@ pub struct Keep {
     /// The write makes the [null version](VersionId::Null).
     #[n(1)]
     pub is_suspended: bool,
-    /// The write makes the version with this id, which a backup has.
+    /// The write makes the version with this id, which a backup has. No write has the default, so a delete with that leaves no marker.
     #[n(2)]
     pub restores: Option<Version>,
 }
 
 impl Keep {
+    pub fn leaves_marker(&self) -> bool {
+        self.restores != Some(Version::default())
+    }
+
     /// The id of the write's version, if another may have it. That one is then erased.
     pub fn given_id(&self) -> Option<VersionId> {
         self.restores.map(VersionId::Named).or(self.is_suspended.then_some(VersionId::Null))
@@ -101,9 +105,12 @@ impl Item {
         if self.replaced_unix_ms().is_none() {
             return key.clone();
         }
-        // A kept item has the stamp of the entry that replaced it. The newest comes first, and a marker before the value that it ends.
-        let order = u128::from(!self.stamp().0) << 1 | u128::from(!self.is_marker());
-        key.hidden(KEPT_MARK, &digits(order, KEPT_DIGITS))
+        key.hidden(KEPT_MARK, &digits(self.order(), KEPT_DIGITS))
+    }
+
+    /// A kept item has the stamp of the entry that replaced it. The newest comes first, and a marker before the value that it ends.
+    pub fn order(&self) -> u128 {
+        u128::from(!self.stamp().0) << 1 | u128::from(!self.is_marker())
     }
 
     /// Its [stored bytes](Self::stored_bytes) that no later version counts.

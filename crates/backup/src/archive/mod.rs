@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `.oncekv/backup.json` | The [`Header`] |
 //! | A file for each saved key, in key order | The value. Extended attributes hold the rest of [`Saved`] |
+//! | After a key, one in `.oncekv/versions/` for each saved kept version, the newest first | The same |
 //! | `.oncekv/keys.jsonl.zst` | The listing |
 //! | `.oncekv/summary.json` | The [`Summary`], with a checksum of all the checksums before it |
 //!
@@ -24,7 +25,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use itertools::Itertools;
 use oncekv_api::{PART_SIZES, Registries, encode, encode_pairs};
-use oncekv_command::transfer::Totals;
+use oncekv_command::transfer::{Totals, is_zero};
 use oncekv_types::{Attributes, Format, GivenDate, MAX_ATTRIBUTE_BYTES, MAX_VALUE_BYTES, checksum};
 use serde::{Deserialize, Serialize};
 use std::{fmt, io::Read};
@@ -111,6 +112,9 @@ pub struct Ending {
     pub point: Option<String>,
     #[serde(default)]
     pub listed: Listed,
+    /// How many kept versions its listing has. Those are all of its span, even in a listing of changes.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub listed_versions: u64,
 }
 
 /// What an archive's listing has.
@@ -135,6 +139,24 @@ pub struct Saved {
     pub attributes: Attributes,
     pub modified_unix_ms: u64,
     pub is_modified_shared: bool,
+    pub lineage: Lineage,
+}
+
+/// A value's place among its key's versions. All is empty for most.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Lineage {
+    pub id: Option<String>,
+    /// Only a kept version has it.
+    pub order: Option<String>,
+    pub is_marker: bool,
+    /// Kept versions follow. It is noted only for a current value that is streamed, which a restore can't otherwise hold back.
+    pub is_followed: bool,
+}
+
+impl Lineage {
+    fn text(&self) -> String {
+        if *self == Self::default() { String::new() } else { serde_json::to_string(self).expect("it is plain data") }
+    }
 }
 
 pub fn unix_ms(record: &oncekv_api::Record) -> anyhow::Result<u64> {
@@ -150,11 +172,17 @@ impl Saved {
             version: record.version,
             attributes: record.attributes.unwrap_or_default(),
             is_modified_shared: record.modified_shared,
+            lineage: Lineage { id: record.id, order: record.order, is_marker: record.deleted, is_followed: false },
         };
         if let Some(sizes) = &record.parts {
             saved.add_parts(sizes);
         }
         Ok(saved)
+    }
+
+    /// Its name in a listing, if it is a kept version.
+    pub fn kept_name(&self) -> Option<String> {
+        Some(crate::listing::kept_name(&self.key, self.lineage.order.as_ref()?))
     }
 
     /// Takes the sizes of the parts out of the attributes, to begin a put's body with.
@@ -194,6 +222,7 @@ impl Saved {
         if !self.version.is_empty() {
             about += &format!("#{}#{}", self.version, self.plain_unix_ms());
         }
+        about += &self.lineage.text();
         format!("{:016x}", checksum(about.as_bytes()))
     }
 }
@@ -289,6 +318,7 @@ mod tests {
                     attributes,
                     modified_unix_ms: 7001,
                     is_modified_shared: false,
+                    lineage: Lineage { order: (key == "a/").then(|| "0f".into()), ..Lineage::default() },
                 },
                 key.repeat(9).into(),
             )

@@ -26,9 +26,17 @@ impl Paths {
             self.files.push(key.into());
             return key.into();
         }
-        // No encoded name has a `+`, so these folders are never another key's file.
-        let name = encode(key).replace('/', "%2F").replace('.', "%2E");
-        let pieces: Vec<_> = name.as_bytes().chunks(NAME_BYTES - 1).map(String::from_utf8_lossy).collect();
-        format!(".oncekv/keys/{}", pieces.join("+/"))
+        format!(".oncekv/keys/{}", encoded(key))
     }
+}
+
+pub fn of_kept(key: &str, version: &str) -> String {
+    format!(".oncekv/versions/{}/{}", encoded(key), encoded(version))
+}
+
+fn encoded(key: &str) -> String {
+    // No encoded name has a `+`, so these folders are never another key's file.
+    let name = encode(key).replace('/', "%2F").replace('.', "%2E");
+    let pieces: Vec<_> = name.as_bytes().chunks(NAME_BYTES - 1).map(String::from_utf8_lossy).collect();
+    pieces.join("+/")
 }

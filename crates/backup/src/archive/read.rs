@@ -72,6 +72,7 @@ fn saved(member: &Member) -> Result<Saved> {
             .or(field(member, "modified"))
             .map_or(Ok(member.modified_unix_s.saturating_mul(1000)), str::parse)?,
         is_modified_shared: field(member, "modified_shared").is_some(),
+        lineage: field(member, "lineage").map(serde_json::from_str).transpose()?.unwrap_or_default(),
     })
 }
 

@@ -2,7 +2,8 @@
 
 use super::{
     Ending, FIELD, HEADER, Header, LATE_CHECKSUM, LISTING, Listed, MAX_HEADER_BYTES, SUMMARY, Saved, Summary, Value,
-    chained, is_size_of_nothing, paths::Paths,
+    chained, is_size_of_nothing,
+    paths::{self, Paths},
 };
 use crate::{listing, spool::Spool};
 use anyhow::{Result, ensure};
@@ -66,7 +67,10 @@ impl<'a> Writer<'a> {
 
     /// Keys must come in order.
     pub fn add(&mut self, saved: &Saved, value: Value) -> Result<()> {
-        let path = self.paths.of(&saved.key);
+        let path = match saved.lineage.order {
+            Some(_) => paths::of_kept(&saved.key, &saved.version),
+            None => self.paths.of(&saved.key),
+        };
         self.append(&path, saved, value)
     }
 
@@ -78,10 +82,17 @@ impl<'a> Writer<'a> {
         point: Option<String>,
         listed: Listed,
     ) -> Result<(Ending, Spool)> {
-        let listing = listing.finish()?;
+        let (listed_versions, listing) = (listing.versions, listing.finish()?);
         let (size, mut file) = (listing.open()?.metadata()?.len(), listing.open()?);
         self.append(LISTING, &Saved::default(), Value::read(&mut file, size)?)?;
-        let ending = Ending { summary, checksum: self.checksum.clone(), id: Some(self.id.clone()), point, listed };
+        let ending = Ending {
+            summary,
+            checksum: self.checksum.clone(),
+            id: Some(self.id.clone()),
+            point,
+            listed,
+            listed_versions,
+        };
         self.tar.get_mut().flush()?;
         self.append(SUMMARY, &Saved::default(), Value::Whole(serde_json::to_vec(&ending)?.into()))?;
         let mut out = ManuallyDrop::into_inner(self.tar).into_inner()?;
@@ -128,6 +139,7 @@ impl<'a> Writer<'a> {
             ("modified", if is_key { saved.plain_unix_ms().to_string() } else { "".into() }),
             ("modified_shared", if saved.is_modified_shared { saved.modified_unix_ms.to_string() } else { "".into() }),
             ("attributes", encode_pairs(&saved.attributes)),
+            ("lineage", saved.lineage.text()),
         ];
         let fields = fields.into_iter().filter(|(_, text)| !text.is_empty());
         let mut records: Vec<_> = fields.map(|(name, text)| (format!("SCHILY.xattr.{FIELD}{name}"), text)).collect();

@@ -98,3 +98,91 @@ fn a_large_value_keeps_its_pieces_as_a_version_through_a_purge() {
     cluster.run("purge").text();
     assert!(node.get("/v1/kv/a").body == large);
 }
+
+/// Of each version: its key, its id if it is kept, a value's date, and the checksum of its bytes.
+fn lineage(node: &Node, prefix: &str) -> Vec<String> {
+    let mut lines = node.get(&format!("/v1/scan?versions=true&prefix={prefix}")).lines();
+    lines.pop();
+    Vec::from_iter(lines.iter().map(|line| {
+        let (key, version) = (line["key"].as_str().unwrap(), line["version"].as_str().unwrap());
+        let got = node.get(&format!("{}?version={version}", crate::http::kv(key)));
+        let value = (got.status == 200).then(|| (&line["modified"], oncekv_types::checksum(&got.body)));
+        format!("{:?} {} {value:?}", &key[prefix.len()..], line["id"])
+    }))
+}
+
+#[test]
+fn a_chain_of_backups_brings_back_each_kept_version_once_in_order_and_with_its_id() {
+    let [cluster, fresh, standby] = [(); 3].map(|()| Cluster::start("--nodes 1"));
+    let (node, large) = (cluster.node(1), |fill: &str| fill.repeat(oncekv_types::MAX_VALUE_BYTES + 1));
+    let put =
+        |pairs: &[(&str, &str)]| Vec::from_iter(pairs.iter().map(|(key, value)| node.put(key, value).replace('"', "")));
+    let path = |name: &str| cluster.path(name).display().to_string();
+    put(&[("d/a", "before the rule")]);
+    cluster.run("rule set d/ --history").text();
+    let first =
+        put(&[("d/a", "1"), ("d/a", "destroyed"), ("d/a", "3"), ("d/a\0", "1"), ("d/a\0", "2"), ("d/gone", "1")]);
+    put(&[("d/large", &large("1")), ("d/large", &large("2")), ("d/same", "1"), ("d/same", "2"), ("plain", "1")]);
+    cluster.run("rm d/gone").text();
+    assert_eq!(cluster.run("backup '' 1.tar --json").json()["versions"], 8);
+    standby.run(&format!("restore {}", path("1.tar"))).text();
+    assert_eq!(lineage(&standby.node(1), ""), lineage(&node, ""));
+
+    put(&[
+        ("d/a", "4"),
+        ("d/a", "5"),
+        ("d/a\0", "3"),
+        ("d/gone", "2"),
+        ("d/large", &large("3")),
+        ("d/large", &large("4")),
+    ]);
+    put(&[("d/unmarked/a", "1"), ("d/unmarked/a", "2")]);
+    cluster.run("rule set d/unmarked/").text();
+    cluster.run("rm d/unmarked/a").text();
+    cluster.run("rm d/a").text();
+    assert_eq!(cluster.run("backup '' 2/ --since 1.tar --part-size 1MB --json").json()["versions"], 8);
+    standby.run(&format!("restore {}", path("2/"))).text();
+    assert_eq!(lineage(&standby.node(1), ""), lineage(&node, ""));
+
+    cluster.run(&format!("rm d/a --version {}", first[1])).text();
+    assert_eq!(cluster.run("backup '' 3/ --since 2/ --json").json()["bytes"], 0);
+    let chain = ["1.tar", "2/", "3/"].map(path).join(" ");
+    assert_eq!(cluster.run(&format!("check-backup {chain} --json")).json()["keys"], 5);
+    for options in ["", "", "--overwrite"] {
+        fresh.run(&format!("restore {chain} {options}")).text();
+        assert_eq!(lineage(&fresh.node(1), ""), lineage(&node, ""), "{options}");
+    }
+    assert_eq!(fresh.run(&format!("get d/a --version {}", first[0])).text(), "1");
+
+    // A client's value stays, and nothing is put over it.
+    fresh.node(1).put("e/same", "mine");
+    fresh.run(&format!("restore {chain} --prefix d/ --into e/")).fails_with("Left out 1 kept version");
+    assert_eq!(history(&fresh.node(1), "prefix=e/same"), ["e/same=mine"]);
+    assert_eq!(lineage(&fresh.node(1), "e/a"), lineage(&node, "d/a"));
+    fresh.run("verify").text();
+}
+
+#[test]
+fn only_an_owner_restores_versions_and_only_once_all_of_a_key_s_have_been_read() {
+    let (old, mut cluster) = (Cluster::start("--nodes 1"), Cluster::start("--nodes 1 --secure"));
+    cluster.scheme = "https";
+    let by = |key: &str, line: &str| format!("{line} --ca data/secrets/ca.crt --token-file {key}.key");
+    let by_admin = |line: &str| by("data/secrets/admin", line);
+    old.run("rule set d/ --history").text();
+    ["oldest", "middle", "newest"].into_iter().for_each(|value| _ = old.node(1).put("d/a", value));
+    let archive = old.run("backup d/").out;
+    let count =
+        |key| cluster.run(&by_admin(&format!("versions {key} --json"))).json()["versions"].as_array().unwrap().len();
+    let cut = archive.windows(6).position(|bytes| bytes == b"oldest").unwrap();
+    cluster.pipe(&archive[..cut], &by_admin("restore")).fails_with("standard input");
+    cluster.pipe(&archive, &by_admin("restore")).text();
+    assert_eq!(count("d/a"), 3);
+
+    cluster.write(
+        "writer.key",
+        cluster.run(&by_admin("key create writer --role read-write --json")).json()["token"].as_str().unwrap(),
+    );
+    let ran = cluster.pipe(&archive, &by("writer", "restore --into e/"));
+    assert!(ran.text().contains("1 key") && ran.err.contains("Left out 2 kept versions"), "{}", ran.err);
+    assert_eq!(count("e/d/a"), 1);
+}

@@ -172,6 +172,7 @@ impl Replacement<'_> {
             first_version: keep.restores,
             ..VersionInfo::default()
         };
+        let marker = marker.filter(|_| keep.leaves_marker());
         let keeping = Keeping { keeps_old, keeps_all: period(unix_ms).is_none(), next, marker, unix_ms, erases };
         Ok(range.covers(&key.history()).then_some(keeping))
     }

@@ -156,23 +156,24 @@ impl Scans {
         since: Option<Point>,
         size: PageSize,
     ) -> Served<Page> {
-        let mut cut = self.keeping(&scan.span, since.as_ref(), self.cut(&scan.span).await?)?;
+        let mut cut = self.keeping(&scan, since.as_ref(), self.cut(&scan.span).await?)?;
         if points::bring_up(&self.cx, &scan.span, &cut.1, since.is_some()).await? {
             self.cx.env(|env| cut.0.release(env));
             // Only the leaders are sure to have applied those entries.
-            cut = self.keeping(&scan.span, since.as_ref(), self.cutter.cut(&scan.span).await?)?;
+            cut = self.keeping(&scan, since.as_ref(), self.cutter.cut(&scan.span).await?)?;
         }
         let points = Points { since, own: Some(Point::exact(&cut.1).fitted()) };
         self.answer_first(caller, self.keep_open(scan, points, cut.0), size).await
     }
 
     /// The cut, if it has all that has changed since the point. Otherwise it is released.
-    fn keeping(&self, span: &Span, since: Option<&Point>, (cut, ranges): StampedCut) -> Served<StampedCut> {
+    fn keeping(&self, scan: &Scan, since: Option<&Point>, (cut, ranges): StampedCut) -> Served<StampedCut> {
+        let (span, may_miss_erasures) = (&scan.span, scan.versions && ranges.iter().any(|it| it.has_kept.is_some()));
         let follow = |start: &Key, range: &'_ RangeStamps| (range.span.start == *start).then(|| range.span.end.clone());
         let error = match ranges.iter().try_fold(span.start.clone(), |start, range| follow(&start, range)) {
             // A node of release 0.4.0 has a part.
             end if end.as_ref() != Some(&span.end) => Error::Unavailable,
-            _ if since.is_some_and(|since| !since.is_kept_by(&ranges)) => Error::PointGone,
+            _ if since.is_some_and(|since| may_miss_erasures || !since.is_kept_by(&ranges)) => Error::PointGone,
             _ => return Ok((cut, ranges)),
         };
         self.cx.env(|env| cut.release(env));
