@@ -14,7 +14,7 @@ within a minute, among 100 million on a node, at no cost to a cluster that expir
 | Each range stores its own rules | Not built. Merges, catch-up and `recover` would each need a case |
 | **Each range notes the serial of the last change under its prefix** | Kept. It is one number beside the stamps, which splits and merges already pass on |
 
-A leader proposes only if its copy has that serial. `recover` may take the system range back, after which no copy has. So a node that lacks a serial reads the table's version, and if its copy is that one, it goes on.
+A leader proposes only if its copy has that serial. `recover` may take the system range back, after which no copy has. So a node that lacks a serial reads the table itself, and goes on with what it finds.
 
 At first a lease covered that case, and so each change waited for all leases to end. Three of 3,500 seeds then could never change a rule again, since one node was dead and another had rebooted.
 

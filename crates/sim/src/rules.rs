@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 impl Cluster {
     /// Tells the nodes that are up, and has every range note the change. The result tells any other: a node that has been
-    /// down or has restarted proposes no write until it gets that.
+    /// down or has restarted need then not read them.
     pub fn set_rules(&mut self, rules: &[(&str, PrefixRules)]) -> Request {
         let serial = self.now.as_micros() as u64;
         let mut copy = Self::table(rules, serial);

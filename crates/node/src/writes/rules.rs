@@ -28,20 +28,21 @@ pub async fn note(cx: &Cx, span: Span, serial: u64) -> Served<Step> {
     }
 }
 
-/// `recover` may undo a change that ranges have noted. Their leaders would wait for it for ever.
-pub async fn confirm_forever(cx: Cx, router: Arc<Router>) -> Served<()> {
+/// Reads the rules whenever a range has noted a later change than this node has. If `recover` has undone that, no copy ever would.
+pub async fn catch_up_forever(cx: Cx, router: Arc<Router>) -> Served<()> {
     let key = Key::new(Space::System, RULES);
     loop {
         cx.sleep(LOOK_EVERY).await;
         let noted = cx.with(|replicas, _| replicas.iter().map(|own| own.stamps().rules).max()).unwrap_or(0);
-        if noted <= cx.env(|env| env.rules.serial()) {
+        let is_behind = || cx.env(|env| env.rules.serial()) < noted;
+        if !is_behind() {
             continue;
         }
-        let get = Op::Client(Request::Get { key: key.clone(), value: false });
+        let get = Op::Client(Request::Get { key: key.clone(), value: true });
         let answer = router.call(&key, Who::Reader, cx.now() + FIND_WITHIN, get).await;
-        match survive(answer.and_then(|(_, reply)| response(reply)))? {
-            Some(Response::Found { item, .. }) => cx.env(|env| env.rules.confirm(noted, Some(item.version))),
-            Some(Response::Absent) => cx.env(|env| env.rules.confirm(noted, None)),
+        match survive(answer.and_then(|(_, reply)| response(reply)))?.filter(|_| is_behind()) {
+            Some(Response::Found { value: Some(table), .. }) => cx.env(|env| env.rules.replace(noted, table.bytes())),
+            Some(Response::Absent) => cx.env(|env| env.rules.replace(noted, b"{}")),
             _ => {}
         }
     }

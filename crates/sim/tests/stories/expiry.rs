@@ -3,8 +3,8 @@
 use crate::{members, tell, version};
 use oncekv_sim::{Cluster, Shape, secs};
 use oncekv_types::{
-    BucketRules, Change, EXPIRES, Error, Expire, History, Key, Lifecycle, Limit, PrefixRules, Request, Response, Rule,
-    Scan, ScanEntry, Span, Versioning, expiry_in,
+    BucketRules, Change, EXPIRES, Expire, History, Key, Lifecycle, PrefixRules, Request, Response, Rule, Scan,
+    ScanEntry, Span, Versioning, expiry_in,
 };
 
 const DAY_MS: i64 = 86_400_000;
@@ -154,15 +154,17 @@ fn a_lifecycle_expires_objects_of_any_date_but_only_by_its_enabled_rules() {
 }
 
 #[test]
-fn a_leader_that_has_lost_the_rules_proposes_no_write_until_it_has_them_again() {
+fn the_first_write_after_a_restart_waits_until_its_leader_has_read_the_rules() {
     tell(Shape::default(), |cluster| {
-        let share = cluster.set_rules(&[("front-", expiring(20, 0))]);
+        let rule = Some(Rule { history: Some(History { every_s: None, for_s: Some(10) }), expire: None });
+        cluster.set_rules(&[("front-", PrefixRules { rule, bucket: None })]);
+        let first = version(cluster.put(0, "front-a", 100));
         cluster.nodes().for_each(|node| cluster.kill(node));
         cluster.nodes().for_each(|node| cluster.start(node));
-        cluster.wait_until_healthy();
-        assert_eq!(cluster.put(0, "a", 100), Err(Error::Overloaded(Limit::RangeChange)));
-        cluster.nodes().for_each(|node| _ = cluster.call(node, share.clone()));
-        version(cluster.put(0, "a", 100));
+        version(cluster.put(0, "front-a", 100));
+        let kept = cluster.scan_versions(0, Key::user("front-a").unwrap().history()).unwrap();
+        assert_eq!(Vec::from_iter(kept.iter().map(|it| it.1.version)), [first]);
+        cluster.sleep(secs(20));
     });
 }
 
