@@ -53,6 +53,8 @@ pub struct Cluster {
     /// The random faults have been ended.
     pub(crate) calm: bool,
     pub(crate) genesis: Genesis,
+    /// All nodes', in the order in which they began.
+    pub(crate) epochs: Vec<oncekv_types::Epoch>,
     /// Of the processes that have ended, whose messages may still arrive.
     pub(crate) last_cards: BTreeMap<BootId, Card>,
     pub(crate) network: Network,
@@ -81,6 +83,7 @@ impl Cluster {
             meddling_until: Duration::ZERO,
             calm: false,
             genesis: Genesis { founders: Vec::new() },
+            epochs: Vec::new(),
             last_cards: BTreeMap::new(),
             network: Network::default(),
             calls: Calls::default(),

@@ -209,6 +209,9 @@ impl Cluster {
             _ if fuse.is_some() => self.restart_soon(node),
             Err(error) => self.on_fatal(node, &error),
             Ok(opened) => {
+                if !self.epochs.contains(&opened.epoch()) {
+                    self.epochs.push(opened.epoch());
+                }
                 machine.process = Some(Process::new(opened, boot, self.now, self.dice.within(970..=1030)));
                 let first_tick = self.now + self.dice.spread(ms(1)..ms(100));
                 self.plan(first_tick, Happening::Tick(Life { node, boot }));
@@ -242,10 +245,12 @@ impl Cluster {
     pub(crate) fn on_fatal(&mut self, node: usize, error: &DiskError) {
         tracing::info!("n{node} fails: {error}");
         self.coverage.hit("node: exit on a disk error");
+        let epoch = self.machines[node].process.as_ref().map(|process| process.node.epoch());
+        let has_later_copy =
+            epoch.is_some_and(|own| self.epochs.iter().rfind(|it| it.shares_folder_with(own)) != Some(&own));
         self.end_process(node);
         let salvages = matches!(error, DiskError::IndexDamaged(_)) && self.machines[node].media().has_damaged_index();
-        let has_namesake = self.nodes().any(|other| other != node && self.id(other) == self.id(node));
-        let has_gone_back = *error == DiskError::WentBack && (self.script.has_two_histories || has_namesake);
+        let has_gone_back = *error == DiskError::WentBack && (self.script.has_two_histories || has_later_copy);
         let is_provoked = salvages || has_gone_back || self.machines[node].may_fail;
         assert!(is_provoked, "unprovoked exit: n{node} ended with \"{error}\" on a sound disk");
         if salvages {
