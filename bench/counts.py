@@ -20,6 +20,7 @@ from pathlib import Path
 
 Table = defaultdict[str, Counter[str]]
 
+S3_PORT_OFFSET = 1000
 PUTS = "--size=8KiB --mix=put=100 --zipf=0"
 SAVES = "--workload=autosave --sessions={sessions} --text={text}"
 CASES = {
@@ -29,6 +30,9 @@ CASES = {
     "edit": f"{SAVES} --edits",
     "get": "--size=8KiB --mix=get=100",
     "document": "--size=150KB --mix=put=100 --zipf=0",
+    "s3-put": f"{PUTS} --s3",
+    "s3-get": "--size=8KiB --mix=get=100 --s3",
+    "s3-autosave": f"{SAVES} --s3",
     "megabyte": "--size=1MB --mix=put=100 --zipf=0",
 }
 # A function belongs to the first stage that has its module.
@@ -74,6 +78,8 @@ def cluster(options: argparse.Namespace, folder: Path, wrapper: list[str]) -> It
 def drive(options: argparse.Namespace, arguments: str, mark: Callable[[int, bool], None]) -> tuple[int, float]:
     """Calls `mark` with the client's id as the steady phase begins and ends. Gives its operations and its seconds."""
     endpoint = f"--endpoint=http://127.0.0.1:{options.port}"
+    s3_urls = ",".join(f"http://127.0.0.1:{options.port + S3_PORT_OFFSET + node}" for node in range(3))
+    arguments = arguments.replace("--s3", f"--s3={s3_urls}")
     words = [options.client or options.binary, "bench", "--keep", "--json", "--steady=9TB", endpoint]
     with subprocess.Popen([*words, *arguments.split()], stdout=subprocess.PIPE, stderr=subprocess.PIPE) as client:
         for figures in map(json.loads, client.stdout or []):

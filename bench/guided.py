@@ -15,7 +15,7 @@ from counts import CASES, cluster, drive
 ROOT = Path(__file__).resolve().parents[1]
 TARGET = ROOT / "target/guided"
 TRAINING = [
-    *(CASES[case] for case in ("put", "keyed", "autosave", "edit", "get")),
+    *(CASES[case] for case in ("put", "keyed", "autosave", "edit", "get", "s3-put", "s3-get")),
     "--workload=half-text --text={text}",
 ]
 

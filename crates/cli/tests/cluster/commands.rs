@@ -103,6 +103,21 @@ fn bench_runs_tenants_under_keys_of_their_own_and_counts_missed_deadlines() {
 }
 
 #[test]
+fn bench_puts_and_gets_through_s3_with_and_without_tls() {
+    let secrets = "--ca data/secrets/ca.crt --token-file data/secrets/admin.key";
+    for (arguments, scheme, secrets) in [("--nodes 1", "http", ""), ("--nodes 1 --secure", "https", secrets)] {
+        let mut cluster = Cluster::start(arguments);
+        cluster.scheme = scheme;
+        let s3 = format!("--s3 {scheme}://127.0.0.1:{} --prefix docs/ {secrets}", cluster.port + 1000);
+        // The second run finds the first one's bucket gone.
+        for _ in 0..2 {
+            let steady = cluster.run(format!("bench --workload drafts --load 1MB --json {s3}").trim()).json();
+            assert!(steady["wrong"] == 0 && steady["latency"]["get"]["ops"].as_u64() > Some(0), "{steady}");
+        }
+    }
+}
+
+#[test]
 fn bench_saves_drafts_of_the_users_text() {
     let (cluster, line) =
         (Cluster::start("--nodes 1"), "bench --workload autosave --load 2MB --max 100KB --sessions 9");
