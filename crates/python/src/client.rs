@@ -23,13 +23,12 @@ struct WriteOptions {
     if_absent: bool,
     idempotency_key: Option<String>,
     attributes: Option<Attributes>,
-    #[pyo3(from_py_with = period)]
-    expires: Option<Period>,
+    expires: Option<String>,
 }
 
-fn period(text: &Bound<'_, PyAny>) -> PyResult<Option<Period>> {
-    let parse = |text: String| text.parse().map_err(|error| exception(rust::Error::Invalid(format!("{error}"))));
-    text.extract::<Option<String>>()?.map(parse).transpose()
+fn period(text: Option<&str>) -> PyResult<Option<Period>> {
+    let parse = |text: &str| text.parse().map_err(|error| exception(rust::Error::Invalid(format!("{error}"))));
+    text.map(parse).transpose()
 }
 
 impl WriteOptions {
@@ -38,10 +37,10 @@ impl WriteOptions {
         self.if_version.as_deref().into_iter().fold(write, Write::if_version)
     }
 
-    fn call(self, write: Write<String>) -> Call {
+    fn call(self, write: Write<String>) -> PyResult<Call> {
         let write = self.attributes.iter().fold(self.for_any(write), Write::attributes);
-        let write = self.expires.into_iter().fold(write, Write::expires_in);
-        Call::new(if self.if_absent { write.if_absent() } else { write }.into_future())
+        let write = period(self.expires.as_deref())?.into_iter().fold(write, Write::expires_in);
+        Ok(Call::new(if self.if_absent { write.if_absent() } else { write }.into_future()))
     }
 }
 
@@ -125,7 +124,7 @@ impl Client {
     }
 
     fn put(&self, key: &str, value: &[u8], options: WriteOptions) -> PyResult<Call> {
-        Ok(options.call(self.0.get()?.put(key, Bytes::copy_from_slice(value))))
+        options.call(self.0.get()?.put(key, Bytes::copy_from_slice(value)))
     }
 
     fn put_file(&self, key: &str, path: PathBuf, options: WriteOptions) -> PyResult<Call> {
@@ -135,7 +134,7 @@ impl Client {
             return Err(exception(rust::Error::Invalid(format!("{} is not a regular file", path.display()))));
         }
         let open = move || Ok(ReaderStream::with_capacity(tokio::fs::File::from_std(File::open(&path)?), READ_BYTES));
-        Ok(options.call(self.0.get()?.put_stream(key, Some(metadata.len()), open)))
+        options.call(self.0.get()?.put_stream(key, Some(metadata.len()), open))
     }
 
     fn save(
@@ -147,11 +146,11 @@ impl Client {
         new: &[u8],
         options: WriteOptions,
     ) -> PyResult<Call> {
-        Ok(options.call(self.0.get()?.patch(key, version, py.detach(|| Edits::between(old, new)))))
+        options.call(self.0.get()?.patch(key, version, py.detach(|| Edits::between(old, new))))
     }
 
     fn append(&self, key: &str, added: &[u8], options: WriteOptions) -> PyResult<Call> {
-        Ok(options.call(self.0.get()?.append(key, added)))
+        options.call(self.0.get()?.append(key, added))
     }
 
     fn delete(&self, key: &str, options: WriteOptions) -> PyResult<Call> {
@@ -172,10 +171,11 @@ impl Client {
         &self,
         prefix: String,
         history: bool,
-        #[pyo3(from_py_with = period)] every: Option<Period>,
-        #[pyo3(from_py_with = period)] keep_for: Option<Period>,
-        #[pyo3(from_py_with = period)] expire: Option<Period>,
+        every: Option<&str>,
+        keep_for: Option<&str>,
+        expire: Option<&str>,
     ) -> PyResult<Call> {
+        let (every, keep_for, expire) = (period(every)?, period(keep_for)?, period(expire)?);
         let (client, history) = (self.0.get()?.clone(), history.then_some(History { every, keep_for }));
         Ok(Call::new(async move { client.set_rule(&prefix, &Rule { history, expire }).await }))
     }

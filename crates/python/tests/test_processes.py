@@ -69,7 +69,7 @@ def test_the_example_backend_runs(own_cluster):
     example = Path(__file__).parents[3] / "examples/documents.py"
     output = subprocess.check_output([sys.executable, example, f"http://127.0.0.1:{own_cluster.port}"], text=True)
     assert output.splitlines() == [
-        "After an autosave: {'plan/drafts/first': b'Write it once.', 'plan/text': b'Write it twice.'}",
+        "After an autosave: {'plan': b'Write it twice.'}",
         "A save under the old name was refused",
-        "After a restore and a rename: {'final/drafts/first': b'Write it once.', 'final/text': b'Write it once.'}",
+        "After a restore and a rename: {'final': b'Write it once.'}",
     ]
