@@ -12,7 +12,7 @@
 use anyhow::{Result, bail};
 use oncekv_host::disk::{DiskId, RealDisk};
 use oncekv_node::{Effect, Event, Genesis, Node, Now, RequestId, Settings, Start, TICK};
-use oncekv_storage::disk::Disk;
+use oncekv_storage::disk::{Disk, Job};
 use oncekv_types::*;
 use oncekv_wire::{Message, Partial};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -226,6 +226,8 @@ fn main() -> Result<()> {
     // After each load, placement splits the ranges and spreads their leaders, and cleanup comes to rest.
     for load in [0, KEYS, KEYS] {
         clients.run(&mut cluster, load, 64)?;
+        // Merges run on threads of their own, and would leave each run another index.
+        cluster.members.iter().try_for_each(|member| member.disk.run(Job::Compact).into_result())?;
         (0..6000).try_for_each(|_| cluster.step(TICK / 10))?;
     }
     println!("ready");
