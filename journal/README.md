@@ -119,6 +119,7 @@ These record runs. [Performance](../docs/performance.md) and [Sizing](../docs/si
 | [The front ends in the simulator](front-ends-in-the-simulator.md) | A Tokio runtime for each simulated process, and what that found |
 | [Checking the promises](promise-check.md) | Two checks of release 0.3.0 from outside, with their own clients and checkers, and what earlier checks found |
 | [CPU](cpu.md) | What each byte and each put costs, and what lowered that |
+| [Wake-ups](wake-ups.md) | Reads share their calls, an idle loop delivers its own effects, and requests gather only if asked to |
 | [A request's budget](cpu.md) | What each stage costs, what was tried, and what is still over |
 | [An autosave's CPU](autosave-cpu.md) | Its roofline, and why no one change comes near it |
 | [Memory](memory.md) | Where a node's memory went; jemalloc; the bases get what the rest leaves |

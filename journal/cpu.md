@@ -3,7 +3,7 @@
 ## The problem
 
 The goal was half of release 0.4.0's CPU for a put of 8 KiB, an edit and a get, and twice its rates. **It is missed by far: the CPU is about what it was.** The gains below
-have paid for most of what [format 5](cost-of-format-5.md), the scheduler, batches and the feed of changes added, and no more.
+have paid for most of what [format 5](cost-of-format-5.md), the scheduler, batches and the feed of changes added, and no more. [The second attempt](wake-ups.md) says why.
 
 The *yardstick* is a prototype with the same threads, which only receives a value, sends it to two peers, and writes it. It has no elections, durable index, free space or limits.
 It takes 46 µs for a put of 8 KiB over three nodes, where 0.4.0 takes 161. With everything on one thread, its own code takes 14 µs and ours 108.
@@ -13,6 +13,7 @@ It takes 46 µs for a put of 8 KiB over three nodes, where 0.4.0 takes 161. With
 ```sh
 bench/counts.py put autosave edit get                        # under callgrind, with 32 operations at a time
 bench/counts.py put autosave edit get --copies --workers 8   # the bytes copied
+bench/counts.py put keyed edit get --loop                    # from the door inwards, and the same on a busy machine
 bench/counts.py put --native --workers 512                   # each thread's CPU and wake-ups
 ```
 
@@ -109,7 +110,7 @@ Three more runs by turns, of `d9c9a46a`. `bench/guided.py` trains on these very 
   They write 1.59 to 1.62 GB, and 1.62 to 1.80. So format 5's longer entries are a small part at most. The rest varies from run to run, and is not traced. We suspect the zeros that prime new files.
 - We expected most from sparing wake-ups, since they are a quarter of a profile at part load. Taking a quarter of them away gave 7%. Keeping the work on one core gave three times that.
 
-## What is still over budget, in order
+## What was still over budget then, in order
 
 | | µs of a put | What to try |
 |---|---|---|

@@ -181,7 +181,7 @@ pub struct Limits {
     #[serde(with = "humantime_serde")]
     pub idle: Option<Duration>,
     /// The node takes requests only this often, so that more share a batch. At part load, 2 ms saves a quarter of a put's CPU.
-    /// It is off because each then takes about that much longer. Set it where CPU is dearer than latency. See `journal/cpu.md`.
+    /// It is off because each then takes about that much longer. Set it where CPU is dearer than latency. See `journal/wake-ups.md`.
     #[serde(with = "humantime_serde", skip_serializing_if = "is_default")]
     pub gather: Option<Duration>,
 }
