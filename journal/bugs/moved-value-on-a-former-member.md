@@ -15,4 +15,7 @@ That was known. Writing its test showed a worse case. If a split has parted the 
 A voter that confirms a span now also names the blobs that it lacks in other ranges which have had moves. The former member keeps a span that has one of those. It is enough to ask the span's
 own voters: both halves of a split begin on the same nodes, and a node that leaves the other half keeps its rows until that lacks nothing.
 
-Both stories in `batches/old_keys.rs` fail without it.
+A member could lose a moved value in the same way. It had acknowledged the put, crashed before applying it, and then copied the range. Its blob was now a spare, which was offered only to the old key, and thrown away.
+A spare is now offered by its name to the first 256 keys that lack a blob. In a range that has had moves, it also stays while the node has an incomplete replica. That last rule has no test.
+
+The first three stories in `batches/old_keys.rs` fail without the other fixes.

@@ -4,11 +4,15 @@
 //! then the last intact copy. The entry doesn't say whether it took effect, so a spare never changes a key's version.
 //! It is kept until a complete replica here shows whether it is wanted, or else goes with the keys that no replica owns.
 
-use super::table::{Notice, Replicas};
+use super::{
+    Replica,
+    table::{Notice, Replicas},
+};
 use crate::env::Env;
 use oncekv_replication::Proposal;
 use oncekv_storage::{Result, Store, log::Entry};
-use oncekv_types::{Key, Version};
+use oncekv_types::{Key, Span, Stamp, Version};
+use std::collections::BTreeMap;
 
 /// Each with its place in the store's list. The last comes first, so that taking one moves none of the rest.
 pub fn list(store: &Store) -> Vec<(usize, Key, Version)> {
@@ -25,14 +29,33 @@ pub(super) fn discard(store: &mut Store, at: usize) {
     store.discard(place);
 }
 
+/// The first blobs that are missing, with their keys. A batch may have moved a spare's value to any of those.
+fn wanted_anywhere(store: &Store) -> Result<BTreeMap<Version, Key>> {
+    const MOST_KEYS: usize = 256;
+    let mut wanted = BTreeMap::new();
+    for key in store.needing_repair(&Span::all(), if store.spares().is_empty() { 0 } else { MOST_KEYS })? {
+        let record = store.view().item(&key)?;
+        wanted.extend(record.iter().flat_map(|it| it.locate_missing(&key)).map(|blob| (blob.version, blob.key)));
+    }
+    Ok(wanted)
+}
+
 /// Gives spares to the keys that wait for them, and discards those that are known to be unwanted.
 pub fn reuse(replicas: &mut Replicas, env: &mut Env) -> Result<()> {
     let store = env.store.writable(replicas.custody);
+    let wanted = wanted_anywhere(store)?;
     for (at, key, version) in list(store) {
-        let key = super::intents::locate(store.view(), &key, version, true)?.map_or(key, |blob| blob.key);
+        let key = match super::intents::locate(store.view(), &key, version, true)? {
+            Some(blob) => blob.key,
+            None => wanted.get(&version).cloned().unwrap_or(key),
+        };
         let waiting =
             store.view().item(&key)?.filter(|old| old.locate_missing(&key).any(|blob| blob.version == version));
-        match (waiting, replicas.owner(&key).map(|owner| owner.phase().is_complete())) {
+        // After a move and a split, the key that wants it may be in a range that has yet to be copied.
+        let shows_all = |own: &Replica| {
+            own.is_complete() && (own.stamps.last_move == Stamp(0) || replicas.iter().all(Replica::is_complete))
+        };
+        match (waiting, replicas.owner(&key).map(shows_all)) {
             (Some(old), _) => {
                 let place = store.take_spare(at);
                 store.supply(&key, &old, version, place);
