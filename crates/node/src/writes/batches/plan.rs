@@ -19,6 +19,8 @@ use oncekv_wire::{Clause, Deed, NewValue, Op, Section};
 use std::collections::BTreeSet;
 
 const READS_AT_ONCE: usize = 64;
+/// An item that is borrowed goes into its clause. Long ones would make many sections, each of which waits for checkpoints.
+const BORROWED_ITEM_BYTES: usize = 1024;
 
 /// Why a try ends before its commit.
 pub enum Halt {
@@ -140,20 +142,21 @@ impl Derived<'_> {
 /// Takes out the copies and moves that can [borrow](super::borrow) their blobs, if they are worth a checkpoint.
 fn take_borrowed(env: &Env, derived: &mut Vec<(Derived, Option<Item>)>) -> Result<Vec<Unit>, Halt> {
     let voters = |key: &Key| env.routes.find(key).map(|route| BTreeSet::from_iter(route.range.voters()));
-    let can_borrow = |Derived { read: Clause { key: from, .. }, target, .. }: &Derived| {
+    let can_borrow = |(Derived { read: Clause { key: from, .. }, target, .. }, item): &(Derived, Option<Item>)| {
         target.as_ref().is_some_and(|Clause { key: to, .. }| {
             from.selector().is_none()
+                && minicbor::len(item) <= BORROWED_ITEM_BYTES
                 && voters(from) == voters(to)
                 && env.settings.compression.treats_alike(from, to)
                 && env.store.most_owners(from).is_ok_and(|owners| owners < MOST_OWNERS)
         })
     };
-    let sizes = derived.iter().filter(|(it, _)| can_borrow(it)).flat_map(|(_, item)| item).map(Item::stored_bytes);
+    let sizes = derived.iter().filter(|it| can_borrow(it)).flat_map(|(_, item)| item).map(Item::stored_bytes);
     if sizes.sum::<u64>() < env.settings.borrow_from_bytes {
         return Ok(Vec::new());
     }
     let mut units = Vec::new();
-    for (mut derived, item) in derived.extract_if(.., |(derived, _)| can_borrow(derived)) {
+    for (mut derived, item) in derived.extract_if(.., |it| can_borrow(it)) {
         derived.settle_on(item.clone())?;
         let deed = Deed::Borrow(derived.read.key.clone(), item.expect("it has been judged").into());
         let target = Clause { deed, ..derived.target.expect("it is a copy or a move") };
