@@ -13,6 +13,6 @@ that has acknowledged may crash before it applies the move, and the third takes 
 | Match blobs by their checksums | Two bodies can have the same |
 | **A blob keeps its name, and a copy begins by handing blobs to their new keys** | Chosen. A member that has missed a move then fetches nothing for it either |
 
-That takes one more listing, and a look at the same keys here, but only if a batch has moved something that it may have missed. It covers the keys that a split has taken away since.
+That takes a listing of the items with later stamps, and a look at the keys here, but only if a batch has moved something that it may have missed. It covers the keys that a split has taken away since.
 
 The story `values_that_are_moved_while_a_member_is_away_outlast_the_leader_s_disk` fails without it.

@@ -159,6 +159,9 @@ pub enum Op {
         /// Asks for `Items` in any case, up to here.
         #[n(2)]
         end: Option<Key>,
+        /// Format 5. Those may then be only the ones with a greater stamp.
+        #[n(3)]
+        after: Option<Stamp>,
     },
     /// `Rows`. The last page of receipts closes the source.
     #[n(12)]

@@ -167,7 +167,8 @@ impl CatchUp {
         let (mut count, mut from) = (Count::default(), Some(part.start.clone()));
         let limit = self.cx.env(|env| 4 * env.settings.step_keys);
         while let Some(start) = from {
-            let op = Op::ListItems { source: copy.source, from: start.clone(), end: Some(part.end.clone()) };
+            let op =
+                Op::ListItems { source: copy.source, from: start.clone(), end: Some(part.end.clone()), after: None };
             let Reply::Items { mut items, next, .. } = self.repair.ask(copy.leader, op, 0).await? else {
                 return Err(Fail::Lost);
             };
@@ -196,7 +197,7 @@ impl CatchUp {
         }
         let mut from = Some(copy.span.start.clone());
         while let Some(start) = from {
-            let op = Op::ListItems { source: copy.source, from: start, end: None };
+            let op = Op::ListItems { source: copy.source, from: start, end: None, after: None };
             let Reply::Changes { changes, next } = self.repair.ask(copy.leader, op, 0).await? else {
                 return Err(Fail::Lost);
             };

@@ -31,19 +31,21 @@ pub(super) struct Source<'a> {
 
 pub(super) async fn find(cx: &Cx, repair: &ValueRepair, shape: Unique, source: Source<'_>) -> Served<Vec<Moved>> {
     let Source { leader, id, state: RangeState { range, stamps, .. }, lists_changes } = source;
-    let (own_end, has_missed_none) = cx.with(|replicas, _| {
+    let (own_end, after) = cx.with(|replicas, _| {
         let own = replicas.in_shape(range.id, shape)?;
-        let is_current = own.is_complete() && own.range().span == range.span && own.stamps().last >= stamps.last_move;
-        Served::Ok((own.range().span.end.clone(), is_current || stamps.last_move == Default::default()))
+        // A merge brings in the stamps of another log.
+        let knows_its_place = own.is_complete() && own.range().span.covers(&range.span);
+        Served::Ok((own.range().span.end.clone(), knows_its_place.then_some(own.stamps().last)))
     })?;
-    if has_missed_none {
+    if stamps.last_move <= after.unwrap_or_default() {
         return Ok(Vec::new());
     }
     // A split may since have parted the two keys.
     let mut rest = Span { end: own_end.max(range.span.end.clone()), ..range.span.clone() };
     let (mut changed, mut holders) = (Vec::new(), Holders::default());
     while lists_changes && rest.start < range.span.end {
-        let reply = repair.ask(leader, Op::ListItems { source: id, from: rest.start, end: None }, 0).await?;
+        let reply =
+            repair.ask(leader, Op::ListItems { source: id, from: rest.start, end: None, after: None }, 0).await?;
         let Reply::Changes { changes, next } = reply else { return Err(Fail::Lost) };
         cx.warm(changes.iter().map(|(key, _)| key)).await?;
         for (key, item) in changes {
@@ -58,9 +60,10 @@ pub(super) async fn find(cx: &Cx, repair: &ValueRepair, shape: Unique, source: S
     add_moved(changed, &holders, &mut moved);
     while !holders.is_empty() && !rest.is_empty() {
         let (op, end) = match rest.start < range.span.end {
-            true => {
-                (Op::ListItems { source: id, from: rest.start, end: Some(range.span.end.clone()) }, &range.span.end)
-            }
+            true => (
+                Op::ListItems { source: id, from: rest.start, end: Some(range.span.end.clone()), after },
+                &range.span.end,
+            ),
             false => (Op::ListRemains(rest.clone()), &rest.end),
         };
         let Reply::Items { mut items, next, unreadable, .. } = repair.ask(leader, op, 0).await? else {

@@ -14,7 +14,7 @@ use crate::{
     task::{Fail, Served, Shared},
 };
 use bytes::Bytes;
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Result, View};
 use oncekv_types::{Item, Key, LogIndex, Moment, NodeId, RangeId, ReplicaId, Span, Stamp, Unique};
@@ -132,7 +132,7 @@ impl Snapshots {
         self.open.with(|open| open.values_mut().filter(is_read).for_each(|snapshot| snapshot.expires = expires));
     }
 
-    pub async fn list_items(&self, id: Unique, from: Key, end: Option<Key>) -> Served<Reply> {
+    pub async fn list_items(&self, id: Unique, from: Key, end: Option<Key>, after: Option<Stamp>) -> Served<Reply> {
         let (view, mut span, limit) = self.use_snapshot(id)?;
         let missed = self
             .open
@@ -143,7 +143,12 @@ impl Snapshots {
             Some((keys, kept_from)) => page_of_items(changes(view, &keys, kept_from, &from), limit, Option::as_ref)
                 .map(|(changes, next)| Reply::Changes { changes, next }),
             None => {
-                let items = view.items(&span.from(&from)).map(|row| row.map(|(key, record)| (key, record.item)));
+                let items = match after {
+                    Some(after) => Either::Left(
+                        view.changed_after(&span.from(&from), after).filter_map_ok(|(key, it)| Some((key, it?.item))),
+                    ),
+                    None => Either::Right(view.items(&span.from(&from)).map_ok(|(key, record)| (key, record.item))),
+                };
                 page_of_items(items, limit, |item| Some(item)).map(|(items, next)| Reply::Items {
                     items,
                     next,

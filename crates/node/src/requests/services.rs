@@ -287,7 +287,7 @@ impl Services {
             Op::OpenSource { range, replica, least_index, since } => {
                 self.snapshots.open(range, replica, least_index, since).await
             }
-            Op::ListItems { source, from, end } => self.snapshots.list_items(source, from, end).await,
+            Op::ListItems { source, from, end, after } => self.snapshots.list_items(source, from, end, after).await,
             Op::ListUnapplied { range, after } => {
                 Ok(self.cx.with(|replicas, env| other_logs::list(replicas, env, range, after)))
             }

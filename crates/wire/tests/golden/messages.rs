@@ -119,7 +119,7 @@ fn calls() {
             least_index: LogIndex(4),
             since: Some(Basis { range, applied: POSITION }),
         },
-        Op::ListItems { source: id, from: key(), end: Some(key()) },
+        Op::ListItems { source: id, from: key(), end: Some(key()), after: None },
         Op::ListRows { source: id, from: "r".into(), new_only: None, kind: None },
         Op::Freeze { range, generation },
         Op::Report(report()),

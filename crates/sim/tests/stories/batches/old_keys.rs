@@ -1,9 +1,11 @@
-//! The last intact copy of a value is on a node that left its range before the value was moved.
+//! Nodes that have missed a move, and so have its value under the old key.
 
-use super::{applied, batch, key};
+use super::{applied, batch, key, rename};
 use crate::{fill, members, route, spoil, tell, time_to_write, version};
 use oncekv_sim::{Shape, secs};
-use oncekv_types::{Action, Error, Response};
+use oncekv_types::{Action, Error, Request, Response};
+use oncekv_wire::{Message, Op, Reply};
+use std::{cell::Cell, rc::Rc};
 
 fn hand_over_the_last_copy(is_split: bool) {
     let mut shape = Shape { nodes: 4, ..Shape::tiny() };
@@ -45,4 +47,60 @@ fn a_former_member_hands_over_the_last_copy_of_a_value_that_has_been_moved() {
 #[test]
 fn a_former_member_keeps_the_last_copy_of_a_moved_value_though_a_split_has_parted_its_two_keys() {
     hand_over_the_last_copy(true);
+}
+
+fn with_no_log() -> Shape {
+    let mut shape = Shape::default();
+    (shape.settings.retained_log_bytes, shape.settings.changed_keys_bytes) = (0, 0);
+    (shape.settings.repair_after, shape.settings.storage.cache_bytes) = (secs(600), 0);
+    shape
+}
+
+#[test]
+fn a_follower_that_never_applied_a_put_keeps_the_last_copy_of_its_value_though_that_has_been_moved() {
+    tell(with_no_log(), |cluster| {
+        let [leader, holder, absent] = members(cluster, "a");
+        cluster.kill(absent);
+        let put = cluster.write("a", Some(9000));
+        let bytes = put.change.body().unwrap().bytes().clone();
+        let written = version(cluster.call(leader, Request::Write(put)));
+        cluster.kill(holder);
+        assert!(cluster.machines[leader].media().damage_value(&mut cluster.dice, &bytes) > 0);
+        cluster.start(absent);
+        cluster.sleep(secs(10));
+        let moved = cluster.transfer(Action::Move, &key("a"), (written, &bytes), &key("b"));
+        applied(cluster.call(leader, batch(vec![moved])));
+        cluster.sleep(secs(10));
+        // Or the others might get it from its log first.
+        cluster.script.censor =
+            Some(Box::new(move |_, to, it| to == holder && matches!(it, Message::Call { op: Op::Fetch(_), .. })));
+        cluster.start(holder);
+        cluster.sleep(secs(10));
+        cluster.script.censor = None;
+        version(cluster.get(leader, "b"));
+    });
+}
+
+#[test]
+fn a_follower_that_has_missed_a_move_is_sent_the_range_s_keys_once_and_no_value() {
+    tell(with_no_log(), |cluster| {
+        fill(cluster, 0, 0..200, 100);
+        version(cluster.put(0, "a", 90_000));
+        cluster.sleep(secs(10));
+        cluster.kill(2);
+        time_to_write(cluster, 0, "other");
+        let (moved, listed) = (rename(cluster, "a", "b"), Rc::new(Cell::new(0)));
+        applied(cluster.call(0, batch(vec![moved])));
+        cluster.sleep(secs(10));
+        let count = listed.clone();
+        cluster.script.alter = Some(Box::new(move |_, message| {
+            if let Message::Return { result: Ok(Reply::Items { items, .. }), .. } = message {
+                count.update(|count| count + items.len());
+            }
+        }));
+        cluster.start(2);
+        cluster.sleep(secs(10));
+        assert!((200..250).contains(&listed.get()), "{listed:?}");
+        assert!(cluster.metrics(2).catch_up_bytes_total < 90_000);
+    });
 }
