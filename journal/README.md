@@ -34,6 +34,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Stamps](stamps.md) | Stamps and tombstones, and dating a put as it applies |
 | [The change feed](change-feed.md) | A scan since a point: finding the changes, idle ranges, and waiting |
 | [Shared blobs](shared-blobs.md) | Copies that write no value, and what damage does to their owners |
+| [Kept versions](kept-versions.md) | Where a key's history lies, and how it keeps its blobs through a catch-up |
 | [Incremental backups](incremental-backups.md) | Backups that cost what changed, and what they do once a point is gone |
 | [The mirror](mirror.md) | Tickets from the target keep many workers in order, with no clock |
 | [Purge](purge.md) | How deleted values are erased, and how a prefix is deleted |

@@ -66,7 +66,7 @@ A move within a range gives the item's places to the other key. At first its blo
 
 An entry must fit an eighth of the shortest journal, and 1,000 moves can have 3 MB of keys. Clauses beyond 128 KiB form another section, which is prepared as if it were in another range.
 
-A copy or a move between ranges reads the value and compresses it again. A copy within one [shares its blob](shared-blobs.md). The leader holds those values, so they count towards the 64 MiB.
+A copy or a move reads the value and compresses it again, unless it can [share its blob](shared-blobs.md). The leader holds those values, so they count towards the 64 MiB.
 
 ## What is left open
 
@@ -95,5 +95,5 @@ so each scan is also compared with each batch. The first runs failed in 10 of 74
 | `split-forgets-intents` | 4 | `LostWrite` |
 | `move-frees-blocks` | 1 | An assertion |
 
-These were switched on one at a time in a single build. Three more passed 600 seeds: a second copy of a prepare, a write that applies under a lock, and a ruling with no barrier. The first two have stories.
-The last has none: a ruling begins with a read, which already waits for an inherited commit. The barrier is left for a commit that its own leader has stopped waiting for.
+These were switched on one at a time in a single build. Three more passed 600 seeds: a second copy of a prepare, a write that applies under a lock, and a ruling with no barrier. Each has a story.
+A ruling begins with a read, which already waits for an inherited commit. So the barrier matters only for a commit that its own leader has stopped waiting for.

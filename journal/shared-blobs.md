@@ -25,8 +25,23 @@ The list of extents still has one key for each, the least of the owners. So all 
 A random test of salvage found one mistake in 140 runs. A contest for blocks was judged by the least owner alone, so an intact key lost its blob to a record from the past.
 Two seeds of 2,500 found another. Marking a blob as damaged wrote back the slot as it had been located, and so dropped a flag that it had got since. Its key's delete then freed the other owners' blocks.
 
+At first each change to an owner read all of them, which limited them to 64. A base can have hundreds of [versions](kept-versions.md), so a change now reads the first three.
+
+## Between ranges
+
+`mv -r` to a folder in another range read 1,000 values, compressed them and wrote them again, though the same three disks had them. Taking the blob as the entry applies is not enough. Two logs have no order
+between them, so a replay may apply the source's delete first, and lose a blob that the node has acknowledged.
+
+| Option | Why not, or why |
+|---|---|
+| The unapplied entry is an owner, from when it is appended | It changes the journal's header, the check of a torn batch, and the spares |
+| The source's delete leaves a hidden owner on that node | A replica that copies its range skips that entry |
+| The same, through the source's log | It can go only once the target's replicas have a checkpoint. That is the next option with one more step |
+| **Stage the item, and commit only once a majority has a checkpoint of it** | Chosen. It needs no new state. If no majority answers in 1.5 s, the batch writes its values |
+
+A checkpoint costs more than a few small values, so a batch borrows only from 1 MiB on. Moving 1,000 files of 40 KB now writes no value, where it wrote 40 MB to each disk. Without the wait for the checkpoint,
+a power cut of all nodes lost every moved value. Items with 7 KB of attributes made about 70 sections, and such a batch got 429 in 3 of 11 tries. So a long item is written anew.
+
 ## Not built
 
-- **Sharing between ranges on the same nodes.** Taking the blob when the entry applies is not safe. A node may apply the source's delete first, as may its replay, and so lose a blob that it
-  has acknowledged. The unapplied entry must be an owner itself, from when it is appended. That changes the journal's header, the check of a torn batch, and the spares.
-- **Sharing in a catch-up.** A replica shares only the blobs that it had before. A new one fetches a blob for each key. Kept versions need that changed, or they would store a base once for each version, and be charged for it.
+A new replica shares blobs only between the versions of one key. It fetches one for each copy, which is why copies count against the disk's room.
