@@ -60,6 +60,13 @@ has had keys leaves them out by default, or it would undo revocations.
 
 The price is that a restore must reverse each key's versions, and that they count as replaced at its time. Ranges with versions list all their keys in each backup.
 
+## Compression
+
+An archive is Zstandard frames of 2 MiB, at level 1, so that threads can share the work and `tar` still reads it as one stream. Compressing each value would leave tar's 1.5 KiB of headers for each key,
+and `tar -x` would no longer give the values. The summary has a frame of its own, so `--since` still reads only a file's end.
+
+2 GB of text drafts on reference disks took 2,107 MB and 15.8 s plain, and 570 MB and 15.3 s compressed, in one run. Other levels were not timed.
+
 ## Libraries
 
 - **`tar`** splits extended headers at line ends, so an attribute with one breaks it, and it knows no POSIX sparse files. It

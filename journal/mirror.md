@@ -32,6 +32,12 @@ After `recover` at the source, the target may hold the last copy of a write. Mir
 A mirrored value keeps its version, and names a blob of its own, as a purge's rewrite does. The target checks the stored form that it is sent, and stores those bytes.
 A delta or an edit travels alone if the target has its base. A save of a 47 KB draft then takes under 400 bytes.
 
+## Lag
+
+[The manual](../docs/mirror.md#what-it-costs) has one run of each load, at `3d13832b`. The goal of 5 s at 70% load held at the median, and not at the worst. The lag that the mirror
+showed was 2.5 to 3.2 s at the median, and up to 10.3 s. `--jobs 64` changed nothing. Each run ended with only two parts, since a process reads the routes every 10 s, and
+splits a part only between passes. The runs also began with an import's backlog. Which of these made the worst case was not measured.
+
 ## Left out
 
 Kept versions aren't copied: the target's rule keeps those that it sees. A large value is sent whole, even if one piece changed.

@@ -89,6 +89,17 @@ rewrites deltas and moves bounds only there, too. The log is harder, because a f
 So the log's share follows all deletes since the last purge, not only the prefix's, and the first purge after a restart visits every segment.
 A repeat was at first no quicker: a value that moved out of a shared block left a dead copy beside its other neighbour. Values that share blocks now move together.
 
+`bench/run.py purge` loads 2 GB of drafts onto three reference disks, saves 4 GB over them, and deletes accounts of 100 keys. One run at `3d13832b`, in this order:
+
+| Purge | Seconds | MB written by a node |
+|---|---|---|
+| One account | 12.2 | 483 |
+| Another account | 9.9 | 343 |
+| Everything, which rewrites all deltas | 12.5 | 475 |
+| Everything again | 1.5 | 35 |
+
+So a repeat is quick, but on so small a disk an account is hardly cheaper than the rest, probably because its values lie in most segments. Shorter packs, and wiping only the holes that are new, are the next things to try.
+
 Searching the raw files found two leaks before the option was released. A scan of *other* keys held a block that a dead value shared. And the receipt
 of `rm -r ada/` is filed under the key `ada`, just outside the prefix.
 

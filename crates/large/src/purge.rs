@@ -84,7 +84,8 @@ impl Store {
                 }
                 return Ok(None);
             };
-            if !found.record.may_have_moved() && !found.record.object.name().starts_with(prefix) {
+            // `ada/` covers the key `ada` too.
+            if !found.record.may_have_moved() && !format!("{}/", found.record.object.name()).starts_with(prefix) {
                 return Ok(None);
             }
             if found.record.phase != Phase::Settled {

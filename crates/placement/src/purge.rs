@@ -86,7 +86,7 @@ async fn drop_bases(carrier: &mut impl Carrier, prefix: Option<Key>, outcome: &m
     let (mut left, at_once) = carrier.spans().await?;
     if let Some(prefix) = prefix {
         // `rm -r ada` deletes that key too, and leaves its name in a receipt.
-        let folder = prefix.raw().strip_suffix(b"/").map(|name| Span::only(&Key::from_raw(name)));
+        let folder = prefix.raw().strip_suffix(b"/").map(|name| Key::from_raw(name).with_history());
         let wanted = Vec::from_iter(carrier.spans_of(&prefix).into_iter().chain(folder).chain([Span::prefix(prefix)]));
         left = wanted.iter().flat_map(|wanted| left.iter().map(|span| span.intersection(wanted))).collect();
         left.retain(|span| !span.is_empty());

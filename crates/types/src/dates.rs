@@ -102,6 +102,11 @@ pub struct GivenDate {
 }
 
 impl GivenDate {
+    /// For a date that may be from format 4, which marks a shared one by its milliseconds.
+    pub fn of_any_format(self) -> Self {
+        Self { is_shared: self.is_shared || self.unix_ms % 1000 == SHARED_MS, ..self }
+    }
+
     pub fn new(unix_ms: u64) -> Self {
         Self { unix_ms, is_shared: false }
     }
@@ -207,7 +212,7 @@ impl Item {
         let latest_unix_s = if given_unix_ms > now_unix_ms { read_unix_s } else { dated_unix_s };
         let is_same = before.identity.is_some() && before.identity == self.identity();
         let follows_one = !is_same && before.past != Past::default() && latest_unix_s >= given_unix_ms / 1000;
-        let shares_date = given.is_shared || follows_one || given_unix_ms % 1000 == SHARED_MS;
+        let shares_date = given.is_shared || follows_one;
         self.stamped = Some(Stamped { stamp, past, shares_date, is_date_given: true, ..Stamped::default() });
     }
 }
@@ -227,7 +232,7 @@ mod tests {
         let before = last.map(|last| last.end(Stamp(1), now_unix_ms)).unwrap_or_default();
         let mut new = item(0);
         match given_unix_ms {
-            Some(given) => new.begin_as_given(&before, Stamp(1), now_unix_ms, GivenDate::new(given)),
+            Some(given) => new.begin_as_given(&before, Stamp(1), now_unix_ms, GivenDate::new(given).of_any_format()),
             None => new.begin(&before, Stamp(1), now_unix_ms),
         }
         new

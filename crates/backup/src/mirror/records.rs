@@ -26,6 +26,11 @@ fn digest(record: &Value) -> u64 {
     xxhash_rust::xxh3::xxh3_64(&serde_json::to_vec(&BTreeMap::from_iter(fields)).expect("it has text keys"))
 }
 
+/// The name under which a record is noted before it is written. Several processes may each have one under way.
+fn intent(id: &str, digest: u64) -> String {
+    format!("next/{digest:x}/{id}")
+}
+
 async fn registries(site: &Site) -> Result<Records> {
     site.client.call_json(Method::GET, PATH, None::<&()>).await.context(site.name)
 }
@@ -52,7 +57,8 @@ impl Copier {
             return Ok(());
         }
         let (before, noted) = notes.records().unzip();
-        let (mut copied, prefix) = (before.cloned().unwrap_or_default(), &link.plan.prefix);
+        let (mut before, mut noted) = (before.cloned().unwrap_or_default(), noted.cloned());
+        let (mut copied, prefix) = (before.clone(), &link.plan.prefix);
         // In this order, no bucket is ever without its versioning.
         for registry in [RULES, BUCKETS] {
             for name in BTreeSet::from_iter(source[registry].keys().chain(target[registry].keys())) {
@@ -69,7 +75,7 @@ impl Copier {
                         ));
                         continue;
                     }
-                    if old.is_some() && old != copied.get(&id).copied() {
+                    if old.is_some_and(|old| copied.get(&id) != Some(&old) && !copied.contains_key(&intent(&id, old))) {
                         self.warn_once(format!(
                             "Conflict: the target keeps {name:?} among its {registry}, as it was set there"
                         ));
@@ -81,6 +87,15 @@ impl Copier {
                     if is_in_use {
                         continue;
                     }
+                    // Or after a crash the record would seem to have been set at the target.
+                    copied.extend(new.map(|new| (intent(&id, new), new)));
+                    if copied != before {
+                        let content = Content::Records(copied.clone());
+                        let Some(later) = link.target.note(content, noted.as_ref(), Some(&link.planned)).await? else {
+                            return Ok(());
+                        };
+                        (before, noted) = (copied.clone(), Some(later));
+                    }
                     let swap = SwapRecord { registry: registry.into(), name: name.clone(), from, to };
                     match link.target.client.call_json::<()>(Method::PUT, PATH, Some(&swap)).await {
                         Err(Error::ConditionFailed { .. }) => continue,
@@ -91,14 +106,17 @@ impl Copier {
                         swapped => swapped.context(link.target.name)?,
                     }
                 }
-                match new {
-                    Some(digest) => copied.insert(id, digest),
+                let earlier = match new {
+                    Some(digest) => copied.insert(id.clone(), digest),
                     None => copied.remove(&id),
                 };
+                if earlier != new {
+                    copied.retain(|name, digest| *name != intent(&id, *digest));
+                }
             }
         }
-        if before.map_or(!copied.is_empty(), |before| *before != copied) {
-            link.target.note(Content::Records(copied), noted, Some(&link.planned)).await?;
+        if before != copied {
+            link.target.note(Content::Records(copied), noted.as_ref(), Some(&link.planned)).await?;
         }
         Ok(())
     }

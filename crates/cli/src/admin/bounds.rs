@@ -62,8 +62,8 @@ impl Bounds<'_> {
         Ok(self.left(self.names().await?).await.into_values().collect())
     }
 
-    /// Goes on for as long as they keep going.
-    pub async fn remove(&self) -> Result<()> {
+    /// Goes on for as long as they keep going. Says whether all went that it began with.
+    pub async fn remove(&self) -> Result<bool> {
         let (mut left, mut changed) = (self.left(self.names().await?).await, Instant::now());
         while !left.is_empty() && changed.elapsed() < MERGES_WITHIN {
             tokio::time::sleep(POLL_EVERY).await;
@@ -79,7 +79,7 @@ impl Bounds<'_> {
                 changed = Instant::now();
             }
         }
-        Ok(())
+        Ok(left.is_empty())
     }
 }
 

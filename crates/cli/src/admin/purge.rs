@@ -51,7 +51,15 @@ pub async fn run(Options { prefix, accept_bounds }: Options, cluster: &Cluster) 
     let bounds =
         Bounds { cluster, prefix: prefix.as_deref().unwrap_or_default(), can_move: is_fifth && !accept_bounds };
     let bar = progress("{spinner} {elapsed}: {msg}");
-    let mut carrier = OverHttp { cluster, prefix: key, bounds, bar, accept_bounds, bounds_left: Ok(BTreeSet::new()) };
+    let mut carrier = OverHttp {
+        cluster,
+        prefix: key,
+        bounds,
+        bar,
+        accept_bounds,
+        have_all_gone: false,
+        bounds_left: Ok(BTreeSet::new()),
+    };
     let outcome = carrier.passes().await;
     carrier.bar.finish_and_clear();
     let Outcome { rewritten, purged, problems } = outcome.map_err(anyhow::Error::msg)?;
@@ -131,6 +139,8 @@ struct OverHttp<'a> {
     bounds: Bounds<'a>,
     bar: ProgressBar,
     accept_bounds: bool,
+    /// Then any bound that is noted afterwards is new, or its lookup has failed just then.
+    have_all_gone: bool,
     /// Noted before the nodes erase too, since one that merges meanwhile may stay in their files.
     bounds_left: Result<BTreeSet<String>>,
 }
@@ -145,8 +155,9 @@ impl OverHttp<'_> {
             if let Ok(before) = &mut self.bounds_left {
                 match patiently(async || self.bounds.of_deleted_keys().await).await {
                     Ok(after) => {
-                        are_all_new = before.is_empty() && !after.is_empty();
+                        let is_none_stuck = self.have_all_gone || before.is_empty();
                         before.extend(after);
+                        are_all_new = is_none_stuck && !before.is_empty();
                     }
                     Err(error) => self.bounds_left = Err(error),
                 }
@@ -170,7 +181,7 @@ impl Carrier for OverHttp<'_> {
         // Only now are the ranges of dead pieces and parts empty.
         if !self.accept_bounds {
             self.bar.set_message("moving range bounds");
-            let _or_they_are_listed = self.bounds.remove().await;
+            self.have_all_gone = self.bounds.remove().await.unwrap_or(false);
         }
         self.bounds_left = patiently(async || self.bounds.of_deleted_keys().await).await;
         collected

@@ -297,6 +297,21 @@ fn before_next(relay: &Relay, words: &'static str, meanwhile: impl FnOnce() -> V
 }
 
 #[test]
+fn a_rule_still_follows_the_source_s_after_a_mirror_died_as_it_wrote_that() {
+    let (source, (relay, target)) = (Cluster::start("--nodes 1"), Relay::with_cluster());
+    let rules = |site: &Cluster| site.node(1).get("/v1/rules").json();
+    source.run("rule set a/ --expire 5d").text();
+    let (release, released) = mpsc::channel::<()>();
+    before_next(&relay, "PUT /v1/mirror/records", || Verdict::PauseAfter(0, Box::new(move || _ = released.recv())));
+    let process = Running(source.command(&format!("mirror '' --to {}", relay.url)).spawn().unwrap());
+    until("the rule has arrived", || rules(&target) == rules(&source));
+    drop((process, release));
+    source.run("rule set a/ --expire 9d").text();
+    mirror(&source, &target, "--once").text();
+    assert_eq!(rules(&target), rules(&source));
+}
+
+#[test]
 fn a_key_that_is_deleted_after_a_first_copy_broke_off_is_deleted_at_the_target() {
     let (source, (relay, target)) = (Cluster::start("--nodes 1"), Relay::with_cluster());
     put(&source, "a b", "first");
@@ -360,6 +375,18 @@ fn processes_share_the_parts_as_the_source_grows_and_take_over_from_one_that_die
     drop(one);
     put(&source, "a z", "later");
     until("the sites are equal", || source.run("ls --json").text() == target.run("ls --json").text());
+    assert_equal(&source, &target);
+}
+
+#[test]
+fn a_date_whose_milliseconds_would_mark_it_as_shared_in_format_4_stays_unshared() {
+    let [source, target] = sites();
+    let (node, mut numbers) = (source.node(1), 0..);
+    until("a put has such a date", || {
+        numbers.by_ref().take(300).for_each(|number: u32| _ = node.put(&number.to_string(), ""));
+        source.run("ls --json").text().contains(".999Z")
+    });
+    mirror(&source, &target, "--once").text();
     assert_equal(&source, &target);
 }
 

@@ -165,6 +165,20 @@ fn the_purge_of_a_prefix_leaves_its_name_in_no_file_though_ranges_began_there_an
 }
 
 #[test]
+fn the_purge_of_a_folder_erases_the_pieces_and_versions_of_the_key_with_its_name() {
+    let cluster = Cluster::start("--nodes 1");
+    let (node, name, mark) = (cluster.node(1), format!("{:x}", rand::random::<u128>()), noise(MARK_BYTES));
+    cluster.run("rule set --all --history").text();
+    node.put(&name, [&mark[..], &noise(17 << 20)].concat());
+    node.put(&name, &mark);
+    for version in cluster.run(&format!("versions {name} --json")).json()["versions"].as_array().unwrap().iter().rev() {
+        cluster.run(&format!("rm {name} --version {}", version["version"].as_str().unwrap())).text();
+    }
+    cluster.run(&format!("purge --prefix {name}/")).text();
+    assert_eq!([&mark[..], name.as_bytes()].map(|bytes| holds(&cluster.path("data/n1"), bytes)), [false; 2]);
+}
+
+#[test]
 fn purge_erases_the_pieces_of_a_put_whose_node_was_killed() {
     let mut cluster = Cluster::start("");
     let value = noise(20 << 20);

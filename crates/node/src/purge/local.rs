@@ -32,7 +32,7 @@ pub struct Purges {
 
 /// With the pieces and uploads, whose keys have no prefix, and with each bound that is a part of the prefix.
 fn scope_of(prefix: Key) -> Scope {
-    let bounds = (1..prefix.raw().len()).map(|len| Span::only(&Key::from_raw(&prefix.raw()[..len])));
+    let bounds = (1..prefix.raw().len()).map(|len| Key::from_raw(&prefix.raw()[..len]).with_history());
     let spans = [Key::new(Space::Internal, ""), prefix.clone()].map(Span::prefix).into_iter().chain(bounds);
     Scope::of(spans.collect(), receipts::bounds)
 }

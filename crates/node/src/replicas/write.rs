@@ -145,6 +145,7 @@ impl Applying<'_> {
             }
             None => {
                 self.replicas.client_bytes += body.map_or(0, |body| u64::from(body.size_bytes));
+                let given = if write.mirror.is_some() { given } else { given.map(GivenDate::of_any_format) };
                 self.date(key, old, &mut item, given)?;
                 write.mirror.iter().for_each(|command| mirror::adopt(&mut item, command));
             }
