@@ -1,7 +1,7 @@
 //! Applies committed entries, each as its command says.
 
 use super::{
-    Replica, dirty, intents, merge, receipts, split,
+    Replica, dirty, intents, merge, receipts, rows, split,
     table::{Notice, Replicas, ToCheck},
     tombstones,
     watchers::Fate,
@@ -99,6 +99,8 @@ pub(super) fn apply(
         Command::NoteRules(serial) => replica.stamps.rules = replica.stamps.rules.max(serial),
         Command::FenceMirrors { .. } => replica.stamps.mirror_fence = replica.stamps.last,
         Command::Barrier => {}
+        // A start replays it before this replica goes back to copying. Its digest would be one of damaged rows.
+        Command::Check(_) if rows::may_be_lost(&env.store, &replica.range().span) => {}
         Command::Check(span) => {
             let span = span.intersection(&replica.range().span);
             let (pin, view) = env.store.writable(custody).pin(span.clone());

@@ -99,6 +99,28 @@ fn only_the_values_whose_rows_were_lost_are_fetched() {
 }
 
 #[test]
+fn a_check_that_is_replayed_beside_lost_rows_gives_no_digest() {
+    tell(Shape::default(), |cluster| {
+        load(cluster);
+        let span = oncekv_types::Span::prefix(Key::new(Space::User, ""));
+        let Ok(Response::CheckStarted { check, .. }) = cluster.call(0, Request::StartCheck(span)) else {
+            panic!("no check")
+        };
+        // With these, node 1 logs that the check has committed.
+        for key in ["one", "other"] {
+            version(cluster.put(0, key, 100));
+            cluster.sleep(ms(50));
+        }
+        cluster.kill(1);
+        cluster.machines[1].media().lose_rows(items(0..8));
+        cluster.start(1);
+        cluster.sleep(secs(5));
+        let poll = Request::PollCheck { node: oncekv_types::NodeId::of("n1"), check, series: None };
+        assert_eq!(cluster.call(0, poll), Err(Error::ScanGone));
+    });
+}
+
+#[test]
 fn one_intact_replica_of_each_range_is_enough() {
     tell(Shape::tiny(), |cluster| {
         load(cluster);
