@@ -2,6 +2,8 @@
 
 use anyhow::Result;
 use oncekv_faults::{Bench, Fault, Pace, Soak};
+use oncekv_host::disk::{DiskId, RealDisk};
+use oncekv_storage::disk::{Disk, Job, LostSpan};
 use std::{path::PathBuf, time::Duration};
 
 fn release(name: &str) -> PathBuf {
@@ -31,6 +33,21 @@ fn nodes_that_take_turns_in_0_4_0_and_this_release_survive_every_fault() -> Resu
     let bench = Bench { beside: Some(release("0.4.0")), ..bench(1) };
     let (time, pace) = (Duration::from_secs(30), Pace { clients: 12, rest_ms: 10 });
     Soak { nodes: 5, time, pace, faults: Fault::possible(&bench) }.run(&bench)
+}
+
+/// The index is left as a kill during a salvage leaves it: items are gone, and their loss is marked as seen.
+#[test]
+#[ignore = "run by `cargo xtask releases`"]
+fn release_0_4_0_opens_folders_with_saved_log_ends_and_an_unfinished_salvage() -> Result<()> {
+    bench(1).roll_back_all(&release("0.4.0"), |folder| {
+        let (disk, lost) = (RealDisk::open(folder, DiskId(0), 0)?, LostSpan { start: "k\x02".into(), end: "l".into() });
+        let items: Vec<_> = disk.tables().range(&lost.start, &lost.end).collect::<Result<_, _>>()?;
+        assert!(items.len() > 40, "the index has only {} items", items.len());
+        let changes = items.into_iter().step_by(4).map(|(key, _)| (key, None)).chain([(lost.key(), Some([1]))]);
+        disk.run(Job::Commit(changes.collect())).into_result()?;
+        disk.close();
+        Ok(())
+    })
 }
 
 #[test]

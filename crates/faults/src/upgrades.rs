@@ -134,6 +134,33 @@ impl Bench {
         })
     }
 
+    /// Back to the `earlier` release, after a clean stop of all nodes in turn, which leaves the ends of logs on their disks.
+    /// `meddle` gets the first node's folder meanwhile.
+    pub fn roll_back_all(&self, earlier: &Path, meddle: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
+        Bench { binary: earlier.into(), ..self.clone() }.trial(Shape::small(3), |trial| {
+            trial.client.must_make_bucket()?;
+            let stop_all_for = |trial: &mut Trial, binary: &Path| {
+                trial.client.must_write_all(&puts("faults/http/doc/", 48, 30_000))?;
+                for node in trial.cluster.all() {
+                    trial.cluster.stop(node)?;
+                    trial.cluster.install(node, binary);
+                    if node == 0 {
+                        trial.client.at(1).must_write_all(&puts("faults/http/doc/", 5, 20_000))?;
+                    }
+                }
+                anyhow::Ok(())
+            };
+            stop_all_for(trial, &self.binary)?;
+            trial.cluster.start_all()?;
+            trial.settle()?;
+            stop_all_for(trial, earlier)?;
+            meddle(&trial.cluster.data(0))?;
+            trial.cluster.start_all()?;
+            trial.settle()?;
+            trial.client.at(0).read_back("faults/")
+        })
+    }
+
     /// From a release before 0.4.0, which is killed under load while it is moving, splitting and catching up. With an
     /// even seed, the first start is cut short too, by `kill -9` or, on disks that can, by loss of power.
     pub fn migrate(&self, earlier: &Path) -> Result<()> {

@@ -1,6 +1,9 @@
 //! Finds where two large sets of extents differ, in one pass over each, in any order and in fixed memory.
 
-use crate::{format, model::Extent};
+use crate::{
+    format,
+    model::{BLOCK, Extent},
+};
 use oncekv_types::Key;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -27,8 +30,11 @@ impl Sketch {
         self.0.iter().any(|&sum| sum != 0)
     }
 
+    /// A segment's buckets are in order, so that a walk over the list of extents doesn't wait for memory at each.
     fn locate(&self, extent: Extent) -> (usize, u64) {
         let place = xxh3_64(&format::extent_key(extent.segment, extent.offset_bytes));
-        ((place % self.0.len() as u64) as usize, place)
+        let first = xxh3_64(&extent.segment.number.to_be_bytes());
+        let bucket = first.wrapping_add((extent.offset_bytes / BLOCK).into()) % self.0.len() as u64;
+        (bucket as usize, place)
     }
 }
