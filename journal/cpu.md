@@ -120,7 +120,7 @@ Three more runs by turns, of `d9c9a46a`. `bench/guided.py` trains on these very 
 | 4. Allocating and freeing values, with page faults | 12 | Reuse the buffers that the cache of recent blobs lets go |
 | 5. `http` and `gate` | 20 | A request's future is 9 KB, and is built for the largest handler. Box each handler, and gather a body that has come whole with no transfer or token |
 | 6. Large types are moved about | 8 | A put of 8 KB copies 600 KB. An event is 430 bytes, and a write passes through three boxed futures of 3 to 4 KB. Box the rare variants |
-| 7. The index: lookups, and a checkpoint's rows through a persistent tree | 10 | Commit a sorted vector |
+| 7. The index: lookups, and a checkpoint's rows through a persistent tree | 10 | [Done](cold-index.md) |
 | 8. An autosave's codec | 80 to 140, of an autosave | Expanding the base is a quarter, compressing scripts and new bases a quarter, and the search a tenth |
 | 9. An idempotency key | 30 | Its receipt goes into a persistent tree on each replica, and the leader's loop takes the body's digest |
 | 10. Each batch looks at each file's name, and at the witness | 10 at part load | |

@@ -61,3 +61,18 @@ The record of the loss stays in the index until the comparison has ended, with a
 
 **Tests.** `storage/tests/store/salvage.rs`. Three of seven planted faults passed its first tests, and each got one of its own. With the simulator's faults weighted towards one list of the index,
 1,500 seeds passed.
+
+## The blocking rebuild is still slow
+
+Its four passes no longer search a tree for each row, the second pass over the items is left out if both lists agree, and a segment's buckets lie in order. With 3 million keys in memory, the loss
+of the newest table costs 4.3 and 5.0 s of CPU, where it cost 4.8 and 5.1. **That is next to no gain.** With 100 million keys on a drive of a crowded machine, and before the buckets were ordered, it was
+stopped after 570 s, in its second pass. The sketch's waits for memory were 29% of that pass. The ordered buckets have not been timed at that size.
+
+No such tuning reaches 10 s, since 7.6 GB must be read. These designs could, and none is built:
+
+| Design | What it needs |
+|---|---|
+| If the lost table is all of the newest commit, the rest is the commit before, whose lists agree. Skip the rebuild | Proof that the table was one commit: neither a merge's output nor the record of an earlier salvage. The manifest doesn't say |
+| Write the small tables (logs, ranges, segments) in full now and then, and note when. An older table's loss then takes none of their rows, and the running comparison will do | The lost table's age and bounds in the record of the loss, and tables that end where the items do |
+
+A young table has rows of every range. So whatever is done, its loss spares no range a comparison with its leader. A quick start would give back the node's votes, and keep `repair.after` from passing.
