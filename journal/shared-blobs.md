@@ -39,7 +39,8 @@ between them, so a replay may apply the source's delete first, and lose a blob t
 | The same, through the source's log | It can go only once the target's replicas have a checkpoint. That is the next option with one more step |
 | **Stage the item, and commit only once a majority has a checkpoint of it** | Chosen. It needs no new state. If no majority answers in 1.5 s, the batch writes its values |
 
-A checkpoint costs more than a few small values, so a batch borrows only from 1 MiB on. Moving 1,000 files of 40 KB now writes no value, where it wrote 40 MB to each disk. Without the wait for the checkpoint,
+A checkpoint costs more than a few small values, so a batch borrows only from 1 MiB on. Moving 1,000 files of 40 KB now writes no value, where it wrote 40 MB to each disk.
+With folders in memory it is no faster: 255 to 297 ms against 259 to 303, in three alternate runs on four busy cores. It still asks for each source's item by itself. Without the wait for the checkpoint,
 a power cut of all nodes lost every moved value. Items with 7 KB of attributes made about 70 sections, and such a batch got 429 in 3 of 11 tries. So a long item is written anew.
 
 ## Not built

@@ -91,3 +91,20 @@ fn a_base_that_is_damaged_on_two_nodes_is_repaired_for_all_its_versions() {
         assert_eq!(history(cluster, "3"), saves);
     });
 }
+
+#[test]
+fn recover_keeps_the_history_that_its_one_survivor_has() {
+    tell_keeping_all(Shape::default(), |cluster| {
+        let mut saves = autosave(cluster, "draft", 30);
+        cluster.sleep(secs(2));
+        [1, 2].into_iter().for_each(|node| cluster.destroy(node));
+        cluster.sleep(secs(15));
+        let rescues = cluster.eventually("no preview", Cluster::preview_recovery);
+        rescues.iter().for_each(|rescue| _ = cluster.call(0, rescue.request()).unwrap());
+        cluster.accept_losses_of(&rescues);
+        time_to_write(cluster, 0, "other");
+        saves.extend(autosave(cluster, "draft", 3));
+        assert_eq!(history(cluster, "draft"), saves);
+        (0..2).for_each(|_| _ = cluster.join());
+    });
+}
