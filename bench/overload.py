@@ -141,14 +141,17 @@ def stalling_disk(cluster: Cluster) -> Results:
     """Each of three disks in turn takes no write for a second."""
     start(cluster)
 
+    def copied_bytes() -> int:
+        return sum(node["metrics"]["catch_up_bytes_total"] for node in cluster.status()["nodes"])
+
     def trouble() -> Figures:
-        moving = 0
+        moving, before_bytes = 0, copied_bytes()
         for disk in cluster.disks[:3]:
             run("sh", "-c", 'fsfreeze -f "$0"; sleep 1; fsfreeze -u "$0"', disk.path)
             for _ in range(BESIDE_S // 3 - 1):
                 moving = max(moving, cluster.status()["ranges_moving"])
                 time.sleep(1)
-        return {"most_ranges_moving": moving}
+        return {"most_ranges_moving": moving, "copied_bytes": copied_bytes() - before_bytes}
 
     return beside_saves(cluster, CALM_LOAD * capacity(cluster, "--workload=drafts --zipf=0"), trouble)
 
@@ -165,6 +168,7 @@ def beside_large(large_mib: int, get_share: float, cluster: Cluster) -> Results:
         others = pool.submit(large.flat_out, max(4, 32 // large_mib), began, began + BESIDE_S)
         calls = small.at_times(evenly(began - 3, 3 + BESIDE_S, 200))
     beside = latency(between(calls, began, BESIDE_S)) | {"failed": sum(call.status != 200 for call in calls)}
+    beside |= {f"later_{name}": ms for name, ms in latency(between(calls, began + 2, BESIDE_S - 2)).items()}
     beside["large_mib_per_s"] = round(successes_per_s(others.result(), began, BESIDE_S) * large_mib)
     return {"before": latency(between(calls, began - 3, 3)), "beside": beside}
 
