@@ -55,3 +55,16 @@ A zone that held 634 MB was away for 60 s, in which clients saved 345 MB. It was
 | **Goes by `df`** | 92% | 40% |
 
 Copies go into new files, and the log keeps its free blocks. With the last rule 81.5% is not free, and the rest is presumably the log's files, which go on growing. One node's repair still counts free blocks as room.
+
+## Keeping `df` under 85%
+
+One disk was at 88% before the repair had begun, with 69% not free, and disks went on growing after it had ended. So it was not the copies. One run each, at 120 operations a second:
+
+| Past 85%, less two files | Most by `df` | Ranges rebuilt | Put p99 on a busy machine |
+|---|---|---|---|
+| As before | 96% | 43% | 42 ms |
+| The log and a repair make do with the free blocks inside files | 95% | 55% | 73 ms |
+| **And scattered values are not sorted under traffic** | 84.1% | 57% | 109 ms |
+
+Sorting took a tenth of a disk within 10 s, since a value takes its space twice until its old file is empty. Neither rule holds once the live values alone are past that mark,
+and the first doesn't on a disk that is short of operations, unless it is repairing. What they cost a disk at 75 to 85% that is worked flat out has not been measured.

@@ -74,4 +74,6 @@ Beside an import, others at half of the disks were held to an equal share in 4 o
 | A forwarder looks past the heaviest party's writes, however many. The disk's speed goes by finished writes: begun ones gave up to 5.9 MB/s for a disk of 4.15 | 2 of 12 | All |
 | Any party but the hungriest keeps its full ration for 4 s | 0 of 8 | 0 of 8 |
 
+On real nodes and a busy machine, the second row then took the others' p99 to 3 and 8 s in two of three runs. They had presumably been the hungriest, after a hitch. So the party with the most in line gets no such time either.
+
 The others had got hungry only nine ticks after the import, so their rations soon differed by a tenth. Finished writes alone gave too low a speed, and two tenants then got only 84% of the disks. So running jobs count for half.

@@ -16,7 +16,7 @@ const FULL_RATION: Duration = Duration::from_millis(150);
 /// With more than this, one follower alone doesn't hold up small writes. It may be working off a stall, and a majority
 /// can do without it.
 const MODEST_RATION: Duration = Duration::from_millis(40);
-/// Any party but the hungriest keeps its full ration for so long, which works off the backlog of a second.
+/// A party that has not made the queue keeps its full ration for so long, which works off the backlog of a second.
 const GRACE_TICKS: f64 = 40.0;
 const MOST_HUNGRY_TICKS: f64 = 250.0;
 /// Each tick in which a party has had all that it wanted.
@@ -58,6 +58,8 @@ pub struct Rations {
     hungry: FxHashMap<Party, Hunger>,
     /// As of the last tick.
     hungriest: Option<(Party, u8)>,
+    /// The party with the most in line, likewise.
+    largest: Option<Party>,
     /// The last two tenants with small writes, here or on a peer, the later first.
     small_writers: [Option<(NameHash, Moment)>; 2],
     own_small_writer: Option<(NameHash, Moment)>,
@@ -113,6 +115,11 @@ impl Rations {
         self.small_writers.iter().flatten().any(|&(tenant, at)| now - at < REMEMBERED_FOR && is_other(tenant))
     }
 
+    /// Whether it may have made the queue. Others that have just had a hitch are hungrier than an import that begins then.
+    fn is_suspect(&self, party: Party) -> bool {
+        self.largest == Some(party) || self.hungriest.is_none_or(|(hungriest, _)| hungriest == party)
+    }
+
     /// A party that the hungriest has only just pushed into a backlog must get more than that one, or it would never
     /// get out.
     fn ration(&self, party: Party) -> Duration {
@@ -120,9 +127,7 @@ impl Rations {
             (PartyKind::Bulk, _) => {
                 self.hungriest.map_or(MODEST_RATION, |(it, _)| MODEST_RATION.min(self.ration(it) / 2))
             }
-            (_, Some(&Hunger { ticks, .. }))
-                if ticks > GRACE_TICKS || self.hungriest.is_none_or(|it| it.0 == party) =>
-            {
+            (_, Some(&Hunger { ticks, .. })) if ticks > GRACE_TICKS || self.is_suspect(party) => {
                 let most_ticks = ticks.max(self.hungriest.map_or(0.0, |(_, ticks)| ticks.into()));
                 FULL_RATION.div_f64(((1.0 + ticks) / (1.0 + most_ticks).sqrt()).max(1.0))
             }
@@ -169,9 +174,10 @@ impl Rations {
 
     /// `waiting` has each party's bytes in line.
     pub fn on_tick(&mut self, waiting: &FxHashMap<Party, u64>, now: Moment) {
+        self.largest = waiting.iter().max_by_key(|&(_, bytes)| bytes).map(|(&party, _)| party);
         // It has made the line, even if it is alone so far, or the disks' speeds are not known yet.
         let all_bytes: u64 = waiting.values().sum();
-        if let Some((&party, _)) = waiting.iter().find(|&(_, &bytes)| bytes > all_bytes / 4 * 3) {
+        if let Some(party) = self.largest.filter(|party| waiting[party] > all_bytes / 4 * 3) {
             self.hungry.entry(party).or_default().is_held_in_tick = true;
         }
         self.hungry.retain(|party, Hunger { ticks, is_held_in_tick }| {
@@ -182,5 +188,22 @@ impl Rations {
         self.hungriest = self.hungry.iter().map(|(&party, hunger)| (party, hunger.ticks as u8)).max_by_key(|it| it.1);
         self.queues.retain(|_, queue| now - queue.empty_at < REMEMBERED_FOR);
         self.used.retain(|_, used| now - used.at < REMEMBERED_FOR);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_import_that_begins_just_after_the_others_hitch_keeps_no_full_ration() {
+        let [others, import] = ["user", "import"].map(|name| party(Tenant(NameHash::of(name)), 1, false));
+        let mut rations = Rations::default();
+        for (ticks, import_bytes) in [(20, 0), (5, 100)] {
+            let waiting = FxHashMap::from_iter([(others, 1), (import, import_bytes)]);
+            (0..ticks).for_each(|_| rations.on_tick(&waiting, Moment::default()));
+        }
+        assert_eq!(rations.hungriest.map(|(party, _)| party), Some(others));
+        assert!(rations.ration(import) < FULL_RATION);
     }
 }
