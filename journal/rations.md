@@ -77,3 +77,4 @@ Beside an import, others at half of the disks were held to an equal share in 4 o
 On real nodes and a busy machine, the second row then took the others' p99 to 3 and 8 s in two of three runs. They had presumably been the hungriest, after a hitch. So the party with the most in line gets no such time either.
 
 The others had got hungry only nine ticks after the import, so their rations soon differed by a tenth. Finished writes alone gave too low a speed, and two tenants then got only 84% of the disks. So running jobs count for half.
+With 4 s, one of two greedy tenants got under 35% in 4 of 16 runs, since each new leader grants that time again. With 2.5 s none did, and the 60% still got out in all of 8.

@@ -17,7 +17,7 @@ const FULL_RATION: Duration = Duration::from_millis(150);
 /// can do without it.
 const MODEST_RATION: Duration = Duration::from_millis(40);
 /// A party that has not made the queue keeps its full ration for so long, which works off the backlog of a second.
-const GRACE_TICKS: f64 = 40.0;
+const GRACE_TICKS: f64 = 25.0;
 const MOST_HUNGRY_TICKS: f64 = 250.0;
 /// Each tick in which a party has had all that it wanted.
 const FADE: f64 = 0.95;
