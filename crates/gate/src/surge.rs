@@ -18,7 +18,7 @@ const TIMELY_PER_MB: Duration = Duration::from_millis(500);
 /// The store may refuse an upload too, and that should not come late.
 const SHORT_WAIT: Duration = Duration::from_millis(40);
 /// A crowd's line varies by less than one part in so many, as its clients come and go.
-const VARIES_BY: usize = 4;
+const VARIES_BY: usize = 6;
 
 /// The uploads that a new one would come after.
 pub(crate) struct Ahead {
