@@ -111,18 +111,16 @@ fn bulk_work_goes_last() {
 #[test]
 fn a_write_passes_any_number_that_wait_for_their_own_party_s_window() {
     let mut bench = Bench::new();
-    let offer_and_begin = |bench: &mut Bench, tenant, bytes| {
-        let write = bench.write(tenant, 0, bytes);
+    let offer_and_begin = |bench: &mut Bench, tenant| {
+        let write = bench.write(tenant, 0, BYTES);
         assert!(bench.offer(write));
         let begun = bench.scheduler.round(&BOUNDS, bench.now, |write, _| Verdict::<()>::Begin { bytes: write.bytes });
-        bench.scheduler.on_tick(&BOUNDS, bench.now, |_| None::<()>);
         begun.first().map(|served| served.write.id)
     };
-    for _ in 0..2 * LOOK_AHEAD {
-        offer_and_begin(&mut bench, "import", BYTES);
-    }
+    (0..2 * LOOK_AHEAD).for_each(|_| _ = offer_and_begin(&mut bench, "import"));
+    bench.scheduler.on_tick(&BOUNDS, bench.now, |_| None::<()>);
     for number in 0..4 * LOOK_AHEAD {
-        let id = offer_and_begin(&mut bench, "user", BYTES).unwrap_or_else(|| panic!("write {number} waits"));
+        let id = offer_and_begin(&mut bench, "user").unwrap_or_else(|| panic!("write {number} waits"));
         bench.scheduler.on_answer(id, bench.now);
     }
 }
