@@ -9,9 +9,11 @@ use std::{
     process::{Command, ExitCode},
 };
 
-const CHECK: [&str; 3] = [
+const CHECK: [&str; 4] = [
     "fmt --all --check",
     "clippy --workspace --all-targets --all-features --locked -- -D warnings",
+    // As a program gets it, without the features that our other crates turn on.
+    "check --package oncekv-client --locked",
     "test --workspace --locked --no-fail-fast",
 ];
 

@@ -103,9 +103,14 @@ fn a_node_that_is_still_starting_takes_a_point_and_gives_a_good_one() {
     let (node, (_, mut end)) = (cluster.node(1), scan(&cluster.node(1), ""));
     for _ in 0..5 {
         assert!(cluster.stop());
+        // `dev` listens on each port for a moment, before it starts the node.
+        let pid = cluster.path("data/n1.pid");
+        std::fs::write(&pid, "").unwrap();
         thread::scope(|scope| {
             scope.spawn(|| cluster.try_start("--nodes 1").unwrap());
-            while TcpStream::connect(("127.0.0.1", node.port)).is_err() {
+            while std::fs::read(&pid).unwrap_or_default().is_empty()
+                || TcpStream::connect(("127.0.0.1", node.port)).is_err()
+            {
                 thread::sleep(Duration::from_micros(100));
             }
             (_, end) = scan(&node, &format!("since={}", point(&end)));
