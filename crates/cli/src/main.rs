@@ -142,8 +142,8 @@ fn runtime(command: &Command) -> io::Result<Runtime> {
         Command::Cp(options) if options.uploads() => several,
         Command::CheckBackup(_) => several,
         Command::Backup(_) | Command::Restore(_) | Command::Mirror(_) => cores.min(2 * MAX_WORKERS),
-        // Making a save costs about what a node spends on it, so eight threads would limit a large machine's nodes.
-        Command::Bench(_) => cores.min(2 * MAX_WORKERS).max(cores / 2),
+        // Threads that are often idle spend their time waking each other: see `journal/front-end-cpu.md`.
+        Command::Bench(_) => cores.min(2 * MAX_WORKERS).max(cores / 4),
         // Handing each piece of an answer to another thread would cost more than anything else that these do.
         _ => return Builder::new_current_thread().enable_all().build(),
     };
