@@ -130,6 +130,7 @@ These record runs. [Performance](../docs/performance.md) and [Sizing](../docs/si
 | [The baseline](baseline.md) | The first commit that ran as a cluster. Its figures are **superseded** |
 | [A full node in 2 GiB](cold-index.md) | The loop leaves a cold index alone, and a key is looked up once |
 | [A benchmark at full size](full-size.md) | Phantom values, and copies of one aged layout |
+| [The fifth release's figures](fifth-release-figures.md) | The runs behind the manual of 0.5.0, beside 0.4.0 |
 | [The third release's figures](third-release-figures.md) | The runs behind the manual of 0.3.0, beside 0.2.0 and etcd |
 | [The second release's figures](second-release-figures.md) | Every run behind the manual of 0.2.0: also scans, interfaces, purges, large nodes and other stores. **Partly superseded** by [Performance](../docs/performance.md) |
 | [The first release's figures](first-release-figures.md) | Every run behind the manual of 0.1.0. **Superseded** |

@@ -30,7 +30,8 @@ Three nodes in memory, 2,000 drafts, 256 saves at a time through S3. One run eac
 | Bytes between nodes | 28,900 | 6,240 |
 | The nodes' CPU, µs | 838 | 853 |
 
-Two copies of the stored form, with their entries, are about 5,400 of those bytes. No design can send less.
+Two copies of the stored form, with their entries, are most of those bytes. On 32 quiet cores, with 512 saves at a time, 20,000 drafts of the usual text moved 3,600.
+With only 2,000 drafts, of source code, they moved about 9,000. A draft's last save is then often still under way, so the next goes whole.
 
 ## What it costs
 

@@ -50,7 +50,14 @@ that a request's memory comes back from the loop's core anyway, and that an idle
 | A fold hands its expanded base to the delta that follows | Busy: an edit's codec took 40-41 µs for 43-45 |
 | Long stretches are compared by `memcmp` | Not timed alone |
 | The client's request drives its own connection, and the benchmark has a task for each worker | Busy: the client took 0.22 of the nodes' time for 0.29 in a put, and 0.39 for 0.48 in a get. Quiet: 86 µs for about 90, and 77 for 92 |
+| `oncekv bench` has 8 threads on 32 cores, not 16 | Quiet, one run each, on different VMs: 71 µs for 86 in a put, 54 for 77 in a get, and 138 for 158 in an edit. The 8 were also kept to 16 cores |
 | [Encoding before forwarding](encoding-ahead.md) | A fifth of the bytes between nodes, for the same CPU |
+
+## S3 and TLS
+
+The goal was three quarters of the plain rate. [TLS and S3's gets meet it, and S3's puts reach 0.67](fifth-release-figures.md). Hashes don't forbid more: MD5 takes
+3 to 4% of the nodes' CPU at 8 KiB, and SHA-256 under 2%. The loop is the limit. It takes 76 µs for such a put where a plain one takes 47, so each node's is over 90% busy.
+An SDK's put leaves a receipt, and two in three are forwarded. A [brief key](brief-keys.md) for an SDK's first attempt is what to try next.
 
 ## The codec
 

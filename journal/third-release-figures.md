@@ -70,3 +70,9 @@ Three things are worse than in the release, in every pair. `drafts` is 0.4% slow
 
 The other cases ran once, and the manual has them. The open loop of `text-drafts` gave a put p99 of 55 ms over 25 s. That fits the [earlier runs](annexes.md#figures), with 58 ms
 over 14 s and 32 over 30 s, in which the slow puts came while the store learnt the disk's cap. We did not trace this one.
+
+## Over time
+
+The picture is of an earlier and slower commit, `b28a6c9`.
+
+![Throughput, bytes written and put p99 over time, in one run of each text workload](third-release.png)
