@@ -140,4 +140,4 @@ the first two pairs, and for under 1 s in the third, so only that one says much 
 | 25 GB of autosaves, thousands a second | 21, 20, 34 | 24, 18, 28 |
 | Bytes written for each | 2,951, 3,029, 3,065 | 3,216, 3,274, 3,236 |
 
-So autosaves write 7% more in a run five times as long too, which speaks against priming as the cause.
+So autosaves write 7% more in a run five times as long too, which seemed to speak against priming as the cause. [A trace](wake-ups.md#the-bytes-of-an-autosave) has since shown that it is one.
