@@ -50,7 +50,7 @@ pub struct Options {
     /// Replace the file if it is there
     #[arg(long)]
     overwrite: bool,
-    /// How to compress it [default: zstd, but none on standard output]
+    /// How to compress it [default: zstd, but none for `FILE.tar` and standard output]
     #[arg(long, value_name = "KIND")]
     compress: Option<Compression>,
     /// Help with a backup in parts that another machine begins: wait for its plan, and succeed once it is finished
@@ -118,8 +118,13 @@ impl Options {
             began: SystemTime::now(),
             scans_ended_before,
             meter: Meter::new(),
-            compresses: self.compress.map_or(self.file.as_os_str() != "-", |kind| kind == Compression::Zstd),
+            compresses: self.compress.map_or(!self.asks_for_plain_tar(), |kind| kind == Compression::Zstd),
         })
+    }
+
+    fn asks_for_plain_tar(&self) -> bool {
+        let is_named_so = self.file.extension().is_some_and(|it| it == "tar") && !Repository::is_at(&self.file);
+        is_named_so || self.file.as_os_str() == "-"
     }
 
     fn fill_stream(&self, cluster: &Cluster, out: File) -> Result<Summary> {

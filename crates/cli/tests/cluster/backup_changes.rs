@@ -155,7 +155,7 @@ fn files_and_parts_are_compressed_and_chain_with_plain_ones() {
     let [cluster, standby] = [(); 2].map(|()| Cluster::start("--nodes 1"));
     let (text, mut chain) = (crate::deltas::words(700_000), Vec::<String>::new());
     for (name, options, is_small) in
-        [("0.tar", "--compress none", false), ("1.tar", "", true), ("2/", "", true), ("3/", "--compress none", false)]
+        [("0.tar", "", false), ("1.tar.zst", "", true), ("2/", "", true), ("3/", "--compress none", false)]
     {
         cluster.node(1).put(name, &text);
         let since = chain.last().map(|last| format!("--since {last}")).unwrap_or_default();

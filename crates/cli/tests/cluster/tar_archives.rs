@@ -110,7 +110,7 @@ fn a_damaged_or_partial_archive_is_refused_whole() {
     let cluster = Cluster::start("--nodes 1");
     shell(&cluster, MAKE_FILES);
     cluster.node(1).put("note", "saved");
-    cluster.run("backup '' ours.tar --compress none").text();
+    cluster.run("backup '' ours.tar").text();
     cluster.run("rm --all").text();
     let refusals = [
         ("tar -C in -cf a note sub/link; tar --delete -f a note", "hard link"),
@@ -200,7 +200,7 @@ fn confined(cluster: &Cluster, line: &str) -> Option<String> {
 #[test]
 fn huge_claims_in_a_small_archive_fill_neither_memory_nor_the_temporary_folder() {
     let cluster = Cluster::start("--nodes 1");
-    cluster.run("backup '' ours.tar --compress none").text();
+    cluster.run("backup '' ours.tar").text();
     let our_header = fs::read(cluster.path("ours.tar")).unwrap()[..4 * 512].to_vec();
     let packed = |bytes: &[u8]| zstd::encode_all(bytes, 1).unwrap();
     let gib_of_zeros = packed(&vec![0; 16 << 20]).repeat(64);
