@@ -19,6 +19,8 @@ A worker takes a *ticket*, which is a stamp of the target, **before** it reads t
 changed there since that ticket. So of two workers the one that applies last has read last. A deleted key's tombstone may go, so a range also has a fence, below which it refuses every ticket.
 `--promote` raises the fences. No clock counts, and who owns a part is only a matter of not doing work twice.
 
+With that check taken out of the node, the fault scenario `mirror` failed at its first run: a deleted key came back. So did two tests that stall a worker's write. `mirror-briefly` passed.
+
 ## State
 
 It is all at the target: a plan for the prefix, and for each part a point of each site's feed. So a mirror needs no disk and only reads the source,

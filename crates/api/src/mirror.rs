@@ -103,6 +103,8 @@ pub struct Part {
     pub passes: u64,
     /// By the target's clock. It has all that the source had acknowledged by then.
     pub current_unix_ms: Option<u64>,
+    /// The other half of its last split, in case that one's own note was never written.
+    pub upper: Option<Box<Part>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

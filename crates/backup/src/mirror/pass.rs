@@ -197,10 +197,15 @@ impl Worker {
         }
         self.pass().await?;
         let whole = self.part.clone();
-        for (span, [source_point, target_point]) in halves {
+        let halves = halves.into_iter().map(|(span, [source_point, target_point])| {
             let compares_from =
                 whole.compares_from.clone().map(|from| from.max(span.start.clone())).filter(|from| span.contains(from));
-            self.part = Part { span, source_point, target_point, compares_from, ..whole.clone() };
+            Part { span, source_point, target_point, compares_from, upper: None, ..whole.clone() }
+        });
+        let mut halves = Vec::from_iter(halves);
+        halves[0].upper = Some(halves[1].clone().into());
+        for half in halves {
+            self.part = half;
             self.release().await?;
             self.noted = None;
         }

@@ -199,12 +199,15 @@ impl<'a> Process<'a> {
         let (mut spans, generation) = (notes.spans(), self.link.plan.generation);
         let (parts, share) = (spans.len(), spans.len().div_ceil(others.len() + 1));
         self.gaps.retain(|start, _| spans.iter().any(|(span, note)| span.start == *start && note.is_none()));
+        let uppers = Vec::from_iter(spans.iter().filter_map(|(_, note)| (*note)?.0.upper.as_deref()));
+        // A split would replace what its part knows of a gap.
+        let may_split = parts < MOST_PARTS && spans.iter().all(|(_, note)| note.is_some());
         // So that processes seldom want the same part.
         spans.shuffle(&mut rand::rng());
         for (span, note) in spans {
             let (start, kept) = (span.start.clone(), self.orders.values().flatten().count());
             if let Some(orders) = self.orders.get_mut(&start) {
-                let split_key = self.routes.as_ref().filter(|_| parts < MOST_PARTS).and_then(|it| it.split_key(&span));
+                let split_key = self.routes.as_ref().filter(|_| may_split).and_then(|it| it.split_key(&span));
                 let is_misplaced = note.is_some_and(|(part, _)| part.span != span);
                 let order = (kept > share || is_misplaced).then_some(Order::Release).or(split_key.map(Order::SplitAt));
                 let _it_may_have_ended = order.and_then(|order| Some(orders.take()?.send(order)));
@@ -218,6 +221,9 @@ impl<'a> Process<'a> {
                     && self.gaps.entry(start.clone()).or_insert_with(Instant::now).elapsed() < PATIENCE =>
                 {
                     continue;
+                }
+                None => {
+                    uppers.iter().find(|it| it.span == span).map_or(unknown_part(generation, span), |&it| it.clone())
                 }
                 _ => unknown_part(generation, span),
             };

@@ -8,6 +8,7 @@ use crate::{
     http::{Node, kv},
     relay::{Relay, Verdict},
 };
+use oncekv_api::mirror::{Content, Notes, WriteNote};
 use oncekv_types::{NodeId, Request, Response};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -386,6 +387,33 @@ fn a_date_whose_milliseconds_would_mark_it_as_shared_in_format_4_stays_unshared(
         numbers.by_ref().take(300).for_each(|number: u32| _ = node.put(&number.to_string(), ""));
         source.run("ls --json").text().contains(".999Z")
     });
+    mirror(&source, &target, "--once").text();
+    assert_equal(&source, &target);
+}
+
+#[test]
+fn a_split_that_has_noted_only_its_lower_half_makes_no_conflicts() {
+    let [source, target] = [(); 2].map(|()| Cluster::start("--nodes 1 --set range.max_size=1MiB"));
+    source.run("bench --size 40KB --load 8MB --steady 0 --prefix b/ --keep").text();
+    source.until_status("there are several ranges", |status| status["ranges"].as_u64() > Some(4));
+    let (agent, url) = (
+        ureq::Agent::config_builder().proxy(None).build().new_agent(),
+        format!("http://127.0.0.1:{}/v1/mirror?prefix=", target.port),
+    );
+    let notes =
+        || serde_json::from_reader::<_, Notes>(agent.get(&url).call().unwrap().into_body().into_reader()).unwrap();
+    let process = Running::start(&source, &target, "log");
+    until("a part has split", || notes().spans().len() > 1);
+    drop(process);
+    mirror(&source, &target, "--once").text();
+    let notes = notes();
+    let parts = Vec::from_iter(notes.spans().into_iter().filter_map(|(_, note)| note));
+    let is_upper = |span| parts.iter().any(|(lower, _)| lower.upper.as_ref().is_some_and(|it| it.span == span));
+    let &(upper, noted) = parts.iter().find(|(part, _)| is_upper(part.span.clone())).unwrap();
+    let (content, replaces) = (Content::Part(upper.clone().into()), Some(noted.version.clone()));
+    let undo = serde_json::to_vec(&WriteNote { content, replaces, plan: None, deletes: true }).unwrap();
+    agent.put(&url).send(&undo[..]).unwrap();
+    source.run("rm -r b/").text();
     mirror(&source, &target, "--once").text();
     assert_equal(&source, &target);
 }
