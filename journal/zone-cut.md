@@ -30,3 +30,7 @@ We had expected the elections to be the trouble. They were not: 41 to 44 failove
 | Free pages went back one by one | A profile | [Fixed](bugs/full-memory-costs-a-quarter.md) |
 | For 50 s after the cut, no base got its first delta | The bytes stored, and a p50 that halved at 50 s | A member doesn't count once its whole zone is silent. That takes the [risk](damaged-bases.md) of a suspension 48 s early. For one node's absence the gain is small, and the rule stays |
 | One range kept five clients' load for a minute | It was moving, and a member that could not keep up kept the move from ending | Such a move is given up after 10 s. Why an idle follower took only 38 of 55 MB/s was not traced |
+
+## After the fixes
+
+The question is the same, and also what each fix gains. Strain and the cost of returning pages show only where machines differ and cores are stolen.

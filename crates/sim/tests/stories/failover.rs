@@ -301,6 +301,8 @@ fn a_disk_that_stalls_for_a_second_does_not_move_placement() {
             (members(cluster, "k")[0] == coordinator).then_some(()).ok_or("another leads".into())
         });
         cluster.script.orders = Some(Vec::new());
+        // The first put would wait for a file, and not be proposed.
+        version(cluster.put(coordinator, "k", 20_000));
         cluster.sleep(secs(2));
         cluster.machines[coordinator].stalled_until = cluster.now + secs(1);
         version(cluster.put(coordinator, "k", 20_000));
