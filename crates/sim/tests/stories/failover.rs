@@ -1,8 +1,8 @@
 //! Leaders that crash, go silent or stall, and leaders that only seem to.
 
-use crate::{elections, failovers, fill, members, members_of, route, tell, time_to_write, version};
+use crate::{elections, failovers, fill, members, members_of, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
-use oncekv_types::{Error, Key, Order, Request, Space};
+use oncekv_types::{Error, Key, Request, Space};
 use oncekv_wire::{Body, Message, Op, Reply};
 use std::time::Duration;
 use std::{cell::Cell, rc::Rc};
@@ -292,24 +292,18 @@ fn a_node_that_has_handed_over_for_a_stall_is_given_no_range_back_while_that_las
 
 #[test]
 fn a_disk_that_stalls_for_a_second_does_not_move_placement() {
-    tell(Shape::default(), |cluster| {
-        cluster.sleep(secs(5));
+    tell(Shape::tiny(), |cluster| {
+        fill(cluster, 0, 0..64, 12_000);
+        cluster.sleep(secs(20));
         let [coordinator, ..] = members_of(cluster, &Key::default());
-        cluster.eventually("no hand-over", |cluster| {
-            let range = route(cluster, &Key::new(Space::User, "k")).range.id;
-            cluster.script.orders = Some(vec![Order::Lead { range, to: cluster.id(coordinator) }]);
-            (members(cluster, "k")[0] == coordinator).then_some(()).ok_or("another leads".into())
-        });
-        cluster.script.orders = Some(Vec::new());
-        // The first put would wait for a file, and not be proposed.
-        version(cluster.put(coordinator, "k", 20_000));
+        let key = (0..64).map(Load::key).find(|key| members(cluster, key)[0] == coordinator).unwrap();
+        version(cluster.put(coordinator, &key, 2000));
+        let stalled_at = cluster.now;
+        cluster.machines[coordinator].stalled_until = stalled_at + secs(1);
+        version(cluster.put(coordinator, &key, 2000));
+        assert!(cluster.now - stalled_at < ms(500), "its range was not handed over");
         cluster.sleep(secs(2));
-        cluster.machines[coordinator].stalled_until = cluster.now + secs(1);
-        version(cluster.put(coordinator, "k", 20_000));
-        cluster.sleep(secs(2));
-        assert_ne!(members(cluster, "k")[0], coordinator);
         assert_eq!(members_of(cluster, &Key::default())[0], coordinator);
-        cluster.script.orders = None;
     });
 }
 
