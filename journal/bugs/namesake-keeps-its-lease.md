@@ -32,6 +32,8 @@ waits unless all of them have the copy too. A process that has just started can'
 
 A node that finds another epoch listed under its name asks all members for theirs, and changes the list in the usual two steps.
 
+We first asserted that a process has one epoch. But a node opens again within its process after damage to its index, and the task that hands it its leases then panicked.
+
 **The price.** A change within 3.3 s of any node's start waits until then. If half of the nodes reboot or are down at once, changes take effect but get 504, until every node is back or forgotten.
 No rule can spare that: the nodes that are up can't tell it from a cut with the earlier processes beyond it.
 

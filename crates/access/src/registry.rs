@@ -18,13 +18,13 @@ use serde::{Serialize, de::DeserializeOwned};
 use std::{
     collections::BTreeMap,
     sync::{
-        Arc, OnceLock, Weak,
+        Arc, Weak,
         atomic::{AtomicU64, Ordering},
     },
     time::Duration,
 };
 use tokio::{
-    sync::Mutex,
+    sync::{Mutex, watch},
     time::{Instant, sleep, timeout_at},
 };
 
@@ -45,8 +45,8 @@ pub struct Registry<T> {
     key: Key,
     id: NameHash,
     copy: LocalCopy<T>,
-    /// What this node counts as. It says so when it is given a copy.
-    voucher: Arc<OnceLock<Voucher>>,
+    /// What this node counts as. It says so whenever it is given a copy, since it may open again in a new epoch.
+    voucher: watch::Sender<Option<Voucher>>,
     reads_begun: AtomicU64,
     /// Held while reading.
     last_read: Mutex<Read>,
@@ -67,7 +67,7 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
             key: Key::new(Space::System, name),
             id: NameHash::of(name),
             copy: LocalCopy::new(),
-            voucher: Arc::default(),
+            voucher: watch::Sender::new(None),
             reads_begun: AtomicU64::new(0),
             last_read: Mutex::new(Read { serial: 0, result: Ok(()) }),
             changing: Mutex::new(()),
@@ -264,8 +264,8 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         while let Some(registry) = registry.upgrade() {
             let table = registry.copy.latest().filter(|table| table.raw.version.is_some());
             let nodes = table.as_ref().and_then(|table| table.raw.vouchers.as_ref()).map_or(0, |it| it.current.len());
-            if let Some(table) = table
-                && let Some(&own) = registry.voucher.get()
+            let own = *registry.voucher.borrow();
+            if let Some((table, own)) = table.zip(own)
                 && let Ok(Some(next)) = vouchers::next(&*registry.service, &table.raw, own).await
                 && is_stored(&*registry.service, registry.replacement(&table.raw, &table.records, Some(next))).await
                     == Ok(true)
@@ -292,7 +292,7 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
                     && let Ok(Response::Table(report)) = service.call(request).await
                     && let Some(process) = report.process
                 {
-                    assert_eq!(*voucher.get_or_init(|| process.voucher), process.voucher, "a process has one epoch");
+                    voucher.send_replace(Some(process.voucher));
                 }
             }
         }

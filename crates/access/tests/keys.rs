@@ -3,8 +3,17 @@
 use http::{HeaderMap, HeaderName};
 use oncekv_access::{Access, AccessError, Credentials, Grant, KeySpec, REFRESH_INTERVAL, Role};
 use oncekv_sim::Embedded;
-use oncekv_types::{Change, Condition, Error, Key, Request, Response, Service, Space, Span, Value, Write};
-use std::sync::Arc;
+use oncekv_types::{
+    Answer, Change, Condition, Epoch, Error, Key, NodeId, Request, Response, Service, Space, Span, Value, Voucher,
+    Write,
+};
+use std::{
+    pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
 use tokio::{task::JoinSet, time::sleep};
 
 struct Cluster {
@@ -346,4 +355,29 @@ async fn an_open_cluster_serves_programs_and_its_own_pages_only() {
     let (secret, grant) = open.look_up("oncekv").await.unwrap();
     assert_eq!(secret.expose(), "oncekv");
     assert!(matches!(open.create_key(&grant, spec(Role::Admin, "")).await, Err(AccessError::Invalid(_))));
+}
+
+/// A node that opens again within its process, as after damage to its index, each time that it is given a table.
+struct Reopening(Arc<Embedded>, AtomicU64);
+
+impl Service for Reopening {
+    fn call(&self, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
+        let epoch = Epoch(self.1.fetch_add(matches!(request, Request::ShareTable(..)).into(), Ordering::SeqCst));
+        let answer = self.0.call(request);
+        Box::pin(async move {
+            let mut answer = answer.await;
+            if let Ok(Response::Table(report)) = &mut answer {
+                report.process.as_mut().unwrap().voucher = Voucher::of(NodeId(0), epoch);
+            }
+            answer
+        })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_opens_again_in_a_new_epoch_still_gets_each_lease() {
+    let node = Arc::new(Reopening(Embedded::new(), AtomicU64::new(0)));
+    let _access = Access::required(node.clone(), Credentials::generate());
+    sleep(REFRESH_INTERVAL * 20).await;
+    assert!(node.1.load(Ordering::SeqCst) >= 10);
 }
