@@ -249,7 +249,6 @@ CASES: dict[str, Callable[[Cluster], Results]] = {
     "mirror-autosave": partial(mirror, "--workload=autosave --load=800MB"),
     "mirror-edits": partial(mirror, "--workload=autosave --load=800MB --edits"),
     "mirror-documents": partial(mirror, "--workload=half-text --load=1GB"),
-    "mirror-small": partial(mirror, "--size=8KiB --load=200MB --zipf=0"),
     "purge": purge,
     **{f"{case.__name__}-{n}": partial(case, n) for case in (scale, loss, backup) for n in (3, 12, 40, 120)},
     **{f"loss-in-zones-{n}": partial(loss, n, zones=3) for n in (12, 30, 60)},
