@@ -72,7 +72,8 @@ impl Router {
             if self.cx.now() >= deadline {
                 return Err(Error::Unavailable.into());
             }
-            self.cx.env(|env| informant(env, key).map(|node| self.locate(env, node, key)));
+            let informants = self.cx.env(|env| informants(env, key));
+            self.cx.env(|env| self.locate(env, &informants, key));
             self.cx.news().await;
         }
     }
@@ -86,7 +87,7 @@ impl Router {
             let route = env.routes.find(key).filter(|route| Lead::of(route) == Some(tried))?;
             // The node that refused may be the last to know.
             let other = route.range.nodes().filter(|&node| node != tried.node).choose(&mut env.rng);
-            Some(other.map(|node| self.locate(env, node, key)))
+            Some(other.map(|node| self.locate(env, &[node], key)))
         });
         if unchanged.is_some() {
             self.cx.news().await;
@@ -153,12 +154,12 @@ impl Router {
         self.cx.elsewhere(key)
     }
 
-    /// Asks the node for its route. Requests for one range share one inquiry a tick. A key with no route shares
+    /// Asks the nodes for their route. Requests for one range share one inquiry a tick. A key with no route shares
     /// none, since its neighbours' inquiries may never end.
-    fn locate(&self, env: &mut Env, node: NodeId, key: &Key) {
+    fn locate(&self, env: &mut Env, nodes: &[NodeId], key: &Key) {
         let subject = env.routes.find(key).map_or(key, |route| &route.range.span.start).clone();
-        if self.located.with(|located| located.insert(subject)) {
-            env.call(node, Op::Locate(key.clone()));
+        if !nodes.is_empty() && self.located.with(|located| located.insert(subject)) {
+            nodes.iter().for_each(|&node| _ = env.call(node, Op::Locate(key.clone())));
         }
     }
 }
@@ -179,14 +180,14 @@ fn known_leader(replicas: &Replicas, env: &mut Env, key: &Key) -> Option<Lead> {
     (lead.stays(env) && !deposed).then_some(lead)
 }
 
-/// Whom to ask for the key's route: usually a member, and now and then any node, in case all the members have changed.
-fn informant(env: &mut Env, key: &Key) -> Option<NodeId> {
+/// Whom to ask for the key's route: a member, and now and then any node too, in case all the members have changed.
+fn informants(env: &mut Env, key: &Key) -> Vec<NodeId> {
     let members = env.routes.find(key).into_iter().flat_map(|route| route.range.nodes());
     let members: Vec<_> = members.filter(|&node| node != env.id).collect();
     members.iter().for_each(|&node| env.peers.watch(node));
     let member = members.into_iter().filter(|&node| env.peers.is_up(node)).choose(&mut env.rng);
     let anyone = env.peers.iter().map(|(node, _)| node).choose(&mut env.rng);
-    member.filter(|_| !env.peers.tick().is_multiple_of(4)).or(anyone)
+    member.into_iter().chain(anyone.filter(|_| member.is_none() || env.peers.tick().is_multiple_of(4))).collect()
 }
 
 fn any_reader(replicas: &Replicas, env: &mut Env, key: &Key) -> Option<NodeId> {

@@ -110,14 +110,18 @@ async fn propose(cx: &Cx, key: &Key, command: Command) -> Served<()> {
     if fate.await == Ok(Fate::Applied) { Ok(()) } else { Err(cx.elsewhere(key)) }
 }
 
-/// A row that two looks in a row have found is taken for abandoned. That only decides when to ask.
+/// A row that has stayed for two ticks, or is from before this node led its range, is taken for abandoned. That only decides when to ask.
 pub async fn sweep_forever(cx: Cx, router: Arc<Router>) -> Served<()> {
-    let (mut earlier, under_way) = (BTreeSet::new(), Arc::<Shared<BTreeSet<_>>>::default());
+    let (mut earlier, under_way) = (BTreeMap::new(), Arc::<Shared<BTreeSet<_>>>::default());
+    let mut followed = BTreeSet::new();
     loop {
-        cx.sleep(2 * TICK).await;
+        cx.tick().await;
+        let (now, inherited) = (cx.now(), std::mem::take(&mut followed));
         let spans = cx.with(|replicas, _| {
-            let led = replicas.iter().filter(|own| own.stamps().intents > 0 && own.group().is_leader());
-            Vec::from_iter(led.map(|own| (own.range().id, own.range().span.clone())))
+            let locked = replicas.iter().filter(|own| own.stamps().intents > 0);
+            let (led, others): (Vec<_>, Vec<_>) = locked.partition(|own| own.group().is_leader());
+            followed.extend(others.iter().map(|own| own.range().id));
+            Vec::from_iter(led.iter().map(|own| (own.range().id, own.range().span.clone())))
         });
         let mut found = BTreeMap::new();
         for (range, span) in spans {
@@ -126,9 +130,10 @@ pub async fn sweep_forever(cx: Cx, router: Arc<Router>) -> Served<()> {
                 survive(reads::locks::within(&cx, &span).await)?.into_iter().flatten().map(|row| (name(&row.1), row)),
             );
         }
-        let stayed = std::mem::replace(&mut earlier, found.keys().copied().collect());
+        earlier = found.keys().map(|name| (*name, earlier.get(name).copied().unwrap_or(now))).collect();
         for (name, (key, intent)) in found {
-            if stayed.contains(&name) && under_way.with(|names| names.insert(name)) {
+            let is_abandoned = inherited.contains(&name.0) || now - earlier[&name] >= 2 * TICK;
+            if is_abandoned && under_way.with(|names| names.insert(name)) {
                 let (task_cx, router, under_way) = (cx.clone(), router.clone(), under_way.clone());
                 cx.spawn(async move {
                     let swept = sweep(&task_cx, &router, key, intent).await;
