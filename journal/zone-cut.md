@@ -34,3 +34,20 @@ We had expected the elections to be the trouble. They were not: 41 to 44 failove
 ## After the fixes
 
 The question is the same, and also what each fix gains. Strain and the cost of returning pages show only where machines differ and cores are stolen.
+
+[Sizing](../docs/sizing.md#12-machines-in-three-zones) has the main figures. These were other machines, and worse: two lost 3 and 4.6 cores, and both were in the zones that stayed.
+The others lost up to 1.1. Before the cut no machine resent over 18 packets a second. **Every goal for latency and for edits is missed.**
+
+| Change | What it gained |
+|---|---|
+| Deltas beside a lost zone | The cluster stored 131 MB/s during the cut, and release 0.4.0 596 |
+| Free pages | With default caches, a node had 5,000 to 15,000 page faults a second. Ten of twelve nodes of 0.4.0 had 42,000 to 73,000. With all changes together, put p50 was 28 ms against 980, and p99 2,700 against 11,700 |
+| Strain | The machine that lost three cores led 2 ranges, and most others 14 to 19. It was not timed by itself, and it brought edits no gain |
+| `limits.gather = "2ms"` | One run had a p99 of 4,000 ms before the cut, and 2,100 during it. The stolen cores changed too much for that to say anything |
+
+The cluster now keeps the rate through the cut, but single clients fall seconds behind. What is left:
+
+- A strained node keeps its replicas, and with a zone gone every commit there waits for it. Moving hot replicas off it was not tried.
+- Half of the nodes, and all during the cut, wrote only 70 to 190 batches a second, though some synced in 0.6 ms. The others wrote 450 to 690. So something spaces batches by about 6 ms.
+  We suspect the rations' spacing, since a disk's speed is taken to be the most that it has been seen to do. That was not traced.
+- The loop still takes 0.6 of a core for 3,300 saves a second.
