@@ -104,7 +104,8 @@ impl Norm {
             },
             able_bytes_per_s: median(&|node| {
                 let Output { bytes_per_s, peak_bytes_per_s, .. } = node.pace.output;
-                (if node.metrics.backlogged { bytes_per_s } else { peak_bytes_per_s }) as u64
+                let is_throttled = node.metrics.delays.is_some_and(|it| is_long(it.sync_us, it.least_sync_us));
+                (if node.metrics.backlogged || is_throttled { bytes_per_s } else { peak_bytes_per_s }) as u64
             }) as f64,
             load: median(&|node| node.holds.load),
             most_work: (median(&work) as f64 * BURDENED) as u64 + settings.trifle_load(),
@@ -123,6 +124,10 @@ impl Norm {
     fn is_burdened(&self, node: &Node) -> bool {
         work(node) > self.most_work || (self.are_routes_spreading && node.claims.contains(&RangeId::SYSTEM))
     }
+}
+
+fn is_long(own_us: u64, usual_us: u64) -> bool {
+    own_us > LONG_TIMES * usual_us + LONG_BY_US
 }
 
 /// The load of all its replicas, those that are leaving too. What it leads costs its processors about twice as much.
@@ -200,7 +205,6 @@ impl Pace {
 
     fn sign(&self, node: &Node, norm: &Norm) -> Option<Slowness> {
         let (own, usual) = (node.metrics.delays?, norm.delays);
-        let is_long = |own_us: u64, usual_us: u64| own_us > LONG_TIMES * usual_us + LONG_BY_US;
         let does_little = self.output.bytes_per_s < LITTLE * norm.able_bytes_per_s;
         // Batches that are all long, with no queue before them, are not long for the load.
         let is_always_long = is_long(own.least_sync_us, usual.least_sync_us.max(usual.sync_us));
