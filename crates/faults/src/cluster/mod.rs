@@ -194,9 +194,8 @@ impl Cluster {
         if let Some(library) = &self.bench.faketime {
             clock::follow(&mut command, library, &self.file(node, "clock"))?;
         }
-        let child = command.env("RUST_BACKTRACE", "1").stdout(log.try_clone()?).stderr(log).spawn();
+        let child = self.network.spawn(node, command.env("RUST_BACKTRACE", "1").stdout(log.try_clone()?).stderr(log));
         let child = child.with_context(|| format!("starting {}", self.nodes[node].binary.display()))?;
-        self.network.set_pid(node, child.id());
         self.nodes[node].process = Some(child);
         Ok(())
     }

@@ -9,6 +9,7 @@ use std::{
     collections::BTreeMap,
     io::{self, Read, Write},
     net::{Shutdown, SocketAddr, TcpListener, TcpStream},
+    process::{Child, Command},
     sync::{Arc, Weak},
     thread,
     time::{Duration, Instant},
@@ -57,8 +58,10 @@ impl Network {
         Ok(())
     }
 
-    pub fn set_pid(&self, node: usize, pid: u32) {
-        self.state.lock().pids.insert(node, pid);
+    /// Under the lock, since a proxy drops the connections of a process that it doesn't know yet.
+    pub fn spawn(&self, node: usize, command: &mut Command) -> std::io::Result<Child> {
+        let mut state = self.state.lock();
+        command.spawn().inspect(|child| _ = state.pids.insert(node, child.id()))
     }
 
     pub fn cut(&self, from: usize, to: usize) {
