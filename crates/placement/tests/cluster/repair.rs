@@ -92,7 +92,8 @@ fn a_repair_stops_where_it_would_fill_a_disk_past_85_percent() {
     approve(&mut cluster, "z1");
     cluster.run(400);
     let status = cluster.status();
-    assert!((83..=85).contains(&fullest_percent(&cluster)), "{}%", fullest_percent(&cluster));
+    // Three of those percent are kept for the log's free blocks.
+    assert!((80..=82).contains(&fullest_percent(&cluster)), "{}%", fullest_percent(&cluster));
     assert!(status.repair_holds.no_room && status.repair_seconds_left.is_none(), "{:?}", status.repair_holds);
 }
 
