@@ -78,3 +78,8 @@ On real nodes and a busy machine, the second row then took the others' p99 to 3 
 
 The others had got hungry only nine ticks after the import, so their rations soon differed by a tenth. Finished writes alone gave too low a speed, and two tenants then got only 84% of the disks. So running jobs count for half.
 With 4 s, one of two greedy tenants got under 35% in 4 of 16 runs, since each new leader grants that time again. With 2.5 s none did, and the 60% still got out in all of 8.
+
+**What is left.** On twelve slow disks, before those last two changes, the others' p99 was 99 ms in one run. In three more beside two other trials on the same four cores it was 1,285, 294 and 210, and in the first of those one save got 503.
+The import got 29 to 34% of what looks spare. With both changes, one of three runs on reference disks still had a p99 of 1.6 s for puts, and 23 ms for gets. So the others were held, presumably as the hungriest. Neither is traced.
+
+Bulk work's ration went from 20 to 40 ms, to give it more. It got 61 to 71%, against 73 and 81 before. So the ration is probably not its limit. Its pace stays, as nothing else sees links and processors.

@@ -66,3 +66,15 @@ A leader hands over all its ranges once both followers have an entry that its ow
 - The followers must have the entry, so disks that stall together move nothing.
 
 **Deleted:** the forwarder's own window and wait, the queue in `admission.rs`, and the places in line that dates carried.
+
+## Late refusals
+
+Only 61 to 74% of a surge's refusals came within 100 ms. The front ends pass on 32 MiB at a time, so the rest waited unread, where no scheduler saw them. These are runs of `surge-2-http` on four busy cores.
+
+| The line for memory | Refused in 100 ms |
+|---|---|
+| Passes everything on to the scheduler | Not built. A fixed crowd of large uploads would get 429 after it had sent its bodies |
+| Once it has grown, refuses what the store's mean speed would not answer in time | 55, 74%. The store's quick refusals counted as speed |
+| **Goes by the store's slowest answer too** | 92% |
+
+A fixed crowd's line stands and a surge's grows, so only a line that has grown by a sixth is refused. It knows nothing of tenants.

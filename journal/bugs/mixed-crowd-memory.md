@@ -92,3 +92,7 @@ In a crowd, a request with a very long head can wait, or get 429.
 | `bodies_get_less_while_the_node_is_short_of_memory` in `crates/gate/src/budget/tests.rs` | The smaller budget |
 | The two stories `a_node_that_is_short_of_memory_closes_...` | Which scans are closed |
 | `only_so_many_requests_with_long_heads_are_under_way_and_others_go_on` in `crates/http/tests/limits.rs` | Long heads |
+
+## Since then
+
+At 56615370, a release build on 32 cores held 436, 449 and 463 MiB, at 209,000, 154,000 and 197,000 answers. Those are the rates at which it used to fail, and more. The limits still add up to over 512 MiB.
