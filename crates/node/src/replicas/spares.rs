@@ -29,21 +29,23 @@ pub(super) fn discard(store: &mut Store, at: usize) {
     store.discard(place);
 }
 
-/// The first blobs that are missing, with their keys. A batch may have moved a spare's value to any of those.
-fn wanted_anywhere(store: &Store) -> Result<BTreeMap<Version, Key>> {
+/// The first blobs that are missing, with their keys, and whether those are all. A batch may have moved a spare's value to any of those.
+fn wanted_anywhere(store: &Store) -> Result<(BTreeMap<Version, Key>, bool)> {
     const MOST_KEYS: usize = 256;
     let mut wanted = BTreeMap::new();
-    for key in store.needing_repair(&Span::all(), if store.spares().is_empty() { 0 } else { MOST_KEYS })? {
+    let keys = store.needing_repair(&Span::all(), if store.spares().is_empty() { 0 } else { MOST_KEYS })?;
+    let are_all = keys.len() < MOST_KEYS;
+    for key in keys {
         let record = store.view().item(&key)?;
         wanted.extend(record.iter().flat_map(|it| it.locate_missing(&key)).map(|blob| (blob.version, blob.key)));
     }
-    Ok(wanted)
+    Ok((wanted, are_all))
 }
 
 /// Gives spares to the keys that wait for them, and discards those that are known to be unwanted.
 pub fn reuse(replicas: &mut Replicas, env: &mut Env) -> Result<()> {
     let store = env.store.writable(replicas.custody);
-    let wanted = wanted_anywhere(store)?;
+    let (wanted, are_all) = wanted_anywhere(store)?;
     for (at, key, version) in list(store) {
         let key = match super::intents::locate(store.view(), &key, version, true)? {
             Some(blob) => blob.key,
@@ -53,7 +55,8 @@ pub fn reuse(replicas: &mut Replicas, env: &mut Env) -> Result<()> {
             store.view().item(&key)?.filter(|old| old.locate_missing(&key).any(|blob| blob.version == version));
         // After a move and a split, the key that wants it may be in a range that has yet to be copied.
         let shows_all = |own: &Replica| {
-            own.is_complete() && (own.stamps.last_move == Stamp(0) || replicas.iter().all(Replica::is_complete))
+            own.is_complete()
+                && (own.stamps.last_move == Stamp(0) || (are_all && replicas.iter().all(Replica::is_complete)))
         };
         match (waiting, replicas.owner(&key).map(shows_all)) {
             (Some(old), _) => {

@@ -56,8 +56,8 @@ fn with_no_log() -> Shape {
     shape
 }
 
-#[test]
-fn a_follower_that_never_applied_a_put_keeps_the_last_copy_of_its_value_though_that_has_been_moved() {
+/// So many other values have no intact copy meanwhile.
+fn keep_a_moved_spare(unreadable: usize) {
     tell(with_no_log(), |cluster| {
         let [leader, holder, absent] = members(cluster, "a");
         cluster.kill(absent);
@@ -71,14 +71,35 @@ fn a_follower_that_never_applied_a_put_keeps_the_last_copy_of_its_value_though_t
         let moved = cluster.transfer(Action::Move, &key("a"), (written, &bytes), &key("b"));
         applied(cluster.call(leader, batch(vec![moved])));
         cluster.sleep(secs(10));
+        let others = Vec::from_iter((0..unreadable).map(|number| format!("a{number}")));
+        for name in &others {
+            let put = cluster.write(name, Some(9000));
+            let bytes = put.change.body().unwrap().bytes().clone();
+            version(cluster.call(leader, Request::Write(put)));
+            for node in [leader, absent] {
+                assert!(cluster.machines[node].media().damage_value(&mut cluster.dice, &bytes) > 0);
+            }
+        }
         // Or the others might get it from its log first.
         cluster.script.censor =
             Some(Box::new(move |_, to, it| to == holder && matches!(it, Message::Call { op: Op::Fetch(_), .. })));
         cluster.start(holder);
         cluster.sleep(secs(10));
         cluster.script.censor = None;
+        others.iter().for_each(|name| _ = cluster.delete(leader, name).unwrap());
+        cluster.sleep(secs(others.len().min(5) as u64));
         version(cluster.get(leader, "b"));
     });
+}
+
+#[test]
+fn a_follower_that_never_applied_a_put_keeps_the_last_copy_of_its_value_though_that_has_been_moved() {
+    keep_a_moved_spare(0);
+}
+
+#[test]
+fn a_follower_keeps_the_last_copy_of_a_moved_value_while_it_lacks_hundreds_of_others() {
+    keep_a_moved_spare(300);
 }
 
 #[test]
