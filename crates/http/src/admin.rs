@@ -115,18 +115,7 @@ impl Api {
             }
             folders.extend(&barred);
             let (key, change) = (forgotten_folders_key(), put(format::encode(&folders)));
-            call.service
-                .call(Request::Write(Write {
-                    key,
-                    change,
-                    condition,
-                    idempotency_key: None,
-                    permit: None,
-                    options: None,
-                    brief: None,
-                    keep: None,
-                }))
-                .await?;
+            call.service.call(Request::Write(Write::new(key, change, condition))).await?;
         }
     }
 
@@ -171,16 +160,7 @@ impl Api {
     }
 
     async fn change(&self, call: &Call, key: Key, change: Change) -> Result<Reply, Failure> {
-        let write = Write {
-            key,
-            change,
-            condition: Default::default(),
-            idempotency_key: None,
-            permit: None,
-            options: None,
-            brief: None,
-            keep: None,
-        };
+        let write = Write::new(key, change, Default::default());
         crate::kv::commit(&self.large(call), write).await?;
         Ok(body::empty(StatusCode::NO_CONTENT))
     }

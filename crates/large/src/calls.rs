@@ -63,16 +63,7 @@ impl Store {
     }
 
     pub async fn write(&self, key: &Key, change: Change, condition: Condition) -> Result<Outcome, Error> {
-        let write = Write {
-            key: key.clone(),
-            change,
-            condition,
-            idempotency_key: None,
-            permit: None,
-            options: None,
-            brief: None,
-            keep: None,
-        };
+        let write = Write::new(key.clone(), change, condition);
         match self.0.call(Request::Write(write)).await? {
             Response::Written(outcome) => Ok(outcome),
             other => panic!("a write was answered with {other:?}"),

@@ -60,16 +60,7 @@ impl Wait {
             attributes.insert(self.attribute.into(), count.to_string());
             let change = Change::Put { value: value.clone(), attributes, modified_unix_ms: None, guard: None };
             let condition = Condition::version(item.version);
-            let write = Write {
-                key: key.clone(),
-                change,
-                condition,
-                idempotency_key: None,
-                permit: None,
-                options: None,
-                brief: None,
-                keep: None,
-            };
+            let write = Write::new(key.clone(), change, condition);
             if let Ok(Response::Written(Outcome::Stored { version, .. })) = service.call(Request::Write(write)).await {
                 rounds.version = version;
             }

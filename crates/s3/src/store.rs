@@ -80,17 +80,7 @@ impl Store {
     }
 
     pub async fn change(&self, key: Key, change: Change) -> S3Result<Outcome> {
-        self.write(Write {
-            key,
-            change,
-            condition: Condition::default(),
-            idempotency_key: None,
-            permit: None,
-            options: None,
-            brief: None,
-            keep: None,
-        })
-        .await
+        self.write(Write::new(key, change, Condition::default())).await
     }
 
     /// Sets one attribute of an empty value. False if the key no longer holds `item`.
@@ -98,18 +88,7 @@ impl Store {
         item.attributes.insert(name.into(), text);
         let (change, condition) =
             (put(Value::new(Default::default()), item.attributes), Condition::version(item.version));
-        let outcome = self
-            .write(Write {
-                key,
-                change,
-                condition,
-                idempotency_key: None,
-                permit: None,
-                options: None,
-                brief: None,
-                keep: None,
-            })
-            .await?;
+        let outcome = self.write(Write::new(key, change, condition)).await?;
         Ok(matches!(outcome, Outcome::Stored { .. }))
     }
 

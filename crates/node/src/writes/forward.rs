@@ -45,17 +45,7 @@ impl Forwarder {
 
     pub async fn flush(self: &Arc<Self>, key: Key) -> Served<Response> {
         let condition = Condition::never();
-        self.write(Write {
-            key,
-            change: Change::Delete,
-            condition,
-            idempotency_key: None,
-            permit: None,
-            options: None,
-            brief: None,
-            keep: None,
-        })
-        .await?;
+        self.write(Write::new(key, Change::Delete, condition)).await?;
         Ok(Response::Done)
     }
 

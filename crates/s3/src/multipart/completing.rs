@@ -65,16 +65,7 @@ impl Call<'_> {
             let attributes: Attributes =
                 record.attributes.into_iter().filter(|(name, _)| name != COMPLETING).chain(others).collect();
             let (change, condition) = (put(Value::default(), attributes), Condition::version(record.version));
-            let write = Write {
-                key: upload.record(),
-                change,
-                condition,
-                idempotency_key: None,
-                permit: None,
-                options: None,
-                brief: None,
-                keep: None,
-            };
+            let write = Write::new(upload.record(), change, condition);
             if let Outcome::Stored { .. } = self.store.write(write).await? {
                 let Some(preparation) = preparation else { break };
                 return preparation.undo().await.map_err(failed);
