@@ -44,3 +44,10 @@ The first form added a put's period to the clock of the node that took it. A nod
 ## Roles
 
 A new role between `read-write` and `admin` destroys versions. The other way, a weaker role below `read-write`, would have left every existing key able to erase the history that guards against it.
+
+## Against Ceph's suite
+
+We ran 53 of [s3-tests](https://github.com/ceph/s3-tests) at `5b39871`: those about versions, delete markers and setting lifecycles, but for the ones that need logging, locks, transitions or days to pass. 45 passed.
+Three need ACLs. Four delete on the condition of a size or a time, which the suite marks as failing on Amazon too. One wanted the ETag of `GetObjectAttributes` without quotes, as it now is.
+
+An earlier run showed that one `DeleteObjects` could destroy only one version of each key, since all had the same receipt.
