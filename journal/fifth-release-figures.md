@@ -40,3 +40,12 @@ Three clusters ran side by side, for 10 s.
 |---|---|---|---|---|
 | `documents` | 103.3, 102.4, 103.4 | 1.025 | 301, 303, 303 | 195, 188, 193 |
 | `text-drafts` | 292, 292, 270 | 0.254 | 44, 45, 47 | 248, 246, 243 |
+
+Three clusters of text don't fit on one machine. So text ran again on another VM, one cluster at a time, under the client of `4323f9c2`.
+
+| | Build | MB/s | Written | Put p99, ms | Peak MiB |
+|---|---|---|---|---|---|
+| `autosave` | `4323f9c2` | 862, 839, 842 | 0.088, 0.087, 0.084 | 31, 26, 28 | 384, 376, 378 |
+| | 0.4.0 | 672 | 0.085 | 16 | 347 |
+| `text-drafts` | `4323f9c2` | 406, 416, 405 | 0.252, 0.247, 0.250 | 56, 51, 59 | 270, 254, 257 |
+| | 0.4.0 | 395 | 0.260 | 56 | 269 |
