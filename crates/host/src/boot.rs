@@ -43,6 +43,7 @@ impl Site {
         disk::check_requirements(&self.folder.path)?;
         loop {
             let peers = Peers::new(&self.config, self.tls.clone(), self.began, self.folder.clone());
+            peers.use_thread(crate::peers::LinkThread::start()?);
             let listening = AbortOnDropHandle::new(tokio::spawn(peers.clone().listen(self.listener.clone())));
             let result = self.boot(peers).await;
             listening.abort();

@@ -26,6 +26,7 @@ use turns::Loop;
 pub struct Driver {
     pub inbox: Inbox,
     courier: Courier,
+    peers: Arc<Peers>,
     delivery: Arc<SharedTask<Courier>>,
     ended: oneshot::Receiver<Result<(), oncekv_storage::disk::DiskError>>,
 }
@@ -42,7 +43,7 @@ impl Driver {
     ) -> Result<Self> {
         let (inbox, (outbox, deliveries), (end, ended)) = (Inbox::default(), unbounded_channel(), oneshot::channel());
         peers.set_footing(node.footing());
-        let courier = Courier::new(peers, disk.clone(), inbox.clone(), deliveries)?;
+        let courier = Courier::new(peers.clone(), disk.clone(), inbox.clone(), deliveries)?;
         door.outlook.send_replace(node.outlook());
         let delivery = Arc::new(SharedTask::default());
         let turns = Loop::new(node, disk, inbox.clone(), (outbox, delivery.clone()), began, gather);
@@ -52,14 +53,15 @@ impl Driver {
             let _runtime = runtime.enter();
             end.send(turns.run(&stop, &back_at, &outlook)).ok();
         })?;
-        Ok(Self { courier, delivery, inbox, ended })
+        Ok(Self { courier, peers, delivery, inbox, ended })
     }
 
     /// Returns once the node has stopped or failed.
     pub async fn run(self) -> Result<()> {
         let inbox = self.inbox.clone();
         let _timer = AbortOnDropHandle::new(tokio::spawn(async move { inbox.callers().keep_time().await }));
-        let courier = self.delivery.run(Box::pin(self.courier.deliver_all())).await;
+        let courier =
+            self.peers.among_links(async move { self.delivery.run(Box::pin(self.courier.deliver_all())).await }).await;
         self.ended.await??;
         courier.finish().await;
         Ok(())

@@ -42,7 +42,7 @@ impl Peers {
             let failure = tokio::select! {
                 accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
                     Ok((tcp, from)) => {
-                        let served = self.clone().serve(tcp);
+                        let served = self.among_links(self.clone().serve(tcp));
                         connections.spawn(async move { served.await.with_context(|| format!("from {from}")) });
                         None
                     }
@@ -61,6 +61,8 @@ impl Peers {
     }
 
     async fn serve(self: Arc<Self>, tcp: TcpStream) -> Result<()> {
+        // So that the links' thread hears of its bytes, and not the listener's.
+        let tcp = TcpStream::from_std(tcp.into_std()?)?;
         let greeting = async {
             let mut stream = socket::accept(tcp, self.tls.as_deref()).await?;
             anyhow::Ok((hello::accept(&mut stream).await?, stream))

@@ -7,6 +7,7 @@ mod frame;
 mod hello;
 mod inbound;
 mod kinship;
+mod link_thread;
 mod loss;
 mod names;
 mod outbound;
@@ -15,6 +16,7 @@ mod ranks;
 mod socket;
 
 pub use hello::{Card, Ousting, Refusal, Standing, may_run_format_1, may_run_format_2_or_3};
+pub use link_thread::LinkThread;
 pub use outbound::Link;
 pub use ranks::rank_of_joiner;
 
@@ -65,6 +67,8 @@ pub struct Peers {
     pub formats: watch::Sender<Formats>,
     ousted: SetOnce<Ousting>,
     link_failed: Notify,
+    /// With the runtime whose workers it hands over to.
+    link_thread: std::sync::OnceLock<(Arc<LinkThread>, tokio::runtime::Handle)>,
     /// Room for large messages that have begun to arrive, by lane.
     arriving: [Semaphore; 3],
 }
@@ -116,9 +120,30 @@ impl Peers {
             formats: watch::Sender::new(folder.formats_in_use()),
             folder,
             ousted: SetOnce::new(),
+            link_thread: Default::default(),
             link_failed: Notify::new(),
             arriving: Lane::ALL.map(|_| Semaphore::new(inbound::ARRIVING_BYTES)),
         })
+    }
+
+    pub fn use_thread(&self, thread: Arc<LinkThread>) {
+        self.link_thread.get_or_init(|| (thread, tokio::runtime::Handle::current()));
+    }
+
+    /// On the [`LinkThread`], once there is one.
+    pub fn among_links<F: Future<Output: Send> + Send + 'static>(
+        &self,
+        future: F,
+    ) -> impl Future<Output = F::Output> + use<F> {
+        use futures_util::future::Either;
+        match self.link_thread.get() {
+            Some((thread, _)) => Either::Left(thread.clone().run(future)),
+            None => Either::Right(future),
+        }
+    }
+
+    fn workers(&self) -> tokio::runtime::Handle {
+        self.link_thread.get().map_or_else(tokio::runtime::Handle::current, |(_, workers)| workers.clone())
     }
 
     pub fn card(&self) -> Card {

@@ -147,7 +147,13 @@ impl Link {
             Outlet { queue, backlog, unflushed: None, writer }
         });
         let overflowed = Arc::new(Notify::new());
-        let task = AbortOnDropHandle::new(tokio::spawn(run(peers, to, inbox, receivers, overflowed.clone())));
+        let task = AbortOnDropHandle::new(peers.workers().spawn(peers.among_links(run(
+            peers.clone(),
+            to,
+            inbox,
+            receivers,
+            overflowed.clone(),
+        ))));
         Self { lanes, overflowed, task }
     }
 
