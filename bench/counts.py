@@ -1,7 +1,9 @@
 #!/usr/bin/env python3
-"""Counts what three nodes spend on one operation, stage by stage. A busy machine hardly changes the counts.
+"""Counts what three nodes spend on one operation, stage by stage.
 
 The nodes run under Valgrind's callgrind, with their folders in memory. A library's work goes to the stage that called it.
+With --loop, three nodes without front ends or sockets take turns on one thread, by a clock of their own. Those counts
+don't depend on how busy the machine is. Build that with `cargo build --release -p oncekv-host --example loop_cost`.
 With --native they run at full speed instead, and each kind of thread gives its CPU time and its wake-ups.
 """
 
@@ -43,8 +45,8 @@ STAGES = {
     "requests": "node|placement",
 }
 # These go by the clock, or by checkpoints, which do at Valgrind's pace. So their cost for an operation says little.
-TIMED = re.compile(r"tick|cleanup|heckpoint|Frozen|index::(folder|merge)|node::cluster|placement|watch_over")
-ALLOCATES = re.compile(r"_rjem_(malloc|mallocx|calloc|realloc|rallocx)$")
+TIMED = re.compile(r"tick|cleanup|heckpoint|Frozen|index::(folder|merge)|node::cluster|placement|watch_over|send_request")
+ALLOCATES = re.compile(r"(_rjem_(malloc|mallocx|calloc|realloc|rallocx)|.*::__rust_(alloc|alloc_zeroed|realloc))$")
 COPIES = re.compile(r"__mem(cpy|move)_")
 # Valgrind offers no wider store, and the tunable keeps glibc from `rep movsb`, which it would count byte by byte.
 STORE_BYTES = 32
@@ -85,6 +87,8 @@ def stage_of(callers: list[str]) -> str:
     if any(map(TIMED.search, callers)):
         return "timed"
     for function in callers:
+        if "over_the_wire" in function:
+            return "links"
         if "oncekv_" in function:
             for stage, modules in STAGES.items():
                 if re.search(rf"oncekv_({modules})\b", function):
@@ -115,20 +119,41 @@ def read_dump(path: Path) -> Iterator[tuple[list[str], Counter[str]]]:
             yield current["fn"], Counter({"instructions": cost["Ir"], "bytes_copied": copied, calls: cost["sysCount"]})
 
 
+def instrument(pid: int, is_end: bool) -> None:
+    order = "off" if is_end else "on"
+    subprocess.run(["vgdb", f"--pid={pid}", "instrumentation", order], check=True, capture_output=True)
+
+
 def count(options: argparse.Namespace, case: str, folder: Path) -> None:
     def mark(_client: int, is_end: bool) -> None:
         for pid in pids:
-            order = "off" if is_end else "on"
-            subprocess.run(["vgdb", f"--pid={pid}", "instrumentation", order], check=True, capture_output=True)
+            instrument(pid, is_end)
 
     wrapper = f"{CALLGRIND} {COUNTED} --callgrind-out-file={folder}/%p.out {'--cache-sim=yes' * options.copies}"
     with cluster(options, folder, wrapper.split()) as pids:
         load = f"--load=8MB --workers={options.workers or 32} --duration={options.seconds or 15}s"
         operations, _ = drive(options, f"{CASES[case].format(sessions=100, text=options.text)} {load}", mark)
+    show_counts(options, case, [folder / f"{pid}.out" for pid in pids], operations)
+
+
+def count_loop(options: argparse.Namespace, case: str, folder: Path) -> None:
+    operations, dump = 5000, folder / "loop.out"
+    wrapper = f"{CALLGRIND} {COUNTED} --callgrind-out-file={dump} {'--cache-sim=yes' * options.copies}"
+    words = [*wrapper.split(), options.loop, str(folder), case, str(operations), str(options.workers or 24)]
+    with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as nodes:
+        assert nodes.stdin and nodes.stdout
+        for is_end in (False, True):
+            nodes.stdout.readline()
+            instrument(nodes.pid, is_end)
+            nodes.stdin.write(b"\n")
+    show_counts(options, case, [dump], operations)
+
+
+def show_counts(options: argparse.Namespace, case: str, dumps: list[Path], operations: int) -> None:
     stages: Table = defaultdict(Counter)
     functions: Table = defaultdict(Counter)
-    for pid in pids:
-        for callers, cost in read_dump(folder / f"{pid}.out"):
+    for dump in dumps:
+        for callers, cost in read_dump(dump):
             if (stage := stage_of(callers)) != "timed":
                 stages[stage].update(cost)
                 functions[next((it for it in callers if "oncekv_" in it), callers[0])].update(cost)
@@ -181,12 +206,13 @@ def main() -> None:
     parser.add_argument("--seconds", type=int)
     parser.add_argument("--functions", type=int, metavar="N", help="also list our N dearest functions")
     parser.add_argument("--copies", action="store_true", help="count the bytes copied too, which is slower")
+    parser.add_argument("--loop", nargs="?", const="target/release/examples/loop_cost", metavar="PROGRAM")
     parser.add_argument("--native", action="store_true")
     parser.add_argument("--rate", type=int, help="with --native: operations a second, for a part load")
     options = parser.parse_args()
     for case in options.cases:
         with tempfile.TemporaryDirectory(prefix="oncekv-", dir="/dev/shm") as folder:
-            (time_threads if options.native else count)(options, case, Path(folder))
+            (time_threads if options.native else count_loop if options.loop else count)(options, case, Path(folder))
 
 
 if __name__ == "__main__":

@@ -1,13 +1,13 @@
-//! Measures what one save costs a node's loop, which is the one thing that more cores don't help.
+//! Measures what an operation costs three nodes from the door inwards: their loops, messages and jobs.
 //!
 //! ```sh
-//! cargo run --release -p oncekv-host --example loop_cost -- DIR random|autosave|edits SAVES
+//! cargo run --release -p oncekv-host --example loop_cost -- DIR put|keyed|autosave|edit|get OPERATIONS PER_TURN < /dev/null
 //! ```
 //!
-//! Three real nodes, with their real index, take turns on one thread, by a clock that it advances itself. So every run
-//! does the same work, and `valgrind --tool=callgrind --toggle-collect='*measured_turn*'` counts it exactly.
-//! `random` sends 8 KiB to each key's leader from 512 writers. `autosave` sends edited text to any node from 128.
-//! `edits` sends patches of 330 bytes as `random` sends values.
+//! Three real nodes, with their real index, take turns on one thread, by a clock that it advances itself. Before each round of turns,
+//! `PER_TURN` requests arrive at their keys' leaders. So every run does the same work, however busy the machine is.
+//!
+//! It waits for a line of input before and after the operations, so that `bench/counts.py --loop` can count just those.
 
 use anyhow::{Result, bail};
 use oncekv_host::disk::{DiskId, RealDisk};
@@ -27,11 +27,13 @@ use std::{
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const STEP: Duration = Duration::from_micros(500);
+/// Between two requests.
+const GAP: Duration = Duration::from_micros(40);
+const START: Now = Now { moment: Moment(Duration::ZERO), unix_ms: 1_800_000_000_000 };
 const KEYS: u64 = 20_000;
 const CAPACITY_BYTES: u64 = 4 << 30;
-/// So that the keys make about as many ranges as fill a disk of that capacity.
-const RANGE_BYTES: u64 = 4 << 20;
+/// So that the keys make a few dozen ranges.
+const RANGE_BYTES: u64 = 8 << 20;
 
 struct Member {
     id: NodeId,
@@ -44,10 +46,9 @@ struct Cluster {
     members: Vec<Member>,
     now: Now,
     tick_at: Moment,
-    open_requests: u64,
-    saves: u64,
-    /// Spent in the loops, once it is being measured.
-    spent: Option<Duration>,
+    served: u64,
+    /// In the loops.
+    spent: Duration,
 }
 
 impl Cluster {
@@ -67,15 +68,16 @@ impl Cluster {
                 formats: Formats::at(Format::NEWEST),
             };
             let settings = Settings { range_max_bytes: RANGE_BYTES, ..Settings::new(info.clone(), CAPACITY_BYTES) };
-            let node = Node::open(settings, disk.clone(), start, Now::default())?;
+            let node = Node::open(settings, disk.clone(), start, START)?;
             members.push(Member { id: info.id(), node, disk, events: Vec::new() });
         }
-        Ok(Self { members, now: Now::default(), tick_at: Moment::default(), open_requests: 0, saves: 0, spent: None })
+        Ok(Self { members, now: START, tick_at: Moment::default(), served: 0, spent: Duration::ZERO })
     }
 
     /// One turn of each loop. What it sends or starts is there for the next.
-    fn step(&mut self) -> Result<()> {
-        self.now.moment = self.now.moment + STEP;
+    fn step(&mut self, time: Duration) -> Result<()> {
+        self.now.moment = self.now.moment + time;
+        self.now.unix_ms = START.unix_ms + self.now.moment.0.as_millis() as u64;
         if self.now.moment >= self.tick_at {
             self.tick_at = self.now.moment + TICK;
             self.members.iter_mut().for_each(|member| member.events.push(Event::Tick));
@@ -83,12 +85,9 @@ impl Cluster {
         let mut all_effects = Vec::new();
         for member in &mut self.members {
             let began = Instant::now();
-            all_effects.push(if self.spent.is_some() {
-                measured_turn(member, self.now)
-            } else {
-                turn(member, self.now)
-            }?);
-            self.spent = self.spent.map(|spent| spent + began.elapsed());
+            member.events.drain(..).try_for_each(|event| member.node.handle(self.now, event))?;
+            all_effects.push(member.node.flush(self.now)?);
+            self.spent += began.elapsed();
         }
         for (at, effects) in all_effects.into_iter().enumerate() {
             effects.into_iter().try_for_each(|effect| self.carry_out(at, effect))?;
@@ -99,10 +98,7 @@ impl Cluster {
     fn carry_out(&mut self, at: usize, effect: Effect) -> Result<()> {
         let member = &mut self.members[at];
         match effect {
-            Effect::Reply { answer, .. } => {
-                self.open_requests -= 1;
-                self.saves += u64::from(answer.is_ok());
-            }
+            Effect::Reply { answer, .. } => self.served += u64::from(answer.is_ok()),
             Effect::Send { to, message } => {
                 if let Some(bytes) = message.counted_bytes() {
                     member.events.push(Event::Drained { peer: to, lane: message.lane(), bytes });
@@ -127,64 +123,68 @@ impl Cluster {
     }
 }
 
-fn turn(member: &mut Member, now: Now) -> Result<Vec<Effect>> {
-    member.events.drain(..).try_for_each(|event| member.node.handle(now, event))?;
-    Ok(member.node.flush(now)?)
-}
-
 #[inline(never)]
-fn measured_turn(member: &mut Member, now: Now) -> Result<Vec<Effect>> {
-    std::hint::black_box(turn(member, now))
-}
-
 fn over_the_wire(message: Message) -> Result<Message> {
     let (head, values) = message.encode();
     Ok(Partial::decode(&head)?.finish(values.iter().map(|value| bytes::Bytes::copy_from_slice(value)).collect())?)
 }
 
-struct Writers {
-    is_text: bool,
-    sends_edits: bool,
+#[derive(Clone, Copy, PartialEq)]
+enum Workload {
+    /// 8 KiB of noise, under a brief key, as our clients send it.
+    Put,
+    /// The same under an idempotency key that leaves a receipt.
+    Keyed,
+    /// 8 KiB of text, a little changed.
+    Autosave,
+    /// A patch of 330 bytes to such a text.
+    Edit,
+    Get,
+}
+
+struct Clients {
+    workload: Workload,
     rng: StdRng,
+    noise: Vec<u8>,
     texts: BTreeMap<u64, Vec<u8>>,
     sent: u64,
 }
 
-impl Writers {
-    fn keep_busy(&mut self, cluster: &mut Cluster) {
-        let routes = cluster.members[0].node.routes();
-        while cluster.open_requests < if self.is_text && !self.sends_edits { 128 } else { 512 } {
-            self.sent += 1;
-            let number = if self.sent <= KEYS { self.sent - 1 } else { self.rng.random_range(0..KEYS) };
-            let key = Key::new(Space::User, &format!("u{:08}/f{}/d{:02}", number / 100, number / 20 % 5, number % 20));
-            let leader = routes.find(&key).and_then(|route| route.leader).filter(|_| !self.is_text || self.sends_edits);
-            let at = cluster.members.iter().position(|member| Some(member.id) == leader);
-            let change = match self.sends_edits && self.sent > KEYS {
-                true => Change::Patch(self.patch()),
-                false => Change::Put {
-                    value: self.value(number),
-                    attributes: Attributes::new(),
-                    modified_unix_ms: None,
-                    guard: None,
-                },
-            };
-            let write = Write {
-                key,
-                change,
-                condition: Condition::default(),
-                idempotency_key: None,
-                permit: None,
-                options: None,
-                brief: None,
-            };
-            let request = Event::Request {
-                id: RequestId(self.sent),
-                arrival: oncekv_types::Arrival { sent_after: cluster.now.moment, ..Default::default() },
-                request: Request::Write(write),
-            };
-            cluster.members[at.unwrap_or(self.sent as usize % 3)].events.push(request);
-            cluster.open_requests += 1;
+impl Clients {
+    fn run(&mut self, cluster: &mut Cluster, operations: u64, per_turn: u32) -> Result<()> {
+        let (end, routes) = (cluster.served + operations, cluster.members[0].node.routes());
+        while cluster.served < end {
+            (0..per_turn).for_each(|_| self.send_request(cluster, &routes));
+            cluster.step(GAP * per_turn)?;
         }
+        Ok(())
+    }
+
+    /// `bench/counts.py` leaves out what has this name.
+    #[inline(never)]
+    fn send_request(&mut self, cluster: &mut Cluster, routes: &RouteTable) {
+        self.sent += 1;
+        let is_loaded = self.sent > KEYS;
+        let number = if is_loaded { self.rng.random_range(0..KEYS) } else { self.sent - 1 };
+        let key = Key::new(Space::User, &format!("u{:08}/f{}/d{:02}", number / 100, number / 20 % 5, number % 20));
+        let leader = routes.find(&key).and_then(|route| route.leader);
+        let at = cluster.members.iter().position(|member| Some(member.id) == leader).unwrap_or(0);
+        let request = match self.workload {
+            Workload::Get if is_loaded => Request::GetWithin { key, room_bytes: 64 << 10, range: None, receipt: None },
+            Workload::Edit if is_loaded => {
+                Request::Write(Write::new(key, Change::Patch(self.patch()), Condition::default()))
+            }
+            _ => {
+                let (value, attributes) = (self.value(number), Attributes::new());
+                let put = Change::Put { value, attributes, modified_unix_ms: None, guard: None };
+                let idempotency_key = Some(format!("{:032x}", self.rng.random::<u128>()));
+                let brief = Brief { unix_ms: cluster.now.unix_ms, is_again: false };
+                let brief = (self.workload != Workload::Keyed).then_some(brief);
+                Request::Write(Write { idempotency_key, brief, ..Write::new(key, put, Condition::default()) })
+            }
+        };
+        let arrival = Arrival { sent_after: cluster.now.moment, ..Arrival::default() };
+        cluster.members[at].events.push(Event::Request { id: RequestId(self.sent), arrival, request });
     }
 
     fn patch(&mut self) -> Patch {
@@ -194,9 +194,8 @@ impl Writers {
     }
 
     fn value(&mut self, number: u64) -> Value {
-        let mut noise = vec![0; 8192];
-        self.rng.fill(&mut noise[..]);
-        if !self.is_text {
+        let noise = self.noise[self.rng.random_range(0..self.noise.len() - 8192)..][..8192].to_vec();
+        if !matches!(self.workload, Workload::Autosave | Workload::Edit) {
             return Value::new(noise.into());
         }
         let letters = |noise: &[u8]| Vec::from_iter(noise.iter().map(|byte| b'a' + byte % 16));
@@ -209,34 +208,34 @@ impl Writers {
 
 fn main() -> Result<()> {
     let arguments = Vec::from_iter(env::args().skip(1));
-    let [folder, workload, saves] = &arguments[..] else { bail!("usage: loop_cost DIR random|autosave|edits SAVES") };
-    let folder = tempfile::tempdir_in(folder)?;
+    let [folder, workload, operations, per_turn] = &arguments[..] else {
+        bail!("usage: loop_cost DIR put|keyed|autosave|edit|get OPERATIONS PER_TURN")
+    };
+    let workload = match &workload[..] {
+        "put" => Workload::Put,
+        "keyed" => Workload::Keyed,
+        "autosave" => Workload::Autosave,
+        "edit" => Workload::Edit,
+        "get" => Workload::Get,
+        other => bail!("there is no workload {other}"),
+    };
+    let (folder, mut rng) = (tempfile::tempdir_in(folder)?, StdRng::seed_from_u64(1));
     let mut cluster = Cluster::found(folder.path())?;
-    let mut writers = Writers {
-        is_text: workload != "random",
-        sends_edits: workload == "edits",
-        rng: StdRng::seed_from_u64(1),
-        texts: BTreeMap::new(),
-        sent: 0,
-    };
-    let mut save = |cluster: &mut Cluster, saves: u64| {
-        cluster.saves = 0;
-        while cluster.saves < saves {
-            writers.keep_busy(cluster);
-            cluster.step()?;
-        }
-        anyhow::Ok(())
-    };
-    save(&mut cluster, KEYS)?;
-    // Placement splits the ranges meanwhile, and spreads their leaders.
-    (0..60_000).try_for_each(|_| cluster.step())?;
-    save(&mut cluster, KEYS)?;
-    eprintln!("measuring");
-    cluster.spent = Some(Duration::ZERO);
-    save(&mut cluster, saves.parse()?)?;
-    let microseconds = cluster.spent.unwrap_or_default().as_secs_f64() * 1e6 / 3.0 / cluster.saves as f64;
+    let noise = Vec::from_iter((0..1 << 20).map(|_| rng.random::<u8>()));
+    let mut clients = Clients { workload, rng, noise, texts: BTreeMap::new(), sent: 0 };
+    // After each load, placement splits the ranges and spreads their leaders, and cleanup comes to rest.
+    for load in [0, KEYS, KEYS] {
+        clients.run(&mut cluster, load, 64)?;
+        (0..6000).try_for_each(|_| cluster.step(TICK / 10))?;
+    }
+    println!("ready");
+    std::io::stdin().read_line(&mut String::new())?;
+    (cluster.served, cluster.spent) = (0, Duration::ZERO);
+    clients.run(&mut cluster, operations.parse()?, per_turn.parse()?)?;
+    let microseconds = cluster.spent.as_secs_f64() * 1e6 / 3.0 / cluster.served as f64;
     let ranges = cluster.members[0].node.routes().iter().count();
-    println!("{microseconds:.2} µs of each loop for each of {} saves, in {ranges} ranges", cluster.saves);
+    println!("{microseconds:.2} µs of each loop for each of {} operations, in {ranges} ranges", cluster.served);
+    std::io::stdin().read_line(&mut String::new())?;
     for member in cluster.members {
         member.disk.set_witness(None)?;
         member.disk.close();

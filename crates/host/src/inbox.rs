@@ -9,6 +9,8 @@ use std::{sync::Arc, time::Instant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
 const LANE_BYTES: u64 = 16 << 20;
+/// So much is worth a turn, even if more is arriving.
+const ANNOUNCED_BYTES: u64 = 256 << 10;
 
 /// A peer's message holds its share of the queue until the node has taken it.
 pub type Input = (Event, Option<OwnedSemaphorePermit>);
@@ -28,9 +30,25 @@ struct Shared {
 #[derive(Default)]
 struct Queue {
     inputs: Vec<Input>,
-    /// Whether any of them is worth a turn of its own.
-    is_due: bool,
+    /// Clients' requests, and what must follow those.
+    requests: Vec<Input>,
+    /// That of the most urgent input.
+    due: Due,
+    /// Of peers' messages that are not due yet.
+    delivered_bytes: u64,
+    /// The loop sleeps, and must be woken for what is at least this urgent.
+    wakes_for: Option<Due>,
     is_closed: bool,
+}
+
+/// When an input is worth a turn.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Due {
+    #[default]
+    Never,
+    /// When the loop next takes requests.
+    Soon,
+    Now,
 }
 
 impl Default for Inbox {
@@ -42,25 +60,49 @@ impl Default for Inbox {
 }
 
 impl Inbox {
-    fn push(&self, input: Input, is_due: bool) {
+    fn change(&self, change: impl FnOnce(&mut Queue) -> Due) {
         let mut queue = self.0.queue.lock();
         if queue.is_closed {
             return;
         }
-        queue.inputs.push(input);
-        if is_due && !std::mem::replace(&mut queue.is_due, true) {
+        let due = change(&mut queue);
+        queue.due = queue.due.max(due);
+        if queue.wakes_for.take_if(|least| due >= *least).is_some() {
             drop(queue);
             self.0.input_came.notify_one();
         }
     }
 
-    /// Swaps all that waits for the empty `taken`, as soon as any is due, or at the deadline. False once it is closed.
-    pub fn take(&self, taken: &mut Vec<Input>, deadline: Instant) -> bool {
-        let mut queue = self.0.queue.lock();
-        self.0.input_came.wait_while_until(&mut queue, |queue| !queue.is_due && !queue.is_closed, deadline);
+    fn push(&self, event: Event, due: Due) {
+        self.change(|queue| {
+            let is_request = matches!(event, Event::Request { .. } | Event::Left(_));
+            (if is_request { &mut queue.requests } else { &mut queue.inputs }).push((event, None));
+            due
+        });
+    }
+
+    /// Swaps what waits for the empty `taken`, as soon as any is due, or at the deadline. Requests gather until `requests_at`.
+    /// Returns how many of those it took, or `None` once it is closed.
+    pub fn take(&self, taken: &mut Vec<Input>, deadline: Instant, requests_at: Option<Instant>) -> Option<usize> {
+        let (mut queue, mut now) = (self.0.queue.lock(), Instant::now());
+        let gathers = loop {
+            let (least, until) = match requests_at.filter(|&at| now < at) {
+                Some(at) => (Due::Now, at.min(deadline)),
+                None => (Due::Soon, deadline),
+            };
+            if queue.due >= least || queue.is_closed || now >= deadline {
+                break least == Due::Now;
+            }
+            queue.wakes_for = Some(least);
+            self.0.input_came.wait_until(&mut queue, until);
+            (queue.wakes_for, now) = (None, Instant::now());
+        };
         std::mem::swap(&mut queue.inputs, taken);
-        queue.is_due = false;
-        !queue.is_closed
+        let requests = if gathers { 0 } else { queue.requests.len() };
+        taken.extend(queue.requests.drain(..requests));
+        queue.due = if queue.requests.is_empty() { Due::Never } else { Due::Soon };
+        queue.delivered_bytes = 0;
+        (!queue.is_closed).then_some(requests)
     }
 
     pub fn callers(&self) -> &Callers {
@@ -74,28 +116,41 @@ impl Inbox {
     }
 
     pub fn post(&self, event: Event) {
-        self.push((event, None), true);
+        self.push(event, Due::Now);
+    }
+
+    /// It may wait for as long as a request would.
+    pub fn post_soon(&self, event: Event) {
+        self.push(event, Due::Soon);
     }
 
     /// For the node's next turn, whenever that comes.
     pub fn leave(&self, event: Event) {
-        self.push((event, None), false);
+        self.push(event, Due::Never);
     }
 
     pub fn call(&self, arrival: Arrival, request: Request) -> (RequestId, oneshot::Receiver<Answer>) {
         let (id, answer) = self.0.callers.add();
-        self.post(Event::Request { id, arrival, request });
+        self.post_soon(Event::Request { id, arrival, request });
         (id, answer)
     }
 
-    /// Waits for room, which holds back the connection that the message came from.
+    /// Waits for room, which holds back the connection that the message came from. [`Inbox::announce_delivered`] must follow.
     pub async fn deliver(&self, from: NodeId, lane: Lane, message: Message, weight_bytes: u64) {
         if lane == Lane::Log && !*self.0.wants_log.borrow() {
             let _ = self.0.wants_log.subscribe().wait_for(|&wanted| wanted).await;
         }
         let share = weight_bytes.clamp(1, LANE_BYTES) as u32;
         let permit = self.0.room[lane as usize].clone().acquire_many_owned(share).await.ok();
-        self.push((Event::Message { from, message }, permit), true);
+        self.change(|queue| {
+            queue.inputs.push((Event::Message { from, message }, permit));
+            queue.delivered_bytes += u64::from(share);
+            if queue.delivered_bytes >= ANNOUNCED_BYTES { Due::Now } else { Due::Never }
+        });
+    }
+
+    pub fn announce_delivered(&self) {
+        self.change(|queue| if queue.delivered_bytes > 0 { Due::Now } else { Due::Never });
     }
 
     pub fn set_wants_log(&self, wanted: bool) {

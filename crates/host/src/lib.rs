@@ -51,6 +51,12 @@ use tokio::{
 use tokio_util::sync::{CancellationToken, DropGuard};
 use uptime::Uptime;
 
+fn x(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |it| it.parse().unwrap())
+}
+static X_HELP: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| x("X_HELP", 65536));
+static X_GATHER: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| x("X_GATHER", 0));
+
 /// A running node. Dropping it begins a clean stop.
 pub struct Host {
     door: Arc<Door>,

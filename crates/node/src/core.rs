@@ -112,8 +112,10 @@ impl Core {
     }
 
     pub fn handle(&mut self, now: Now, event: Event) -> Result<()> {
-        self.cx.with(|replicas, env| recovery::notice_pause(replicas, env, now));
-        self.cx.env(|env| env.set_now(now));
+        self.cx.with(|replicas, env| {
+            recovery::notice_pause(replicas, env, now);
+            env.set_now(now);
+        });
         match event {
             Event::Request { id, arrival, request } => self.requests.on_request(id, arrival, request),
             Event::Left(id) => self.requests.on_left(id),
@@ -262,6 +264,7 @@ impl Core {
         services.fills.on_tick(replicas);
         services.coordination.on_tick(replicas, env)?;
         self.requests.on_tick(now);
+        env.read_rounds.on_tick();
         env.waiters.on_tick(now);
         Ok(())
     }

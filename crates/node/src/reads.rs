@@ -10,6 +10,7 @@
 //! A batch may have committed elsewhere while a key here still has its intent. So a get asks, and if so waits until that is resolved.
 
 pub mod locks;
+mod rounds;
 
 use crate::{
     cx::Cx,
@@ -18,13 +19,13 @@ use crate::{
     recovery::ValueRepair,
     replicas::{Replicas, lost_receipts, receipts, settle},
     routing::Router,
-    task::{FIND_WITHIN, Served, survive},
+    task::Served,
 };
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::future::{Either, ready};
 use oncekv_replication::{Surroundings, confirmed_commit};
 use oncekv_storage::Located;
 use oncekv_types::{ByteRange, Error, Item, Key, NodeId, RangeId, Response, Span, Value};
-use oncekv_wire::{Op, ReadState, Refusal, Reply};
+use oncekv_wire::{ReadState, Refusal, Reply};
 
 /// This node's part in confirming a read.
 pub fn read_state(replicas: &Replicas, range: RangeId) -> Option<ReadState> {
@@ -37,31 +38,33 @@ pub fn answer_state(replicas: &Replicas, range: RangeId) -> Result<Reply, Refusa
     read_state(replicas, range).map(Reply::ReadState).ok_or(Refusal::Elsewhere(None))
 }
 
+/// The same for those of several ranges that have one, in the order given.
+pub fn answer_states(replicas: &Replicas, ranges: Vec<RangeId>) -> Reply {
+    Reply::ReadStates(ranges.into_iter().filter_map(|range| Some((range, read_state(replicas, range)?))).collect())
+}
+
 /// Returns the first range's part of the span. Until the caller's next `await`, the index holds every write to
 /// that part that was committed before this call.
 pub async fn confirm(cx: &Cx, span: &Span) -> Served<Span> {
-    let (range, mut states, asked) = cx.with(|replicas, env| {
+    let (range, commit) = cx.with(|replicas, env| {
         let replica = replicas.serving(&span.start);
         let led = replica.and_then(|replica| Some((replica, replica.group().leader()?)));
         let (replica, leader) = led.ok_or_else(|| env.elsewhere(&span.start))?;
-        let range = replica.range().clone();
+        let (range, own) = (replica.range(), replica.read_state_for(span).map(|state| (env.id, state)));
         let two_suffice = leader != env.id && range.has_quorum(|node| node == leader || node == env.id);
-        let needed = range.voters().filter(|&node| node != env.id && (node == leader || !two_suffice));
-        let asked: Vec<_> = needed.filter(|&node| env.peers.is_up(node)).collect();
-        Served::Ok((range, Vec::from_iter(replica.read_state_for(span).map(|state| (env.id, state))), asked))
+        let is_needed = |&node: &NodeId| node != env.id && (node == leader || !two_suffice) && env.peers.is_up(node);
+        let mut awaited = range.voters().filter(is_needed).peekable();
+        if awaited.peek().is_none() {
+            let commit = confirmed_commit(range, own.as_slice()).ok_or_else(|| env.elsewhere(&span.start))?;
+            return Served::Ok((range.id, Either::Left(ready(Ok(commit)))));
+        }
+        if env.read_rounds.is_empty() {
+            cx.spawn(rounds::run(cx.clone()));
+        }
+        Ok((range.id, Either::Right(env.read_rounds.join(range, leader, own, awaited))))
     })?;
-    let (id, deadline) = (range.id, cx.now() + FIND_WITHIN / 2);
-    let ask = |node| async move { (node, cx.call(node, Op::ReadState(id), deadline).await) };
-    let mut answers: FuturesUnordered<_> = asked.into_iter().map(ask).collect();
-    loop {
-        if let Some(commit) = confirmed_commit(&range, &states) {
-            return cx.with(|replicas, env| settle::current_part(replicas, env, id, span, commit));
-        }
-        let Some((node, answer)) = answers.next().await else { return Err(cx.elsewhere(&span.start)) };
-        if let Some(Reply::ReadState(state)) = survive(answer)? {
-            states.push((node, state));
-        }
-    }
+    let commit = commit.await.map_err(|_| cx.elsewhere(&span.start))?;
+    cx.with(|replicas, env| settle::current_part(replicas, env, range, span, commit))
 }
 
 /// What a get draws on.

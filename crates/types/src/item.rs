@@ -16,6 +16,11 @@ pub fn checksum(bytes: &[u8]) -> u64 {
     crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, bytes)
 }
 
+/// XXH3, for long inputs: it uses the widest vectors that the processor has. Unlike a [`checksum`], it is not linear.
+pub fn hash_bytes(seed: u64, bytes: &[u8]) -> u64 {
+    twox_hash::XxHash3_64::oneshot_with_seed(seed, bytes)
+}
+
 /// The [`checksum`] of earlier bytes, which had this one, and then these. That of no bytes is 0.
 pub fn checksum_after(earlier: u64, bytes: &[u8]) -> u64 {
     // This CRC ends by inverting its state.

@@ -56,7 +56,7 @@ impl Change {
         match self {
             Self::Put { guard: Some(guard), .. } => guard.digest,
             Self::Batch(batch) => Some(batch.digest),
-            _ => self.body().map(|body| xxhash_rust::xxh3::xxh3_64(body.bytes())),
+            _ => self.body().map(|body| crate::hash_bytes(0, body.bytes())),
         }
     }
 

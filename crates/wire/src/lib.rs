@@ -200,6 +200,18 @@ impl Message {
 
     /// Roughly its size on the wire.
     pub fn weight_bytes(&self) -> u64 {
+        /// What an append or its acknowledgement takes beside its entries, and an entry beside its command and value.
+        const HEAD_BYTES: u64 = 80;
+        const ENTRY_BYTES: u64 = 20;
+        if let Self::Group(GroupMessage { body, .. }) = self {
+            let weight =
+                |it: &Entry| ENTRY_BYTES + it.command.len() as u64 + it.value.as_ref().map_or(0, Value::size_bytes);
+            match body {
+                Body::Append { entries, .. } => return HEAD_BYTES + entries.iter().map(weight).sum::<u64>(),
+                Body::Appended { .. } => return HEAD_BYTES,
+                _ => {}
+            }
+        }
         let head_bytes = minicbor::len(self);
         self.values().into_iter().map(Value::size_bytes).sum::<u64>() + head_bytes as u64
     }

@@ -1,10 +1,10 @@
-//! Runs the node: its loop on a thread of its own, fed by the [`Inbox`], and its messages and answers delivered by a
-//! task beside the sockets.
+//! Runs the node: its loop on a thread of its own, fed by the [`Inbox`].
 //!
-//! The loop is the one thing that can't be spread over cores, so it does nothing that another thread can.
+//! The loop is the one thing that can't be spread over cores. So it leaves to other threads all that costs more than waking them.
 
 mod courier;
 mod door;
+mod gathering;
 mod turns;
 
 pub use door::Door;
@@ -14,14 +14,14 @@ use anyhow::Result;
 use courier::Courier;
 use oncekv_node::Node;
 use std::sync::Arc;
-use tokio::sync::{mpsc::unbounded_channel, oneshot};
+use tokio::{runtime::Handle, sync::oneshot};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use turns::Loop;
 
+/// Dropping it ends the loop.
 pub struct Driver {
     pub inbox: Inbox,
-    courier: Courier,
-    ended: oneshot::Receiver<Result<(), oncekv_storage::disk::DiskError>>,
+    ended: oneshot::Receiver<Result<Courier, oncekv_storage::disk::DiskError>>,
 }
 
 impl Driver {
@@ -33,23 +33,32 @@ impl Driver {
         began: Uptime,
         stop: CancellationToken,
     ) -> Result<Self> {
-        let (inbox, (outbox, deliveries), (end, ended)) = (Inbox::default(), unbounded_channel(), oneshot::channel());
+        let (inbox, runtime, (end, ended)) = (Inbox::default(), Handle::current(), oneshot::channel());
         peers.set_footing(node.footing());
-        let courier = Courier::new(peers, disk.clone(), inbox.clone(), deliveries)?;
+        let courier = Courier::new(peers, disk.clone(), inbox.clone())?;
         door.outlook.send_replace(node.outlook());
-        let turns = Loop::new(node, disk, inbox.clone(), outbox, began);
+        let turns = Loop::new(node, disk, inbox.clone(), courier, began);
         let (back_at, outlook) = (door.back_at.clone(), door.outlook.clone());
-        threads::spawn("node", move || _ = end.send(turns.run(&stop, &back_at, &outlook)))?;
-        Ok(Self { courier, inbox, ended })
+        threads::spawn("node", move || {
+            let _runtime = runtime.enter();
+            end.send(turns.run(&stop, &back_at, &outlook)).ok();
+        })?;
+        Ok(Self { inbox, ended })
     }
 
     /// Returns once the node has stopped or failed.
     pub async fn run(mut self) -> Result<()> {
         let inbox = self.inbox.clone();
         let _timer = AbortOnDropHandle::new(tokio::spawn(async move { inbox.callers().keep_time().await }));
-        self.courier.deliver_all().await;
-        self.ended.await??;
-        self.courier.finish().await;
+        let courier = (&mut self.ended).await??;
+        self.inbox.close();
+        courier.finish().await;
         Ok(())
+    }
+}
+
+impl Drop for Driver {
+    fn drop(&mut self) {
+        self.inbox.close();
     }
 }

@@ -1,12 +1,13 @@
 //! The node's loop. Each turn feeds in everything that waits, flushes once, and hands on the effects. So the busier
 //! the node is, the larger its batches become.
 
+use super::{courier::Courier, gathering::Gathering};
 use crate::{disk::RealDisk, inbox::Inbox, uptime::Uptime};
 use oncekv_node::{Effect, Event, Node, Now, TICK};
 use oncekv_storage::disk::DiskError;
 use oncekv_types::Moment;
 use std::{sync::Arc, time::Duration};
-use tokio::sync::{mpsc::UnboundedSender, watch};
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 /// How long a clean stop may take.
@@ -16,21 +17,15 @@ pub struct Loop {
     node: Node,
     disk: Arc<RealDisk>,
     inbox: Inbox,
-    outbox: UnboundedSender<Vec<Effect>>,
+    courier: Courier,
     began: Uptime,
     stop_began: Option<Moment>,
     stopped: bool,
 }
 
 impl Loop {
-    pub fn new(
-        node: Node,
-        disk: Arc<RealDisk>,
-        inbox: Inbox,
-        outbox: UnboundedSender<Vec<Effect>>,
-        began: Uptime,
-    ) -> Self {
-        Self { node, disk, inbox, outbox, began, stop_began: None, stopped: false }
+    pub fn new(node: Node, disk: Arc<RealDisk>, inbox: Inbox, courier: Courier, began: Uptime) -> Self {
+        Self { node, disk, inbox, courier, began, stop_began: None, stopped: false }
     }
 
     /// Returns once the node has stopped or failed, or the inbox has been closed.
@@ -39,12 +34,14 @@ impl Loop {
         stop: &CancellationToken,
         back_at: &watch::Sender<Moment>,
         outlook: &watch::Sender<oncekv_types::Outlook>,
-    ) -> Result<(), DiskError> {
-        let (mut inputs, mut tick_at) = (Vec::new(), Moment::default());
+    ) -> Result<Courier, DiskError> {
+        let (mut inputs, mut tick_at, mut gathering) = (Vec::new(), Moment::default(), Gathering::default());
         while !self.stopped {
             let wake_at = self.node.wake_at().map_or(tick_at, |at| at.min(tick_at));
-            self.stopped = !self.inbox.take(&mut inputs, self.began.instant(wake_at));
+            let requests_at = gathering.until().map(|at| self.began.instant(at));
+            let Some(requests) = self.inbox.take(&mut inputs, self.began.instant(wake_at), requests_at) else { break };
             let now = self.began.now();
+            gathering.on_turn(now, requests);
             for (event, _room) in inputs.drain(..) {
                 // The front ends must know of a format before any report says that this node does.
                 let is_format = matches!(event, Event::FormatsStored(_));
@@ -63,10 +60,11 @@ impl Loop {
             if self.node.back_at() > *back_at.borrow() {
                 back_at.send_replace(self.node.back_at());
             }
-            self.hand_on(effects);
+            self.stopped |= effects.iter().any(|effect| matches!(effect, Effect::Stopped));
+            self.courier.deliver(effects);
             self.inbox.set_wants_log(self.node.wants_log());
         }
-        Ok(())
+        Ok(self.courier)
     }
 
     fn tick(&mut self, now: Now, stop: &CancellationToken) -> Result<(), DiskError> {
@@ -78,13 +76,5 @@ impl Loop {
         }
         self.stopped |= self.stop_began.is_some_and(|began| now.moment - began > STOP_PATIENCE);
         Ok(())
-    }
-
-    /// Waking a thread costs more than most effects do, so the loop wakes only the courier, which wakes the others.
-    fn hand_on(&mut self, effects: Vec<Effect>) {
-        self.stopped |= effects.iter().any(|effect| matches!(effect, Effect::Stopped));
-        if !effects.is_empty() {
-            self.outbox.send(effects).ok();
-        }
     }
 }

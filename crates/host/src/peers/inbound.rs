@@ -11,9 +11,9 @@ use anyhow::{Context, Result};
 use oncekv_node::Event;
 use oncekv_types::{NodeId, NodeInfo};
 use oncekv_wire::Lane;
-use std::{convert::Infallible, io, pin::pin, sync::Arc, time::Duration};
+use std::{convert::Infallible, future::poll_fn, io, pin::pin, sync::Arc, time::Duration};
 use tokio::{
-    io::{AsyncBufRead, AsyncRead, AsyncWrite, BufReader},
+    io::{AsyncRead, AsyncWrite, BufReader},
     net::{TcpListener, TcpStream},
     sync::Semaphore,
     task::JoinSet,
@@ -144,14 +144,21 @@ impl Receiver<'_> {
     pub async fn run(&self, stream: impl AsyncRead + AsyncWrite, sender_takes_reports: bool) -> Result<Infallible> {
         let ((lane, reports), tally) = (tokio::io::split(stream), Tally::default());
         let lane = InspectReader::new(lane, |bytes| tally.note_bytes(bytes.len()));
+        let mut receive = pin!(self.receive(BufReader::with_capacity(READ_BUFFER_BYTES, lane), &tally));
+        // The node is woken once the lane has run dry, so that what was sent together shares a turn.
+        let receive = poll_fn(|context| {
+            let polled = receive.as_mut().poll(context);
+            self.inbox.announce_delivered();
+            polled
+        });
         tokio::select! {
             biased;
-            ended = self.receive(BufReader::with_capacity(READ_BUFFER_BYTES, lane), &tally) => ended,
+            ended = receive => ended,
             never = tally.keep_reporting(self.lane, reports), if sender_takes_reports => match never {},
         }
     }
 
-    async fn receive(&self, mut stream: impl AsyncBufRead + Unpin, tally: &Tally) -> Result<Infallible> {
+    async fn receive(&self, mut stream: BufReader<impl AsyncRead + Unpin>, tally: &Tally) -> Result<Infallible> {
         loop {
             let Some(head) = frame::read_head(&mut stream).await? else {
                 tally.note_frame();

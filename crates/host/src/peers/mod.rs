@@ -12,6 +12,7 @@ mod names;
 mod outbound;
 mod progress;
 mod ranks;
+mod shared_task;
 mod socket;
 
 pub use hello::{Card, Ousting, Refusal, Standing, may_run_format_1, may_run_format_2_or_3};

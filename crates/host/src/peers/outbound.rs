@@ -6,6 +6,7 @@ use super::{
     hello::Purpose,
     loss::Loss,
     progress::{self, Gauge},
+    shared_task::SharedTask,
     socket,
 };
 use crate::inbox::Inbox;
@@ -17,6 +18,7 @@ use oncekv_wire::{Lane, Message};
 use parking_lot::Mutex;
 use std::{
     convert::Infallible,
+    future::poll_fn,
     io,
     mem::{replace, take},
     os::fd::RawFd,
@@ -47,16 +49,24 @@ const LARGE_FRAME_PATIENCE: Duration = Duration::from_secs(2);
 const LOSES_LARGE: &str = "small packets reach it and large ones don't; check the MTU along the way";
 /// A small part of a feed's window. The follower's answer to so much wakes the node soon enough.
 const FEW_BYTES: u64 = 64 << 10;
-const BATCH_MESSAGES: usize = 128;
 const BATCH_BYTES: u64 = 1 << 20;
 
-type Queued = (Message, PlaceInQueue);
+/// Messages of one lane that were sent together.
+type Parcel = (Vec<Message>, PlaceInQueue);
 
 /// Dropping it closes the connections at once.
 pub struct Link {
-    queues: [(UnboundedSender<Queued>, Arc<Backlog>); 3],
+    lanes: [Outlet; 3],
     overflowed: Arc<Notify>,
     task: AbortOnDropHandle<()>,
+}
+
+/// The node's end of a lane.
+struct Outlet {
+    queue: UnboundedSender<Parcel>,
+    backlog: Arc<Backlog>,
+    unflushed: Option<Parcel>,
+    writer: Arc<SharedTask<io::Result<()>>>,
 }
 
 struct Backlog {
@@ -97,42 +107,80 @@ impl Drop for PlaceInQueue {
 
 struct Queue {
     lane: Lane,
-    messages: UnboundedReceiver<Queued>,
+    parcels: Mutex<UnboundedReceiver<Parcel>>,
+    writer: Arc<SharedTask<io::Result<()>>>,
+    /// Since the last look for losses.
+    batches: AtomicU32,
+}
+
+impl Queue {
+    async fn next(&self) -> Option<Parcel> {
+        poll_fn(|context| self.parcels.lock().poll_recv(context)).await
+    }
+
+    fn try_next(&self) -> Option<Parcel> {
+        self.parcels.lock().try_recv().ok()
+    }
+}
+
+impl Outlet {
+    fn flush(&mut self) {
+        let Some(parcel) = self.unflushed.take() else { return };
+        let queue = || _ = self.queue.send(parcel);
+        if self.backlog.bytes.load(Relaxed) <= *crate::X_HELP { self.writer.help(queue) } else { queue() }
+    }
 }
 
 impl Link {
     pub fn new(peers: Arc<Peers>, to: NodeInfo, inbox: Inbox) -> Self {
         let mut receivers = Vec::new();
-        let queues = Lane::ALL.map(|lane| {
-            let (sender, messages) = unbounded_channel();
-            receivers.push(Queue { lane, messages });
-            (sender, Arc::new(Backlog { lane, peer: to.id(), bytes: AtomicU64::new(0), inbox: inbox.clone() }))
+        let lanes = Lane::ALL.map(|lane| {
+            let ((queue, parcels), writer) = (unbounded_channel(), Arc::new(SharedTask::default()));
+            receivers.push(Arc::new(Queue {
+                lane,
+                parcels: parcels.into(),
+                writer: writer.clone(),
+                batches: 0.into(),
+            }));
+            let backlog = Arc::new(Backlog { lane, peer: to.id(), bytes: AtomicU64::new(0), inbox: inbox.clone() });
+            Outlet { queue, backlog, unflushed: None, writer }
         });
         let overflowed = Arc::new(Notify::new());
         let task = AbortOnDropHandle::new(tokio::spawn(run(peers, to, inbox, receivers, overflowed.clone())));
-        Self { queues, overflowed, task }
+        Self { lanes, overflowed, task }
     }
 
-    pub fn send(&self, message: Message) {
-        let lane = message.lane();
-        let (queue, backlog) = self.queues.iter().find(|(_, backlog)| backlog.lane == lane).expect("each lane has one");
+    /// It may wait for [`Link::flush`].
+    pub fn send(&mut self, message: Message) {
+        let lane = &mut self.lanes[message.lane() as usize];
         let counted_bytes = message.counted_bytes();
         let bytes = counted_bytes.unwrap_or_else(|| message.weight_bytes());
-        if backlog.bytes.fetch_add(bytes, Relaxed) >= MAX_QUEUED_BYTES {
+        if lane.backlog.bytes.fetch_add(bytes, Relaxed) >= MAX_QUEUED_BYTES {
             self.overflowed.notify_one();
         }
-        let place = PlaceInQueue { bytes, counted_bytes: counted_bytes.unwrap_or(0), backlog: backlog.clone() };
-        let _ = queue.send((message, place));
+        let empty = || (Vec::new(), PlaceInQueue { bytes: 0, counted_bytes: 0, backlog: lane.backlog.clone() });
+        let (messages, place) = lane.unflushed.get_or_insert_with(empty);
+        messages.push(message);
+        place.bytes += bytes;
+        place.counted_bytes += counted_bytes.unwrap_or(0);
+        if place.bytes >= BATCH_BYTES {
+            lane.flush();
+        }
+    }
+
+    /// The caller writes what is little and needs no wait, and the link's task the rest.
+    pub fn flush(&mut self) {
+        self.lanes.iter_mut().for_each(Outlet::flush);
     }
 
     /// Sends what waits, and closes.
     pub async fn finish(self) {
-        drop(self.queues);
+        drop(self.lanes);
         let _ = self.task.await;
     }
 }
 
-async fn run(peers: Arc<Peers>, to: NodeInfo, inbox: Inbox, mut queues: Vec<Queue>, overflowed: Arc<Notify>) {
+async fn run(peers: Arc<Peers>, to: NodeInfo, inbox: Inbox, queues: Vec<Arc<Queue>>, overflowed: Arc<Notify>) {
     let (mut last_error, loss) = (String::new(), Mutex::new(Loss::new(to.id(), inbox.clone())));
     loop {
         let session =
@@ -140,7 +188,7 @@ async fn run(peers: Arc<Peers>, to: NodeInfo, inbox: Inbox, mut queues: Vec<Queu
         let pumped = tokio::select! {
             biased;
             () = overflowed.notified() => Err(anyhow!("too many messages are waiting for it")),
-            pumped = try_join_all(queues.iter_mut().map(|queue| session.pump(queue))) => pumped,
+            pumped = try_join_all(queues.iter().map(|queue| session.pump(queue))) => pumped,
         };
         let Err(error) = pumped else { return };
         peers.link_failed.notify_one();
@@ -149,8 +197,8 @@ async fn run(peers: Arc<Peers>, to: NodeInfo, inbox: Inbox, mut queues: Vec<Queu
             tracing::info!(peer = to.name, address = to.peer_address, error, "no link to a peer");
         }
         last_error = error;
-        for queue in &mut queues {
-            while queue.messages.try_recv().is_ok() {}
+        for queue in &queues {
+            while queue.try_next().is_some() {}
         }
         inbox.post(Event::LinkDown(to.id()));
         sleep(RETRY_PAUSE).await;
@@ -184,11 +232,11 @@ struct Session<'a> {
 
 impl Session<'_> {
     /// Returns once the queue is closed and empty. The control lane opens first, whichever lane is wanted.
-    async fn pump(&self, queue: &mut Queue) -> Result<()> {
+    async fn pump(&self, queue: &Arc<Queue>) -> Result<()> {
         let is_control = queue.lane == Lane::Control;
         let next = tokio::select! {
             biased;
-            Some(first) = queue.messages.recv() => Some(first),
+            Some(first) = queue.next() => Some(first),
             _ = self.wanted.wait(), if is_control => None,
             else => return Ok(()),
         };
@@ -201,7 +249,7 @@ impl Session<'_> {
         let (stream, welcome) = dialled.inspect_err(|_| self.loss.lock().note_failed_call())?;
         let is_watched = progress::is_known_to(&welcome.from.release);
         // A greeting takes two round trips at least.
-        let gauge = if is_watched { Gauge::new(queue.lane, began.elapsed() / 2) } else { Gauge::blind() };
+        let gauge = Arc::new(if is_watched { Gauge::new(queue.lane, began.elapsed() / 2) } else { Gauge::blind() });
         let (socket, (reports, mut lane)) = (stream.as_raw_fd(), tokio::io::split(stream));
         let mut watch = pin!(gauge.watch(reports));
         if is_control && is_watched {
@@ -217,18 +265,16 @@ impl Session<'_> {
         let _ = self.control_up.set(());
         let _open = is_control.then(|| OpenLink::note(self.peers, self.to.id()));
 
-        let batches = AtomicU32::new(0);
         tokio::select! {
             biased;
             Err(error) = &mut watch => match error.downcast_ref().map(io::Error::kind) {
                 Some(io::ErrorKind::UnexpectedEof) => bail!("it closed the connection"),
                 _ => return Err(error),
             },
-            sent = send_all(next, queue, &mut lane, &gauge, &batches) => sent?,
-            Err(error) = self.count_losses(socket, &batches), if is_control => return Err(error.into()),
+            sent = queue.writer.run(Box::pin(send_all(next, queue.clone(), lane, gauge.clone()))) => sent?,
+            Err(error) = self.count_losses(socket, &queue.batches), if is_control => return Err(error.into()),
         }
         // To close with a report unread would reset the connection, and might lose the last messages.
-        lane.shutdown().await?;
         let _closed = watch.await;
         Ok(())
     }
@@ -255,30 +301,26 @@ async fn try_large_frame(lane: &mut (impl AsyncWrite + Unpin), gauge: &Gauge) ->
     Ok(())
 }
 
-/// Returns once the queue is closed and empty.
+/// Ends the lane once the queue is closed and empty.
 async fn send_all(
-    mut next: Option<Queued>,
-    queue: &mut Queue,
-    lane: &mut (impl AsyncWrite + Unpin),
-    gauge: &Gauge,
-    batches: &AtomicU32,
+    mut next: Option<Parcel>,
+    queue: Arc<Queue>,
+    mut lane: impl AsyncWrite + Unpin,
+    gauge: Arc<Gauge>,
 ) -> io::Result<()> {
     let mut batch = Batch::default();
-    while let Some((first, mut places)) = if next.is_some() { next.take() } else { queue.messages.recv().await } {
-        batch.push(&first);
-        drop(first);
-        for _ in 1..BATCH_MESSAGES {
-            if places.bytes >= BATCH_BYTES {
-                break;
-            }
-            let Ok((message, place)) = queue.messages.try_recv() else { break };
-            batch.push(&message);
+    while let Some((messages, mut places)) = if next.is_some() { next.take() } else { queue.next().await } {
+        messages.into_iter().for_each(|message| batch.push(&message));
+        while places.bytes < BATCH_BYTES
+            && let Some((messages, place)) = queue.try_next()
+        {
+            messages.into_iter().for_each(|message| batch.push(&message));
             places.absorb(place);
         }
-        batch.write(lane, gauge).await?;
-        batches.fetch_add(1, Relaxed);
+        batch.write(&mut lane, &gauge).await?;
+        queue.batches.fetch_add(1, Relaxed);
     }
-    Ok(())
+    lane.shutdown().await
 }
 
 #[cfg(test)]
@@ -297,7 +339,7 @@ mod tests {
             yield_now().await;
         }
         let mut inputs = Vec::new();
-        inbox.take(&mut inputs, Instant::now());
+        inbox.take(&mut inputs, Instant::now(), None);
         inputs.iter().any(|input| matches!(input, (Event::LinkDown(_), _)))
     }
 
@@ -309,7 +351,7 @@ mod tests {
         let config = Config::new("n1", "test", folder.path());
         let peers = Peers::new(&config, None, Uptime::start(), Folder::claim(&config).unwrap().into());
         let inbox = Inbox::default();
-        let link = Link::new(peers, to, inbox.clone());
+        let mut link = Link::new(peers, to, inbox.clone());
         let op =
             Op::ListRows { source: Unique::default(), from: Bytes::from(vec![0; 1 << 20]), new_only: None, kind: None };
         let message = Message::Call { id: Unique::default(), op };
@@ -320,6 +362,6 @@ mod tests {
         assert!(!is_broken(&inbox).await);
         link.send(message);
         assert!(is_broken(&inbox).await);
-        assert!(link.queues.iter().all(|(_, backlog)| backlog.bytes.load(Relaxed) == 0));
+        assert!(link.lanes.iter().all(|lane| lane.backlog.bytes.load(Relaxed) == 0));
     }
 }

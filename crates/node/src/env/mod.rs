@@ -9,6 +9,7 @@ mod lasting_routes;
 mod links;
 mod peers;
 mod progress;
+mod read_rounds;
 mod roll;
 mod routes;
 mod silence;
@@ -36,6 +37,8 @@ use oncekv_wire::{Message, Op, Refusal, Reply, Vitals};
 pub use peers::{PeerNews, Peers};
 use progress::{HeardProgress, OwnProgress};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
+pub use read_rounds::Question;
+use read_rounds::ReadRounds;
 use roll::Roll;
 use routes::Routes;
 use std::sync::Arc;
@@ -60,6 +63,7 @@ pub struct Env {
     pub folders: Folders,
     pub waiters: Waiters,
     pub change_waiters: ChangeWaiters,
+    pub read_rounds: ReadRounds,
     pub waits: Waits,
     pub past_dates: PastDates,
     pub formats: FormatKeeper,
@@ -104,6 +108,7 @@ impl Env {
             folders,
             waiters,
             change_waiters: ChangeWaiters::default(),
+            read_rounds: ReadRounds::default(),
             waits: Waits::default(),
             past_dates,
             formats,

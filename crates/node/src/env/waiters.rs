@@ -52,7 +52,10 @@ impl Waiters {
     }
 
     pub fn on_time(&mut self, now: Moment) {
-        while let Some(due) = self.timers.first_entry().filter(|timer| *timer.key() <= now) {
+        // One that nobody waits for any more must not cause a turn.
+        while let Some(due) =
+            self.timers.first_entry().filter(|it| *it.key() <= now || it.get().iter().all(Sender::is_canceled))
+        {
             due.remove();
         }
     }

@@ -105,6 +105,9 @@ impl Requests {
         match op {
             // It needs no task, and reads wait for it.
             Op::ReadState(range) => cx.with(|replicas, env| env.answer(from, id, reads::answer_state(replicas, range))),
+            Op::ReadStates(ranges) => {
+                cx.with(|replicas, env| env.answer(from, id, Ok(reads::answer_states(replicas, ranges))))
+            }
             Op::Backlogged => cx.env(|env| env.peers.note_backlogged(from)),
             Op::Withdraw(attempt) => _ = self.caller_of(attempt).leave(),
             Op::Write { callee, .. } | Op::Prepare { callee, .. } if !self.is_first_arrival(from, id, callee) => {}

@@ -240,20 +240,14 @@ impl Services {
                 let step = Box::pin(batches::resolve::in_range(&self.cx, batch, is_committed, key)).await?;
                 Ok(Reply::Client(Response::Step(step)))
             }
-            Op::Withdraw(_) | Op::Backlogged => unreachable!("it needs no task"),
+            Op::ReadState(_) | Op::ReadStates(_) | Op::Withdraw(_) | Op::Backlogged => unreachable!("it needs no task"),
             Op::Fate(sought) => Ok(Reply::Verdict(self.cx.with(|replicas, _| fates::verdict(replicas, sought)))),
             Op::LaterRoutes(ranges) => Ok(recovery::later_routes(&self.cx, &ranges).await),
             Op::Locate(key) => Err(self.cx.elsewhere(&key)),
-            Op::ReadState(range) => {
-                self.cx.with(|replicas, _| reads::answer_state(replicas, range)).map_err(Fail::Refused)
-            }
             Op::Fetch(wanted) => {
                 wanted.first().into_iter().for_each(|(key, _)| self.snapshots.keep(from, key));
                 self.repair.lend(wanted).await
             }
-            Op::ReadStates(ranges) => Ok(Reply::ReadStates(self.cx.with(|replicas, _| {
-                ranges.into_iter().filter_map(|range| Some((range, reads::read_state(replicas, range)?))).collect()
-            }))),
             Op::Leads(span) => Ok(Reply::Spans(self.cx.with(|replicas, env| scans::led_spans(replicas, env, &span)))),
             Op::OpenPart { span, hold_us } => {
                 Box::pin(self.parts.open_held(&span, Duration::from_micros(hold_us))).await

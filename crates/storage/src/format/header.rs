@@ -17,8 +17,7 @@ use crate::{
 };
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode, bytes::ByteSlice};
-use oncekv_types::{LogIndex, RangeId, checksum, format::encode_onto};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use oncekv_types::{LogIndex, RangeId, checksum, format::encode_onto, hash_bytes};
 
 const PREFIX_BYTES: usize = 20;
 /// The most that an extent takes in a note, and that all else in it takes but its command and inline blob.
@@ -78,7 +77,7 @@ impl From<NoteRow<'_>> for Note {
 /// Tells whether a batch's blobs reached their blocks. Their checksums can't: what lay there before may have the same
 /// ones, as all values do that end with their own CRC. This hash is not linear, and no client knows the salt.
 pub fn hash_blobs<'a>(salt: u64, blobs: impl IntoIterator<Item = &'a Bytes>) -> u64 {
-    blobs.into_iter().fold(salt, |hash, blob| xxh3_64_with_seed(blob, hash))
+    blobs.into_iter().fold(salt, |hash, blob| hash_bytes(hash, blob))
 }
 
 /// The most that the note takes in a header, but for its extents.

@@ -50,7 +50,7 @@ impl Trial {
         let end = Receiver { from: NodeId::of("n1"), lane: Lane::Log, inbox: &self.inbox, arriving };
         let drain_inbox = async {
             loop {
-                self.inbox.take(&mut Vec::new(), std::time::Instant::now());
+                self.inbox.take(&mut Vec::new(), std::time::Instant::now(), None);
                 sleep(REPORT_EVERY).await;
             }
         };
