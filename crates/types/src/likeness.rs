@@ -1,10 +1,11 @@
 //! How far two runs of bytes agree, at about the speed of comparing them.
 
-const BLOCK: usize = 64;
+/// Blocks go to the C library, which uses the widest registers that the machine has.
+const BLOCK: usize = 256;
 
 pub fn shared_prefix(left: &[u8], right: &[u8]) -> usize {
     let blocks = left.as_chunks::<BLOCK>().0.iter().zip(right.as_chunks().0);
-    let whole = BLOCK * blocks.take_while(|(left, right)| are_equal(left, right)).count();
+    let whole = BLOCK * blocks.take_while(|(left, right)| left == right).count();
     let words = left[whole..].as_chunks().0.iter().zip(right[whole..].as_chunks().0);
     let mut shared = whole;
     for (&left, &right) in words {
@@ -26,11 +27,6 @@ pub fn shared_suffix(left: &[u8], right: &[u8]) -> usize {
     }
     let rest = left.iter().rev().skip(shared).zip(right.iter().rev().skip(shared));
     shared + rest.take_while(|(left, right)| left == right).count()
-}
-
-/// With no branch, so that it becomes a few vector instructions.
-fn are_equal(left: &[u8; BLOCK], right: &[u8; BLOCK]) -> bool {
-    left.iter().zip(right).fold(0, |difference, (left, right)| difference | (left ^ right)) == 0
 }
 
 #[cfg(test)]
