@@ -3,6 +3,7 @@
 use crate::{
     admit::{Sent, XmlBody},
     catalog::{BucketRecord, no_such_bucket},
+    chunks::Trailers,
     digests::Claims,
     error::denied,
     screen,
@@ -14,7 +15,7 @@ use oncekv_access::{Grant, Role};
 use oncekv_gate::Caller;
 use oncekv_large::{Digest, Large};
 use oncekv_types::{Key, Space, Span};
-use s3s::{S3Request, S3Response, S3Result, TrailingHeaders, s3_error};
+use s3s::{S3Request, S3Response, S3Result, s3_error};
 use tokio::{sync::Semaphore, time::Instant};
 
 /// Each takes about 20 reads, and a batch is charged for one call a key.
@@ -29,7 +30,7 @@ pub struct Call<'a> {
     pub uri: Uri,
     pub headers: HeaderMap,
     pub arrived: Instant,
-    pub trailers: Option<TrailingHeaders>,
+    pub trailers: Option<Trailers>,
     pub extensions: Extensions,
     /// A permit for each key whose flags are being read.
     pub looks: Semaphore,

@@ -60,7 +60,6 @@ pub struct S3 {
     access: Access,
     store: Arc<store::Store>,
     signatures: Signatures,
-    chunks: chunks::Room,
     library: S3Service,
 }
 
@@ -94,7 +93,7 @@ impl S3 {
         builder.set_auth(signature::Secrets(access.clone()));
         builder.set_access(admit::Admission { access: access.clone(), store: store.clone() });
         let signatures = Signatures::new(access.clone());
-        Arc::new(Self { names, access, store, signatures, chunks: chunks::Room::default(), library: builder.build() })
+        Arc::new(Self { names, access, store, signatures, library: builder.build() })
     }
 
     /// For backups.
@@ -175,7 +174,7 @@ impl S3 {
             return if invited { Ok(Response::default()) } else { Err(cors::refuse_preflight(request.headers())) };
         }
         self.store.long_receipts.since(&self.store.gate);
-        let request = screen::screen(request, &self.chunks)?;
+        let request = screen::screen(request)?;
         self.screen_web_pages(request.headers(), &address, invited)?;
         match self.signatures.check(request, &address, self.store.gate.time_of_day()).await? {
             Checked::Refused(answer) => Ok(answer),

@@ -1,10 +1,10 @@
 //! Closes the gaps in `s3s` 0.14, before the library sees a request.
 //!
 //! Left alone it would take version 2 signatures, `x-amz-` headers that the signature doesn't cover, presigned URLs that
-//! never expire, forms of any size before their signature is checked, and chunks of any size. It would also overlook a
+//! never expire, and forms of any size before their signature is checked. It would also overlook a
 //! header or a parameter that is given twice.
 
-use crate::{chunks, error, signature};
+use crate::{error, signature};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Uri, header};
 use oncekv_large::MAX_PUT_BYTES;
 use s3s::{
@@ -70,8 +70,8 @@ pub fn lasts_too_long() -> S3Error {
     error::custom(StatusCode::BAD_REQUEST, "AuthorizationQueryParametersError", message)
 }
 
-pub fn screen(request: Request<Body>, room: &chunks::Room) -> S3Result<Request<Body>> {
-    let (mut head, mut body) = request.into_parts();
+pub fn screen(request: Request<Body>) -> S3Result<Request<Body>> {
+    let (mut head, body) = request.into_parts();
     let content_type = text(&head.headers, "content-type").unwrap_or_default();
     if head.method == Method::POST && content_type.to_ascii_lowercase().contains("multipart/form-data") {
         return Err(s3_error!(NotImplemented, "uploads from HTML forms are not supported; use a presigned PUT"));
@@ -83,9 +83,7 @@ pub fn screen(request: Request<Body>, room: &chunks::Room) -> S3Result<Request<B
         // Only the library can check such a body, or take it out of its framing.
         return Err(use_version_4());
     }
-    if let Some(decoded_bytes) = chunked_bytes(&head.headers)? {
-        body = chunks::keep_small(body, decoded_bytes, room);
-    }
+    chunked_bytes(&head.headers)?;
     lift_headers(&head.uri, &mut head.headers)?;
     if let Some(time) = text(&head.headers, "date").and_then(signing_time).filter(|_| !signature::is_v2(&head.uri)) {
         head.headers.entry("x-amz-date").or_insert(time);
@@ -100,12 +98,12 @@ fn check_fields(uri: &Uri, headers: &HeaderMap) -> S3Result {
     }
     let is_single =
         |name: &str| SINGLE_HEADERS.contains(&name) || (is_amazon(name) && !name.starts_with("x-amz-meta-"));
-    for name in headers.keys().filter(|name| is_single(name.as_str())) {
-        if headers.get_all(name).iter().count() > 1 {
+    for (name, value) in headers.iter().filter(|(name, _)| is_single(name.as_str())) {
+        if headers.len() > headers.keys_len() && headers.get_all(name).iter().count() > 1 {
             return Err(s3_error!(InvalidArgument, "the header {name} is given twice"));
         }
         // The library leaves such a header out of the signature, and we would take it for absent.
-        if text(headers, name.as_str()).is_none() {
+        if str::from_utf8(value.as_bytes()).is_err() {
             return Err(s3_error!(InvalidArgument, "the header {name} is not UTF-8"));
         }
     }
@@ -139,13 +137,15 @@ fn signed_headers<'a>(uri: &'a Uri, headers: &'a HeaderMap) -> S3Result<Cow<'a, 
 /// Or the holder of a presigned PUT could add `x-amz-copy-source`, and so read any object.
 fn check_coverage(headers: &HeaderMap, signed: &str) -> S3Result {
     // The library copies a header for each time that it is named, before it knows who has sent it.
-    let mut names = BTreeSet::new();
-    if !signed.split(';').all(|name| names.insert(name.to_ascii_lowercase())) {
+    let (lower_case, signed) = (signed.to_ascii_lowercase(), Vec::from_iter(signed.split(';')));
+    let mut names = Vec::from_iter(lower_case.split(';'));
+    names.sort_unstable();
+    if names.windows(2).any(|pair| pair[0] == pair[1]) {
         return Err(s3_error!(AuthorizationHeaderMalformed, "SignedHeaders names a header twice"));
     }
     for name in headers.keys() {
         let matters = name == header::HOST || (is_amazon(name.as_str()) && name != "x-amz-content-sha256");
-        if matters && !signed.split(';').any(|signed| name.as_str() == signed) {
+        if matters && !signed.contains(&name.as_str()) {
             return Err(s3_error!(AccessDenied, "the header {name} must be signed"));
         }
     }
@@ -153,7 +153,7 @@ fn check_coverage(headers: &HeaderMap, signed: &str) -> S3Result {
 }
 
 /// The size of an `aws-chunked` body without its framing.
-fn chunked_bytes(headers: &HeaderMap) -> S3Result<Option<u64>> {
+pub fn chunked_bytes(headers: &HeaderMap) -> S3Result<Option<u64>> {
     let chunked = text(headers, "x-amz-content-sha256").is_some_and(|payload| payload.starts_with("STREAMING-"));
     let decoded_bytes = text(headers, "x-amz-decoded-content-length").map(str::parse::<u64>);
     match (chunked, decoded_bytes) {
@@ -207,9 +207,7 @@ mod tests {
                 true => Request::get(format!("/?X-Amz-Signature=0&X-Amz-Expires=9&X-Amz-SignedHeaders={names}")),
                 false => Request::get("/").header("authorization", format!("AWS4-HMAC-SHA256 SignedHeaders={names}")),
             };
-            screen(request.header("a", "long").body(Body::empty()).unwrap(), &chunks::Room::default())
-                .err()
-                .map(|error| error.code().clone())
+            screen(request.header("a", "long").body(Body::empty()).unwrap()).err().map(|error| error.code().clone())
         };
         for is_presigned in [false, true] {
             assert_eq!(code("a;host", is_presigned), None);

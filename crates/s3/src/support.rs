@@ -172,10 +172,10 @@ fn check_framing(operation: &str, headers: &HeaderMap, has_body: bool) -> S3Resu
 }
 
 fn permits(rule: &str, name: &str, value: &str) -> bool {
-    match (rule.split_once('='), rule.strip_suffix('*')) {
-        (Some((allowed_name, allowed_value)), _) => name == allowed_name && value.eq_ignore_ascii_case(allowed_value),
-        (None, Some(start)) => name.starts_with(start),
-        (None, None) if rule == CHECKSUM => Algorithm::of_header(name).is_some(),
-        (None, None) => name == rule,
+    match (rule.strip_suffix('*'), rule.strip_prefix(name)) {
+        (Some(start), _) => name.starts_with(start),
+        _ if rule == CHECKSUM => Algorithm::of_header(name).is_some(),
+        (None, Some("")) => !name.contains('='),
+        (None, rest) => rest.and_then(|it| it.strip_prefix('=')).is_some_and(|it| value.eq_ignore_ascii_case(it)),
     }
 }

@@ -1,21 +1,28 @@
 //! Finds out who signed a request.
 //!
-//! The `s3s` library checks signatures in headers, in a pass of its own that parses nothing else. It goes by this
-//! node's clock, which may be wrong. So we judge a signature's age ourselves, and check presigned URLs.
+//! We check presigned URLs and the usual signatures in headers. The `s3s` library checks the others, in a pass of its own
+//! that parses nothing else. It goes by this node's clock, which may be wrong, so we judge every signature's age.
 
 pub mod age;
+mod header;
 mod payload;
 mod presigned;
 mod v2;
+mod v4;
 
 pub use payload::MISMATCH;
 pub use v2::{V2_HEADERS, V2_PARAMETERS, is_v2};
 
-use crate::{address::Address, error::denied, screen};
+use crate::{
+    address::Address,
+    chunks::{self, Trailers},
+    error::denied,
+    screen,
+};
 use http::{Extensions, HeaderMap, Method, Request, Response, Uri};
 use oncekv_access::Access;
 use s3s::{
-    Body, S3Request, S3Response, S3Result, TrailingHeaders,
+    Body, S3Request, S3Response, S3Result,
     auth::{S3Auth, SecretKey},
     config::{S3Config, StaticConfigProvider},
     route::S3Route,
@@ -29,7 +36,7 @@ use std::{sync::Arc, time::SystemTime};
 pub struct Signed {
     pub key_id: String,
     /// They arrive with the end of the body.
-    pub trailers: Option<TrailingHeaders>,
+    pub trailers: Option<Trailers>,
 }
 
 pub enum Checked {
@@ -41,6 +48,7 @@ pub enum Checked {
 pub struct Signatures {
     access: Access,
     library: S3Service,
+    chunks: chunks::Room,
 }
 
 impl Signatures {
@@ -52,26 +60,36 @@ impl Signatures {
         builder.set_auth(Secrets(access.clone()));
         builder.set_validation(HandBack);
         builder.set_route(HandBack);
-        Self { access, library: builder.build() }
+        Self { access, library: builder.build(), chunks: chunks::Room::default() }
     }
 
     /// `now` is the cluster's time of day.
     pub async fn check(&self, request: Request<Body>, address: &Address, now: SystemTime) -> S3Result<Checked> {
-        let (mut head, body) = request.into_parts();
+        let (mut head, mut body) = request.into_parts();
+        let chunked_bytes = screen::chunked_bytes(&head.headers)?;
         let key_id = if is_v2(&head.uri) {
             v2::check(&self.access, &head, address, now).await?
         } else if screen::parameter(&head.uri, "X-Amz-Signature").is_some() {
             presigned::check(&self.access, &head, now).await?
         } else {
             age::check_skew(&head.headers, now)?;
-            return self.check_header(Request::from_parts(head, body)).await;
+            let Some(key_id) = header::signer(&self.access, &head).await? else {
+                if let Some(decoded_bytes) = chunked_bytes {
+                    body = chunks::keep_small(body, decoded_bytes, &self.chunks);
+                }
+                return Box::pin(self.ask_library(Request::from_parts(head, body))).await;
+            };
+            key_id
         };
-        head.extensions.insert(Signed { key_id, trailers: None });
-        let body = payload::as_signed(body, &head.headers);
+        let (body, trailers) = match chunked_bytes {
+            Some(decoded_bytes) => chunks::unframe(body, decoded_bytes),
+            None => (payload::as_signed(body, &head.headers), None),
+        };
+        head.extensions.insert(Signed { key_id, trailers });
         Ok(Checked::Right(Request::from_parts(head, body)))
     }
 
-    async fn check_header(&self, mut request: Request<Body>) -> S3Result<Checked> {
+    async fn ask_library(&self, mut request: Request<Body>) -> S3Result<Checked> {
         let (method, uri) = (request.method().clone(), request.uri().clone());
         // The library would refuse such a body unless its length is known.
         let kept = payload::is_unframed(request.headers()).then(|| std::mem::take(request.body_mut()));
@@ -118,7 +136,7 @@ impl S3Route for HandBack {
     async fn call(&self, request: S3Request<Body>) -> S3Result<S3Response<Body>> {
         let S3Request { input, headers, mut extensions, credentials, trailing_headers: trailers, .. } = request;
         let key_id = credentials.expect("the library refuses an unsigned request to a route").access_key;
-        extensions.insert(Signed { key_id, trailers });
+        extensions.insert(Signed { key_id, trailers: trailers.map(Trailers::OfLibrary) });
         Ok(S3Response { extensions, ..S3Response::with_headers(input, headers) })
     }
 }

@@ -13,6 +13,7 @@ use std::{
 
 pub const HEADER: &str = "x-amz-content-sha256";
 pub const UNSIGNED: &str = "UNSIGNED-PAYLOAD";
+pub const UNSIGNED_CHUNKS: &str = "STREAMING-UNSIGNED-PAYLOAD-TRAILER";
 pub const MISMATCH: &str = "the body's SHA-256 is not the signed one";
 
 /// Whether the headers say that the body is the content itself, and not `aws-chunked`.
