@@ -82,7 +82,9 @@ impl Grant {
 
     pub fn require_key(&self, role: Role, key: &Key) -> Result<(), AccessError> {
         self.require(role)?;
-        if self.span().contains(key) { Ok(()) } else { Err(AccessError::OutsidePrefix) }
+        let is_within =
+            key.raw().strip_prefix(&[Space::User as u8]).is_some_and(|name| name.starts_with(self.prefix.as_bytes()));
+        if is_within { Ok(()) } else { Err(AccessError::OutsidePrefix) }
     }
 
     /// A span that reaches past the prefix is refused whole, so that no listing is silently short.

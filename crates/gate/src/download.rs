@@ -153,8 +153,10 @@ impl Gate {
             if wanted_bytes >= LINGERING_BYTES {
                 self.budget.set_spool_short(self.spool.is_short_of(self.limits.memory_bytes));
             }
-            let patience = patience(wanted_bytes).max(least_patience).saturating_sub(began.elapsed());
-            reservation = caller.clock.in_line(reservation.filled(wanted_bytes, patience)).await?;
+            if !reservation.try_resize(wanted_bytes) {
+                let patience = patience(wanted_bytes).max(least_patience).saturating_sub(began.elapsed());
+                reservation = Box::pin(caller.clock.in_line(reservation.filled(wanted_bytes, patience))).await?;
+            }
             let found = read(room_bytes as u32).await?;
             let need = need(&found);
             if need.whole && reservation.try_resize(need.bytes) {
@@ -181,9 +183,10 @@ impl Gate {
 /// answer has its `Content-Type`.
 pub fn sandbox(headers: &mut HeaderMap) {
     // Chromium's player fetches the link again, which an origin of its own may not. Of a list, a browser takes the last type.
-    let plays = |kind: &str| (kind.starts_with("audio/") || kind.starts_with("video/")) && !kind.contains([',', '+']);
-    let kind = headers.get(header::CONTENT_TYPE).map(|kind| String::from_utf8_lossy(kind.as_bytes()).to_lowercase());
-    let policy = if kind.is_some_and(|kind| plays(&kind)) { "sandbox allow-same-origin" } else { "sandbox" };
+    let is_medium = |start: &[u8; 6]| [b"audio/", b"video/"].iter().any(|it| start.eq_ignore_ascii_case(*it));
+    let plays = |kind: &[u8]| kind.first_chunk().is_some_and(is_medium) && !kind.iter().any(|it| b",+".contains(it));
+    let kind = headers.get(header::CONTENT_TYPE).map(HeaderValue::as_bytes);
+    let policy = if kind.is_some_and(plays) { "sandbox allow-same-origin" } else { "sandbox" };
     headers.insert(header::CONTENT_SECURITY_POLICY, HeaderValue::from_static(policy));
     headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
 }

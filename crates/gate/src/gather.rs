@@ -12,7 +12,7 @@ use crate::{
     ledger::Line,
 };
 use bytes::{BufMut, Bytes};
-use futures_util::{Stream, StreamExt};
+use futures_util::{Stream, StreamExt, future::poll_immediate};
 use oncekv_types::{MAX_VALUE_BYTES, ValueBuffer};
 use std::{io, pin::pin};
 use tokio_util::sync::CancellationToken;
@@ -50,6 +50,15 @@ impl<E, S: Stream<Item = Result<Bytes, E>> + Unpin> Chunks<S> {
             _ => Ok(chunk),
         }
     }
+
+    /// It never waits. Returns whether that was all.
+    async fn take_arrived(&mut self, value: &mut ValueBuffer) -> Result<bool, UploadError<E>> {
+        while let Some(next) = poll_immediate(self.next()).await {
+            let Some(chunk) = next? else { return Ok(true) };
+            value.end().put_slice(&chunk);
+        }
+        Ok(false)
+    }
 }
 
 impl Gate {
@@ -76,22 +85,41 @@ impl Gate {
             declared => declared.map(|bytes| bytes as usize),
         };
         let mut chunks = Chunks { stream: pin!(chunks), declared_bytes, limit_bytes, seen_bytes: 0 };
-        let gather = async {
-            let mut reservation = self.budget.reservation(Line::Uploads);
-            match into_memory(caller, &mut chunks, &mut reservation).await? {
-                (bytes, true) => Ok((bytes, reservation)),
-                (bytes, false) => Box::pin(self.through_spool(caller, &mut chunks, bytes, reservation)).await,
-            }
+        let (mut reservation, mut value) = (self.budget.reservation(Line::Uploads), None);
+        let is_whole = match declared_bytes.filter(|&bytes| reservation.try_resize(bytes)) {
+            Some(bytes) => chunks.take_arrived(value.insert(ValueBuffer::with_capacity(bytes))).await?,
+            None => false,
         };
-        let (value, mut reservation) = tokio::select! {
-            biased;
-            gathered = gather => gathered?,
-            () = caller.clock.run_down_to(LEAST_TIME_TO_STORE, &caller.link.haste) => return Err(UploadError::Overloaded),
+        let (value, mut reservation) = match value {
+            Some(value) if is_whole => (value.finish(), reservation),
+            // Boxed, so that a body that has come whole doesn't carry this state about.
+            so_far => Box::pin(self.await_rest(caller, &mut chunks, so_far, reservation)).await?,
         };
         reservation
             .arrived(value.len(), caller.clock.left())
             .then_some((value, reservation))
             .ok_or(UploadError::Overloaded)
+    }
+
+    /// With `so_far`, the reservation has room for the declared length.
+    async fn await_rest<E>(
+        &self,
+        caller: &Caller,
+        chunks: &mut Chunks<impl Stream<Item = Result<Bytes, E>> + Unpin>,
+        so_far: Option<ValueBuffer>,
+        mut reservation: Reservation,
+    ) -> Result<(Bytes, Reservation), UploadError<E>> {
+        let gather = async {
+            match into_memory(caller, chunks, so_far, &mut reservation).await? {
+                (bytes, true) => Ok((bytes, reservation)),
+                (bytes, false) => Box::pin(self.through_spool(caller, chunks, bytes, reservation)).await,
+            }
+        };
+        tokio::select! {
+            biased;
+            gathered = gather => gathered,
+            () = caller.clock.run_down_to(LEAST_TIME_TO_STORE, &caller.link.haste) => Err(UploadError::Overloaded),
+        }
     }
 
     async fn through_spool<E>(
@@ -121,13 +149,15 @@ impl Gate {
 async fn into_memory<E>(
     caller: &Caller,
     chunks: &mut Chunks<impl Stream<Item = Result<Bytes, E>> + Unpin>,
+    so_far: Option<ValueBuffer>,
     reservation: &mut Reservation,
 ) -> Result<(Bytes, bool), UploadError<E>> {
     let mut room_bytes = chunks.declared_bytes.unwrap_or(0);
-    if !has_room(caller, reservation, room_bytes).await? {
+    if so_far.is_none() && !has_room(caller, reservation, room_bytes).await? {
         return Ok((Bytes::new(), false));
     }
-    let (mut value, too_slow) = (ValueBuffer::with_capacity(room_bytes), CancellationToken::new());
+    let (mut value, too_slow) =
+        (so_far.unwrap_or_else(|| ValueBuffer::with_capacity(room_bytes)), CancellationToken::new());
     reservation.begin_transfer(caller, Some(too_slow.clone()));
     let read = async {
         while let Some(chunk) = chunks.next().await? {

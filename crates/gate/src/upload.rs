@@ -38,6 +38,10 @@ impl Body for Upload {
     type Error = io::Error;
 
     fn poll_frame(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<io::Result<Frame<Bytes>>>> {
+        // hyper would say so only after it has run again.
+        if self.body.is_end_stream() {
+            return Poll::Ready(None);
+        }
         let polled = Pin::new(&mut self.body).poll_frame(cx);
         self.caller.clock.set_paused(polled.is_pending());
         let Poll::Ready(frame) = polled else {

@@ -173,6 +173,7 @@ pub fn checked_attributes(
 fn describe(status: StatusCode, item: &Item, length: u64) -> Reply {
     let mut reply = body::empty(status);
     let headers = reply.headers_mut();
+    headers.reserve(12);
     headers.insert(header::ETAG, conditions::etag(item.version));
     headers.insert(header::LAST_MODIFIED, httpdate::fmt_http_date(modified(item)).try_into().expect("plain text"));
     // Or a cache would guess a lifetime from Last-Modified, and serve stale values.

@@ -15,7 +15,7 @@ use oncekv_large::{
     MAX_PUT_BYTES, Staged,
 };
 use oncekv_types::{Key, MAX_IDEMPOTENCY_KEY_BYTES, MAX_VALUE_BYTES, Write};
-use std::{io, time::Duration};
+use std::{io, pin::pin, time::Duration};
 
 /// Refuses the headers that the request's handler would not honour.
 pub fn check_headers(head: &Parts) -> Result<(), Failure> {
@@ -161,7 +161,7 @@ pub async fn claimed_body(
     claims: Claims,
 ) -> Result<(Bytes, Reservation), Failure> {
     let body = body(upload, limit_bytes as u64)?;
-    let (bytes, reservation, claims) = large.watching(large.gather(limit_bytes, body, claims)).await?;
+    let (bytes, reservation, claims) = large.watching(pin!(large.gather(limit_bytes, body, claims))).await?;
     claims.verify()?;
     Ok((bytes, reservation))
 }
@@ -174,7 +174,7 @@ pub async fn value(large: &Large, headers: &HeaderMap, key: &Key, upload: Upload
     let (claims, body) = (claims(headers)?, body(upload, limit_bytes)?);
     let (staged, claims) = match restoring {
         Restoring::Parts(count) => Box::pin(large.watching(large.receive_runs(key, count, body, claims))).await?,
-        _ => large.watching(large.receive(key, body, claims)).await?,
+        _ => large.watching(pin!(large.receive(key, body, claims))).await?,
     };
     claims.verify()?;
     Ok(staged)
