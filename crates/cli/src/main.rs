@@ -137,8 +137,18 @@ fn runtime(command: &Command) -> io::Result<Runtime> {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let several = cores.min(MAX_WORKERS);
     let workers = match command {
-        // Each further thread moves more memory between cores: see `journal/cpu.md`.
-        Command::Serve(options) => options.threads.map_or((cores / 4).clamp(2, 4), usize::from),
+        Command::Serve(options) => {
+            let x = |name| std::env::var(name).ok().map(|it| it.parse::<usize>().unwrap()); // TRIAL
+            if x("NOCREW").is_none() {
+                // TRIAL
+                oncekv_runtime::start_crew(options.threads.map_or((cores / 2).clamp(2, 8), usize::from))?;
+            } // TRIAL
+            if let Some(n) = x("MAIN") {
+                return Builder::new_multi_thread().worker_threads(n).enable_all().build();
+            } // TRIAL
+            // These serve the links to peers.
+            (cores / 4).clamp(2, 4)
+        }
         Command::Cp(options) if options.uploads() => several,
         Command::CheckBackup(_) => several,
         Command::Backup(_) | Command::Restore(_) | Command::Mirror(_) => cores.min(2 * MAX_WORKERS),

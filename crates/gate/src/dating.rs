@@ -3,7 +3,7 @@
 //! While a node is paused, a request lies unread in a socket, or its sender's kernel goes on offering it, and nothing in
 //! it says for how long. So every call is dated by its connection: by the last time that the node was back from an
 //! absence before the connection can have been made. A change is refused if the node has been away since. So it is if only
-//! the threads that read the sockets have stood still.
+//! one of the runtimes that read the sockets has stood still.
 //!
 //! A node that has no file handle left is not away, but leaves connections in the kernel all the same. It closes those unread.
 
@@ -13,11 +13,18 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use std::{
     io,
     pin::Pin,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc,
+        atomic::{
+            AtomicU64,
+            Ordering::{Acquire, Release},
+        },
+    },
     time::Duration,
 };
 use tokio::{
     net::{TcpListener, TcpStream},
+    runtime::Handle,
     sync::watch,
     time::{Instant, timeout},
 };
@@ -32,8 +39,8 @@ tokio::task_local! {
 struct Dated {
     node: Arc<dyn Service>,
     back_at: watch::Sender<Moment>,
-    /// When this runtime last showed that it runs.
-    ran_at: Mutex<Moment>,
+    /// When each runtime last showed that it runs.
+    ran_at_ms: Vec<AtomicU64>,
 }
 
 impl Dated {
@@ -42,11 +49,23 @@ impl Dated {
     }
 
     /// Each change calls it too, since that may be the first task to run after a standstill.
-    fn pulse(&self) {
-        let mut ran_at = self.ran_at.lock().expect("nothing panics with it");
+    fn look_for_standstill(&self) -> Moment {
         let now = self.node.now();
-        if now - std::mem::replace(&mut *ran_at, now) > LONGEST_PAUSE + PULSE {
+        let is_overdue = |ms: &AtomicU64| now > Moment(Duration::from_millis(ms.load(Acquire))) + LONGEST_PAUSE + PULSE;
+        if self.ran_at_ms.iter().any(is_overdue) {
             self.note_absence(now);
+        }
+        now
+    }
+
+    /// Returns once the node is gone.
+    async fn keep_pulse(self: Arc<Self>, runtime: usize, mut back_at: watch::Receiver<Moment>) {
+        loop {
+            self.note_absence(*back_at.borrow_and_update());
+            self.ran_at_ms[runtime].store(self.look_for_standstill().0.as_millis() as u64, Release);
+            if let Ok(Err(_)) = timeout(PULSE, back_at.changed()).await {
+                return;
+            }
         }
     }
 }
@@ -68,7 +87,7 @@ impl Service for Dated {
         let mut arrival =
             Arrival { sent_after: opened_after.unwrap_or_else(|| *self.back_at.borrow()), ..Arrival::default() };
         if request.may_change() {
-            self.pulse();
+            self.look_for_standstill();
             if arrival.sent_after < *self.back_at.borrow() {
                 return Box::pin(std::future::ready(Err(Error::Unavailable)));
             }
@@ -85,18 +104,13 @@ impl Service for Dated {
 
 impl Gate {
     /// The node as front ends must call it. `back_at` gives the end of its last absence.
-    pub fn date_calls(&self, node: Arc<dyn Service>, mut back_at: watch::Receiver<Moment>) -> Arc<dyn Service> {
-        let dated = Arc::new(Dated { ran_at: node.now().into(), node, back_at: self.back_at.clone() });
-        let watcher = dated.clone();
-        tokio::spawn(async move {
-            loop {
-                watcher.note_absence(*back_at.borrow_and_update());
-                watcher.pulse();
-                if let Ok(Err(_)) = timeout(PULSE, back_at.changed()).await {
-                    return;
-                }
-            }
-        });
+    pub fn date_calls(&self, node: Arc<dyn Service>, back_at: watch::Receiver<Moment>) -> Arc<dyn Service> {
+        let runtimes = Vec::from_iter(oncekv_runtime::crew().cloned().chain([Handle::current()]));
+        let ran_at_ms = runtimes.iter().map(|_| AtomicU64::new(node.now().0.as_millis() as u64)).collect();
+        let dated = Arc::new(Dated { ran_at_ms, node, back_at: self.back_at.clone() });
+        for (number, runtime) in runtimes.iter().enumerate() {
+            runtime.spawn(dated.clone().keep_pulse(number, back_at.clone()));
+        }
         dated
     }
 

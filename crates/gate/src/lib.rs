@@ -17,6 +17,7 @@ mod ledger;
 mod listen;
 mod outlook;
 mod pages;
+mod rare;
 mod seats;
 mod sending;
 mod sips;

@@ -7,6 +7,7 @@ use crate::{
     Gate, Upload,
     connection::Ending,
     dating::{DatingListener, OPENED_AFTER},
+    rare::rare,
     socket::Link,
     stall::Watched,
 };
@@ -60,7 +61,7 @@ impl Gate {
                 match accepted {
                     Ok((socket, opened_after)) => {
                         let connection = gate.clone().admit(socket, in_lobby, tls.clone(), handler.clone());
-                        gate.tasks.spawn(OPENED_AFTER.scope(opened_after, connection));
+                        gate.tasks.spawn(oncekv_runtime::roam(OPENED_AFTER.scope(opened_after, connection)));
                     }
                     Err(error) => {
                         tracing::warn!(%error, "can't accept a connection");
@@ -91,8 +92,12 @@ impl Gate {
         link.note().address = socket.peer_addr().ok().map(|address| address.ip().to_canonical());
         let seat = if self.is_swamped() { None } else { self.seats.open(&link).await };
         let _until_refused = seat.is_none().then_some(in_lobby);
-        let attend = pin!(self.attend(socket, tls, handler, &link, seat.is_some()));
-        link.hang_up.run_until_cancelled(attend).await;
+        let hung_up = pin!(link.hang_up.cancelled());
+        tokio::select! {
+            biased;
+            () = self.attend(socket, tls, handler, &link, seat.is_some()) => {}
+            () = rare(hung_up) => {}
+        }
     }
 
     async fn attend<H, F, B>(
@@ -110,9 +115,9 @@ impl Gate {
         let patience = |full: Duration| if is_seated { full } else { Duration::from_secs(1) };
         let _already_closed = socket.set_nodelay(true);
         let socket = Watched::new(socket, self.limits.idle);
-        let closed = socket.closed();
+        let closed = pin!(socket.closed());
         let note_leaving = async {
-            closed.await;
+            rare(closed).await;
             link.left.cancel();
             pending().await
         };
@@ -154,6 +159,6 @@ impl Gate {
 }
 
 pub(crate) async fn last_call(draining: &CancellationToken) {
-    draining.cancelled().await;
+    rare(pin!(draining.cancelled())).await;
     sleep(LAST_CALL).await;
 }

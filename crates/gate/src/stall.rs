@@ -7,6 +7,7 @@ use crate::alarm::Alarm;
 use rustix::net::Shutdown;
 use std::{
     io::{self, ErrorKind, IoSlice},
+    os::fd::AsFd,
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
@@ -18,6 +19,7 @@ use tokio::{
         TcpStream,
         tcp::{OwnedReadHalf, OwnedWriteHalf},
     },
+    sync::watch,
     time::Instant,
 };
 
@@ -26,7 +28,9 @@ const TRIES: u32 = 4;
 
 pub(crate) struct Watched {
     reader: OwnedReadHalf,
-    writer: Arc<OwnedWriteHalf>,
+    writer: watch::Sender<Arc<Writer>>,
+    /// The thread of the crew whose runtime hears of the socket's events.
+    home: Option<usize>,
     idle: Duration,
     alarm: Alarm,
     /// `None` while the kernel calls it writable.
@@ -34,17 +38,56 @@ pub(crate) struct Watched {
     failed_tries: u32,
 }
 
+/// Unlike the half itself, it shuts nothing down when it is dropped.
+struct Writer(Option<OwnedWriteHalf>);
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(OwnedWriteHalf::forget);
+    }
+}
+
+fn split(socket: TcpStream) -> (OwnedReadHalf, Arc<Writer>) {
+    let (reader, writer) = socket.into_split();
+    (reader, Writer(Some(writer)).into())
+}
+
 impl Watched {
     pub fn new(socket: TcpStream, idle: Duration) -> Self {
-        let (reader, writer) = socket.into_split();
-        Self { reader, writer: writer.into(), idle, alarm: Alarm::default(), next_try: None, failed_tries: 0 }
+        let (reader, writer) = split(socket);
+        Self {
+            reader,
+            writer: watch::Sender::new(writer),
+            home: None,
+            idle,
+            alarm: Alarm::default(),
+            next_try: None,
+            failed_tries: 0,
+        }
     }
 
     /// Ends once the client has closed its half of the connection, however much of what it sent is unread.
     pub fn closed(&self) -> impl Future<Output = ()> + use<> {
-        let writer = self.writer.clone();
-        // The socket was not registered for urgent data, so only a close makes it ready for that.
-        async move { _ = writer.ready(Interest::PRIORITY).await }
+        let mut writers = self.writer.subscribe();
+        async move {
+            loop {
+                let writer = writers.borrow_and_update().clone();
+                tokio::select! {
+                    biased;
+                    Ok(()) = writers.changed() => {}
+                    // The socket was not registered for urgent data, so only a close makes it ready for that.
+                    _ = writer.0.as_ref().expect("only dropping takes it").ready(Interest::PRIORITY) => return,
+                }
+            }
+        }
+    }
+
+    /// Or each of its events would wake the thread that it came from, and that one this.
+    fn register_here(&mut self) -> io::Result<()> {
+        let (reader, writer) = split(TcpStream::from_std(self.socket().as_fd().try_clone_to_owned()?.into())?);
+        self.reader = reader;
+        self.writer.send_replace(writer);
+        Ok(())
     }
 
     fn socket(&self) -> &TcpStream {
@@ -110,6 +153,10 @@ impl AsyncWrite for Watched {
 
 impl AsyncRead for Watched {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        let here = oncekv_runtime::crew_thread();
+        if std::mem::replace(&mut self.home, here) != here {
+            let _only_slower_without = self.register_here();
+        }
         Pin::new(&mut self.reader).poll_read(cx, buffer)
     }
 }

@@ -3,6 +3,10 @@
 //! Invariant: front ends get these nowhere else. So on a runtime whose clock is paused, and inside
 //! [`Simulated::enter`], a front end depends only on what the simulator gives it.
 
+mod crew;
+
+pub use crew::{crew, crew_thread, roam, start_crew};
+
 use rand::{
     RngExt, SeedableRng,
     distr::{Distribution, StandardUniform},
