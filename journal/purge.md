@@ -103,4 +103,7 @@ So a repeat is quick, but on so small a disk an account is hardly cheaper than t
 Searching the raw files found two leaks before the option was released. A scan of *other* keys held a block that a dead value shared. And the receipt
 of `rm -r ada/` is filed under the key `ada`, just outside the prefix.
 
+A third leak took back most of the saving in the index: [a moved value stayed under its old name](bugs/purge-leaves-a-moved-value.md).
+The timings above are from before that fix.
+
 Bounds are now [moved](bugs/purge-leaves-a-bound.md), which supersedes the paragraph on them above.

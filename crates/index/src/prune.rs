@@ -151,14 +151,15 @@ mod tests {
                 (0..63).map(|seed| format!("{:016x}", xxhash_rust::xxh3::xxh3_64_with_seed(text.as_bytes(), seed))),
             )
         };
+        // A scope covers only a part of the table of tombstones, whose tag is `q`.
         let commit = |step, value: Option<&str>| {
-            let row = |number| (format!("k\x02{number:05}"), value.map(|it| mark(&format!("{it} {number:05}"))));
+            let row = |number| (format!("q\x02{number:05}"), value.map(|it| mark(&format!("{it} {number:05}"))));
             index.commit(&Changes::from_iter((0..20_000).step_by(step).map(row))).unwrap();
         };
         commit(1, Some("first"));
         commit(2, Some("second"));
         commit(4, None);
-        let rows = || Vec::from_iter(index.tables().range(b"k", b"l").map(Result::unwrap));
+        let rows = || Vec::from_iter(index.tables().range(b"q", b"r").map(Result::unwrap));
         let holds = |text: &str| {
             let mut files = std::fs::read_dir(&path).unwrap().map(|file| std::fs::read(file.unwrap().path()).unwrap());
             files.any(|bytes| String::from_utf8_lossy(&bytes).contains(&mark(text)[2..14]))

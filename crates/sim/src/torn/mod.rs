@@ -147,7 +147,7 @@ impl Run {
                     self.coverage.hit(if goes_on { "index: a merge half done" } else { "index: a merge ended" });
                 }
                 7 if self.dice.chance(50) => {
-                    // A row's first byte is its table's.
+                    // A row's first byte is its table's. A scope covers only a part of `q`, the tombstones.
                     let [start, end] =
                         [self.draw_key(), self.draw_key()].map(|row| oncekv_types::Key::from_raw(&row[1..]));
                     let scope = oncekv_storage::disk::Scope::of(vec![oncekv_types::Span { start, end }], |_| {
@@ -193,7 +193,7 @@ impl Run {
     }
 
     fn draw_key(&mut self) -> Bytes {
-        format!("key/{:05}", self.dice.within(0..self.keys)).into()
+        format!("q-k/{:05}", self.dice.within(0..self.keys)).into()
     }
 
     fn draw_changes(&mut self) -> Changes {

@@ -1,11 +1,14 @@
 //! Erasing dead values from the files, and deleting spans of keys.
 
-use crate::{fill, members, tell, version};
+use crate::{
+    batches::{applied, batch},
+    fill, members, tell, version,
+};
 use futures_util::FutureExt;
 use oncekv_placement::purge::{self, Carrier, Nodes};
 use oncekv_sim::{Cluster, Cut, Load, Nemesis, Shape, ms, secs};
 use oncekv_types::{
-    Change, DeleteSpan, Form, Item, Key, PageSize, Request, Response, Scan, Space, Span, Step, Value, Write,
+    Action, Change, DeleteSpan, Form, Item, Key, PageSize, Request, Response, Scan, Space, Span, Step, Value, Write,
 };
 use oncekv_wire::{Message, Op};
 
@@ -454,5 +457,22 @@ fn the_purge_of_a_prefix_erases_its_values_and_names_and_spares_the_scans_and_to
             assert_eq!(holders(cluster, name(1).as_bytes()).len(), 3);
             cluster.call(0, Request::NextPage { cursor: first.cursor.unwrap(), page }).unwrap();
         }
+    });
+}
+
+#[test]
+fn the_purge_of_a_prefix_erases_a_small_value_from_under_the_name_that_it_was_moved_from() {
+    tell(Shape::default(), |cluster| {
+        let put = noise(cluster, "inbox/1", 300, true);
+        version(cluster.call(0, put));
+        // That takes its row from the journal into the index.
+        purge(cluster);
+        let Ok(Response::Found { item, value: Some(value) }) = cluster.get(0, "inbox/1") else { panic!("it is gone") };
+        let [from, to] = ["inbox/1", "account/note"].map(|name| Key::new(Space::User, name));
+        let moved = cluster.transfer(Action::Move, &from, (item.version, value.bytes()), &to);
+        applied(cluster.call(0, batch(vec![moved])));
+        cluster.delete(0, "account/note").unwrap();
+        purge_under(cluster, Some(Key::new(Space::User, "account/")));
+        assert_eq!(holders(cluster, MARK), [0; 0]);
     });
 }

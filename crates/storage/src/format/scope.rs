@@ -21,8 +21,9 @@ impl Scope {
     /// `receipts` gives the bounds of a span's rows in that table.
     pub fn of(spans: Vec<Span>, receipts: impl Fn(&Span) -> (Vec<u8>, Vec<u8>)) -> Self {
         let (mut rows, mut next) = (Vec::new(), Bytes::new());
-        // All other tables are small, or are not in the order of the keys.
-        for table in [Table::Items, Table::Tombstones, Table::Receipts] {
+        // Any item's row may have a value that has since moved to these keys. All other tables are small, or are not in
+        // the order of the keys.
+        for table in [Table::Tombstones, Table::Receipts] {
             rows.push(std::mem::replace(&mut next, vec![table as u8 + 1].into())..table.key(&[]));
             for span in &spans {
                 let plain = || (span.start.raw().into(), span.end.raw().into());
