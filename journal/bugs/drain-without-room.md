@@ -17,6 +17,6 @@ when the room is on hosts that have the wrong ranges; it is reported once the su
 
 **The cost.** A drain that would leave a disk under a tenth free is now refused. It never ended before.
 
-**Tests.** Those in `types/drain.rs`, and `a_drain_that_cannot_end_says_why`.
-With the old sum of free space put back, all three in `types/drain.rs` fail; and the fourth fails if the status doesn't check
+**Tests.** Those in `service/drain.rs`, and `a_drain_that_cannot_end_says_why`.
+With the old sum of free space put back, all three in `service/drain.rs` fail; and the fourth fails if the status doesn't check
 a drain that is under way. None needed mending. That was tried only some time after the fix.

@@ -2,7 +2,8 @@
 
 use crate::{Credentials, Grant, Registry, Role, Secret, browser, holder::Holder};
 use http::{HeaderMap, header};
-use oncekv_types::{MAX_KEY_BYTES, NameHash, PrefixRules, RULES, Service};
+use oncekv_service::Service;
+use oncekv_types::{MAX_KEY_BYTES, NameHash, PrefixRules, RULES};
 use serde::{Deserialize, Serialize};
 use std::{
     num::NonZeroU32,

@@ -2,7 +2,7 @@
 
 use crate::{Access, AccessError, Credentials, Grant, MAX_ACCESS_KEYS, Records, Role, access::Record, sealed};
 use futures_util::future::BoxFuture;
-use oncekv_types::Service;
+use oncekv_service::Service;
 use serde_json::value::RawValue;
 use std::sync::Arc;
 

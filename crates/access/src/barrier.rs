@@ -4,7 +4,8 @@
 //! Once a later entry of that range has committed, the write has either applied or never will.
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use oncekv_types::{Error, Request, Response, Service, Span};
+use oncekv_service::{Request, Response, Service};
+use oncekv_types::{Error, Span};
 use std::collections::BTreeSet;
 
 const RANGES_AT_ONCE: usize = 256;

@@ -4,7 +4,8 @@ use crate::{
     AccessError,
     holder::{Guarded, Holder},
 };
-use oncekv_types::{Error, Key, Service, Space, Span};
+use oncekv_service::Service;
+use oncekv_types::{Error, Key, Space, Span};
 use serde::{Deserialize, Serialize};
 use std::{fmt, str::FromStr, sync::Arc};
 

@@ -1,7 +1,8 @@
 //! Ties a request to the stored key that it came with, so that it ends when that key is revoked.
 
 use crate::{Registry, access::Record};
-use oncekv_types::{Answer, Batch, DeleteSpan, Error, NameHash, Permit, Request, Response, Service, Write};
+use oncekv_service::{Answer, Request, Response, Service};
+use oncekv_types::{Batch, DeleteSpan, Error, NameHash, Permit, Write};
 use std::{fmt, pin::Pin, sync::Arc};
 
 #[derive(Clone)]

@@ -6,10 +6,8 @@
 
 use crate::vouchers::{self, Nodes};
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
-use oncekv_types::{
-    Error, NameHash, NodeId, NodeInfo, Request, Response, Service, TableCopy, TableReport, Voucher,
-    timeouts::LEASE_AT_MOST,
-};
+use oncekv_service::{Request, Response, Service};
+use oncekv_types::{Error, NameHash, NodeId, NodeInfo, TableCopy, TableReport, Voucher, timeouts::LEASE_AT_MOST};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,

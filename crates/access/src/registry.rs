@@ -10,9 +10,10 @@ use crate::{
     peers::{self, ROUND, Round},
     vouchers,
 };
+use oncekv_service::{Request, Response, Service};
 use oncekv_types::{
-    Change, Condition, Error, Key, Limit, NameHash, Outcome, Permit, ReceiptOptions, Request, Response, Service, Space,
-    TableCopy, Value, Voucher, Vouchers, Write, timeouts::LEASE,
+    Change, Condition, Error, Key, Limit, NameHash, Outcome, Permit, ReceiptOptions, Space, TableCopy, Value, Voucher,
+    Vouchers, Write, timeouts::LEASE,
 };
 use serde::{Serialize, de::DeserializeOwned};
 use std::{

@@ -1,9 +1,10 @@
 //! The cluster's rules for versions and expiry: reading and changing them, for both APIs. Leaders carry them out.
 
 use crate::{Access, AccessError, Grant, REFRESH_INTERVAL, Records, Role, barrier::pass_ranges};
+use oncekv_service::{Request, Response};
 use oncekv_types::{
     BucketRules, Change, Condition, Error, Expire, History, Key, MAX_KEY_BYTES, Outcome, PrefixRules, ReceiptOptions,
-    Request, Response, Rule, Rules, Space, Span, Write,
+    Rule, Rules, Space, Span, Write,
 };
 use serde_json::value::{RawValue, Value, to_raw_value};
 use tokio::time::timeout;

@@ -3,7 +3,8 @@
 //! It is kept apart from the keys, so that no use ever holds up a revocation.
 
 use crate::Access;
-use oncekv_types::{Change, Condition, Error, Key, Request, Response, Space, Value, Write};
+use oncekv_service::{Request, Response};
+use oncekv_types::{Change, Condition, Error, Key, Space, Value, Write};
 use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
 const LOOK_EVERY: Duration = Duration::from_secs(5);

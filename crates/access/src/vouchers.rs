@@ -5,9 +5,9 @@
 //! both. The second drops the old list, once it can no longer vouch for any copy that names it as current.
 
 use crate::peers::Round;
+use oncekv_service::{Request, Response, Service};
 use oncekv_types::{
-    Error, Format, NameHash, NodeId, NodeInfo, Request, Response, Scan, ScanEntry, Service, Span, TableCopy, Voucher,
-    Vouchers, node_key,
+    Error, Format, NameHash, NodeId, NodeInfo, Scan, ScanEntry, Span, TableCopy, Voucher, Vouchers, node_key,
 };
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -2,11 +2,9 @@
 
 use http::{HeaderMap, HeaderName};
 use oncekv_access::{Access, AccessError, Credentials, Grant, KeySpec, REFRESH_INTERVAL, Role};
+use oncekv_service::{Answer, Request, Response, Service};
 use oncekv_sim::Embedded;
-use oncekv_types::{
-    Answer, Change, Condition, Epoch, Error, Key, NodeId, Request, Response, Service, Space, Span, Value, Voucher,
-    Write,
-};
+use oncekv_types::{Change, Condition, Epoch, Error, Key, NodeId, Space, Span, Value, Voucher, Write};
 use std::{
     pin::Pin,
     sync::{

@@ -13,7 +13,8 @@ use clap::{Args, Parser};
 use futures_util::future::try_join_all;
 use oncekv_client::Client;
 use oncekv_host::Config;
-use oncekv_types::{Attributes, Change, Condition, Error, Key, Request, Service, Space, Value, Write};
+use oncekv_service::{Request, Service};
+use oncekv_types::{Attributes, Change, Condition, Error, Key, Space, Value, Write};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::{
     collections::HashSet,

@@ -4,7 +4,8 @@ use crate::output;
 use anyhow::{Context, Result, ensure};
 use oncekv_access::Credentials;
 use oncekv_client::{Builder, Client, Error, Method};
-use oncekv_types::{ClusterStatus, Format, Request, Response};
+use oncekv_service::{ClusterStatus, Request, Response};
+use oncekv_types::Format;
 use serde::Serialize;
 use std::{fmt::Display, fs, path::PathBuf, time::Duration};
 

@@ -7,7 +7,7 @@ use crate::{
 };
 use anyhow::{Context, Result, bail, ensure};
 use oncekv_history::{Entry, Outcome};
-use oncekv_types::{ClusterStatus, Health};
+use oncekv_service::{ClusterStatus, Health};
 use std::{path::Path, process::Command, thread};
 
 impl Client {

@@ -17,7 +17,8 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use oncekv_history::Span;
-use oncekv_types::{ClusterStatus, DiskMetrics};
+use oncekv_service::ClusterStatus;
+use oncekv_types::DiskMetrics;
 use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use std::{
     fs,

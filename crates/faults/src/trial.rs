@@ -8,7 +8,7 @@ use crate::{
     record::Record,
 };
 use anyhow::{Context, Result, ensure};
-use oncekv_types::ClusterStatus;
+use oncekv_service::ClusterStatus;
 use rand::{SeedableRng, rngs::SmallRng};
 use std::{fmt::Display, path::PathBuf, process::Command, sync::Arc, thread, time::Duration};
 

@@ -8,7 +8,8 @@
 //! A node that has no file handle left is not away, but leaves connections in the kernel all the same. It closes those unread.
 
 use crate::{Gate, Urgency};
-use oncekv_types::{Answer, Arrival, Error, Moment, Request, Service, timeouts::LONGEST_PAUSE};
+use oncekv_service::{Answer, Request, Service};
+use oncekv_types::{Arrival, Error, Moment, timeouts::LONGEST_PAUSE};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use std::{
     io,

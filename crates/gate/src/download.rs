@@ -3,7 +3,8 @@
 use crate::{Caller, Gate, Reservation, budget::patience, ledger::Line};
 use bytes::Bytes;
 use http::{HeaderMap, HeaderValue, header};
-use oncekv_types::{ByteRange, Error, Item, Key, Limit, MAX_VALUE_BYTES, Request, Response, Service, Value};
+use oncekv_service::{Request, Response, Service};
+use oncekv_types::{ByteRange, Error, Item, Key, Limit, MAX_VALUE_BYTES, Value};
 use std::{ops::Range, sync::Arc, time::Duration};
 use tokio::time::Instant;
 

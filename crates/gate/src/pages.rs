@@ -5,7 +5,8 @@ use crate::{
     download::{LEAST_GUESS_BYTES, Need, reserved},
 };
 use bytes::Bytes;
-use oncekv_types::{Cursor, Error, Key, PIECES, Page, PageSize, Point, Request, Response, Scan, ScanEntry, Service};
+use oncekv_service::{Request, Response, Service};
+use oncekv_types::{Cursor, Error, Key, PIECES, Page, PageSize, Point, Scan, ScanEntry};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;

@@ -1,7 +1,8 @@
 //! A reader that waits for a change. It keeps its connection, but no busy seat, no memory for bodies and no scan.
 
 use crate::{Caller, Gate, Pages, Start};
-use oncekv_types::{Error, Point, Request, Response, Scan, Service, Span};
+use oncekv_service::{Request, Response, Service};
+use oncekv_types::{Error, Point, Scan, Span};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, sleep_until};
 

@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use http_body_util::Full;
 use oncekv_gate::{Caller, Gate, Limits, Start};
+use oncekv_service::{Answer, Request, Service};
 use oncekv_sim::Embedded;
-use oncekv_types::{Answer, Change, Key, Request, Scan, Service, Span, Value, Write};
+use oncekv_types::{Change, Key, Scan, Span, Value, Write};
 use std::{
     pin::Pin,
     sync::{

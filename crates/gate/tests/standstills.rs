@@ -2,7 +2,8 @@
 
 use http_body_util::Full;
 use oncekv_gate::{Gate, Limits};
-use oncekv_types::{Answer, Change, Key, Moment, Request, Response, Service, Write};
+use oncekv_service::{Answer, Request, Response, Service};
+use oncekv_types::{Change, Key, Moment, Write};
 use std::{pin::Pin, sync::Arc, time::Duration};
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufReader},

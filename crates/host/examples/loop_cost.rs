@@ -12,6 +12,7 @@
 use anyhow::{Result, bail};
 use oncekv_host::disk::{DiskId, RealDisk};
 use oncekv_node::{Effect, Event, Genesis, Node, Now, RequestId, Settings, Start, TICK};
+use oncekv_service::*;
 use oncekv_storage::disk::{Disk, Job};
 use oncekv_types::*;
 use oncekv_wire::{Message, Partial};

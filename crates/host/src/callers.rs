@@ -3,7 +3,8 @@
 //! A timer for each would take the lock that all of the runtime's threads share, twice.
 
 use oncekv_node::{RequestId, TICK};
-use oncekv_types::{Answer, timeouts::HOST_ANSWERS_WITHIN};
+use oncekv_service::Answer;
+use oncekv_types::timeouts::HOST_ANSWERS_WITHIN;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use std::{collections::VecDeque, convert::Infallible};

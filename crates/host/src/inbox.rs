@@ -2,7 +2,8 @@
 
 use crate::callers::Callers;
 use oncekv_node::{Event, RequestId};
-use oncekv_types::{Answer, Arrival, NodeId, Request};
+use oncekv_service::{Answer, Request};
+use oncekv_types::{Arrival, NodeId};
 use oncekv_wire::{Lane, Message};
 use parking_lot::{Condvar, Mutex};
 use std::{sync::Arc, time::Instant};

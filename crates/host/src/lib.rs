@@ -35,8 +35,9 @@ use boot::Site;
 use driver::Door;
 use folder::Folder;
 use oncekv_node::Event;
+use oncekv_service::{FrontEndMetrics, RecentRequests, Service};
 use oncekv_system::{errors, files, pool, seal, threads, twin};
-use oncekv_types::{FrontEndMetrics, Moment, RecentRequests, Service};
+use oncekv_types::Moment;
 use std::{
     path::Path,
     sync::{

@@ -5,8 +5,8 @@
 
 use crate::Config;
 use anyhow::{Context, Result, ensure};
+use oncekv_service::CERTIFICATE_WARNING;
 use oncekv_text::{certificates, private_key};
-use oncekv_types::CERTIFICATE_WARNING;
 use parking_lot::RwLock;
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,

@@ -9,10 +9,11 @@ use bytes::Bytes;
 use http::StatusCode;
 use oncekv_access::{KeySpec, Role};
 use oncekv_gate::Upload;
+use oncekv_service::{ClusterStatus, NodeStatus, Request, Response};
 use oncekv_types::{
-    Change, ClusterStatus, Condition, Error, ForgottenFolders, Format, Key, NodeInfo, NodeStatus, PageSize, Request,
-    Response, Scan, ScanEntry, Span, Value, Write, drain_key, forgotten_folders_key, forgotten_key, format,
-    former_folder_of, former_folders, node_key, repair_paused_key, zone_repair_key,
+    Change, Condition, Error, ForgottenFolders, Format, Key, NodeInfo, PageSize, Scan, ScanEntry, Span, Value, Write,
+    drain_key, forgotten_folders_key, forgotten_key, format, former_folder_of, former_folders, node_key,
+    repair_paused_key, zone_repair_key,
 };
 use serde::de::DeserializeOwned;
 use serde_json::json;

@@ -11,7 +11,8 @@ use http::StatusCode;
 use oncekv_access::Role;
 use oncekv_api::{DeleteMany, MAX_DELETE_KEYS, Skipped};
 use oncekv_gate::{Upload, WRITE_BYTES};
-use oncekv_types::{Answer, Change, Condition, Key, Outcome, Request, Response, Version, Versions, Write};
+use oncekv_service::{Answer, Request, Response};
+use oncekv_types::{Change, Condition, Key, Outcome, Version, Versions, Write};
 use serde::de::{DeserializeOwned, IgnoredAny};
 
 impl Api {

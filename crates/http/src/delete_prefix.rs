@@ -11,7 +11,8 @@ use crate::{
 use oncekv_access::Role;
 use oncekv_api::PrefixDeleted;
 use oncekv_gate::Upload;
-use oncekv_types::{DeleteSpan, Error, Key, Request, Response, Span};
+use oncekv_service::{Request, Response};
+use oncekv_types::{DeleteSpan, Error, Key, Span};
 use std::time::Duration;
 use tokio::time::Instant;
 

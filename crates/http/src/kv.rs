@@ -13,9 +13,8 @@ use oncekv_access::Role;
 use oncekv_api::{ATTEMPT, ATTRIBUTES, CONTENT_TYPE, EXPIRES, MODIFIED, MODIFIED_SHARED};
 use oncekv_gate::Upload;
 use oncekv_large::{Large, is_reserved, size_bytes};
-use oncekv_types::{
-    Attributes, Change, Format, GivenDate, Item, Key, MAX_ATTRIBUTE_BYTES, Outcome, Request, Response, Write,
-};
+use oncekv_service::{Request, Response};
+use oncekv_types::{Attributes, Change, Format, GivenDate, Item, Key, MAX_ATTRIBUTE_BYTES, Outcome, Write};
 use std::time::{Duration, SystemTime};
 
 impl Api {

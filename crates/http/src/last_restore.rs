@@ -9,7 +9,8 @@ use http::StatusCode;
 use oncekv_access::Role;
 use oncekv_api::LastRestore;
 use oncekv_gate::Upload;
-use oncekv_types::{Change, Condition, Key, Request, Response, Space, Span, Value, Write, checksum};
+use oncekv_service::{Request, Response};
+use oncekv_types::{Change, Condition, Key, Space, Span, Value, Write, checksum};
 
 /// It has only a checksum of the prefix, since it outlasts a purge.
 fn note_key(call: &mut Call, role: Role) -> Result<Key, Failure> {

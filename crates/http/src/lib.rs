@@ -41,7 +41,8 @@ use hyper::body::Body as _;
 use oncekv_access::{Access, Exported, Grant, Role};
 use oncekv_gate::{Caller, Gate, PartlyFailed, Upload, Urgency};
 use oncekv_large::ScanKeepAlives;
-use oncekv_types::{ClusterStatus, Error, Format, NodeMetrics, RecentRequests, Request, Response, Service};
+use oncekv_service::{ClusterStatus, NodeMetrics, RecentRequests, Request, Response, Service};
+use oncekv_types::{Error, Format};
 use query::Query;
 use std::{
     convert::Infallible,

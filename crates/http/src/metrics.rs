@@ -6,7 +6,8 @@ use crate::{
     failure::Failure,
 };
 use futures_util::future::join;
-use oncekv_types::{ClusterStatus, Health, Limit, NodeMetrics, NodeStatus};
+use oncekv_service::{ClusterStatus, Health, NodeMetrics, NodeStatus};
+use oncekv_types::Limit;
 use prometheus::{CounterVec, Gauge, GaugeVec, IntCounter, Opts, TextEncoder, core::Collector};
 
 /// An outage of the mirrors' notes must not hold up the figures that tell of it.

@@ -15,7 +15,8 @@ use futures_util::{
 use oncekv_access::Role;
 use oncekv_gate::Upload;
 use oncekv_large::Audit;
-use oncekv_types::{PurgeProgress, Service};
+use oncekv_service::Service;
+use oncekv_types::PurgeProgress;
 use std::{
     collections::VecDeque,
     sync::{Arc, Mutex},

@@ -5,7 +5,8 @@
 use crate::{Api, Call, body::Reply, failure::Failure, receive::now_header};
 use http::{HeaderMap, HeaderName, StatusCode};
 use oncekv_api::{CLUSTER, RouteHint, RouteHints};
-use oncekv_types::{Error, Key, NodeId, Request, Response, Route, Space, Span};
+use oncekv_service::{Request, Response};
+use oncekv_types::{Error, Key, NodeId, Route, Space, Span};
 use std::collections::HashMap;
 
 impl Api {

@@ -21,7 +21,8 @@ use oncekv_gate::{Batch, Download, Pages, Rest, Start, Wait};
 use oncekv_large::{
     Cohort, Content, KeepAlive, Large, Manifest, PageKeepAlive, ScanKeepAlives, is_large, is_reserved, size_bytes,
 };
-use oncekv_types::{Error, Folders, Format, Item, Key, Point, Request, Scan, ScanEntry, Space, Span};
+use oncekv_service::Request;
+use oncekv_types::{Error, Folders, Format, Item, Key, Point, Scan, ScanEntry, Space, Span};
 use std::{mem::take, num::NonZeroU64, sync::Arc, time::Duration};
 
 /// A smaller value is copied in among the lines, which costs less than a chunk of its own.

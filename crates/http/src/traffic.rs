@@ -1,7 +1,7 @@
 //! Counts the answers of both APIs: for Prometheus, for the cluster's status, and for the log.
 
 use http::{Method, StatusCode};
-use oncekv_types::{LATENCY_BOUNDS_S, RecentRequests};
+use oncekv_service::{LATENCY_BOUNDS_S, RecentRequests};
 use prometheus::{HistogramOpts, HistogramVec, IntCounterVec, Opts, core::Collector};
 use std::{
     collections::{BTreeMap, VecDeque},

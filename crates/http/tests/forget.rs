@@ -6,6 +6,7 @@ use common::{answer, serve};
 use futures_util::future::BoxFuture;
 use oncekv_access::Access;
 use oncekv_gate::{Gate, Limits};
+use oncekv_service::*;
 use oncekv_sim::Embedded;
 use oncekv_types::*;
 use std::sync::{Arc, Mutex};

@@ -6,10 +6,10 @@ use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use common::{answer, serve};
 use oncekv_access::{Access, Credentials};
 use oncekv_gate::{Gate, Limits, MAX_HEAD_BYTES};
+use oncekv_service::{Request, Response, Service};
 use oncekv_sim::Embedded;
 use oncekv_types::{
-    Change, Cursor, Error, Key, MAX_VALUE_BYTES, PageSize, Request, Response, Scan, ScanEntry, Service, Space, Span,
-    Value, Write, checksum, format,
+    Change, Cursor, Error, Key, MAX_VALUE_BYTES, PageSize, Scan, ScanEntry, Space, Span, Value, Write, checksum, format,
 };
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 use tokio::{

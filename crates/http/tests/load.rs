@@ -5,8 +5,9 @@ mod common;
 use futures_util::future::BoxFuture;
 use oncekv_access::{Access, Credentials, KeySpec, Role};
 use oncekv_gate::{Gate, Limits};
+use oncekv_service::{Answer, Request, Service};
 use oncekv_sim::Embedded;
-use oncekv_types::{Answer, Arrival, Departure, Request, Service, Space};
+use oncekv_types::{Arrival, Departure, Space};
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 use tokio::{
     io::AsyncWriteExt,

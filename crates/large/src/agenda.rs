@@ -5,9 +5,8 @@
 //! meets so is looked at until it is finished, as a flagged one is.
 
 use crate::{BundleId, calls::Store, layout};
-use oncekv_types::{
-    BundleName, DirtyBundle, DirtyBundles, Error, Format, Key, NodeId, Request, Response, ScanEntry, Span,
-};
+use oncekv_service::{Request, Response};
+use oncekv_types::{BundleName, DirtyBundle, DirtyBundles, Error, Format, Key, NodeId, ScanEntry, Span};
 use std::{
     collections::{BTreeSet, VecDeque},
     time::Duration,

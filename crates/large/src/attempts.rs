@@ -6,7 +6,8 @@
 //! Invariant: no receipt that stood while a body was arriving has come and gone unseen.
 
 use crate::{Large, ReceiveError, calls::Store, format4::Rounds};
-use oncekv_types::{Change, Condition, Error, FirstWrite, Key, Outcome, ReceiptOptions, Request, Response, Write};
+use oncekv_service::{Request, Response};
+use oncekv_types::{Change, Condition, Error, FirstWrite, Key, Outcome, ReceiptOptions, Write};
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex, MutexGuard, OnceLock},

@@ -8,7 +8,8 @@ use crate::{
     layout::{self, Slice, Summary},
 };
 use futures_util::{StreamExt, TryStreamExt, future::ready, stream};
-use oncekv_types::{Error, Key, ScanEntry, Service, Span, Version};
+use oncekv_service::Service;
+use oncekv_types::{Error, Key, ScanEntry, Span, Version};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;

@@ -6,9 +6,10 @@ use crate::{
 };
 use futures_util::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use oncekv_gate::{Caller, Reservation};
+use oncekv_service::{Request, Response};
 use oncekv_types::{
     Action, Batch, BatchOutcome, Change, Condition, Error, Guard, Limit, MAX_BATCH_BYTES, MAX_VALUE_BYTES, Misfit,
-    Outcome, Request, Response, Versions, Write,
+    Outcome, Versions, Write,
 };
 
 impl Large {

@@ -2,9 +2,10 @@
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use oncekv_gate::Urgency;
+use oncekv_service::{Request, Response, Service};
 use oncekv_types::{
-    Change, Condition, Cursor, Error, Folders, Item, Key, Outcome, PageSize, Request, Response, Route, Scan, ScanEntry,
-    Service, Space, Span, Value, Version, Write,
+    Change, Condition, Cursor, Error, Folders, Item, Key, Outcome, PageSize, Route, Scan, ScanEntry, Space, Span,
+    Value, Version, Write,
 };
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};

@@ -18,7 +18,8 @@ use crate::{
     strays::{Search, Unnamed},
 };
 use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
-use oncekv_types::{Condition, Error, Item, Key, NodeId, ScanEntry, Service, Value, Version};
+use oncekv_service::Service;
+use oncekv_types::{Condition, Error, Item, Key, NodeId, ScanEntry, Value, Version};
 use std::{
     collections::{BTreeMap, BTreeSet, btree_map::Entry},
     sync::{Arc, Mutex},

@@ -59,7 +59,7 @@ pub use write::WrittenRun;
 use attempts::Attempts;
 use calls::Store;
 use oncekv_gate::{Caller, Gate};
-use oncekv_types::Service;
+use oncekv_service::Service;
 use std::sync::Arc;
 
 /// The most that one request's body may have.

@@ -9,7 +9,8 @@ use crate::{
     layout::{self, Record},
     write::ONLY_RUN,
 };
-use oncekv_types::{Error, Item, Key, Request, Response, ScanEntry};
+use oncekv_service::{Request, Response};
+use oncekv_types::{Error, Item, Key, ScanEntry};
 use std::time::Duration;
 use tokio::time::Instant;
 

@@ -10,7 +10,8 @@ use crate::{
     strays::{Search, Unnamed},
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
-use oncekv_types::{Error, Item, ScanEntry, Service, Span, Version};
+use oncekv_service::Service;
+use oncekv_types::{Error, Item, ScanEntry, Span, Version};
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex},

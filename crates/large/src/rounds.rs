@@ -4,7 +4,8 @@
 //! too, for when that write fails. A walker adds to it only after it has seen no change for a whole round of its own, so
 //! many walkers count no faster than one.
 
-use oncekv_types::{Change, Condition, Item, Key, Outcome, Request, Response, Service, Value, Version, Write};
+use oncekv_service::{Request, Response, Service};
+use oncekv_types::{Change, Condition, Item, Key, Outcome, Value, Version, Write};
 use std::time::Duration;
 use tokio::time::Instant;
 

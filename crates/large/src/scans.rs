@@ -16,7 +16,8 @@ use crate::{
     read::PATIENCE,
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
-use oncekv_types::{Condition, Cursor, Error, Item, Key, Outcome, ScanEntry, Service, Span, Unique};
+use oncekv_service::Service;
+use oncekv_types::{Condition, Cursor, Error, Item, Key, Outcome, ScanEntry, Span, Unique};
 use std::{
     collections::{HashMap, hash_map::Entry},
     sync::{

@@ -9,7 +9,8 @@ use crate::{
     calls::Store,
     layout::{self, Phase, Record, Summary},
 };
-use oncekv_types::{Condition, Error, Key, Request, Response, ScanEntry, Space, Span, era};
+use oncekv_service::{Request, Response};
+use oncekv_types::{Condition, Error, Key, ScanEntry, Space, Span, era};
 use std::collections::BTreeMap;
 
 /// The runs of bundles that have no record, and whose manifest any key may have.

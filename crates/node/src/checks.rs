@@ -16,8 +16,9 @@ use crate::{
 };
 use bytes::Bytes;
 use oncekv_replication::Command;
+use oncekv_service::{CheckProgress, Response};
 use oncekv_storage::{Located, PinId, Result, View};
-use oncekv_types::{CheckProgress, Error, Response, Space, Span, Stamps, Unique, checksum, checksum_after, format};
+use oncekv_types::{Error, Space, Span, Stamps, Unique, checksum, checksum_after, format};
 use oncekv_wire::{RawRow, Receipt, RowKind};
 use std::{collections::VecDeque, sync::Arc};
 

@@ -12,11 +12,12 @@ use crate::{
     upkeep::{self, Orphans},
 };
 use oncekv_replication::Surroundings;
+use oncekv_service::NodeMetrics;
 use oncekv_storage::{
     Finished, Result,
     disk::{Disk, Done, JobId},
 };
-use oncekv_types::{NodeId, NodeMetrics};
+use oncekv_types::NodeId;
 use oncekv_wire::{Lane, Message};
 use rand::RngExt;
 use std::sync::{Arc, mpsc::Sender};

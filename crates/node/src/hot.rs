@@ -3,7 +3,8 @@
 //! Each such read still asks a replica for the key's item, and so is as linearizable as any. A version's bytes never change.
 
 use crate::task::{Served, Shared};
-use oncekv_types::{HotValues, Item, Key, Moment, Request, Response, Value, Version};
+use oncekv_service::{Request, Response};
+use oncekv_types::{HotValues, Item, Key, Moment, Value, Version};
 
 #[derive(Default)]
 pub struct Hot(Shared<HotValues<Version, (Version, Value)>>);

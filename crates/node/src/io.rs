@@ -2,8 +2,9 @@
 
 use crate::Footing;
 use minicbor::{CborLen, Decode, Encode};
+use oncekv_service::{Answer, Request};
 use oncekv_storage::disk::{Done, Job, JobId, Work};
-use oncekv_types::{Answer, Arrival, BootId, ForgottenFolders, Formats, Moment, NodeId, NodeInfo, Request};
+use oncekv_types::{Arrival, BootId, ForgottenFolders, Formats, Moment, NodeId, NodeInfo};
 use oncekv_wire::{Lane, Message};
 use std::time::Duration;
 
@@ -73,7 +74,7 @@ pub enum Event {
     /// A peer has introduced itself.
     Met(NodeInfo),
     /// The latest figures from around the node, which it passes on in its own.
-    FrontEnds(oncekv_types::FrontEndMetrics),
+    FrontEnds(oncekv_service::FrontEndMetrics),
     Disk {
         id: JobId,
         done: Done,

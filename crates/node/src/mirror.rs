@@ -9,9 +9,10 @@ use crate::{
 };
 use oncekv_codec::Encoded;
 use oncekv_replication::Command;
-use oncekv_types::{Blob, Error, Form, Format, Item, Key, NodeId, Response, Span, Step, Value};
+use oncekv_service::Response;
+use oncekv_types::{Blob, Error, Form, Format, Item, Key, NodeId, Span, Step, Value};
 
-/// See [`oncekv_types::Request::GetStored`].
+/// See [`oncekv_service::Request::GetStored`].
 pub async fn get_stored(
     Sources { cx, router, repair, memory }: Sources<'_>,
     caller: NodeId,

@@ -117,7 +117,7 @@ impl Node {
         self.footing.clone()
     }
 
-    pub fn metrics(&self) -> oncekv_types::NodeMetrics {
+    pub fn metrics(&self) -> oncekv_service::NodeMetrics {
         self.core.metrics()
     }
 

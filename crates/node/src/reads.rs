@@ -23,8 +23,9 @@ use crate::{
 };
 use futures_util::future::{Either, ready};
 use oncekv_replication::{Surroundings, confirmed_commit};
+use oncekv_service::Response;
 use oncekv_storage::{Located, Record, View};
-use oncekv_types::{ByteRange, Error, Item, Key, NodeId, RangeId, Response, Selector, Span, Value};
+use oncekv_types::{ByteRange, Error, Item, Key, NodeId, RangeId, Selector, Span, Value};
 use oncekv_wire::{ReadState, Refusal, Reply};
 
 /// This node's part in confirming a read.

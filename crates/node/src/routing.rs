@@ -7,7 +7,8 @@ use crate::{
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared},
 };
 use oncekv_replication::Surroundings;
-use oncekv_types::{Error, Generation, Key, Moment, NodeId, RangeId, Response, Route, Term};
+use oncekv_service::Response;
+use oncekv_types::{Error, Generation, Key, Moment, NodeId, RangeId, Route, Term};
 use oncekv_wire::{Op, Refusal, Reply};
 use rand::seq::IteratorRandom;
 use std::{collections::BTreeSet, time::Duration};

@@ -8,9 +8,8 @@ use crate::{
     node::{Node, Slot, Sum},
     range::{Footprint, Range, load_of},
 };
-use oncekv_types::{
-    Descriptor, Key, Moment, NodeId, NodeInfo, RangeId, RangeReport, Route, RouteTable, Span, Tally, Term, Unique,
-};
+use oncekv_service::RangeReport;
+use oncekv_types::{Descriptor, Key, Moment, NodeId, NodeInfo, RangeId, Route, RouteTable, Span, Tally, Term, Unique};
 use rustc_hash::FxHashMap;
 use std::{
     collections::{BTreeMap, VecDeque},

@@ -3,7 +3,8 @@
 //! Each subject is listed once, so the list is as long as the table, however much changes. A new reader gets fresh
 //! changes first and the rest beside them, so news never waits behind the whole table.
 
-use oncekv_types::{BulletinCursor, NodeId, RangeId, Unique};
+use oncekv_service::BulletinCursor;
+use oncekv_types::{NodeId, RangeId, Unique};
 use std::{collections::BTreeMap, time::Duration};
 
 /// The most entries in one update. A route's bounds can take 2 KiB.

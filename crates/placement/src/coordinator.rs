@@ -17,9 +17,9 @@ use crate::{
     shares::{self, Outlook},
     status::{self, Hearsay},
 };
+use oncekv_service::{ClusterStatus, Health, Order, RepairHolds, Report, Update};
 use oncekv_types::{
-    ClusterStatus, ForgottenFolders, Format, Formats, Health, Moment, NodeId, NodeInfo, Order, REPLICAS, RangeId,
-    RepairHolds, Report, Route, RouteTable, StandIn, Unique, Update,
+    ForgottenFolders, Format, Formats, Moment, NodeId, NodeInfo, REPLICAS, RangeId, Route, RouteTable, StandIn, Unique,
 };
 use std::{collections::BTreeSet, time::Duration};
 

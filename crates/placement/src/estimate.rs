@@ -3,7 +3,8 @@
 //! Until there is enough to go by, there is no estimate, since a copy takes a moment to reach its speed.
 
 use crate::{Settings, atlas::Nodes};
-use oncekv_types::{Backlog, Moment};
+use oncekv_service::Backlog;
+use oncekv_types::Moment;
 use std::{collections::VecDeque, time::Duration};
 
 /// An estimate needs this much time and one part in so many of the work, or else a long time and some of it.

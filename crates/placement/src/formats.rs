@@ -48,7 +48,8 @@ impl FormatKeeper {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use oncekv_types::{NodeInfo, NodeMetrics};
+    use oncekv_service::NodeMetrics;
+    use oncekv_types::NodeInfo;
 
     fn formats(required: u16, active: u16) -> Formats {
         Formats { required: Format(required), active: Format(active) }

@@ -1,6 +1,7 @@
 //! The whole cluster's requests over the last minutes, for the status page.
 
-use oncekv_types::{Moment, RecentRequests, RequestSample};
+use oncekv_service::{RecentRequests, RequestSample};
+use oncekv_types::Moment;
 use std::{collections::VecDeque, time::Duration};
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(3);

@@ -1,7 +1,8 @@
 //! What placement knows of one node.
 
 use crate::{Settings, events::Logged, flaps::Flaps, pace::Pace, strain::Strain, streak::Streak};
-use oncekv_types::{Backlog, BootId, Epoch, Moment, NodeId, NodeInfo, NodeMetrics, RangeId};
+use oncekv_service::{Backlog, NodeMetrics};
+use oncekv_types::{BootId, Epoch, Moment, NodeId, NodeInfo, RangeId};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,

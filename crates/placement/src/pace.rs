@@ -8,7 +8,8 @@
 //! last. Each relapse makes it wait longer for the next try.
 
 use crate::{Settings, node::Node, streak::Streak};
-use oncekv_types::{Delays, Moment, REPLICAS, RangeId, Slowness};
+use oncekv_service::{Delays, Slowness};
+use oncekv_types::{Moment, REPLICAS, RangeId};
 use std::time::Duration;
 
 /// A delay is long if it is this many times the median, and this much more.

@@ -4,7 +4,8 @@
 //! then does each node erase what it knows to be dead. A [`Carrier`] takes each step to the cluster, so the command and the
 //! simulator share this order.
 
-use oncekv_types::{Key, NodeId, PurgeProgress, Request, Response, Span};
+use oncekv_service::{Request, Response};
+use oncekv_types::{Key, NodeId, PurgeProgress, Span};
 use std::collections::BTreeSet;
 
 /// It repeats a call for as long as that may help. Its errors are for an operator.

@@ -1,7 +1,8 @@
 //! What placement knows of one range.
 
 use crate::node::{Slot, Sum};
-use oncekv_types::{Moment, NodeId, Order, REPLICAS, RangeId, RangeReport, Role, Route, StandIn, Tally};
+use oncekv_service::{Order, RangeReport};
+use oncekv_types::{Moment, NodeId, REPLICAS, RangeId, Role, Route, StandIn, Tally};
 use std::time::Duration;
 
 /// What a request costs beside its bytes, in bytes: a block for a write, and a guess at a small value for a read.

@@ -4,10 +4,8 @@
 //! So any one report that arrives brings the coordinator up to date, whatever became of the others.
 
 use crate::range::load_of;
-use oncekv_types::{
-    Backlog, BootId, BulletinCursor, Descriptor, Epoch, NodeId, NodeInfo, NodeMetrics, RangeId, RangeReport, Report,
-    Unique, Update,
-};
+use oncekv_service::{Backlog, BulletinCursor, NodeMetrics, RangeReport, Report, Update};
+use oncekv_types::{BootId, Descriptor, Epoch, NodeId, NodeInfo, RangeId, Unique};
 use std::collections::BTreeMap;
 
 /// A range's load is reported again once it has moved by one part in this many.

@@ -6,7 +6,8 @@ use crate::{
     keepers::Keepers,
     survivors::{self, Survivor},
 };
-use oncekv_types::{Answer, ClusterStatus, Descriptor, Error, Health, NodeId, Request, Response, Span, Tally};
+use oncekv_service::{Answer, ClusterStatus, Health, Request, Response};
+use oncekv_types::{Descriptor, Error, NodeId, Span, Tally};
 use std::{collections::BTreeSet, time::Duration};
 
 /// A node that has been away for this long may have been given up, and takes no silence to mean that it wasn't.

@@ -9,10 +9,8 @@ use crate::{
     node::Node,
     range::{Range, SETTLING_TIME},
 };
-use oncekv_types::{
-    ClusterStatus, Descriptor, Health, Key, Moment, NodeId, NodeInfo, NodeStatus, Outage, REPLICAS, RangeId, Role,
-    Span, Tally,
-};
+use oncekv_service::{ClusterStatus, Health, NodeStatus, Outage};
+use oncekv_types::{Descriptor, Key, Moment, NodeId, NodeInfo, REPLICAS, RangeId, Role, Span, Tally};
 use std::{collections::BTreeSet, time::Duration};
 
 /// How long a range may be between two leaders' reports, with its majority up, before it counts as unavailable.

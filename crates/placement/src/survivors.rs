@@ -1,8 +1,7 @@
 //! Chooses what to keep of ranges that have lost their majority: the whole copy with the most recent log.
 
-use oncekv_types::{
-    Descriptor, Generation, Key, NodeId, Position, RangeId, ReplicaState, Route, RouteTable, Span, Term, checksum,
-};
+use oncekv_service::ReplicaState;
+use oncekv_types::{Descriptor, Generation, Key, NodeId, Position, RangeId, Route, RouteTable, Span, Term, checksum};
 use std::{cmp::Reverse, collections::BTreeSet};
 
 /// A replica on a node that answers.

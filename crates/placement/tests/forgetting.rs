@@ -1,6 +1,7 @@
 //! A node that is forgotten before placement has stored its record.
 
 use oncekv_placement::{Coordinator, Reporter, Settings};
+use oncekv_service::*;
 use oncekv_types::*;
 use std::time::Duration;
 

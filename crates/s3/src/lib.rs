@@ -41,7 +41,7 @@ use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode, header
 use hyper::body::Body as _;
 use oncekv_access::Access;
 use oncekv_gate::Gate;
-use oncekv_types::Service;
+use oncekv_service::Service;
 use s3s::{
     Body, S3Result,
     config::{S3Config, StaticConfigProvider},

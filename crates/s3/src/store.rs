@@ -4,10 +4,8 @@ use crate::{catalog::Catalog, error::failed, write::put};
 use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use oncekv_access::Access;
 use oncekv_gate::{Caller, Gate, Share};
-use oncekv_types::{
-    Change, Condition, Folders, Item, Key, Outcome, PageSize, Request, Response, Scan, ScanEntry, Service, Span, Value,
-    Write,
-};
+use oncekv_service::{Request, Response, Service};
+use oncekv_types::{Change, Condition, Folders, Item, Key, Outcome, PageSize, Scan, ScanEntry, Span, Value, Write};
 use s3s::{S3Response, S3Result};
 use std::{sync::Arc, time::Duration};
 

@@ -1,7 +1,8 @@
 //! Faults that make a change arrive late: by longer than any timeout in the product, or just after its guard is gone.
 
 use crate::{Cluster, Cut, Load, faults, ms, secs, us};
-use oncekv_types::{Change, Guard, Key, Request, Response, Space, Version};
+use oncekv_service::{Request, Response};
+use oncekv_types::{Change, Guard, Key, Space, Version};
 use std::time::Duration;
 
 /// Past a request's time, past a scan's, and past two lives of a receipt.

@@ -4,7 +4,8 @@
 //! as the status shows it in no range. Only at the end is one member's disk lost, so that a value with one copy too few goes too.
 
 use crate::{Cluster, Cut, Load, Shape, faults::MAX_NODES, ms, secs};
-use oncekv_types::{ClusterStatus, NodeId, NodeStatus, Response, StandIn, Value};
+use oncekv_service::{ClusterStatus, NodeStatus, Response};
+use oncekv_types::{NodeId, StandIn, Value};
 use oncekv_wire::{Message, Refusal, Reply};
 
 /// Nothing overwrites these.

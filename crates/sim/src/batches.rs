@@ -2,9 +2,9 @@
 
 use crate::{Cluster, Load, ms, record::Record, secs};
 use oncekv_history::{self as history, Body, Effect, Part};
+use oncekv_service::{Answer, Request, Response};
 use oncekv_types::{
-    Action, Answer, Batch, BatchOutcome, Change, Condition, Error, Key, Misfit, Operation, Request, Response, Source,
-    Space, Version, Write,
+    Action, Batch, BatchOutcome, Change, Condition, Error, Key, Misfit, Operation, Source, Space, Version, Write,
 };
 use std::{collections::BTreeSet, time::Duration};
 

@@ -2,13 +2,14 @@
 
 use crate::{Cluster, cluster::Life, ms, secs};
 use oncekv_node::{Event, RequestId};
+use oncekv_service::{Answer, ClusterStatus, NodeMetrics, Request, Response};
 use oncekv_types::{
-    Answer, Arrival, Attributes, Change, ClusterStatus, Condition, Error, Key, Moment, NodeId, NodeMetrics, Request,
-    Response, Route, Space, Span, Value, Write, drain_key, forgotten_key, node_key,
+    Arrival, Attributes, Change, Condition, Error, Key, Moment, NodeId, Route, Space, Span, Value, Write, drain_key,
+    forgotten_key, node_key,
 };
 use std::{collections::BTreeMap, time::Duration};
 
-/// [`oncekv_types::Service`] promises this.
+/// [`oncekv_service::Service`] promises this.
 const ANSWER_WITHIN: Duration = secs(9);
 
 /// What a caller says of itself, and what it does without saying.

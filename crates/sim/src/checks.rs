@@ -2,10 +2,8 @@
 
 use crate::{Cluster, Machine, ms, secs};
 use oncekv_history::Action;
-use oncekv_types::{
-    CheckProgress, ClusterStatus, Descriptor, Health, Key, NodeId, PageSize, Request, Response, Scan, ScanEntry, Space,
-    Span, Tally, Unique,
-};
+use oncekv_service::{CheckProgress, ClusterStatus, Health, Request, Response};
+use oncekv_types::{Descriptor, Key, NodeId, PageSize, Scan, ScanEntry, Space, Span, Tally, Unique};
 use std::{collections::BTreeSet, time::Duration};
 
 /// How long a cluster may take to get over anything.

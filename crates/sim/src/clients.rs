@@ -3,9 +3,10 @@
 use crate::{Cluster, Dice, Urgency, machine::UNIX_MS, ms, secs, us};
 use bytes::Bytes;
 use oncekv_history::{Body, appendix};
+use oncekv_service::{Answer, Request, Response};
 use oncekv_types::{
-    Answer, Brief, Change, Condition, DeleteSpan, Edit, Error, Folders, Key, Outcome, Page, PageSize, Patch, Request,
-    Response, Scan, Space, Span, Version, Write,
+    Brief, Change, Condition, DeleteSpan, Edit, Error, Folders, Key, Outcome, Page, PageSize, Patch, Scan, Space, Span,
+    Version, Write,
 };
 use std::{collections::BTreeMap, ops::Range, sync::LazyLock, time::Duration};
 

@@ -1,10 +1,11 @@
 //! Counts what runs actually did, so that a passing run is known to have tried something.
 
+use oncekv_service::{Answer, NodeMetrics, Request, Response};
 use oncekv_storage::{
     disk::{BLOCK_BYTES, FileId, Job, Run, SegmentKind},
     log::Batch,
 };
-use oncekv_types::{Answer, Change, Error, Form, NodeMetrics, Outcome, Request, Response, Write};
+use oncekv_types::{Change, Error, Form, Outcome, Write};
 use std::{collections::BTreeMap, fmt};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -8,7 +8,8 @@
 use crate::{Cluster, Cut, Load, Media, checks::RECOVERY, faults::MAX_NODES, losses::Loss, ms, secs};
 use futures_util::FutureExt;
 use oncekv_placement::rescue::{self, LEAP, Plan, Rescue, era};
-use oncekv_types::{Descriptor, NodeId, Request, Response, Span};
+use oncekv_service::{Request, Response};
+use oncekv_types::{Descriptor, NodeId, Span};
 use std::{collections::BTreeSet, time::Duration};
 
 /// How often the operator forces ranges again with crashes in every step, before one try in which those ranges have none.

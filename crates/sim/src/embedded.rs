@@ -6,9 +6,9 @@
 
 use crate::{Cluster, Conditions, Shape, machine::UNIX_MS, ms, secs, us};
 use futures_channel::oneshot;
+use oncekv_service::{Answer, Request, Response, Service};
 use oncekv_types::{
-    Answer, Change, Error, Format, Key, Moment, NodeId, NodeInfo, PageSize, Release, Request, Response, Scan, Service,
-    Space, Span, Write, node_key,
+    Change, Error, Format, Key, Moment, NodeId, NodeInfo, PageSize, Release, Scan, Space, Span, Write, node_key,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -3,7 +3,7 @@
 //! Only one disk loses anything. So what is saved after the damage must be served while the third is still away.
 
 use crate::{Cluster, Cut, Damage, Load, secs};
-use oncekv_types::Request;
+use oncekv_service::Request;
 
 const DRAFTS: usize = 6;
 

@@ -1,7 +1,8 @@
 //! Adds rash orders to placement's. Placement is careful and slow, but any order must be safe at any time.
 
 use crate::Cluster;
-use oncekv_types::{Epoch, Order, Route};
+use oncekv_service::Order;
+use oncekv_types::{Epoch, Route};
 use oncekv_wire::{Message, Reply};
 
 impl Cluster {

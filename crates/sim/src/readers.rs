@@ -4,7 +4,8 @@
 
 use crate::{Cluster, calls::Call, ms, secs};
 use oncekv_node::RequestId;
-use oncekv_types::{Answer, Cursor, Error, Format, Key, PageSize, Point, Request, Response, Scan, ScanEntry, Span};
+use oncekv_service::{Answer, Request, Response};
+use oncekv_types::{Cursor, Error, Format, Key, PageSize, Point, Scan, ScanEntry, Span};
 use std::{collections::BTreeMap, time::Duration};
 
 pub struct Reader {

@@ -2,9 +2,10 @@
 
 use crate::{calls::Call, front::is_front_key, stamps::Sightings};
 use oncekv_history::{self as history, Action, Body, Entry, Link, Operation, Seen};
+use oncekv_service::{Answer, Request, Response};
 use oncekv_types::{
-    Answer, Change, Condition, DeleteSpan, Edit, Error, Item, Key, Misfit, Outcome, Page, Request, Response, Scan,
-    ScanEntry, Space, Span, Unique, Value, Versions, Write,
+    Change, Condition, DeleteSpan, Edit, Error, Item, Key, Misfit, Outcome, Page, Scan, ScanEntry, Space, Span, Unique,
+    Value, Versions, Write,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},

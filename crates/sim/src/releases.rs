@@ -2,7 +2,8 @@
 
 use crate::{Cluster, cluster::Life};
 use oncekv_node::Event;
-use oncekv_types::{Format, Formats, Release, Request};
+use oncekv_service::Request;
+use oncekv_types::{Format, Formats, Release};
 
 impl Cluster {
     /// Has the node run this release from its next start on, and restarts it if it is up.

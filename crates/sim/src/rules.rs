@@ -1,9 +1,10 @@
 //! Gives rules to nodes that run without front ends.
 
 use crate::Cluster;
+use oncekv_service::{Request, Response};
 use oncekv_types::{
-    BucketRules, History, Keep, Key, Moment, NameHash, Outcome, PrefixRules, RULES, Request, Response, Rule, Space,
-    Span, TableCopy, Versioning, Write,
+    BucketRules, History, Keep, Key, Moment, NameHash, Outcome, PrefixRules, RULES, Rule, Space, Span, TableCopy,
+    Versioning, Write,
 };
 use std::collections::BTreeMap;
 

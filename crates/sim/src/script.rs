@@ -1,8 +1,8 @@
 //! What a story can dictate beyond faults, to bring about one exact order of events.
 
 use crate::Cluster;
+use oncekv_service::Order;
 use oncekv_storage::disk::Job;
-use oncekv_types::Order;
 use oncekv_wire::{Message, Reply};
 use std::time::Duration;
 

@@ -1,7 +1,8 @@
 //! Checks the stamps and dates of the items that clients have seen, and that each delete has left a trace.
 
 use crate::Cluster;
-use oncekv_types::{Answer, Descriptor, Item, Key, Request, Response, ScanEntry, Space, Stamp, Version};
+use oncekv_service::{Answer, Request, Response};
+use oncekv_types::{Descriptor, Item, Key, ScanEntry, Space, Stamp, Version};
 use std::{
     collections::{BTreeMap, btree_map::Entry},
     time::Duration,

@@ -5,7 +5,7 @@
 //! Where several nodes were replaced in turn, all their predecessors come back together.
 
 use crate::{Cluster, Cut, Media};
-use oncekv_types::Health;
+use oncekv_service::Health;
 
 #[derive(Clone, Copy)]
 enum Way {

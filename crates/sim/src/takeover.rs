@@ -4,7 +4,8 @@
 //! In any other case, the cluster has to get over a death unaided.
 
 use crate::{Cluster, ms, secs};
-use oncekv_types::{ClusterStatus, Format, NodeId, REPLICAS, Request};
+use oncekv_service::{ClusterStatus, Request};
+use oncekv_types::{Format, NodeId, REPLICAS};
 
 impl Cluster {
     pub fn replace_the_awaited(&mut self) {

@@ -1,9 +1,6 @@
 //! When a repair waits, and how full it may make a disk.
 
-use crate::{ClusterStatus, DiskMetrics, Key, REPLICAS, Space};
-use minicbor::{CborLen, Decode, Encode};
-use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use crate::{DiskMetrics, Key, Space};
 
 /// A repair fills no disk past this, so that cleanup keeps room to work, and clients to write.
 pub const REPAIR_FILLS_PERCENT: u64 = 85;
@@ -18,36 +15,6 @@ pub fn repair_paused_key() -> Key {
 /// While this key exists, the replicas of that lost zone may be rebuilt. Placement deletes it once the zone is not lost. Format 5.
 pub fn zone_repair_key(zone: &str) -> Key {
     Key::new(Space::System, &format!("repair/zone/{zone}"))
-}
-
-/// What keeps the replicas of nodes that are down from being rebuilt.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
-#[serde(default)]
-pub struct RepairHolds {
-    /// By `oncekv repair pause`.
-    #[n(0)]
-    pub paused: bool,
-    /// Zones that are mostly down, and wait for `oncekv repair resume`.
-    #[n(1)]
-    pub lost_zones: Vec<String>,
-    /// Some range has hosts to go to, but none with room.
-    #[n(2)]
-    pub no_room: bool,
-}
-
-impl RepairHolds {
-    pub fn is_empty(&self) -> bool {
-        *self == Self::default()
-    }
-}
-
-impl ClusterStatus {
-    /// Whether a repair has nowhere to go, unless a drain is called off.
-    pub fn repair_needs_drained_nodes(&self) -> bool {
-        let takers = self.nodes.iter().filter(|node| node.up && !node.draining);
-        let has_too_few = takers.map(|node| &node.host).collect::<BTreeSet<_>>().len() < REPLICAS;
-        self.ranges_at_risk > 0 && (has_too_few || self.repair_holds.no_room)
-    }
 }
 
 impl DiskMetrics {

@@ -3,9 +3,10 @@
 use crate::{RawRow, RowKind, rows::named_rows};
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
+use oncekv_service::{Report, Request, Response, Update};
 use oncekv_types::{
     AsOf, BootId, Descriptor, Error, Fingerprint, Folders, Generation, Item, Key, Outcome, PageSize, Position, RangeId,
-    ReplicaId, Report, Request, Response, Route, ScanEntry, Span, Step, Tally, Unique, Update, Value, Version, Write,
+    ReplicaId, Route, ScanEntry, Span, Step, Tally, Unique, Value, Version, Write,
 };
 use oncekv_types::{Form, LogIndex, RangeStamps, Stamp, Stamps, Term, format};
 use std::collections::BTreeMap;

@@ -17,7 +17,8 @@ pub use frame::*;
 pub use group::*;
 pub use incarnation::*;
 use minicbor::{CborLen, Decode, Encode};
-use oncekv_types::{BootId, Change, ClusterTime, Epoch, NodeId, Request, Response, Route, ScanEntry, Unique, Value};
+use oncekv_service::{Request, Response};
+use oncekv_types::{BootId, Change, ClusterTime, Epoch, NodeId, Route, ScanEntry, Unique, Value};
 pub use queues::{DiskQueue, Party, PartyKind};
 pub use rows::{RawRow, RowKind};
 

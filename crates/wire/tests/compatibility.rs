@@ -3,9 +3,8 @@
 //! The later types are written out here, with other names, another order, and more fields and variants.
 
 use minicbor::{CborLen, Decode, Encode};
-use oncekv_types::{
-    Attributes, BootId, Change, Condition, Fingerprint, Key, Request, Response, Unique, Versions, format,
-};
+use oncekv_service::{Request, Response};
+use oncekv_types::{Attributes, BootId, Change, Condition, Fingerprint, Key, Unique, Versions, format};
 use oncekv_wire::{Message, Op, Partial, Reply, WireError};
 
 #[derive(Debug, PartialEq, Encode, Decode, CborLen)]

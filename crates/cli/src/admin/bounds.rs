@@ -5,7 +5,8 @@ use super::Map;
 use crate::connect::Cluster;
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
-use oncekv_types::{Bound, Key, Request, Response, Space, Span};
+use oncekv_service::{Request, Response};
+use oncekv_types::{Bound, Key, Space, Span};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::{Duration, Instant},

@@ -1,10 +1,10 @@
 //! What is wrong with a cluster, and what to do next. One line covers all the nodes that have the same trouble.
 
 use crate::output::{bytes, counted, time};
-use oncekv_types::{
-    Affected, CERTIFICATE_WARNING, ClusterStatus, Format, Formats, Health, NodeStatus, NotUpgraded, Outage,
-    REPAIR_FILLS_PERCENT, REPLICAS, RepairHolds, Slowness,
+use oncekv_service::{
+    Affected, CERTIFICATE_WARNING, ClusterStatus, Health, NodeStatus, NotUpgraded, Outage, RepairHolds, Slowness,
 };
+use oncekv_types::{Format, Formats, REPAIR_FILLS_PERCENT, REPLICAS};
 use std::collections::BTreeSet;
 
 /// A disk with less than this share left gets a warning.

@@ -18,7 +18,8 @@ use crate::connect::Cluster;
 use anyhow::{Result, bail};
 use oncekv_api::RouteHints;
 use oncekv_client::Method;
-use oncekv_types::{NodeId, NodeInfo, Request, Response, Route, Span};
+use oncekv_service::{Request, Response};
+use oncekv_types::{NodeId, NodeInfo, Route, Span};
 
 /// The ranges within a span and all the nodes, as one node knows them.
 struct Map {

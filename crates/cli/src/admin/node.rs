@@ -6,7 +6,7 @@ use crate::{
 };
 use anyhow::{Context, Result, bail, ensure};
 use oncekv_client::Method;
-use oncekv_types::{ClusterStatus, DrainTargets, NodeStatus};
+use oncekv_service::{ClusterStatus, DrainTargets, NodeStatus};
 use serde_json::json;
 use std::time::{Duration, Instant};
 

@@ -10,7 +10,8 @@ use futures_util::future::join_all;
 use indicatif::ProgressBar;
 use oncekv_client::Method;
 use oncekv_placement::purge::{self, Carrier, Nodes, Outcome, Problem};
-use oncekv_types::{Format, Key, NodeStatus, PurgeProgress, Request, Response, Span};
+use oncekv_service::{NodeStatus, Request, Response};
+use oncekv_types::{Format, Key, PurgeProgress, Span};
 use serde::Serialize;
 use std::{collections::BTreeSet, time::Duration};
 

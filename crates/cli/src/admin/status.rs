@@ -6,7 +6,7 @@ use crate::{
     output::{bytes, counted, table},
 };
 use anyhow::{Result, ensure};
-use oncekv_types::{ClusterStatus, Health, NodeStatus};
+use oncekv_service::{ClusterStatus, Health, NodeStatus};
 use std::time::{Duration, Instant};
 
 /// Nodes that have just started have elected their leaders, and reported, well within this time.
@@ -157,7 +157,8 @@ fn render(status: &ClusterStatus) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use oncekv_types::{DiskMetrics, Format, Formats, Key, NodeMetrics, Outage, Release, Space, Span};
+    use oncekv_service::{NodeMetrics, Outage};
+    use oncekv_types::{DiskMetrics, Format, Formats, Key, Release, Space, Span};
 
     fn release(name: &str, newest_format: u16) -> Release {
         Release { name: name.into(), oldest_format: Format(2), newest_format: Format(newest_format) }
@@ -274,7 +275,7 @@ mod tests {
     #[test]
     fn a_slow_node_is_named() {
         let mut status = healthy();
-        status.nodes[1].slow = Some(oncekv_types::Slowness::Disk);
+        status.nodes[1].slow = Some(oncekv_service::Slowness::Disk);
         insta::assert_snapshot!(render(&status));
     }
 
@@ -282,7 +283,7 @@ mod tests {
     fn the_node_that_lossy_links_have_in_common_is_named() {
         let mut status = healthy();
         for node in [0, 2] {
-            let links = oncekv_types::LossyLinks { peers: vec!["n2".into()], are_most: false };
+            let links = oncekv_service::LossyLinks { peers: vec!["n2".into()], are_most: false };
             status.nodes[node].metrics.lossy_links = Some(links);
         }
         let text = render(&status);

@@ -3,7 +3,8 @@
 use crate::connect::Cluster;
 use anyhow::{Result, ensure};
 use oncekv_client::Method;
-use oncekv_types::{ClusterStatus, Format};
+use oncekv_service::ClusterStatus;
+use oncekv_types::Format;
 use serde_json::json;
 use std::time::{Duration, Instant};
 

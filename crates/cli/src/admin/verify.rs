@@ -13,9 +13,8 @@ use crate::{
 };
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, future::join_all, stream};
-use oncekv_types::{
-    CheckProgress, ClusterStatus, Descriptor, Key, NodeId, RangeId, Request, Response, Route, Space, Span, Unique,
-};
+use oncekv_service::{CheckProgress, ClusterStatus, Request, Response};
+use oncekv_types::{Descriptor, Key, NodeId, RangeId, Route, Space, Span, Unique};
 use serde::Serialize;
 use std::{
     collections::BTreeSet,

@@ -7,7 +7,8 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
-use oncekv_types::{ClusterStatus, Format, NodeId, NodeStatus, Request};
+use oncekv_service::{ClusterStatus, NodeStatus, Request};
+use oncekv_types::{Format, NodeId};
 use serde_json::json;
 use std::time::Duration;
 

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow};
 use futures_util::future::{join_all, select_all};
 use oncekv_client::Client;
 use oncekv_host::Config;
-use oncekv_types::Health;
+use oncekv_service::Health;
 use rustix::process::{Pid, Signal, kill_process};
 use std::{
     fs::{self, File},

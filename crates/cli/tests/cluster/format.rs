@@ -205,7 +205,7 @@ fn a_sample_of_the_current_format_opens_whole() {
 /// An operator's commands may be upgraded before the nodes are.
 #[test]
 fn the_status_of_release_0_1_0_can_still_be_read() {
-    let status: oncekv_types::ClusterStatus = serde_json::from_str(include_str!("../formats/1-status.json")).unwrap();
-    assert_eq!((status.health, status.nodes[0].metrics.replicas), (oncekv_types::Health::Healthy, 2));
-    assert_eq!(status.common_format(), Err(oncekv_types::NotUpgraded::Unknown));
+    let status: oncekv_service::ClusterStatus = serde_json::from_str(include_str!("../formats/1-status.json")).unwrap();
+    assert_eq!((status.health, status.nodes[0].metrics.replicas), (oncekv_service::Health::Healthy, 2));
+    assert_eq!(status.common_format(), Err(oncekv_service::NotUpgraded::Unknown));
 }

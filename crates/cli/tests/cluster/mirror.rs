@@ -9,7 +9,8 @@ use crate::{
     relay::{Relay, Verdict},
 };
 use oncekv_api::mirror::{Content, Notes, WriteNote};
-use oncekv_types::{NodeId, Request, Response};
+use oncekv_service::{Request, Response};
+use oncekv_types::NodeId;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use std::{

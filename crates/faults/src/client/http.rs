@@ -4,7 +4,7 @@ use super::{Change, Client, Exchange, Found, Reply, with_range};
 use anyhow::{Context, Result, ensure};
 use oncekv_api::{PrefixDeleted, RouteHint, RouteHints, ScanLine, encode, encode_pairs};
 use oncekv_history::{Action, Condition, Entry, Outcome, Scan, Seen, Span};
-use oncekv_types::ClusterStatus;
+use oncekv_service::ClusterStatus;
 use serde_json::{Value, json};
 use std::{ops::Range, thread, time::Duration};
 use ureq::http::{Request, request::Builder};

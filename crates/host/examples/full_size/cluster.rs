@@ -4,7 +4,7 @@ use crate::load::{Keys, MEAN_BYTES};
 use anyhow::{Result, bail};
 use futures_util::future::try_join_all;
 use oncekv_host::{Config, Host, disk::phantom};
-use oncekv_types::{ClusterStatus, Health, NodeStatus, Request, Response, Service};
+use oncekv_service::{ClusterStatus, Health, NodeStatus, Request, Response, Service};
 use std::{
     path::Path,
     sync::Arc,

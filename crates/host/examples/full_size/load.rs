@@ -1,7 +1,8 @@
 //! The keys, and writes of zeros to them.
 
 use oncekv_host::disk::phantom::zeros;
-use oncekv_types::{Change, Condition, Key, Request, Service, Space, Value, Write, checksum};
+use oncekv_service::{Request, Service};
+use oncekv_types::{Change, Condition, Key, Space, Value, Write, checksum};
 use std::{
     sync::{
         Arc,

@@ -7,7 +7,8 @@ use crate::{
 };
 use anyhow::{Result, bail};
 use oncekv_host::disk::phantom;
-use oncekv_types::{Condition, Request, Response, Service, Write};
+use oncekv_service::{Request, Response, Service};
+use oncekv_types::{Condition, Write};
 use procfs::process::Process;
 use std::{sync::Arc, time::Duration};
 use tokio::{

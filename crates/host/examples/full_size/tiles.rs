@@ -11,13 +11,14 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use oncekv_host::disk::{DiskId, RealDisk, phantom};
 use oncekv_node::SavedReplica;
+use oncekv_service::Health;
 use oncekv_storage::{
     NodeTable,
     disk::{Disk, FileId, Job, SegmentId},
     import::Import,
     view_of,
 };
-use oncekv_types::{Epoch, Health, RangeId, format};
+use oncekv_types::{Epoch, RangeId, format};
 use parking_lot::Mutex;
 use std::{
     path::Path,

@@ -5,7 +5,8 @@ use crate::{
     load::{self, MEAN_BYTES},
 };
 use anyhow::{Context, Result};
-use oncekv_types::{Change, DiskMetrics, Health, Key, Request, Space};
+use oncekv_service::{Health, Request};
+use oncekv_types::{Change, DiskMetrics, Key, Space};
 use std::{
     fs::{self, File},
     io::Read,

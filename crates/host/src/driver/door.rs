@@ -3,9 +3,8 @@
 use crate::{inbox::Inbox, uptime::Uptime};
 use futures_util::FutureExt;
 use oncekv_node::{Event, RequestId};
-use oncekv_types::{
-    Answer, Arrival, Change, Departure, Error, Moment, Outlook, Request, Service, Write, timeouts::HOST_ANSWERS_WITHIN,
-};
+use oncekv_service::{Answer, Request, Service};
+use oncekv_types::{Arrival, Change, Departure, Error, Moment, Outlook, Write, timeouts::HOST_ANSWERS_WITHIN};
 use std::{pin::Pin, time::Duration};
 use tokio::{
     sync::{oneshot, watch},

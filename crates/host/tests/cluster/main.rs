@@ -4,6 +4,7 @@ mod founders;
 mod names;
 
 use oncekv_host::{Config, Host, StaysOut, init, inspect, make_secrets, renew_certificates, rescue, start};
+use oncekv_service::*;
 use oncekv_types::*;
 use std::{
     collections::BTreeSet,

@@ -13,7 +13,8 @@ use http::StatusCode;
 use oncekv_access::Role;
 use oncekv_api::mirror::{BUCKETS, RULES, Records, SwapRecord, keys_of_record};
 use oncekv_gate::Upload;
-use oncekv_types::{Key, Request, Response, Space, Span};
+use oncekv_service::{Request, Response};
+use oncekv_types::{Key, Space, Span};
 
 impl Api {
     pub(crate) async fn mirror(

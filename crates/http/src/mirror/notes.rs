@@ -9,9 +9,9 @@ use crate::{
 use oncekv_access::Role;
 use oncekv_api::mirror::{Content, Noted, Notes, Plan, Progress, WriteNote};
 use oncekv_gate::{Start, Upload};
+use oncekv_service::{Request, Response};
 use oncekv_types::{
-    Change, Condition, Error, GivenDate, Key, Outcome, Request, Response, Scan, ScanEntry, Space, Span, Value, Write,
-    checksum,
+    Change, Condition, Error, GivenDate, Key, Outcome, Scan, ScanEntry, Space, Span, Value, Write, checksum,
 };
 
 /// They lie together, so that the metrics find all mirrors.

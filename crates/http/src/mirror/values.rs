@@ -15,9 +15,10 @@ use http::{StatusCode, header};
 use oncekv_access::Role;
 use oncekv_api::mirror::{BoundPoint, HEADER, MAX_BYTES, MAX_KEYS, Permission, Read, Written};
 use oncekv_gate::{Upload, WRITE_BYTES};
+use oncekv_service::{Answer, Request, Response};
 use oncekv_types::{
-    Answer, Change, Condition, Error, Item, Key, MAX_VALUE_BYTES, MirrorChange, MirrorRefusal, Outcome, Point, Request,
-    Response, Span, Stamped, StoredKey, Ticket, Write,
+    Change, Condition, Error, Item, Key, MAX_VALUE_BYTES, MirrorChange, MirrorRefusal, Outcome, Point, Span, Stamped,
+    StoredKey, Ticket, Write,
 };
 
 /// The end of the year 9999, after which a date can't be written.

@@ -3,7 +3,7 @@
 use futures_util::future::BoxFuture;
 use oncekv_access::{Access, AccessError, Exported};
 use oncekv_gate::Gate;
-use oncekv_types::Service;
+use oncekv_service::Service;
 use serde_json::value::RawValue;
 use std::{net::SocketAddr, sync::Arc};
 use tokio::{

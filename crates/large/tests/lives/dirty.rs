@@ -2,8 +2,9 @@
 
 use super::{KEYS, SIZE, world::*};
 use oncekv_large::Manifest;
+use oncekv_service::{Request, Response, Service};
 use oncekv_sim::Embedded;
-use oncekv_types::{Change, Condition, DirtyBundle, Format, Key, Request, Response, Service, Space};
+use oncekv_types::{Change, Condition, DirtyBundle, Format, Key, Space};
 use std::sync::atomic::Ordering::SeqCst;
 
 async fn flags(node: &Process) -> Vec<DirtyBundle> {

@@ -3,7 +3,8 @@
 use super::{KEYS, SIZE, world::*};
 use bytes::Bytes;
 use oncekv_large::{Audit, MAX_HOLDERS, ShareError, Sharing, collect_now};
-use oncekv_types::{Change, Condition, Keep, Key, Request, Space, Span, VersionId, Write};
+use oncekv_service::Request;
+use oncekv_types::{Change, Condition, Keep, Key, Space, Span, VersionId, Write};
 use std::sync::atomic::Ordering::SeqCst;
 
 fn named(name: &str) -> Key {

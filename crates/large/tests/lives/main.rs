@@ -10,7 +10,8 @@ mod world;
 use oncekv_large::{
     Body, Cohort, CommitError, Manifest, ReceiveError, ScanKeepAlives, checksum, collect_now, is_large,
 };
-use oncekv_types::{Change, Condition, Error, Key, MAX_VALUE_BYTES, Outcome, Request, Service, Space, Span, Value};
+use oncekv_service::{Request, Service};
+use oncekv_types::{Change, Condition, Error, Key, MAX_VALUE_BYTES, Outcome, Space, Span, Value};
 use std::{sync::atomic::Ordering::SeqCst, time::Duration};
 use world::*;
 

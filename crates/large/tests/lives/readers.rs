@@ -3,7 +3,8 @@
 use super::{KEYS, SIZE, world::*};
 use oncekv_gate::{Caller, Gate, Limits, Start};
 use oncekv_large::{Cohort, Manifest, ScanKeepAlives, collect_now};
-use oncekv_types::{Change, Condition, Error, Key, Limit, Scan, Service, Space, Span, Value};
+use oncekv_service::Service;
+use oncekv_types::{Change, Condition, Error, Key, Limit, Scan, Space, Span, Value};
 use std::sync::Arc;
 
 fn folder(name: &str) -> Span {
@@ -156,7 +157,7 @@ async fn a_scan_that_outlasts_its_cohort_keeps_its_own_values_only() {
         node.delete(key()).await;
         for _ in 0..6 {
             let page = oncekv_types::PageSize { entries: 1, values: false, room_bytes: 0 };
-            node.send(oncekv_types::Request::NextPage { cursor: cursor.clone(), page }).await;
+            node.send(oncekv_service::Request::NextPage { cursor: cursor.clone(), page }).await;
             drop(scans.keep_alive(&cursor, Cohort(0), folder(name)));
             pass(50).await;
         }

@@ -17,11 +17,12 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use oncekv_placement::{Coordinator, RepairMarks, keepers::Quarters, status_from_reports};
 use oncekv_replication::Surroundings;
+use oncekv_service::{ClusterStatus, Health, Report, Request, Response};
 use oncekv_storage::{Reading, Result};
 use oncekv_types::{
-    Attributes, Change, ClusterStatus, Condition, Error, ForgottenFolders, Format, Health, Key, Moment, NodeId,
-    NodeInfo, Outcome, Position, RangeId, Report, Request, Response, Span, Term, Value, Write, drain_key,
-    forgotten_folders_key, format, former_folder_key, node_key, repair_paused_key, zone_repair_key,
+    Attributes, Change, Condition, Error, ForgottenFolders, Format, Key, Moment, NodeId, NodeInfo, Outcome, Position,
+    RangeId, Span, Term, Value, Write, drain_key, forgotten_folders_key, format, former_folder_key, node_key,
+    repair_paused_key, zone_repair_key,
 };
 use oncekv_wire::{Op, Reply};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};

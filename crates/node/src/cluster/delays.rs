@@ -1,7 +1,8 @@
 //! Times this node's disk and its pings, so that placement can compare it with the others.
 
 use crate::TICK;
-use oncekv_types::{Delays, Moment, NodeId};
+use oncekv_service::Delays;
+use oncekv_types::{Moment, NodeId};
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,

@@ -10,8 +10,9 @@ use crate::{
     task::{FIND_WITHIN, Served, survive},
 };
 use oncekv_placement::{keepers::Quarters, rescue::era};
+use oncekv_service::{Request, Response};
 use oncekv_types::{
-    Key, NodeId, NodeInfo, Request, Response, Space, Span, Version, forgotten_folders_key, forgotten_key,
+    Key, NodeId, NodeInfo, Space, Span, Version, forgotten_folders_key, forgotten_key,
     format::{self, Encoded},
     node_key,
 };

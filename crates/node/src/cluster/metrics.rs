@@ -9,7 +9,8 @@ use crate::{
     task::Shared,
 };
 use oncekv_replication::Surroundings;
-use oncekv_types::{FrontEndMetrics, Key, NodeMetrics};
+use oncekv_service::{FrontEndMetrics, NodeMetrics};
+use oncekv_types::Key;
 use std::sync::Arc;
 
 pub struct Metrics {

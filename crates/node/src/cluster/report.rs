@@ -10,7 +10,8 @@ use crate::{
 };
 use oncekv_placement::Reporter;
 use oncekv_replication::Surroundings;
-use oncekv_types::{Key, Moment, NodeId, NodeMetrics, RangeId, RangeReport, Report, Request, Response, Span};
+use oncekv_service::{NodeMetrics, RangeReport, Report, Request, Response};
+use oncekv_types::{Key, Moment, NodeId, RangeId, Span};
 use oncekv_wire::{Merge, Op, Reply};
 use rand::seq::IteratorRandom;
 use std::{sync::Arc, time::Duration};

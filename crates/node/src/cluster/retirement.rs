@@ -8,11 +8,9 @@ use crate::{
     cx::Cx,
     env::{Env, StoreHandle},
 };
+use oncekv_service::{ClusterStatus, Health, NodeStatus, Response};
 use oncekv_storage::Result;
-use oncekv_types::{
-    BootId, ClusterStatus, FolderId, ForgottenFolders, Health, NodeId, NodeInfo, NodeStatus, Response,
-    former_folder_of, former_folders,
-};
+use oncekv_types::{BootId, FolderId, ForgottenFolders, NodeId, NodeInfo, former_folder_of, former_folders};
 use oncekv_wire::Reply;
 use std::collections::{BTreeMap, BTreeSet};
 

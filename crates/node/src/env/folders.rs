@@ -4,8 +4,9 @@
 
 use super::Env;
 use crate::{Effect, records};
+use oncekv_service::Update;
 use oncekv_storage::{Result, View};
-use oncekv_types::{ForgottenFolders, Moment, NodeId, NodeInfo, Update};
+use oncekv_types::{ForgottenFolders, Moment, NodeId, NodeInfo};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// Placement answers a node every second.

@@ -10,7 +10,8 @@ use super::{
 };
 use crate::{Effect, TICK};
 use oncekv_replication::Surroundings;
-use oncekv_types::{BootId, ClusterTime, Epoch, LossyLinks, NodeId, NodeInfo, Unique};
+use oncekv_service::LossyLinks;
+use oncekv_types::{BootId, ClusterTime, Epoch, NodeId, NodeInfo, Unique};
 use oncekv_wire::{Judgement, Message, ShortIndex, Vitals};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -89,7 +90,7 @@ pub struct Peers {
     given_up: Vec<NodeId>,
     /// Until which tick each is excused, while it is down. Only in memory, since the next start may be on another disk.
     excused: BTreeMap<NodeId, u64>,
-    /// Likewise: see [`oncekv_types::Update`].
+    /// Likewise: see [`oncekv_service::Update`].
     slow: Vec<NodeId>,
     outpaced: Vec<NodeId>,
     /// The silent peers whose whole zone is.
@@ -215,7 +216,7 @@ impl Peers {
         self.all.get(&node).filter(|peer| !peer.up).map_or(0, |peer| self.tick - peer.answered)
     }
 
-    /// See [`oncekv_types::Request::Vouch`].
+    /// See [`oncekv_service::Request::Vouch`].
     pub fn excuse(&mut self, nodes: &[NodeId]) {
         self.excused = nodes.iter().map(|&node| (node, self.tick + EXCUSE_TICKS)).collect();
         let nodes = Vec::from_iter(nodes.iter().filter_map(|&node| Some(&self.info(node)?.name)));

@@ -11,8 +11,9 @@ use crate::{
     task::{FIND_WITHIN, Served, Shared, survive},
     upkeep::has_orphans,
 };
+use oncekv_service::{Request, Response};
 use oncekv_storage::{Erasing, disk::Scope};
-use oncekv_types::{Key, PurgeProgress, Request, Response, Space, Span};
+use oncekv_types::{Key, PurgeProgress, Space, Span};
 use oncekv_wire::Op;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 

@@ -20,8 +20,9 @@ use futures_channel::oneshot::{self, Sender};
 use futures_util::future::try_join_all;
 use oncekv_placement::rescue::{LEAP, era};
 use oncekv_replication::Surroundings;
+use oncekv_service::Response;
 use oncekv_storage::{Room, View};
-use oncekv_types::{Descriptor, Error, Format, Generation, LogIndex, NodeId, Position, RangeId, Response, Route, Span};
+use oncekv_types::{Descriptor, Error, Format, Generation, LogIndex, NodeId, Position, RangeId, Route, Span};
 use oncekv_wire::{Message, Op, RawRow, Refusal, Reply, RowKind};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -120,7 +121,7 @@ async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Optio
     }
     gather_logs(cx, repair, &lost, &sources, &mut remains).await?;
     for key in super::open_batches::keys(cx, &lost.span, &others).await? {
-        remains.note(key, oncekv_types::Setback::Torn);
+        remains.note(key, oncekv_service::Setback::Torn);
     }
     await_room_for_receipts(cx, &lost.span, &remains).await?;
     super::older_values::gather(cx, repair, &lost.span, &others, &mut remains).await?;

@@ -9,8 +9,9 @@ use crate::{
     task::Served,
 };
 use oncekv_replication::{Command, Group, Proposal, WriteCommand};
+use oncekv_service::{ReplicaState, Response};
 use oncekv_storage::{Result, View};
-use oncekv_types::{ReplicaState, Response, Span, Tally};
+use oncekv_types::{Span, Tally};
 use std::collections::BTreeMap;
 
 /// Those with a leader too, so that no old copy is forced over keys that another range still serves.

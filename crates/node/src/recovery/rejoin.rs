@@ -22,9 +22,8 @@ use crate::{
 use futures_util::future::try_join_all;
 use oncekv_placement::rescue::{LONG_ABSENCE, WAIT, era};
 use oncekv_replication::Surroundings;
-use oncekv_types::{
-    ClusterTime, Generation, Key, Member, NodeId, NodeInfo, RangeId, Request, Response, Route, Span, Term,
-};
+use oncekv_service::{Request, Response};
+use oncekv_types::{ClusterTime, Generation, Key, Member, NodeId, NodeInfo, RangeId, Route, Span, Term};
 use oncekv_wire::{Op, Reply};
 use rand::seq::IteratorRandom;
 use std::{

@@ -13,8 +13,9 @@ use crate::{
     task::{Fail, Served, Shared, survive},
 };
 use oncekv_replication::Surroundings;
+use oncekv_service::Response;
 use oncekv_storage::{Duty, Located, Result, Room, Store};
-use oncekv_types::{Generation, Key, Moment, NodeId, REPLICAS, RangeId, Response, Role, Span, Value, Version};
+use oncekv_types::{Generation, Key, Moment, NodeId, REPLICAS, RangeId, Role, Span, Value, Version};
 use oncekv_wire::{Op, Reply};
 use std::{
     collections::{BTreeMap, BTreeSet},

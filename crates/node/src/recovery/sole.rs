@@ -13,7 +13,8 @@ use crate::{
 };
 use futures_util::future::try_join_all;
 use oncekv_replication::Surroundings;
-use oncekv_types::{Descriptor, NodeId, Request, Response, Route, Span};
+use oncekv_service::{Request, Response};
+use oncekv_types::{Descriptor, NodeId, Route, Span};
 use oncekv_wire::{Op, Reply};
 use std::{collections::BTreeSet, time::Duration};
 

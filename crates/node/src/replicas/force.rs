@@ -13,10 +13,11 @@ use super::{
 use crate::{env::Env, task::Served};
 use oncekv_placement::rescue::LEAP;
 use oncekv_replication::{Command, Proposal};
+use oncekv_service::Setback;
 use oncekv_storage::{Located, Place, Result};
 use oncekv_types::{
     AsOf, BatchOutcome, Blob, Descriptor, Error, Format, Generation, LogIndex, Member, Outcome, Past, Position,
-    RangeId, ReplicaId, Role, Setback, Span, Stamp, Stamps, Term,
+    RangeId, ReplicaId, Role, Span, Stamp, Stamps, Term,
 };
 use oncekv_wire::{Merge, RangeState, RowKind};
 use rand::RngExt;

@@ -5,7 +5,8 @@
 use super::Replicas;
 use crate::env::Peers;
 use oncekv_replication::{Group, Surroundings};
-use oncekv_types::{Backlog, Epoch, Item, Key, LogIndex, NodeId, Stamp};
+use oncekv_service::Backlog;
+use oncekv_types::{Epoch, Item, Key, LogIndex, NodeId, Stamp};
 
 /// A range's history is divided into no more than this.
 const MOST_STRETCHES: usize = 16;

@@ -15,11 +15,9 @@ use crate::{
 };
 use bytes::Bytes;
 use oncekv_replication::WriteCommand;
+use oncekv_service::{Response, Setback, Setbacks};
 use oncekv_storage::{Located, Place, Record, Result, Store, View};
-use oncekv_types::{
-    AsOf, Item, Key, NodeId, Outcome, Response, Setback, Setbacks, Span, Stamp, Stamps, Tombstone, Version,
-    format::Malformed,
-};
+use oncekv_types::{AsOf, Item, Key, NodeId, Outcome, Span, Stamp, Stamps, Tombstone, Version, format::Malformed};
 use oncekv_wire::{Origin, Receipt, RowKind};
 use std::collections::{BTreeMap, BTreeSet};
 

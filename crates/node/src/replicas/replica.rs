@@ -12,9 +12,10 @@ use super::{
 };
 use crate::env::{Env, Peers};
 use oncekv_replication::{Group, Proposal, Surroundings};
+use oncekv_service::Order;
 use oncekv_storage::{Result, Store};
 use oncekv_types::{
-    AsOf, Descriptor, Few, Generation, Key, LogIndex, Moment, NodeId, Order, Position, Role, Route, Span, Stamps, Term,
+    AsOf, Descriptor, Few, Generation, Key, LogIndex, Moment, NodeId, Position, Role, Route, Span, Stamps, Term,
     Unique, Version,
 };
 use oncekv_wire::{Basis, Merge, RangeState, ReadState};

@@ -8,7 +8,8 @@ use super::{
 };
 use crate::env::Env;
 use oncekv_replication::{Command, Proposal, Step, Surroundings};
-use oncekv_types::{Epoch, Format, Generation, Key, LogIndex, Member, NodeId, Order, RangeId};
+use oncekv_service::Order;
+use oncekv_types::{Epoch, Format, Generation, Key, LogIndex, Member, NodeId, RangeId};
 use oncekv_wire::{Merge, Vitals};
 use rand::RngExt;
 use std::time::Duration;

@@ -7,7 +7,8 @@ use crate::{
     task::{ANSWER_WITHIN, Fail, Served, Shared},
     writes::Repeats,
 };
-use oncekv_types::{Arrival, Error, Moment, NodeId, Request, Unique, Version};
+use oncekv_service::Request;
+use oncekv_types::{Arrival, Error, Moment, NodeId, Unique, Version};
 use oncekv_wire::{Op, Refusal, Reply};
 use rustc_hash::FxHashMap;
 use std::{sync::Arc, time::Duration};

@@ -24,7 +24,8 @@ use crate::{
 };
 use futures_util::{FutureExt, TryFutureExt, future::BoxFuture};
 use oncekv_codec::Encoded;
-use oncekv_types::{BatchOutcome, Error, Format, Formats, Key, NameHash, NodeId, Outcome, Request, Response, Span};
+use oncekv_service::{Request, Response};
+use oncekv_types::{BatchOutcome, Error, Format, Formats, Key, NameHash, NodeId, Outcome, Span};
 use oncekv_wire::{Op, Refusal, Reply};
 use std::{sync::Arc, time::Duration};
 

@@ -15,9 +15,10 @@ use crate::{
 };
 use futures_util::future::try_join_all;
 use lru::LruCache;
+use oncekv_service::Request;
 use oncekv_types::{
-    Cursor, Error, Key, MAX_VALUE_BYTES, Moment, NodeId, Page, PageSize, Point, RangeStamps, Request, Scan, ScanEntry,
-    Span, Unique,
+    Cursor, Error, Key, MAX_VALUE_BYTES, Moment, NodeId, Page, PageSize, Point, RangeStamps, Scan, ScanEntry, Span,
+    Unique,
 };
 use oncekv_wire::{Op, Refusal, Reply};
 use std::{sync::Arc, time::Duration};

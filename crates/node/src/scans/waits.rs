@@ -12,10 +12,9 @@ use crate::{
 };
 use futures_util::{FutureExt, future::select_all};
 use oncekv_replication::Surroundings;
+use oncekv_service::Response;
 use oncekv_storage::View;
-use oncekv_types::{
-    Error, Generation, Key, Limit, Moment, NodeId, Point, RangeId, Response, Span, Stamp, Term, Unique,
-};
+use oncekv_types::{Error, Generation, Key, Limit, Moment, NodeId, Point, RangeId, Span, Stamp, Term, Unique};
 use oncekv_wire::{Op, Refusal};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 

@@ -17,7 +17,8 @@ use crate::{
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared},
 };
 use futures_util::FutureExt;
-use oncekv_types::{Change, Condition, Error, Format, Key, Limit, Moment, NodeId, Outcome, Response, Write};
+use oncekv_service::Response;
+use oncekv_types::{Change, Condition, Error, Format, Key, Limit, Moment, NodeId, Outcome, Write};
 use oncekv_wire::{Op, Refusal};
 use std::{mem::take, sync::Arc};
 

@@ -26,9 +26,10 @@ use futures_channel::oneshot;
 use futures_util::FutureExt;
 use oncekv_codec::Encoded;
 use oncekv_replication::{Command, Put, Searched, WriteCommand};
+use oncekv_service::Response;
 use oncekv_types::{
     Blob, Change, ClusterTime, Condition, Error, Form, GivenDate, Guard, Item, Key, Limit, Moment, NodeId, Outcome,
-    RangeId, Response, Term, Value, Version, VersionId, Write,
+    RangeId, Term, Value, Version, VersionId, Write,
 };
 use oncekv_wire::{DiskQueue, Encoding, Refusal};
 use std::{sync::Arc, time::Duration};

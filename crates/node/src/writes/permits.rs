@@ -5,7 +5,8 @@
 //! A revocation doesn't wait for a silent node beyond its lease. So a leader proposes a write only under a lease too.
 
 use crate::{cx::Cx, task::Shared};
-use oncekv_types::{Error, Moment, NameHash, Permit, ReportingProcess, Response, TableCopy, TableReport, Version};
+use oncekv_service::Response;
+use oncekv_types::{Error, Moment, NameHash, Permit, ReportingProcess, TableCopy, TableReport, Version};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,

@@ -10,7 +10,8 @@ use crate::{
     routing::{Router, Who, response},
     task::{FIND_WITHIN, Fail, Served},
 };
-use oncekv_types::{ClusterTime, Error, Generation, Guard, Request, Response};
+use oncekv_service::{Request, Response};
+use oncekv_types::{ClusterTime, Error, Generation, Guard};
 use oncekv_wire::Op;
 
 /// A leader's state just before it read a guard's key.

@@ -7,7 +7,8 @@ use crate::{
     task::{FIND_WITHIN, Served, survive},
 };
 use oncekv_replication::Command;
-use oncekv_types::{Key, RULES, Request, Response, Space, Span, Step};
+use oncekv_service::{Request, Response};
+use oncekv_types::{Key, RULES, Space, Span, Step};
 use oncekv_wire::Op;
 use std::{sync::Arc, time::Duration};
 

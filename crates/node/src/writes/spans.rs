@@ -16,10 +16,9 @@ use crate::{
 };
 use futures_channel::oneshot::Receiver;
 use oncekv_replication::{Command, SpanDeletion};
+use oncekv_service::{Request, Response};
 use oncekv_storage::{Result, View};
-use oncekv_types::{
-    DeleteSpan, Descriptor, Error, Key, Limit, Moment, Position, RangeId, Request, Response, Span, Step, checksum,
-};
+use oncekv_types::{DeleteSpan, Descriptor, Error, Key, Limit, Moment, Position, RangeId, Span, Step, checksum};
 use oncekv_wire::{Op, Refusal};
 use std::{
     ops::ControlFlow::{self, Break, Continue},

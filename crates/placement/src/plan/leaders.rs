@@ -7,7 +7,8 @@ use crate::{
     node::{Node, Slot, Sum},
     range::Range,
 };
-use oncekv_types::{Order, RangeId};
+use oncekv_service::Order;
+use oncekv_types::RangeId;
 use std::cmp::Reverse;
 
 /// The most hand-overs ordered for one report. Each holds up its range's writes for a round trip.

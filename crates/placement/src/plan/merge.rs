@@ -8,7 +8,8 @@ use crate::{
     node::Slot,
     range::{Pairing, Range},
 };
-use oncekv_types::{Key, Moment, Order, REPLICAS, RangeId};
+use oncekv_service::Order;
+use oncekv_types::{Key, Moment, REPLICAS, RangeId};
 use std::time::Duration;
 
 /// The most ranges whose neighbours are looked up, for one report.

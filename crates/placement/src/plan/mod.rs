@@ -21,7 +21,8 @@ use crate::{
     shares::Outlook,
 };
 pub use merge::force_pairing;
-use oncekv_types::{Epoch, Moment, NodeId, Order, RangeId};
+use oncekv_service::Order;
+use oncekv_types::{Epoch, Moment, NodeId, RangeId};
 use precedence::Precedence;
 pub use split::cold_load;
 use std::{collections::BTreeSet, time::Duration};

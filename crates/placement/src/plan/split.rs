@@ -10,7 +10,8 @@ use crate::{
     range::{Lineage, Range},
     shares::Outlook,
 };
-use oncekv_types::{NodeId, Order, REPLICAS, RangeId};
+use oncekv_service::Order;
+use oncekv_types::{NodeId, REPLICAS, RangeId};
 
 /// How many ranges' worth of load each node should lead: enough to even out leaders, or to even out replicas too.
 const PARTS_FOR_LEADERS: u64 = 2;

@@ -14,7 +14,8 @@ use crate::{
     node::{Node, Slot},
     range::Range,
 };
-use oncekv_types::{NodeId, Order, REPLICAS, RangeId, Role, StandIn};
+use oncekv_service::Order;
+use oncekv_types::{NodeId, REPLICAS, RangeId, Role, StandIn};
 
 /// A member of one range.
 #[derive(Clone, Copy)]

@@ -7,7 +7,8 @@ use crate::{
     node::{Node, Slot, Sum},
     range::Range,
 };
-use oncekv_types::{BLOCK_BYTES, MOVE_SPARE_PARTS, REPLICAS, RangeId};
+use oncekv_service::MOVE_SPARE_PARTS;
+use oncekv_types::{BLOCK_BYTES, REPLICAS, RangeId};
 
 /// A search looks at the peers of the members that stay, and at this many other nodes.
 const STRANGERS: usize = 128;

@@ -1,5 +1,6 @@
 use crate::model::{Cluster, Costs, Layout, MIB};
-use oncekv_types::{Health, NodeId};
+use oncekv_service::Health;
+use oncekv_types::NodeId;
 
 /// Doubles a settled cluster, and returns the bytes moved over the bytes that had to.
 fn double(cluster: &mut Cluster) -> f64 {

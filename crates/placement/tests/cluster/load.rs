@@ -70,7 +70,7 @@ fn a_cluster_stays_healthy_while_it_splits_and_spreads() {
     for _ in 0..60 {
         cluster.run(1);
         let status = cluster.status();
-        assert_eq!((status.health, status.ranges_at_risk), (oncekv_types::Health::Healthy, 0));
+        assert_eq!((status.health, status.ranges_at_risk), (oncekv_service::Health::Healthy, 0));
     }
     assert!(cluster.costs.moves > 100 && cluster.costs.splits > 50 && cluster.costs.hand_overs > 50);
 }

@@ -1,6 +1,7 @@
 use crate::model::{Cluster, Costs, Layout, MIB, Traffic};
 use oncekv_placement::RepairMarks;
-use oncekv_types::{Health, NodeId, RepairHolds, RouteTable};
+use oncekv_service::{Health, RepairHolds};
+use oncekv_types::{NodeId, RouteTable};
 
 #[test]
 fn a_dead_node_is_rebuilt_ten_times_faster_than_one_peer_could() {

@@ -1,5 +1,6 @@
 use crate::model::{Cluster, Costs, Layout, MIB, Traffic};
-use oncekv_types::{ClusterStatus, Health, NodeId, RouteTable};
+use oncekv_service::{ClusterStatus, Health};
+use oncekv_types::{NodeId, RouteTable};
 
 fn knows_the_truth(cluster: &Cluster) -> bool {
     let mut truth = RouteTable::default();

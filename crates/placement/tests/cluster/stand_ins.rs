@@ -3,7 +3,8 @@ use crate::{
     repair::{filled, fullest_percent},
 };
 use oncekv_placement::RepairMarks;
-use oncekv_types::{Health, NodeId, REPLICAS};
+use oncekv_service::Health;
+use oncekv_types::{NodeId, REPLICAS};
 
 /// A repair here takes minutes.
 fn slow_layout() -> Layout {

@@ -4,7 +4,7 @@
 use crate::catalog::{self, BucketRecord, Catalog, MAX_BUCKETS, MAX_BYTES_WITH_RULES};
 use futures_util::future::BoxFuture;
 use oncekv_access::{AccessError, Exported, Records};
-use oncekv_types::Service;
+use oncekv_service::Service;
 use serde::de::{self, Deserializer as _, MapAccess};
 use serde_json::{
     Map, Value,

@@ -15,7 +15,8 @@ use crate::{
 };
 use oncekv_access::{Records, Registry};
 use oncekv_gate::Gate;
-use oncekv_types::{LATEST_UNIX_MS, MAX_VALUE_BYTES, ReceiptOptions, Service};
+use oncekv_service::Service;
+use oncekv_types::{LATEST_UNIX_MS, MAX_VALUE_BYTES, ReceiptOptions};
 use s3s::{S3Error, S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;

@@ -1,7 +1,8 @@
 //! A request does what it says, or is refused.
 
 use crate::client::Server;
-use oncekv_types::{Change, Condition, Key, Outcome, Request, Response, Service, Space, Value, Write};
+use oncekv_service::{Request, Response, Service};
+use oncekv_types::{Change, Condition, Key, Outcome, Space, Value, Write};
 use std::time::{Duration, SystemTime};
 
 #[tokio::test]
@@ -205,7 +206,8 @@ async fn a_star_in_quotes_is_a_star() {
 
 #[tokio::test]
 async fn rclone_is_told_the_md5_of_a_value_that_came_through_http() {
-    use oncekv_types::{Change, Key, Request, Service, Value, Write};
+    use oncekv_service::{Request, Service};
+    use oncekv_types::{Change, Key, Value, Write};
     let (server, name) = (Server::open().await, "x-amz-meta-md5chksum");
     let (value, attributes) = (Value::new("hello".into()), [(name.into(), "from before an edit".into())].into());
     let change = Change::Put { value, attributes, modified_unix_ms: None, guard: None };

@@ -1,7 +1,8 @@
 //! What depends on the other nodes' clocks.
 
 use crate::{client::Server, retries::outcome};
-use oncekv_types::{Change, Condition, Key, Request, Service, Value, Write};
+use oncekv_service::{Request, Service};
+use oncekv_types::{Change, Condition, Key, Value, Write};
 use std::time::SystemTime;
 use time::{OffsetDateTime, format_description::well_known::Iso8601};
 

@@ -3,7 +3,8 @@
 use crate::client::Server;
 use base64::prelude::*;
 use futures_util::future::join_all;
-use oncekv_types::{Change, Condition, Error, Key, Request, Response, Service, Space, Span, Value, Write};
+use oncekv_service::{Request, Response, Service};
+use oncekv_types::{Change, Condition, Error, Key, Space, Span, Value, Write};
 use s3s::crypto::{Checksum, Crc32c, Md5, Sha1, Sha256};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};

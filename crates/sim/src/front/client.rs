@@ -187,7 +187,7 @@ impl Client {
     }
 
     /// Asks a node directly.
-    pub async fn call(&self, request: oncekv_types::Request) -> oncekv_types::Answer {
+    pub async fn call(&self, request: oncekv_service::Request) -> oncekv_service::Answer {
         let submit = |cluster: &mut Cluster| {
             let node = cluster.any_node();
             cluster.submit(node, request)

@@ -12,7 +12,8 @@ use bytes::Bytes;
 use futures_util::future::{join, join_all};
 use http::Request;
 use oncekv_history::{Action, Body, Condition, Outcome, Seen, Write};
-use oncekv_types::{self as types, Edit, Key, Response, Scan, Space, Span};
+use oncekv_service::Response;
+use oncekv_types::{Edit, Key, Scan, Space, Span};
 use std::{cell::RefCell, collections::BTreeMap, time::Duration};
 
 /// Every client writes these. Each of the other keys is written once, so its value must last the whole run.
@@ -189,7 +190,7 @@ impl Values {
         loop {
             client.sleep(secs(4)).await;
             let span = Span::prefix(Key::new(Space::Internal, "large"));
-            let list = types::Request::List {
+            let list = oncekv_service::Request::List {
                 scan: Scan { span, folders: None, versions: false },
                 entries: 10,
                 room_bytes: None,

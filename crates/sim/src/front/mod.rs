@@ -20,7 +20,8 @@ mod server;
 
 use crate::{Cluster, Nemesis, ms, secs};
 use client::Clients;
-use oncekv_types::{Change, Condition, Format, Key, Release, Request, Response, Scan, Space, Span, Write};
+use oncekv_service::{Request, Response};
+use oncekv_types::{Change, Condition, Format, Key, Release, Scan, Space, Span, Write};
 use server::Servers;
 
 /// Begins the names of the keys that go through front ends. The load's own record leaves those out.

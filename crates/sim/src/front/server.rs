@@ -16,7 +16,8 @@ use oncekv_gate::{Gate, Limits};
 use oncekv_http::Api;
 use oncekv_node::RequestId;
 use oncekv_s3::S3;
-use oncekv_types::{self as types, Moment, NodeId, Outlook, Request, Service};
+use oncekv_service::{self as service, Request, Service};
+use oncekv_types::{self as types, Moment, NodeId, Outlook};
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
@@ -39,7 +40,7 @@ pub(super) struct Servers {
     are_wanted: bool,
     running: BTreeMap<usize, Server>,
     /// Who waits for each call to a node.
-    callers: BTreeMap<u64, oneshot::Sender<types::Answer>>,
+    callers: BTreeMap<u64, oneshot::Sender<service::Answer>>,
 }
 
 struct Server {
@@ -60,11 +61,11 @@ type Ended = (u64, Option<Answer>);
 struct Door {
     zero: Instant,
     back_at: watch::Sender<Moment>,
-    calls: Mutex<Vec<(Moment, Request, oneshot::Sender<types::Answer>)>>,
+    calls: Mutex<Vec<(Moment, Request, oneshot::Sender<service::Answer>)>>,
 }
 
 impl Service for Door {
-    fn call(&self, request: Request) -> Pin<Box<dyn Future<Output = types::Answer> + Send>> {
+    fn call(&self, request: Request) -> Pin<Box<dyn Future<Output = service::Answer> + Send>> {
         let sent_after = *self.back_at.borrow();
         self.call_for(types::Arrival { sent_after, ..Default::default() }, None, request)
     }
@@ -78,7 +79,7 @@ impl Service for Door {
         arrival: types::Arrival,
         _: Option<types::Departure>,
         request: Request,
-    ) -> Pin<Box<dyn Future<Output = types::Answer> + Send>> {
+    ) -> Pin<Box<dyn Future<Output = service::Answer> + Send>> {
         let (caller, answer) = oneshot::channel();
         self.calls.lock().expect("one thread has it").push((arrival.sent_after, request, caller));
         Box::pin(answer.map(|answer| answer.expect("every call is answered")))
@@ -211,7 +212,7 @@ impl Cluster {
         node: usize,
         request: Request,
         limit: Duration,
-    ) -> oneshot::Receiver<types::Answer> {
+    ) -> oneshot::Receiver<service::Answer> {
         let (life, (caller, answer)) = (self.life(node).expect("it is up"), oneshot::channel());
         let id = self.submit_sent_after(life, self.back_at(node), request).0;
         self.front_ends.servers.callers.insert(id, caller);
@@ -220,7 +221,7 @@ impl Cluster {
     }
 
     /// Gives the answer back unless a front end made the call.
-    pub(crate) fn answer_front_end(&mut self, id: RequestId, answer: types::Answer) -> Option<types::Answer> {
+    pub(crate) fn answer_front_end(&mut self, id: RequestId, answer: service::Answer) -> Option<service::Answer> {
         let Some(caller) = self.front_ends.servers.callers.remove(&id.0) else { return Some(answer) };
         let _or_it_has_ended = caller.send(answer);
         None

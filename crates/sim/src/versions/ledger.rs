@@ -2,10 +2,8 @@
 
 use super::Listed;
 use crate::{Cluster, Load};
-use oncekv_types::{
-    Action, Answer, BatchOutcome, Change, Condition, Key, Outcome, Request, Response, Space, Span, Version, VersionId,
-    Write,
-};
+use oncekv_service::{Answer, Request, Response};
+use oncekv_types::{Action, BatchOutcome, Change, Condition, Key, Outcome, Space, Span, Version, VersionId, Write};
 use std::{collections::BTreeMap, time::Duration};
 
 /// So that the disks don't fill.

@@ -5,7 +5,8 @@ mod model;
 
 use crate::{Cluster, front::is_front_key, ms, secs};
 use oncekv_node::RequestId;
-use oncekv_types::{Answer, Change, Item, Keep, Key, PageSize, Request, Response, Scan, ScanEntry, Space, Span, Value};
+use oncekv_service::{Answer, Request, Response};
+use oncekv_types::{Change, Item, Keep, Key, PageSize, Scan, ScanEntry, Space, Span, Value};
 use std::{collections::BTreeMap, time::Duration};
 
 /// One of a key's versions, as a scan gives it.

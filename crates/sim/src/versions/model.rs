@@ -2,9 +2,10 @@
 
 use crate::Cluster;
 use bytes::Bytes;
+use oncekv_service::{Answer, Request, Response};
 use oncekv_types::{
-    Action, Answer, Batch, BatchOutcome, Change, Condition, Error, Item, Keep, Key, Operation, Outcome, Request,
-    Response, Source, Space, Value, VersionId, Write,
+    Action, Batch, BatchOutcome, Change, Condition, Error, Item, Keep, Key, Operation, Outcome, Source, Space, Value,
+    VersionId, Write,
 };
 
 /// The check of linearizability leaves out such keys.

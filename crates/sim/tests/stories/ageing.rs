@@ -1,8 +1,9 @@
 //! Rounds that age receipts, and fall due at a bad moment.
 
 use crate::{members, tell, version};
+use oncekv_service::Request;
 use oncekv_sim::{Shape, ms, secs, us};
-use oncekv_types::{DeleteSpan, Error, Key, Request, Space, Span, Write};
+use oncekv_types::{DeleteSpan, Error, Key, Space, Span, Write};
 use oncekv_wire::{Body, Message};
 
 #[test]

@@ -6,10 +6,11 @@ mod faults;
 mod old_keys;
 
 use crate::{fill, in_format_4, members, route, spoil, tell, version};
+use oncekv_service::{Answer, Request, Response};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_types::{
-    Action, Answer, Batch, BatchId, BatchOutcome, Condition, DeleteSpan, Error, Format, Key, Operation, Page, PageSize,
-    Request, Response, Scan, Space, Span, Write,
+    Action, Batch, BatchId, BatchOutcome, Condition, DeleteSpan, Error, Format, Key, Operation, Page, PageSize, Scan,
+    Space, Span, Write,
 };
 use oncekv_wire::{Message, Op, Reply};
 

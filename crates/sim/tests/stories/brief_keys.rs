@@ -1,8 +1,9 @@
 //! A plain put whose idempotency key is remembered only in memory takes effect once all the same.
 
 use crate::{members, tell, version};
+use oncekv_service::{Request, Response};
 use oncekv_sim::{Cluster, Cut, Shape, secs};
-use oncekv_types::{Brief, Error, Key, Request, Response, Write};
+use oncekv_types::{Brief, Error, Key, Write};
 
 /// A first attempt, and its resend.
 fn attempts(cluster: &mut Cluster, name: &str) -> [Request; 2] {

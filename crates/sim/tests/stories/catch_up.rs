@@ -1,9 +1,10 @@
 //! Followers that fall behind the trimmed log.
 
 use crate::{failovers, fill, members, tell, time_to_write, version};
+use oncekv_service::{Request, Response};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
 use oncekv_storage::disk::Job;
-use oncekv_types::{Change, DeleteSpan, Key, Request, Response, Space, Span, Write};
+use oncekv_types::{Change, DeleteSpan, Key, Space, Span, Write};
 use oncekv_wire::{Body, GroupMessage, Message, Reply};
 use std::{
     cell::{Cell, RefCell},

@@ -8,8 +8,9 @@ use crate::{
     version,
 };
 use oncekv_node::RequestId;
+use oncekv_service::{Order, Request, Response};
 use oncekv_sim::{Cluster, Cut, Load, Nemesis, Reader, Shape, ms, secs};
-use oncekv_types::{Error, Key, Order, Point, RangeStamps, Request, Response, ScanEntry, Space, Span, Stamp};
+use oncekv_types::{Error, Key, Point, RangeStamps, ScanEntry, Space, Span, Stamp};
 use oncekv_wire::{Message, Op};
 
 const NOTHING: [&str; 0] = [];

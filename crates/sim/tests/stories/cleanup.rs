@@ -6,9 +6,10 @@ mod index_room;
 mod keep_alives;
 
 use crate::{fill, members, tell, version};
+use oncekv_service::{Request, Response};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_storage::disk::Job;
-use oncekv_types::{Condition, Error, Key, Outcome, PageSize, Request, Response, Scan, Space, Span, Write};
+use oncekv_types::{Condition, Error, Key, Outcome, PageSize, Scan, Space, Span, Write};
 
 #[test]
 fn a_full_disk_refuses_puts_serves_the_rest_and_recovers_unaided() {

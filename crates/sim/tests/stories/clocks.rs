@@ -2,8 +2,9 @@
 
 use crate::{members, tell, time_to_write, version};
 use oncekv_node::RequestId;
+use oncekv_service::Request;
 use oncekv_sim::{Cluster, Cut, Shape, ms, secs};
-use oncekv_types::{Error, Request, Version, Write};
+use oncekv_types::{Error, Version, Write};
 use oncekv_wire::Message;
 use std::{cell::Cell, time::Duration};
 

@@ -1,9 +1,10 @@
 //! Flipped bits, lost files and failed syncs.
 
 use crate::{fill, members, spoil, tell, time_to_write, version};
+use oncekv_service::{Request, Response};
 use oncekv_sim::{Cluster, Cut, Damage, Load, Shape, secs};
 use oncekv_storage::disk::LostSpan;
-use oncekv_types::{Error, Request, Response, Span};
+use oncekv_types::{Error, Span};
 
 fn uncached() -> Shape {
     let mut shape = Shape::default();
@@ -45,7 +46,7 @@ fn the_status_is_unavailable_while_a_value_has_no_intact_copy() {
         assert_eq!(cluster.get(leader, "k"), Err(Error::Unreadable));
         cluster.sleep(secs(3));
         let status = cluster.status(0).unwrap();
-        assert_eq!((status.health, status.unreadable_values()), (oncekv_types::Health::Unavailable, 1));
+        assert_eq!((status.health, status.unreadable_values()), (oncekv_service::Health::Unavailable, 1));
         version(cluster.put(2, "k", 9000));
     });
 }

@@ -1,8 +1,9 @@
 //! A date that a client got with one value never holds for a later one.
 
 use crate::{members, tell, tell_in_both_formats, version};
+use oncekv_service::{Answer, Request, Response};
 use oncekv_sim::{Cluster, Shape, ms, secs};
-use oncekv_types::{Answer, Condition, DeleteSpan, Item, Key, Outcome, Request, Response, Span, Write};
+use oncekv_types::{Condition, DeleteSpan, Item, Key, Outcome, Span, Write};
 use oncekv_wire::{Body, Message};
 
 fn read(cluster: &mut Cluster, node: usize) -> Item {

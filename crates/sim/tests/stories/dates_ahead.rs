@@ -1,8 +1,9 @@
 //! A date that is ahead passes to no other key. s5cmd leaves out of a listing what is dated after it began.
 
 use crate::{members, tell, tell_in_both_formats};
+use oncekv_service::Response;
 use oncekv_sim::{Cluster, Shape, secs};
-use oncekv_types::{Outcome, Response};
+use oncekv_types::Outcome;
 
 fn put(cluster: &mut Cluster, node: usize, key: &str) -> u64 {
     cluster.eventually("no put", |cluster| cluster.put(node, key, 100).map_err(|error| error.to_string()));

@@ -1,8 +1,9 @@
 //! Drafts that are stored compressed, or as their difference from a base.
 
 use crate::{members, tell, time_to_write, version};
+use oncekv_service::{Health, Request, Response};
 use oncekv_sim::{Cluster, Cut, Shape, ms, secs};
-use oncekv_types::{ByteRange, Change, Error, Form, Health, Item, Key, Request, Response, Space, Value, Write};
+use oncekv_types::{ByteRange, Change, Error, Form, Item, Key, Space, Value, Write};
 use oncekv_wire::{Lane, Message, Op, Refusal};
 use std::{cell::RefCell, collections::BTreeMap, ops::Range, rc::Rc};
 

@@ -1,9 +1,10 @@
 //! Cases that random runs found, retold so that they don't depend on a seed.
 
 use crate::{fill, members, route, spoil, tell, time_to_write, version};
+use oncekv_service::{Request, Response};
 use oncekv_sim::{Cluster, Cut, Damage, Load, Shape, ms, secs};
 use oncekv_storage::disk::LostSpan;
-use oncekv_types::{Change, DeleteSpan, Error, Key, Request, Response, Space, Span, Value};
+use oncekv_types::{Change, DeleteSpan, Error, Key, Space, Span, Value};
 use oncekv_wire::{Body, GroupMessage, Message};
 
 /// Leaves a put in the leader's log alone, and reboots the followers, which will then take that log as their floor.

@@ -2,8 +2,9 @@
 
 use crate::{members, route, tell, time_to_write, version};
 use bytes::Bytes;
+use oncekv_service::{Request, Response};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs, us};
-use oncekv_types::{Condition, Error, Item, Key, Request, Response, Space, Span, Version, Write};
+use oncekv_types::{Condition, Error, Item, Key, Space, Span, Version, Write};
 use oncekv_wire::{Body, Message};
 
 fn uncached() -> Shape {

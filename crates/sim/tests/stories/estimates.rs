@@ -1,8 +1,8 @@
 //! The time that the status gives for a catch-up or a repair is true to a factor of two.
 
 use crate::{fill, tell};
+use oncekv_service::Health;
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
-use oncekv_types::Health;
 use std::{cell::RefCell, ops::Range, time::Duration};
 
 const KEYS: usize = 2000;

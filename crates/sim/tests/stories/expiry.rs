@@ -1,10 +1,11 @@
 //! Values that expire, and how rules reach the leaders. The record of the load leaves these keys out, as nobody asks for their deletes.
 
 use crate::{members, tell, version};
+use oncekv_service::{Request, Response};
 use oncekv_sim::{Cluster, Shape, secs};
 use oncekv_types::{
-    BucketRules, Change, EXPIRES, Expire, History, Key, Lifecycle, PrefixRules, Request, Response, Rule, Scan,
-    ScanEntry, Span, Versioning, expiry_in,
+    BucketRules, Change, EXPIRES, Expire, History, Key, Lifecycle, PrefixRules, Rule, Scan, ScanEntry, Span,
+    Versioning, expiry_in,
 };
 
 const DAY_MS: i64 = 86_400_000;

@@ -1,8 +1,9 @@
 //! Leaders that crash, go silent or stall, and leaders that only seem to.
 
 use crate::{elections, failovers, fill, members, members_of, tell, time_to_write, version};
+use oncekv_service::Request;
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
-use oncekv_types::{Error, Key, Request, Space};
+use oncekv_types::{Error, Key, Space};
 use oncekv_wire::{Body, Message, Op, Reply};
 use std::time::Duration;
 use std::{cell::Cell, rc::Rc};

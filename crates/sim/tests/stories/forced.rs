@@ -2,9 +2,10 @@
 
 use crate::{fill, members, route, tell, time_to_write, version};
 use oncekv_placement::rescue::{self, Rescue};
+use oncekv_service::{Order, Request, Response};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_storage::disk::Job;
-use oncekv_types::{Descriptor, Epoch, Error, Key, LogIndex, Order, RangeId, Request, Response, Route, Span, Term};
+use oncekv_types::{Descriptor, Epoch, Error, Key, LogIndex, RangeId, Route, Span, Term};
 use oncekv_wire::{Body, GroupMessage, Message, Op, Reply};
 use std::{cell::RefCell, rc::Rc};
 

@@ -4,8 +4,9 @@ mod forgetting;
 
 use crate::{fill, members, members_of, tell, time_to_write, version};
 use oncekv_placement::rescue;
+use oncekv_service::{Request, Response};
 use oncekv_sim::{Cluster, Cut, Load, Shape, secs};
-use oncekv_types::{Error, Key, Request, Response, Span, Version, Write, forgotten_key, node_key};
+use oncekv_types::{Error, Key, Span, Version, Write, forgotten_key, node_key};
 
 fn load(cluster: &mut Cluster) {
     fill(cluster, 0, 0..48, 9000);

@@ -1,9 +1,10 @@
 //! Journals that are damaged, or disks that are empty, on several nodes.
 
 use crate::{members, tell, time_to_write, version};
+use oncekv_service::Response;
 use oncekv_sim::{Cluster, Damage, Media, Shape, secs};
 use oncekv_storage::disk::{BLOCK_BYTES, FileId, Job, Region, Run};
-use oncekv_types::{Error, Response, Version};
+use oncekv_types::{Error, Version};
 
 fn lose_journal(cluster: &mut Cluster, node: usize) {
     cluster.kill(node);

@@ -1,8 +1,9 @@
 //! A value that is read again and again, through a node that has no replica of it.
 
 use crate::{members, tell, version};
+use oncekv_service::{Answer, Request, Response};
 use oncekv_sim::{Cluster, Cut, Shape, secs};
-use oncekv_types::{Answer, Key, Request, Response};
+use oncekv_types::Key;
 use oncekv_wire::{Message, Op};
 
 const SIZE_BYTES: usize = 100_000;

@@ -4,9 +4,10 @@ mod merges;
 mod receipts;
 
 use crate::{fill, members, tell, time_to_write, version};
+use oncekv_service::{Request, Response};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
 use oncekv_storage::disk::LostSpan;
-use oncekv_types::{Error, Key, Request, Response, Space};
+use oncekv_types::{Error, Key, Space};
 use std::ops::Range;
 
 const KEYS: usize = 48;

@@ -2,8 +2,9 @@
 
 use crate::{fill, forced::restart, members, tell, time_to_write, version};
 use oncekv_placement::rescue;
+use oncekv_service::{Request, Response};
 use oncekv_sim::{Cluster, Cut, Shape, ms, secs};
-use oncekv_types::{Error, Key, Request, Response, Route, Version};
+use oncekv_types::{Error, Key, Route, Version};
 use std::time::Duration;
 
 /// Puts `k`, and waits until all members have it.

@@ -51,8 +51,9 @@ mod upgrades;
 mod versions;
 mod vouching;
 
+use oncekv_service::{Answer, Response};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
-use oncekv_types::{Answer, Key, Outcome, Response, Route, Space, Version};
+use oncekv_types::{Key, Outcome, Route, Space, Version};
 use std::{ops::Range, time::Duration};
 
 /// Tells the story on a healthy cluster. Set `STORY_SEEDS` to tell it more often.
@@ -128,7 +129,7 @@ fn time_to_write(cluster: &mut Cluster, node: usize, key: &str) -> Duration {
     loop {
         assert!(cluster.now - began < secs(30), "no put succeeded");
         let write = cluster.write(key, Some(2000));
-        sent.push(cluster.submit(node, oncekv_types::Request::Write(write)));
+        sent.push(cluster.submit(node, oncekv_service::Request::Write(write)));
         if cluster.run_until(ms(50), |cluster| sent.iter().any(|&id| cluster.answer(id).is_some_and(Result::is_ok))) {
             return cluster.now - began;
         }

@@ -4,10 +4,11 @@ use crate::{
     reshaping::{HIGH, LOW, order, range_of, split},
     tell, version,
 };
+use oncekv_service::{Request, Response};
 use oncekv_sim::{Cluster, Shape};
 use oncekv_types::{
-    Change, Condition, Key, MirrorChange, MirrorRefusal, Outcome, PageSize, Point, Request, Response, Scan, Space,
-    Span, Ticket, Value, Write,
+    Change, Condition, Key, MirrorChange, MirrorRefusal, Outcome, PageSize, Point, Scan, Space, Span, Ticket, Value,
+    Write,
 };
 
 const STALE: Outcome = Outcome::NotMirrored(MirrorRefusal::Stale);

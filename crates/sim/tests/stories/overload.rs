@@ -2,8 +2,9 @@
 
 use crate::{members, tell, version};
 use oncekv_node::RequestId;
+use oncekv_service::{Answer, Request, Response};
 use oncekv_sim::{Cluster, Cut, Load, Shape, Urgency, ms, secs, us};
-use oncekv_types::{Answer, Error, Request, Response};
+use oncekv_types::Error;
 use std::time::Duration;
 
 const VALUE_BYTES: usize = 40_000;

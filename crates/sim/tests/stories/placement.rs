@@ -4,8 +4,9 @@ mod broken_links;
 mod lost_zones;
 
 use crate::{fill, members, members_of, tell, time_to_write, version};
+use oncekv_service::{NodeStatus, Order, Request};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
-use oncekv_types::{Epoch, Key, NodeStatus, Order, Request, Space};
+use oncekv_types::{Epoch, Key, Space};
 use oncekv_wire::Message;
 
 fn wait_for(cluster: &mut Cluster, node: usize, wanted: impl Fn(&NodeStatus) -> bool) {

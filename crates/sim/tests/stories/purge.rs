@@ -6,10 +6,9 @@ use crate::{
 };
 use futures_util::FutureExt;
 use oncekv_placement::purge::{self, Carrier, Nodes};
+use oncekv_service::{Request, Response};
 use oncekv_sim::{Cluster, Cut, Load, Nemesis, Shape, ms, secs};
-use oncekv_types::{
-    Action, Change, DeleteSpan, Form, Item, Key, PageSize, Request, Response, Scan, Space, Span, Step, Value, Write,
-};
+use oncekv_types::{Action, Change, DeleteSpan, Form, Item, Key, PageSize, Scan, Space, Span, Step, Value, Write};
 use oncekv_wire::{Message, Op};
 
 const MARK: &[u8] = b"\xffDEAD\x00\xfe";

@@ -1,8 +1,9 @@
 //! Gets that share their confirmation.
 
 use crate::{members, tell, time_to_write, version};
+use oncekv_service::Request;
 use oncekv_sim::{Cluster, Shape, ms};
-use oncekv_types::{Key, Request};
+use oncekv_types::Key;
 use oncekv_wire::{Message, Op};
 use std::{cell::RefCell, rc::Rc};
 

@@ -1,8 +1,9 @@
 //! What a front end can do with the receipt of an idempotency key, from format 5 on.
 
 use crate::{members, tell, version};
+use oncekv_service::{Request, Response};
 use oncekv_sim::{Cluster, Cut, Shape, ms};
-use oncekv_types::{Change, Condition, Key, Outcome, ReceiptOptions, Request, Response, Write};
+use oncekv_types::{Change, Condition, Key, Outcome, ReceiptOptions, Write};
 use oncekv_wire::{Body, GroupMessage, Message};
 
 fn keyed(write: Write, options: ReceiptOptions) -> Request {

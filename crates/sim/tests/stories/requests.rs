@@ -1,11 +1,11 @@
 //! Retries, races and scans, across changes of leader.
 
 use crate::{members, members_of, route, tell, time_to_write, version};
+use oncekv_service::{Order, Request, Response};
 use oncekv_sim::{Cut, Load, Shape, ms, secs, us};
 use oncekv_storage::disk::Job;
 use oncekv_types::{
-    Condition, DeleteSpan, Error, Key, Limit, Moment, NameHash, Order, Outcome, Permit, Request, Response, Space, Span,
-    TableCopy, Write,
+    Condition, DeleteSpan, Error, Key, Limit, Moment, NameHash, Outcome, Permit, Space, Span, TableCopy, Write,
 };
 
 #[test]

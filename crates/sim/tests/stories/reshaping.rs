@@ -2,9 +2,10 @@
 
 use crate::{fill, members, members_of, route, tell, time_to_write, version};
 use oncekv_replication::{Command, Proposal};
+use oncekv_service::{Order, Request, Response};
 use oncekv_sim::{Cluster, Cut, Damage, Load, Media, Script, Shape, ms, secs};
 use oncekv_storage::disk::Job;
-use oncekv_types::{Descriptor, Epoch, Key, Order, RangeId, Request, Response, Space, Span};
+use oncekv_types::{Descriptor, Epoch, Key, RangeId, Space, Span};
 use oncekv_wire::{Body, FollowerState, GroupMessage, Message, Op, Reply};
 use std::{cell::Cell, rc::Rc, time::Duration};
 

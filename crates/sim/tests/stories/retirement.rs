@@ -1,9 +1,10 @@
 //! A replaced folder is retired once its successor is whole, and never sooner.
 
 use crate::{fill, in_format_4, members, tell, time_to_write, version};
+use oncekv_service::{Health, Request};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
 use oncekv_storage::disk::Job;
-use oncekv_types::{Error, Format, Health, Release, Request};
+use oncekv_types::{Error, Format, Release};
 use oncekv_wire::{Body, GroupMessage, Message, Op};
 
 /// Kills the node, and starts an empty one under its name on another machine. Returns that machine.

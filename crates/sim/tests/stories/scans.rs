@@ -1,9 +1,10 @@
 //! Scans of many ranges: what they cost writers, and what they outlast.
 
 use crate::{fill, members, tell, version};
+use oncekv_service::{Answer, Request, Response};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
 use oncekv_storage::disk::Job;
-use oncekv_types::{Answer, Cursor, Error, Key, Page, PageSize, Request, Response, Scan, Space, Span};
+use oncekv_types::{Cursor, Error, Key, Page, PageSize, Scan, Space, Span};
 use oncekv_wire::{Message, Op};
 use std::{cell::Cell, rc::Rc, time::Duration};
 

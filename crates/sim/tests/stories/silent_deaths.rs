@@ -1,8 +1,8 @@
 //! A machine that loses power closes no connections, and a busy one looks much the same for a moment.
 
 use crate::{fill, members, tell, version};
+use oncekv_service::Request;
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
-use oncekv_types::Request;
 use std::time::Duration;
 
 const KEYS: usize = 24;

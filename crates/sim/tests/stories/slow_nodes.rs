@@ -1,8 +1,8 @@
 //! Nodes that are up, but slower than the others.
 
 use crate::{fill, tell};
+use oncekv_service::{ClusterStatus, Request, Slowness};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
-use oncekv_types::{ClusterStatus, Request, Slowness};
 use std::time::Duration;
 
 const NODES: usize = 6;

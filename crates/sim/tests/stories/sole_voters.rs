@@ -1,8 +1,9 @@
 //! Old disks from a time when their node was the only voter.
 
 use crate::{fill, tell, time_to_write, version};
+use oncekv_service::Response;
 use oncekv_sim::{Cluster, Cut, Load, Media, Shape, ms, secs};
-use oncekv_types::{Error, Response};
+use oncekv_types::Error;
 
 /// The history's check finds any stale answer, and any put that is lost.
 fn go_back_under_load(cluster: &mut Cluster, image: Media, cut: Option<Cut>) {

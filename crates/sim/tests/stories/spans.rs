@@ -1,9 +1,10 @@
 //! Spans that clients name: their deletion, and bounds of any length.
 
 use crate::{members_of, tell, version};
+use oncekv_service::{Answer, Request, Response};
 use oncekv_sim::{Cluster, Shape, ms, secs};
 use oncekv_storage::disk::Job;
-use oncekv_types::{Answer, DeleteSpan, Key, MAX_KEY_BYTES, Request, Response, Scan, Space, Span, Step, Write};
+use oncekv_types::{DeleteSpan, Key, MAX_KEY_BYTES, Scan, Space, Span, Step, Write};
 use oncekv_wire::Message;
 use std::collections::BTreeSet;
 

@@ -1,11 +1,10 @@
 //! A replica that has only the keys votes in the place of a suspended one.
 
 use crate::{fill, in_format_4, members, route, spoil, tell, time_to_write, version};
+use oncekv_service::{Health, Order, Request, Response, Setback};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_storage::disk::Job;
-use oncekv_types::{
-    Descriptor, Error, Form, Health, Key, Order, PurgeProgress, Request, Response, Setback, Space, Version,
-};
+use oncekv_types::{Descriptor, Error, Form, Key, PurgeProgress, Space, Version};
 use oncekv_wire::{Message, Op};
 
 const VALUE_BYTES: usize = 100_000;

@@ -1,8 +1,9 @@
 //! Stamps and tombstones: how they begin in an upgrade, travel with a copy, and are erased.
 
 use crate::{fill, in_format_4, members, tell, version};
+use oncekv_service::{Request, Response};
 use oncekv_sim::{Cluster, Load, Nemesis, Shape, ms, secs};
-use oncekv_types::{Format, Item, Key, Request, Response, Span, Stamp, Write};
+use oncekv_types::{Format, Item, Key, Span, Stamp, Write};
 use oncekv_wire::{Body, Message, Op, Reply, RowKind};
 use std::{cell::Cell, rc::Rc};
 

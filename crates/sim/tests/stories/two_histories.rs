@@ -3,8 +3,9 @@
 
 use crate::{members, time_to_write, version};
 use oncekv_placement::rescue;
+use oncekv_service::Response;
 use oncekv_sim::{Cluster, Cut, Shape, secs};
-use oncekv_types::{Response, Version};
+use oncekv_types::Version;
 
 fn tell_unchecked(story: impl Fn(&mut Cluster)) {
     for seed in 0..8 {

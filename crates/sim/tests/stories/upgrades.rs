@@ -3,8 +3,9 @@
 use crate::{tell, version};
 use oncekv_node::RequestId;
 use oncekv_replication::Proposal;
+use oncekv_service::Request;
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
-use oncekv_types::{Change, Format, Formats, Key, PageSize, Release, Request, Scan, Space, Span, Unsupported, format};
+use oncekv_types::{Change, Format, Formats, Key, PageSize, Release, Scan, Space, Span, Unsupported, format};
 use oncekv_wire::{Body, GroupMessage, Message};
 use std::{cell::RefCell, collections::BTreeSet, rc::Rc};
 

@@ -8,10 +8,10 @@ use crate::{
     route, tell, version,
 };
 use bytes::Bytes;
+use oncekv_service::{Answer, Request, Response};
 use oncekv_sim::{Cluster, Shape, ms, secs};
 use oncekv_types::{
-    Answer, Change, Condition, DeleteSpan, Error, Form, Keep, MAX_VERSIONS, Outcome, Request, Response, Span, Version,
-    VersionId, Write,
+    Change, Condition, DeleteSpan, Error, Form, Keep, MAX_VERSIONS, Outcome, Span, Version, VersionId, Write,
 };
 
 fn tell_keeping_all(shape: Shape, story: impl Fn(&mut Cluster)) {

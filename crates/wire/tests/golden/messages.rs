@@ -5,9 +5,9 @@ use crate::{
     requests::{PAGE_SIZE, folders, item, route, value, write},
 };
 use oncekv_golden::{Golden, samples::*};
+use oncekv_service::{Request, Response};
 use oncekv_types::{
-    BootId, Epoch, Error, Generation, LogIndex, Outcome, Position, RangeId, ReplicaId, Request, Response, ScanEntry,
-    Term,
+    BootId, Epoch, Error, Generation, LogIndex, Outcome, Position, RangeId, ReplicaId, ScanEntry, Term,
 };
 use oncekv_wire::*;
 
@@ -295,7 +295,7 @@ fn a_log_with_a_gap() {
 
 #[test]
 fn remains_without_values_and_what_became_of_keys() {
-    use oncekv_types::Setback;
+    use oncekv_service::Setback;
     let (mut golden, unreadable) = (Golden::default(), Some(vec![(key(), item(), None)]));
     golden.record(Reply::Items { items: Vec::new(), next: None, as_of: None, unreadable, deleted: None });
     golden.variants([Setback::Removed, Setback::Older, Setback::Guessed, Setback::Torn, Setback::LostVersion]);

@@ -231,7 +231,7 @@ fn slow_nodes_and_ranges_with_no_leader() {
 
 #[test]
 fn lossy_links_and_a_wrong_clock() {
-    let lossy_links = Some(oncekv_types::LossyLinks { peers: vec!["n2".into()], are_most: true });
+    let lossy_links = Some(oncekv_service::LossyLinks { peers: vec!["n2".into()], are_most: true });
     let mut golden = Golden::default();
     golden.record(NodeMetrics { lossy_links, clock_error_seconds: Some(-3), ..NodeMetrics::default() });
     insta::assert_snapshot!(golden);

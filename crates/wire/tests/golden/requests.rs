@@ -244,7 +244,7 @@ fn answers() {
             recoveries: 5,
             format: oncekv_types::Format(6),
         }),
-        Response::Setbacks(oncekv_types::Setbacks { keys: vec![(key(), oncekv_types::Setback::Older)], more: 2 }),
+        Response::Setbacks(oncekv_service::Setbacks { keys: vec![(key(), oncekv_service::Setback::Older)], more: 2 }),
         Response::Receipt(oncekv_types::FirstWrite {
             body: Some(FINGERPRINT),
             outcome: Outcome::Deleted,

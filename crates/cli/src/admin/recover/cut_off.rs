@@ -6,7 +6,8 @@
 use crate::{admin::cluster_id, connect::Cluster};
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
-use oncekv_types::{NodeInfo, Request, Response, Span};
+use oncekv_service::{Request, Response};
+use oncekv_types::{NodeInfo, Span};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 

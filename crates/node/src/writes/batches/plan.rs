@@ -10,10 +10,11 @@ use crate::{
     writes::{Leader, editor::has_digests},
 };
 use futures_util::{StreamExt, stream};
+use oncekv_service::{Request, Response};
 use oncekv_storage::MOST_OWNERS;
 use oncekv_types::{
     Action, Attributes, Batch, BatchOutcome, Error, Form, Item, Key, MAX_BATCH_BYTES, Misfit, Operation, PIECES, Patch,
-    RangeId, Request, Response, Value, is_derived,
+    RangeId, Value, is_derived,
 };
 use oncekv_wire::{Clause, Deed, NewValue, Op, Section};
 use std::collections::BTreeSet;

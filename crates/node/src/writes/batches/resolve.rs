@@ -16,7 +16,8 @@ use crate::{
 };
 use futures_util::future::join_all;
 use oncekv_replication::{Command, Resolution};
-use oncekv_types::{BatchId, Key, Response, Span, Step};
+use oncekv_service::Response;
+use oncekv_types::{BatchId, Key, Span, Step};
 use oncekv_wire::{Holder, Op, Reply, Ruling};
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -300,7 +300,7 @@ pub const BUGS: [Bug; 66] = [
     },
     Bug {
         name: "call-a-late-deletion-unapplied",
-        edit: ("crates/types/src/request.rs", "if self.may_change() {", "if matches!(self, Self::Write(_)) {"),
+        edit: ("crates/service/src/request.rs", "if self.may_change() {", "if matches!(self, Self::Write(_)) {"),
     },
     Bug {
         name: "flush-past-a-guard",

@@ -2,8 +2,8 @@
 
 use super::{applied, batch, key, rename, saved_bytes};
 use crate::{fill, members, route, tell, version};
+use oncekv_service::Request;
 use oncekv_sim::{Cluster, Load, Shape, secs};
-use oncekv_types::Request;
 use oncekv_wire::{Message, Op};
 
 const FILES: usize = 12;

@@ -2,8 +2,9 @@
 
 use super::{applied, batch, key, saved_bytes};
 use crate::{spoil, tell, time_to_write, version};
+use oncekv_service::{Request, Response};
 use oncekv_sim::{Cluster, Shape, secs};
-use oncekv_types::{Action, Error, Request, Response};
+use oncekv_types::{Action, Error};
 
 fn copy(cluster: &mut Cluster, from: &str, to: &str) {
     let Ok(Response::Found { item, value: Some(value) }) = cluster.get(0, from) else { panic!("{from} is absent") };

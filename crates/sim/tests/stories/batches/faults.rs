@@ -2,10 +2,9 @@
 
 use super::{applied, batch, far_apart, key, put, rename, tell_on_many_ranges};
 use crate::{members, route, time_to_write, version};
+use oncekv_service::{Order, Request, Response, Setback};
 use oncekv_sim::{Cluster, ms, secs};
-use oncekv_types::{
-    BatchOutcome, Condition, DeleteSpan, Order, Request, Response, Scan, ScanEntry, Setback, Span, Write,
-};
+use oncekv_types::{BatchOutcome, Condition, DeleteSpan, Scan, ScanEntry, Span, Write};
 use oncekv_wire::{Body, Message, Op, Reply, Ruling};
 use std::{cell::Cell, rc::Rc};
 

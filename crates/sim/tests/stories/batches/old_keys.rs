@@ -2,8 +2,9 @@
 
 use super::{applied, batch, key, rename};
 use crate::{fill, members, route, spoil, tell, time_to_write, version};
+use oncekv_service::{Request, Response};
 use oncekv_sim::{Shape, secs};
-use oncekv_types::{Action, Error, Request, Response};
+use oncekv_types::{Action, Error};
 use oncekv_wire::{Message, Op, Reply};
 use std::{cell::Cell, rc::Rc};
 

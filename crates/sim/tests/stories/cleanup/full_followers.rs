@@ -1,8 +1,9 @@
 //! Leaders whose followers have no room for a put.
 
 use crate::{fill, members, tell, version};
+use oncekv_service::Request;
 use oncekv_sim::{Load, Shape, ms, secs};
-use oncekv_types::{Error, PageSize, Request, Scan, Span};
+use oncekv_types::{Error, PageSize, Scan, Span};
 use oncekv_wire::{Body, Message};
 
 /// Its first entry takes longer than a tick to commit, and its log has been stuck since before the election.

@@ -1,11 +1,9 @@
 //! Loads that grow the index, on disks that have no room for that.
 
 use crate::{fill, index_loss::items, members, route, tell, version};
+use oncekv_service::{Answer, Order, Request, Response};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
-use oncekv_types::{
-    Answer, Change, DeleteSpan, Error, Key, Limit, Order, PageSize, Request, Response, Scan, Space, Span, Version,
-    Write,
-};
+use oncekv_types::{Change, DeleteSpan, Error, Key, Limit, PageSize, Scan, Space, Span, Version, Write};
 use oncekv_wire::{Message, Op};
 use std::time::Duration;
 

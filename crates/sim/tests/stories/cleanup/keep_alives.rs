@@ -1,8 +1,9 @@
 //! Pieces of large values are collected on a full disk too, so their readers must be able to keep them there.
 
 use crate::{tell, version};
+use oncekv_service::Request;
 use oncekv_sim::{Cluster, Shape, secs};
-use oncekv_types::{Error, KEEP_ALIVES, Key, Request, Space, Write};
+use oncekv_types::{Error, KEEP_ALIVES, Key, Space, Write};
 
 #[test]
 fn a_full_disk_takes_a_readers_keep_alive() {

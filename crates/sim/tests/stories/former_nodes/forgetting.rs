@@ -2,10 +2,11 @@
 
 use crate::{fill, tell, version};
 use oncekv_placement::rescue;
+use oncekv_service::{Request, Response};
 use oncekv_sim::{Cluster, Cut, Shape, ms, secs};
 use oncekv_types::{
-    Change, FolderId, ForgottenFolders, Key, NodeId, Request, Response, Span, Value, Write, forgotten_folders_key,
-    forgotten_key, format, node_key,
+    Change, FolderId, ForgottenFolders, Key, NodeId, Span, Value, Write, forgotten_folders_key, forgotten_key, format,
+    node_key,
 };
 
 fn change(cluster: &mut Cluster, key: Key, size_bytes: Option<usize>) {

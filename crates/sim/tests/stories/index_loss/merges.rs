@@ -3,11 +3,10 @@
 use super::{KEYS, items, load, lose_a_third_each, lose_and_merge_on_n0, recover, ruin, uncached};
 use crate::{fill, members, tell, time_to_write, version};
 use bytes::Bytes;
+use oncekv_service::{Request, Response, Setback, Setbacks};
 use oncekv_sim::{Cluster, Load, Media, Shape, ms, secs};
 use oncekv_storage::disk::Job;
-use oncekv_types::{
-    Condition, Error, Key, LogIndex, Position, Request, Response, Setback, Setbacks, Span, Version, Write,
-};
+use oncekv_types::{Condition, Error, Key, LogIndex, Position, Span, Version, Write};
 use oncekv_wire::{Body, GroupMessage, Message, Op, Reply};
 use std::time::Duration;
 

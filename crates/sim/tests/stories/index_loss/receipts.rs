@@ -3,12 +3,10 @@
 use super::{KEYS, items, load, lose_a_third_each, lose_and_merge_on, lose_and_merge_on_n0, recover, ruin, uncached};
 use crate::{members, members_of, route, tell, time_to_write, version};
 use oncekv_replication::{Command, Proposal};
+use oncekv_service::{Answer, Health, Order, Request, Response, Setback, Setbacks};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_storage::disk::LostSpan;
-use oncekv_types::{
-    Answer, Condition, DeleteSpan, Error, Health, Key, Limit, Order, Outcome, ReceiptOptions, Request, Response,
-    Setback, Setbacks, Space, Span, Version, Write,
-};
+use oncekv_types::{Condition, DeleteSpan, Error, Key, Limit, Outcome, ReceiptOptions, Space, Span, Version, Write};
 use oncekv_wire::{Body, GroupMessage, Message};
 use std::{
     cell::{Cell, RefCell},

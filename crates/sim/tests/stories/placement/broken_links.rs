@@ -1,8 +1,9 @@
 //! Two nodes can't reach each other, while all others reach both.
 
 use crate::{fill, members, members_of, route, tell, version};
+use oncekv_service::{Health, Order, Request, Response};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
-use oncekv_types::{Error, Health, Key, Order, Request, Response, Space, Write};
+use oncekv_types::{Error, Key, Space, Write};
 use oncekv_wire::{Body, Message, Op};
 use std::{cell::Cell, rc::Rc};
 
@@ -150,7 +151,7 @@ fn a_range_that_stays_frozen_is_called_unavailable() {
         assert_eq!(cluster.get(upper, &Load::key(7)), Err(Error::Unavailable));
         let Ok(Response::Status(status)) = cluster.call(upper, Request::Status) else { panic!("no status") };
         assert!(
-            status.unavailable.iter().any(|outage| outage.end.is_none() && outage.of == oncekv_types::Affected::Keys)
+            status.unavailable.iter().any(|outage| outage.end.is_none() && outage.of == oncekv_service::Affected::Keys)
         );
         cluster.script = Default::default();
     });

@@ -1,8 +1,9 @@
 //! A zone that is lost waits for the operator.
 
 use crate::fill;
+use oncekv_service::{ClusterStatus, Request, Response};
 use oncekv_sim::{Cluster, Shape, secs};
-use oncekv_types::{ClusterStatus, Request, Response, Write, zone_repair_key};
+use oncekv_types::{Write, zone_repair_key};
 
 const KEYS: usize = 128;
 const VALUE_BYTES: usize = 12_000;

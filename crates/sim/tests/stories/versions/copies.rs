@@ -2,8 +2,9 @@
 
 use super::{autosave, erase, history, key, tell_keeping_all};
 use crate::{fill, spoil, time_to_write, version};
+use oncekv_service::Request;
 use oncekv_sim::{Cluster, Shape, secs};
-use oncekv_types::{Request, VersionId};
+use oncekv_types::VersionId;
 
 fn with_a_short_log() -> Shape {
     let mut shape = Shape::default();

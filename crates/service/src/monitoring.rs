@@ -1,7 +1,7 @@
 //! What a node's front ends add to a status: their requests, their certificate, and the keys that they can't serve.
 
-use crate::{Key, Space, Span};
 use minicbor::{CborLen, Decode, Encode};
+use oncekv_types::{Key, Space, Span};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 

@@ -1,225 +1,13 @@
 //! What a front end can ask of any node, and what it gets back.
 
-use crate::{
-    Attributes, ClusterStatus, Cursor, DeleteSpan, Descriptor, Error, Format, Item, Key, NameHash, NodeId, NodeInfo,
-    NodeMetrics, Page, PageSize, Permit, Position, PurgeProgress, Route, Scan, Span, Step, TableCopy, TableReport,
-    Tally, Unique, Value, Version,
-};
-use crate::{Condition, FirstWrite, LogIndex, Misfit, Point, ReceiptOptions};
+use crate::{ClusterStatus, NodeMetrics};
 use minicbor::{CborLen, Decode, Encode};
+use oncekv_types::{
+    ByteRange, Cursor, DeleteSpan, Descriptor, Error, FirstWrite, Format, Item, Key, LogIndex, NameHash, NodeId,
+    NodeInfo, Outcome, Page, PageSize, Point, Position, PurgeProgress, Route, Scan, Span, Step, TableCopy, TableReport,
+    Tally, Unique, Value, Write,
+};
 use serde::{Deserialize, Serialize};
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
-#[cbor(flat)]
-pub enum Change {
-    #[n(0)]
-    Put {
-        #[n(0)]
-        value: Value,
-        #[n(1)]
-        attributes: Attributes,
-        /// For a value that is being restored. Any other gets the leader's time.
-        #[n(2)]
-        modified_unix_ms: Option<crate::GivenDate>,
-        #[n(3)]
-        guard: Option<Box<Guard>>,
-    },
-    #[n(1)]
-    Delete,
-    #[n(2)]
-    Patch(#[n(0)] crate::Patch),
-    /// Format 5. It only leaves a receipt, and so settles a call that was refused before it came to write.
-    #[n(3)]
-    Nothing,
-    /// Format 5. How nodes pass on a [`Request::Batch`]. Front ends leave it alone.
-    #[n(4)]
-    Batch(#[n(0)] Box<crate::Batch>),
-    /// Format 5. Erases one version, by which its condition is judged. If that was the newest, the one before comes back.
-    #[n(5)]
-    Erase(#[n(0)] crate::VersionId),
-    /// Format 5.
-    #[n(10)]
-    Mirror(#[n(0)] Box<crate::MirrorChange>),
-}
-
-impl Change {
-    /// The bytes that its client sent.
-    pub fn body(&self) -> Option<&Value> {
-        match self {
-            Self::Put { value, .. } => Some(value),
-            Self::Patch(patch) => Some(&patch.edits),
-            Self::Mirror(change) => change.item.as_ref().map(|_| &change.blob),
-            Self::Delete | Self::Erase(_) | Self::Nothing | Self::Batch(_) => None,
-        }
-    }
-
-    /// Of its body, or of all of a batch's.
-    pub fn body_bytes(&self) -> Option<u64> {
-        if let Self::Batch(batch) = self { Some(batch.body_bytes()) } else { self.body().map(Value::size_bytes) }
-    }
-
-    /// Tells apart bodies that have one fingerprint, as all records of one size do that end with their own CRC.
-    pub fn digest(&self) -> Option<u64> {
-        match self {
-            Self::Put { guard: Some(guard), .. } => guard.digest,
-            Self::Batch(batch) => Some(batch.digest),
-            Self::Erase(id) => Some(xxhash_rust::xxh3::xxh3_64(&crate::format::encode(id))),
-            _ => self.body().map(Value::digest),
-        }
-    }
-
-    /// What a receipt keeps of its body. A patch's differs from that of a put of the same bytes.
-    pub fn fingerprint(&self) -> Option<crate::Fingerprint> {
-        match self {
-            Self::Batch(_) => return Some(crate::BATCH_BODY),
-            Self::Erase(_) => return Some(crate::ERASURE_BODY),
-            _ => {}
-        }
-        let sent = self.body()?.fingerprint();
-        Some(if let Self::Patch(_) = self { crate::Fingerprint { checksum: !sent.checksum, ..sent } } else { sent })
-    }
-}
-
-/// Has a put refused unless another key holds this value. Once that has changed, and the put's own key has then had a
-/// [`Request::Flush`], the put has either taken effect or never will.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
-pub struct Guard {
-    #[n(0)]
-    pub key: Key,
-    #[n(1)]
-    pub fingerprint: crate::Fingerprint,
-    /// The put's [`Change::digest`], since its value is only a manifest of the bytes that its client sent.
-    #[n(2)]
-    pub digest: Option<u64>,
-}
-
-pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 255;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
-pub struct Write {
-    #[n(0)]
-    pub key: Key,
-    #[n(1)]
-    pub change: Change,
-    #[n(2)]
-    pub condition: Condition,
-    /// For five minutes or more, another write to this key with the same text gets this one's outcome.
-    #[n(3)]
-    pub idempotency_key: Option<String>,
-    /// The leader refuses the write if its own copy of the table voids this, or if it has no copy.
-    #[n(4)]
-    pub permit: Option<Permit>,
-    #[n(5)]
-    pub options: Option<Box<ReceiptOptions>>,
-    /// With this, a plain put or delete need leave no receipt. Release 0.4.0 ignores it, and leaves one.
-    #[n(6)]
-    pub brief: Option<crate::Brief>,
-    /// Format 5. It takes the place of the key's rule, as for a restore.
-    #[n(7)]
-    pub keep: Option<Box<crate::Keep>>,
-}
-
-impl Write {
-    /// With no idempotency key.
-    pub fn new(key: Key, change: Change, condition: Condition) -> Self {
-        Self { key, change, condition, idempotency_key: None, permit: None, options: None, brief: None, keep: None }
-    }
-
-    /// The oldest format that has all of it.
-    pub fn format(&self) -> Format {
-        let is_new = self.options.is_some()
-            || self.keep.is_some()
-            || matches!(self.change, Change::Nothing | Change::Batch(_) | Change::Erase(_) | Change::Mirror(_))
-            || self.condition.is_of_format_5();
-        if is_new { Format::FIFTH } else { Format::FOURTH }
-    }
-}
-
-/// How a committed write ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
-#[cbor(flat)]
-pub enum Outcome {
-    #[n(0)]
-    Stored {
-        #[n(0)]
-        version: Version,
-        #[n(1)]
-        modified_unix_ms: u64,
-    },
-    #[n(1)]
-    Deleted,
-    #[n(2)]
-    ConditionFailed {
-        #[n(0)]
-        current: Option<Version>,
-    },
-    /// The idempotency key was first used for another body or request. Nothing changed.
-    #[n(3)]
-    IdempotencyMismatch,
-    /// Only for a patch. Nothing changed.
-    #[n(4)]
-    Misfit(#[n(0)] Misfit),
-    /// For [`Change::Nothing`], for a mirror's change that the key has already, and for the erasure of a version that it lacks.
-    #[n(5)]
-    Unchanged,
-    /// Only for [`Change::Batch`].
-    #[n(6)]
-    Batch(#[n(0)] crate::BatchOutcome),
-    /// Format 5. As `Deleted`, and it has left this delete marker.
-    #[n(7)]
-    Marked {
-        #[n(0)]
-        id: crate::VersionId,
-    },
-    /// Only for [`Change::Erase`].
-    #[n(8)]
-    Erased {
-        #[n(0)]
-        was_marker: bool,
-    },
-    /// Only for [`Change::Mirror`].
-    #[n(10)]
-    NotMirrored(#[n(0)] crate::MirrorRefusal),
-}
-
-impl Outcome {
-    pub fn took_effect(&self) -> bool {
-        matches!(
-            self,
-            Self::Stored { .. }
-                | Self::Deleted
-                | Self::Marked { .. }
-                | Self::Erased { .. }
-                | Self::Batch(crate::BatchOutcome::Applied(_))
-        )
-    }
-}
-
-/// Some bytes of a value whose size is not known yet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
-pub struct ByteRange {
-    /// `None` for the value's last bytes.
-    #[n(0)]
-    pub start: Option<u64>,
-    #[n(1)]
-    pub len_bytes: u64,
-}
-
-impl ByteRange {
-    /// From `first` to `last`, both included, or with no `last`, to the value's end.
-    pub fn between(first: u64, last: Option<u64>) -> Self {
-        Self {
-            start: Some(first),
-            len_bytes: last.map_or(u64::MAX, |last| last.saturating_add(1)).saturating_sub(first),
-        }
-    }
-
-    /// Those of them that a value of this size has.
-    pub fn within(self, size_bytes: u64) -> std::ops::Range<u64> {
-        let start = self.start.unwrap_or(size_bytes.saturating_sub(self.len_bytes)).min(size_bytes);
-        start..size_bytes.min(start.saturating_add(self.len_bytes))
-    }
-}
 
 /// Each variant names its [`Response`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
@@ -228,9 +16,9 @@ pub enum Request {
     /// `Written`.
     #[n(0)]
     Write(#[n(0)] Write),
-    /// Format 5. `Batched`. It must have passed its [check](crate::Batch::check).
+    /// Format 5. `Batched`. It must have passed its [check](oncekv_types::Batch::check).
     #[n(90)]
-    Batch(#[n(0)] Box<crate::Batch>),
+    Batch(#[n(0)] Box<oncekv_types::Batch>),
     /// `Found` or `Absent`. From format 5, the key may [select a version](Key::at).
     #[n(1)]
     Get {
@@ -365,7 +153,7 @@ pub enum Request {
         #[n(0)] Box<TableCopy>,
         #[cbor(skip)]
         #[serde(skip)]
-        crate::Moment,
+        oncekv_types::Moment,
     ),
     /// `Table`, or `Absent` if that node has no copy. `own` is the serial of the asker's.
     #[n(31)]
@@ -411,8 +199,8 @@ pub enum Request {
     DirtyBundles(#[cbor(n(0), with = "minicbor::bytes")] Vec<u8>),
     /// `Done`, at once. Tries to erase these flags, unless they have been renewed. It is never sent to another node.
     #[n(71)]
-    CleanBundles(#[n(0)] Vec<crate::DirtyBundle>),
-    /// Format 5. As `Get`, but in place of a value that fits, it gives the blob for a [`MirrorChange`](crate::MirrorChange).
+    CleanBundles(#[n(0)] Vec<oncekv_types::DirtyBundle>),
+    /// Format 5. As `Get`, but in place of a value that fits, it gives the blob for a [`MirrorChange`](oncekv_types::MirrorChange).
     #[n(110)]
     GetStored {
         #[n(0)]
@@ -545,13 +333,13 @@ pub enum Response {
     #[n(51)]
     Purge(#[n(0)] PurgeProgress),
     #[n(70)]
-    DirtyBundles(#[n(0)] crate::DirtyBundles),
+    DirtyBundles(#[n(0)] oncekv_types::DirtyBundles),
     #[n(60)]
     Receipt(#[n(0)] FirstWrite),
     #[n(90)]
-    Batched(#[n(0)] crate::BatchOutcome),
+    Batched(#[n(0)] oncekv_types::BatchOutcome),
     #[n(110)]
-    Bound(#[n(0)] crate::Bound),
+    Bound(#[n(0)] oncekv_types::Bound),
 }
 
 /// What a forced recovery knows that it has done to a key.
@@ -642,16 +430,16 @@ pub trait Service: Send + Sync + 'static {
     }
 
     /// The node's own clock.
-    fn now(&self) -> crate::Moment {
-        crate::Moment::default()
+    fn now(&self) -> oncekv_types::Moment {
+        oncekv_types::Moment::default()
     }
 
     /// For a client's request. A write that still waits is refused once its caller has departed, or has dropped the call
     /// after naming a departure. One that has begun goes on.
     fn call_for(
         &self,
-        _: crate::Arrival,
-        _: Option<crate::Departure>,
+        _: oncekv_types::Arrival,
+        _: Option<oncekv_types::Departure>,
         request: Request,
     ) -> std::pin::Pin<Box<dyn Future<Output = Answer> + Send>> {
         self.call(request)

@@ -1,7 +1,8 @@
 //! Whether a drain could ever finish. The server refuses one that can't, and the command's preview says the same.
 
-use crate::{ClusterStatus, NodeStatus, REPLICAS};
+use crate::{ClusterStatus, NodeStatus};
 use bytesize::ByteSize;
+use oncekv_types::REPLICAS;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A move that is no repair leaves one part in this many of its target's disk free.

@@ -1,10 +1,10 @@
 //! What nodes tell placement, and what it answers. Any of it may be lost, repeated or reordered.
 
-use crate::{
-    BootId, Descriptor, Epoch, Formats, Generation, NodeId, NodeInfo, NodeMetrics, RangeId, Route, Tally, Unique,
-    format,
-};
+use crate::NodeMetrics;
 use minicbor::{CborLen, Decode, Encode};
+use oncekv_types::{
+    BootId, Descriptor, Epoch, Formats, Generation, NodeId, NodeInfo, RangeId, Route, Tally, Unique, format,
+};
 
 /// A range as its leader sees it.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
@@ -81,7 +81,7 @@ pub enum Order {
         #[n(1)]
         generation: Generation,
     },
-    /// Format 5. Adds the node as a [stand-in](crate::StandIn).
+    /// Format 5. Adds the node as a [stand-in](oncekv_types::StandIn).
     #[n(10)]
     StandIn {
         #[n(0)]

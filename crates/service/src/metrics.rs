@@ -1,0 +1,76 @@
+//! What one node says of itself, to placement and to operators.
+
+use crate::{Delays, FrontEndMetrics};
+use minicbor::{CborLen, Decode, Encode};
+use oncekv_types::{DiskMetrics, Formats, Release};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// One node's own figures. Totals count from the start of its process.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[serde(default)]
+pub struct NodeMetrics {
+    /// Whether it can reach a leader, and is not stopping.
+    #[n(0)]
+    pub ready: bool,
+    /// Lately, entries have come faster than its disk takes them.
+    #[n(1)]
+    pub backlogged: bool,
+    #[n(2)]
+    pub replicas: u64,
+    /// Replicas that are copying their range, or may not vote yet.
+    #[n(3)]
+    pub replicas_recovering: u64,
+    #[n(4)]
+    pub leaders: u64,
+    /// Times that a replica here has stood, in a new range too, and whether or not anyone supported it.
+    #[n(5)]
+    pub elections_total: u64,
+    /// Elections that a replica here has won to replace a leader that had not handed over to it.
+    #[n(6)]
+    pub failovers_total: u64,
+    /// Bytes of keys, versions and values received to catch up or to repair.
+    #[n(7)]
+    pub catch_up_bytes_total: u64,
+    #[n(8)]
+    pub open_scans: u64,
+    #[n(9)]
+    pub disk: DiskMetrics,
+    #[n(10)]
+    pub release: Release,
+    /// As this node has stored them.
+    #[n(11)]
+    pub formats: Formats,
+    #[n(12)]
+    pub front_ends: FrontEndMetrics,
+    #[n(13)]
+    pub delays: Option<Delays>,
+    /// Bytes of the puts that its replicas have applied, as clients sent them.
+    #[n(14)]
+    pub client_bytes_total: Option<u64>,
+    /// How long requests have waited in all, by the name of the [`oncekv_types::Limit`].
+    #[n(15)]
+    pub waited_us_total: Option<BTreeMap<String, u64>>,
+    /// Whether damage has taken keys from its index, and its ranges are not known to be whole again.
+    #[n(16)]
+    pub has_lost_keys: Option<bool>,
+    /// The nodes that it can't reach, though others can. Absent if there are none.
+    #[n(17)]
+    pub apart_from: Option<Vec<String>>,
+    /// Values in the ranges that it leads, of which it can get no intact copy. Absent if there are none.
+    #[n(18)]
+    pub unreadable_values: Option<u64>,
+    /// Ranges that it leads, and that refuse writes for [`oncekv_types::Limit::LostOutcomes`]. Absent if there are none.
+    #[n(19)]
+    pub ranges_with_lost_outcomes: Option<u64>,
+    /// Set if its settings give no other node's address.
+    #[n(20)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub names_no_peer: Option<bool>,
+    /// How far its time of day is ahead of most nodes'. Absent unless it is so wrong that the node goes by theirs.
+    #[n(22)]
+    pub clock_error_seconds: Option<i64>,
+    /// Absent if there are none.
+    #[n(23)]
+    pub lossy_links: Option<crate::LossyLinks>,
+}

@@ -1,0 +1,66 @@
+//! The figures of one node's disk. They are here, and not with the node's other metrics, because storage fills them in.
+
+use crate::MAX_VALUE_BYTES;
+use minicbor::{CborLen, Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[serde(default)]
+pub struct DiskMetrics {
+    #[n(0)]
+    pub capacity_bytes: u64,
+    /// What the node's files take on the file system.
+    #[n(1)]
+    pub used_bytes: u64,
+    /// What new values can still take, inside the node's files or outside.
+    #[n(2)]
+    pub available_bytes: u64,
+    /// Puts are refused.
+    #[n(3)]
+    pub full: bool,
+    /// A sync has been under way for too long.
+    #[n(4)]
+    pub stalled: bool,
+    #[n(5)]
+    pub files: u64,
+    #[n(6)]
+    pub sorted_files: u64,
+    #[n(7)]
+    pub index_bytes: u64,
+    /// Values that are damaged or absent here, and wait for repair.
+    #[n(8)]
+    pub missing_values: u64,
+    #[n(9)]
+    pub damaged_values_total: u64,
+    /// Bytes of values that entered the log, after compression.
+    #[n(10)]
+    pub saved_bytes_total: u64,
+    /// Bytes written to the log and the index, and by cleanup and catch-up, with padding.
+    #[n(11)]
+    pub written_bytes_total: u64,
+    #[n(12)]
+    pub rewritten_bytes_total: u64,
+    #[n(13)]
+    pub scrubbed_bytes_total: u64,
+    #[n(14)]
+    pub freed_bytes_total: u64,
+    #[n(15)]
+    pub freed_pieces_total: u64,
+    #[n(16)]
+    pub batches_total: u64,
+    #[n(17)]
+    pub checkpoints_total: u64,
+    /// Set if its file system can hardly make another file, whatever its free space.
+    #[n(18)]
+    pub lacks_inodes: Option<bool>,
+    /// How often it has ended scans, to get the space of overwritten values back. Absent if never.
+    #[n(21)]
+    pub scans_ended_for_space_total: Option<u64>,
+}
+
+impl DiskMetrics {
+    /// Whether it is full, or so nearly that the larger puts don't fit.
+    pub fn refuses_puts(&self) -> bool {
+        self.full || self.available_bytes < (self.capacity_bytes / 32).min(MAX_VALUE_BYTES as u64)
+    }
+}
