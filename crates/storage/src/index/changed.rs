@@ -3,7 +3,7 @@
 //! Each layer and each run names the keys that it has with a later stamp. A newer row may hide that one, so each key is then
 //! looked up.
 
-use super::{Rows, View, tagged};
+use super::view::{Rows, View, tagged};
 use crate::{
     Result,
     format::{NodeTable, Table, stamp_of},
