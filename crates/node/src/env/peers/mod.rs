@@ -3,6 +3,8 @@
 //! A peer is up while it answers pings, which proves the link in both directions. Only peers that share a range or
 //! a request with this node are pinged. Time is counted in ticks, so a node that was paused doesn't blame its peers.
 
+mod lost_zones;
+
 use super::{
     links::Links,
     progress::OwnProgress,
@@ -474,28 +476,6 @@ impl Peers {
             }
         }
         self.find_lost_zones();
-    }
-
-    /// It has two nodes of a missed peer's zone pinged, for as long as none there answers.
-    fn find_lost_zones(&mut self) {
-        let missed = Vec::from_iter(self.silences().map(|(node, _)| node));
-        let needed = missed.iter().map(|node| &self.all[node]).filter(|peer| self.tick < peer.needed_until);
-        let zones = BTreeSet::from_iter(needed.map(|peer| peer.info.zone.clone()));
-        self.in_lost_zone.clear();
-        for zone in zones.into_iter().filter(|zone| !zone.is_empty()) {
-            let nodes = Vec::from_iter(self.iter().filter(|(_, info)| info.zone == zone).map(|(node, _)| node));
-            if nodes.iter().all(|&node| !self.is_up(node)) {
-                nodes.iter().take(2).for_each(|&node| self.probe(node));
-                if nodes.iter().filter(|node| missed.contains(node)).count() >= 2 {
-                    self.in_lost_zone.extend(nodes);
-                }
-            }
-        }
-    }
-
-    /// Whether several nodes of its zone are silent, and none answers.
-    pub fn is_in_lost_zone(&self, node: NodeId) -> bool {
-        self.in_lost_zone.contains(&node)
     }
 
     fn try_rival(&mut self, node: NodeId) {
