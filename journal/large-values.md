@@ -97,3 +97,16 @@ Through HTTP the nodes took 11.5 to 13.5 CPU-seconds a GB before, and 12.8 to 13
 to 19.6. They make no further call to the store.
 
 No value of 1 TiB has been stored.
+
+## On capped disks, in release 0.2.0
+
+| 600 MB, through | Put, MB/s | Written | Get, MB/s |
+|---|---|---|---|
+| boto3 with its defaults, in parts | 99 | 1.02 | 104 |
+| S3, in one request | 103 | 1.02 | 105 |
+| HTTP | 94 | 1.02 | 101 |
+| `oncekv put` and `get` | 98 | 1.02 | 105 |
+
+`bench/large.py` gave these, as the slower of two runs, on a machine with other work. Each of three nodes has its own ext4 disk, capped at
+105 MB/s each way. "Written" is the kernel's count for the worst disk, over the value's size. No node took more than 246 MiB
+of memory.

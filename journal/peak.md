@@ -2,7 +2,7 @@
 
 ## The problem
 
-The brief's peak is 400,000 saves a second on 120 nodes, which is 3,333 for each. Release 0.2.0 gave 58% of what a replicator with no
+The target's peak is 400,000 saves a second on 120 nodes, which is 3,333 for each. Release 0.2.0 gave 58% of what a replicator with no
 logic, the *floor*, gets on machines of four cores. The goals were 85% of the floor, 400,000 whole saves, and 800,000 edits.
 
 ## Runs

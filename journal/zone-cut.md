@@ -51,3 +51,7 @@ The cluster now keeps the rate through the cut, but single clients fall seconds 
 - Half of the nodes, and all during the cut, wrote only 70 to 190 batches a second, though some synced in 0.6 ms. The others wrote 450 to 690. So something spaces batches by about 6 ms.
   We suspect the rations' spacing, since a disk's speed is taken to be the most that it has been seen to do. That was not traced.
 - The loop still takes 0.6 of a core for 3,300 saves a second.
+
+## Bytes between zones in release 0.4.0
+
+For each operation of `autosave`, release 0.4.0 sent 31.5 KB between zones for whole saves, and 5.0 KB for edits. [The manual](../docs/placement.md#traffic-between-zones) has the method, and the figures since.

@@ -1,6 +1,6 @@
 # An HTTP value's ETag claimed parts that it lacked
 
-**Found by** the checks from outside before this round, whose findings its opening check made into cases.
+**Found by** the checks of release 0.3.0 from outside.
 
 **How it showed.** S3 clients read what follows an ETag's dash as the count of parts, and s3fs asks for each. They found a hexadecimal
 serial there.

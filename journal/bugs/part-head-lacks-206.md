@@ -1,6 +1,6 @@
 # A part's HEAD got 200 where its GET got 206
 
-**Found by** the checks from outside before this round, whose findings its opening check made into cases.
+**Found by** the checks of release 0.3.0 from outside.
 
 **How it showed.** By just that status.
 

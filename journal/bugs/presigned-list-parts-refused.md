@@ -1,6 +1,6 @@
 # A presigned ListParts with MaxParts got 403
 
-**Found by** the checks from outside before this round, whose findings its opening check made into cases.
+**Found by** the checks of release 0.3.0 from outside.
 
 **How it showed.** boto3 presigns with version 2 by default, and such a URL was refused once it had `max-parts`.
 
