@@ -12,4 +12,4 @@
 
 **The cost.** None.
 
-**Test.** `nor_while_one_can_take_no_new_connection` in `crates/placement/tests/stories.rs`.
+**Test.** `no_other_node_may_stop_while_one_can_take_no_new_connection` in `crates/placement/tests/stories.rs`.

@@ -11,4 +11,4 @@ authority's. `can-stop` then counted on it, though its peers refused it.
 
 **The cost.** A single node needs a restart to change from its own authority to a public one, as in 0.3.0. A node whose certificate has expired and also names the wrong host is refused at its start, where it waited.
 
-**Tests.** `a_sole_founder_takes_no_other_authoritys_certificate_for_one_of_its_own`, and `so_does_a_single_node_whose_certificate_is_for_its_clients_alone`.
+**Tests.** `a_sole_founder_takes_no_other_authoritys_certificate_for_one_of_its_own`, and `a_single_node_takes_up_a_renewed_certificate_that_is_for_its_clients_alone`.

@@ -12,4 +12,4 @@
 
 The second try [waived too much](certificate-waiver-took-wrong-files.md).
 
-**Test.** `so_does_a_single_node_whose_certificate_is_for_its_clients_alone`.
+**Test.** `a_single_node_takes_up_a_renewed_certificate_that_is_for_its_clients_alone`.

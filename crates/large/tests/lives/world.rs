@@ -4,6 +4,7 @@ use bytes::Bytes;
 use futures_util::{Stream, TryStreamExt, stream};
 use oncekv_gate::{Caller, Gate, Limits};
 use oncekv_large::{Body, CommitError, Content, Digest, Large, MAX_PUT_BYTES, Staged, size_bytes, start_collecting};
+use oncekv_service::*;
 use oncekv_sim::Embedded;
 use oncekv_types::{Generation, Term, *};
 use std::{

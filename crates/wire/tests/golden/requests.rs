@@ -2,6 +2,7 @@
 
 use crate::placement;
 use oncekv_golden::{Golden, samples::*};
+use oncekv_service::*;
 use oncekv_types::{BootId, Epoch, ReportingProcess, Term, VersionId, Voucher, *};
 use oncekv_wire::{Op, Reply};
 
