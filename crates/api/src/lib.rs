@@ -68,8 +68,10 @@ pub const RESTORE: &str = "oncekv-restore";
 pub const RESTORE_PARTS: &str = "parts=";
 /// On a put or a delete: the [id](Record::id) of the version that it makes. It keeps the value that it replaces, whatever the rules.
 pub const RESTORE_ID: &str = "oncekv-restore-id";
-/// In place of an id, has a delete leave no marker.
+/// In place of an id, has a delete leave no marker, and the destruction of a version bring no other back.
 pub const NO_ID: &str = "none";
+/// In place of an id, for a write that no rule had touched. It leaves no marker, and its value is the `null` version. Only a rule keeps the old one.
+pub const UNVERSIONED: &str = "null";
 /// Begins the id of a version that S3 calls `null`.
 pub const NULL_ID: &str = "null:";
 pub const MAX_PARTS: usize = 10_000;

@@ -10,7 +10,7 @@ use crate::{
 };
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use oncekv_api::{NO_ID, NULL_ID};
+use oncekv_api::{NO_ID, NULL_ID, UNVERSIONED};
 use oncekv_client::{Client, Error, Record};
 use oncekv_command::{
     output::{counted, warn},
@@ -41,6 +41,7 @@ pub fn is_among_versions(other: &str, key: &str) -> bool {
 pub struct Histories {
     is_allowed: OnceLock<bool>,
     left_out: AtomicU64,
+    not_destroyed: AtomicU64,
 }
 
 impl Histories {
@@ -58,7 +59,7 @@ impl Histories {
     }
 
     /// Asks once, with a delete whose condition can't hold.
-    fn is_allowed(&self, client: &Client, key: &str) -> Result<bool> {
+    pub fn is_allowed(&self, client: &Client, key: &str) -> Result<bool> {
         if let Some(&known) = self.is_allowed.get() {
             return Ok(known);
         }
@@ -71,7 +72,18 @@ impl Histories {
         Ok(*self.is_allowed.get_or_init(|| is_allowed))
     }
 
+    /// For one version of the key. It is counted if not.
+    pub fn may_destroy(&self, client: &Client, key: &str) -> Result<bool> {
+        let is_allowed = self.is_allowed(client, key)?;
+        self.not_destroyed.fetch_add(u64::from(!is_allowed), Relaxed);
+        Ok(is_allowed)
+    }
+
     pub fn warn_of_those_left_out(self) {
+        if let count @ 1.. = self.not_destroyed.into_inner() {
+            let versions = counted(count, "version");
+            warn(format_args!("Kept {versions} that the backup no longer has, as destroying needs an owner's key"));
+        }
         let reason = match self.is_allowed.get() {
             Some(false) => "that needs an owner's key, and format 5",
             _ => "their keys have values that must stay",
@@ -102,12 +114,14 @@ impl Restorer<'_> {
         while let Some(history) = self.open.pop_if(is_over) {
             self.start(history)?;
         }
-        if saved.lineage != Default::default() && !self.shared.is_allowed(self.client, &key)? {
+        // Another program's file has no version, and is put as a client would put it.
+        if !saved.version.is_empty() && self.shared.is_allowed(self.client, &key)? {
+            saved.lineage.id.get_or_insert_with(|| UNVERSIONED.into());
+        } else if is_kept {
+            self.shared.left_out.fetch_add(1, Relaxed);
+            return Ok(());
+        } else {
             saved.lineage = Default::default();
-            if is_kept {
-                self.shared.left_out.fetch_add(1, Relaxed);
-                return Ok(());
-            }
         }
         match value {
             Value::Streamed { size, source } if !is_kept && !saved.lineage.is_followed => {
@@ -247,7 +261,9 @@ impl History {
             }
         }
         if let Some((mut saved, held)) = current {
-            saved.lineage.id.get_or_insert_with(|| format!("{NULL_ID}{}", saved.version));
+            if saved.lineage.id.as_deref() == Some(UNVERSIONED) {
+                saved.lineage.id = Some(format!("{NULL_ID}{}", saved.version));
+            }
             let put = Put::new(client.clone(), saved, existing);
             let (size, is_stored) = self.read(&held, |value| match value {
                 Value::Whole(bytes) => Ok((bytes.len() as u64, wait(put.whole(bytes))?)),

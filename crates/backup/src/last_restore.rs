@@ -1,7 +1,7 @@
 //! The cluster's note of the backup that it was last given in full. Changes are restored alone only on top of that one.
 
 use crate::{archive::Header, chain::Chain, source::Backup, threads::wait};
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use oncekv_api::{LastRestore, encode};
 use oncekv_client::{Client, Error, Method};
 
@@ -18,8 +18,8 @@ impl<'a> Note<'a> {
         Self { client, path: format!("/v1/last-restore?prefix={}", encode(into)), from }
     }
 
-    /// For a chain that begins with changes. One that has been restored already, or in part, may be again.
-    pub fn check(&self, chain: &Chain) -> Result<()> {
+    /// Whether the cluster is a standby for the chain. One that has been restored already, or in part, may be again.
+    pub fn is_continued_by(&self, chain: &Chain) -> Result<bool> {
         let last: Option<LastRestore> =
             unless_absent(wait(self.client.call_json(Method::GET, &self.path, None::<&()>)))?;
         let fits = |last: &LastRestore, header: &Header| {
@@ -29,12 +29,7 @@ impl<'a> Note<'a> {
                 && (header.id == last.backup || (header.since.as_ref() == Some(&last.backup) && !is_made_anew))
         };
         let mut headers = chain.backups().iter().flat_map(|backup| &backup.header);
-        ensure!(
-            last.is_some_and(|last| headers.any(|header| fits(&last, header))),
-            "{} holds only changes, and this cluster's last restore was not of the backup before it; name the backups before it first",
-            chain.backups()[0].name
-        );
-        Ok(())
+        Ok(last.is_some_and(|last| headers.any(|header| fits(&last, header))))
     }
 
     pub fn set(&self, backup: &Backup) -> Result<()> {

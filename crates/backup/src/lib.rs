@@ -21,6 +21,7 @@ mod pack;
 mod parts;
 mod pipe;
 mod plan;
+mod prune;
 mod publish;
 mod put;
 mod queues;

@@ -6,6 +6,7 @@
 use crate::spool::Spool;
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
+use oncekv_api::NULL_ID;
 use oncekv_client::{Change, Record};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -27,6 +28,9 @@ pub struct Line {
     /// Then `key` is its name.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_kept: bool,
+    /// For a kept version, unless that is its version: see [`Line::lasting_id`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    id: Option<String>,
     /// It is from a listing of changes, and so the value is in that archive.
     #[serde(skip)]
     pub is_change: bool,
@@ -34,7 +38,12 @@ pub struct Line {
 
 impl Line {
     pub fn new(key: String, version: Option<String>) -> Self {
-        Self { key, version, is_kept: false, is_change: false }
+        Self { key, version, is_kept: false, id: None, is_change: false }
+    }
+
+    /// What a kept version is known by in every cluster that has restored it.
+    pub fn lasting_id(&self) -> &str {
+        self.id.as_deref().or(self.version.as_deref()).unwrap_or_default()
     }
 
     /// For a kept version.
@@ -51,7 +60,13 @@ pub fn kept_name(key: &str, order: &str) -> String {
 impl From<&Record> for Line {
     fn from(record: &Record) -> Self {
         let name = record.order.as_ref().map_or_else(|| record.key.clone(), |order| kept_name(&record.key, order));
-        Self { is_kept: record.order.is_some(), ..Self::new(name, Some(record.version.clone())) }
+        let id = match &record.id {
+            _ if record.order.is_none() => None,
+            // It may have been restored before any rule gave it an id.
+            Some(id) if id.starts_with(NULL_ID) && !record.deleted => Some(record.modified.clone()),
+            id => id.clone().filter(|id| *id != record.version),
+        };
+        Self { is_kept: record.order.is_some(), id, ..Self::new(name, Some(record.version.clone())) }
     }
 }
 

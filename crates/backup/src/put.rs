@@ -6,6 +6,7 @@ use crate::{
 };
 use anyhow::Result;
 use bytes::Bytes;
+use oncekv_api::UNVERSIONED;
 use oncekv_client::{Attributes, Client, Download, Entry, Error, Record, Scan, Write};
 use oncekv_command::stream::put_reader;
 use std::{
@@ -49,17 +50,29 @@ async fn restored_version(client: &Client, key: &str) -> Result<Option<String>, 
         .map(|record| record.version))
 }
 
+/// What a delete does where the cluster has a rule for versions.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Marking {
+    Always,
+    /// The backup's own marker may have been restored.
+    IfItHasValue,
+    Never,
+}
+
 /// Says whether the key now has no value.
-pub async fn delete(client: Client, key: String, existing: Existing, has_markers: bool) -> Result<bool, Error> {
+pub async fn delete(client: Client, key: String, existing: Existing, marking: Marking) -> Result<bool, Error> {
+    let delete = client.delete(&key);
+    let delete = if marking == Marking::Never { delete.restoring_id(UNVERSIONED) } else { delete };
     let outdated = match existing {
-        // A second delete would leave a second marker.
-        Existing::Overwrite if has_markers && look_up(&client, &key).await?.is_none() => return Ok(true),
-        Existing::Overwrite => return client.delete(&key).exactly_once().await.map(|()| true),
+        Existing::Overwrite if marking == Marking::IfItHasValue && look_up(&client, &key).await?.is_none() => {
+            return Ok(true);
+        }
+        Existing::Overwrite => return delete.exactly_once().await.map(|()| true),
         Existing::Update => restored_version(&client, &key).await?,
         Existing::Compare | Existing::Keep => None,
     };
     let Some(version) = outdated else { return Ok(look_up(&client, &key).await?.is_none()) };
-    match client.delete(&key).if_version(&version).await {
+    match delete.if_version(&version).await {
         Err(Error::ConditionFailed { current }) => Ok(current.is_none()),
         deleted => deleted.map(|()| true),
     }

@@ -1,13 +1,14 @@
 //! `restore`. It replaces no value that a client wrote unless told to, and a damaged backup changes nothing.
 
 use crate::{
-    archive::Saved,
+    archive::{Listed, Saved},
     chain::{Chain, Place},
     check::{check, check_storable},
     foreign::Naming,
     history::Histories,
     last_restore::Note,
-    put::{Existing, delete},
+    prune::prune,
+    put::{Existing, Marking, delete},
     source::Settings,
     span::Span,
     threads::{for_each, retrying, run_blocking, wait},
@@ -15,11 +16,11 @@ use crate::{
 use anyhow::{Context, Result, ensure};
 use oncekv_access::Credentials;
 use oncekv_api::{Registries, RegistriesRestored, RestoreRegistries};
-use oncekv_client::{Client, Entry, Error, Method};
+use oncekv_client::{Client, Entry, Error, Method, Scan};
 use oncekv_command::{
     connect::Cluster,
     output::{counted, warn},
-    transfer::{Meter, Totals, Uploads},
+    transfer::{Meter, Totals, Uploads, is_zero},
 };
 use oncekv_types::{Key, PIECES, REPLICAS};
 use std::{num::NonZeroUsize, path::PathBuf};
@@ -79,7 +80,7 @@ impl Options {
         let client = &cluster.client;
         // So that a wrong endpoint or token shows before the backups have been read through.
         wait(client.load_routes(self.into.as_ref().unwrap_or(&self.prefix)))?;
-        let chain = self.open_checked(cluster).context("nothing was restored")?;
+        let (chain, is_standby) = self.open_checked(cluster).context("nothing was restored")?;
         let by_default = || wait(client.status()).map(|status| (status.nodes.len() / REPLICAS).clamp(1, MOST_JOBS));
         let jobs = self.jobs.map_or_else(by_default, |jobs| Ok(jobs.get()))?;
         let registries = chain.last().header.as_ref().and_then(|header| header.registries.clone());
@@ -97,13 +98,20 @@ impl Options {
         let (histories, mut restored) = (Histories::default(), Vec::new());
         for places in places.chunk_by(|one, next| turn(one) == turn(next)) {
             restored.extend(for_each(jobs, places, |&place| {
-                let restore = || self.restore_archive(client, &chain, place, &meter, &histories);
+                let restore = || self.restore_archive(client, (&chain, place), is_standby, &meter, &histories);
                 if chain.backups()[place.backup].is_in_parts() { retrying(restore) } else { restore() }
             })?);
         }
+        // Only ranges that have never kept a version are listed as changes.
+        places.retain(|place| {
+            let backup = &chain.backups()[place.backup..];
+            matches!(backup, [last] if is_standby && last.has_listing() && last.listed(place.archive) != Listed::Changes)
+        });
+        let prune = |&place: &Place| retrying(|| self.prune(client, (&chain, place), &meter, &histories));
+        let destroyed = for_each(jobs, &places, prune)?.into_iter().sum();
         histories.warn_of_those_left_out();
         let totals = restored.into_iter().fold(meter.finish(), |sum, totals| sum + totals);
-        report(cluster, totals, registries)?;
+        report(cluster, totals, destroyed, registries)?;
         let misnamed = chain.last().foreign_names().map_or(0, |names| names.misnamed);
         ensure!(misnamed == 0, "left out {}, since a key must be UTF-8", counted(misnamed, "file"));
         ensure!(
@@ -131,16 +139,20 @@ impl Options {
     }
 
     /// Reads the backups through once first, so that a damaged one changes nothing. A pipe can't be read twice.
-    fn open_checked(&self, cluster: &Cluster) -> Result<Chain> {
+    /// Also says whether the cluster is a standby for them.
+    fn open_checked(&self, cluster: &Cluster) -> Result<(Chain, bool)> {
         let naming = if self.exact_names { Naming::Exact } else { Naming::Unpacked };
         let chain =
             Chain::open(&self.backups, Settings { ca: cluster.ca.as_deref(), naming, takes_empty_archive: true })?;
         if let Some((path, key)) = chain.last().foreign_names().and_then(|names| names.changed.as_ref()) {
             warn(format_args!("Names are taken as `tar -x` takes them, so {path:?} is {key:?}; see --exact-names"));
         }
-        if !chain.begins_with_full_backup() {
-            self.note(&cluster.client, &chain).map_or(Ok(()), |note| note.check(&chain))?;
-        }
+        let is_standby = self.note(&cluster.client, &chain).map(|note| note.is_continued_by(&chain)).transpose()?;
+        ensure!(
+            chain.begins_with_full_backup() || is_standby != Some(false),
+            "{} holds only changes, and this cluster's last restore was not of the backup before it; name the backups before it first",
+            chain.backups()[0].name
+        );
         if let Some(place) = chain.places(&self.prefix).into_iter().find(|&place| chain.lacks_deletes(place)) {
             ensure!(
                 self.delete_unlisted,
@@ -153,7 +165,7 @@ impl Options {
                 self.target_of_value(&saved.key, size).map_or(Ok(()), |key| check_storable(&key, saved, size))
             })?;
         }
-        Ok(chain)
+        Ok((chain, is_standby == Some(true)))
     }
 
     fn restore_registries(&self, client: &Client, mut registries: Registries) -> Result<RegistriesRestored> {
@@ -189,8 +201,8 @@ impl Options {
     fn restore_archive(
         &self,
         client: &Client,
-        chain: &Chain,
-        place: Place,
+        (chain, place): (&Chain, Place),
+        is_standby: bool,
         meter: &Meter,
         histories: &Histories,
     ) -> Result<Totals> {
@@ -215,7 +227,12 @@ impl Options {
         let mut deletes = Uploads::new(meter.sibling());
         let delete = |key: String| {
             let Some(key) = self.target(&key).filter(|key| Key::user(key).is_ok()) else { return Ok(()) };
-            wait(deletes.start(key.clone(), 0, delete(client.clone(), key, existing, has_markers)))
+            let marking = match is_standby && histories.is_allowed(client, &key)? {
+                true => Marking::Never,
+                false if has_markers => Marking::IfItHasValue,
+                false => Marking::Always,
+            };
+            wait(deletes.start(key.clone(), 0, delete(client.clone(), key, existing, marking)))
         };
         match chain.lacks_deletes(place) {
             true => self.each_unlisted(client, chain, place, delete)?,
@@ -223,6 +240,28 @@ impl Options {
         }
         let deletes = wait(deletes.finish())?;
         Ok(Totals { deleted: deletes.keys, skipped: puts.skipped + deletes.skipped, ..puts })
+    }
+
+    /// A scan of the cluster's keys that belong into the span, and what gives their names there.
+    fn scan_target(&self, client: &Client, chain: &Chain, span: &Span) -> Option<(Scan, impl Fn(&str) -> String)> {
+        let from = self.source_prefix(chain)?.to_owned();
+        let into = self.target(&from)?;
+        // A bound without the prefix lies beyond all the keys that have it.
+        let [start, end] = [&span.start, &span.end].map(|bound| self.target(bound).filter(|_| !bound.is_empty()));
+        let span = Span { start: start.unwrap_or_default(), end: end.unwrap_or_default() };
+        Some((crate::span::scan(&span, client, &into), move |key: &str| format!("{from}{}", &key[into.len()..])))
+    }
+
+    fn prune(
+        &self,
+        client: &Client,
+        (chain, place): (&Chain, Place),
+        meter: &Meter,
+        histories: &Histories,
+    ) -> Result<u64> {
+        let Some((scan, source_key)) = self.scan_target(client, chain, chain.span(place)) else { return Ok(0) };
+        let listed = chain.last().walk_versions(chain.span(place))?;
+        prune((client, histories), scan, source_key, listed, Uploads::new(meter.sibling()))
     }
 
     /// Hands over the cluster's keys that belong into the archive's span and that the chain doesn't have, by their names there.
@@ -233,17 +272,10 @@ impl Options {
         place: Place,
         mut each: impl FnMut(String) -> Result<()>,
     ) -> Result<()> {
-        let Some((from, into)) = self.source_prefix(chain).and_then(|from| Some((from, self.target(from)?))) else {
-            return Ok(());
-        };
-        // A bound without the prefix lies beyond all the keys that have it.
-        let [start, end] = [&chain.span(place).start, &chain.span(place).end]
-            .map(|bound| self.target(bound).filter(|_| !bound.is_empty()));
-        let span = Span { start: start.unwrap_or_default(), end: end.unwrap_or_default() };
-        let (mut scanner, mut listed) =
-            (wait(crate::span::scan(&span, client, &into).read_ahead())?, chain.walk_from(place)?);
+        let Some((scan, source_key)) = self.scan_target(client, chain, chain.span(place)) else { return Ok(()) };
+        let (mut scanner, mut listed) = (wait(scan.read_ahead())?, chain.walk_from(place)?);
         while let Some(Entry::Key(record, _)) = wait(scanner.next())? {
-            let key = format!("{from}{}", &record.key[into.len()..]);
+            let key = source_key(&record.key);
             assert!(chain.span(place).contains(&key), "{key:?} is not in {:?}", chain.span(place));
             if listed.version_of(&key)?.is_none() {
                 each(key)?;
@@ -265,11 +297,13 @@ fn leave_out_next(registries: &mut Registries) {
     warn(format_args!("Left out {}, as that needs {needs}", counted(count, noun)));
 }
 
-fn report(cluster: &Cluster, totals: Totals, registries: RegistriesRestored) -> Result<()> {
+fn report(cluster: &Cluster, totals: Totals, destroyed: u64, registries: RegistriesRestored) -> Result<()> {
     #[derive(serde::Serialize)]
     struct Report {
         #[serde(flatten)]
         totals: Totals,
+        #[serde(skip_serializing_if = "is_zero")]
+        destroyed: u64,
         #[serde(flatten)]
         registries: RegistriesRestored,
     }
@@ -278,7 +312,10 @@ fn report(cluster: &Cluster, totals: Totals, registries: RegistriesRestored) -> 
         warn(format_args!("Left out {keys}, as this cluster has had keys of its own or takes none; see --access-keys"));
     }
     let counts = [(registries.buckets, "bucket"), (registries.access_keys, "access key"), (registries.rules, "rule")];
-    let more: String =
+    let mut more: String =
         counts.iter().filter(|it| it.0 > 0).map(|(count, noun)| format!("; {}", counted(*count, noun))).collect();
-    cluster.report(Report { totals, registries }, format_args!("Restored {totals}{more}"))
+    if destroyed > 0 {
+        more += &format!("; destroyed {}", counted(destroyed, "version"));
+    }
+    cluster.report(Report { totals, destroyed, registries }, format_args!("Restored {totals}{more}"))
 }

@@ -10,7 +10,7 @@ use crate::{
 };
 use http::{Method, StatusCode};
 use oncekv_access::Role;
-use oncekv_api::{NO_ID, NULL_ID, RESTORE_ID};
+use oncekv_api::{NO_ID, NULL_ID, RESTORE_ID, UNVERSIONED};
 use oncekv_types::{Change, Item, Keep, Outcome, Version, VersionId, Write};
 
 /// A text that is no version names none that exists, as no write has the default one.
@@ -31,6 +31,9 @@ impl Api {
         let Some(id) = text(&call.head.headers, RESTORE_ID)? else { return Ok(write) };
         self.needs_format_5(RESTORE_ID)?;
         call.grant.require(Role::Owner)?;
+        if id == UNVERSIONED {
+            return Ok(Write { keep: Some(Keep::unversioned().into()), ..write });
+        }
         let restores = match id.strip_prefix(NULL_ID).unwrap_or(id).parse() {
             Ok(version) if version != Version::default() => Some(version),
             _ if id == NO_ID && call.head.method == Method::DELETE => Some(Version::default()),
@@ -48,7 +51,7 @@ impl Api {
             "GET" | "HEAD" => self.get(call, kv::key(call, path, Role::ReadOnly)?.at(id(version))).await,
             "DELETE" => {
                 call.grant.require(Role::Owner)?;
-                let write = Write { change: Change::Erase(id(version)), ..deletion(call, path)? };
+                let write = Write { change: Change::Erase(id(version)), ..self.write_with_id(call, path)? };
                 match self.large(call).write(write).await? {
                     Outcome::Unchanged => {
                         Err(Failure::new(StatusCode::NOT_FOUND, "not_found", "the key has no such version"))

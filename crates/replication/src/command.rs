@@ -272,8 +272,11 @@ impl WriteCommand {
     pub fn follow_rules(&mut self, rule: impl Fn(&Key) -> Option<Keep>) {
         match &mut self.batch {
             Some(batch) => batch.clauses.iter_mut().for_each(|clause| clause.keep = rule(&clause.key)),
-            None if self.keep.is_some() || self.changes_nothing || self.erases.is_some() || self.key.is_kept() => {}
-            None => self.keep = rule(&self.key).map(Box::new),
+            None if self.changes_nothing || self.erases.is_some() || self.key.is_kept() => {}
+            None => {
+                let rule = rule(&self.key);
+                self.keep = self.keep.take().map_or(rule, |given| given.under(rule)).map(Box::new);
+            }
         }
     }
 

@@ -33,13 +33,30 @@ pub struct Keep {
 }
 
 impl Keep {
+    /// For the copy of a write that no rule had touched. Its leader puts it [under](Self::under) the key's rule, if any.
+    pub fn unversioned() -> Self {
+        Self { every_s: None, is_suspended: true, restores: Some(Version::default()) }
+    }
+
+    pub fn under(self, rule: Option<Self>) -> Option<Self> {
+        if self == Self::unversioned() { rule.map(|rule| Self { every_s: rule.every_s, ..self }) } else { Some(self) }
+    }
+
+    /// The id that the write gives its version, if it gives one.
+    pub fn first_version(&self) -> Option<Version> {
+        self.restores.filter(|_| self.leaves_marker())
+    }
+
     pub fn leaves_marker(&self) -> bool {
         self.restores != Some(Version::default())
     }
 
     /// The id of the write's version, if another may have it. That one is then erased.
     pub fn given_id(&self) -> Option<VersionId> {
-        self.restores.map(VersionId::Named).or(self.is_suspended.then_some(VersionId::Null))
+        match self.restores {
+            Some(_) => self.first_version().map(VersionId::Named),
+            None => self.is_suspended.then_some(VersionId::Null),
+        }
     }
 }
 

@@ -162,6 +162,67 @@ fn a_chain_of_backups_brings_back_each_kept_version_once_in_order_and_with_its_i
     fresh.run("verify").text();
 }
 
+/// Each version of the cluster in order: its key, its value, whether it is kept, and its id in S3.
+fn state(node: &Node) -> Vec<String> {
+    let lines = node.get("/v1/scan?versions=true&modified_given=true").lines();
+    Vec::from_iter(history(node, "").iter().zip(lines).map(|(value, line)| {
+        let id = line["id"].as_str().filter(|id| !id.starts_with("null:")).unwrap_or("null");
+        format!("{value} {} {id}", line["replaced"].is_string())
+    }))
+}
+
+fn destroy(cluster: &Cluster, key: &str, place: usize) {
+    let version = cluster.run(&format!("versions {key} --json")).json()["versions"][place]["version"].take();
+    cluster.run(&format!("rm {key} --version {}", version.as_str().unwrap())).text();
+}
+
+#[test]
+fn a_value_from_before_its_rule_is_restored_as_the_null_version() {
+    let [cluster, fresh] = [(); 2].map(|()| Cluster::start("--nodes 1"));
+    cluster.node(1).put("d/a", "1");
+    cluster.run("rule set d/ --history").text();
+    fresh.pipe(&cluster.run("backup ''").out, "restore").text();
+    assert_eq!(state(&fresh.node(1)), ["d/a=1 false null"]);
+}
+
+#[test]
+fn a_standby_loses_the_versions_that_its_source_has_lost_and_none_that_a_client_wrote() {
+    let [cluster, standby] = [(); 2].map(|()| Cluster::start("--nodes 1"));
+    let (node, path) = (cluster.node(1), |name: &str| cluster.path(name).display().to_string());
+    let follow = |name: &str, since: &str| {
+        cluster.run(&format!("backup '' {name} {since}")).text();
+        standby.run(&format!("restore {} --json", path(name))).json()["destroyed"].take()
+    };
+    let keys = ["all", "current", "marker", "null", "old", "spared"];
+    keys.iter().for_each(|key| _ = node.put(key, "0"));
+    follow("1.tar", "");
+    cluster.run("rule set --all --history").text();
+    ["1", "2"].iter().for_each(|value| keys.iter().for_each(|key| _ = node.put(key, value)));
+    cluster.run("rm marker").text();
+    assert!(follow("2.tar", "--since 1.tar").is_null());
+
+    for (key, place) in [("all", 0), ("all", 0), ("all", 0), ("current", 0), ("marker", 0), ("null", 2), ("old", 1)] {
+        destroy(&cluster, key, place);
+    }
+    node.put("current", "3");
+    cluster.run("rule set marker").text();
+    cluster.run("rm marker").text();
+    let destroyed = follow("3/", "--since 2.tar");
+    assert_eq!(state(&standby.node(1)), state(&node));
+    assert_eq!(destroyed, 8);
+
+    ["mine", "undone"].iter().for_each(|value| _ = standby.node(1).put("spared", value));
+    destroy(&standby, "spared", 0);
+    standby.run("rm spared").text();
+    destroy(&cluster, "spared", 1);
+    follow("4.tar", "--since 3/");
+    assert_eq!(history(&standby.node(1), "prefix=spared"), ["spared=-", "spared=mine", "spared=2", "spared=0"]);
+
+    // Going back to an older backup is no step of a standby's.
+    standby.run(&format!("restore {} {} --overwrite", path("1.tar"), path("2.tar"))).text();
+    assert!(history(&standby.node(1), "").contains(&"current=3".into()));
+}
+
 #[test]
 fn only_an_owner_restores_versions_and_only_once_all_of_a_key_s_have_been_read() {
     let (old, mut cluster) = (Cluster::start("--nodes 1"), Cluster::start("--nodes 1 --secure"));

@@ -169,7 +169,7 @@ impl Replacement<'_> {
         let next = VersionInfo {
             is_named: !keep.is_suspended,
             most_older: before + u32::from(keeps_old),
-            first_version: keep.restores,
+            first_version: keep.first_version(),
             ..VersionInfo::default()
         };
         let marker = marker.filter(|_| keep.leaves_marker());

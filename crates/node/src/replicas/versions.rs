@@ -106,13 +106,13 @@ impl Applying<'_> {
         Ok(())
     }
 
-    /// A value that comes back gets this version.
+    /// A value that comes back gets this version. With `None`, none does.
     pub fn erase(
         &mut self,
         key: &Key,
         (id, searched): (VersionId, &Searched),
         condition: &Condition,
-        version: Version,
+        version: Option<Version>,
         as_of: impl Fn(&Record) -> Option<AsOf>,
     ) -> Result<Outcome> {
         let view = self.env.store.view();
@@ -127,7 +127,9 @@ impl Applying<'_> {
         let was_latest = found == *key || (was_marker && newest.is_some_and(|(newest, _)| newest == found));
         self.delete(&found, &erased);
         let before = history::versions(self.env.store.view(), key).next().transpose()?;
-        if let Some((hidden, before)) = before.filter(|(_, before)| was_latest && !before.item.is_marker()) {
+        if let Some((hidden, before)) = before.filter(|(_, before)| was_latest && !before.item.is_marker())
+            && let Some(version) = version
+        {
             let item = self.brought_back(key, &before.item, version)?;
             self.rename((&hidden, &before), key, None, item, as_of(&erased));
         }
@@ -142,7 +144,11 @@ impl Applying<'_> {
         let given = GivenDate { unix_ms: kept.modified_unix_ms, is_shared: kept.shares_date() };
         let before = self.take_tombstone(key)?;
         self.begin(&mut item, before, Some(given));
-        item.stamped.iter_mut().for_each(|it| it.origin = kept.tail.is_none().then(|| kept.formed_version()));
+        if let Some(stamped) = &mut item.stamped {
+            stamped.origin = kept.tail.is_none().then(|| kept.formed_version());
+            // Or a standby would take a client's value for a restored one, and destroy it.
+            stamped.is_date_given = kept.stamped.is_some_and(|it| it.is_date_given);
+        }
         Ok(item)
     }
 }

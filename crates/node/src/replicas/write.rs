@@ -59,7 +59,7 @@ impl Applying<'_> {
                     &write.key,
                     (*id, &write.searched.take().unwrap_or_default()),
                     &write.condition,
-                    version,
+                    write.keep.is_none().then_some(version),
                     |old| certainty.as_of(Some(old)),
                 )?),
                 None => self.change(version, &mut write, &certainty, place)?,
