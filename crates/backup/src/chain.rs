@@ -170,6 +170,11 @@ impl Chain {
         &self.0[place.backup].spans[place.archive]
     }
 
+    /// Only ranges that have never kept a version are listed as changes.
+    pub fn lists_last_histories(&self, place: Place) -> bool {
+        matches!(&self.0[place.backup..], [last] if last.has_listing() && last.listed(place.archive) != Listed::Changes)
+    }
+
     /// Whether the archive lacks deletes that the chain can't work out either.
     pub fn lacks_deletes(&self, place: Place) -> bool {
         !self.begins_with_full_backup() && self.0[place.backup].listed(place.archive) == Listed::AllButDeletes

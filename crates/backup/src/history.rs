@@ -5,6 +5,7 @@
 
 use crate::{
     archive::{self, Saved, Value},
+    prune::{destroy, was_restored},
     put::{Existing, Put},
     threads::wait,
 };
@@ -240,26 +241,13 @@ impl History {
 
     fn replay(mut self, client: &Client, existing: Existing) -> Result<Replayed> {
         let current = self.versions[0].0.lineage.order.is_none().then(|| self.versions.remove(0));
-        let found = wait(client.versions(&self.key))?;
-        let value = found.first().filter(|record| record.order.is_none());
-        // As after an interrupted restore, or on a standby.
-        let is_kept_here = |value| self.versions.iter().any(|(saved, _)| is_same(value, saved));
-        let is_outdated = value.is_some_and(|value| value.modified_given && is_kept_here(value));
-        let may_replace = value.is_none_or(|value| {
-            let is_ours = existing == Existing::Update && value.modified_given;
-            !self.has_earlier_value && (is_outdated || is_ours || existing == Existing::Overwrite)
-        });
-        // Nothing can be put beneath a version that is there.
-        let missing = self.versions.iter().take_while(|(saved, _)| !found.iter().any(|it| is_same(it, saved))).count();
-        self.versions.truncate(missing);
         let mut totals = Totals::default();
-        if may_replace && (missing > 0 || is_outdated) {
-            match self.write_kept(client, value.map(|value| value.version.clone()), &mut totals) {
-                // A client has written the key meanwhile.
-                Err(error) if matches!(error.downcast_ref(), Some(Error::ConditionFailed { .. })) => {}
-                written => written?,
+        let left_out = loop {
+            match self.add_kept(client, existing, &mut totals)? {
+                Some(left_out) => break left_out,
+                None => self.undo_expiry(client, &mut totals)?,
             }
-        }
+        };
         if let Some((mut saved, held)) = current {
             if saved.lineage.id.as_deref() == Some(UNVERSIONED) {
                 saved.lineage.id = Some(format!("{NULL_ID}{}", saved.version));
@@ -274,11 +262,54 @@ impl History {
                 false => totals.skipped = 1,
             }
         }
-        Ok(Replayed { totals, left_out: missing as u64 - totals.versions })
+        Ok(Replayed { totals, left_out })
     }
 
-    /// Begins at a key with this version, and leaves it with no value.
-    fn write_kept(&self, client: &Client, mut version: Option<String>, totals: &mut Totals) -> Result<()> {
+    /// Returns how many it left out, or `None` if one was deleted in the moment for which it was current.
+    fn add_kept(&self, client: &Client, existing: Existing, totals: &mut Totals) -> Result<Option<u64>> {
+        let found = wait(client.versions(&self.key))?;
+        let value = found.first().filter(|record| record.order.is_none());
+        // As after an interrupted restore, or on a standby.
+        let is_kept_here = |value| self.versions.iter().any(|(saved, _)| is_same(value, saved));
+        let is_outdated = value.is_some_and(|value| value.modified_given && is_kept_here(value));
+        let may_replace = value.is_none_or(|value| {
+            let is_ours = existing == Existing::Update && value.modified_given;
+            !self.has_earlier_value && (is_outdated || is_ours || existing == Existing::Overwrite)
+        });
+        // Nothing can be put beneath a version that is there.
+        let missing = self.versions.iter().take_while(|(saved, _)| !found.iter().any(|it| is_same(it, saved))).count();
+        let wanted = totals.versions + missing as u64;
+        if may_replace && (missing > 0 || is_outdated) {
+            let version = value.map(|value| value.version.clone());
+            if let Err(error) = self.write_kept(client, missing, version, totals) {
+                match error.downcast_ref() {
+                    Some(Error::ConditionFailed { current: None }) => return Ok(None),
+                    // A client has written the key meanwhile.
+                    Some(Error::ConditionFailed { .. }) => {}
+                    _ => return Err(error),
+                }
+            }
+        }
+        Ok(Some(wanted - totals.versions))
+    }
+
+    /// An old value is often past its expiry. Under a rule, that has kept it and left a marker. Otherwise it must be put again.
+    fn undo_expiry(&self, client: &Client, totals: &mut Totals) -> Result<()> {
+        match wait(client.versions(&self.key))?.into_iter().next().filter(|it| it.deleted && !was_restored(it)) {
+            Some(marker) => _ = wait(destroy(client.clone(), marker))?,
+            None => totals.versions = totals.versions.saturating_sub(1),
+        }
+        Ok(())
+    }
+
+    /// Writes the newest `count`. It begins at a key with this version, and leaves it with no value.
+    fn write_kept(
+        &self,
+        client: &Client,
+        count: usize,
+        mut version: Option<String>,
+        totals: &mut Totals,
+    ) -> Result<()> {
         let delete = |id, version: Option<String>| {
             let delete = client.delete(&self.key).restoring_id(id);
             wait(match version {
@@ -286,7 +317,7 @@ impl History {
                 None => delete.if_absent(),
             })
         };
-        for (saved, held) in self.versions.iter().rev() {
+        for (saved, held) in self.versions[..count].iter().rev() {
             let id = saved.lineage.id.as_deref().context("a kept version has no id")?;
             if saved.lineage.is_marker {
                 delete(id, version.take())?;

@@ -145,6 +145,12 @@ pub fn copy(compressed: impl Read) -> Result<Spool> {
     copy.finish()
 }
 
+/// A backup's two kinds of lines.
+pub struct Listings<'a> {
+    pub keys: Walk<'a>,
+    pub versions: Walk<'a>,
+}
+
 /// Walks along the keys that have a value, beside other keys that come in order.
 pub struct Walk<'a> {
     lines: Lines<'a>,

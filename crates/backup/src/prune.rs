@@ -4,8 +4,8 @@
 //! once all else has been written. It spares whatever a client wrote.
 
 use crate::{
-    history::Histories,
-    listing::{Line, Walk, kept_name},
+    history::{Histories, is_among_versions},
+    listing::{Line, Listings, Walk, kept_name},
     threads::wait,
 };
 use anyhow::Result;
@@ -19,7 +19,7 @@ pub fn prune(
     (client, histories): (&Client, &Histories),
     scan: Scan,
     source_key: impl Fn(&str) -> String,
-    mut listed: Walk,
+    mut listed: Listings,
     mut erasures: Uploads,
 ) -> Result<u64> {
     let mut scanner = match wait(scan.versions().modified_given().read_ahead()) {
@@ -28,12 +28,27 @@ pub fn prune(
         scanner => scanner?,
     };
     let (mut key, mut unmatched) = (None, HashMap::new());
+    // The keys whose current values were restored, and whose kept versions may still come.
+    let (mut with_value, mut walked_to) = (Vec::<String>::new(), String::new());
     while let Some(Entry::Key(record, _)) = wait(scanner.next())? {
-        if record.order.is_none() || !was_restored(&record) {
+        if !was_restored(&record) {
+            continue;
+        }
+        with_value.retain(|key| is_among_versions(&record.key, key));
+        if record.order.is_none() {
+            with_value.push(record.key);
             continue;
         }
         if key.as_ref() != Some(&record.key) {
-            unmatched = count_ids(&mut listed, &source_key(key.insert(record.key.clone())))?;
+            let name = source_key(key.insert(record.key.clone()));
+            unmatched = count_ids(&mut listed.versions, &name)?;
+            // It may be the backup's current value, which a client has replaced here. A zero byte can have taken the walk past that.
+            if !with_value.contains(&record.key) {
+                walked_to = walked_to.max(name.clone());
+                if name < walked_to || listed.keys.version_of(&name)?.is_some() {
+                    continue;
+                }
+            }
         }
         match unmatched.get_mut(Line::from(&record).lasting_id()) {
             Some(count @ 1..) => *count -= 1,
@@ -47,7 +62,7 @@ pub fn prune(
 }
 
 /// A marker has no date to give, but only a restore gives it an id that is not its version.
-fn was_restored(record: &Record) -> bool {
+pub fn was_restored(record: &Record) -> bool {
     record.modified_given || (record.deleted && record.id.as_ref().is_some_and(|id| !id.ends_with(&record.version)))
 }
 
@@ -62,8 +77,8 @@ fn count_ids(listed: &mut Walk, key: &str) -> Result<HashMap<String, usize>> {
     Ok(counts)
 }
 
-/// The key's current value is right already, so no older one may come back.
-async fn destroy(client: Client, Record { key, version, .. }: Record) -> Result<bool, Error> {
+/// No older value comes back.
+pub async fn destroy(client: Client, Record { key, version, .. }: Record) -> Result<bool, Error> {
     match client.delete_version(&key, &version).if_version(&version).restoring_id(NO_ID).await {
         Err(Error::Refused { status: 404, .. } | Error::ConditionFailed { .. }) => Ok(false),
         destroyed => destroyed.map(|()| true),

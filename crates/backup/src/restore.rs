@@ -1,12 +1,13 @@
 //! `restore`. It replaces no value that a client wrote unless told to, and a damaged backup changes nothing.
 
 use crate::{
-    archive::{Listed, Saved},
+    archive::Saved,
     chain::{Chain, Place},
     check::{check, check_storable},
     foreign::Naming,
     history::Histories,
     last_restore::Note,
+    listing::Listings,
     prune::prune,
     put::{Existing, Marking, delete},
     source::Settings,
@@ -102,11 +103,7 @@ impl Options {
                 if chain.backups()[place.backup].is_in_parts() { retrying(restore) } else { restore() }
             })?);
         }
-        // Only ranges that have never kept a version are listed as changes.
-        places.retain(|place| {
-            let backup = &chain.backups()[place.backup..];
-            matches!(backup, [last] if is_standby && last.has_listing() && last.listed(place.archive) != Listed::Changes)
-        });
+        places.retain(|&place| is_standby && chain.lists_last_histories(place));
         let prune = |&place: &Place| retrying(|| self.prune(client, (&chain, place), &meter, &histories));
         let destroyed = for_each(jobs, &places, prune)?.into_iter().sum();
         histories.warn_of_those_left_out();
@@ -260,7 +257,8 @@ impl Options {
         histories: &Histories,
     ) -> Result<u64> {
         let Some((scan, source_key)) = self.scan_target(client, chain, chain.span(place)) else { return Ok(0) };
-        let listed = chain.last().walk_versions(chain.span(place))?;
+        let listed =
+            Listings { keys: chain.walk_from(place)?, versions: chain.last().walk_versions(chain.span(place))? };
         prune((client, histories), scan, source_key, listed, Uploads::new(meter.sibling()))
     }
 

@@ -8,7 +8,7 @@ use crate::{
     archive::{self, Ending, Header, Listed, Saved, Summary, Value},
     earlier::{Earlier, unless_gone},
     history::is_among_versions,
-    listing::{self, Line, Walk},
+    listing::{self, Line, Listings},
     source::Backup,
     span::Span,
     spool::Spool,
@@ -116,12 +116,6 @@ impl Job {
             }
         })
     }
-}
-
-/// Those of the earlier backup.
-struct Listings<'a> {
-    keys: Walk<'a>,
-    versions: Walk<'a>,
 }
 
 struct Saver<'a> {

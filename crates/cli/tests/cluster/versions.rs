@@ -224,6 +224,25 @@ fn a_standby_loses_the_versions_that_its_source_has_lost_and_none_that_a_client_
 }
 
 #[test]
+fn versions_that_are_past_their_expiry_are_all_restored() {
+    let [cluster, fresh] = [(); 2].map(|()| Cluster::start("--nodes 1"));
+    cluster.run("rule set --all --history").text();
+    let fill = |key: String| {
+        let node = cluster.node(1);
+        for _ in 0..150 {
+            assert!(node.send("PUT", &crate::http::kv(&key), &[("oncekv-expires", "1s")], b"old").status < 300);
+        }
+        node.put(&key, "current");
+    };
+    std::thread::scope(|scope| (0..32).for_each(|key| _ = scope.spawn(move || fill(key.to_string()))));
+    fresh.pipe(&cluster.run("backup ''").out, "restore").text();
+    let [saved, restored] = [cluster, fresh].map(|it| {
+        Vec::from_iter(it.node(1).get("/v1/scan?versions=true").lines().iter_mut().map(|line| line["id"].take()))
+    });
+    assert!(restored == saved, "{} versions of {}", restored.len(), saved.len());
+}
+
+#[test]
 fn only_an_owner_restores_versions_and_only_once_all_of_a_key_s_have_been_read() {
     let (old, mut cluster) = (Cluster::start("--nodes 1"), Cluster::start("--nodes 1 --secure"));
     cluster.scheme = "https";
