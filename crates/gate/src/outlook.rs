@@ -2,9 +2,9 @@
 
 use crate::Gate;
 use http::{HeaderMap, header};
-use oncekv_types::{Format, Outlook};
+use oncekv_types::{Certainty, Error, Format, Outlook, timeouts::OPEN_WITHIN};
 use std::time::{Duration, SystemTime};
-use tokio::sync::watch;
+use tokio::{sync::watch, time::timeout};
 
 impl Gate {
     /// Call it once. Until then the outlook is the default.
@@ -16,8 +16,26 @@ impl Gate {
         self.outlook.get().map(|outlook| *outlook.borrow()).unwrap_or_default()
     }
 
+    /// Call it before a request does anything that depends on [`Self::format`].
+    pub async fn await_format(&self) -> Result<(), Error> {
+        let is_known = |outlook: &Outlook| outlook.certainty != Certainty::Unknown;
+        let Some(mut outlook) = self.outlook.get().filter(|it| !is_known(&it.borrow())).cloned() else { return Ok(()) };
+        let waited = Box::pin(timeout(OPEN_WITHIN, async { outlook.wait_for(is_known).await.is_ok() })).await;
+        if waited == Ok(true) { Ok(()) } else { Err(Error::Unavailable) }
+    }
+
     pub fn format(&self) -> Format {
         self.outlook().format
+    }
+
+    /// For a request that is refused without that format. Only a node that is sure may say that it is not active.
+    pub fn is_active(&self, wanted: Format) -> Result<bool, Error> {
+        let Outlook { format, certainty, .. } = self.outlook();
+        match certainty {
+            Certainty::Confirmed => Ok(format >= wanted),
+            Certainty::Presumed if format >= wanted => Ok(true),
+            Certainty::Presumed | Certainty::Unknown => Err(Error::Unavailable),
+        }
     }
 
     /// What a request's date is compared with, so that one node's wrong clock refuses no writes.

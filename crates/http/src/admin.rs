@@ -78,7 +78,7 @@ impl Api {
 
     fn require_format_5(&self, call: &Call) -> Result<(), Failure> {
         call.grant.require(Role::Admin)?;
-        if self.gate.format() < Format::FIFTH {
+        if !self.gate.is_active(Format::FIFTH)? {
             let message = "this needs format 5; upgrade every node, and run `oncekv finish-upgrade`";
             return Err(Failure::new(StatusCode::CONFLICT, "not_upgraded", message));
         }

@@ -180,6 +180,10 @@ impl Api {
         let grant = self.access.authenticate(&head.headers).await?;
         grant.is_bulk.then(Urgency::make_current_bulk);
         receive::check_headers(&head)?;
+        // An operator needs these of a node that has lost all its peers.
+        if !matches!(path, "/v1/status" | "/v1/routes" | "/v1/maintenance" | "/metrics" | "/metrics/cluster") {
+            self.gate.await_format().await?;
+        }
         let (service, arrived) = (grant.guard(&self.service), self.gate.time_of_day());
         let mut call = Call {
             query: Query::parse(uri.query())?,
@@ -275,7 +279,7 @@ impl Api {
     }
 
     fn needs_format_5(&self, what: &str) -> Result<(), Failure> {
-        if self.gate.format() >= Format::FIFTH {
+        if self.gate.is_active(Format::FIFTH)? {
             return Ok(());
         }
         let message = format!("{what} needs format 5; run `oncekv finish-upgrade`");

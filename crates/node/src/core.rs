@@ -137,6 +137,7 @@ impl Core {
             Event::Disk { id, done } => self.cx.with(|replicas, env| self.on_disk(replicas, env, id, done))?,
             Event::Computed(id) => self.cx.env(|env| env.waiters.on_computed(id)),
             Event::FormatsStored(formats) => self.cx.env(|env| env.formats.on_stored(formats)),
+            Event::FormatHeard(active) => self.cx.env(|env| env.formats.on_greeting(active, env.now.moment)),
             Event::ForgottenStored(folders) => self.cx.with(|replicas, env| {
                 if env.on_forgotten_stored(&folders) {
                     receive::on_folders_barred(replicas);

@@ -4,7 +4,7 @@ use crate::Footing;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_service::{Answer, Request};
 use oncekv_storage::disk::{Done, Job, JobId, Work};
-use oncekv_types::{Arrival, BootId, ForgottenFolders, Formats, Moment, NodeId, NodeInfo};
+use oncekv_types::{Arrival, BootId, ForgottenFolders, Format, Formats, Moment, NodeId, NodeInfo};
 use oncekv_wire::{Lane, Message};
 use std::time::Duration;
 
@@ -81,6 +81,8 @@ pub enum Event {
     },
     /// Answers [`Effect::StoreFormats`].
     FormatsStored(Formats),
+    /// The active format in a peer's greeting. It comes before any message of that peer.
+    FormatHeard(Format),
     /// The host has stored these, and passes on nothing more from them. It answers [`Effect::StoreForgotten`], or comes
     /// before any message of a peer whose greeting named them.
     ForgottenStored(ForgottenFolders),

@@ -2,7 +2,11 @@
 //! all have stored it, placement makes the format active.
 
 use crate::node::Node;
-use oncekv_types::{Format, Formats};
+use oncekv_types::{Certainty, Format, Formats, Moment};
+use std::time::Duration;
+
+/// Placement answers a node every second, if it can.
+const ANSWERED_WITHIN: Duration = Duration::from_secs(3);
 
 /// What placement tells the nodes. One that has not reported counts as having stored nothing.
 pub(crate) fn of_cluster(nodes: &[Node]) -> Formats {
@@ -12,15 +16,19 @@ pub(crate) fn of_cluster(nodes: &[Node]) -> Formats {
     stored.fold(Formats::at(everywhere), Formats::merge)
 }
 
-/// One node's side. It acts only on what is durable, so that no restart takes it back.
+/// One node's side. It acts only on what is durable, here or on a peer, so that no restart takes it back.
 pub struct FormatKeeper {
     stored: Formats,
     heard: Formats,
+    /// When the first peer greeted it, and the latest format that any had active. That is never stored, since a folder
+    /// that was replaced before an upgrade is known by its old format.
+    greeted: Option<(Moment, Format)>,
+    answered_at: Option<Moment>,
 }
 
 impl FormatKeeper {
     pub fn new(stored: Formats) -> Self {
-        Self { stored, heard: stored }
+        Self { stored, heard: stored, greeted: None, answered_at: None }
     }
 
     /// What the node reports.
@@ -30,7 +38,32 @@ impl FormatKeeper {
 
     /// The latest format that the node may write.
     pub fn active(&self) -> Format {
-        self.stored.active
+        self.greeted.map_or(self.stored.active, |(_, active)| active.max(self.stored.active))
+    }
+
+    /// `newest` is that of the node's release.
+    pub fn certainty(&self, newest: Format, now: Moment) -> Certainty {
+        let is_recent = |moment| now < moment + ANSWERED_WITHIN;
+        match (self.answered_at, self.greeted) {
+            _ if self.active() >= newest => Certainty::Confirmed,
+            // No format becomes active before this member has stored that it is required.
+            (Some(at), _) if is_recent(at) && self.heard.required <= self.active() => Certainty::Confirmed,
+            (Some(_), _) => Certainty::Presumed,
+            // Reads and writes don't depend on placement.
+            (None, Some((at, _))) if !is_recent(at) => Certainty::Presumed,
+            (None, _) => Certainty::Unknown,
+        }
+    }
+
+    /// Call it before any message of that peer is acted on.
+    pub fn on_greeting(&mut self, active: Format, now: Moment) {
+        let (_, latest) = self.greeted.get_or_insert((now, active));
+        *latest = active.max(*latest);
+    }
+
+    /// Placement has answered a report. Its formats go to [`Self::learn`].
+    pub fn on_answer(&mut self, now: Moment) {
+        self.answered_at = Some(now);
     }
 
     /// Returns what to store, if this was news.

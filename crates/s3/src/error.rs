@@ -3,10 +3,10 @@
 use http::{HeaderName, HeaderValue, StatusCode, header::CONTENT_TYPE};
 use oncekv_access::AccessError;
 use oncekv_api::OVERLOAD;
-use oncekv_gate::{STALLED, UploadError};
+use oncekv_gate::{Gate, STALLED, UploadError};
 use oncekv_large::{CommitError, ReceiveError};
-use oncekv_types::{Error, Limit};
-use s3s::{S3Error, S3ErrorCode, StdError, s3_error};
+use oncekv_types::{Error, Format, Limit};
+use s3s::{S3Error, S3ErrorCode, S3Result, StdError, s3_error};
 use std::fmt::Display;
 
 /// For the codes that `s3s` doesn't know, or gives another status.
@@ -22,8 +22,11 @@ pub fn with_header(mut error: S3Error, name: HeaderName, text: &'static str) -> 
     error
 }
 
-pub fn old_format() -> S3Error {
-    custom(StatusCode::CONFLICT, "OldFormat", "this needs format 5; run `oncekv finish-upgrade`")
+pub fn needs_format_5(gate: &Gate) -> S3Result {
+    match gate.is_active(Format::FIFTH).map_err(failed)? {
+        true => Ok(()),
+        false => Err(custom(StatusCode::CONFLICT, "OldFormat", "this needs format 5; run `oncekv finish-upgrade`")),
+    }
 }
 
 pub fn failed(error: Error) -> S3Error {

@@ -182,6 +182,7 @@ impl S3 {
         if request.method() == Method::OPTIONS {
             return if invited { Ok(Response::default()) } else { Err(cors::refuse_preflight(request.headers())) };
         }
+        self.store.gate.await_format().await.map_err(error::failed)?;
         self.store.long_receipts.since(&self.store.gate);
         let request = screen::screen(request)?;
         self.screen_web_pages(request.headers(), &address, invited)?;

@@ -31,7 +31,7 @@ impl Cluster {
 
     /// If the caller is let in, returns the events that come before its message. The callee may have ended by then.
     /// `now` is by its clock.
-    pub(crate) fn greet(&mut self, now: Moment, caller: Life, callee: Life) -> Option<[Event; 2]> {
+    pub(crate) fn greet(&mut self, now: Moment, caller: Life, callee: Life) -> Option<[Event; 3]> {
         let is_alive = self.process(caller).is_some();
         let theirs = if is_alive { self.card(caller.node)? } else { self.last_cards[&caller.boot].clone() };
         let (own, hears_reply) = (self.card(callee.node)?, is_alive && !self.is_cut(callee.node, caller.node));
@@ -48,7 +48,10 @@ impl Cluster {
             self.tell(caller, Event::ForgottenStored(own.forgotten));
         }
         let is_running = self.keep_forgotten(callee.node, &theirs.forgotten);
-        is_running.then_some([Event::ForgottenStored(theirs.forgotten), Event::Met(theirs.info)])
+        // A release that lacks the format ends once placement has told it.
+        let heard =
+            Event::FormatHeard(theirs.formats.active.min(self.machines[callee.node].settings.release.newest_format));
+        is_running.then_some([Event::ForgottenStored(theirs.forgotten), heard, Event::Met(theirs.info)])
     }
 
     fn judge(&self, now: Moment, judge: usize, own: &Card, caller: usize, theirs: &Card) -> Result<(), Objection> {

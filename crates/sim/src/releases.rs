@@ -3,7 +3,7 @@
 use crate::{Cluster, cluster::Life};
 use oncekv_node::Event;
 use oncekv_service::Request;
-use oncekv_types::{Format, Formats, Release};
+use oncekv_types::{Format, Formats, Outlook, Release};
 
 impl Cluster {
     /// Has the node run this release from its next start on, and restarts it if it is up.
@@ -22,6 +22,11 @@ impl Cluster {
             cluster.call(node, Request::RequireFormat(Format::NEWEST)).map_err(|error| error.to_string())?;
             cluster.is_upgraded().then_some(()).ok_or("some node is in an older format".into())
         });
+    }
+
+    /// What the node tells its front ends.
+    pub fn outlook(&self, node: usize) -> Outlook {
+        self.machines[node].process.as_ref().expect("the node is up").node.outlook()
     }
 
     /// Whether every node that runs writes the newest format, and every other will once it starts.

@@ -6,12 +6,23 @@ use crate::Format;
 pub struct Outlook {
     /// The active one.
     pub format: Format,
+    pub certainty: Certainty,
     /// The time of day by most nodes' clocks, less that by this one's. Zero unless they disagree.
     pub clock_correction_seconds: i64,
 }
 
+/// How sure a node is of the active format. Its own disk may be from before an upgrade.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Certainty {
+    /// It has yet to hear from its cluster.
+    Unknown,
+    /// No peer has greeted it with a later format, but one may be becoming active.
+    Presumed,
+    Confirmed,
+}
+
 impl Default for Outlook {
     fn default() -> Self {
-        Self { format: Format::NEWEST, clock_correction_seconds: 0 }
+        Self { format: Format::NEWEST, certainty: Certainty::Confirmed, clock_correction_seconds: 0 }
     }
 }

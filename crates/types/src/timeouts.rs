@@ -10,6 +10,8 @@ const fn sum(one: Duration, other: Duration) -> Duration {
 
 /// How long a request looks for a node that can serve it.
 pub const FIND_WITHIN: Duration = Duration::from_secs(4);
+/// How long a request waits for a node that is starting, so that a restart refuses nobody.
+pub const OPEN_WITHIN: Duration = Duration::from_secs(4);
 /// The node's loop answers by then: a node that is found at the last moment gets as long again.
 pub const NODE_ANSWERS_WITHIN: Duration = sum(FIND_WITHIN, FIND_WITHIN);
 /// The host answers by then, even if a stalled disk holds up the loop.

@@ -4,15 +4,15 @@ use crate::{inbox::Inbox, uptime::Uptime};
 use futures_util::FutureExt;
 use oncekv_node::{Event, RequestId};
 use oncekv_service::{Answer, Request, Service};
-use oncekv_types::{Arrival, Change, Departure, Error, Moment, Outlook, Write, timeouts::HOST_ANSWERS_WITHIN};
-use std::{pin::Pin, time::Duration};
+use oncekv_types::{
+    Arrival, Certainty, Change, Departure, Error, Moment, Outlook, Write,
+    timeouts::{HOST_ANSWERS_WITHIN, OPEN_WITHIN},
+};
+use std::pin::Pin;
 use tokio::{
     sync::{oneshot, watch},
     time::{Instant, timeout, timeout_at},
 };
-
-/// How long a request waits for a node that is starting, so that a restart refuses nobody.
-const OPEN_WITHIN: Duration = Duration::from_secs(4);
 
 pub struct Door {
     began: Uptime,
@@ -30,7 +30,7 @@ impl Door {
             began,
             inbox: Default::default(),
             back_at: Default::default(),
-            outlook: Default::default(),
+            outlook: watch::Sender::new(Outlook { certainty: Certainty::Unknown, ..Outlook::default() }),
             memory_is_short: Default::default(),
             cluster_id: Default::default(),
         }

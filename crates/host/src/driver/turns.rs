@@ -67,7 +67,7 @@ impl Loop {
             }
             for (event, _room) in inputs.drain(..) {
                 // The front ends must know of a format before any report says that this node does.
-                let is_format = matches!(event, Event::FormatsStored(_));
+                let is_format = matches!(event, Event::FormatsStored(_) | Event::FormatHeard(_));
                 self.node.handle(now, event)?;
                 if is_format {
                     outlook.send_replace(self.node.outlook());

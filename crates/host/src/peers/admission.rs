@@ -93,7 +93,9 @@ impl Peers {
         self.ensure_one_history(other)?;
         self.judge_folder(other)?;
         self.take_lineage(other).await?;
-        self.store_forgotten(other.forgotten.clone()).await
+        self.store_forgotten(other.forgotten.clone()).await?;
+        self.state.lock().inbox.iter().for_each(|inbox| inbox.post(Event::FormatHeard(other.formats.active)));
+        Ok(())
     }
 
     /// Ends the links from these folders, makes that durable, and then tells the node.

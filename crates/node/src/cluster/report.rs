@@ -112,6 +112,7 @@ impl Reports {
             env.settings.was_written_off = false;
             env.folders.note_records(env.now.moment, &update);
             env.learn_formats(update.formats);
+            env.formats.on_answer(env.now.moment);
             env.peers.set_given_up(update.given_up);
             env.peers.set_slow(update.slow, update.outpaced);
             update.nodes.into_iter().for_each(|info| env.peers.meet(info, false));

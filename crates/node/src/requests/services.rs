@@ -344,7 +344,12 @@ impl Services {
             }
             Request::Status => self.coordination.survey().await,
             Request::Routes(span) => Ok(self.routes(caller, &span)),
-            Request::Metrics => Ok(Response::Metrics(Box::new(self.metrics.gather()))),
+            Request::Metrics => {
+                let mut metrics = Box::new(self.metrics.gather());
+                // Front ends act on it. Only placement must go by what is stored.
+                metrics.formats = metrics.formats.merge(Formats::at(self.cx.env(|env| env.formats.active())));
+                Ok(Response::Metrics(metrics))
+            }
             Request::StartCheck(span) => self.checks.propose(span).await,
             Request::PollCheck { check, series, .. } => {
                 self.checks.poll_with_checkup(check, series.unwrap_or(check)).await

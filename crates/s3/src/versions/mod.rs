@@ -10,7 +10,7 @@ use crate::{
 };
 use http::HeaderName;
 use oncekv_access::{AccessError, Role};
-use oncekv_types::{BucketRules, Error, Format, Item, Key, Scan, VersionId, Versioning};
+use oncekv_types::{BucketRules, Error, Item, Key, Scan, VersionId, Versioning};
 use s3s::{S3Error, S3ErrorCode, S3Response, S3Result, dto::*, s3_error};
 
 const NULL: &str = "null";
@@ -69,9 +69,7 @@ impl Call<'_> {
     /// `asked` tells the change from others.
     async fn change_rules(&self, role: Role, name: &str, asked: String, edit: impl Fn(&mut BucketRules)) -> S3Result {
         self.grant.require_span(role, &span(name, "")).map_err(denied)?;
-        if self.store.gate.format() < Format::FIFTH {
-            return Err(error::old_format());
-        }
+        error::needs_format_5(&self.store.gate)?;
         let once = self.idempotency_key_for(|| format!("rules {name} {asked}"))?;
         let change = async {
             let created_unix_ms = self.store.buckets.note_rules(name).await?.created_unix_ms;
@@ -109,8 +107,8 @@ impl Call<'_> {
     pub async fn asked_version(&self, bucket: &str, text: Option<&str>) -> S3Result<Option<VersionId>> {
         match text.map(parse).transpose()? {
             Some(VersionId::Null) if self.versioning(bucket).await?.is_none() => Ok(None),
-            Some(_) if self.store.gate.format() < Format::FIFTH => Err(error::old_format()),
-            id => Ok(id),
+            Some(id) => error::needs_format_5(&self.store.gate).map(|()| Some(id)),
+            None => Ok(None),
         }
     }
 

@@ -5,7 +5,7 @@ use crate::{
     refusals::KEYS,
     uploads::upload,
 };
-use oncekv_types::{Error, Format, Span};
+use oncekv_types::{Certainty, Error, Format, Span};
 use std::time::Duration;
 
 const ETAG_OF_FIRST: &str = "\"8b04d5e3775d298e78455efc5ca404d5\"";
@@ -152,4 +152,23 @@ async fn a_conditional_delete_on_a_full_store_applies_once_though_its_attempts_o
         assert_eq!(in_format_5.outcome(), "204");
         assert_untouched(&server, &format!("after {calls_before_overlap} calls")).await;
     }
+}
+
+#[tokio::test]
+async fn only_a_node_that_is_sure_of_the_format_refuses_a_call_for_it() {
+    let server = Server::in_format(Format::FOURTH).await;
+    set_both(&server, "first").await;
+    let rename = server.request("PUT", "/docs/c?renameObject=").header("x-amz-rename-source", "/docs/a");
+    assert_eq!(rename.clone().send().await.outcome(), "409 OldFormat");
+    server.outlook.send_modify(|outlook| outlook.certainty = Certainty::Presumed);
+    assert_eq!(rename.clone().send().await.outcome(), "503 ServiceUnavailable");
+    set_both(&server, "second").await;
+
+    server.outlook.send_modify(|outlook| outlook.certainty = Certainty::Unknown);
+    let hear_late = async {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        server.finish_upgrade();
+        server.outlook.send_modify(|outlook| outlook.certainty = Certainty::Confirmed);
+    };
+    assert_eq!(tokio::join!(rename.send(), hear_late).0.outcome(), "200");
 }

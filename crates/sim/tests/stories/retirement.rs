@@ -4,7 +4,7 @@ use crate::{fill, in_format_4, members, tell, time_to_write, version};
 use oncekv_service::{Health, Request};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
 use oncekv_storage::disk::Job;
-use oncekv_types::{Error, Format, Release};
+use oncekv_types::{Certainty, Error, Format, Release};
 use oncekv_wire::{Body, GroupMessage, Message, Op};
 
 /// Kills the node, and starts an empty one under its name on another machine. Returns that machine.
@@ -90,6 +90,48 @@ fn a_member_s_disk_from_before_the_upgrade_catches_up() {
         cluster.start(1);
         cluster.sleep(secs(5));
         assert_eq!(version(cluster.get(1, "k")), written);
+    });
+}
+
+fn withhold_reports(cluster: &mut Cluster) {
+    cluster.script.censor = Some(Box::new(|_, _, message| matches!(message, Message::Call { op: Op::Report(_), .. })));
+}
+
+fn format_after_a_while(cluster: &mut Cluster, node: usize) -> (Format, Certainty) {
+    cluster.sleep(secs(5));
+    let outlook = cluster.outlook(node);
+    (outlook.format, outlook.certainty)
+}
+
+#[test]
+fn a_node_on_a_disk_from_before_the_upgrade_claims_no_format_until_a_peer_greets_it() {
+    tell(in_format_4(Shape::default()), |cluster| {
+        let image = cluster.image(1);
+        finish_upgrade(cluster);
+        cluster.swap_disk(1, Some(image));
+        [0, 2].into_iter().for_each(|node| cluster.kill(node));
+        withhold_reports(cluster);
+        cluster.start(1);
+        assert_eq!(format_after_a_while(cluster, 1).1, Certainty::Unknown);
+
+        [0, 2].into_iter().for_each(|node| cluster.start(node));
+        assert_eq!(format_after_a_while(cluster, 1), (Format::FIFTH, Certainty::Confirmed));
+        assert_eq!(cluster.machines[1].media().formats.required, Format::FOURTH, "only placement's word is stored");
+        cluster.script.censor = None;
+    });
+}
+
+#[test]
+fn a_node_is_sure_of_format_4_only_while_placement_says_that_no_upgrade_has_begun() {
+    tell(in_format_4(Shape::default()), |cluster| {
+        (0..3).for_each(|node| cluster.upgrade(node));
+        assert_eq!(format_after_a_while(cluster, 1), (Format::FOURTH, Certainty::Confirmed));
+        [0, 2].into_iter().for_each(|node| cluster.kill(node));
+        assert_eq!(format_after_a_while(cluster, 1), (Format::FOURTH, Certainty::Presumed));
+        cluster.start(0);
+        assert_eq!(format_after_a_while(cluster, 1), (Format::FOURTH, Certainty::Confirmed));
+        cluster.call(0, Request::RequireFormat(Format::FIFTH)).unwrap();
+        assert_eq!(format_after_a_while(cluster, 1), (Format::FOURTH, Certainty::Presumed));
     });
 }
 
