@@ -27,6 +27,7 @@ mod put;
 mod queues;
 mod repository;
 pub mod restore;
+mod rules;
 mod save;
 mod source;
 mod space;

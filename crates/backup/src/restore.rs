@@ -10,6 +10,7 @@ use crate::{
     listing::Listings,
     prune::prune,
     put::{Existing, Marking, delete},
+    rules::{self, Differing},
     source::Settings,
     span::Span,
     threads::{for_each, retrying, run_blocking, wait},
@@ -85,7 +86,15 @@ impl Options {
         let by_default = || wait(client.status()).map(|status| (status.nodes.len() / REPLICAS).clamp(1, MOST_JOBS));
         let jobs = self.jobs.map_or_else(by_default, |jobs| Ok(jobs.get()))?;
         let registries = chain.last().header.as_ref().and_then(|header| header.registries.clone());
-        let registries = registries.filter(|_| self.prefix.is_empty() && self.into.is_none());
+        let mut registries = registries.filter(|_| self.prefix.is_empty() && self.into.is_none());
+        if let Some(registries) = &mut registries {
+            let differing = match is_standby && (self.overwrite || !chain.begins_with_full_backup()) {
+                true if self.keep_existing => Differing::ReplaceOrKeep,
+                true => Differing::Replace,
+                false => Differing::Keep,
+            };
+            rules::settle(client, registries, differing).context("no value was restored")?;
+        }
         let registries =
             self.restore_registries(client, registries.unwrap_or_default()).context("no value was restored")?;
 

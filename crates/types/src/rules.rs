@@ -194,6 +194,12 @@ impl Rules {
 }
 
 impl PrefixRules {
+    /// Whether any value or version may go by them, with no client's delete.
+    pub fn may_delete(&self) -> bool {
+        let by_rule = |rule: Rule| rule.expire.is_some() || rule.history.is_some_and(|it| it.for_s.is_some());
+        self.rule.is_some_and(by_rule) || self.lifecycle().next().is_some()
+    }
+
     /// No time in them is zero, and no date is past the year 9999.
     pub fn is_valid(&self) -> bool {
         let Rule { history, expire } = self.rule.unwrap_or_default();

@@ -4,6 +4,7 @@ use crate::{
     harness::{Cluster, until},
     http::Node,
 };
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 /// Each one's key and value. A delete marker has `-`.
@@ -227,19 +228,58 @@ fn a_standby_loses_the_versions_that_its_source_has_lost_and_none_that_a_client_
 fn versions_that_are_past_their_expiry_are_all_restored() {
     let [cluster, fresh] = [(); 2].map(|()| Cluster::start("--nodes 1"));
     cluster.run("rule set --all --history").text();
-    let fill = |key: String| {
-        let node = cluster.node(1);
-        for _ in 0..150 {
-            assert!(node.send("PUT", &crate::http::kv(&key), &[("oncekv-expires", "1s")], b"old").status < 300);
-        }
-        node.put(&key, "current");
+    let node = cluster.node(1);
+    for _ in 0..300 {
+        assert!(node.send("PUT", "/v1/kv/a", &[("oncekv-expires", "1s")], b"old").status < 300);
+    }
+    node.put("a", "current");
+    cluster.run("backup '' all.tar").text();
+    let mut restore = fresh.command(&format!("restore {}", cluster.path("all.tar").display())).spawn().unwrap();
+    while fresh.node(1).get("/v1/kv/a").status == 404 && restore.try_wait().unwrap().is_none() {}
+    kill_process(Pid::from_child(&restore), Signal::STOP).ok();
+    until("that one has expired", || fresh.node(1).get("/v1/kv/a").body != b"old");
+    kill_process(Pid::from_child(&restore), Signal::CONT).ok();
+    assert!(restore.wait().unwrap().success());
+    assert_eq!(lineage(&fresh.node(1), ""), lineage(&node, ""));
+}
+
+#[test]
+fn a_delete_that_was_undone_stays_undone_when_an_older_backup_is_restored() {
+    let cluster = Cluster::start("--nodes 1");
+    cluster.run("rule set --all --history").text();
+    cluster.node(1).put("a", "1");
+    cluster.run("rm a").text();
+    cluster.run("backup '' all.tar").text();
+    destroy(&cluster, "a", 0);
+    cluster.run("restore all.tar --keep-existing").text();
+    assert_eq!(cluster.run("get a").text(), "1");
+}
+
+#[test]
+fn a_restore_puts_no_rule_over_values_that_its_backup_lacks() {
+    let cluster = Cluster::start("--nodes 1");
+    let each = |line: &str| ["empty/", "used/"].map(|prefix| _ = cluster.run(&format!("{line} {prefix}")).text());
+    each("rule set --expire 1h");
+    cluster.run("backup '' all.tar").text();
+    each("rule remove");
+    cluster.node(1).put("used/a", "1");
+    assert!(cluster.run("restore all.tar").err.contains(r#"Left the rules for "used/""#));
+    assert_eq!(["empty/", "used/"].map(|it| cluster.node(1).get(&format!("/v1/rules/{it}")).status), [200, 404]);
+}
+
+#[test]
+fn a_standby_s_rules_follow_its_source_s_wherever_no_client_has_written() {
+    let [cluster, standby] = [(); 2].map(|()| Cluster::start("--nodes 1"));
+    let follow = |changes: &[&str], name: &str, since: &str| {
+        changes.iter().for_each(|change| _ = cluster.run(&format!("rule {change}")).text());
+        cluster.run(&format!("backup '' {name} {since}")).text();
+        standby.run(&format!("restore {}", cluster.path(name).display()))
     };
-    std::thread::scope(|scope| (0..32).for_each(|key| _ = scope.spawn(move || fill(key.to_string()))));
-    fresh.pipe(&cluster.run("backup ''").out, "restore").text();
-    let [saved, restored] = [cluster, fresh].map(|it| {
-        Vec::from_iter(it.node(1).get("/v1/scan?versions=true").lines().iter_mut().map(|line| line["id"].take()))
-    });
-    assert!(restored == saved, "{} versions of {}", restored.len(), saved.len());
+    follow(&["set a/ --expire 1h", "set b/ --for 1h"], "1.tar", "").text();
+    follow(&["set a/ --expire 9h", "remove b/"], "2.tar", "--since 1.tar").text();
+    assert_eq!(standby.node(1).get("/v1/rules").text(), cluster.node(1).get("/v1/rules").text());
+    standby.node(1).put("a/own", "1");
+    follow(&["set a/ --expire 1s"], "3.tar", "--since 2.tar").fails_with(r#"rule for "a/" may delete"#);
 }
 
 #[test]

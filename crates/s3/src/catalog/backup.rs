@@ -73,7 +73,8 @@ fn add_missing(present: &mut Records<BucketRecord>, more: &RawValue) -> Result<u
     let more = serde_json::Deserializer::from_str(more.get()).deserialize_map(ValidBuckets).map_err(|_| MALFORMED)?;
     let count = more.len();
     for (name, record) in more {
-        present.entry(name).or_insert(record.unmarked());
+        let has_rules = record.has_rules;
+        present.entry(name).or_insert(record.unmarked()).has_rules |= has_rules;
     }
     if present.len() <= MAX_BUCKETS && catalog::size_bytes(present) <= MAX_BYTES { Ok(count) } else { Err(TOO_MUCH) }
 }
