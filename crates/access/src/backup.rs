@@ -18,6 +18,7 @@ pub trait Exported: Send + Sync {
     /// For a mirror. It changes nothing, and says so, unless the record is `from`, or `to` already.
     fn swap<'a>(
         &'a self,
+        caller: &'a Grant,
         through: Arc<dyn Service>,
         name: &'a str,
         from: Option<serde_json::Value>,

@@ -28,6 +28,8 @@ pub struct Permission {
     pub replaces: Option<BoundPoint>,
     /// Only on a put: the version that its value gets.
     pub version: Option<String>,
+    /// Only on a put: its value's id, unless that is the null version.
+    pub id: Option<String>,
 }
 
 /// The body of `POST /v1/mirror/read`. The answer has an [`oncekv_types::StoredKey`] for each key that could be read.
@@ -202,8 +204,13 @@ impl Notes {
 
     /// `None` if there is no plan.
     pub fn progress(&self) -> Option<Progress> {
+        self.progress_of(|_| true)
+    }
+
+    /// The same, for only some parts.
+    pub fn progress_of(&self, counts: impl Fn(&Span) -> bool) -> Option<Progress> {
         let mut progress = self.plan().map(|_| Progress::default())?;
-        for (span, note) in self.spans() {
+        for (span, note) in self.spans().into_iter().filter(|(span, _)| counts(span)) {
             let part = note.map(|(part, _)| part).filter(|part| part.span == span);
             let lag_ms = part.and_then(|part| Some(self.now_unix_ms.saturating_sub(part.current_unix_ms?)));
             progress.lag_seconds = progress.lag_seconds.max(lag_ms.map_or(f64::INFINITY, |ms| ms as f64 / 1e3));

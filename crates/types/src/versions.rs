@@ -33,13 +33,20 @@ pub struct Keep {
 }
 
 impl Keep {
+    /// A period that has not ended since 1970. With it, an overwrite keeps only what the key's rule asks for.
+    pub const ENDLESS_S: u32 = u32::MAX;
     /// For the copy of a write that no rule had touched. Its leader puts it [under](Self::under) the key's rule, if any.
     pub fn unversioned() -> Self {
         Self { every_s: None, is_suspended: true, restores: Some(Version::default()) }
     }
 
     pub fn under(self, rule: Option<Self>) -> Option<Self> {
-        if self == Self::unversioned() { rule.map(|rule| Self { every_s: rule.every_s, ..self }) } else { Some(self) }
+        let ruled = rule.map(|rule| Self { every_s: rule.every_s, ..self });
+        match self.every_s {
+            _ if self == Self::unversioned() => ruled,
+            Some(Self::ENDLESS_S) => ruled.or(Some(self)),
+            _ => Some(self),
+        }
     }
 
     /// The id that the write gives its version, if it gives one.

@@ -1,6 +1,6 @@
 //! Begins a mirror, ends it, and turns it round. The target's *plan* names its source.
 
-use super::link::Site;
+use super::{link::Site, routes::Routes};
 use crate::span::Span;
 use anyhow::{Context, Result, ensure};
 use oncekv_api::mirror::{BoundPoint, Content, Noted, Notes, Part, Plan, Progress};
@@ -47,22 +47,18 @@ pub async fn join(source: &Site, target: &Site, resumes: bool) -> Result<(Plan, 
             _ if opposite.is_some() && (own.is_none() || is_ours) => {
                 turn_round(&there, target, plan.generation).await?
             }
-            _ => {}
+            _ => cut_into_parts(source, target, plan.generation).await?,
         }
         target.note(Content::Plan(plan), noted, None).await?;
     }
 }
 
-/// For a process that has run already, and so waits out an outage.
-pub async fn join_again(source: &Site, target: &Site) -> Result<(Plan, Noted)> {
-    loop {
-        match join(source, target, false).await {
-            Err(error) if crate::threads::may_pass(&error) => {
-                tokio::time::sleep(std::time::Duration::from_secs(1)).await
-            }
-            joined => return joined,
-        }
+/// A part can neither be copied nor split while one of its ranges is down. So a new mirror doesn't begin as a single one.
+async fn cut_into_parts(source: &Site, target: &Site, generation: u64) -> Result<()> {
+    for span in Routes::read(source).await?.parts(Span::default()) {
+        target.note(Content::Part(unknown_part(generation, span).into()), None, None).await?;
     }
+    Ok(())
 }
 
 /// Goes on from where the opposite mirror ended, so that only the later changes are copied.

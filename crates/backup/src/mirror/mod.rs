@@ -16,9 +16,12 @@ mod link;
 mod listing;
 mod pass;
 mod records;
+mod routes;
 mod workers;
 
+use crate::threads::may_pass;
 use anyhow::{Context, Result, ensure};
+use futures_util::FutureExt;
 use link::Site;
 use oncekv_api::mirror::Progress;
 use oncekv_command::{
@@ -26,7 +29,9 @@ use oncekv_command::{
     output::{counted, warn},
     unless_interrupted,
 };
-use std::{num::NonZeroU16, path::PathBuf};
+use std::{num::NonZeroU16, path::PathBuf, time::Duration};
+
+const JOINS_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -76,14 +81,24 @@ impl Options {
             return source.report(progress, format_args!("The target is {}", describe(&progress)));
         }
         let (output, source) = (source, Site::new("the source", source, &self.prefix)?);
-        let mut plan = direction::join(&source, &target, self.resume).await?;
+        let mut has_joined = false;
         loop {
-            let link = link::Link::new(source.clone(), target.clone(), plan, self.overwrite, self.jobs.get().into());
-            match workers::Process::new(link, output, self.once).run().await {
+            let run = async {
+                let plan = unless_interrupted(direction::join(&source, &target, self.resume && !has_joined)).await?;
+                has_joined = true;
+                let link =
+                    link::Link::new(source.clone(), target.clone(), plan, self.overwrite, self.jobs.get().into());
+                workers::Process::new(link, output, self.once).run().await
+            };
+            match run.await {
                 Err(error) if error.is::<workers::Replanned>() => warn(format_args!("Beginning again: {error}")),
+                // Somebody waits for `--once`, and should hear at once of a site that is down, or mistyped.
+                Err(error) if may_pass(&error) && (has_joined || !self.once) => {
+                    warn(format_args!("Trying again: {error:#}"));
+                    unless_interrupted(tokio::time::sleep(JOINS_EVERY).map(Ok)).await?;
+                }
                 ending => return ending,
             }
-            plan = unless_interrupted(direction::join_again(&source, &target)).await?;
         }
     }
 }

@@ -105,7 +105,7 @@ impl Worker {
         let began_unix_ms = self.save().await?;
         let seen = BoundPoint { span: span.clone(), point: ticket.clone() };
         let replaces = if link.overwrites { Some(seen.clone()) } else { self.part.shared.clone() };
-        let permission = &Permission { prefix: link.plan.prefix.clone(), seen, replaces, version: None };
+        let permission = &Permission { prefix: link.plan.prefix.clone(), seen, replaces, version: None, id: None };
 
         let (mut changes, forgotten) = listing::changes(&link.source, &span, self.part.source_point.as_deref()).await?;
         if forgotten != Forgotten::Nothing {

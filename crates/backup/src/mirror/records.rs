@@ -1,15 +1,21 @@
 //! Copies the S3 buckets that the prefix's keys may be in, and the rules within it. One that was made or changed at the target is left alone.
 
-use super::link::{Link, Site};
+use super::{
+    link::{Link, Site},
+    listing,
+};
+use crate::span::Span;
 use anyhow::{Context, Result};
-use oncekv_api::mirror::{BUCKETS, Content, RULES, Records, SwapRecord, keys_of_record};
+use oncekv_api::mirror::{BUCKETS, Content, Notes, RULES, Records, SwapRecord, keys_of_record};
 use oncekv_client::{Error, Method};
 use oncekv_command::output::warn;
+use oncekv_types::PrefixRules;
+use serde::Deserialize;
 use serde_json::Value;
 use std::{
-    collections::{BTreeMap, BTreeSet, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     convert::Infallible,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 const PATH: &str = "/v1/mirror/records";
@@ -18,6 +24,8 @@ const COPIES_EVERY: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub struct Copier {
     warned: HashSet<String>,
+    /// For each prefix whose rule waits: that rule's digest, and when it was first read.
+    waiting: HashMap<String, (Option<u64>, Instant)>,
 }
 
 /// Two buckets that differ only in their dates count as one.
@@ -29,6 +37,11 @@ fn digest(record: &Value) -> u64 {
 /// The name under which a record is noted before it is written. Several processes may each have one under way.
 fn intent(id: &str, digest: u64) -> String {
     format!("next/{digest:x}/{id}")
+}
+
+/// The target refuses any that are malformed.
+fn rules(record: Option<&Value>) -> PrefixRules {
+    record.and_then(|record| PrefixRules::deserialize(record).ok()).unwrap_or_default()
 }
 
 async fn registries(site: &Site) -> Result<Records> {
@@ -49,7 +62,24 @@ impl Copier {
         }
     }
 
+    /// A rule that deletes would take those too. Only a whole pass since the rule was read shows that there are none, as `recover` may
+    /// have brought it back.
+    async fn may_have_conflicts(&mut self, link: &Link, notes: &Notes, keys: &str, waited: Duration) -> Result<bool> {
+        if link.overwrites || !listing::has_keys(&link.target, link.target.client.scan(keys)).await? {
+            return Ok(false);
+        }
+        let has_some = |span: &Span| span.contains(keys) || span.start.starts_with(keys);
+        let progress = notes.progress_of(has_some).expect("it has a plan");
+        if progress.conflicts > 0 {
+            self.warn_once(format!(
+                "The rule for {keys:?} waits until the conflicts are settled, as it might delete them"
+            ));
+        }
+        Ok(progress.conflicts > 0 || progress.parts_comparing > 0 || progress.lag_seconds >= waited.as_secs_f64())
+    }
+
     pub async fn copy(&mut self, link: &Link) -> Result<()> {
+        let began = Instant::now();
         // The source comes last, so that a record is only ever swapped for a later one.
         let (notes, target) = (link.target.notes().await?, registries(&link.target).await?);
         let source = registries(&link.source).await?;
@@ -59,6 +89,7 @@ impl Copier {
         let (before, noted) = notes.records().unzip();
         let (mut before, mut noted) = (before.cloned().unwrap_or_default(), noted.cloned());
         let (mut copied, prefix) = (before.clone(), &link.plan.prefix);
+        let waited = std::mem::take(&mut self.waiting);
         // In this order, no bucket is ever without its versioning.
         for registry in [RULES, BUCKETS] {
             for name in BTreeSet::from_iter(source[registry].keys().chain(target[registry].keys())) {
@@ -75,7 +106,16 @@ impl Copier {
                         ));
                         continue;
                     }
-                    if old.is_some_and(|old| copied.get(&id) != Some(&old) && !copied.contains_key(&intent(&id, old))) {
+                    let is_own = |registry: &str, name: &str| {
+                        let (id, record) = (format!("{registry}/{name}"), target[registry].get(name).map(digest));
+                        record.is_some_and(|it| copied.get(&id) != Some(&it) && !copied.contains_key(&intent(&id, it)))
+                            && record != source[registry].get(name).map(digest)
+                    };
+                    let [old_rules, new_rules] =
+                        [&from, &to].map(|it| rules(it.as_ref().filter(|_| registry == RULES)));
+                    if is_own(registry, name)
+                        || (new_rules.bucket.is_some() && is_own(BUCKETS, name.trim_end_matches('/')))
+                    {
                         self.warn_once(format!(
                             "Conflict: the target keeps {name:?} among its {registry}, as it was set there"
                         ));
@@ -83,8 +123,14 @@ impl Copier {
                     }
                     let is_in_use = registry == BUCKETS
                         && to.is_none()
-                        && super::listing::has_keys(&link.target, link.target.client.scan(&keys)).await?;
-                    if is_in_use {
+                        && listing::has_keys(&link.target, link.target.client.scan(&keys)).await?;
+                    let since = waited.get(&keys).filter(|it| it.0 == new).map_or_else(Instant::now, |it| it.1);
+                    if new_rules.may_delete_before(&old_rules)
+                        && self.may_have_conflicts(link, &notes, &keys, began - since).await?
+                    {
+                        self.waiting.insert(keys.clone(), (new, since));
+                    }
+                    if is_in_use || self.waiting.contains_key(&keys) {
                         continue;
                     }
                     // Or after a crash the record would seem to have been set at the target.

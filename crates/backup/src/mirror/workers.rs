@@ -8,9 +8,9 @@ use super::{
     link::Link,
     pass::{Order, Worker, is_fatal},
     records,
+    routes::Routes,
 };
-use crate::{plan, span::Span};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use oncekv_api::mirror::{Content, Noted, Notes, Progress};
 use oncekv_command::{
     connect::Cluster,
@@ -49,24 +49,6 @@ pub struct Process<'a> {
     first_passes: Option<HashMap<String, u64>>,
 }
 
-struct Routes {
-    read_at: Instant,
-    /// Of the source's ranges, in order.
-    starts: Vec<String>,
-    nodes: usize,
-}
-
-impl Routes {
-    /// That gives two to four parts for each node.
-    fn split_key(&self, span: &Span) -> Option<String> {
-        let inner = Vec::from_iter(self.starts.iter().filter(|start| **start != span.start && span.contains(start)));
-        inner
-            .get(inner.len() / 2)
-            .filter(|_| (inner.len() + 1) * 2 * self.nodes > self.starts.len())
-            .map(|&key| key.clone())
-    }
-}
-
 impl<'a> Process<'a> {
     pub fn new(link: Link, output: &'a Cluster, runs_once: bool) -> Self {
         let (workers, orders, heartbeat, gaps, routes, reported_at) = Default::default();
@@ -88,7 +70,11 @@ impl<'a> Process<'a> {
             let leaving = link.target.delete_note(Content::Worker(link.id.clone()), noted);
             let _or_the_others_wait = tokio::time::timeout(PATIENCE, leaving).await;
         }
-        result
+        match result {
+            // A rule may have waited for the comparison.
+            Ok(()) if runs_once => records.copy(&link).await,
+            result => result,
+        }
     }
 
     async fn work(&mut self) -> Result<()> {
@@ -166,15 +152,7 @@ impl<'a> Process<'a> {
 
     async fn read_routes(&mut self) -> Result<()> {
         if self.routes.as_ref().is_none_or(|routes| routes.read_at.elapsed() > ROUTES_EVERY) {
-            let source = &self.link.source;
-            let hints = plan::routes(&source.client, &source.prefix).await.context(source.name)?;
-            let ranges = plan::ranges(hints.routes, &source.prefix)?;
-            let nodes = ranges.iter().flat_map(|range| &range.nodes).collect::<HashSet<_>>().len();
-            self.routes = Some(Routes {
-                read_at: Instant::now(),
-                starts: ranges.into_iter().map(|it| it.span.start).collect(),
-                nodes,
-            });
+            self.routes = Some(Routes::read(&self.link.source).await?);
         }
         Ok(())
     }

@@ -182,6 +182,73 @@ fn rules_follow_the_source_s_and_a_value_expires_at_the_target_after_a_switch() 
     until("it has expired", || values(&target, ["brief"]) == ["-"]);
 }
 
+/// Whether each version of each key is the null one, and the first version of those that aren't.
+fn ids(site: &Cluster, query: &str) -> Vec<Option<String>> {
+    let scan = site.node(1).get(&format!("/v1/scan?modified_given=true&{query}"));
+    let records = scan.text().lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let id = |record: Value| record["id"].as_str().filter(|id| !id.starts_with(oncekv_api::NULL_ID)).map(String::from);
+    records.filter(|record| record["key"].is_string()).map(id).collect()
+}
+
+#[test]
+fn a_value_keeps_its_id_whatever_rule_the_target_has_when_it_arrives() {
+    let [source, target] = sites();
+    let (node, large) = (source.node(1), words(2_300_000));
+    put(&source, "later/k", "from before the rule");
+    node.put("later/large", &large);
+    source.run("rule set earlier/ --history").text();
+    node.put("earlier/large", &large);
+    put(&source, "earlier/back earlier/k", "first");
+    let undone = node.put("earlier/back", "undone");
+    let path = format!("{}?version={}", kv("earlier/back"), undone.trim_matches('"'));
+    assert_eq!(node.send("DELETE", &path, &[], b"").status, 204);
+    source.run("rule remove earlier/").text();
+    source.run("rule set later/ --history").text();
+    mirror(&source, &target, "--once").text();
+    assert_eq!(Vec::from_iter(ids(&source, "").iter().map(Option::is_some)), [true, true, true, false, false]);
+    assert_eq!(ids(&target, ""), ids(&source, ""));
+    target.run("verify").text();
+}
+
+#[test]
+fn a_rule_that_only_the_target_has_keeps_each_former_value_under_an_id() {
+    let [source, target] = sites();
+    target.run("rule set k --history").text();
+    let [first, second, _] = ["first", "second", "third"].map(|value| {
+        let version = source.node(1).put("k", value);
+        mirror(&source, &target, "--once").text();
+        Some(version.trim_matches('"').to_owned())
+    });
+    assert_eq!(ids(&target, "versions=true"), [None, second, first]);
+}
+
+#[test]
+fn a_rule_that_deletes_is_copied_only_once_the_target_has_no_value_of_its_own_there() {
+    let [source, target] = sites();
+    let rules = |site: &Cluster| site.node(1).get("/v1/rules").json();
+    let none = rules(&target);
+    source.run("rule set logs/ --expire 1s").text();
+    put(&target, "logs/own", "own");
+    mirror(&source, &target, "--once").fails_with("1 conflicting value");
+    mirror(&source, &target, "--once").fails_with("waits until the conflicts are settled");
+    assert_eq!((rules(&target), values(&target, ["logs/own"])), (none, ["own".into()]));
+    remove(&target, "logs/own");
+    put(&source, "logs/other", "copied");
+    mirror(&source, &target, "--once").text();
+    assert_eq!(rules(&target), rules(&source));
+}
+
+#[test]
+fn a_mirror_that_starts_while_its_source_is_down_waits_for_it() {
+    let [mut source, target] = sites();
+    put(&source, "a", "first");
+    source.stop();
+    let _running = Running::start(&source, &target, "mirror.log");
+    until("it has given up on a request", || source.read("mirror.err").contains("the source"));
+    source.try_start("--nodes 1").unwrap();
+    until("the key arrives", || values(&target, ["a"]) == ["first"]);
+}
+
 /// Runs the commands in that section of the manual.
 fn follow_manual(heading: &str, east: &Cluster, west: &Cluster) {
     let section = include_str!("../../../../docs/mirror.md").split_once(&format!("# {heading}\n")).unwrap().1;
@@ -365,12 +432,16 @@ fn a_key_that_is_deleted_between_its_listing_and_its_read_is_deleted_in_that_sam
     assert_eq!(told.recv().unwrap(), 404);
 }
 
+fn fill_several_ranges(source: &Cluster) {
+    source.run("bench --size 40KB --load 8MB --steady 0 --prefix b/ --keep").text();
+    source.until_status("there are several ranges", |status| status["ranges"].as_u64() > Some(4));
+}
+
 #[test]
 fn processes_share_the_parts_as_the_source_grows_and_take_over_from_one_that_dies() {
     let [source, target] = [(); 2].map(|()| Cluster::start("--nodes 1 --set range.max_size=1MiB"));
     mirror(&source, &target, "--once").text();
-    source.run("bench --size 40KB --load 8MB --steady 0 --prefix b/ --keep").text();
-    source.until_status("there are several ranges", |status| status["ranges"].as_u64() > Some(4));
+    fill_several_ranges(&source);
     let logs = ["one.log", "other.log"];
     let [one, _other] = logs.map(|log| Running::start(&source, &target, log));
     until("each has a part", || logs.iter().all(|log| last_report(&source, log)["own_parts"].as_u64() > Some(0)));
@@ -393,10 +464,20 @@ fn a_date_whose_milliseconds_would_mark_it_as_shared_in_format_4_stays_unshared(
 }
 
 #[test]
+fn a_new_mirror_of_several_ranges_begins_with_several_parts() {
+    let (source, target) = (Cluster::start("--nodes 1 --set range.max_size=1MiB"), Cluster::start("--nodes 1"));
+    fill_several_ranges(&source);
+    let ran = mirror(&source, &target, "--once");
+    let first: Value = serde_json::from_str(ran.text().lines().next().unwrap()).unwrap();
+    assert!(first["parts"].as_u64() > Some(1) && first["keys"] == 0, "{first}");
+    assert_equal(&source, &target);
+}
+
+#[test]
 fn a_split_that_has_noted_only_its_lower_half_makes_no_conflicts() {
     let [source, target] = [(); 2].map(|()| Cluster::start("--nodes 1 --set range.max_size=1MiB"));
-    source.run("bench --size 40KB --load 8MB --steady 0 --prefix b/ --keep").text();
-    source.until_status("there are several ranges", |status| status["ranges"].as_u64() > Some(4));
+    mirror(&source, &target, "--once").text();
+    fill_several_ranges(&source);
     let (agent, url) = (
         ureq::Agent::config_builder().proxy(None).build().new_agent(),
         format!("http://127.0.0.1:{}/v1/mirror?prefix=", target.port),
@@ -463,6 +544,23 @@ fn what_recover_takes_from_the_source_stays_at_the_target() {
     put(&source, "a new", "put back");
     mirror(&source, &target, "--once").text();
     assert_eq!(source.run("ls --json").text(), target.run("ls --json").text());
+}
+
+#[test]
+fn a_rule_that_recover_brings_back_at_the_source_takes_no_last_copy_from_the_target() {
+    let (source, target) = (Cluster::start("--set repair.after=1s"), Cluster::start("--nodes 1"));
+    let rules = |site: &Cluster| site.node(1).get("/v1/rules").json();
+    source.run("rule set new --expire 1s").text();
+    let _survivor = lose_writes(&source, || {
+        let second = format!("--endpoint http://127.0.0.1:{}", source.node(2).port);
+        until("the rule is changed", || source.run(&format!("rule set new --expire 9d {second}")).ok);
+        source.pipe(b"lost", &format!("put new {second}")).text();
+        mirror(&source, &target, &format!("--once {second}")).text();
+    });
+    let before = rules(&target);
+    mirror(&source, &target, "--once").fails_with("1 conflicting value");
+    assert_ne!(rules(&source), before);
+    assert_eq!((rules(&target), values(&target, ["new"])), (before, ["lost".into()]));
 }
 
 #[test]

@@ -59,7 +59,7 @@ impl Api {
         call.grant.require_span(Role::ReadWrite, &keys)?;
         call.caller().remark(format!("{registry} {name}"));
         let is_swapped = match &registry[..] {
-            BUCKETS => self.buckets.swap(call.service.clone(), &name, from, to).await?,
+            BUCKETS => self.buckets.swap(&call.grant, call.service.clone(), &name, from, to).await?,
             RULES => self.access.swap_rules(&call.grant, &name, from, to).await?,
             _ => return Err(Failure::bad("bad_body", "there is no such registry")),
         };

@@ -18,7 +18,7 @@ use oncekv_gate::{Upload, WRITE_BYTES};
 use oncekv_service::{Answer, Request, Response};
 use oncekv_types::{
     Change, Condition, Error, Item, Key, MAX_VALUE_BYTES, MirrorChange, MirrorRefusal, Outcome, Point, Span, Stamped,
-    StoredKey, Ticket, Write,
+    StoredKey, Ticket, Version, VersionInfo, Write,
 };
 
 /// The end of the year 9999, after which a date can't be written.
@@ -39,7 +39,8 @@ struct Tickets {
     span: Span,
     seen: Point,
     replaces: Option<Point>,
-    version: Option<String>,
+    version: Option<Version>,
+    id: Option<Version>,
 }
 
 impl Tickets {
@@ -76,7 +77,8 @@ impl Api {
         let text = receive::text(&call.head.headers, HEADER)?.and_then(|text| oncekv_api::decode_text(text).ok());
         let permission = text.and_then(|text| serde_json::from_str(&text).ok());
         let bad = || Failure::bad("bad_header", format!("{HEADER} is not as `oncekv mirror` writes it"));
-        let Permission { prefix, seen, replaces, version } = permission.ok_or_else(bad)?;
+        let Permission { prefix, seen, replaces, version, id } = permission.ok_or_else(bad)?;
+        let parse = |text: Option<String>| text.map(|text| text.parse().map_err(|_| bad())).transpose();
         let decode = |BoundPoint { span, point }| {
             let span = query::span_of(&prefix, &span.start, &span.end);
             Scope::new(self.service.cluster_id(), &span).decode(&point).map(|point| (span, point))
@@ -86,7 +88,7 @@ impl Api {
         if replaces.as_ref().is_some_and(|(wider, _)| !wider.covers(&span)) {
             return Err(bad());
         }
-        Ok(Tickets { span, seen, replaces: replaces.map(|(_, point)| point), version })
+        Ok(Tickets { span, seen, replaces: replaces.map(|(_, point)| point), version: parse(version)?, id: parse(id)? })
     }
 
     pub(super) async fn read_stored(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
@@ -140,8 +142,9 @@ impl Api {
     pub(crate) async fn put_mirrored(&self, call: &Call, path: &str, upload: Upload) -> Result<Reply, Failure> {
         self.needs_format_5("a mirror")?;
         let (tickets, key, headers) = (self.tickets(call)?, kv::deletion(call, path)?.key, &call.head.headers);
-        let version = tickets.version.as_ref().and_then(|text| text.parse().ok());
-        let (version, date) = version
+        let named = |id| VersionInfo { is_named: true, first_version: Some(id), ..VersionInfo::default() }.into();
+        let (version, date) = tickets
+            .version
             .zip(kv::given_date(headers, self.gate.format())?)
             .ok_or_else(|| Failure::bad("bad_header", "a mirror's put has a version and a date"))?;
         let (large, attributes) = (self.large(call), kv::attributes(headers, None)?);
@@ -155,7 +158,7 @@ impl Api {
                 form: Default::default(),
                 tail: None,
                 stamped: Some(Stamped { shares_date: date.is_shared, ..Stamped::default() }),
-                versioning: None,
+                versioning: tickets.id.map(named),
             });
             let (code, message) = match large
                 .write(tickets.write(key, |ticket| MirrorChange { item, blob, guard, ticket })?)

@@ -28,6 +28,7 @@ impl Exported for NoBuckets {
 
     fn swap<'a>(
         &'a self,
+        _: &'a oncekv_access::Grant,
         _: Arc<dyn Service>,
         _: &'a str,
         _: Option<serde_json::Value>,

@@ -139,6 +139,9 @@ pub struct Keeping {
     /// The kept version whose id the new one takes.
     #[n(5)]
     pub erases: Option<Key>,
+    /// A mirror's null version takes that id from the old value, which gets one of its own. No batch does, so it is never stored.
+    #[cbor(skip)]
+    pub names_old: bool,
 }
 
 impl Replacement<'_> {
@@ -173,7 +176,15 @@ impl Replacement<'_> {
             ..VersionInfo::default()
         };
         let marker = marker.filter(|_| keep.leaves_marker());
-        let keeping = Keeping { keeps_old, keeps_all: period(unix_ms).is_none(), next, marker, unix_ms, erases };
+        let keeping = Keeping {
+            keeps_old,
+            keeps_all: period(unix_ms).is_none(),
+            next,
+            marker,
+            unix_ms,
+            erases,
+            names_old: false,
+        };
         Ok(range.covers(&key.history()).then_some(keeping))
     }
 }
@@ -183,6 +194,7 @@ impl Keeping {
     pub fn kept(&self, old: &Item, new: Option<&Item>, stamp: Stamp) -> Option<Item> {
         let is_shared = |blob: &_| self.keeps_all && new.is_some_and(|new| new.blobs().any(|other| other == *blob));
         let versioning = VersionInfo {
+            is_named: self.names_old || old.versioning().is_named,
             most_older: self.next.most_older.saturating_sub(1),
             shared_bytes: old.blobs().filter(is_shared).map(|blob| blob.fingerprint.size_bytes).sum(),
             replaced_unix_ms: Some(self.unix_ms),

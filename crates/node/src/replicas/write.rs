@@ -124,9 +124,10 @@ impl Applying<'_> {
                 (*keep, &write.searched.take().map(|it| *it).unwrap_or_default()),
                 new.is_none().then_some(version),
             )?;
-            if keeping.is_none() {
+            let Some(keeping) = &mut keeping else {
                 return Ok(self.refuse(place, Fate::Refused(Error::TooManyVersions)));
-            }
+            };
+            keeping.names_old = write.mirror.is_some() && !keeping.next.is_named;
         }
         let Some(mut item) = new else {
             match &keeping {

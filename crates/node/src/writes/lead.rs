@@ -111,7 +111,7 @@ impl Leader {
 
     async fn propose(self: &Arc<Self>, attempt: Box<Attempt>) -> Served<Outcome> {
         let Attempt { range, term, version, write, waited_ms, expiry, caller, encoding } = *attempt;
-        let Write { key, change, condition, idempotency_key, permit, options, brief, keep } = write;
+        let Write { key, change, condition, idempotency_key, permit, options, brief, mut keep } = write;
         // Earlier tries count towards a write's wait, but it still gets some time here.
         let waited = Duration::from_millis(waited_ms.into()).min(WAIT_AT_MOST / 2);
         let since = Moment(self.cx.now().0.saturating_sub(waited));
@@ -159,10 +159,6 @@ impl Leader {
         let (mut dated, mut mirror) = (None, None);
         let changes_nothing = matches!(change, Change::Nothing);
         let erases = if let Change::Erase(id) = change { Some(id) } else { None };
-        let searched = match erases.or_else(|| keep.as_ref()?.given_id()) {
-            Some(id) => Some(Box::pin(self.search(&key, id)).await?.into()),
-            None => None,
-        };
         let (put, blob) = match change {
             Change::Put { value, attributes, modified_unix_ms, .. } => {
                 let fingerprint = encoding.as_ref().map_or(value.fingerprint(), |it| it.fingerprint);
@@ -180,12 +176,16 @@ impl Leader {
             }
             Change::Mirror(change) => match Box::pin(self.plan_mirroring(range, &key, version, *change)).await? {
                 Ok(mirroring) => {
-                    mirror = Some(mirroring.command.into());
+                    (mirror, keep) = (Some(mirroring.command.into()), mirroring.keep.map(Box::new));
                     mirroring.put.unzip()
                 }
                 Err(outcome) => return Ok(outcome),
             },
             Change::Delete | Change::Erase(_) | Change::Nothing | Change::Patch(_) | Change::Batch(_) => (None, None),
+        };
+        let searched = match erases.or_else(|| keep.as_ref()?.given_id()) {
+            Some(id) => Some(Box::pin(self.search(&key, id)).await?.into()),
+            None => None,
         };
         let command = WriteCommand {
             key,

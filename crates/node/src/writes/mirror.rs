@@ -8,13 +8,15 @@ use bytes::Bytes;
 use oncekv_codec::Encoded;
 use oncekv_replication::{MirrorCommand, Put};
 use oncekv_types::{
-    Base, Form, GivenDate, Item, Key, MirrorChange, MirrorRefusal, Mirrored, Outcome, RangeId, Value, Version,
+    Base, Form, GivenDate, Item, Keep, Key, MirrorChange, MirrorRefusal, Mirrored, Outcome, RangeId, Value, Version,
+    VersionId,
 };
 
 /// What is proposed for a change.
 pub(super) struct Mirroring {
     pub command: MirrorCommand,
     pub put: Option<(Put, Value)>,
+    pub keep: Option<Keep>,
 }
 
 struct HeldBase {
@@ -33,7 +35,7 @@ impl Leader {
         MirrorChange { item, blob, ticket, .. }: MirrorChange,
     ) -> Served<Result<Mirroring, Outcome>> {
         let Some(item) = item else {
-            return Ok(Ok(Mirroring { command: MirrorCommand { ticket, stores: None }, put: None }));
+            return Ok(Ok(Mirroring { command: MirrorCommand { ticket, stores: None }, put: None, keep: None }));
         };
         if self.has_expired_here(key, &item)? {
             return Ok(Err(Outcome::Unchanged));
@@ -59,9 +61,10 @@ impl Leader {
             self.replace_cached_base(key, id, &blob)?;
         }
         let date = Some(GivenDate { unix_ms: item.modified_unix_ms, is_shared: item.shares_date() });
+        let keep = Some(keep_with_id_of(&item, self.cx.env(|env| env.keep(key))));
         let put = Put { fingerprint, date, attributes: item.attributes, form };
         let command = MirrorCommand { ticket, stores: Some((item.version, mirrored)) };
-        Ok(Ok(Mirroring { command, put: Some((put, blob)) }))
+        Ok(Ok(Mirroring { command, put: Some((put, blob)), keep }))
     }
 
     /// Or the mirror would bring it back again and again, until it has expired at the source too.
@@ -105,6 +108,15 @@ impl Leader {
         let has_spread = self.cx.env(|env| env.settings.compression.deltas)
             && (record.item.keeps_earlier() || self.encoder.spreads(range, name).await);
         Ok(blob.map(|blob| HeldBase { base, blob, has_spread }))
+    }
+}
+
+/// The target's rule says how much is kept. It may not be the one that the item was written under, and so doesn't decide its id.
+fn keep_with_id_of(item: &Item, rule: Option<Keep>) -> Keep {
+    let every_s = Some(Keep::ENDLESS_S);
+    match item.id() {
+        VersionId::Named(id) => Keep { every_s, is_suspended: false, restores: (id != item.version).then_some(id) },
+        VersionId::Null => rule.filter(|rule| rule.is_suspended).unwrap_or_else(Keep::unversioned),
     }
 }
 

@@ -3,7 +3,7 @@
 
 use crate::catalog::{self, BucketRecord, Catalog, MAX_BUCKETS, MAX_BYTES_WITH_RULES};
 use futures_util::future::BoxFuture;
-use oncekv_access::{AccessError, Exported, Records};
+use oncekv_access::{AccessError, Exported, Grant, Records, Role};
 use oncekv_service::Service;
 use serde::de::{self, Deserializer as _, MapAccess};
 use serde_json::{
@@ -43,6 +43,7 @@ impl Exported for Catalog {
 
     fn swap<'a>(
         &'a self,
+        caller: &'a Grant,
         through: Arc<dyn Service>,
         name: &'a str,
         from: Option<Value>,
@@ -56,8 +57,14 @@ impl Exported for Catalog {
                 if !has(present.get(name), &from) {
                     return Ok(());
                 }
-                present.remove(name);
-                add_missing(present, &added).map(drop)
+                let ruled = |record: &BucketRecord| record.has_rules.then_some(record.created_unix_ms);
+                let before = present.remove(name).as_ref().and_then(ruled);
+                add_missing(present, &added)?;
+                // Parting a bucket from its rules ends its versioning.
+                if before.is_some() && before != present.get(name).and_then(ruled) {
+                    caller.require(Role::Admin)?;
+                }
+                Ok::<_, AccessError>(())
             };
             self.through(through).edit(None, swap).await?;
             Ok(has(self.cached(name).as_ref(), &to))
