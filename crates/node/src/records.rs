@@ -13,7 +13,7 @@ use oncekv_storage::{
 use oncekv_types::{
     ClusterTime, Descriptor, Epoch, ForgottenFolders, NodeId, NodeInfo, RangeId, ReplicaId, Term, format,
 };
-use oncekv_wire::{DeletedDates, Progress, RangeState, Receipt};
+use oncekv_wire::{DeletedDates, IntactPart, Progress, RangeState, Receipt};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// No range has this id. Its ballot has the cluster's time for a term, so that earlier releases can pass over it.
@@ -28,6 +28,8 @@ enum Tag {
     /// Under the id 0: the latest date of any value that its replicas have had, and that of any deleted value or delete.
     /// Under 1: the dates of deleted values that are ahead, by key.
     LatestDate = b'd' as isize,
+    /// By range, from format 5 on: an [`IntactPart`], until its replica is complete again.
+    IntactPart = b'i' as isize,
     /// Under the id 0: any number, if the index has lately lost receipts.
     ReceiptsLost = b'l' as isize,
     /// Under the id 0: the cluster's time as the checkpoint began.
@@ -198,6 +200,17 @@ pub fn save_has_lost_receipts(store: &mut Store, has_lost: bool) {
     }
 }
 
+pub fn intact_part(view: &View, range: RangeId) -> Result<Option<IntactPart>> {
+    view.row(NodeTable::State, &Tag::IntactPart.key(range.0))
+}
+
+pub fn save_intact_part(store: &mut Store, range: RangeId, part: Option<&IntactPart>) {
+    match part {
+        Some(part) => store.put_row(NodeTable::State, &Tag::IntactPart.key(range.0), part),
+        None => store.delete_row(NodeTable::State, &Tag::IntactPart.key(range.0)),
+    }
+}
+
 pub fn load_recovered(view: &View) -> Result<Vec<Descriptor>> {
     Tag::Recovered.load(view)
 }
@@ -256,6 +269,7 @@ pub fn save_replica(store: &mut Store, replica: &SavedReplica) {
 
 pub fn remove_replica(store: &mut Store, range: RangeId) {
     store.delete_row(NodeTable::State, &Tag::Replica.key(range.0));
+    save_intact_part(store, range, None);
 }
 
 pub fn save_least_replica(store: &mut Store, range: RangeId, least_next: ReplicaId) {

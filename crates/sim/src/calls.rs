@@ -52,7 +52,7 @@ impl Cluster {
         self.calls.made += 1;
         let id = self.calls.made;
         tracing::debug!("request {id} to n{node}: {request:?}");
-        self.versions.ledger.on_sent(&request, self.now);
+        self.versions.on_sent(&request, self.now);
         match self.life(node) {
             Some(life) => {
                 let now = self.now;

@@ -285,6 +285,7 @@ impl Cluster {
                 cluster.get(node, &key).map_err(|error| format!("a get of {key} got {error:?}"))
             });
         }
+        self.versions.on_recovered(self.now);
         let changed = self.record.accept(before, losses, named);
         self.coverage.add("operator: a key lost its last write", changed);
     }

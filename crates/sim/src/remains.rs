@@ -1,6 +1,7 @@
 //! Random runs in which every node's index loses other rows, under clocks that disagree, and `recover` merges them.
 //!
-//! One node may be behind. Each key's last value is intact somewhere, and none is ever deleted. So nothing may be lost, which the history's check shows.
+//! One node may be behind. Each key's last rows are intact somewhere. So nothing may be lost or come back, which the checks of
+//! the history and of kept versions show.
 
 use crate::{Cluster, Load, faults, secs};
 use oncekv_storage::disk::LostSpan;
@@ -9,6 +10,7 @@ use oncekv_types::{Key, Space};
 impl Cluster {
     pub(crate) fn suffer_index_losses(&mut self) {
         self.coverage.hit("run: every index loses rows");
+        self.versions.recovery_loses_nothing = true;
         self.wait_until_healthy();
         self.write_under_other_clocks();
         self.settle();
@@ -46,9 +48,14 @@ impl Cluster {
 
     fn write_under_other_clocks(&mut self) {
         self.nodes().for_each(|node| faults::jump_clock(self, node));
-        let keys = 0..self.shape.keys;
-        self.set_load(Some(Load { keys, delete_percent: 0, value_bytes: 8..5000, ..Load::default() }));
-        self.sleep(secs(3));
+        // In format 4, a lagging copy brings deleted keys back.
+        let is_stamped = self.nodes().all(|node| !self.machines[node].is_up() || self.gives_points(node));
+        let delete_percent = if is_stamped { Load::default().delete_percent } else { 0 };
+        // The first folder keeps versions, and only long histories have any destroyed.
+        for keys in [0..self.shape.keys, 0..self.shape.keys.min(8)] {
+            self.set_load(Some(Load { keys, delete_percent, value_bytes: 8..5000, ..Load::default() }));
+            self.sleep(secs(3));
+        }
         self.set_load(None);
         self.wait_for_all_calls();
         // Until the followers that are up have heard of the last commit.

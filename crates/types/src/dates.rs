@@ -178,7 +178,7 @@ impl Item {
             own.ahead_unix_s = NonZeroU64::new(std::mem::take(&mut own.dated_unix_s));
         }
         let past = self.stamped.unwrap_or_default().past.and(own);
-        Tombstone { stamp, modified_unix_ms: self.modified_unix_ms, past, identity: None }
+        Tombstone { stamp, modified_unix_ms: self.modified_unix_ms, past, ..Tombstone::default() }
     }
 
     /// A checksum of its value, attributes and date. `None` if that date doesn't hold for it.

@@ -40,6 +40,9 @@ pub struct Tombstone {
     /// Its [identity](crate::Item::identity), by which a restore of that very value is known.
     #[n(3)]
     pub identity: Option<u64>,
+    /// A replay on a damaged index has left it, and the delete may have been refused elsewhere.
+    #[cbor(n(4), default, skip_if = "is_default")]
+    pub is_guess: bool,
 }
 
 /// What a leader adds to each entry, so that applying it needs no clock.

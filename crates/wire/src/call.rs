@@ -386,6 +386,9 @@ pub enum Reply {
         /// For [`Op::ListRemains`]: as in [`Reply::Source`].
         #[n(4)]
         deleted: Option<DeletedDates>,
+        /// For [`Op::ListRemains`]: those of the callee's replicas in the span.
+        #[n(5)]
+        intact: Option<Vec<crate::IntactPart>>,
     },
     #[n(7)]
     Rows {

@@ -8,6 +8,7 @@ mod call;
 mod frame;
 mod group;
 mod incarnation;
+mod intact;
 mod queues;
 mod rows;
 
@@ -16,6 +17,7 @@ pub use call::*;
 pub use frame::*;
 pub use group::*;
 pub use incarnation::*;
+pub use intact::{IntactPart, Suspects};
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_service::{Request, Response};
 use oncekv_types::{BootId, Change, ClusterTime, Epoch, NodeId, Route, ScanEntry, Unique, Value};

@@ -103,13 +103,14 @@ async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Optio
             cx.tick().await;
         }
         remains.set_receipts_aside(cx.env(|env| lost_receipts::caveats(env, &lost.span))?);
+        note_own_absences(cx, &lost.span, latest, &mut remains).await?;
         // Going on without a member that the operator counts on would give up what only it has.
         for &member in &sources {
             survive(gather_other_rows(cx, repair, member, &lost.span, &mut remains).await)?
                 .ok_or(Error::Unavailable)?;
         }
         for &member in &sources {
-            match survive(gather(cx, repair, member, &lost.span, &mut remains).await)? {
+            match survive(gather(cx, repair, member, &lost.span, latest, &mut remains).await)? {
                 Some(Stored::All) => {}
                 Some(Stored::NotAll) => return Err(Error::NoSpace.into()),
                 None => return Err(Error::Unavailable.into()),
@@ -241,16 +242,33 @@ async fn gather_other_rows(
     Ok(())
 }
 
+/// This comes first. A row that was adopted would hide its absence here from the next try, should this one fail.
+async fn note_own_absences(cx: &Cx, span: &Span, latest: Generation, remains: &mut Remains) -> Served<()> {
+    let mut from = Some(span.start.clone());
+    while let Some(start) = from {
+        let page = list_remains(cx, span.from(&start)).await?;
+        remains.absences.add_page(cx.env(|env| env.id), span.from(&start), latest, &page);
+        let Reply::Items { next, .. } = page else { unreachable!("it has listed {page:?}") };
+        from = next;
+    }
+    Ok(())
+}
+
 /// Incomplete copies may each lack different keys. This takes from a member's whatever is missing or older here.
-async fn gather(cx: &Cx, repair: &ValueRepair, member: NodeId, span: &Span, remains: &mut Remains) -> Served<Stored> {
+async fn gather(
+    cx: &Cx,
+    repair: &ValueRepair,
+    member: NodeId,
+    span: &Span,
+    latest: Generation,
+    remains: &mut Remains,
+) -> Served<Stored> {
     let still_wanted = || cx.with(|replicas, _| (!has_complete_copy(replicas, span)).then_some(()).ok_or(Fail::Lost));
     let mut from = Some(span.start.clone());
     while let Some(start) = from {
-        let Reply::Items { items, next, as_of, unreadable, deleted } =
-            repair.ask(member, Op::ListRemains(span.from(&start)), 0).await?
-        else {
-            return Err(Fail::Lost);
-        };
+        let page = repair.ask(member, Op::ListRemains(span.from(&start)), 0).await?;
+        remains.absences.add_page(member, span.from(&start), latest, &page);
+        let Reply::Items { items, next, as_of, unreadable, deleted, .. } = page else { return Err(Fail::Lost) };
         cx.env(|env| {
             items.iter().for_each(|(_, item)| past_dates::note_stored(env, item));
             past_dates::note_copy(env, span, deleted.filter(|_| start == span.start));
@@ -356,6 +374,7 @@ pub async fn list_remaining_rows(cx: &Cx, kind: RowKind, span: Span, from: Bytes
 /// Serves [`Op::ListRemains`].
 pub async fn list_remains(cx: &Cx, span: Span) -> Served<Reply> {
     let (view, limit) = cx.env(|env| (env.store.view().clone(), env.settings.step_keys));
+    let parts = cx.with(|replicas, _| replicas::suspects::intact_parts(replicas, &view, &span))?;
     let (records, next) = cx
         .read_index(&view, move |view: &View| page_of_items(view.items(&span), limit, |record| Some(&record.item)))
         .await?;
@@ -363,5 +382,12 @@ pub async fn list_remains(cx: &Cx, span: Span) -> Served<Reply> {
     let unreadable = unreadable.into_iter().map(|(key, record)| (key, record.item, record.as_of)).collect();
     let (items, as_of) = intact.into_iter().map(|(key, record)| ((key, record.item), record.as_of)).unzip();
     let deleted = cx.env(|env| env.past_dates.deleted());
-    Ok(Reply::Items { items, next, as_of: Some(as_of), unreadable: Some(unreadable), deleted })
+    Ok(Reply::Items {
+        items,
+        next,
+        as_of: Some(as_of),
+        unreadable: Some(unreadable),
+        deleted,
+        intact: (!parts.is_empty()).then_some(parts),
+    })
 }

@@ -155,6 +155,7 @@ impl Snapshots {
                     as_of: None,
                     unreadable: None,
                     deleted: None,
+                    intact: None,
                 })
             }
         };

@@ -1,7 +1,7 @@
 //! Recovery beyond the promises: makes one surviving replica the whole of its range.
 
 use super::{
-    apply,
+    absences, apply,
     count::Count,
     dirty, intents, other_logs,
     remains::{Remains, precedes},
@@ -48,6 +48,7 @@ pub fn refound(
     }
     let is_merged = !has_complete_copy(replicas, &lost.span);
     if is_merged {
+        remains.absences.drop_ended(env.store.writable(replicas.custody), &lost.span)?;
         remains.adopt_unreadable(replicas, env)?;
     }
     let (mut generation, mut term, mut last_index) = (latest, Term(1), LogIndex(0));
@@ -64,6 +65,8 @@ pub fn refound(
     }
     remains.adopt_receipts(env.store.writable(replicas.custody))?;
     if is_merged {
+        // The log here may be behind the other copies.
+        remains.absences.drop_ended(env.store.writable(replicas.custody), &lost.span)?;
         remains.name_outdated(env.store.view(), &lost.span)?;
     }
     // Those entries may have split or merged it. It still gets the span that the operator was shown.
@@ -81,7 +84,12 @@ pub fn refound(
     if replicas.get(lost.id).is_some() {
         replicas.remove(env, lost.id, if id == lost.id { replica } else { NEVER_AGAIN });
     }
+    let mixes_copies = is_merged || !remains.older.is_empty();
     give_up_missing_values(replicas, env, &lost.span, remains)?;
+    if mixes_copies {
+        let outdated = absences::mend_histories(env.store.writable(replicas.custody), &lost.span)?;
+        outdated.into_iter().for_each(|key| remains.note(key, Setback::Older));
+    }
     let members = vec![Member { node: env.id, replica, role: Role::Voter, born: env.store.epoch(), stand_in: None }];
     let state = RangeState {
         range: Descriptor { id, span: lost.span.clone(), generation, members },
@@ -162,6 +170,8 @@ fn apply_other_logs(replicas: &mut Replicas, env: &mut Env, range: RangeId, rema
     for (position, proposal) in std::mem::take(&mut remains.other_logs.0).into_values() {
         if let (Command::Write(write), Some(time)) = (&proposal.command, proposal.time)
             && other_logs::is_unchanged_since(env.store.view(), &write.key, horizon, Stamp::at(time.cluster))?
+            && remains.absences.deletes.get(&write.key) < Some(&Stamp::at(time.cluster))
+            && !remains.absences.is_gone_after(&write.key, range, position.index)
         {
             match write.batch {
                 None => unshown.push((position, write.clone(), proposal)),
@@ -205,7 +215,9 @@ fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, rem
             Command::Write(write) => {
                 let store = env.store.writable(replicas.custody);
                 let as_of = store.view().item(&write.key)?.and_then(|record| record.as_of);
-                if as_of.is_none_or(|as_of| precedes(as_of, entry)) {
+                if as_of.is_none_or(|as_of| precedes(as_of, entry))
+                    && !remains.absences.is_gone_after(&write.key, range, entry.index)
+                {
                     remains.drop_expired(store, write, entry)?;
                     !remains.did_nothing(write, proposal.id, entry)
                 } else {

@@ -24,15 +24,12 @@ impl Certainty {
         if loss.is_empty() {
             return Self { as_of, is_guess: false, may_be_repeat: false };
         }
-        let reads_item = write.condition != Condition::default()
-            || write.edit.is_some()
-            || write.mirror.is_some()
-            || write.erases.is_some();
         let may_be_repeat = write.idempotency_key.as_ref().is_some_and(|text| {
             let name = receipts::key(&write.key, text);
             loss.touches_rows(NodeTable::Receipts, &name, &[&name[..], &[0]].concat())
         });
-        let mut judged = write.batch.iter().flat_map(|batch| batch.keys()).chain(reads_item.then_some(&write.key));
+        let mut judged =
+            write.batch.iter().flat_map(|batch| batch.keys()).chain(reads_item(write).then_some(&write.key));
         Self { as_of, is_guess: judged.any(|key| loss.touches_item(key)), may_be_repeat }
     }
 
@@ -49,4 +46,9 @@ impl Certainty {
         let origin = Origin { as_of: self.as_of, is_guess: self.is_guess || self.may_be_repeat };
         (!self.is_guess || outcome.took_effect()).then_some(origin)
     }
+}
+
+/// Whether its verdict depends on its own key's item.
+pub(super) fn reads_item(write: &WriteCommand) -> bool {
+    write.condition != Condition::default() || write.edit.is_some() || write.mirror.is_some() || write.erases.is_some()
 }

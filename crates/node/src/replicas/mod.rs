@@ -4,6 +4,7 @@
 //! Only this module changes keys. [`Replicas::serving`] is the way to a replica that may answer for one.
 //! What the layers above must hear of, they take from it as [`Notice`]s.
 
+mod absences;
 mod absent;
 mod apply;
 pub mod batches;
@@ -48,6 +49,7 @@ pub mod split;
 pub mod stalls;
 mod standing;
 pub mod steer;
+pub mod suspects;
 mod table;
 pub mod tick;
 pub mod tombstones;

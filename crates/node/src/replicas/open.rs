@@ -1,6 +1,6 @@
 //! The replicas that a node starts with: those on its disk, or a new cluster's first two.
 
-use super::{count::Count, replica::Phase, salvage, settle, table::Replicas};
+use super::{count::Count, replica::Phase, salvage, settle, suspects::Replay, table::Replicas};
 use crate::{
     Genesis,
     env::{Custody, Env},
@@ -27,6 +27,7 @@ pub fn load(env: &mut Env, custody: Custody) -> Result<Replicas> {
     env.store.writable(replicas.custody).warm_now(written)?;
     let mut saved = records::load_replicas(env.store.view())?;
     let touched = salvage::sift(env.store.writable(replicas.custody), &mut saved);
+    let replay = Replay::foresee(&env.store, &saved);
     for SavedReplica { id, state, complete, keys, bytes, stored_bytes, internal_keys, estimated, log_end } in saved {
         let range = state.range.id;
         if records::ballot(&env.store, range).is_some_and(|ballot| ballot.replica > id) {
@@ -50,7 +51,7 @@ pub fn load(env: &mut Env, custody: Custody) -> Result<Replicas> {
         }
     }
     settle::settle_dirty(&mut replicas, env)?;
-    salvage::finish(&mut replicas, env, &touched)?;
+    salvage::finish(&mut replicas, env, &touched, &replay)?;
     drop_stray_logs(&mut replicas, env)?;
     Ok(replicas)
 }

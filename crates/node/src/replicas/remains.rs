@@ -3,12 +3,14 @@
 //! Each key gets its latest item whose blobs some copy has. Edits leave a key's blobs as they are, so the item may come
 //! from one copy, and the blobs from another.
 //!
+//! A key or a kept version that a copy [knows to be gone](super::absences) gets none.
+//!
 //! A receipt that is a *guess* (see [`Origin`]) goes with the row that it made, and gives way to any copy's certain one.
 //!
 //! Invariant: an intact row gives way to an earlier one only if it is *refuted*: a certain receipt shows that its write did
 //! not store it. So every copy's receipts are read before any item. A key that ends up behind any receipt or tombstone is named.
 
-use super::{receipts, rows::NamedRow, table::Replicas, tombstones};
+use super::{absences::Absences, receipts, rows::NamedRow, table::Replicas, tombstones};
 use crate::{
     env::{Env, RECEIPT_BYTES},
     records,
@@ -39,8 +41,9 @@ pub struct Remains {
     pub(super) intents: Vec<NamedRow>,
     /// Each other copy's guesses.
     guesses: BTreeMap<(NodeId, Key), Guesses>,
-    /// The latest of each key's tombstones in the other copies.
-    deletes: BTreeMap<Key, Stamp>,
+    /// The latest of each key's tombstones in the other copies that are guesses.
+    guessed_deletes: BTreeMap<Key, Stamp>,
+    pub absences: Absences,
     /// Blobs that are missing here, and that another survivor has.
     pub elsewhere: BTreeSet<Version>,
     /// What each key goes back to, should its blobs be nowhere. Another survivor has that item's.
@@ -80,6 +83,9 @@ impl Remains {
         for (key, item, as_of) in rows {
             self.stamps.last = self.stamps.last.max(item.stamp());
             self.stamps.has_kept |= key.is_kept();
+            if self.absences.has_ended(store.view(), &key, &item)? {
+                continue;
+            }
             let own = store.view().item(&key)?;
             let theirs = self.guesses.get(&(copy, key.clone())).cloned().unwrap_or_default();
             let is_kept = match &own {
@@ -133,12 +139,14 @@ impl Remains {
                 // Collectors walk all bundles after a recovery.
                 RowKind::DirtyBundle => {}
                 RowKind::Intent => self.intents.push((name, row)),
-                // It may be a guess too, and so takes no value away. No reader of changes gets past a recovery anyway.
+                // None is stored, since no reader of changes gets past a recovery.
                 RowKind::Tombstone => {
                     let tombstone: Tombstone = row.read()?;
                     self.stamps.last = self.stamps.last.max(tombstone.stamp);
                     self.stamps.erase(&tombstone);
-                    let latest = self.deletes.entry(Key::from_raw(&name)).or_default();
+                    let deletes =
+                        if tombstone.is_guess { &mut self.guessed_deletes } else { &mut self.absences.deletes };
+                    let latest = deletes.entry(Key::from_raw(&name)).or_default();
                     *latest = tombstone.stamp.max(*latest);
                 }
             }
@@ -297,7 +305,7 @@ impl Remains {
                 self.note(name.key, Setback::Older);
             }
         }
-        let theirs = std::mem::take(&mut self.deletes).into_iter().map(Ok);
+        let theirs = std::mem::take(&mut self.guessed_deletes).into_iter().map(Ok);
         for row in tombstones::within(view, span).map(|row| row.map(|(key, it)| (key, it.stamp))).chain(theirs) {
             let (key, deleted) = row?;
             if view.item(&key)?.is_some_and(|record| record.item.stamp() < deleted) {
@@ -312,6 +320,7 @@ impl Remains {
         let store = env.store.writable(replicas.custody);
         for (key, item, as_of) in std::mem::take(&mut self.unreadable) {
             match store.view().item(&key)? {
+                _ if self.absences.has_ended(store.view(), &key, &item)? => {}
                 None => self.note(key, Setback::Removed),
                 Some(own) if own.item.version == item.version || !self.is_older(&key, &own, &item, as_of) => {}
                 Some(own) if has_blobs_of(&own.item, &item) => {

@@ -92,9 +92,13 @@ pub(super) fn remove_some(store: &mut Store, span: &Span, mut limit: usize) -> R
 
 /// Whether damage may have hidden or outdated an item of the span, or any other row.
 pub(super) fn may_be_lost(store: &Store, span: &Span) -> bool {
-    let is_touched = |&kind: &RowKind| {
+    store.loss().touches_items(span) || others_may_be_lost(store, span)
+}
+
+/// The same, leaving out the items.
+pub(super) fn others_may_be_lost(store: &Store, span: &Span) -> bool {
+    RowKind::ALL.iter().any(|&kind| {
         let (start, end) = bounds(kind, span);
         store.loss().touches_rows(table(kind), &start, &end)
-    };
-    store.loss().touches_items(span) || RowKind::ALL.iter().any(is_touched)
+    })
 }

@@ -3,7 +3,7 @@
 //! Each one whose keys may be wrong goes back to copying. It then serves nothing and can't lead, compares its keys
 //! with its leader's, and fetches only the values that it lacks. The others go on as they were.
 
-use super::{Replica, lost_receipts, rows, settle, table::Replicas};
+use super::{Replica, lost_receipts, rows, settle, suspects::Replay, table::Replicas};
 use crate::{
     env::Env,
     records::{self, SavedReplica},
@@ -30,13 +30,14 @@ pub(super) fn sift(store: &mut Store, saved: &mut Vec<SavedReplica>) -> Vec<Span
 
 /// Call once the replicas have applied what is known to be committed. That is right for each key that the loss
 /// spared, and so leaves the most for an operator to recover, should no replica of the range be complete. Blocks.
-pub(super) fn finish(replicas: &mut Replicas, env: &mut Env, touched: &[Span]) -> Result<()> {
+pub(super) fn finish(replicas: &mut Replicas, env: &mut Env, touched: &[Span], replay: &Replay) -> Result<()> {
     if env.store.loss().is_empty() {
         return Ok(());
     }
     let owners = touched.iter().flat_map(|span| replicas.owners_within(span));
     for range in Vec::from_iter(owners.map(|range| range.id)) {
         apply_lone_writes(replicas, env, range)?;
+        replay.note(env.store.writable(replicas.custody), replicas.at(range))?;
         replicas.await_copy(env, range);
     }
     if !touched.is_empty() {

@@ -446,6 +446,7 @@ impl Replicas {
         *replica.count_mut() = count;
         replica.enter(Phase::AwaitingCheckpoint { number: env.store.request_checkpoint(), forced: false });
         env.store.writable(self.custody).drop_entries(range, dropped);
+        records::save_intact_part(env.store.writable(self.custody), range, None);
         self.dirty.insert(range);
         Ok(())
     }

@@ -208,6 +208,13 @@ impl Media {
         self.suspect_rows(span);
     }
 
+    /// A salvage that has found the span's rows as they are in an earlier image. The node must be down.
+    pub fn revert_rows(&mut self, span: LostSpan, earlier: &Self) {
+        let rows = earlier.index.rows.range(span.start.clone()..span.end.clone());
+        self.lose_rows(span);
+        self.index = Arc::new(self.index.with(&rows.map(|(key, row)| (key, Some(row.clone()))).collect()));
+    }
+
     /// A salvage that can't vouch for the span, though every row there is right. The node must be down.
     pub fn suspect_rows(&mut self, span: LostSpan) {
         let note = Changes::from_iter([(span.key(), Some(Bytes::new()))]);

@@ -4,7 +4,10 @@ use super::Listed;
 use crate::{Cluster, Load};
 use oncekv_service::{Answer, Request, Response};
 use oncekv_types::{Action, BatchOutcome, Change, Condition, Key, Outcome, Space, Span, Version, VersionId, Write};
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 /// So that the disks don't fill.
 const KEPT_OF_EACH_KEY: usize = 5;
@@ -16,8 +19,8 @@ pub(crate) struct Ledger {
     /// When each idempotency key was first sent.
     first_sent: BTreeMap<String, Duration>,
     saved: BTreeMap<(Key, Version), Saved>,
-    /// When each erasure that was sent was acknowledged.
-    erasures: BTreeMap<(Key, Version), Option<Duration>>,
+    /// Each that was sent. Once one is acknowledged, when that was sent and answered.
+    erasures: BTreeMap<(Key, Version), Option<(Duration, Duration)>>,
 }
 
 /// A version or a marker that was acknowledged.
@@ -81,7 +84,7 @@ impl Ledger {
         let sent = *idempotency_key(request).and_then(|name| self.first_sent.get(name)).unwrap_or(&sent);
         let (Ok(response), Some(span)) = (answer, &self.span) else { return };
         if let Request::Write(Write { key, change: Change::Erase(VersionId::Named(version)), .. }) = request {
-            self.erasures.entry((key.clone(), *version)).or_default().get_or_insert(answered);
+            self.erasures.entry((key.clone(), *version)).or_default().get_or_insert((sent, answered));
         }
         for (key, version, checksum) in versions_made(request, response) {
             if span.contains(&key) {
@@ -91,11 +94,14 @@ impl Ledger {
     }
 
     /// For a whole scan of the span, which was sent at this time.
-    fn check(&self, span: &Span, listed: &[Listed], sent: Duration) {
-        let mut places = BTreeMap::new();
+    fn check(&self, span: &Span, listed: &[Listed], sent: Duration, undone_until: Duration) {
+        let mut ids = BTreeSet::new();
         for (place, (key, item, value)) in listed.iter().enumerate() {
             let name = (key.clone(), item.version);
-            let is_erased = self.erasures.get(&name).is_some_and(|at| at.is_some_and(|at| at < sent));
+            let is_erased = self
+                .erasures
+                .get(&name)
+                .is_some_and(|at| at.is_some_and(|(from, to)| undone_until <= from && to < sent));
             assert!(!is_erased, "erased version: {name:?} is listed");
             if let Some(saved) = self.saved.get(&name) {
                 let checksum = value.as_ref().map(|value| value.fingerprint().checksum).or(item.checksum());
@@ -105,10 +111,13 @@ impl Ledger {
                     assert!(saved.sent <= later.answered, "wrong version: {name:?} is listed after an older one");
                 }
             }
-            assert!(places.insert(name, place).is_none(), "wrong version: {key:?} has {item:?} twice");
+            assert!(ids.insert((key.clone(), item.first_version())), "wrong version: {key:?} has {item:?} twice");
         }
         for (name, saved) in self.saved.iter().filter(|((key, _), saved)| span.contains(key) && saved.answered < sent) {
-            assert!(places.contains_key(name) || self.erasures.contains_key(name), "lost version: {name:?}, {saved:?}");
+            assert!(
+                ids.contains(name) || saved.sent < undone_until || self.erasures.contains_key(name),
+                "lost version: {name:?}, {saved:?}"
+            );
         }
     }
 }
@@ -134,10 +143,8 @@ impl Cluster {
     }
 
     pub(crate) fn check_listed(&mut self, span: &Span, listed: &[Listed], sent: Duration) {
-        if !self.record.sightings.has_forced {
-            self.coverage
-                .add("versions: listed", listed.iter().filter(|it| it.1.replaced_unix_ms().is_some()).count() as u64);
-            self.versions.ledger.check(span, listed, sent);
-        }
+        self.coverage
+            .add("versions: listed", listed.iter().filter(|it| it.1.replaced_unix_ms().is_some()).count() as u64);
+        self.versions.ledger.check(span, listed, sent, self.versions.undone_until);
     }
 }

@@ -21,6 +21,22 @@ pub(crate) struct Versions {
     pub rules: Option<Request>,
     pub ledger: ledger::Ledger,
     sequels: BTreeMap<u64, Sequel>,
+    pub recovery_loses_nothing: bool,
+    /// A forced recovery may have undone changes that were sent before then. It has no bound while one is under way.
+    undone_until: Duration,
+}
+
+impl Versions {
+    pub fn on_sent(&mut self, request: &Request, now: Duration) {
+        self.ledger.on_sent(request, now);
+        if matches!(request, Request::ForceRange { .. }) && !self.recovery_loses_nothing {
+            self.undone_until = Duration::MAX;
+        }
+    }
+
+    pub fn on_recovered(&mut self, now: Duration) {
+        self.undone_until = self.undone_until.min(now);
+    }
 }
 
 /// Whether the check of linearizability has no model of it.

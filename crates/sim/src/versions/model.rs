@@ -7,6 +7,7 @@ use oncekv_types::{
     Action, Batch, BatchOutcome, Change, Condition, Error, Item, Keep, Key, Operation, Outcome, Source, Space, Value,
     VersionId, Write,
 };
+use std::time::Duration;
 
 /// The check of linearizability leaves out such keys.
 pub const PREFIX: &str = "front-versions/";
@@ -14,6 +15,8 @@ pub const PREFIX: &str = "front-versions/";
 #[derive(Default)]
 pub struct Model {
     key: Option<Key>,
+    /// When it took that key.
+    began: Duration,
     /// The newest first. A marker has no bytes.
     versions: Vec<(VersionId, Option<Bytes>)>,
 }
@@ -40,6 +43,9 @@ impl Model {
 impl Cluster {
     pub(super) fn follow_model(&mut self, mut model: Model) {
         let name = format!("{PREFIX}{:x}", self.dice.within(0..u64::MAX));
+        if model.key.is_none() {
+            model.began = self.now;
+        }
         let key = model.key.get_or_insert(Key::new(Space::User, &name)).clone();
         let any = self.dice.pick_any(0..model.versions.len()).map(|any| self.dice.pick(&[0, any]));
         match (self.dice.within(0..10), any) {
@@ -119,11 +125,11 @@ impl Cluster {
     }
 
     fn expect(&mut self, is_right: bool, answer: &dyn std::fmt::Debug, model: Model) {
-        // A forced recovery may have undone any change.
-        if !self.record.sightings.has_forced {
-            assert!(is_right, "wrong version: it got {answer:?}, and expected {:?}", model.outline());
-            self.coverage.hit("versions: an answer compared with the model");
-            self.follow_model(model);
+        if model.began < self.versions.undone_until {
+            return self.follow_model(Model::default());
         }
+        assert!(is_right, "wrong version: it got {answer:?}, and expected {:?}", model.outline());
+        self.coverage.hit("versions: an answer compared with the model");
+        self.follow_model(model);
     }
 }

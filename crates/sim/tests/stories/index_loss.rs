@@ -1,5 +1,6 @@
 //! An index that loses more than its parity covers.
 
+mod absences;
 mod merges;
 mod receipts;
 

@@ -153,3 +153,15 @@ fn failovers(cluster: &Cluster) -> u64 {
     let up = cluster.nodes().filter(|&node| cluster.machines[node].is_up());
     up.map(|node| cluster.metrics(node).failovers_total).sum()
 }
+
+/// The other two nodes are lost. Returns the answer for each range.
+fn recover_on_n0_alone(cluster: &mut Cluster) -> Vec<Response> {
+    [1, 2].into_iter().for_each(|node| cluster.destroy(node));
+    cluster.script.censor = None;
+    cluster.sleep(secs(15));
+    let rescues = cluster.eventually("no preview", Cluster::preview_recovery);
+    let answers = rescues.iter().map(|rescue| cluster.call(0, rescue.request()).unwrap()).collect();
+    cluster.accept_losses_of(&rescues);
+    time_to_write(cluster, 0, "other");
+    answers
+}

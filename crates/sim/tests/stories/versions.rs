@@ -33,7 +33,7 @@ fn autosave(cluster: &mut Cluster, name: &str, count: usize) -> Vec<(Version, By
 }
 
 /// The oldest first. A marker has no bytes.
-fn history(cluster: &mut Cluster, name: &str) -> Vec<(Version, Bytes)> {
+pub fn history(cluster: &mut Cluster, name: &str) -> Vec<(Version, Bytes)> {
     let via = cluster.any_node();
     let listed = cluster.scan_versions(via, key(name).with_history()).unwrap().into_iter().rev();
     listed
@@ -42,7 +42,7 @@ fn history(cluster: &mut Cluster, name: &str) -> Vec<(Version, Bytes)> {
         .collect()
 }
 
-fn erase(cluster: &mut Cluster, name: &str, version: Version) -> Answer {
+pub fn erase(cluster: &mut Cluster, name: &str, version: Version) -> Answer {
     let erase = Change::Erase(VersionId::Named(version));
     cluster.call(0, Request::Write(Write::new(key(name), erase, Condition::default())))
 }

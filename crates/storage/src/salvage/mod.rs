@@ -76,6 +76,12 @@ impl Loss {
         self.is_total() || self.touches(&Table::Items.key(span.start.raw()), &Table::Items.key(span.end.raw()))
     }
 
+    /// Where it [touches items](Self::touches_items).
+    pub fn item_spans(&self) -> Vec<Span> {
+        let spans = if self.is_total() { Spans::all() } else { self.within(Table::Items) };
+        spans.0.iter().map(|(start, end)| Span { start: Key::from_raw(start), end: Key::from_raw(end) }).collect()
+    }
+
     /// Whether blobs may be on the disk that the index no longer lists.
     pub(crate) fn hides_blobs(&self) -> bool {
         self.is_total() || self.touches_table(Table::Items) || self.touches_table(Table::Spares)

@@ -194,7 +194,14 @@ fn replies() {
             deleted: None,
         },
         Reply::Changes { changes: vec![(key(), Some(item())), (key(), None)], next: Some(key()) },
-        Reply::Items { items: vec![(key(), item())], next: Some(key()), as_of: None, unreadable: None, deleted: None },
+        Reply::Items {
+            items: vec![(key(), item())],
+            next: Some(key()),
+            as_of: None,
+            unreadable: None,
+            deleted: None,
+            intact: None,
+        },
         Reply::Rows { rows: vec![("r".into(), oncekv_wire::RawRow::of(&receipt))], next: Some("s".into()) },
         Reply::Update(update()),
         Reply::Routes(vec![route()]),
@@ -297,7 +304,7 @@ fn a_log_with_a_gap() {
 fn remains_without_values_and_what_became_of_keys() {
     use oncekv_service::Setback;
     let (mut golden, unreadable) = (Golden::default(), Some(vec![(key(), item(), None)]));
-    golden.record(Reply::Items { items: Vec::new(), next: None, as_of: None, unreadable, deleted: None });
+    golden.record(Reply::Items { items: Vec::new(), next: None, as_of: None, unreadable, deleted: None, intact: None });
     golden.variants([Setback::Removed, Setback::Older, Setback::Guessed, Setback::Torn, Setback::LostVersion]);
     insta::assert_snapshot!(golden);
 }
@@ -305,15 +312,27 @@ fn remains_without_values_and_what_became_of_keys() {
 #[test]
 fn remains_with_when_they_were_current() {
     let as_of = Some(vec![Some(oncekv_types::AsOf { generation: Generation(3), index: LogIndex(70_000) })]);
-    let reply = Reply::Items { items: vec![(key(), item())], next: None, as_of, unreadable: None, deleted: None };
+    let reply =
+        Reply::Items { items: vec![(key(), item())], next: None, as_of, unreadable: None, deleted: None, intact: None };
     insta::assert_snapshot!(Golden::default().record(reply).to_string());
 }
 
 #[test]
 fn remains_with_the_latest_date() {
     let deleted = Some(oncekv_wire::DeletedDates { latest_unix_ms: 5, ahead: [(6, 7)].into() });
-    let reply = Reply::Items { items: Vec::new(), next: None, as_of: None, unreadable: None, deleted };
+    let reply = Reply::Items { items: Vec::new(), next: None, as_of: None, unreadable: None, deleted, intact: None };
     insta::assert_snapshot!(Golden::default().record(reply).to_string());
+}
+
+#[test]
+fn what_a_damaged_copy_is_sure_of() {
+    use oncekv_types::{AsOf, Stamp, Tombstone};
+    let (mut golden, as_of) = (Golden::default(), AsOf { generation: Generation(2), index: LogIndex(3) });
+    let suspects = Suspects { spans: vec![span()], keys: [5].into() };
+    let intact = Some(vec![IntactPart { range: RangeId(1), span: span(), as_of, stamp: Stamp(4), suspects }]);
+    golden.record(Reply::Items { items: Vec::new(), next: None, as_of: None, unreadable: None, deleted: None, intact });
+    golden.record(Tombstone { is_guess: true, ..Tombstone::default() });
+    insta::assert_snapshot!(golden);
 }
 
 #[test]
@@ -325,7 +344,7 @@ fn stamps_and_tombstones() {
     let stamped = Stamped { stamp: Stamp(3), ..Stamped::default() };
     golden.record(Item { stamped: Some(stamped), form: Default::default(), ..item() });
     golden.record(Stamped { past, shares_date: true, ..stamped }).record(Stamped { is_date_given: true, ..stamped });
-    golden.record(Tombstone { stamp: Stamp(3), modified_unix_ms: 4, past, identity: Some(5) });
+    golden.record(Tombstone { stamp: Stamp(3), modified_unix_ms: 4, past, identity: Some(5), is_guess: false });
     let stamps = Stamps {
         last: Stamp(4),
         horizon: Stamp(3),

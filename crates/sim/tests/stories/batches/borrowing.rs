@@ -1,9 +1,10 @@
 //! Moves between two ranges on the same nodes.
 
 use super::{applied, batch, key, rename, saved_bytes};
-use crate::{fill, members, route, tell, version};
-use oncekv_service::Request;
+use crate::{fill, index_loss::items, members, route, tell, time_to_write, version};
+use oncekv_service::{Request, Response};
 use oncekv_sim::{Cluster, Load, Shape, secs};
+use oncekv_storage::disk::LostSpan;
 use oncekv_wire::{Message, Op};
 
 const FILES: usize = 12;
@@ -55,5 +56,46 @@ fn a_move_writes_its_values_if_no_majority_says_that_it_has_borrowed_them() {
         let (saved_before, leader) = (saved_bytes(cluster), members(cluster, "z")[0]);
         applied(cluster.call(leader, moves));
         assert!(saved_bytes(cluster) > saved_before);
+    });
+}
+
+/// It must lose no write, so the record of the history goes on.
+fn force_all(cluster: &mut Cluster) {
+    cluster.sleep(secs(15));
+    for rescue in cluster.eventually("no preview", Cluster::preview_recovery) {
+        assert_eq!(cluster.call(0, rescue.request()), Ok(Response::Done));
+    }
+}
+
+#[test]
+fn recover_keeps_the_values_that_its_one_survivor_has_borrowed() {
+    tell_of_a_move(|cluster, moves| {
+        applied(cluster.call(0, moves));
+        cluster.sleep(secs(2));
+        [1, 2].into_iter().for_each(|node| cluster.destroy(node));
+        force_all(cluster);
+        (0..2).for_each(|_| _ = cluster.join());
+    });
+}
+
+/// Node 2 still has the values under their old keys.
+#[test]
+fn a_merge_with_a_copy_from_before_a_move_leaves_each_value_only_under_its_new_key() {
+    tell_of_a_move(|cluster, moves| {
+        cluster.sleep(secs(30));
+        cluster.kill(2);
+        [Load::key(FILES), "z".into()].iter().for_each(|name| _ = time_to_write(cluster, 0, name));
+        applied(cluster.call(0, moves));
+        cluster.sleep(secs(3));
+        [0, 1].into_iter().for_each(|node| cluster.stop(node));
+        assert!(cluster.run_until(secs(20), |cluster| cluster.machines.iter().all(|machine| !machine.is_up())));
+        let target = |number: usize| [b"k", key(&format!("z{number}")).raw()].concat().into();
+        for node in cluster.nodes() {
+            cluster.machines[node].media().lose_rows(items(3 * node..3 * node + 3));
+            cluster.machines[node].media().lose_rows(LostSpan { start: target(3 * node), end: target(3 * node + 3) });
+            cluster.start(node);
+        }
+        force_all(cluster);
+        (0..FILES).for_each(|number| assert_eq!(cluster.get(0, &Load::key(number)), Ok(Response::Absent)));
     });
 }

@@ -70,7 +70,7 @@ fn a_conditional_write_that_was_replayed_beside_lost_rows_keeps_its_receipt() {
 
 /// A restart then replays the last entry, where it would otherwise leave it to the recovery. No block may die meanwhile,
 /// as that brings on a checkpoint.
-fn have_the_commit_noted(cluster: &mut Cluster) {
+pub fn have_the_commit_noted(cluster: &mut Cluster) {
     for key in ["one", "other"] {
         cluster.sleep(ms(50));
         version(cluster.put(0, key, 100));
@@ -119,7 +119,8 @@ fn a_right_guess_with_another_date_does_not_give_way_to_a_lagging_copy() {
 }
 
 /// Node 2 misses the write, and the others lose its row. `tell` would find the older value that is left.
-fn assert_named_when_only_a_lagging_copy_has_the_row(write: impl Fn(&mut Cluster, &str) -> Request) {
+#[test]
+fn a_merge_names_a_key_whose_last_put_has_left_only_its_receipt() {
     for merger in 0..3 {
         let cluster = &mut Cluster::new(merger as u64, uncached());
         cluster.wait_until_healthy();
@@ -127,7 +128,7 @@ fn assert_named_when_only_a_lagging_copy_has_the_row(write: impl Fn(&mut Cluster
         cluster.kill(2);
         time_to_write(cluster, 0, "third");
         let key = Load::key(1);
-        let write = write(cluster, &key);
+        let write = keyed(cluster.write(&key, Some(100)));
         cluster.call(0, write).unwrap();
         have_the_commit_noted(cluster);
         cluster.sleep(secs(40));
@@ -136,16 +137,6 @@ fn assert_named_when_only_a_lagging_copy_has_the_row(write: impl Fn(&mut Cluster
         assert_eq!(answers, [Response::Setbacks(Setbacks { keys, more: 0 })]);
         version(cluster.get(0, &key));
     }
-}
-
-#[test]
-fn a_merge_names_a_key_whose_last_put_has_left_only_its_receipt() {
-    assert_named_when_only_a_lagging_copy_has_the_row(|cluster, key| keyed(cluster.write(key, Some(100))));
-}
-
-#[test]
-fn a_merge_names_a_deleted_key_that_a_lagging_copy_brings_back() {
-    assert_named_when_only_a_lagging_copy_has_the_row(|cluster, key| Request::Write(cluster.write(key, None)));
 }
 
 #[test]

@@ -1,10 +1,11 @@
 //! Kept versions on their way to other replicas.
 
 use super::{autosave, erase, history, key, tell_keeping_all};
-use crate::{fill, spoil, time_to_write, version};
-use oncekv_service::Request;
+use crate::{fill, recover_on_n0_alone, spoil, time_to_write, version};
+use oncekv_service::{Request, Response, Setback, Setbacks};
 use oncekv_sim::{Cluster, Shape, secs};
 use oncekv_types::VersionId;
+use oncekv_wire::{Message, Op};
 
 fn with_a_short_log() -> Shape {
     let mut shape = Shape::default();
@@ -98,14 +99,28 @@ fn recover_keeps_the_history_that_its_one_survivor_has() {
     tell_keeping_all(Shape::default(), |cluster| {
         let mut saves = autosave(cluster, "draft", 30);
         cluster.sleep(secs(2));
-        [1, 2].into_iter().for_each(|node| cluster.destroy(node));
-        cluster.sleep(secs(15));
-        let rescues = cluster.eventually("no preview", Cluster::preview_recovery);
-        rescues.iter().for_each(|rescue| _ = cluster.call(0, rescue.request()).unwrap());
-        cluster.accept_losses_of(&rescues);
-        time_to_write(cluster, 0, "other");
+        recover_on_n0_alone(cluster);
         saves.extend(autosave(cluster, "draft", 3));
         assert_eq!(history(cluster, "draft"), saves);
+        (0..2).for_each(|_| _ = cluster.join());
+    });
+}
+
+#[test]
+fn recover_names_a_key_that_has_lost_a_kept_version_and_lists_the_others() {
+    tell_keeping_all(with_a_short_log(), |cluster| {
+        let first = cluster.write("k", Some(9000));
+        let bytes = first.change.body().unwrap().bytes().clone();
+        let lost = version(cluster.call(0, Request::Write(first)));
+        let left = [(); 2].map(|()| version(cluster.put(0, "k", 9000)));
+        cluster.sleep(secs(30));
+        assert!(cluster.machines[0].media().damage_value(&mut cluster.dice, &bytes) > 0);
+        cluster.script.censor =
+            Some(Box::new(|_, _, message| matches!(message, Message::Call { op: Op::Fetch(_), .. })));
+        cluster.call(0, Request::Get { key: key("k").at(VersionId::Named(lost)), value: true }).ok();
+        let keys = vec![(key("k"), Setback::LostVersion)];
+        assert_eq!(recover_on_n0_alone(cluster), [Response::Done, Response::Setbacks(Setbacks { keys, more: 0 })]);
+        assert_eq!(Vec::from_iter(history(cluster, "k").into_iter().map(|it| it.0)), left);
         (0..2).for_each(|_| _ = cluster.join());
     });
 }
