@@ -54,5 +54,5 @@ Watching an uncallable successor's messages is gone, so in format 4 such a succe
 
 ## What is left
 
-A start on a bare mount point that fills up retires the real disk. That loses nothing, as the ranges were sound without it.
+A start on a bare mount point that fills up retires the real disk. That loses nothing, as the ranges were sound without it, and the real disk [catches up once it is mounted](bugs/retired-folder-put-back.md).
 Two retired folders and a copy of a third from before both, which meet only each other, can serve stale values. That is three wrong folders at once.

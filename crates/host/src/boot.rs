@@ -27,6 +27,10 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 /// After a salvage, or a start that found no space.
 const REOPEN_AFTER: Duration = Duration::from_millis(500);
 
+#[derive(Debug, thiserror::Error)]
+#[error("the folder needs a new id")]
+struct NeedsNewId;
+
 pub struct Site {
     pub config: Config,
     pub folder: Arc<Folder>,
@@ -59,6 +63,9 @@ impl Site {
 
     /// Readies the folder for another try, or gives the error back.
     fn get_over(&self, error: anyhow::Error) -> Result<()> {
+        if error.is::<NeedsNewId>() {
+            return self.take_new_id().or_else(|error| self.get_over(error));
+        }
         let salvaged = match error.downcast_ref() {
             Some(DiskError::IndexDamaged(damage) | DiskError::Unreadable(damage)) => {
                 tracing::error!(%error, "salvaging the index");
@@ -78,10 +85,21 @@ impl Site {
         Ok(salvaged?)
     }
 
+    /// The id comes last, or a crash could let in a retired folder that doesn't know what it lacks.
+    fn take_new_id(&self) -> Result<()> {
+        tracing::warn!("{}; it takes a new id, and will catch up as an old disk does", Refusal::NeedsNewId);
+        let disk = self.open_disk()?;
+        let marked = oncekv_node::mark_as_old(&self.settings(self.capacity_bytes()), disk.clone(), rand::random());
+        disk.close();
+        marked?;
+        self.with_room(|| self.folder.take_new_id())
+    }
+
     /// The node's last words.
     fn give_way(&self, ousting: Ousting) -> anyhow::Error {
         match ousting {
             Ousting::Refused(refusal) => refusal.into(),
+            Ousting::NeedsNewId => NeedsNewId.into(),
             Ousting::WrittenOff(reason) => write_off::mark(&self.folder.path, &reason).into(),
             Ousting::TurnedAway(refusal @ Refusal::NameTaken(_)) => {
                 StaysOut(format!("{refusal}; give this one another name, or stop that one first to replace it")).into()
@@ -132,16 +150,19 @@ impl Site {
         result
     }
 
+    fn open_disk(&self) -> Result<Arc<RealDisk>, DiskError> {
+        let default_bytes = (self.capacity_bytes() / 128).clamp(32 << 20, 128 << 20);
+        let cache_bytes = self.config.storage.cache.map_or(default_bytes, |size| size.0);
+        RealDisk::open(&self.folder.path, self.folder.disk_id(), cache_bytes)
+    }
+
     /// With a membership, the node starts empty.
     fn open(&self, peers: &Peers, membership: Option<Membership>) -> Result<(Node, Arc<RealDisk>)> {
-        let (path, disk_id) = (&self.folder.path, self.folder.identity.disk);
+        let path = &self.folder.path;
         if membership.is_some() {
-            RealDisk::discard(path, disk_id)?;
+            RealDisk::discard(path, self.folder.disk_id())?;
         }
-        let capacity_bytes = self.capacity_bytes();
-        let cache_bytes =
-            self.config.storage.cache.map_or((capacity_bytes / 128).clamp(32 << 20, 128 << 20), |size| size.0);
-        let disk = RealDisk::open(path, disk_id, cache_bytes)?;
+        let (disk, capacity_bytes) = (self.open_disk()?, self.capacity_bytes());
 
         let formats = self.folder.formats_in_use().merge(membership.as_ref().map(|it| it.formats).unwrap_or_default());
         let (mut settings, mut tag) = (self.settings(capacity_bytes), self.folder.tag());

@@ -254,7 +254,17 @@ impl Folder {
     }
 
     pub fn tag(&self) -> FolderTag {
-        FolderTag { id: FolderId(self.identity.disk.0 as u64), rank: self.stored.lock().rank.unwrap_or_default() }
+        let stored = self.stored.lock();
+        FolderTag { id: FolderId(stored.disk.0 as u64), rank: stored.rank.unwrap_or_default() }
+    }
+
+    pub fn disk_id(&self) -> DiskId {
+        self.stored.lock().disk
+    }
+
+    /// The witness goes by the id, so the next start has none.
+    pub fn take_new_id(&self) -> Result<()> {
+        self.change(|identity| Some(Identity { disk: DiskId(rand::random()), ..identity.clone() }))
     }
 
     pub fn confirmed(&self) -> Option<Rank> {

@@ -4,8 +4,10 @@
 //! that safe, and a range may be waiting for it. A folder is kept out for good only once a committed entry has forgotten
 //! it (`cluster/retirement.rs`). No date decides anything.
 
-use crate::{env::Env, replicas::Replicas};
-use oncekv_types::{ForgottenFolders, Format, Formats, Moment, NodeId, NodeInfo, RangeId};
+use crate::{Settings, env::Env, replicas::Replicas};
+use oncekv_storage::{Store, disk::Disk};
+use oncekv_types::{Epoch, ForgottenFolders, Format, Formats, Moment, NodeId, NodeInfo, RangeId};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -43,6 +45,9 @@ pub struct Claim<'a> {
 pub enum Objection {
     /// It must write its folder off.
     Forgotten,
+    /// It is retired, but has been put in its successor's place, so that one won't return by itself. Unless a namesake
+    /// runs, it must be [marked as old](mark_as_old) and take a new id. It then counts for no more than an empty folder.
+    NeedsNewId,
     /// It must end, since it was replaced or forgotten before format 5. That is no proof, so it leaves no mark.
     NotOnRecord,
     /// It must end, and leave no mark, since the process on record runs.
@@ -68,11 +73,10 @@ impl Footing {
     }
 
     /// Only if there is no objection may the host take the other's forgotten folders. It must then store them before it
-    /// passes on any message, and write its own folder off if that is among them.
+    /// passes on any message, or refuse the link if its own folder is among them.
     pub fn judge(&self, now: Moment, own: Claim, other: Claim) -> Result<(), Objection> {
         if other.info.is_among(own.forgotten) {
-            // Retired folders that met only each other may have retired the real ones in turn.
-            return Err(if own.info.is_among(other.forgotten) { Objection::Undecided } else { Objection::Forgotten });
+            return Err(self.judge_forgotten(now, own, other));
         }
         // Format 5 became active only once every member had stored it, and nothing was retired before.
         let has_missed_upgrade = own.formats.active >= Format::FIFTH && other.formats.required < Format::FIFTH;
@@ -83,6 +87,21 @@ impl Footing {
             return Err(if self.has_waited_for_records { objection } else { self.if_current(now, objection) });
         }
         Ok(())
+    }
+
+    fn judge_forgotten(&self, now: Moment, own: Claim, other: Claim) -> Objection {
+        // Retired folders that met only each other may have retired the real ones in turn.
+        if own.info.is_among(other.forgotten) {
+            return Objection::Undecided;
+        }
+        let may_renew = own.formats.active >= Format::FIFTH && other.formats.required >= Format::FIFTH;
+        let record = self.on_record.get(&other.info.id());
+        match record.filter(|record| may_renew && record.peer_address == other.info.peer_address) {
+            None => Objection::Forgotten,
+            // This node was away, and has yet to hear where the successor is, or that there is none.
+            Some(record) if record.is_among(own.forgotten) => self.if_current(now, Objection::Forgotten),
+            Some(_) => Objection::NeedsNewId,
+        }
     }
 
     /// For a `caller` and a `rival` that both run under one name, and have both passed [`Self::judge`].
@@ -113,6 +132,15 @@ impl Footing {
     fn if_current(&self, now: Moment, objection: Objection) -> Objection {
         if now < self.current_until { objection } else { Objection::Undecided }
     }
+}
+
+/// Notes on a stopped node's disk that it lacks synced writes, so that each replica starts with a gap. Two such disks then
+/// make no majority. It blocks, and `seed` is random.
+pub fn mark_as_old(settings: &Settings, disk: Arc<dyn Disk>, seed: u64) -> oncekv_storage::Result<()> {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let mut store = Store::open(settings.storage.clone(), disk, Epoch(seed), rng.random(), Moment::default())?;
+    store.note_lost_batches();
+    store.checkpoint_now()
 }
 
 #[cfg(test)]
@@ -147,10 +175,19 @@ mod tests {
 
     #[test]
     fn a_forgotten_folder_is_written_off_unless_it_has_forgotten_its_judge_too() {
-        let old = info("n2", 9, "b");
+        let old = info("n2", 9, "d");
         assert_eq!(judge(&footing(false), &[9], &old, Format::FIFTH, &[]), Err(Objection::Forgotten));
         assert_eq!(judge(&footing(true), &[9], &old, Format::FIFTH, &[1]), Err(Objection::Undecided));
         assert_eq!(judge(&footing(true), &[], &old, Format::FIFTH, &[]), Ok(()));
+    }
+
+    #[test]
+    fn a_retired_folder_at_its_successor_s_address_needs_a_new_id() {
+        let old = info("n2", 9, "b");
+        assert_eq!(judge(&footing(false), &[9], &old, Format::FIFTH, &[]), Err(Objection::NeedsNewId));
+        assert_eq!(judge(&footing(true), &[9], &old, Format::FOURTH, &[]), Err(Objection::Forgotten));
+        assert_eq!(judge(&footing(true), &[2, 9], &old, Format::FIFTH, &[]), Err(Objection::Forgotten));
+        assert_eq!(judge(&footing(false), &[2, 9], &old, Format::FIFTH, &[]), Err(Objection::Undecided));
     }
 
     #[test]

@@ -58,7 +58,7 @@ mod task;
 mod upkeep;
 mod writes;
 
-pub use footing::{Claim, Footing, Objection};
+pub use footing::{Claim, Footing, Objection, mark_as_old};
 pub use io::*;
 pub use node::Node;
 pub use records::{Imported, SavedReplica, load_peers};

@@ -25,7 +25,8 @@ impl Cluster {
     pub(crate) fn card(&self, node: usize) -> Option<Card> {
         let machine = &self.machines[node];
         let (process, media) = (machine.process.as_ref()?, machine.media());
-        let forgotten = &media.forgotten | &process.footing.forgotten;
+        let heard = Some(&process.footing.forgotten).filter(|heard| !machine.settings.info.is_among(heard));
+        let forgotten = media.forgotten.iter().chain(heard.into_iter().flatten()).copied().collect();
         Some(Card { info: machine.settings.info.clone(), formats: media.formats, forgotten })
     }
 
@@ -47,20 +48,25 @@ impl Cluster {
         {
             self.tell(caller, Event::ForgottenStored(own.forgotten));
         }
-        let is_running = self.keep_forgotten(callee.node, &theirs.forgotten);
+        let may_link = self.keep_forgotten(callee.node, &theirs.forgotten);
         // A release that lacks the format ends once placement has told it.
         let heard =
             Event::FormatHeard(theirs.formats.active.min(self.machines[callee.node].settings.release.newest_format));
-        is_running.then_some([Event::ForgottenStored(theirs.forgotten), heard, Event::Met(theirs.info)])
+        may_link.then_some([Event::ForgottenStored(theirs.forgotten), heard, Event::Met(theirs.info)])
     }
 
     fn judge(&self, now: Moment, judge: usize, own: &Card, caller: usize, theirs: &Card) -> Result<(), Objection> {
         let process = self.machines[judge].process.as_ref().expect("it has a card");
-        process.footing.judge(now, own.claim(), theirs.claim())?;
         let can_probe = |&rival: &usize| !self.is_cut(judge, rival) && !self.is_cut(rival, judge);
         let probes = self.shape.finds_namesakes && own.formats.active >= Format::FIFTH;
         let mut rivals =
             self.nodes().filter(|&it| probes && it != caller && self.id(it) == self.id(caller)).filter(can_probe);
+        match process.footing.judge(now, own.claim(), theirs.claim()) {
+            Err(Objection::NeedsNewId) if rivals.any(|it| self.machines[it].is_up()) => {
+                return Err(Objection::Forgotten);
+            }
+            verdict => verdict?,
+        }
         rivals.try_for_each(|rival| match self.card(rival) {
             Some(card) if process.footing.judge(now, own.claim(), card.claim()).is_ok() => process
                 .footing
@@ -73,6 +79,7 @@ impl Cluster {
         match objection {
             Objection::Undecided => {}
             Objection::Forgotten => self.write_off(node),
+            Objection::NeedsNewId => self.give_new_id(node),
             Objection::NotOnRecord => {
                 self.coverage.hit("node: not on record");
                 self.write_off(node);
@@ -83,6 +90,20 @@ impl Cluster {
                 self.end_for_operator(node);
             }
         }
+    }
+
+    fn give_new_id(&mut self, node: usize) {
+        tracing::info!("n{node} takes a new folder id");
+        self.coverage.hit("node: a retired folder takes a new id");
+        self.end_process(node);
+        let (seed, id, machine) = (self.draw_boot().0, self.dice.within(1..u64::MAX), &self.machines[node]);
+        let marked = oncekv_node::mark_as_old(&machine.settings, machine.disk.clone(), seed);
+        machine.media().end_process();
+        if let Err(error) = marked {
+            return self.on_fatal(node, &error);
+        }
+        machine.media().id = id;
+        self.restart_soon(node);
     }
 
     pub(crate) fn write_off(&mut self, node: usize) {
@@ -120,11 +141,13 @@ impl Cluster {
         });
     }
 
-    /// Ends the links from these folders too. Returns false if that has ended the node itself.
+    /// Ends the links from these folders too. Returns false, and keeps none, if its own is among them.
     fn keep_forgotten(&mut self, node: usize, folders: &ForgottenFolders) -> bool {
         let machine = &mut self.machines[node];
         if machine.settings.info.is_among(folders) {
-            self.write_off(node);
+            if machine.media().formats.active < Format::FIFTH {
+                self.write_off(node);
+            }
             return false;
         }
         machine.media().forgotten.extend(folders);

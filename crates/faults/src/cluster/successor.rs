@@ -28,18 +28,11 @@ impl Cluster {
         witnesses.into_iter().try_for_each(|(path, bytes)| Ok(fs::write(path, bytes)?))
     }
 
-    /// The node must be stopped. An old copy of its folder goes too, as that is retired with it.
+    /// The node must be stopped.
     pub fn erase(&mut self, node: usize) -> Result<()> {
         self.nodes[node].may_be_retired = false;
-        if self.old_data(node).exists() {
-            fs::remove_dir_all(self.old_data(node))?;
-        }
         files::empty(&self.data(node))?;
         self.sync_disk(node)
-    }
-
-    pub fn allow_retirement(&mut self, node: usize) {
-        self.nodes[node].may_be_retired = true;
     }
 
     /// For a healthy cluster, in which no folder has a rival left.

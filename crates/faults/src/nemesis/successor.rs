@@ -11,8 +11,7 @@ impl Trial {
     pub(super) fn replace_disk(&mut self, node: usize) -> Result<()> {
         self.crash(&[node], false)?;
         let left = self.cluster.leave_behind(node)?;
-        let is_emptied = self.rng.random();
-        if is_emptied {
+        if self.rng.random() {
             files::empty(&self.cluster.data(node))?;
         }
         self.cluster.sync_disk(node)?;
@@ -21,9 +20,6 @@ impl Trial {
             trial.crash(&[node], false)?;
             trial.say(format_args!("  {} goes back to its first disk", name(node)));
             trial.cluster.go_back(left)?;
-            if is_emptied {
-                trial.cluster.allow_retirement(node);
-            }
             trial.cluster.sync_disk(node)?;
             trial.cluster.start(node)
         })

@@ -49,11 +49,6 @@ pub fn replaced_disk(bench: &Bench, empty: bool) -> Result<()> {
         trial.cluster.go_back(left)?;
         trial.say("n1 is dead, n2 has its first disk back, and n3 missed the last writes");
         [B, C].into_iter().try_for_each(|node| trial.cluster.start(node))?;
-        if empty {
-            trial.cluster.await_retirement(B)?;
-            trial.cluster.erase(B)?;
-            trial.cluster.start(B)?;
-        }
         trial.refuse_until_a_returns()
     })
 }

@@ -21,6 +21,7 @@ impl Card {
     fn refusal(&self, objection: Objection) -> Refusal {
         match objection {
             Objection::Forgotten => Refusal::Forgotten,
+            Objection::NeedsNewId => Refusal::NeedsNewId,
             Objection::NotOnRecord => Refusal::NotOnRecord(self.info.name.clone()),
             Objection::NameInUse => Refusal::NameInUse(self.info.name.clone()),
             Objection::Undecided => Refusal::Undecided,
@@ -55,7 +56,11 @@ impl Peers {
         caller.ensure_upgraded()?;
         if ids.is_some() {
             self.ensure_one_history(caller)?;
-            self.judge_folder(caller)?;
+            match self.judge_folder(caller) {
+                // Its address has gone to the successor's machine.
+                Err(Refusal::NeedsNewId) if !self.namesakes(caller).await.is_empty() => return Err(Refusal::Forgotten),
+                verdict => verdict?,
+            }
         }
         self.card().agree(caller)?;
         self.namesakes(caller).await.iter().try_for_each(|rival| self.judge_namesake(caller, rival))
@@ -122,7 +127,10 @@ impl Peers {
     /// A forgotten folder may be running, this node's own too, if it came back before its peers had heard of that.
     fn bar(&self, folders: &ForgottenFolders) -> Result<(), Refusal> {
         if folders.contains(&self.folder.tag().id) {
-            self.write_off(Refusal::Forgotten.to_string());
+            // From format 5 on, the answer to its own next call says whether it is written off or needs a new id.
+            if self.formats.borrow().active < Format::FIFTH {
+                self.write_off(Refusal::Forgotten.to_string());
+            }
             return Err(Refusal::NotReady);
         }
         let mut state = self.state.lock();

@@ -202,6 +202,9 @@ pub enum Refusal {
     #[error("another folder may have replaced one of the two, and placement has yet to say which")]
     #[n(9)]
     Undecided,
+    #[error("this folder was retired, and is back in its successor's place")]
+    #[n(10)]
+    NeedsNewId,
 }
 
 /// Why a node must end.
@@ -213,6 +216,8 @@ pub enum Ousting {
     TurnedAway(Refusal),
     /// What is wrong may be put right.
     Refused(Refusal),
+    /// It must begin again under a new folder id.
+    NeedsNewId,
 }
 
 impl Refusal {
@@ -225,6 +230,7 @@ impl Refusal {
             Self::NameTaken(_) if caller.formats.active >= Format::FIFTH => None,
             Self::NameTaken(_) | Self::Forgotten | Self::Outgrown(_) => Some(Ousting::WrittenOff(self.to_string())),
             Self::NameInUse(_) | Self::NotOnRecord(_) => Some(Ousting::TurnedAway(self.clone())),
+            Self::NeedsNewId => Some(Ousting::NeedsNewId),
             Self::Release { node, .. } if *node == caller.info.name => Some(Ousting::Refused(self.clone())),
             _ => None,
         }
@@ -385,6 +391,7 @@ pub(super) mod tests {
             Refusal::NameInUse("n".into()),
             Refusal::NotOnRecord("n".into()),
             Refusal::Undecided,
+            Refusal::NeedsNewId,
         ]);
         let empty = Identity::new("c".into(), "n".into(), DiskId(1 << 101));
         let identity = Identity { charter: Some(charter), offered_bytes: 6, formats: FORMATS, ..empty };

@@ -38,6 +38,23 @@ async fn a_retired_folder_stays_out_though_its_successor_is_down_and_its_mark_is
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_retired_folder_at_its_successor_s_address_catches_up() {
+    let plan = Plan::new(3);
+    let (mut hosts, old) = (plan.start().await, &plan.nodes[2]);
+    hosts[2].stop().await;
+    hosts[2] = start(&Config { dir: plan.root.path().join("new"), ..old.clone() }).await.unwrap();
+    assert_serves(&hosts[2]).await;
+    healthy(&hosts[0], 3).await;
+    save(&hosts[0]).await;
+    hosts[2].stop().await;
+
+    hosts[2] = start(old).await.unwrap();
+    assert_saved(&hosts[2]).await;
+    healthy(&hosts[0], 3).await;
+    stop_all(&hosts).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_has_lost_its_index_still_keeps_a_retired_folder_out() {
     let plan = Plan::new(3);
     stop_all(&replace_third(&plan, &plan.joiner("n3")).await).await;

@@ -2,7 +2,7 @@
 
 use crate::{fill, in_format_4, members, tell, time_to_write, version};
 use oncekv_service::{Health, Request};
-use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
+use oncekv_sim::{Cluster, Cut, Load, Media, Shape, ms, secs};
 use oncekv_storage::disk::Job;
 use oncekv_types::{Certainty, Error, Format, Release};
 use oncekv_wire::{Body, GroupMessage, Message, Op};
@@ -265,6 +265,57 @@ fn real_disks_are_let_back_in_after_two_starts_on_bare_mount_points() {
         }
         cluster.wait_until_healthy();
         assert_eq!(version(cluster.get(1, "k")), written);
+    });
+}
+
+/// Gives the node an empty disk, which then retires the one that this returns.
+fn replace_disk(cluster: &mut Cluster, node: usize) -> Media {
+    let retired = cluster.swap_disk(node, None);
+    cluster.start(node);
+    cluster.sleep(secs(1));
+    cluster.wait_until_healthy();
+    retired
+}
+
+/// Were it written off, the node that reboots would wait for its name for ever.
+#[test]
+fn a_retired_disk_that_is_put_back_in_its_successor_s_place_catches_up() {
+    tell(Shape::default(), |cluster| {
+        cluster.script.keeps_written_off = true;
+        version(cluster.put(0, "k", 9000));
+        let retired = replace_disk(cluster, 2);
+        let written = version(cluster.put(0, "k", 9000));
+        cluster.swap_disk(2, Some(retired));
+        cluster.cut_power(1);
+        [1, 2].into_iter().for_each(|node| cluster.start(node));
+        cluster.sleep(secs(10));
+        assert_eq!(written_off(cluster), [0; 0]);
+        cluster.wait_until_healthy();
+        assert_eq!(version(cluster.get(2, "k")), written);
+    });
+}
+
+#[test]
+fn two_retired_disks_in_their_successors_places_make_no_majority_with_a_node_that_lags() {
+    tell(Shape::default(), |cluster| {
+        cluster.script.keeps_written_off = true;
+        version(cluster.put(0, "k", 9000));
+        let retired = [1, 2].map(|node| (node, replace_disk(cluster, node)));
+        cluster.kill(0);
+        time_to_write(cluster, 1, "other");
+        let written = version(cluster.put(1, "k", 9000));
+        let successors = retired.map(|(node, disk)| (node, cluster.swap_disk(node, Some(disk))));
+        (0..3).for_each(|node| cluster.start(node));
+        cluster.sleep(secs(20));
+        assert!(cluster.machines.iter().all(|machine| machine.is_up()));
+        assert_eq!(cluster.get(0, "k"), Err(Error::Unavailable));
+
+        for (node, disk) in successors {
+            cluster.swap_disk(node, Some(disk));
+            cluster.start(node);
+        }
+        cluster.wait_until_healthy();
+        assert_eq!(version(cluster.get(0, "k")), written);
     });
 }
 
