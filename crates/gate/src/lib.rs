@@ -17,6 +17,7 @@ mod ledger;
 mod listen;
 mod outlook;
 mod pages;
+mod pass_writes;
 mod rare;
 mod read_ahead;
 mod seats;
