@@ -16,7 +16,7 @@ use std::time::{Duration, Instant, SystemTime};
 const SCOPE: &str = "us-east-1/s3/aws4_request";
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A node begins every answer within ten seconds.
-const ANSWER_TIME: Duration = Duration::from_secs(12);
+const ANSWER_TIME: Duration = oncekv_types::timeouts::CLIENT_AWAITS_ANSWER;
 
 pub struct Bucket {
     http: reqwest::Client,

@@ -12,8 +12,6 @@ use oncekv_api::{ErrorBody, IDEMPOTENCY_KEY, NOW};
 use std::time::{Duration, SystemTime};
 use tokio::time::Instant;
 
-/// The store remembers an idempotency key for five minutes.
-const LONGEST_REPEAT: Duration = Duration::from_secs(240);
 /// The refusals that a range decides in its log, and keeps under the idempotency key.
 const VERDICTS: [&str; 5] = ["not_found", "bad_edits", "bad_digest", "too_large", "idempotency_mismatch"];
 
@@ -79,7 +77,7 @@ impl Doubt {
 
     /// Whether the store may soon forget that attempt, so that another could take effect a second time.
     pub fn is_too_old(&self) -> bool {
-        self.age() >= LONGEST_REPEAT
+        self.age() >= oncekv_types::timeouts::CLIENT_REPEATS_FOR
     }
 
     pub fn age(&self) -> Duration {

@@ -29,8 +29,7 @@ use std::{
 };
 use tokio::time::{sleep, timeout};
 
-/// A node begins every answer within ten seconds.
-pub const ANSWER_TIME: Duration = Duration::from_secs(12);
+pub const ANSWER_TIME: Duration = oncekv_types::timeouts::CLIENT_AWAITS_ANSWER;
 const LOOKUP_TIME: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 /// An overloaded node refuses at once, so quick retries would only take its time.

@@ -19,8 +19,10 @@ pub const HOST_ANSWERS_WITHIN: Duration = sum(NODE_ANSWERS_WITHIN, Duration::fro
 /// A front end answers by then, however many calls it makes.
 pub const FRONT_END_ANSWERS_WITHIN: Duration = sum(HOST_ANSWERS_WITHIN, Duration::from_millis(400));
 /// What clients are promised.
-const ANSWER_BEGINS_WITHIN: Duration = Duration::from_secs(10);
+pub const ANSWER_BEGINS_WITHIN: Duration = Duration::from_secs(10);
 const _: () = assert!(FRONT_END_ANSWERS_WITHIN.as_millis() < ANSWER_BEGINS_WITHIN.as_millis());
+/// A client waits this long for an answer to begin.
+pub const CLIENT_AWAITS_ANSWER: Duration = sum(ANSWER_BEGINS_WITHIN, Duration::from_secs(2));
 
 // How late a change can take effect.
 
@@ -40,6 +42,8 @@ pub const BEYOND_CHANGES: Duration = sum(ANY_CHANGE_LASTS, LONGEST_PAUSE);
 
 /// Clients are promised that a repeat which reaches a node within this time of the first attempt takes no second effect.
 pub const REPEATS_WITHIN: Duration = Duration::from_secs(300);
+/// The client begins no repeat later than this, which leaves the last one a minute to arrive.
+pub const CLIENT_REPEATS_FOR: Duration = REPEATS_WITHIN.saturating_sub(Duration::from_secs(60));
 /// How long a repeat can then take unnoticed: in a socket, in a front end, and on its way to the leader.
 pub const REPEAT_TAKES: Duration = sum(sum(LONGEST_PAUSE, ANSWER_BEGINS_WITHIN), ANY_CHANGE_LASTS);
 /// An idempotency key is remembered for at least this long.

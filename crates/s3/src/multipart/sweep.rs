@@ -14,7 +14,7 @@ use std::{collections::HashMap, sync::Weak, time::Duration};
 
 const LIFETIME: Wait = Wait { attribute: "s3-sweeps", length: 24, stored_from: 1, step: |_| 1 };
 /// A completion that is under way has ended by then.
-const COMPLETES_WITHIN: Duration = Duration::from_secs(10);
+const COMPLETES_WITHIN: Duration = oncekv_types::timeouts::ANSWER_BEGINS_WITHIN;
 const DELETES_AT_ONCE: usize = 128;
 const UPLOADS_AT_ONCE: usize = 16;
 
