@@ -90,7 +90,17 @@ impl Outbox {
         let free = self.held.extract_if(.., |(lsn, ..)| *lsn <= self.synced);
         let mut messages = Vec::from_iter(free.map(|(_, node, message)| (node, message)));
         messages.dedup_by(|(_, later), (_, earlier)| absorb(earlier, later));
+        debug_assert!(
+            !messages.iter().any(|(_, it)| self.acknowledges_unsynced(it)),
+            "{messages:?} leave before their sync"
+        );
         messages
+    }
+
+    /// One of an earlier term is about entries that may have been overwritten since.
+    fn acknowledges_unsynced(&self, message: &GroupMessage) -> bool {
+        let Body::Appended { index, rejected: None } = message.body else { return false };
+        message.term == self.ballot.term && self.unsynced.front().is_some_and(|(_, first)| first.index <= index)
     }
 }
 

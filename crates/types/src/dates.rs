@@ -201,6 +201,8 @@ impl Item {
         let if_later = |unix_s| if unix_s > second { unix_s } else { 0 };
         let past = Past { dated_unix_s: if_later(dated_unix_s), read_unix_s: if_later(read_unix_s), ahead_unix_s };
         self.stamped = Some(Stamped { stamp, past, shares_date: dated_unix_s >= second, ..Stamped::default() });
+        let old_date_holds = || before.past != Past::default() && self.is_unmodified_since(last_unix_ms / 1000);
+        debug_assert!(!old_date_holds(), "the date of {before:?} holds for {self:?}");
     }
 
     /// The same, but it keeps the date that its client gave. A client may have read another value elsewhere until now, as

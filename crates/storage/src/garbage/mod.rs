@@ -185,6 +185,12 @@ impl Garbage {
     /// Reads up to `last_job` may have been given these extents. After a checkpoint that fails, they wait for the next.
     pub fn on_checkpoint_end(&mut self, last_job: JobId) {
         self.in_checkpoint.sort_unstable();
+        debug_assert!(self.in_checkpoint.is_sorted_by(|one, next| one < next), "an extent has died twice");
+        debug_assert_eq!(
+            self.buried_bytes,
+            total_bytes(&self.buried),
+            "what died during a checkpoint waits for the next"
+        );
         let mut length = 0;
         let is_same_step = |one: &Extent, next: &Extent| {
             length = if length < RELEASED_AT_ONCE || one.adjoins(next) { length + 1 } else { 0 };
