@@ -252,7 +252,7 @@ impl Core {
             env.peers.note_lateness(late);
         }
         self.spread_peer_news(replicas, env);
-        let needed_after = |range| services.snapshots.needed_after(range);
+        let needed_after = |range, bytes, env: &Env| services.snapshots.needed_after(range, bytes, &env.settings);
         services.metrics.count(self.ticker.with(|ticker| ticker.tick(replicas, env, needed_after))?);
         services.inbox.with(|inbox| inbox.on_tick(now));
         services.scans.on_tick(env);
@@ -263,7 +263,7 @@ impl Core {
         services.hot.on_tick(now);
         services.leader.on_tick(replicas, env);
         services.forwarder.on_tick(env);
-        services.snapshots.on_tick(env);
+        services.snapshots.on_tick(replicas, env);
         services.repair.on_tick(replicas, env, services.reports.is_hurried(now));
         services.fills.on_tick(replicas);
         services.coordination.on_tick(replicas, env)?;

@@ -33,6 +33,8 @@ pub struct Settings {
     pub base_cache_bytes: u64,
     /// Memory for applied entries, without their values. A follower that is further behind copies the difference.
     pub retained_log_bytes: u64,
+    /// They may take twice that while a follower copies, and this much once that has proved too little for it.
+    pub outrun_log_bytes: u64,
     /// Memory for the keys of older entries, while a member lacks them. Beyond it, the member compares every key.
     pub changed_keys_bytes: u64,
     /// Writes are refused while this much waits to be proposed.
@@ -120,6 +122,7 @@ impl Settings {
             compression: Compression::default(),
             base_cache_bytes: if capacity_bytes > 1 << 40 { 512 * MIB } else { 56 * MIB },
             retained_log_bytes: (capacity_bytes / 512).clamp(4 * MIB, 64 * MIB),
+            outrun_log_bytes: 128 * MIB,
             changed_keys_bytes: (capacity_bytes / 256).clamp(8 * MIB, 128 * MIB),
             waiting_bytes: 128 * MIB,
             remembered_fates: 50_000,

@@ -86,6 +86,7 @@ impl Shape {
             range_max_bytes: 64 * KIB,
             repair_after: secs(4),
             retained_log_bytes: 8 * KIB,
+            outrun_log_bytes: 256 * KIB,
             changed_keys_bytes: 16 * KIB,
             waiting_bytes: 512 * KIB,
             message_bytes: 16 * KIB,

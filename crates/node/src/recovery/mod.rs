@@ -5,6 +5,7 @@ mod contest;
 mod fill;
 mod force;
 mod kin;
+mod log_claims;
 mod moved;
 mod old_keys;
 mod older_values;

@@ -3,11 +3,14 @@
 //!
 //! It pins no value. One that is overwritten meanwhile is simply not sent: the entries after the snapshot replace it.
 
+use super::log_claims::LogClaims;
 use crate::{
+    Settings,
     cx::Cx,
     env::Env,
     records::{Page, page},
     replicas::{
+        Replicas,
         receipts::NewReceipts,
         rows::{self, NamedRow},
     },
@@ -22,14 +25,13 @@ use oncekv_wire::{Basis, Outline, Reply, RowKind};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 const IDLE_AT_MOST: Duration = Duration::from_secs(60);
-/// After the last page, for the follower to make its copy durable and ask for entries.
+/// After the last page, in case that is asked for again.
 const AFTERWARDS: Duration = Duration::from_secs(5);
 /// What the attributes and tails of one page may take in memory, but for the last item's. A node has a few pages of each copy at a time.
 const PAGE_BYTES: usize = 2 << 20;
 
 struct Snapshot {
     range: RangeId,
-    index: LogIndex,
     taken_at: Moment,
     expires: Moment,
     replica: ReplicaId,
@@ -47,18 +49,19 @@ struct Snapshot {
 pub struct Snapshots {
     cx: Cx,
     open: Shared<BTreeMap<Unique, Snapshot>>,
+    claims: Shared<LogClaims>,
 }
 
 impl Snapshots {
     pub fn new(cx: Cx) -> Self {
-        Self { cx, open: Shared::default() }
+        Self { cx, open: Shared::default(), claims: Shared::default() }
     }
 
     /// Also drops those that keep room which the index needs. Their followers ask for others, and keep what they have copied.
     ///
     /// One that only keeps puts out stays while its follower is up. The next would be listed from the first key again, so
     /// over a slow link none would ever end.
-    pub fn on_tick(&self, env: &mut Env) {
+    pub fn on_tick(&self, replicas: &Replicas, env: &mut Env) {
         let (now, cut_off) = (env.now.moment, env.store.snapshots_cut_off());
         let gives_way = |snapshot: &Snapshot| {
             Some(snapshot.taken_at) < cut_off
@@ -66,11 +69,14 @@ impl Snapshots {
         };
         self.open.with(|open| open.retain(|_, snapshot| now < snapshot.expires && !gives_way(snapshot)));
         env.store.set_index_copied(self.open.with(|open| open.values().any(|snapshot| snapshot.reader.is_some())));
+        let is_copying =
+            |range, node| self.open.with(|open| open.values().any(|it| (it.range, it.reader) == (range, Some(node))));
+        self.claims.with(|claims| claims.on_tick(replicas, env, is_copying));
     }
 
-    /// The entries after this one are what a follower will need once it has caught up.
-    pub fn needed_after(&self, range: RangeId) -> Option<LogIndex> {
-        self.open.with(|open| open.values().filter(|it| it.range == range).map(|snapshot| snapshot.index).min())
+    /// See [`LogClaims::needed_after`].
+    pub fn needed_after(&self, range: RangeId, retained_bytes: u64, settings: &Settings) -> Option<LogIndex> {
+        self.claims.with(|claims| claims.needed_after(range, retained_bytes, settings))
     }
 
     pub async fn open(
@@ -87,7 +93,6 @@ impl Snapshots {
             let member = state.range.members.iter().find(|member| member.replica == replica).ok_or(Fail::Lost)?;
             let snapshot = Snapshot {
                 range,
-                index: state.applied.index,
                 taken_at: env.now.moment,
                 expires: env.now.moment + IDLE_AT_MOST,
                 replica,
@@ -98,6 +103,7 @@ impl Snapshots {
                 kept_from: Stamp(0),
                 new_receipts: None,
             };
+            self.claims.with(|claims| claims.on_snapshot(range, member.node, state.applied.index, env.now.moment));
             // A repeat of this message takes another snapshot, so each has a name that only its own answer carries.
             let id = env.unique();
             self.open.with(|open| {
@@ -188,7 +194,12 @@ impl Snapshots {
         let (rows, next) = self.cx.unless_stalled(self.cx.read_index(&view, list)).await??;
         if next.is_none() && RowKind::ALL.ends_with(&[kind]) {
             let expires = self.cx.now() + AFTERWARDS;
-            self.open.with(|open| open.get_mut(&id).map(|ended| (ended.expires, ended.reader) = (expires, None)));
+            let ended = self.open.with(|open| {
+                let snapshot = open.get_mut(&id)?;
+                snapshot.expires = expires;
+                Some((snapshot.range, snapshot.reader.take()?))
+            });
+            ended.into_iter().for_each(|(range, node)| self.claims.with(|claims| claims.on_last_page(range, node)));
         }
         Ok(Reply::Rows { rows, next })
     }

@@ -31,12 +31,12 @@ pub struct Ticker {
 }
 
 impl Ticker {
-    /// `needed_after` gives the entry after which a follower that is copying a range will need its log.
+    /// `needed_after` gives the entry after which a follower that is copying a range will need its log, unless all logs take too many bytes.
     pub fn tick(
         &mut self,
         replicas: &mut Replicas,
         env: &mut Env,
-        needed_after: impl Fn(RangeId) -> Option<LogIndex>,
+        needed_after: impl Fn(RangeId, u64, &Env) -> Option<LogIndex>,
     ) -> Result<Elections> {
         let (now, each_second) = (env.now.moment, env.peers.tick().is_multiple_of(10));
         let changes = Some(env.routes.changes());
@@ -86,11 +86,8 @@ impl Ticker {
         led.into_iter().for_each(|range| steer::steer(replicas, env, range));
         let limit_bytes = env.settings.retained_log_bytes;
         if retained_bytes > limit_bytes {
-            // A log that a follower is about to need may grow until all are twice the limit.
             // Each step is small, since the keys of what it trims may have to be noted.
-            trim_logs(replicas, env, limit_bytes / 64 * 63, |range| {
-                needed_after(range).filter(|_| retained_bytes < 2 * limit_bytes)
-            });
+            trim_logs(replicas, env, limit_bytes / 64 * 63, |range| needed_after(range, retained_bytes, env));
         }
         gaps::tick(replicas, env);
         if each_second {

@@ -1,7 +1,7 @@
 //! Followers that fall behind the trimmed log.
 
 use crate::{failovers, fill, members, tell, time_to_write, version};
-use oncekv_service::{Request, Response};
+use oncekv_service::{Health, Request, Response};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
 use oncekv_storage::disk::Job;
 use oncekv_types::{Change, DeleteSpan, Key, Space, Span, Write};
@@ -176,6 +176,21 @@ fn catch_up_costs_what_changed_however_many_keys_did_not() {
             assert!((2000..CHANGES_BYTES).contains(&bytes), "{bytes} bytes with {keys} keys");
         });
     }
+}
+
+#[test]
+fn a_follower_catches_up_though_more_is_written_during_each_copy_than_the_log_keeps() {
+    let mut shape = short_log();
+    (shape.settings.retained_log_bytes, shape.conditions.delay) = (1 << 10, ms(10)..ms(20));
+    tell(shape, |cluster| {
+        let [_, follower, _] = members(cluster, "k");
+        cluster.set_load(Some(Load { gap: ms(10)..ms(20), keys: 0..50, write_percent: 100, ..Load::default() }));
+        cluster.sleep(secs(2));
+        cluster.swap_disk(follower, None);
+        cluster.start(follower);
+        cluster.sleep(secs(15));
+        assert_eq!(cluster.status(follower).map(|status| status.health), Some(Health::Healthy));
+    });
 }
 
 #[test]
