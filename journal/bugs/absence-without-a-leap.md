@@ -18,4 +18,4 @@ ignored. The steps of a prefix delete had the first fault too.
 
 **Cost.** None.
 
-**Tests.** `so_it_does_if_the_frozen_node_had_started_alone_with_a_fast_clock` and `even_if_the_first_pings_of_that_node_give_no_time`.
+**Tests.** `a_write_expires_in_a_frozen_node_that_had_started_alone_with_a_fast_clock` and `even_if_the_first_pings_of_that_node_give_no_time`.

@@ -34,6 +34,6 @@ checkpoint begins, a put of a key that is not cached reads its record before it 
 
 **Since then.** Only a deleted value's date [stands for other keys](one-date-ahead-moves-all-others.md).
 
-**Tests.** The stories `the_date_of_a_deleted_value_outlives_a_restart_of_every_node`, `so_does_the_margin_after_a_delete`,
+**Tests.** The stories `the_date_of_a_deleted_value_outlives_a_restart_of_every_node`, `the_margin_after_a_delete_outlives_a_restart_of_every_node`,
 `a_copy_of_a_range_brings_the_date_of_a_deleted_value`, `a_clock_that_is_set_back_dates_no_put_before_a_deleted_value` and
 `a_new_leader_dates_a_put_after_one_that_it_has_yet_to_apply`; and `a_checkpointed_date_counts_until_its_second_has_passed`.

@@ -19,5 +19,5 @@ after any upload.
 **Since then.** The table alone [did not outlast a restart or a copy](dates-forgotten-by-a-new-leader.md).
 
 **Tests.** The stories `the_date_of_an_edit_does_not_hold_for_a_put_after_a_delete`,
-`a_put_after_a_delete_allows_for_a_clock_that_is_a_little_slow`, `so_does_one_after_a_delete_of_its_prefix` and
+`a_put_after_a_delete_allows_for_a_clock_that_is_a_little_slow`, `a_put_after_a_delete_of_its_prefix_allows_for_a_clock_that_is_a_little_slow` and
 `a_deleted_value_of_a_fast_clock_is_remembered_after_its_leader_has_died`.

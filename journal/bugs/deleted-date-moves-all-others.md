@@ -15,5 +15,5 @@
 
 **Since then.** Past 1,024 such keys, or after a clock was set back, new objects were still dated ahead. Format 5 ends both with [a tombstone for each key](../stamps.md).
 
-**Tests.** The stories `nor_does_one_that_was_deleted` and `nor_on_a_node_that_has_copied_its_range_since`; `a_copy_brings_every_deleted_date_though_only_some_fit_by_key`;
+**Tests.** The stories `a_deleted_value_that_was_dated_ahead_moves_no_other_key_s_date` and `a_value_that_was_dated_ahead_moves_no_other_date_on_a_node_that_has_copied_its_range`; `a_copy_brings_every_deleted_date_though_only_some_fit_by_key`;
 and `no_new_key_is_dated_ahead_after_the_clocks_are_set_back`.

@@ -16,6 +16,6 @@ missing says nothing. A start that has no room for the file goes on without it.
 
 **Cost.** A file of 8 KiB, and the ring has its block back. Release 0.3.0 ignores the file.
 
-**Tests.** `so_does_an_earlier_copy_in_its_place`, `a_mark_that_is_torn_short_or_missing_shows_no_loss`, `nor_does_one_from_an_earlier_run` and
+**Tests.** `an_earlier_copy_in_the_journal_s_place_shows_with_no_witness`, `a_mark_that_is_torn_short_or_missing_shows_no_loss`, `a_mark_from_an_earlier_run_shows_no_loss` and
 `a_store_with_no_room_for_the_mark_does_without_until_its_next_start` in the store's `seal.rs`. We also took real folders of 0.1.0, 0.2.0 and 0.3.0 forward, and
 the last two back again, with a kill and a lost witness under load at each step. None lost a key or raised a false alarm.

@@ -26,5 +26,5 @@ Our first version reset the floor when it set the flag. A replica that has left 
 and their first checkpoint. An epoch has 40 random bits in place of 64, and one empty folder in 16 million passes for its predecessor. Two *old*
 disks at once still look like two reboots. There is no new format: 0.3.0 skips the flag, and reports no gap of this kind.
 
-**Tests.** `two_empty_disks_make_no_majority_and_one_real_disk_ends_the_wait` and `so_does_a_recovery` in the stories' `gaps.rs`; the transcript
+**Tests.** `two_empty_disks_make_no_majority_and_one_real_disk_ends_the_wait` and `a_recovery_ends_the_wait_of_two_empty_disks` in the stories' `gaps.rs`; the transcript
 `empty_disks`; the model's `--flaw empty-without-gap`; and random runs that start lost nodes empty, with the planted bug `empty-without-gap`.

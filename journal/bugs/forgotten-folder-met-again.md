@@ -13,4 +13,4 @@ answered at a founder's address. Dropping the peer again needs the system range,
 
 **The cost.** None.
 
-**Test.** The story `nor_does_that_folder_itself_if_it_calls_while_they_start`.
+**Test.** The story `a_forgotten_folder_that_calls_while_the_others_start_does_not_make_them_wait`.

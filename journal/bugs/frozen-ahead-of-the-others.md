@@ -25,5 +25,5 @@ The cost is one 503 on each old connection, on the minority's side of a cut that
 
 **Cost.** If a node returns over 10 s ahead of a working majority, and they take its time, they now go 25 s further. Writes on open connections get 503 once, as they did.
 
-**Tests.** `so_it_does_if_all_others_start_with_slow_clocks_once_it_is_frozen`, `nor_does_one_with_a_slow_clock_whose_links_come_up_late_and_lose_much`, `even_if_they_restart_again_as_it_thaws`,
+**Tests.** `a_frozen_node_s_write_stays_expired_if_all_others_start_with_slow_clocks`, `a_node_with_a_slow_clock_and_late_lossy_links_fails_no_other_node_s_writes`, `even_if_they_restart_again_as_it_thaws`,
 `a_write_expires_in_a_machine_that_froze_ahead_of_the_others_and_shares_no_range_with_them` and `a_write_expires_in_one_of_two_machines_that_froze_together_ahead_of_the_others`.

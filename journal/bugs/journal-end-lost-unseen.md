@@ -29,5 +29,5 @@ The mark has since [moved to a file of its own](earlier-journal-goes-unseen.md).
 **Cost.** A block of the ring, two writes of 4 KiB a second under load, and one read for each annex and checkpoint. Release 0.3.0 skips the mark and the lengths, so
 there is no new format. The test `larger_batches_are_written_once` now counts the marks too.
 
-**Tests.** `so_does_the_loss_of_only_the_last_headers_once_the_log_has_been_marked` and `a_mark_that_is_torn_short_or_missing_shows_no_loss` in the store's `seal.rs`;
-`nor_does_an_annex_that_is_cut_short` and `a_file_that_was_cut_before_it_was_named_gets_no_headers_and_shows_no_loss` in its `annexes.rs`.
+**Tests.** `the_loss_of_only_the_last_headers_shows_with_no_witness_once_the_log_has_been_marked` and `a_mark_that_is_torn_short_or_missing_shows_no_loss` in the store's `seal.rs`;
+`after_a_reboot_an_annex_that_is_cut_short_does_not_pass_for_a_torn_end` and `a_file_that_was_cut_before_it_was_named_gets_no_headers_and_shows_no_loss` in its `annexes.rs`.

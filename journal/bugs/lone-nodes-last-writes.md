@@ -27,8 +27,8 @@ file has no marks until its next start.
 | 150 KB, one client | 2.0, 3.1 | 8.0, 8.0 | 1.04 | 1.07 |
 | 150 KB, 16 clients | 11.0, 16.2 | 15.7, 18.7 | 1.02 | 1.04 |
 
-**Tests.** `nor_is_the_last_put_of_a_lone_node` in the stories' `gaps.rs`, and `a_torn_mark_leaves_the_one_before` in the store's `seal.rs`. They replace the case
-`zeroed-end-of-journal-goes-unseen`, which now passes unchanged. `so_it_does_after_power_cuts_under_load` in `sole_voters.rs` looks for false alarms, since random seeds begin with
+**Tests.** `the_last_put_of_a_lone_node_is_never_said_to_be_absent` in the stories' `gaps.rs`, and `a_torn_mark_leaves_the_one_before` in the store's `seal.rs`. They replace the case
+`zeroed-end-of-journal-goes-unseen`, which now passes unchanged. `a_single_node_serves_soon_after_power_cuts_under_load` in `sole_voters.rs` looks for false alarms, since random seeds begin with
 three nodes or more.
 
 **Since then** what stays open here has been [checked, and is a limit](../limits.md) in the manual. Its test is gone.

@@ -12,7 +12,7 @@ from those who must wait for blocks.
 values and half of the log's reserve is gone. Nothing is given up, and it can be run again with more room.
 
 **Wrong guesses.** One look for each page was too few: a page may have 2 MiB of rows. With small pages, the refusal of small values had hidden the bug.
-And we first blamed the story, and gave it a smaller disk and a node of its own choice. That version stays, as `so_is_one_on_a_disk_that_is_too_small`.
+And we first blamed the story, and gave it a smaller disk and a node of its own choice. That version stays, as `a_merge_on_a_disk_that_is_too_small_is_refused_and_loses_nothing`.
 
 **What stays.** Other copies' receipts are added in one step at the end, with no look at the room.
 

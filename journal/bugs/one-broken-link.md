@@ -29,6 +29,6 @@ That node answers 503 for the range's writes, and scans across it fail. Only pas
 - That peer must tell repeats of a write as a leader does, and must answer "outcome unknown" if it loses the leader. For any other call, a loss means "try elsewhere".
 - Its memory for what it passes on needs a bound, and reports to placement, which go by their sender, would still not arrive.
 
-The story `so_does_each_when_every_node_has_a_broken_link` is expected to fail.
+The story `every_node_serves_every_key_when_each_has_a_broken_link` is expected to fail.
 
 **Tests.** `every_node_goes_on_serving_every_key_and_the_status_names_the_link`, `the_node_between_two_that_are_apart_may_not_stop`.

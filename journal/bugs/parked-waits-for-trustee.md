@@ -29,7 +29,7 @@ Each incarnation in a message takes 16 more bytes of memory, and none on the wir
 they served, and that n1 was only cut off. They commit a put, n3 dies, and n2 goes back to a copy of its parked disk, which is one fault. n1 and that copy now see just what they would
 if n3 had stayed dead and n2 had rebooted. There parking must let them serve, and here that loses the put.
 
-**Tests.** The transcript `release`, `nor_when_its_trustee_releases_it` in the model, and the story
+**Tests.** The transcript `release`, `a_predecessor_does_no_harm_when_a_trustee_releases_a_parked_replica` in the model, and the story
 `once_the_crashed_node_is_back_a_cleanly_stopped_one_needs_no_trustee_and_a_copy_of_it_has_none`. The story
 `two_serve_though_the_trustee_died_before_the_crashed_node_was_back` is expected to fail.
 

@@ -13,4 +13,4 @@ A story could not show that: a merged range waits for the later of its two next 
 
 **Cost.** Such a merge waits six minutes.
 
-**Test.** `nor_does_the_older_caveat_of_a_neighbour`.
+**Test.** `the_older_caveat_of_a_neighbour_does_not_end_a_refusal_for_lost_outcomes`.

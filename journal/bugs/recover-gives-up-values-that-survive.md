@@ -17,7 +17,7 @@ the range would then stay down until the disk was enlarged, though nothing need 
 
 **Cost.** The missing values cross the network once during `recover`, even if they can't be stored.
 
-**Tests.** `a_value_that_the_kept_copy_has_no_room_for_stays_with_the_survivor_that_has_it`, and `so_does_one_that_a_full_learner_has_no_room_for`.
+**Tests.** `a_value_that_the_kept_copy_has_no_room_for_stays_with_the_survivor_that_has_it`, and `a_value_that_a_full_learner_has_no_room_for_stays_with_the_survivor_that_has_it`.
 
 The form of the case in which two nodes lose their journals was a race. If those had made no checkpoint since the puts, they lose the keys'
 rows too, and then no survivor has the values. It now waits for a checkpoint.

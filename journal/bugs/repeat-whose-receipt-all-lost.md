@@ -27,6 +27,6 @@ Answering at once would let a deposed leader answer. A prefix delete's step is t
 **Cost.** Such a range refuses those writes for 335 s after `recover`, and for longer if its leader restarts. Its leader looks up one more row for each. Every leader looks a keyed write's receipt up twice, where it did so once. A repeat's value is no longer written.
 
 **Tests.** `a_write_that_may_repeat_one_whose_receipt_every_copy_has_lost_is_refused_until_that_would_have_expired`, `clocks_that_jump_ahead_do_not_end_that_refusal`,
-`a_repeat_from_just_before_every_copy_lost_its_receipt_does_not_apply`, `a_repeat_stays_out_of_the_log_while_its_first_write_has_yet_to_apply`, `so_does_a_repeated_step_of_a_prefix_delete`, and, expected to fail, `nor_does_it_before_the_upgrade_is_finished`.
+`a_repeat_from_just_before_every_copy_lost_its_receipt_does_not_apply`, `a_repeat_stays_out_of_the_log_while_its_first_write_has_yet_to_apply`, `a_repeated_step_of_a_prefix_delete_stays_out_of_the_log`, and, expected to fail, `nor_does_it_before_the_upgrade_is_finished`.
 
 **Since 0.5.0.** What needed a running node in a format before 4 can't happen, as [no link is made with one](../one-earlier-release.md). Its tests and cases are gone.

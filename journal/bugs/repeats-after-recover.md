@@ -27,5 +27,5 @@ Applying never reads the origin, so old and new nodes still agree. In a merge:
 
 **Tests.** `a_conditional_write_that_was_replayed_beside_lost_rows_keeps_its_receipt`,
 `a_wrong_guess_gives_way_to_the_refusal_that_another_copy_has`, `a_merge_does_not_apply_a_repeated_delete_whose_receipt_only_others_have`,
-`nor_a_repeated_put_that_a_restart_has_replayed_without_its_receipt`,
+`a_merge_does_not_apply_a_repeated_put_that_a_restart_has_replayed_without_its_receipt`,
 `a_merge_keeps_the_later_of_two_receipts_under_one_name`, and those in `node/replicas/remains.rs`.

@@ -32,5 +32,5 @@ has changed between them.
 Like [a first attempt that a proxy sends twice](slow-retry-with-a-shared-id-applies-twice.md), that passes for a separate call.
 No fix of that one is possible: its test sends what `calls_with_one_id_are_separate_writes_unless_the_sdk_s_ids_are_unique` sends, and wants the opposite.
 
-**Tests.** `test_a_put_that_heard_nothing_undoes_no_later_one`, with the real pyarrow and both kinds of body; `so_is_that_of_a_put_whose_100_continue_was_lost`;
+**Tests.** `test_a_put_that_heard_nothing_undoes_no_later_one`, with the real pyarrow and both kinds of body; `libcurl_s_resend_of_a_put_whose_100_continue_was_lost_is_a_retry`;
 and `a_put_with_other_bytes_is_no_resend_though_it_may_have_one`.

@@ -19,4 +19,4 @@ prefix: a repeat after 504 no longer finds the key's record.
 
 **Cost.** One small commit in each range, 256 at a time. While any range has no majority a revocation gets 504, though the key has stopped working.
 
-**Tests.** `nor_while_a_range_may_still_commit_one_of_the_key_s_writes`, and the story `a_barrier_passes_only_once_the_range_s_earlier_writes_are_decided`.
+**Tests.** `a_revocation_is_not_acknowledged_while_a_range_may_still_commit_one_of_the_key_s_writes`, and the story `a_barrier_passes_only_once_the_range_s_earlier_writes_are_decided`.

@@ -11,4 +11,4 @@ So it ends where a start with a fast clock would.
 
 **Cost.** Beside a silent node, such a start takes 3 s longer, and the others still leap.
 
-**Test.** `nor_do_nodes_that_restart_in_turn_with_slow_clocks`.
+**Test.** `nodes_that_restart_in_turn_with_slow_clocks_fail_no_other_node_s_writes`.

@@ -25,5 +25,5 @@ A clock that is slow by no more than the time down and 10 s doesn't show, and [s
 **Cost.** About 40 bytes of log in each second that has a write. The record looks like the ballot of a range 0, which release 0.3.0 keeps and ignores.
 A node that is back within 15 s with a slow clock is [like one with a fast clock](fast-clock-at-a-start.md): beside a silent node, it fails the others' writes once.
 
-**Tests.** `so_it_does_if_the_first_starts_with_a_slow_clock`, `so_it_does_if_only_their_logs_show_that_time_has_passed`, `so_it_does_if_their_logs_end_just_after_the_freeze`,
-`nor_does_one_that_restarts_at_once_with_a_slow_clock` and `a_start_neither_begins_before_the_noted_time_nor_goes_back_beyond_it`.
+**Tests.** `a_frozen_node_s_write_stays_expired_if_the_first_peer_starts_with_a_slow_clock`, `a_frozen_node_s_write_stays_expired_if_only_its_peers_logs_show_that_time_has_passed`, `a_frozen_node_s_write_stays_expired_if_its_peers_logs_end_just_after_the_freeze`,
+`a_node_that_restarts_at_once_with_a_slow_clock_fails_no_other_node_s_writes` and `a_start_neither_begins_before_the_noted_time_nor_goes_back_beyond_it`.

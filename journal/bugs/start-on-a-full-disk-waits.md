@@ -15,4 +15,4 @@ and the mark stay until the checkpoint, so a crash in between loses nothing. A l
 
 **Cost.** Until that later start, the node takes more checkpoints.
 
-**Tests.** `a_node_with_no_dead_block_left_starts_with_a_shorter_journal`, and, expected to fail, `so_does_one_whose_journal_is_the_shortest`.
+**Tests.** `a_node_with_no_dead_block_left_starts_with_a_shorter_journal`, and, expected to fail, `a_node_with_no_dead_block_left_starts_though_its_journal_is_the_shortest`.

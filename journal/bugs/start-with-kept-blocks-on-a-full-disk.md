@@ -17,4 +17,4 @@ give still waits for room, and keeps them.
 **Cost.** Such a start reads dead blocks until it has found enough.
 
 **Tests.** `a_node_with_a_damaged_index_starts_on_a_disk_that_files_of_zeros_have_filled`, and for the kept values,
-`nor_is_it_punched_out_by_a_start_on_a_full_disk`.
+`a_blob_whose_rows_are_lost_is_not_punched_out_by_a_start_on_a_full_disk`.

@@ -30,4 +30,4 @@ Both have the same disks, clocks and messages. To serve in the first is to give 
 
 `cases/two-reboots-beside-long-dead-node.py` shows the wait.
 
-**Test.** `nor_do_two_whose_clocks_both_stood_still` in the stories' `long_absences.rs`.
+**Test.** `given_up_nodes_whose_clocks_both_stood_still_take_no_silence_for_permission` in the stories' `long_absences.rs`.

@@ -22,6 +22,6 @@ The node now tells the host who its visitors are.
 
 **The cost.** None.
 
-**Tests.** The stories `nor_is_it_waited_for_whether_or_not_it_goes_on_calling` and `nor_is_a_forgotten_node_that_goes_on_calling`. On real hosts, `an_empty_node_is_not_told_of_a_caller_that_has_never_answered`. For a sole voter, `so_it_does_if_they_call_and_cannot_be_called`.
+**Tests.** The stories `a_joiner_that_cannot_be_called_is_not_waited_for_whether_or_not_it_goes_on_calling` and `a_forgotten_node_that_goes_on_calling_is_not_waited_for`. On real hosts, `an_empty_node_is_not_told_of_a_caller_that_has_never_answered`. For a sole voter, `a_disk_from_the_days_of_one_node_waits_for_fellows_that_call_and_cannot_be_called`.
 The simulator had told a starting node of every running one, even across a cut. It now tells only of those that the node can call, as the host does.
 Seeds 3136 and 16344 then failed, as a visitor that had been dropped was never answered again. That too was the simulator: the host ends a dropped peer's connections, and meets it when it calls again.

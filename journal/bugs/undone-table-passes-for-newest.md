@@ -17,4 +17,4 @@ And `recover` may give up a revocation itself, as any write; the same check show
 
 **The cost.** A revocation that gets 404 counts as a change. So a restore into that cluster brings access keys only if it is asked to.
 
-**Tests.** `nor_does_its_copy_spread_if_a_recovery_has_undone_its_last_changes`, and `nor_if_it_has_undone_the_key_itself`.
+**Tests.** `a_copy_that_missed_a_revocation_does_not_spread_after_a_recovery_has_undone_its_last_changes`, and `a_copy_that_missed_a_revocation_does_not_spread_after_a_recovery_has_undone_the_key`.

@@ -98,12 +98,12 @@ async fn a_node_that_missed_a_revocation_never_honours_the_key() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_does_its_copy_spread_if_a_recovery_has_undone_its_last_changes() {
+async fn a_copy_that_missed_a_revocation_does_not_spread_after_a_recovery_has_undone_its_last_changes() {
     revoke_after_a_recovery(false).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_if_it_has_undone_the_key_itself() {
+async fn a_copy_that_missed_a_revocation_does_not_spread_after_a_recovery_has_undone_the_key() {
     revoke_after_a_recovery(true).await;
 }
 
@@ -159,7 +159,7 @@ async fn a_revocation_is_not_acknowledged_until_most_nodes_have_it() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_while_a_range_may_still_commit_one_of_the_key_s_writes() {
+async fn a_revocation_is_not_acknowledged_while_a_range_may_still_commit_one_of_the_key_s_writes() {
     let cluster = Cluster::start().await;
     let key = cluster.key(Role::ReadWrite, "").await;
     cluster.store.fail_span(Span::prefix(Key::user("docs/").unwrap()), Error::Unavailable);

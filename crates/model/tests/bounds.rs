@@ -28,23 +28,23 @@ fn a_predecessor_does_no_harm() {
 }
 
 #[test]
-fn nor_while_a_voter_is_suspended() {
+fn a_predecessor_does_no_harm_while_a_voter_is_suspended() {
     holds("--changes suspend --steps 2 --writes 0 --replica 1", &[FENCED, WITHOUT_NON_VOTER, LAST_CHANGE]);
 }
 
 #[test]
-fn nor_while_a_member_is_replaced() {
+fn a_predecessor_does_no_harm_while_a_member_is_replaced() {
     holds("--changes repair --elections 0 --writes 0 --replica 0", &[FENCED, WITHOUT_NON_VOTER, LAST_CHANGE]);
 }
 
 #[test]
-fn nor_when_a_replica_parks() {
+fn a_predecessor_does_no_harm_when_a_replica_parks() {
     holds("--parkings 1 --replica 1 --writes 0 --elections 0", &[FENCED, BY_TRUSTEE]);
     holds("--parkings 1 --forks 0", &[BY_TRUSTEE]);
 }
 
 #[test]
-fn nor_when_its_trustee_releases_it() {
+fn a_predecessor_does_no_harm_when_a_trustee_releases_a_parked_replica() {
     holds("--parkings 1 --releases 1 --replica 1 --writes 0 --elections 0", &[FENCED, BY_TRUSTEE, AS_RELEASED]);
 }
 
@@ -54,7 +54,7 @@ fn replicas_that_know_of_their_losses_forget_no_commit() {
 }
 
 #[test]
-fn nor_do_empty_disks() {
+fn empty_disks_forget_no_commit() {
     holds("--forks 0 --wipes 2", &[HELD_BY_GAPS]);
 }
 

@@ -75,7 +75,7 @@ fn a_node_that_refuses_the_command_is_not_taken_for_stopped() {
 }
 
 #[test]
-fn nor_is_a_crowded_one_that_drops_connections_and_answers_late() {
+fn a_crowded_node_that_drops_connections_and_answers_late_is_not_taken_for_stopped() {
     let cluster = Cluster::start("");
     let relay = Relay::serve(lose_two(&cluster, "--timeout 1s"), cluster.port);
     relay.set(|_| Verdict::CutAfter(0));
@@ -93,7 +93,7 @@ fn nor_is_a_crowded_one_that_drops_connections_and_answers_late() {
 }
 
 #[test]
-fn nor_is_one_with_which_tls_fails() {
+fn a_node_with_which_tls_fails_is_not_taken_for_stopped() {
     let mut cluster = Cluster::start("--secure");
     cluster.scheme = "https";
     let options = "--timeout 1s --ca data/secrets/ca.crt --token-file data/secrets/admin.key";

@@ -95,7 +95,7 @@ async fn libcurl_s_resend_of_an_empty_put_is_a_retry() {
 }
 
 #[tokio::test]
-async fn so_is_that_of_a_put_whose_100_continue_was_lost() {
+async fn libcurl_s_resend_of_a_put_whose_100_continue_was_lost_is_a_retry() {
     let server = Server::in_format(super::FORMAT).await;
     let put = from_libcurl(&server, "PUT").unsigned_header("expect", "100-continue").body("first");
     assert_eq!(outcome(&put.clone().on_used_connection()).await, "200");

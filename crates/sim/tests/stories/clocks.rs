@@ -27,7 +27,7 @@ fn a_node_that_starts_with_a_fast_clock_fails_no_other_node_s_writes() {
 }
 
 #[test]
-fn nor_does_one_that_restarts_at_once_with_a_slow_clock() {
+fn a_node_that_restarts_at_once_with_a_slow_clock_fails_no_other_node_s_writes() {
     tell(Shape::default(), |cluster| {
         version(cluster.put(2, "k", 100));
         let before = cluster.back_at(0);
@@ -42,7 +42,7 @@ fn nor_does_one_that_restarts_at_once_with_a_slow_clock() {
 
 /// Each starts a little ahead of the others, and such leaps would add up.
 #[test]
-fn nor_do_nodes_that_restart_in_turn_with_slow_clocks() {
+fn nodes_that_restart_in_turn_with_slow_clocks_fail_no_other_node_s_writes() {
     tell(Shape::default(), |cluster| {
         let before = cluster.back_at(0);
         for node in [1, 2] {
@@ -60,7 +60,7 @@ fn nor_do_nodes_that_restart_in_turn_with_slow_clocks() {
 }
 
 #[test]
-fn nor_does_one_with_a_slow_clock_whose_links_come_up_late_and_lose_much() {
+fn a_node_with_a_slow_clock_and_late_lossy_links_fails_no_other_node_s_writes() {
     for passes_one_in in [1, 7, 31] {
         tell(Shape::default(), |cluster| {
             cluster.kill(2);
@@ -171,7 +171,7 @@ fn a_write_that_waited_in_a_frozen_node_stays_expired_when_the_others_start_in_t
 }
 
 #[test]
-fn so_it_does_if_the_first_starts_with_a_slow_clock() {
+fn a_frozen_node_s_write_stays_expired_if_the_first_peer_starts_with_a_slow_clock() {
     start_in_turn_beside_a_frozen_write(Cluster::kill, -HOUR_MS);
     start_in_turn_beside_a_frozen_write(Cluster::cut_power, -HOUR_MS);
 }
@@ -202,12 +202,12 @@ fn overwrite_and_start_with_slow_clocks(after: Duration) {
 }
 
 #[test]
-fn so_it_does_if_only_their_logs_show_that_time_has_passed() {
+fn a_frozen_node_s_write_stays_expired_if_only_its_peers_logs_show_that_time_has_passed() {
     overwrite_and_start_with_slow_clocks(secs(35));
 }
 
 #[test]
-fn so_it_does_if_their_logs_end_just_after_the_freeze() {
+fn a_frozen_node_s_write_stays_expired_if_its_peers_logs_end_just_after_the_freeze() {
     overwrite_and_start_with_slow_clocks(secs(3));
 }
 
@@ -220,7 +220,7 @@ fn freeze_ahead_of_the_others(cluster: &mut Cluster) -> Frozen {
 }
 
 #[test]
-fn so_it_does_if_all_others_start_with_slow_clocks_once_it_is_frozen() {
+fn a_frozen_node_s_write_stays_expired_if_all_others_start_with_slow_clocks() {
     tell(short_receipts(), |cluster| {
         let frozen = freeze_ahead_of_the_others(cluster);
         frozen.thaw(cluster);
@@ -285,7 +285,7 @@ fn start_alone_with_a_fast_clock_and_freeze(cluster: &mut Cluster) -> Frozen {
 }
 
 #[test]
-fn so_it_does_if_the_frozen_node_had_started_alone_with_a_fast_clock() {
+fn a_write_expires_in_a_frozen_node_that_had_started_alone_with_a_fast_clock() {
     tell(short_receipts(), |cluster| {
         let frozen = start_alone_with_a_fast_clock_and_freeze(cluster);
         frozen.thaw(cluster);

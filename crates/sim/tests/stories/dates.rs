@@ -107,7 +107,7 @@ fn a_put_after_a_delete_allows_for_a_clock_that_is_a_little_slow() {
 }
 
 #[test]
-fn so_does_one_after_a_delete_of_its_prefix() {
+fn a_put_after_a_delete_of_its_prefix_allows_for_a_clock_that_is_a_little_slow() {
     tell_in_both_formats(Shape::default(), |cluster| {
         version(cluster.put(0, "k", 100));
         cluster.sleep(secs(20));
@@ -224,7 +224,7 @@ fn the_date_of_a_deleted_value_outlives_a_restart_of_every_node() {
 }
 
 #[test]
-fn so_does_the_margin_after_a_delete() {
+fn the_margin_after_a_delete_outlives_a_restart_of_every_node() {
     tell_in_both_formats(Shape::default(), |cluster| {
         version(cluster.put(0, "k", 100));
         cluster.sleep(secs(20));

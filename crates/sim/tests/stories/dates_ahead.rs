@@ -42,12 +42,12 @@ fn a_value_that_is_dated_ahead_moves_no_other_key_s_date() {
 }
 
 #[test]
-fn nor_does_one_that_was_deleted() {
+fn a_deleted_value_that_was_dated_ahead_moves_no_other_key_s_date() {
     put_beside_a_date_that_is_ahead(true);
 }
 
 #[test]
-fn nor_on_a_node_that_has_copied_its_range_since() {
+fn a_value_that_was_dated_ahead_moves_no_other_date_on_a_node_that_has_copied_its_range() {
     tell_in_both_formats(Shape::default(), |cluster| {
         let [leader, second, third] = members(cluster, "k");
         let ahead = put_ahead(cluster, leader);

@@ -279,7 +279,7 @@ fn a_value_that_the_kept_copy_has_no_room_for_stays_with_the_survivor_that_has_i
 }
 
 #[test]
-fn so_does_one_that_a_full_learner_has_no_room_for() {
+fn a_value_that_a_full_learner_has_no_room_for_stays_with_the_survivor_that_has_it() {
     let mut shape = Shape { nodes: 4, ..Shape::default() };
     shape.settings.repair_after = secs(600);
     tell(shape, |cluster| {

@@ -59,7 +59,7 @@ fn an_emptied_node_waits_for_a_survivor_whose_replicas_had_been_rebuilt_before()
 }
 
 #[test]
-fn so_do_nodes_that_joined_later() {
+fn nodes_that_joined_later_wait_for_a_survivor_whose_replicas_had_been_rebuilt_before() {
     tell(Shape::tiny(), |cluster| {
         go_on_without_node_0(cluster);
         (0..2).for_each(|_| join_out_of_reach_of_node_0(cluster));
@@ -205,7 +205,7 @@ fn an_empty_node_does_not_make_the_others_wait_for_a_founder_that_was_forgotten(
 
 /// Releases 0.1.0 and 0.2.0 left no mark of a `forget`, and gave every empty node the names of all founders.
 #[test]
-fn nor_does_a_name_that_an_earlier_release_has_left_in_a_folder() {
+fn a_forgotten_founder_s_name_that_an_earlier_release_has_left_makes_nobody_wait() {
     let mut shape = Shape::tiny();
     shape.settings.follows_unmarked_forgets = true;
     tell(shape, |cluster| {

@@ -38,7 +38,7 @@ fn a_put_that_only_two_lost_journals_had_is_never_said_to_be_absent() {
 
 /// The machine loses power as soon as the put is acknowledged, and the block with its entry becomes zeros.
 #[test]
-fn nor_is_the_last_put_of_a_lone_node() {
+fn the_last_put_of_a_lone_node_is_never_said_to_be_absent() {
     tell(Shape { nodes: 1, founders: 1, ..Shape::default() }, |cluster| {
         cluster.sleep(secs(35));
         version(cluster.put(0, "the last", 500));
@@ -106,7 +106,7 @@ fn two_empty_disks_make_no_majority_and_one_real_disk_ends_the_wait() {
 }
 
 #[test]
-fn so_does_a_recovery() {
+fn a_recovery_ends_the_wait_of_two_empty_disks() {
     tell(Shape::default(), |cluster| {
         let nodes @ [.., c] = members(cluster, "k");
         let (written, _) = empty_two_disks(cluster, nodes);

@@ -76,7 +76,7 @@ fn disks_that_were_given_up_take_no_silence_for_permission() {
 }
 
 #[test]
-fn nor_do_two_that_had_suspended_the_survivor_and_then_lost_power() {
+fn given_up_nodes_that_had_suspended_the_survivor_and_lost_power_take_no_silence_for_permission() {
     tell(Shape::default(), |cluster| {
         write_everywhere(cluster, 0);
         lose_two_that_had_suspended_n0(cluster);
@@ -85,7 +85,7 @@ fn nor_do_two_that_had_suspended_the_survivor_and_then_lost_power() {
 }
 
 #[test]
-fn nor_do_two_whose_clocks_both_stood_still() {
+fn given_up_nodes_whose_clocks_both_stood_still_take_no_silence_for_permission() {
     tell(Shape::default(), |cluster| {
         write_everywhere(cluster, 0);
         let lost_at = lose_two_that_had_suspended_n0(cluster);
@@ -116,7 +116,7 @@ fn a_lost_node_whose_clock_stood_still_goes_by_its_fellows() {
 }
 
 #[test]
-fn nor_do_two_that_only_hung() {
+fn given_up_nodes_that_only_hung_take_no_silence_for_permission() {
     tell(Shape::default(), |cluster| {
         let [leader, follower, survivor] = members(cluster, "k");
         write_everywhere(cluster, leader);
@@ -277,7 +277,7 @@ fn a_cold_start_waits_for_no_single_stranger_of_five() {
 
 /// By its own routes the survivor is still a member.
 #[test]
-fn nor_do_nodes_that_had_rebuilt_the_survivor_s_replicas_elsewhere() {
+fn given_up_nodes_that_had_rebuilt_the_survivor_s_replicas_take_no_silence_for_permission() {
     for nodes in [3, 4] {
         tell(Shape { nodes, ..Shape::tiny() }, |cluster| {
             spread_keys(cluster);

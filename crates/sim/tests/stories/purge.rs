@@ -106,7 +106,7 @@ fn no_dead_byte_is_left_wherever_it_was() {
 }
 
 #[test]
-fn nor_in_a_header_that_lay_beside_its_blobs() {
+fn no_dead_byte_is_left_in_a_header_that_lay_beside_its_blobs() {
     let mut shape = Shape { nodes: 4, ..Shape::tiny() };
     shape.settings.storage.annex_above_bytes = 0;
     erases_every_dead_byte(shape);

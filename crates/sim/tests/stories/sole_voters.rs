@@ -54,7 +54,7 @@ fn a_disk_from_the_days_of_one_node_waits_for_its_fellows() {
 }
 
 #[test]
-fn so_it_does_if_they_call_and_cannot_be_called() {
+fn a_disk_from_the_days_of_one_node_waits_for_fellows_that_call_and_cannot_be_called() {
     tell(Shape { nodes: 1, founders: 1, ..Shape::default() }, |cluster| {
         fill(cluster, 0, 0..8, 500);
         let image = cluster.image(0);
@@ -82,7 +82,7 @@ fn a_single_node_serves_soon_after_a_reboot() {
 
 /// Whatever a power cut leaves of the log's mark must not pass for a loss, which only `recover` would end.
 #[test]
-fn so_it_does_after_power_cuts_under_load() {
+fn a_single_node_serves_soon_after_power_cuts_under_load() {
     tell(Shape { nodes: 1, founders: 1, ..Shape::tiny() }, |cluster| {
         for _ in 0..10 {
             cluster.set_load(Some(Load { gap: ms(1)..ms(4), write_percent: 80, ..Load::default() }));

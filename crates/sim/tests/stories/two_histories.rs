@@ -57,7 +57,7 @@ fn a_working_pair_that_was_given_up_stops_with_its_data() {
 }
 
 #[test]
-fn so_it_does_if_only_one_of_the_two_meets_the_survivor() {
+fn a_working_pair_that_was_given_up_stops_if_only_one_of_the_two_meets_the_survivor() {
     tell_unchecked(|cluster| {
         let written = give_up_a_working_pair(cluster);
         cluster.set_cut(0, 1, None);

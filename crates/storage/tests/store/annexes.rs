@@ -72,7 +72,7 @@ fn cut_the_segments(rig: &Rig, len_bytes: usize) {
 }
 
 #[test]
-fn nor_does_an_annex_that_is_cut_short() {
+fn after_a_reboot_an_annex_that_is_cut_short_does_not_pass_for_a_torn_end() {
     let mut rig = after_ten_batches();
     cut_the_segments(&rig, 64 << 10);
     rig.disk.image().witness = None;

@@ -71,7 +71,7 @@ fn a_snapshot_gives_way_only_if_it_keeps_room_that_the_index_needs() {
 
 /// The index is never short. In the last case puts would be refused anyway.
 #[test]
-fn or_if_it_is_why_puts_are_refused() {
+fn a_snapshot_gives_way_if_it_is_why_puts_are_refused() {
     for (index_bytes, replaced_bytes, takes_puts, stays) in
         [(12 * MIB, 8 * MIB, true, true), (20 * MIB, 8 * MIB, false, false), (22 * MIB, 2 * MIB, false, true)]
     {

@@ -29,7 +29,7 @@ fn a_header_that_passes_its_checksum_and_cannot_be_decoded_stops_the_store() {
 }
 
 #[test]
-fn so_does_any_row_that_opening_needs() {
+fn a_row_that_opening_needs_and_cannot_decode_stops_the_store() {
     for tag in *b"cgs" {
         let mut rig = Rig::new(Settings::new(64 * MIB));
         rig.put([0], 9000);

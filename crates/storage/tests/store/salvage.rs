@@ -138,7 +138,7 @@ fn it_can_be_copied_out_though_the_list_of_extents_is_lost_too() {
 }
 
 #[test]
-fn nor_is_it_punched_out_by_a_start_on_a_full_disk() {
+fn a_blob_whose_rows_are_lost_is_not_punched_out_by_a_start_on_a_full_disk() {
     let mut rig = Rig::new(Settings::new(24 * MIB));
     rig.put(0..20, 9000);
     rig.checkpoint();

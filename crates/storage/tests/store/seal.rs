@@ -77,7 +77,7 @@ fn zeros_and_cuts_show_with_no_witness() {
 }
 
 #[test]
-fn so_does_the_loss_of_only_the_last_headers_once_the_log_has_been_marked() {
+fn the_loss_of_only_the_last_headers_shows_with_no_witness_once_the_log_has_been_marked() {
     let changes: [fn(&mut Vec<u8>); 2] = [|all| all[40_960..MIB as usize].fill(0), |all| all[19 * 4096 + 30] ^= 1];
     for change in changes {
         let mut rig = with_puts();
@@ -90,7 +90,7 @@ fn so_does_the_loss_of_only_the_last_headers_once_the_log_has_been_marked() {
 
 /// The copy has the seal, and looks as a power cut at its time would have left it.
 #[test]
-fn so_does_an_earlier_copy_in_its_place() {
+fn an_earlier_copy_in_the_journal_s_place_shows_with_no_witness() {
     let mut rig = with_puts();
     let earlier = rig.disk.image().files[&FileId::Journal].clone();
     assert!(rig.put(20..30, 5000));
@@ -116,7 +116,7 @@ fn a_mark_that_is_torn_short_or_missing_shows_no_loss() {
 
 /// As when release 0.3.0, which leaves the file alone, has run in between.
 #[test]
-fn nor_does_one_from_an_earlier_run() {
+fn a_mark_from_an_earlier_run_shows_no_loss() {
     let mut rig = with_puts();
     let before = rig.disk.image().clone();
     assert!(rig.put(20..30, 5000));

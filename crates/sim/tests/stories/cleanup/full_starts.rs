@@ -62,6 +62,6 @@ fn a_node_with_no_dead_block_left_starts_with_a_shorter_journal() {
 /// A known issue. A real host would try again until there is room.
 #[test]
 #[should_panic(expected = "n0 ended with \"the file system is full\"")]
-fn so_does_one_whose_journal_is_the_shortest() {
+fn a_node_with_no_dead_block_left_starts_though_its_journal_is_the_shortest() {
     start_on_a_full_disk(64 << 10);
 }

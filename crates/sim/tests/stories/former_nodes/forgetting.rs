@@ -80,7 +80,7 @@ fn an_old_disk_does_not_make_the_others_wait_for_a_folder_that_was_forgotten() {
 }
 
 #[test]
-fn nor_does_that_folder_itself_if_it_calls_while_they_start() {
+fn a_forgotten_folder_that_calls_while_the_others_start_does_not_make_them_wait() {
     tell(Shape::tiny(), |cluster| {
         join(cluster);
         cluster.set_draining(3, true);
@@ -163,7 +163,7 @@ fn a_joiner_that_cannot_be_called_at_first_is_not_taken_for_forgotten() {
 }
 
 #[test]
-fn nor_is_it_waited_for_whether_or_not_it_goes_on_calling() {
+fn a_joiner_that_cannot_be_called_is_not_waited_for_whether_or_not_it_goes_on_calling() {
     for goes_on in [false, true] {
         tell(with_known_founders(), |cluster| {
             let written = version(cluster.put(0, "k", 9000));
@@ -181,7 +181,7 @@ fn nor_is_it_waited_for_whether_or_not_it_goes_on_calling() {
 }
 
 #[test]
-fn nor_is_a_forgotten_node_that_goes_on_calling() {
+fn a_forgotten_node_that_goes_on_calling_is_not_waited_for() {
     tell(with_known_founders(), |cluster| {
         let written = version(cluster.put(0, "k", 9000));
         join(cluster);

@@ -56,7 +56,7 @@ fn a_merge_without_room_for_what_the_others_have_is_refused_and_loses_nothing() 
 }
 
 #[test]
-fn so_is_one_on_a_disk_that_is_too_small() {
+fn a_merge_on_a_disk_that_is_too_small_is_refused_and_loses_nothing() {
     let mut shape = small_disks();
     shape.settings.repair_after = secs(600);
     tell(shape, |cluster| {

@@ -163,7 +163,7 @@ fn a_merge_does_not_apply_a_repeated_delete_whose_receipt_only_others_have() {
 }
 
 #[test]
-fn nor_a_repeated_put_that_a_restart_has_replayed_without_its_receipt() {
+fn a_merge_does_not_apply_a_repeated_put_that_a_restart_has_replayed_without_its_receipt() {
     tell(uncached(), |cluster| {
         load(cluster);
         let put = keyed(cluster.write("k", Some(100)));
@@ -281,7 +281,7 @@ fn clocks_that_jump_ahead_do_not_end_that_refusal() {
 }
 
 #[test]
-fn nor_does_the_older_caveat_of_a_neighbour() {
+fn the_older_caveat_of_a_neighbour_does_not_end_a_refusal_for_lost_outcomes() {
     let receipts = |start: &str, end: &str| {
         let row = |name| [b"r", Key::user(name).unwrap().raw()].concat().into();
         [(); 3].map(|()| LostSpan { start: row(start), end: row(end) })
@@ -388,7 +388,7 @@ fn a_repeat_stays_out_of_the_log_while_its_first_write_has_yet_to_apply() {
 }
 
 #[test]
-fn so_does_a_repeated_step_of_a_prefix_delete() {
+fn a_repeated_step_of_a_prefix_delete_stays_out_of_the_log() {
     tell(Shape::default(), |cluster| {
         let span = Span::prefix(Key::new(Space::Internal, "none/"));
         let delete = DeleteSpan { span, idempotency_key: "once".into(), permit: None, expiry: None };

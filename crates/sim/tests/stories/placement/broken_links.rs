@@ -40,7 +40,7 @@ fn every_node_goes_on_serving_every_key_and_the_status_names_the_link() {
 /// An open bug: see `journal/bugs/one-broken-link.md`.
 #[test]
 #[should_panic(expected = "is refused through")]
-fn so_does_each_when_every_node_has_a_broken_link() {
+fn every_node_serves_every_key_when_each_has_a_broken_link() {
     tell(Shape { nodes: 4, founders: 4, ..Shape::default() }, |cluster| {
         part(cluster, 0, 1);
         part(cluster, 2, 3);
