@@ -3,8 +3,8 @@
 use crate::{Api, Call, failure::Failure, kv::rfc3339, receive::text};
 use http::HeaderValue;
 use oncekv_api::{EXPIRES, Period};
-use oncekv_types::{Item, expiry_in};
-use std::time::UNIX_EPOCH;
+use oncekv_types::{Item, LATEST_UNIX_MS, expiry_in};
+use time::{OffsetDateTime, format_description::well_known::Rfc3339};
 
 impl Api {
     /// The attribute for a put's header.
@@ -14,12 +14,13 @@ impl Api {
         if let Ok(period) = text.parse::<Period>() {
             return Ok(Some((oncekv_types::EXPIRES.into(), expiry_in(period.seconds()))));
         }
-        let Ok(time) = humantime::parse_rfc3339(text) else {
+        let Ok(time) = OffsetDateTime::parse(text, &Rfc3339) else {
             let message =
                 format!("{EXPIRES} is a time such as 2027-01-05T14:30:00Z, or whole seconds such as 90s or 1h");
             return Err(Failure::bad("bad_header", message));
         };
-        let unix_ms = time.duration_since(UNIX_EPOCH).expect("neither is before 1970").as_nanos().div_ceil(1_000_000);
+        let unix_ms =
+            u128::try_from(time.unix_timestamp_nanos()).unwrap_or(0).div_ceil(1_000_000).min(LATEST_UNIX_MS.into());
         Ok(Some((oncekv_types::EXPIRES.into(), unix_ms.to_string())))
     }
 }

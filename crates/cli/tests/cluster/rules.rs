@@ -18,7 +18,10 @@ fn keys_expire_by_a_header_or_a_rule_and_others_stay() {
     cluster.run("mv upload moved").text();
     assert_eq!(node.get("/v1/kv/moved").header("oncekv-expires"), "");
     cluster.pipe(b"a", "put own --expires 2s").text();
-    assert_eq!(node.send("PUT", "/v1/kv/tmp/far", &[("oncekv-expires", "2999-01-02T03:04:05Z")], b"a").status, 200);
+    assert_eq!(
+        node.send("PUT", "/v1/kv/tmp/far", &[("oncekv-expires", "2999-01-02T12:04:05+09:00")], b"a").status,
+        200
+    );
     let far = node.get("/v1/kv/tmp/far");
     assert_eq!(far.header("oncekv-expires"), "2999-01-02T03:04:05.000Z");
     // As a program does that keeps what it has read.
