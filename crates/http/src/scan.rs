@@ -274,7 +274,7 @@ impl Writer {
                 size: size_bytes(&item),
                 modified: rfc3339(item.modified_unix_ms),
                 modified_shared: stored.is_some() && item.stamped.is_some_and(|stamped| stamped.shares_date),
-                modified_given: self.modified_given && item.stamped.is_some_and(|stamped| stamped.is_date_given),
+                modified_given: self.modified_given && item.is_restored(),
                 replaced: item.replaced_unix_ms().map(rfc3339),
                 deleted: item.is_marker(),
                 id: crate::versions::lasting_id(&item).filter(|_| is_kept || self.modified_given || stored.is_some()),

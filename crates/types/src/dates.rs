@@ -146,6 +146,11 @@ fn is_far_ahead(unix_ms: u64, now_unix_ms: u64) -> bool {
 }
 
 impl Item {
+    /// Whether its put gave its date. A mirrored value counts as a client's, which no restore may take for its own.
+    pub fn is_restored(&self) -> bool {
+        self.stamped.is_some_and(|it| it.is_date_given && it.mirrored.is_none())
+    }
+
     /// Whether a client has this very value, if it names a `Last-Modified` that it read, or a later time at which it read.
     pub fn is_unmodified_since(&self, unix_s: u64) -> bool {
         match (unix_s.checked_sub(self.modified_unix_ms / 1000), self.stamped) {

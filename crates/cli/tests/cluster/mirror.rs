@@ -211,6 +211,18 @@ fn a_value_keeps_its_id_whatever_rule_the_target_has_when_it_arrives() {
 }
 
 #[test]
+fn a_restore_at_the_target_leaves_a_mirrored_value_alone() {
+    let [source, target] = sites();
+    source.run("rule set k --history").text();
+    let [_, bad] = ["good", "bad"].map(|value| source.node(1).put("k", value));
+    let backup = source.run("backup ''").out;
+    source.run(&format!("rm k --version {}", bad.trim_matches('"'))).text();
+    mirror(&source, &target, "--once").text();
+    target.pipe(&backup, "restore --keep-existing").text();
+    assert_eq!(values(&target, ["k"]), ["good"]);
+}
+
+#[test]
 fn a_rule_that_only_the_target_has_keeps_each_former_value_under_an_id() {
     let [source, target] = sites();
     target.run("rule set k --history").text();

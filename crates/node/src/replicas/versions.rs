@@ -147,7 +147,7 @@ impl Applying<'_> {
         if let Some(stamped) = &mut item.stamped {
             stamped.origin = kept.tail.is_none().then(|| kept.formed_version());
             // Or a standby would take a client's value for a restored one, and destroy it.
-            stamped.is_date_given = kept.stamped.is_some_and(|it| it.is_date_given);
+            stamped.is_date_given = kept.is_restored();
         }
         Ok(item)
     }
