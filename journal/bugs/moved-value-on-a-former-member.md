@@ -16,6 +16,13 @@ A voter that confirms a span now also names the blobs that it lacks in other ran
 own voters: both halves of a split begin on the same nodes, and a node that leaves the other half keeps its rows until that lacks nothing.
 
 A member could lose a moved value in the same way. It had acknowledged the put, crashed before applying it, and then copied the range. Its blob was now a spare, which was offered only to the old key, and thrown away.
-A spare is now offered by its name to the first 256 keys that lack a blob. In a range that has had moves, it also stays while more keys than that lack one, or the node has an incomplete replica. That last rule has no test.
+A spare is now offered by its name to the first 256 keys that lack a blob. In a range that has had moves, it also stays while more keys than that lack one, or the node has an incomplete replica.
 
-The first four stories in `batches/old_keys.rs` fail without the other fixes.
+Writing the test of that last rule showed two more ways to lose a spare after a move and a split.
+
+| Way | Fix |
+|---|---|
+| The follower had copied the old key's range before it heard of the new key's. With no replica of that, all of its replicas were complete | The spare also stays while the node's routes have a gap, or name it for a range of which it has no replica |
+| A former member looked for the lacking blobs among its keys, but not among its spares | It looks at both |
+
+Each fix has a story in `batches/old_keys.rs` that fails without it.

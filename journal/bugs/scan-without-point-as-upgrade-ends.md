@@ -7,7 +7,7 @@ scanned through the fourth. That made a plain scan, as it must. Points are promi
 
 **Fix.** The check now requires that every running node comes to give points, and then scans through any.
 
-Tracing it showed two ways in which `finish-upgrade` could return too soon. Neither has a test, as each lasts under a second.
+Tracing it showed two ways in which `finish-upgrade` could return too soon. Each has a test that fails without its fix.
 
 | Way | Fix |
 |---|---|

@@ -10,9 +10,17 @@ mod third;
 use crate::{
     harness::{Cluster, until},
     http::{Node, kv},
+    relay::{Relay, Verdict},
 };
 use flate2::{Compression, read::GzDecoder, write::GzEncoder};
-use std::{collections::BTreeMap, env, fs, thread};
+use oncekv_service::ClusterStatus;
+use oncekv_types::Format;
+use std::{
+    collections::BTreeMap,
+    env, fs,
+    sync::{Arc, Mutex},
+    thread,
+};
 
 const ONE_NODE: &str = "--nodes 1  --set storage.capacity=128MiB --set range.max_size=1MiB";
 /// From format 2 on, the index has the first, and only the journal has the second.
@@ -208,4 +216,22 @@ fn the_status_of_release_0_1_0_can_still_be_read() {
     let status: oncekv_service::ClusterStatus = serde_json::from_str(include_str!("../formats/1-status.json")).unwrap();
     assert_eq!((status.health, status.nodes[0].metrics.replicas), (oncekv_service::Health::Healthy, 2));
     assert_eq!(status.common_format(), Err(oncekv_service::NotUpgraded::Unknown));
+}
+
+/// As after a run that was interrupted: one node has the format, and for three looks at the status another has not.
+#[test]
+fn a_second_finish_upgrade_waits_for_a_node_that_has_yet_to_hear_of_the_format() {
+    let cluster = Cluster::start("--nodes 1");
+    cluster.until_status("its status is complete", |status| status["complete"] == true);
+    let mut status: ClusterStatus = serde_json::from_value(cluster.node(1).get("/v1/status").json()).unwrap();
+    status.nodes.push(status.nodes[0].clone());
+    status.nodes[1].metrics.formats.active = Format::FOURTH;
+    let (relay, lagging) = (Relay::to(cluster.port), Arc::new(Mutex::new(vec![serde_json::json!(status); 3])));
+    let answers = lagging.clone();
+    relay.set(move |line| {
+        let answer = answers.lock().unwrap().pop_if(|_| line.starts_with("GET /v1/status"));
+        answer.map_or(Verdict::Pass, |status| Verdict::Answer(200, status))
+    });
+    cluster.run(&format!("finish-upgrade --endpoint {}", relay.url)).text();
+    assert_eq!(lagging.lock().unwrap().len(), 0);
 }

@@ -110,3 +110,52 @@ impl Loop {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::DiskId;
+    use oncekv_node::{Genesis, Settings, Start};
+    use oncekv_service::{Request, Response};
+    use oncekv_storage::disk::Disk;
+    use oncekv_types::{Arrival, BootId, Format, Formats, NodeInfo, Outlook};
+
+    #[tokio::test]
+    async fn front_ends_know_of_a_format_before_their_node_reports_it() {
+        let (folder, began, inbox) = (tempfile::tempdir().unwrap(), Uptime::start(), Inbox::default());
+        let disk = RealDisk::open(folder.path(), DiskId(rand::random()), 1 << 20).unwrap();
+        let info = NodeInfo { name: "n1".into(), ..NodeInfo::default() };
+        let start = Start {
+            forgotten: Default::default(),
+            boot: BootId(1),
+            known: Vec::new(),
+            genesis: Some(Genesis { founders: vec![(info.clone(), BootId(1))] }),
+            formats: Formats::at(Format::FOURTH),
+        };
+        let node = Node::open(Settings::new(info, 512 << 20), disk.clone(), start, began.now()).unwrap();
+        let (outbox, mut effects) = tokio::sync::mpsc::unbounded_channel();
+        let (outlook, mut front_end) = watch::channel(Outlook::default());
+        let turns = Loop::new(node, disk.clone(), inbox.clone(), (outbox, Arc::default()), began, None);
+        let running = std::thread::spawn(move || turns.run(&Default::default(), &Default::default(), &outlook));
+
+        // A tick has just passed, so the next can't bring the news in time.
+        front_end.wait_for(|it| it.format == Format::FOURTH).await.unwrap();
+        inbox.post(Event::FormatsStored(Formats::at(Format::FIFTH)));
+        inbox.call(Arrival::default(), Request::Metrics);
+        let report = |effect| match effect {
+            Effect::Reply { answer: Ok(Response::Metrics(metrics)), .. } => Some(metrics.formats.active),
+            _ => None,
+        };
+        let reported = loop {
+            if let Some(format) = effects.recv().await.unwrap().into_iter().find_map(report) {
+                break format;
+            }
+        };
+        assert_eq!([reported, front_end.borrow().format], [Format::FIFTH; 2]);
+
+        inbox.close();
+        running.join().unwrap().unwrap();
+        disk.set_witness(None).unwrap();
+        disk.close();
+    }
+}

@@ -2,7 +2,7 @@
 
 use super::{KEYS, SIZE, world::*};
 use bytes::Bytes;
-use oncekv_large::{Audit, MAX_HOLDERS, ShareError, Sharing, collect_now};
+use oncekv_large::{Audit, MAX_HOLDERS, Manifest, ShareError, Sharing, collect_now};
 use oncekv_service::Request;
 use oncekv_types::{Change, Condition, Keep, Key, Space, Span, VersionId, Write};
 use std::sync::atomic::Ordering::SeqCst;
@@ -172,4 +172,25 @@ async fn a_kept_version_has_its_pieces_until_it_is_erased() {
     node.write(key(), Change::Erase(VersionId::Null), Condition::default(), None).await;
     pass(60).await;
     assert_eq!(node.internal_keys(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_kept_version_keeps_the_parts_that_an_overlapping_completion_of_its_upload_left_out() {
+    let node = Process::alone();
+    let bundle = node.large.open_bundle(&key(), &Key::new(Space::Internal, "upload")).await.unwrap();
+    let stage = async |seed| {
+        let (run, _) = node.large.write_run(&key(), bundle, body(&bytes(seed, MIB), true), NoDigest).await.unwrap();
+        node.large.stage(bundle, Manifest { runs: vec![run.keep()] })
+    };
+    let (first, second) = (stage(1).await, stage(2).await);
+    let Request::Write(late) = node.delay_manifest(second).await else { panic!("it is no write") };
+    node.commit(first, Condition::default(), None).await.unwrap();
+    node.send(Request::Write(Write { keep: Some(Keep::default().into()), ..late })).await;
+    node.collect_for(120).await;
+    collect_now(node.link.clone()).await.unwrap();
+
+    let kept = key().at(VersionId::Null);
+    let found = node.large.find(&kept, None, |_| true).await.unwrap().unwrap();
+    assert!(drain(node.large.read(&kept, found, 0..MIB as u64).await.unwrap()).await.unwrap() == bytes(1, MIB));
+    assert!(node.get().await == bytes(2, MIB));
 }

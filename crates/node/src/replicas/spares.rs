@@ -11,7 +11,7 @@ use super::{
 use crate::env::Env;
 use oncekv_replication::Proposal;
 use oncekv_storage::{Result, Store, log::Entry};
-use oncekv_types::{Key, Span, Stamp, Version};
+use oncekv_types::{Key, Route, Span, Stamp, Version};
 use std::collections::BTreeMap;
 
 /// Each with its place in the store's list. The last comes first, so that taking one moves none of the rest.
@@ -33,7 +33,7 @@ pub(super) fn discard(store: &mut Store, at: usize) {
 fn wanted_anywhere(store: &Store) -> Result<(BTreeMap<Version, Key>, bool)> {
     const MOST_KEYS: usize = 256;
     let mut wanted = BTreeMap::new();
-    let keys = store.needing_repair(&Span::all(), if store.spares().is_empty() { 0 } else { MOST_KEYS })?;
+    let keys = store.needing_repair(&Span::all(), MOST_KEYS)?;
     let are_all = keys.len() < MOST_KEYS;
     for key in keys {
         let record = store.view().item(&key)?;
@@ -42,8 +42,21 @@ fn wanted_anywhere(store: &Store) -> Result<(BTreeMap<Version, Key>, bool)> {
     Ok((wanted, are_all))
 }
 
+/// Whether each range that names this node has a complete replica here. A split that it has half heard of leaves a gap in its routes.
+fn has_all_ranges(replicas: &Replicas, env: &Env) -> bool {
+    let known_up_to = env.routes.iter().try_fold(Key::default(), |start, Route { range, .. }| {
+        let is_awaited = range.member(env.id).is_some() && replicas.get(range.id).is_none();
+        (range.span.start == start && !is_awaited).then(|| range.span.end.clone())
+    });
+    known_up_to == Some(Key::END) && replicas.iter().all(Replica::is_complete)
+}
+
 /// Gives spares to the keys that wait for them, and discards those that are known to be unwanted.
 pub fn reuse(replicas: &mut Replicas, env: &mut Env) -> Result<()> {
+    if env.store.spares().is_empty() {
+        return Ok(());
+    }
+    let has_all_ranges = has_all_ranges(replicas, env);
     let store = env.store.writable(replicas.custody);
     let (wanted, are_all) = wanted_anywhere(store)?;
     for (at, key, version) in list(store) {
@@ -54,10 +67,8 @@ pub fn reuse(replicas: &mut Replicas, env: &mut Env) -> Result<()> {
         let waiting =
             store.view().item(&key)?.filter(|old| old.locate_missing(&key).any(|blob| blob.version == version));
         // After a move and a split, the key that wants it may be in a range that has yet to be copied.
-        let shows_all = |own: &Replica| {
-            own.is_complete()
-                && (own.stamps.last_move == Stamp(0) || (are_all && replicas.iter().all(Replica::is_complete)))
-        };
+        let shows_all =
+            |own: &Replica| own.is_complete() && (own.stamps.last_move == Stamp(0) || (are_all && has_all_ranges));
         match (waiting, replicas.owner(&key).map(shows_all)) {
             (Some(old), _) => {
                 let place = store.take_spare(at);

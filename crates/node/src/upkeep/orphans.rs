@@ -88,7 +88,9 @@ impl Orphans {
                 lacking.extend(names);
             }
         }
-        Ok(missing == 0 && !self.repair.old_keys.has_any(&self.cx, span, lacking).await?)
+        let is_lacking = |(_, key, version): &_| span.contains(key) && lacking.contains(version);
+        let has_spare = self.cx.env(|env| spares::list(&env.store).iter().any(is_lacking));
+        Ok(missing == 0 && !has_spare && !self.repair.old_keys.has_any(&self.cx, span, lacking).await?)
     }
 
     async fn drop_span(&self, span: &Span, range: &Descriptor) -> Result<()> {

@@ -3,7 +3,7 @@
 use super::{applied, batch, key, rename};
 use crate::{fill, members, route, spoil, tell, time_to_write, version};
 use oncekv_service::{Request, Response};
-use oncekv_sim::{Shape, secs};
+use oncekv_sim::{Cluster, Shape, secs};
 use oncekv_types::{Action, Error};
 use oncekv_wire::{Message, Op, Reply};
 use std::{cell::Cell, rc::Rc};
@@ -57,21 +57,86 @@ fn with_no_log() -> Shape {
     shape
 }
 
+/// The second member is then down. It has the value's only intact copy, in an entry that it has not applied.
+fn move_a_spare(cluster: &mut Cluster, from: &str, to: &str) -> [usize; 3] {
+    let [leader, holder, absent] = members(cluster, from);
+    cluster.kill(absent);
+    let put = cluster.write(from, Some(9000));
+    let bytes = put.change.body().unwrap().bytes().clone();
+    let written = version(cluster.call(leader, Request::Write(put)));
+    cluster.kill(holder);
+    assert!(cluster.machines[leader].media().damage_value(&mut cluster.dice, &bytes) > 0);
+    cluster.start(absent);
+    cluster.sleep(secs(10));
+    let moved = cluster.transfer(Action::Move, &key(from), (written, &bytes), &key(to));
+    applied(cluster.call(leader, batch(vec![moved])));
+    cluster.sleep(secs(10));
+    [leader, holder, absent]
+}
+
+/// A split has parted the two keys. For a while, the holder gets no listing of the new key's range, or no word of it.
+fn keep_a_spare_across_a_split(hears_of_range: bool) {
+    let mut shape = with_no_log();
+    shape.settings.range_max_bytes = 250_000;
+    for (from, to) in [("!", "z"), ("z", "!")] {
+        tell(shape.clone(), |cluster| {
+            let [leader, holder, _] = move_a_spare(cluster, from, to);
+            fill(cluster, leader, 0..40, 9000);
+            cluster.sleep(secs(10));
+            cluster.script.orders = Some(Vec::new());
+            let late = route(cluster, &key(to)).range;
+            assert!(!late.span.contains(&key(from)));
+            cluster.script.censor = Some(Box::new(move |sender, receiver, message| match message {
+                Message::Call { op: Op::Fetch(_), .. } => receiver == holder,
+                Message::Call { op: Op::ListItems { from, .. }, .. } => sender == holder && late.span.contains(from),
+                Message::Group(message) => receiver == holder && message.range == late.id && !hears_of_range,
+                _ => false,
+            }));
+            cluster.start(holder);
+            cluster.sleep(secs(10));
+            cluster.script = Default::default();
+            cluster.sleep(secs(20));
+            version(cluster.get(leader, to));
+        });
+    }
+}
+
+#[test]
+fn a_follower_keeps_the_last_copy_of_a_moved_value_while_it_copies_the_range_of_the_new_key() {
+    keep_a_spare_across_a_split(true);
+}
+
+#[test]
+fn a_follower_keeps_the_last_copy_of_a_moved_value_until_it_hears_from_the_range_of_the_new_key() {
+    keep_a_spare_across_a_split(false);
+}
+
+#[test]
+fn a_former_member_that_never_applied_a_put_keeps_its_last_copy_after_a_move_and_a_split() {
+    let mut shape = Shape { nodes: 4, ..Shape::tiny() };
+    shape.settings.storage.cache_bytes = 0;
+    tell(shape, |cluster| {
+        let [leader, holder, _] = move_a_spare(cluster, "!", "z");
+        fill(cluster, leader, 0..40, 9000);
+        cluster.sleep(secs(5));
+        let old = route(cluster, &key("!")).range;
+        assert!(old.member(cluster.id(holder)).is_none() && !old.span.contains(&key("z")));
+        cluster.script.orders = Some(Vec::new());
+        cluster.script.censor =
+            Some(Box::new(move |_, to, it| to == holder && matches!(it, Message::Call { op: Op::Fetch(_), .. })));
+        cluster.start(holder);
+        cluster.sleep(secs(10));
+        cluster.script.censor = None;
+        cluster.sleep(secs(20));
+        version(cluster.get(leader, "z"));
+        cluster.script.orders = None;
+    });
+}
+
 /// So many other values have no intact copy meanwhile.
 fn keep_a_moved_spare(unreadable: usize) {
     tell(with_no_log(), |cluster| {
-        let [leader, holder, absent] = members(cluster, "a");
-        cluster.kill(absent);
-        let put = cluster.write("a", Some(9000));
-        let bytes = put.change.body().unwrap().bytes().clone();
-        let written = version(cluster.call(leader, Request::Write(put)));
-        cluster.kill(holder);
-        assert!(cluster.machines[leader].media().damage_value(&mut cluster.dice, &bytes) > 0);
-        cluster.start(absent);
-        cluster.sleep(secs(10));
-        let moved = cluster.transfer(Action::Move, &key("a"), (written, &bytes), &key("b"));
-        applied(cluster.call(leader, batch(vec![moved])));
-        cluster.sleep(secs(10));
+        let [leader, holder, absent] = move_a_spare(cluster, "a", "b");
         let others = Vec::from_iter((0..unreadable).map(|number| format!("a{number}")));
         for name in &others {
             let put = cluster.write(name, Some(9000));

@@ -1,9 +1,17 @@
 //! Loads that grow the index, on disks that have no room for that.
 
-use crate::{fill, index_loss::items, members, route, tell, version};
+use crate::{
+    batches::{batch, key},
+    fill,
+    index_loss::items,
+    members, route, tell, version,
+};
 use oncekv_service::{Answer, Order, Request, Response};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
-use oncekv_types::{Change, DeleteSpan, Error, Key, Limit, PageSize, Scan, Space, Span, Version, Write};
+use oncekv_types::{
+    Change, Condition, DeleteSpan, Error, Keep, Key, Limit, Outcome, PageSize, Scan, Space, Span, Version, VersionId,
+    Write,
+};
 use oncekv_wire::{Message, Op};
 use std::time::Duration;
 
@@ -46,16 +54,51 @@ fn await_put(cluster: &mut Cluster) {
     cluster.eventually("still full", |cluster| cluster.put(0, "new", 5000).map_err(|error| error.to_string()));
 }
 
+/// Returns its node, which is a follower, and how many keys have been stored.
+fn fill_a_small_disk(cluster: &mut Cluster, name: fn(usize) -> String) -> (usize, usize) {
+    let small = members(cluster, "a")[2];
+    cluster.kill(small);
+    shrink_disk(cluster, small);
+    cluster.start(small);
+    cluster.wait_until_healthy();
+    let stored = (0..).take_while(|&number| cluster.put(0, &name(number), 20_000).is_ok()).count();
+    (small, stored)
+}
+
+#[test]
+fn a_short_index_takes_no_delete_that_would_keep_a_version_but_takes_erasures() {
+    // The check of linearizability has no model of an erasure, and passes over such keys.
+    let name = |number| format!("front-{number:03}");
+    tell(shape(), |cluster| {
+        cluster.keep_versions(&[("front-", Keep::default())]);
+        let (small, stored) = fill_a_small_disk(cluster, name);
+        let versions = Vec::from_iter((0..stored).map(|number| version(cluster.get(0, &name(number)))));
+        assert!((0..2000).any(|number| keyed_delete(cluster, &format!("gone/{number:0900}")).is_err()));
+
+        let [alone, batched] = [0, 1].map(|number| cluster.write(&name(number), None));
+        let span = Span::prefix(key(&name(2)));
+        let prefix = DeleteSpan { span, idempotency_key: "d".into(), permit: None, expiry: None };
+        for delete in [Request::Write(alone), batch(vec![cluster.batched(batched)])] {
+            assert_eq!(cluster.call(0, delete.clone()), Err(Error::Overloaded(Limit::Space)), "{delete:?}");
+        }
+        cluster.call(0, Request::DeleteSpan(prefix)).unwrap_err();
+        assert_eq!([0, 1, 2].map(|number| version(cluster.get(0, &name(number)))), versions[..3]);
+        assert_room_for_checkpoints(cluster, small);
+
+        for (number, version) in versions.into_iter().enumerate() {
+            let erase = Change::Erase(VersionId::Named(version));
+            let answer = cluster.call(0, Request::Write(Write::new(key(&name(number)), erase, Condition::default())));
+            assert_eq!(answer, Ok(Response::Written(Outcome::Erased { was_marker: false })));
+        }
+        await_put(cluster);
+    });
+}
+
 /// One disk is smaller than the others, so the leader can't go by its own.
 #[test]
 fn the_receipts_of_deletes_leave_a_full_disk_able_to_delete_and_to_start() {
     tell(shape(), |cluster| {
-        let small = members(cluster, "a")[2];
-        cluster.kill(small);
-        shrink_disk(cluster, small);
-        cluster.start(small);
-        cluster.wait_until_healthy();
-        let stored = (0..).take_while(|&number| cluster.put(0, &Load::key(number), 20_000).is_ok()).count();
+        let (small, stored) = fill_a_small_disk(cluster, Load::key);
 
         let absent = |number| format!("gone/{number:0900}");
         let refusal = Err(Error::Overloaded(Limit::Space));
@@ -74,12 +117,7 @@ fn the_receipts_of_deletes_leave_a_full_disk_able_to_delete_and_to_start() {
 #[test]
 fn a_purge_rewrites_no_receipt_while_an_index_is_short_of_room() {
     tell(shape(), |cluster| {
-        let small = members(cluster, "a")[2];
-        cluster.kill(small);
-        shrink_disk(cluster, small);
-        cluster.start(small);
-        cluster.wait_until_healthy();
-        let stored = (0..).take_while(|&number| cluster.put(0, &Load::key(number), 20_000).is_ok()).count();
+        let (small, stored) = fill_a_small_disk(cluster, Load::key);
         assert!((0..2000).any(|number| keyed_delete(cluster, &format!("gone/{number:0900}")).is_err()));
 
         let name = format!("gone/{:0900}", 0);
