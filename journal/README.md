@@ -72,6 +72,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Peer links](peer-links.md) | Quick to heal, and never cut for being slow |
 | [Owners in the node](node-owners.md) | Layers of owners, on one thread |
 | [The loop](loop.md) | Why a node still has one, and what a put or an edit costs it |
+| [Making the code easier to change](ease-of-change.md) | Status and requests leave `types`; derived timeouts, assertions and a quick check |
 | [Back-pressure](back-pressure.md) | One rule for slow followers, and a reason for every wait |
 | [Proving a disk old](old-disks.md) | A witness that is ahead, or a peer that has heard more, opens a gap |
 | [Limits that are no bugs](limits.md) | Which known issues no system could fix, and the two that could be narrowed |
