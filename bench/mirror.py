@@ -3,6 +3,7 @@
 import copy
 import json
 import math
+import os
 import statistics
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -39,15 +40,21 @@ def spread(seconds: list[float]) -> Figures:
 
 def mirror(workload: str, source: Cluster) -> Results:
     load = f"{workload} --text={source.options.text} --mix=put=100 --steady=10TB --workers=256"
+    # Each site has half of the cores, as a second site takes none of the first one's. The clients are at the source.
+    cores = sorted(os.sched_getaffinity(0))
+    east, west = cores[: len(cores) // 2], cores[len(cores) // 2 :]
+    os.sched_setaffinity(0, east)
     source.start_in_memory()
     peak = source.bench(f"{load} --prefix=a/ --duration={PEAK_S}s")["steady"]["ops_per_s"]
     source.command("rm", "-r", "a/")
     options = copy.copy(source.options)
     options.port += 100
     with Cluster(options) as target, ThreadPoolExecutor() as pool:
+        os.sched_setaffinity(0, west)
         target.start_in_memory()
         words = ("mirror", "b/", f"--to={target.endpoint}")
         process = target.spawn(*words, f"--endpoint={source.endpoint}", "--json")
+        os.sched_setaffinity(0, east)
         reports: list[Figures] = []
         pool.submit(lambda: reports.extend(map(json.loads, process.stdout or [])))
         began, ended, shown = Event(), Event(), list[Figures]()
@@ -64,8 +71,10 @@ def mirror(workload: str, source: Cluster) -> Results:
         finally:
             ended.set()
             began.set()
+            os.sched_setaffinity(0, cores)
         figures = {"peak_per_s": round(peak), "probed_s": spread(probes.result()), "parts": shown[-1]["parts"]}
         figures["shown_s"] = spread([report["lag_seconds"] or math.inf for report in shown])
+        figures["each_shown_s"] = [round(report["lag_seconds"] or math.inf, 1) for report in shown]
         keys, size, sent = (shown[-1][name] - shown[len(shown) // 4][name] for name in ("keys", "bytes", "sent_bytes"))
         figures |= {"bytes_per_value": size // keys, "sent_per_value": sent // keys}
         source.command(*words, "--once")
