@@ -66,7 +66,7 @@ impl From<Command> for today::Command {
                 generation: Generation(generation),
                 members: members.into_iter().map(Into::into).collect(),
             },
-            Command::Write { key, put, condition, idempotency_key } => Self::Write(today::WriteCommand {
+            Command::Write { key, put, condition, idempotency_key } => Self::Write(Box::new(today::WriteCommand {
                 key: Key::from_raw(&key),
                 put: put.map(Into::into),
                 edit: None,
@@ -81,7 +81,7 @@ impl From<Command> for today::Command {
                 erases: None,
                 keep: None,
                 searched: None,
-            }),
+            })),
             Command::Barrier => Self::Barrier,
             Command::Split { generation, at, right, epochs } => Self::Split {
                 generation: Generation(generation),

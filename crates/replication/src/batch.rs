@@ -101,7 +101,7 @@ mod tests {
             let (holder, phase) =
                 (Holder { batch: BatchId(UNIQUE), home: home.clone() }, BatchPhase::Commit { prepared, generation });
             let batch = Some(BatchCommand { holder, phase, clauses: Vec::new() }.into());
-            Command::Write(WriteCommand { batch, ..WriteCommand::deletion(home.clone()) }).is_for(&range)
+            Command::Write(Box::new(WriteCommand { batch, ..WriteCommand::deletion(home.clone()) })).is_for(&range)
         };
         assert!(applies(vec![span()], range.generation) && applies(Vec::new(), Generation(0)));
         assert!(!applies(vec![span()], Generation(0)));

@@ -12,7 +12,6 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 /// A command with a `generation` does nothing unless the range's descriptor still has that one.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 #[cbor(flat)]
-#[expect(clippy::large_enum_variant, reason = "nearly every command is a write")]
 pub enum Command {
     #[n(0)]
     Reconfigure {
@@ -21,8 +20,9 @@ pub enum Command {
         #[n(1)]
         members: Vec<Member>,
     },
+    /// It stays in one box from its request until it has applied.
     #[n(1)]
-    Write(#[n(0)] WriteCommand),
+    Write(#[n(0)] Box<WriteCommand>),
     /// Does nothing. Once it is applied, so is everything proposed before it.
     #[n(2)]
     Barrier,
@@ -79,7 +79,7 @@ pub enum Command {
     Check(#[n(0)] Span),
     /// Does nothing unless the range has all of the step's keys.
     #[n(10)]
-    DeleteSpan(#[n(0)] SpanDeletion),
+    DeleteSpan(#[n(0)] Box<SpanDeletion>),
     /// Format 3. Files the range's receipts among these under digests, so that they name no key.
     #[n(11)]
     Anonymize(#[n(0)] Vec<ReceiptName>),

@@ -3,7 +3,7 @@
 //! Shipping, reads, catch-up and salvage go by this, and not by the command's variant. So a new command must be described
 //! here before it compiles, and they then handle it. Catch-up names each field that it passes over, so a new field stops it too.
 
-use crate::{BatchCommand, BatchPhase, Command, Put, Resolution, SpanDeletion, WriteCommand};
+use crate::{BatchCommand, BatchPhase, Command, Put, Resolution, WriteCommand};
 use oncekv_types::{Descriptor, Few, Form, Keep, Key, Space, Span, Version};
 
 #[derive(Debug, Default)]
@@ -108,10 +108,10 @@ impl Command {
         let nothing = Footprint::default();
         match self {
             Self::Write(write) => write.footprint(),
-            Self::DeleteSpan(SpanDeletion { step, found, idempotency_key, keep }) => Footprint {
-                deletes: Some(found),
-                histories: keep.as_ref().map(HistoryChange::of),
-                receipt: Some((&step.start, idempotency_key)),
+            Self::DeleteSpan(deletion) => Footprint {
+                deletes: Some(&deletion.found),
+                histories: deletion.keep.as_ref().map(HistoryChange::of),
+                receipt: Some((&deletion.step.start, &deletion.idempotency_key)),
                 is_step: true,
                 ..nothing
             },

@@ -12,7 +12,6 @@ use crate::{Command, Group, Surroundings};
 use oncekv_types::{Descriptor, Epoch, LogIndex, Member, NodeId, REPLICAS, ReplicaId, Role, StandIn};
 
 /// What a leader should do next about its members.
-#[expect(clippy::large_enum_variant, reason = "one is made at a time, and used at once")]
 pub enum Step {
     Propose(Command),
     /// The leader itself is leaving.

@@ -34,7 +34,7 @@ enum NewCommand {
 pub fn encode(proposal: &Proposal, active: Format) -> Option<Bytes> {
     let &Proposal { command: Command::Write(ref write), id, time } = proposal else { return None };
     let mut write = Some(write).filter(|_| active >= FORMAT)?.clone();
-    if write == plain_delete(write.key.clone()) {
+    if *write == plain_delete(write.key.clone()) {
         return Some(format::encode(&Later { command: NewCommand::Delete(write.key), id, time, content_type: None }));
     }
     let content_type = Some(write.put.as_mut()?.attributes.remove(CONTENT_TYPE)?);
@@ -44,7 +44,7 @@ pub fn encode(proposal: &Proposal, active: Format) -> Option<Bytes> {
 /// `None` if the bytes use nothing of format 6.
 pub fn decode(bytes: &[u8]) -> Option<Proposal> {
     if let Ok(Later { command: NewCommand::Delete(key), id, time, .. }) = format::decode(bytes) {
-        return Some(Proposal { command: Command::Write(plain_delete(key)), id, time });
+        return Some(Proposal { command: Command::Write(Box::new(plain_delete(key))), id, time });
     }
     let Later { command: Command::Write(mut write), id, time, content_type } = format::decode(bytes).ok()? else {
         return None;

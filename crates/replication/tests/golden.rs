@@ -18,7 +18,7 @@ fn put(form: Form) -> Option<Put> {
 fn commands() {
     let (mut golden, generation) = (Golden::default(), Generation(1));
     let write = |put, condition, idempotency_key| {
-        Command::Write(WriteCommand {
+        Command::Write(Box::new(WriteCommand {
             key: key(),
             put,
             condition,
@@ -33,7 +33,7 @@ fn commands() {
             erases: None,
             keep: None,
             searched: None,
-        })
+        }))
     };
     golden.variants([
         Command::Reconfigure { generation, members: vec![MEMBER] },
@@ -48,7 +48,12 @@ fn commands() {
         Command::Abandon { generation },
         Command::Age { generation, from: "r".into() },
         Command::Check(span()),
-        Command::DeleteSpan(SpanDeletion { step: span(), found: span(), idempotency_key: "i".into(), keep: None }),
+        Command::DeleteSpan(Box::new(SpanDeletion {
+            step: span(),
+            found: span(),
+            idempotency_key: "i".into(),
+            keep: None,
+        })),
         Command::Anonymize(vec![ReceiptName { key: key(), idempotency_key: "i".into() }]),
         Command::EraseTombstones { keys: vec![key()], up_to: Stamp(7) },
         Command::CleanBundles(vec![(oncekv_types::BundleName([1; 16]), Stamp(2))]),

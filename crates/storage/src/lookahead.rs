@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 
 /// An index below this size stays in memory. Its lookups are then worth waking a thread only if there are enough.
 pub const COLD_ABOVE_BYTES: u64 = 64 << 20;
-const WORTH_A_JOB: usize = 4;
+const WORTH_A_JOB: usize = 16;
 /// For a cold index, whose lookups take longer than a batch's write if one thread does many more.
 const KEYS_FOR_A_THREAD: usize = 16;
 const MOST_JOBS: usize = 8;

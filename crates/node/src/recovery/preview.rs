@@ -54,10 +54,8 @@ fn tally_after_log(replica: &Replica, view: &View) -> Result<Tally> {
     let (group, mut count, mut latest) = (replica.group(), replica.count(), BTreeMap::new());
     for Proposal { command, id, .. } in group.unapplied(group.last().index).filter_map(|it| Proposal::decode(it)) {
         let is_for_range = command.is_for(replica.range());
-        let Command::Write(WriteCommand { key, put, condition, edit, changes_nothing, erases: None, .. }) = command
-        else {
-            continue;
-        };
+        let Command::Write(write) = command else { continue };
+        let WriteCommand { key, put, condition, edit, changes_nothing, erases: None, .. } = *write else { continue };
         let old = match latest.get(&key) {
             Some(item) => Option::clone(item),
             None => view.item(&key)?.map(|record| record.item),

@@ -8,7 +8,7 @@
 //!
 //! An edit that joins a tail is treated alike, with all of its key's blobs as its bases. So is each item that a batch moves.
 
-use oncekv_replication::{Bases, Command};
+use oncekv_replication::{Bases, Footprint};
 use oncekv_storage::{Result, Store};
 use oncekv_types::{Key, LogIndex, RangeId, Version};
 use std::collections::BTreeMap;
@@ -29,8 +29,8 @@ enum Prospect {
 
 impl Absent {
     /// Call for each entry that is offered or stored, in order.
-    pub fn note(&mut self, range: RangeId, index: LogIndex, version: Version, command: &Command, has_value: bool) {
-        if !has_value && let Some((key, _)) = command.footprint().blob {
+    pub fn note(&mut self, range: RangeId, index: LogIndex, version: Version, footprint: &Footprint, has_value: bool) {
+        if !has_value && let Some((key, _)) = footprint.blob {
             self.unapplied.insert(version, (range, index, key.clone()));
         }
     }
@@ -48,8 +48,8 @@ impl Absent {
 
     /// Whether the command is a delta that has to wait for its base. A base that is no longer the key's doesn't count:
     /// that delta will do nothing.
-    pub fn awaits_base(&mut self, store: &Store, command: &Command) -> Result<bool> {
-        let mut needed = command.footprint().bases.into_iter();
+    pub fn awaits_base(&mut self, store: &Store, footprint: &Footprint) -> Result<bool> {
+        let mut needed = footprint.bases.iter().copied();
         needed.try_fold(false, |awaits, (key, bases)| Ok(self.awaits(store, key, bases)? || awaits))
     }
 

@@ -74,7 +74,7 @@ pub(super) fn apply(
             return Ok(Fate::Void);
         }
         Command::DeleteSpan(deletion) => {
-            return Applying { replicas, env, range, as_of, time }.delete_span(id, deletion);
+            return Applying { replicas, env, range, as_of, time }.delete_span(id, *deletion);
         }
         Command::Resolve(resolution) => Applying { replicas, env, range, as_of, time }.resolve(resolution)?,
         Command::EraseDecision(holder) => Applying { replicas, env, range, as_of, time }.erase_decision(&holder)?,

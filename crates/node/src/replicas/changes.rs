@@ -355,7 +355,7 @@ mod tests {
     fn missed(entries: &str, since: Position) -> Option<String> {
         let command = |name: char| match name {
             '+' => Command::Absorb { generation: Generation(1), frozen: at(1, 1) },
-            _ => Command::Write(WriteCommand {
+            _ => Command::Write(Box::new(WriteCommand {
                 edit: None,
                 key: Key::from_raw(&[name as u8]),
                 put: None,
@@ -370,7 +370,7 @@ mod tests {
                 erases: None,
                 keep: None,
                 searched: None,
-            }),
+            })),
         };
         let entry = |(index, name)| {
             let proposal = Proposal { command: command(name), id: Unique::default(), time: None };

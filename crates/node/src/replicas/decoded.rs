@@ -8,11 +8,11 @@ use std::{borrow::Cow, collections::VecDeque};
 
 /// In the log's order.
 #[derive(Default)]
-pub struct Decoded(VecDeque<(Position, Box<Proposal>)>);
+pub struct Decoded(VecDeque<(Position, Proposal)>);
 
 impl Decoded {
     /// Call for each entry that enters the log. It replaces those from its index on.
-    pub fn note(&mut self, position: Position, proposal: Option<Box<Proposal>>) {
+    pub fn note(&mut self, position: Position, proposal: Option<Proposal>) {
         while self.0.pop_back_if(|(old, _)| old.index >= position.index).is_some() {}
         self.0.extend(proposal.map(|proposal| (position, proposal)));
     }
@@ -29,7 +29,7 @@ impl Decoded {
     pub fn take(&mut self, position: Position, command: &[u8]) -> Option<Proposal> {
         while self.0.pop_front_if(|(skipped, _)| skipped.index < position.index).is_some() {}
         match self.0.pop_front_if(|(found, _)| *found == position) {
-            Some((_, proposal)) => Some(*proposal),
+            Some((_, proposal)) => Some(proposal),
             None => Proposal::decode(command),
         }
     }
@@ -47,7 +47,7 @@ mod tests {
         let proposal =
             |serial| Proposal { command: Command::Barrier, id: Unique { serial, ..Unique::default() }, time: None };
         let (mut decoded, in_log) = (Decoded::default(), proposal(9).encode(Format::NEWEST));
-        (1..=4).for_each(|index| decoded.note(at(1, index), Some(proposal(index).into())));
+        (1..=4).for_each(|index| decoded.note(at(1, index), Some(proposal(index))));
         assert_eq!(decoded.get(at(1, 3), &in_log).as_deref(), Some(&proposal(3)));
         assert_eq!(decoded.get(at(2, 3), &in_log).as_deref(), Some(&proposal(9)));
         decoded.note(at(1, 3), None);

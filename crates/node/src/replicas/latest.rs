@@ -25,6 +25,7 @@ impl<K: Copy + Eq + Hash, V: Copy> Latest<K, V> {
             std::mem::swap(&mut self.newer, &mut self.older);
             (self.index, self.indexed) = (None, 0);
         }
+        self.newer.reserve_exact(count.saturating_sub(self.newer.len()));
         self.newer.push((key, value));
     }
 

@@ -47,7 +47,7 @@ pub fn load(env: &mut Env, custody: Custody) -> Result<Replicas> {
     for (&range, log) in env.store.groups() {
         for entry in &log.entries {
             let Some(Proposal { command, id, .. }) = Proposal::decode(&entry.command) else { continue };
-            replicas.absent.note(range, entry.position.index, id, &command, entry.value.is_some());
+            replicas.absent.note(range, entry.position.index, id, &command.footprint(), entry.value.is_some());
         }
     }
     settle::settle_dirty(&mut replicas, env)?;

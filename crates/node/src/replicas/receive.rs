@@ -38,16 +38,17 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
         let mut taken = 0;
         for (index, entry) in after.index.following().zip(&mut *entries) {
             match Proposal::check(&entry.command) {
-                Ok(Some(Proposal { command, id, time })) => {
-                    let committed = index <= *commit;
-                    let lacks_base = !committed && !stands_in && replicas.absent.awaits_base(&env.store, &command)?;
-                    if lacks_base || !merge::may_take(replicas, env, range, &command, committed) {
+                Ok(Some(proposal)) => {
+                    let (committed, footprint) = (index <= *commit, proposal.command.footprint());
+                    let lacks_base = !committed && !stands_in && replicas.absent.awaits_base(&env.store, &footprint)?;
+                    if lacks_base || !merge::may_take(replicas, env, range, &proposal.command, committed) {
                         break;
                     }
-                    replicas.absent.note(range, index, id, &command, entry.value.is_some());
-                    if !command.footprint().keys.is_empty() {
-                        let (proposal, value) = (Box::new(Proposal { command, id, time }), entry.value.take());
-                        offered.push_back(settle::Offered { command: entry.command.clone(), proposal, value });
+                    replicas.absent.note(range, index, proposal.id, &footprint, entry.value.is_some());
+                    if !footprint.keys.is_empty() {
+                        drop(footprint);
+                        let (command, value) = (entry.command.clone(), entry.value.take());
+                        offered.push_back(settle::Offered { command, proposal, value });
                     }
                 }
                 Ok(None) => {}

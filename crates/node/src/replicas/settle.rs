@@ -23,7 +23,7 @@ use std::collections::VecDeque;
 /// A write that the leader has admitted.
 pub struct Admitted {
     pub version: Version,
-    pub command: WriteCommand,
+    pub command: Box<WriteCommand>,
     pub value: Option<Value>,
     pub fate: Sender<Fate>,
 }
@@ -31,7 +31,7 @@ pub struct Admitted {
 /// A write's entry, from whoever has just decoded or encoded it.
 pub(super) struct Offered {
     pub command: Bytes,
-    pub proposal: Box<Proposal>,
+    pub proposal: Proposal,
     pub value: Option<Value>,
 }
 
@@ -67,7 +67,7 @@ pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, mu
         command.brief.take_if(|_| command.idempotency_key.is_some());
         command.brief.iter_mut().for_each(|brief| brief.text = Box::default());
         replica.watchers.add(version, term, env.now.moment + ANSWER_WITHIN, fate);
-        let proposal = Box::new(Proposal { command: Command::Write(command), id: version, time });
+        let proposal = Proposal { command: Command::Write(command), id: version, time };
         offered.push_back(Offered { command: proposal.encode(env.formats.active()), proposal, value });
     }
     if offered.is_empty() {
@@ -148,7 +148,7 @@ pub(super) fn persist(replicas: &mut Replicas, env: &mut Env, range: RangeId, mu
         Durable::Entry { position, commit, command } => {
             // Those before it belong to entries that the log already had. A command holds its version, so it is unique.
             let at = offered.iter().position(|offered| offered.command == command);
-            let found = at.and_then(|at| offered.drain(..=at).next_back());
+            let found = at.and_then(|at| std::iter::from_fn(|| offered.pop_front()).nth(at));
             let (proposal, value) = found.map(|found| (found.proposal, found.value)).unzip();
             let keys = proposal.iter().flat_map(|it| it.command.footprint().keys).cloned().collect();
             let value = proposal.as_ref().map(|proposal| proposal.id).zip(value.flatten());

@@ -32,7 +32,7 @@ pub(super) struct Applying<'a> {
 }
 
 impl Applying<'_> {
-    pub fn write(&mut self, version: Version, mut write: WriteCommand, place: Place) -> Result<Fate> {
+    pub fn write(&mut self, version: Version, mut write: Box<WriteCommand>, place: Place) -> Result<Fate> {
         let store = self.env.store.writable(self.replicas.custody);
         let replica = self.replicas.at(self.range);
         let body = write.body();
@@ -71,7 +71,7 @@ impl Applying<'_> {
             Some(batch) => self.batch(*batch, |old| certainty.as_of(old))?,
         };
         let Fate::Written(outcome) = fate else { return Ok(fate) };
-        let WriteCommand { key, idempotency_key, digest, options, brief, .. } = write;
+        let WriteCommand { key, idempotency_key, digest, options, brief, .. } = *write;
         if let Some(brief) = brief {
             briefs::note(self.replicas, self.env, self.range, &brief, outcome);
         }

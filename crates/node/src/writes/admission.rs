@@ -37,7 +37,7 @@ pub struct Ready {
     pub range: RangeId,
     pub term: Term,
     pub version: Version,
-    pub command: WriteCommand,
+    pub command: Box<WriteCommand>,
     pub blob: Option<Value>,
     pub waiter: Waiter,
     pub expiry: Option<ClusterTime>,
@@ -314,7 +314,7 @@ impl Round {
 
     fn judge(&mut self, replicas: &Replicas, env: &mut Env, write: &Ready) -> Verdict {
         let Ready { range, command, blob, expiry, guarded_at, .. } = write;
-        let WriteCommand { key, condition, .. } = command;
+        let WriteCommand { key, condition, .. } = &**command;
         if has_expired(env, *expiry) {
             return Verdict::End(Fate::Refused(Error::Unavailable));
         }

@@ -14,15 +14,15 @@ use crate::{
     memory::{Line, Memory, Need},
     recovery::ValueRepair,
     replicas::{Fate, receipts},
-    scheduler::{OVERHEAD_BYTES, Waiter},
+    scheduler::OVERHEAD_BYTES,
     task::Served,
 };
 use futures_channel::oneshot::Sender;
 use oncekv_codec::{Digests, Encoded, ExpandedBase};
 use oncekv_replication::{EditCommand, Effect, Put, WriteCommand};
+use oncekv_storage::Record;
 use oncekv_types::{
-    Claim, ClusterTime, Condition, Error, Form, Format, GivenDate, Item, Key, Misfit, PIECES, Patch, RangeId,
-    ReceiptOptions, Term, Value, Version, Versions, is_derived,
+    Claim, Error, Form, Format, GivenDate, Item, Key, Misfit, PIECES, Patch, Value, Versions, is_derived,
 };
 use std::sync::Arc;
 
@@ -37,16 +37,9 @@ const FOLD_COPY_BYTES: u64 = 512 << 20;
 
 /// An attempt at a patch, which waits for its round.
 pub struct Asked {
-    pub range: RangeId,
-    pub term: Term,
-    pub version: Version,
+    /// Its command has no edit yet.
+    pub write: Box<Ready>,
     pub patch: Patch,
-    pub condition: Condition,
-    pub idempotency_key: Option<String>,
-    pub digest: Option<u64>,
-    pub options: Option<Box<ReceiptOptions>>,
-    pub waiter: Waiter,
-    pub expiry: Option<ClusterTime>,
     pub fate: Sender<Fate>,
 }
 
@@ -57,49 +50,12 @@ impl Asked {
 }
 
 /// One key, as it will be once the edits so far of a round have applied.
-pub struct Draft {
-    key: Key,
-    item: Option<Item>,
-    /// This disk has all of the item's blobs.
-    is_intact: bool,
+pub struct Draft<'a> {
+    key: &'a Key,
+    record: Option<Arc<Record>>,
     idempotency_keys: Vec<String>,
     /// No more edits go into the round: none was waiting, or the last took the value's bytes.
     pub is_closed: bool,
-}
-
-/// What an edit does, with the put and the blob of one that folds the tail.
-pub struct Plan {
-    from: Option<Version>,
-    effect: Effect,
-    folded: Option<(Put, Value)>,
-}
-
-impl Plan {
-    /// The write to propose, and who waits to hear of it.
-    pub fn into_write(self, key: &Key, asked: Asked) -> (Ready, Sender<Fate>) {
-        let Asked { range, term, version, patch, condition, idempotency_key, digest, options, waiter, expiry, fate } =
-            asked;
-        let edit = EditCommand { body: patch.edits.fingerprint(), from: self.from, effect: self.effect };
-        let (put, blob) = self.folded.unzip();
-        let (key, edit) = (key.clone(), Some(edit));
-        let command = WriteCommand {
-            key,
-            put,
-            condition,
-            idempotency_key,
-            edit,
-            digest,
-            options,
-            changes_nothing: false,
-            brief: None,
-            batch: None,
-            mirror: None,
-            erases: None,
-            keep: None,
-            searched: None,
-        };
-        (Ready { range, term, version, command, blob, waiter, expiry, guarded_at: None }, fate)
-    }
 }
 
 pub struct Editor {
@@ -114,7 +70,7 @@ impl Editor {
         Self { cx, encoder, repair, memory }
     }
 
-    pub async fn open(&self, key: &Key) -> oncekv_storage::Result<Draft> {
+    pub async fn open<'a>(&self, key: &'a Key) -> oncekv_storage::Result<Draft<'a>> {
         let record = match self.cx.env(|env| env.store.record_to_replace(key)) {
             Some(record) => record?,
             None => {
@@ -122,33 +78,38 @@ impl Editor {
                 self.cx.env(|env| env.store.look_up_to_replace(key))?
             }
         };
-        let is_intact = record.as_ref().is_some_and(|record| !record.needs_repair());
-        let item = record.map(|record| record.item.clone());
-        Ok(Draft { key: key.clone(), item, is_intact, idempotency_keys: Vec::new(), is_closed: false })
+        Ok(Draft { key, record, idempotency_keys: Vec::new(), is_closed: false })
     }
 
-    /// `has_more` says that other edits wait behind this one.
-    pub async fn plan(&self, draft: &mut Draft, asked: &Asked, has_more: bool) -> Served<Plan> {
-        let from = draft.item.as_ref().map(|item| item.version);
-        let plain = |effect| Ok(Plan { from, effect, folded: None });
-        let does_nothing = !asked.condition.holds(draft.item.as_ref()) || self.is_repeat(draft, asked)?;
-        draft.idempotency_keys.extend(asked.idempotency_key.clone());
+    /// Completes the edit's write. `has_more` says that other edits wait behind this one.
+    pub async fn plan(&self, draft: &mut Draft<'_>, asked: &mut Asked, has_more: bool) -> Served<()> {
+        let from = draft.record.as_ref().map(|record| record.item.version);
+        let effect = self.effect(draft, asked, has_more).await?;
+        asked.write.command.edit = Some(EditCommand { body: asked.patch.edits.fingerprint(), from, effect });
+        Ok(())
+    }
+
+    /// If that is to fold the tail, the write gets its put and its blob.
+    async fn effect(&self, draft: &mut Draft<'_>, asked: &mut Asked, has_more: bool) -> Served<Effect> {
+        let (command, record) = (&asked.write.command, draft.record.as_deref());
+        let does_nothing = !command.condition.holds(record.map(|it| &it.item)) || self.is_repeat(draft, command)?;
+        draft.idempotency_keys.extend(command.idempotency_key.clone());
         if does_nothing {
-            return plain(Effect::Nothing);
+            return Ok(Effect::Nothing);
         }
-        let Some(item) = &draft.item else { return plain(Effect::Refuse(Misfit::Absent)) };
+        let Some(record @ Record { item, .. }) = record else { return Ok(Effect::Refuse(Misfit::Absent)) };
         if item.attributes.contains_key(PIECES) && self.cx.env(|env| env.formats.active() >= Format::FIFTH) {
-            return plain(Effect::Refuse(Misfit::InPieces));
+            return Ok(Effect::Refuse(Misfit::InPieces));
         }
         let size_bytes = match asked.patch.reach.size_after(item) {
             Ok(size_bytes) => size_bytes,
-            Err(misfit) => return plain(Effect::Refuse(misfit)),
+            Err(misfit) => return Ok(Effect::Refuse(misfit)),
         };
         let Patch { edits, claims, .. } = &asked.patch;
-        let limit_bytes = self.tail_limit_bytes(&draft.key, item, &asked.patch, size_bytes, has_more);
-        let joins_tail = draft.is_intact
+        let limit_bytes = self.tail_limit_bytes(draft.key, item, &asked.patch, size_bytes, has_more);
+        let joins_tail = !record.needs_repair()
             && item.tail_bytes() + edits.bytes().len() < limit_bytes
-            && (item.tail.is_some() || self.encoder.spreads(asked.range, item.blob().version).await);
+            && (item.tail.is_some() || self.encoder.spreads(asked.write.range, item.blob().version).await);
         if !joins_tail || !claims.is_empty() {
             draft.is_closed = true;
             // The blobs, a delta's base, and the value as they give it, as the patches make it, and as it is moved about.
@@ -158,33 +119,35 @@ impl Editor {
                 item.stored_bytes() + base_bytes.map_or(0, u64::from) + formed_bytes + item.size_bytes() + size_bytes;
             let need = Need { line: Line::Edits, caller: self.cx.env(|env| env.id), bytes };
             let _reservation = self.memory.take(need, false).await?;
-            let Some(value) = Box::pin(self.new_value(&draft.key, item, &asked.patch)).await? else {
-                return plain(Effect::Refuse(Misfit::WrongDigest));
+            let Some(value) = Box::pin(self.new_value(draft.key, item, &asked.patch)).await? else {
+                return Ok(Effect::Refuse(Misfit::WrongDigest));
             };
             if !joins_tail {
-                let folded = Box::pin(self.fold(&draft.key, item, asked, value)).await?;
-                return Ok(Plan { from, effect: Effect::Put, folded: Some(folded) });
+                let (put, blob) = Box::pin(self.fold(draft.key, item, &asked.write, value)).await?;
+                (asked.write.command.put, asked.write.blob) = (Some(put), Some(blob));
+                return Ok(Effect::Put);
             }
         }
         let unix_ms = self.cx.env(|env| date_edit(env, item)).unwrap_or_default();
         let extension = item.extension(edits.bytes().clone(), size_bytes as u32, unix_ms);
         if has_more {
-            draft.item = Some(item.extended(asked.version, &extension));
+            let item = item.extended(asked.write.version, &extension);
+            Arc::make_mut(draft.record.as_mut().expect("it has an item")).item = item;
         } else {
             draft.is_closed = true;
         }
-        plain(Effect::Extend(extension))
+        Ok(Effect::Extend(extension))
     }
 
     /// A repeat does nothing, so the round's later edits must not build on it. One that names a version fails its
     /// condition, and so needs no look.
-    fn is_repeat(&self, draft: &Draft, asked: &Asked) -> oncekv_storage::Result<bool> {
-        let Some(text) = &asked.idempotency_key else { return Ok(false) };
-        if matches!(asked.condition.if_match, Some(Versions::OneOf(_))) {
+    fn is_repeat(&self, draft: &Draft, command: &WriteCommand) -> oncekv_storage::Result<bool> {
+        let Some(text) = &command.idempotency_key else { return Ok(false) };
+        if matches!(command.condition.if_match, Some(Versions::OneOf(_))) {
             return Ok(false);
         }
-        let receipt = self.cx.with(|replicas, env| match replicas.owner(&draft.key) {
-            Some(own) => receipts::find(env.store.view(), &own.range().span.start, &draft.key, text),
+        let receipt = self.cx.with(|replicas, env| match replicas.owner(draft.key) {
+            Some(own) => receipts::find(env.store.view(), &own.range().span.start, draft.key, text),
             None => Ok(None),
         })?;
         Ok(receipt.is_some() || draft.idempotency_keys.contains(text))
@@ -253,18 +216,18 @@ impl Editor {
         &self,
         key: &Key,
         item: &Item,
-        asked: &Asked,
+        write: &Ready,
         (value, base): (Value, ExpandedBase),
     ) -> Served<(Put, Value)> {
         let fingerprint = value.fingerprint();
         let Encoded { blob, form } =
-            self.encoder.encode_beside(asked.range, key, asked.version, value, Some(base)).await?;
+            self.encoder.encode_beside(write.range, key, write.version, value, Some(base)).await?;
         // The encoder keeps the base. The next fold will also need this delta, and no longer the last.
         if let Form::Delta { .. } = item.form {
             self.encoder.uncache(item.blob().version);
         }
         if let Form::Delta { .. } = form {
-            self.encoder.cache(asked.version, blob.clone());
+            self.encoder.cache(write.version, blob.clone());
         }
         let mut attributes = item.attributes.clone();
         attributes.retain(|name, _| !is_derived(name));

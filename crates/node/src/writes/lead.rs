@@ -103,15 +103,17 @@ impl Leader {
         }
         let outcome = match attempt.write.change {
             Change::Batch(_) => Box::pin(self.run_batch(*attempt)).await,
+            Change::Patch(_) => self.edit(attempt).await,
             _ => self.propose(attempt).await,
         };
         self.permits.with(|permits| permits.end(version));
         outcome
     }
 
-    async fn propose(self: &Arc<Self>, attempt: Box<Attempt>) -> Served<Outcome> {
-        let Attempt { range, term, version, write, waited_ms, expiry, caller, encoding } = *attempt;
-        let Write { key, change, condition, idempotency_key, permit, options, brief, mut keep } = write;
+    /// Parts an attempt into its change, and a write whose command has all else.
+    fn unpack(&self, attempt: Attempt) -> (Box<Ready>, Change, Option<Box<Encoding>>) {
+        let Attempt { range, term, version, write, waited_ms, expiry, caller, encoding } = attempt;
+        let Write { key, change, condition, idempotency_key, permit, options, brief, keep } = write;
         // Earlier tries count towards a write's wait, but it still gets some time here.
         let waited = Duration::from_millis(waited_ms.into()).min(WAIT_AT_MOST / 2);
         let since = Moment(self.cx.now().0.saturating_sub(waited));
@@ -124,87 +126,82 @@ impl Leader {
             self.cx.env(|env| briefs::sort(env, &key, idempotency_key, brief.filter(|_| is_plain)));
         let digest =
             idempotency_key.as_ref().and_then(|_| encoding.as_ref().map_or_else(|| change.digest(), |it| it.digest));
-        if let Change::Patch(patch) = change {
-            let (fate, told) = oneshot::channel();
-            let edit = Asked {
-                range,
-                term,
-                version,
-                patch,
-                condition,
-                idempotency_key,
-                digest,
-                options,
-                waiter,
-                expiry,
-                fate,
-            };
+        let keep = keep.filter(|_| !matches!(change, Change::Patch(_)));
+        let command = Box::new(WriteCommand {
+            condition,
+            idempotency_key,
+            digest,
+            options,
+            brief,
+            keep,
+            ..WriteCommand::deletion(key)
+        });
+        let write = Ready { range, term, version, command, blob: None, waiter, expiry, guarded_at: None };
+        (write.into(), change, encoding)
+    }
+
+    async fn edit(self: &Arc<Self>, attempt: Box<Attempt>) -> Served<Outcome> {
+        let (key, version, (fate, told)) = (attempt.write.key.clone(), attempt.version, oneshot::channel());
+        let is_first = {
+            let (write, Change::Patch(patch), _) = self.unpack(*attempt) else { unreachable!("it is an edit") };
+            let edit = Asked { write, patch, fate };
             if self.turns.turns_away(&edit, self.cx.env(|env| env.settings.waiting_bytes) / 2) {
                 return Err(Error::Overloaded(Limit::Contention).into());
             }
-            // The key's first edit runs its own round. That is nearly always the only one.
-            if self.turns.join(&key, edit) && self.edit_round(&key).await? {
-                self.spawn_rounds(key.clone());
-            }
-            return self.outcome(&key, version, told.await.ok()).await;
+            self.turns.join(&key, edit)
+        };
+        // The key's first edit runs its own round. That is nearly always the only one.
+        if is_first && self.edit_round(&key).await? {
+            self.spawn_rounds(key.clone());
         }
-        let guarded_at = match &change {
-            Change::Put { guard: Some(guard), .. } => Some(Box::pin(self.pass_guard(&key, guard)).await?),
+        self.outcome(&key, version, told.await.ok()).await
+    }
+
+    async fn propose(self: &Arc<Self>, attempt: Box<Attempt>) -> Served<Outcome> {
+        let (mut write, change, encoding) = self.unpack(*attempt);
+        let Ready { range, version, ref mut command, ref mut blob, ref mut guarded_at, .. } = *write;
+        let key = &command.key;
+        *guarded_at = match &change {
+            Change::Put { guard: Some(guard), .. } => Some(Box::pin(self.pass_guard(key, guard)).await?),
             Change::Mirror(change) if let Some(guard) = &change.guard => {
-                Some(Box::pin(self.pass_guard(&key, guard)).await?)
+                Some(Box::pin(self.pass_guard(key, guard)).await?)
             }
             _ => None,
         };
-        let _turn = self.turns.share(&key).await;
-        let (mut dated, mut mirror) = (None, None);
-        let changes_nothing = matches!(change, Change::Nothing);
-        let erases = if let Change::Erase(id) = change { Some(id) } else { None };
-        let (put, blob) = match change {
+        let _turn = self.turns.share(key).await;
+        let mut dated = None;
+        match change {
             Change::Put { value, attributes, modified_unix_ms, .. } => {
                 let fingerprint = encoding.as_ref().map_or(value.fingerprint(), |it| it.fingerprint);
-                let Encoded { blob, form } = match encoding.map(|it| it.form) {
+                let encoded = match encoding.map(|it| it.form) {
                     Some(form) => {
-                        Box::pin(self.encoder.adopt(range, &key, version, Encoded { blob: value, form })).await?
+                        Box::pin(self.encoder.adopt(range, key, version, Encoded { blob: value, form })).await?
                     }
-                    None => self.encoder.encode_if_suited(range, &key, version, value).await?,
+                    None => self.encoder.encode_if_suited(range, key, version, value).await?,
                 };
                 if modified_unix_ms.is_none() {
-                    dated = date_put(&self.cx, &self.dates, &key).await?;
+                    dated = date_put(&self.cx, &self.dates, key).await?;
                 }
                 let date = modified_unix_ms.or(dated.as_ref().map(|dated| GivenDate::new(dated.unix_ms)));
-                (Some(Put { fingerprint, date, attributes, form }), Some(blob))
+                (command.put, *blob) =
+                    (Some(Put { fingerprint, date, attributes, form: encoded.form }), Some(encoded.blob));
             }
-            Change::Mirror(change) => match Box::pin(self.plan_mirroring(range, &key, version, *change)).await? {
+            Change::Mirror(change) => match Box::pin(self.plan_mirroring(range, key, version, *change)).await? {
                 Ok(mirroring) => {
-                    (mirror, keep) = (Some(mirroring.command.into()), mirroring.keep.map(Box::new));
-                    mirroring.put.unzip()
+                    (command.mirror, command.keep) = (Some(mirroring.command.into()), mirroring.keep.map(Box::new));
+                    (command.put, *blob) = mirroring.put.unzip();
                 }
                 Err(outcome) => return Ok(outcome),
             },
-            Change::Delete | Change::Erase(_) | Change::Nothing | Change::Patch(_) | Change::Batch(_) => (None, None),
-        };
-        let searched = match erases.or_else(|| keep.as_ref()?.given_id()) {
-            Some(id) => Some(Box::pin(self.search(&key, id)).await?.into()),
-            None => None,
-        };
-        let command = WriteCommand {
-            key,
-            put,
-            condition,
-            idempotency_key,
-            edit: None,
-            digest,
-            options,
-            changes_nothing,
-            brief,
-            batch: None,
-            mirror,
-            keep,
-            erases: erases.map(Box::new),
-            searched,
-        };
-        let outcome =
-            self.submit(Ready { range, term, version, command, blob, waiter, expiry, guarded_at }.into()).await;
+            Change::Erase(id) => command.erases = Some(id.into()),
+            Change::Nothing => command.changes_nothing = true,
+            Change::Delete => {}
+            Change::Patch(_) | Change::Batch(_) => unreachable!("it takes another way"),
+        }
+        if let Some(id) = command.erases.as_deref().copied().or_else(|| command.keep.as_ref()?.given_id()) {
+            command.searched = Some(Box::pin(self.search(key, id)).await?.into());
+        }
+        let outcome = self.submit(write).await;
         if let Some(dated) = dated {
             self.dates.with(|dates| dates.end(dated, version, &outcome));
         }
@@ -233,15 +230,15 @@ impl Leader {
         let (mut draft, mut writes) = (self.editor.open(key).await?, Vec::with_capacity(1));
         while !draft.is_closed
             && writes.len() < ROUND_EDITS
-            && let Some((asked, has_more)) = self.turns.next(key)
+            && let Some((mut asked, has_more)) = self.turns.next(key)
         {
             // One that the scheduler would refuse would void all that build on it.
-            let now = self.cx.now();
-            let fate = match asked.waiter.caller.is_gone(now) || now - asked.waiter.since > WAIT_AT_MOST {
+            let (now, Waiter { caller, since, .. }) = (self.cx.now(), &asked.write.waiter);
+            let fate = match caller.is_gone(now) || now - *since > WAIT_AT_MOST {
                 true => Fate::Refused(Error::Overloaded(Limit::Contention)),
-                false => match self.editor.plan(&mut draft, &asked, has_more).await {
-                    Ok(plan) => {
-                        writes.push(plan.into_write(key, asked));
+                false => match self.editor.plan(&mut draft, &mut asked, has_more).await {
+                    Ok(()) => {
+                        writes.push((asked.write, asked.fate));
                         continue;
                     }
                     Err(Fail::Disk(error)) => return Err(error),
@@ -251,7 +248,7 @@ impl Leader {
             };
             asked.fate.send(fate).ok();
         }
-        let queue = |(write, tell): (Ready, _)| (write.version, self.queue(write), tell);
+        let queue = |(write, tell): (Box<Ready>, _)| (write.version, self.queue(write), tell);
         for (version, fate, tell) in Vec::from_iter(writes.into_iter().map(queue)) {
             if let Ok(fate) = fate.await {
                 oneshot::Sender::send(tell, fate).ok();
@@ -276,7 +273,7 @@ impl Leader {
         let put =
             Put { fingerprint, date: Some(GivenDate::new(item.modified_unix_ms)), attributes: item.attributes, form };
         let condition = Condition::version(item.version);
-        let command = WriteCommand { put: Some(put), condition, ..WriteCommand::deletion(key.clone()) };
+        let command = Box::new(WriteCommand { put: Some(put), condition, ..WriteCommand::deletion(key.clone()) });
         let waiter = Waiter {
             caller: Caller::default().with_urgency(None, true),
             tenant: Tenant::default(),

@@ -135,8 +135,8 @@ impl Plan {
         }
         let written = own.written_after(self.applied).filter(|_| *own.range() == self.range);
         let found = written.map_or_else(|| step.clone(), |keys| widen(found, &step, keys));
-        let command = Command::DeleteSpan(SpanDeletion { keep: env.keep(&step.start), step, found, idempotency_key });
-        replicas.propose(env, own.range().id, command).map(|(_, fate)| fate)
+        let deletion = SpanDeletion { keep: env.keep(&step.start), step, found, idempotency_key };
+        replicas.propose(env, own.range().id, Command::DeleteSpan(deletion.into())).map(|(_, fate)| fate)
     }
 }
 

@@ -3,7 +3,7 @@
 //! Each write makes one, so the loop does the least that it can: it files the record under its key's hash, as it is.
 //! The checkpoint's job encodes the records, and whoever first reads a span puts the keys in order.
 //!
-//! A layer only grows, and a clone sees the changes that had been made by then. So a snapshot copies nothing.
+//! A clone sees the changes that had been made by then, and the layer keeps replaced ones while there is any clone. So a snapshot copies nothing.
 
 use crate::model::Record;
 use indexmap::{IndexMap, map::Entry};
@@ -81,7 +81,12 @@ impl<V: Clone + Deref> Layer<V> {
 
     /// Only the index calls this, and never on a clone. Returns whether it is the key's first change.
     pub fn insert(&mut self, key: &Key, change: Change<V>) -> bool {
+        let has_snapshots = Arc::get_mut(&mut self.shared).is_none();
         let Written { latest, replaced } = &mut *self.shared.written.write();
+        // A later snapshot sees each key's latest change so far, and so follows no link to these.
+        if !has_snapshots {
+            replaced.truncate(replaced.len().saturating_sub(STEP_KEYS));
+        }
         let new = Numbered { number: self.changes, change, earlier: None };
         self.changes += 1;
         match latest.entry(key.clone()) {

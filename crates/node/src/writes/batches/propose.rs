@@ -188,7 +188,7 @@ impl Leader {
     pub(super) async fn propose_all(&self, proposer: &Proposer, entries: Vec<Entry>) -> Vec<Option<Fate>> {
         let &Proposer { range, term, expiry, .. } = proposer;
         let queue = |(version, command, blob)| {
-            let waiter = Waiter { since: self.cx.now(), ..proposer.waiter.clone() };
+            let (command, waiter) = (Box::new(command), Waiter { since: self.cx.now(), ..proposer.waiter.clone() });
             (version, self.queue(Ready { range, term, version, command, blob, waiter, expiry, guarded_at: None }))
         };
         let mut fates = Vec::with_capacity(entries.len());

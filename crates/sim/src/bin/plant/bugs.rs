@@ -220,8 +220,8 @@ pub const BUGS: [Bug; 66] = [
         name: "round-forgets-an-edit",
         edit: (
             "crates/node/src/writes/editor.rs",
-            "draft.item = Some(item.extended(asked.version, &extension));",
-            "draft.item = Some(Item { version: asked.version, ..item.clone() });",
+            "let item = item.extended(asked.write.version, &extension);",
+            "let item = Item { version: asked.write.version, ..item.clone() };",
         ),
     },
     Bug {
