@@ -238,20 +238,28 @@ impl Changes {
         was_down || is_any_down(group, around) || group.least_matched().is_some_and(|matched| matched < index)
     }
 
-    /// Has the group forget applied entries, up to `index` at most, until `keep_bytes` are left.
-    pub(super) fn trim(&mut self, group: &mut Group, around: &impl Surroundings, index: LogIndex, keep_bytes: u64) {
+    /// Has the group forget applied entries, up to `index` at most, until `keep_bytes` are left. Returns them.
+    pub(super) fn trim(
+        &mut self,
+        group: &mut Group,
+        around: &impl Surroundings,
+        index: LogIndex,
+        keep_bytes: u64,
+    ) -> Vec<(Position, Bytes)> {
         let mut previous = group.trimmed();
         let entries = group.trim(index, keep_bytes);
         if !self.may_be_missed(group, around, group.trimmed().index) {
-            return self.forget();
+            self.forget();
+            return entries;
         }
         self.written.take_if(|written| written.last != previous);
-        for (position, command) in entries {
+        for &(position, ref command) in &entries {
             if self.written.is_some() || position.index > self.marks[0] {
-                self.written.get_or_insert_with(|| Written::after(previous)).add(position, &command);
+                self.written.get_or_insert_with(|| Written::after(previous)).add(position, command);
             }
             previous = position;
         }
+        entries
     }
 
     /// What the group has applied after the entry, if that may still be known.

@@ -87,7 +87,7 @@ impl Ticker {
         let limit_bytes = env.settings.retained_log_bytes;
         if retained_bytes > limit_bytes {
             // Each step is small, since the keys of what it trims may have to be noted.
-            trim_logs(replicas, env, limit_bytes / 64 * 63, |range| needed_after(range, retained_bytes, env));
+            trim_logs(replicas, env, limit_bytes / 64 * 63, |range, env| needed_after(range, retained_bytes, env));
         }
         gaps::tick(replicas, env);
         if each_second {
@@ -101,12 +101,18 @@ impl Ticker {
     }
 }
 
-fn trim_logs(replicas: &mut Replicas, env: &Env, total_bytes: u64, needed_after: impl Fn(RangeId) -> Option<LogIndex>) {
+fn trim_logs(
+    replicas: &mut Replicas,
+    env: &mut Env,
+    total_bytes: u64,
+    needed_after: impl Fn(RangeId, &Env) -> Option<LogIndex>,
+) {
     let keep_bytes = fair_share(replicas.iter().map(|replica| replica.group.retained_bytes()).collect(), total_bytes);
-    for replica in replicas.iter_mut() {
-        let index = needed_after(replica.range().id).unwrap_or(LogIndex::MAX);
-        replica.changes.trim(&mut replica.group, &env.peers, index, keep_bytes);
-    }
+    let trimmed = Vec::from_iter(replicas.iter_mut().flat_map(|replica| {
+        let index = needed_after(replica.range().id, env).unwrap_or(LogIndex::MAX);
+        replica.changes.trim(&mut replica.group, &env.peers, index, keep_bytes)
+    }));
+    env.store.writable(replicas.custody).free(trimmed.len(), trimmed);
     let key_bytes = replicas.iter().map(|it| it.changes.bytes() - it.changes.receipt_bytes()).sum();
     let receipt_bytes = replicas.iter().map(|replica| replica.changes.receipt_bytes()).collect();
     let keep_bytes = fair_share(receipt_bytes, env.settings.changed_keys_bytes.saturating_sub(key_bytes));

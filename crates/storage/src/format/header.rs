@@ -112,7 +112,9 @@ impl Batch {
         let body_bytes = (bytes.len() - PREFIX_BYTES) as u32;
         bytes[..8].copy_from_slice(&salt.to_le_bytes());
         bytes[16..PREFIX_BYTES].copy_from_slice(&body_bytes.to_le_bytes());
-        set_checksum(&mut bytes);
+        if blobs_hash != Some(NO_HASH_YET) {
+            set_checksum(&mut bytes);
+        }
         bytes.into()
     }
 

@@ -298,6 +298,15 @@ impl Store {
     pub fn start_work(&mut self, work: Work) -> JobId {
         self.jobs.start(Job::Work(work), Task::Work)
     }
+
+    /// Drops memory that has so many pieces: off the loop, if that takes a while.
+    pub fn free(&mut self, pieces: usize, memory: impl Send + 'static) {
+        /// Fewer are freed sooner than a job can be started.
+        const MANY_PIECES: usize = 1024;
+        if pieces > MANY_PIECES {
+            self.jobs.work(Task::Drop, move || drop(memory));
+        }
+    }
 }
 
 /// Reads and repairs.

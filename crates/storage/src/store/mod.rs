@@ -322,8 +322,6 @@ impl Store {
     }
 
     fn finish_checkpoint(&mut self, result: Result<()>) -> Result<()> {
-        /// Fewer changes are freed sooner than a job can be started.
-        const MANY_CHANGES: usize = 2048;
         self.checkpoints.finish(self.now, result.is_ok());
         if result == Err(DiskError::Full) {
             tracing::warn!("the file system has no room for a checkpoint; trying again");
@@ -333,9 +331,7 @@ impl Store {
         let committed = self.index.committed(self.disk.tables());
         // Or the changes would count neither as in memory nor as in the tables, until the next tick.
         self.space.tick(self.disk.usage(), self.budget.thrift());
-        if committed.rows() > MANY_CHANGES {
-            self.jobs.work(Task::Drop, move || drop(committed));
-        }
+        self.free(committed.rows(), committed);
         self.log.on_checkpoint(self.checkpoints.last());
         self.garbage.on_checkpoint_end(self.jobs.last());
         self.update_witness()
