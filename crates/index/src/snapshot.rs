@@ -134,6 +134,11 @@ impl Tables for Snapshot {
         found
     }
 
+    fn split_keys(&self, start: &[u8], end: &[u8]) -> Vec<Bytes> {
+        let firsts = self.runs.iter().flat_map(|run| run.tables_within(start, end)).map(|table| &table.summary.first);
+        firsts.filter(|first| ***first > *start).sorted().dedup().cloned().collect()
+    }
+
     /// The pairs are copies, so that keeping one doesn't keep its whole block in memory.
     fn range(&self, start: &[u8], end: &[u8]) -> Box<dyn Iterator<Item = Result<Pair, DiskError>> + '_> {
         let (start, end) = (Bytes::copy_from_slice(start), Bytes::copy_from_slice(end));

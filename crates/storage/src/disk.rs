@@ -211,6 +211,11 @@ pub trait Tables: Send + Sync {
     /// From `start` up to, but not including, `end`, in order. `start` is below `end`.
     fn range(&self, start: &[u8], end: &[u8]) -> Box<dyn Iterator<Item = Result<Pair, DiskError>> + '_>;
 
+    /// Keys that divide the range into parts which are each worth a thread. They are in order, and lie strictly between its bounds.
+    fn split_keys(&self, _start: &[u8], _end: &[u8]) -> Vec<Bytes> {
+        Vec::new()
+    }
+
     /// Those of the range's keys whose rows have a greater [stamp](stamp_of), in order. It may also give keys that had such a
     /// row once.
     fn stamped_after(
@@ -258,6 +263,11 @@ pub struct Usage {
 pub trait Disk: Send + Sync {
     /// Runs a job and waits for it. Storage calls this only while it opens.
     fn run(&self, job: Job) -> Done;
+
+    /// The same for work that may go side by side.
+    fn run_all(&self, work: Vec<Work>) {
+        work.iter().for_each(Work::run);
+    }
 
     /// Storage calls this only while it opens.
     fn files(&self) -> Result<Vec<FileInfo>, DiskError>;

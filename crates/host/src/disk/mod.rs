@@ -31,7 +31,9 @@ use bytes::Bytes;
 use convoy::Convoy;
 use files::Files;
 use oncekv_index::Index;
-use oncekv_storage::disk::{Changes, Disk, DiskError, Done, FileId, FileInfo, Job, JobId, Run, Tables, Usage, Witness};
+use oncekv_storage::disk::{
+    Changes, Disk, DiskError, Done, FileId, FileInfo, Job, JobId, Run, Tables, Usage, Witness, Work,
+};
 use std::{
     fs, io,
     os::unix::fs::MetadataExt,
@@ -271,6 +273,10 @@ impl Disk for RealDisk {
             }
         };
         result.map_or_else(Done::Failed, |()| Done::Ok)
+    }
+
+    fn run_all(&self, work: Vec<Work>) {
+        self.lookups.map(work, Work::run);
     }
 
     fn files(&self) -> Result<Vec<FileInfo>, DiskError> {

@@ -100,6 +100,10 @@ impl Tables for Index {
         self.check().map(|()| self.rows.get(key).cloned())
     }
 
+    fn split_keys(&self, start: &[u8], end: &[u8]) -> Vec<Bytes> {
+        self.range(start, end).flatten().skip(7).step_by(7).map(|(key, _)| key).collect()
+    }
+
     fn range(&self, start: &[u8], end: &[u8]) -> Box<dyn Iterator<Item = Result<Pair, DiskError>> + '_> {
         assert!(start < end, "the index was asked for an empty span");
         let rows = self.rows.range::<_, [u8]>((Bound::Included(start), Bound::Excluded(end)));

@@ -87,6 +87,11 @@ impl View {
         Ok(LookedUp { commits: self.commits, records })
     }
 
+    /// See [`Tables::split_keys`].
+    pub(crate) fn split_keys(&self, table: Table, start: &[u8], end: &[u8]) -> Vec<Bytes> {
+        self.tables.split_keys(&table.key(start), &table.key(end)).iter().map(|key| key.slice(1..)).collect()
+    }
+
     /// Newest first.
     pub(super) fn layers(&self) -> impl DoubleEndedIterator<Item = &Layer> {
         once(&self.fresh_items).chain(&self.frozen_items)

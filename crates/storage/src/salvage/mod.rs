@@ -12,6 +12,8 @@ mod mend;
 mod owners;
 mod rebuild;
 mod sketch;
+mod survey;
+mod walk;
 
 use crate::{
     Result,

@@ -1,15 +1,15 @@
 //! Makes the table of [`owners`] agree with the items again. The rest of a salvage then sees one owner for each extent.
 
-use super::{Loss, rebuild::commit_if_due};
+use super::{Loss, Spans, rebuild::commit_if_due, walk::Walk};
 use crate::{
     Result,
     disk::Disk,
-    format::Table,
+    format::{Table, rows},
     index::Index,
     model::{Record, Slot},
     owners::{self, BlobName},
 };
-use oncekv_types::{Key, Span};
+use oncekv_types::Key;
 
 /// It reads the whole table, and all items only if the table itself has lost rows. It may be repeated. Blocks.
 pub fn mend_owners(disk: &dyn Disk, index: &mut Index, loss: &Loss, step_bytes: u64) -> Result<()> {
@@ -23,10 +23,18 @@ pub fn mend_owners(disk: &dyn Disk, index: &mut Index, loss: &Loss, step_bytes: 
         }
         commit_if_due(disk, index, step_bytes)?;
     }
-    for row in loss.hides_owners().then(|| view.items(&Span::all())).into_iter().flatten() {
-        let (key, record) = row?;
-        record.slots().filter(|slot| slot.is_shared).for_each(|slot| owners::add(index, slot, &key));
-        commit_if_due(disk, index, step_bytes)?;
+    if loss.hides_owners() {
+        let mut walk = Walk::new(&view, (Table::Items, &Spans::all()), step_bytes, |_, (key, row), shared| {
+            let record = rows::record(&row)?;
+            shared.extend(record.slots().filter(|slot| slot.is_shared).map(|slot| (slot.clone(), Key::from_raw(&key))));
+            Ok(())
+        });
+        while let Some(shared) = walk.step(disk, &view)? {
+            for (slot, key) in shared {
+                owners::add(index, &slot, &key);
+                commit_if_due(disk, index, step_bytes)?;
+            }
+        }
     }
     // What follows reads the list of extents from the tables.
     commit_if_due(disk, index, 0)

@@ -35,6 +35,10 @@ impl Tables for Rows {
         Ok(self.0.get(key).cloned())
     }
 
+    fn split_keys(&self, start: &[u8], end: &[u8]) -> Vec<Bytes> {
+        self.range(start, end).flatten().skip(5).step_by(5).map(|(key, _)| key).collect()
+    }
+
     fn range(&self, start: &[u8], end: &[u8]) -> Box<dyn Iterator<Item = Result<Pair>> + '_> {
         let rows = self.0.range(Bytes::copy_from_slice(start)..Bytes::copy_from_slice(end));
         Box::new(rows.inspect(|_| count_row()).map(|(key, row)| Ok((key.clone(), row.clone()))))
