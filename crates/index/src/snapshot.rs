@@ -180,12 +180,27 @@ impl Tables for Snapshot {
 }
 
 #[cfg(test)]
+mod cold_tests;
+
+#[cfg(test)]
 mod tests {
     use crate::{Index, SteppedIndex};
     use oncekv_storage::disk::{Changes, stamp_of};
     use oncekv_system::files::real;
     use oncekv_types::{Stamp, Tombstone, format};
     use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    #[test]
+    fn a_range_is_split_where_the_tables_of_any_run_begin_within_it() {
+        let scratch = tempfile::tempdir().unwrap();
+        let path = scratch.path().join("index");
+        Index::create_if_absent(real(), &path).unwrap();
+        let stepped = SteppedIndex::open(real(), &path, 0).unwrap();
+        for first in ["e", "a", "b", "d", "c", "d", "f"] {
+            stepped.index.commit(&Changes::from_iter([first, "z"].map(|key| (key, Some("row"))))).unwrap();
+        }
+        assert_eq!(stepped.index.tables().split_keys(b"b", b"e"), ["c", "d"]);
+    }
 
     #[test]
     fn a_search_by_stamp_finds_what_a_walk_does_at_every_step_of_a_merge() {
