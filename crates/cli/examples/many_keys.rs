@@ -17,7 +17,7 @@ use oncekv_service::{Request, Service};
 use oncekv_types::{Attributes, Change, Condition, Error, Key, Space, Value, Write};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::{
-    collections::HashSet,
+    collections::{BTreeMap, HashSet},
     fs,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
@@ -60,6 +60,9 @@ struct Churn {
     /// Also gets the first key every millisecond, to see whether other keys' reads delay it
     #[arg(long)]
     hot: bool,
+    /// Also prints the slowest request of each tenth of a second, in ms
+    #[arg(long)]
+    timeline: bool,
 }
 
 /// A hundred documents to a folder, and folders in no order.
@@ -126,6 +129,8 @@ struct Ledger {
     hot_gets: Vec<Duration>,
     /// From when each request was sent. A loop that has fallen behind sends long after the request was due.
     answers: Vec<Duration>,
+    /// By the tenth of a second in which it was due.
+    slowest: BTreeMap<u128, Duration>,
 }
 
 struct Run {
@@ -178,8 +183,11 @@ impl Run {
                 self.overwrite(number).await?;
                 self.ledger().puts.push(due.elapsed());
             }
-            self.ledger().answers.push(sent.elapsed());
-            self.ledger().busy.remove(&number);
+            let mut ledger = self.ledger();
+            ledger.answers.push(sent.elapsed());
+            ledger.busy.remove(&number);
+            let slowest = ledger.slowest.entry((due - self.began).as_millis() / 100).or_default();
+            *slowest = due.elapsed().max(*slowest);
         }
         Ok(())
     }
@@ -203,7 +211,7 @@ async fn churn(options: Churn) -> Result<()> {
     let workers = (0..run.options.workers).map(|worker| tokio::spawn(run.clone().work(worker)));
     let (ended, watched) = tokio::join!(try_join_all(workers), run.watch_hot_key());
     let seconds = run.began.elapsed().as_secs_f64();
-    let Ledger { overwrites, puts, gets, hot_gets, answers, .. } = std::mem::take(&mut *run.ledger());
+    let Ledger { overwrites, puts, gets, hot_gets, answers, slowest, .. } = std::mem::take(&mut *run.ledger());
     fs::write(&run.options.counts, overwrites)?;
     for (kind, mut times) in [("puts", puts), ("gets", gets), ("hot gets", hot_gets), ("answers", answers)] {
         times.sort();
@@ -211,6 +219,9 @@ async fn churn(options: Churn) -> Result<()> {
             let (rate, p50, p99) = (count as f64 / seconds, times[count / 2], times[count * 99 / 100]);
             println!("{count} {kind}, {rate:.0}/s, p50 {p50:.1?}, p99 {p99:.1?}, slowest {slowest:.1?}");
         }
+    }
+    if run.options.timeline {
+        println!("{:?}", Vec::from_iter(slowest.values().map(Duration::as_millis)));
     }
     ended?.into_iter().chain([watched]).collect()
 }

@@ -42,11 +42,13 @@ pub async fn run(cluster: &Cluster, trial: &str) -> Result<()> {
     let (after, later_io, later_stat) = (cluster.node(0).await?.metrics.disk, process.io()?, process.stat()?);
     let ticks = later_stat.utime + later_stat.stime - stat.utime - stat.stime;
     println!(
-        " each takes {} µs, reads {} bytes, and writes {} beside values; {:.3} written for each saved; peak {} MiB",
+        " each takes {} µs, reads {} bytes, and writes {} beside values; {:.3} written for each saved, {:.3} by cleanup; peak {} MiB",
         ticks * 1_000_000 / procfs::ticks_per_second() / count,
         (later_io.read_bytes - io.read_bytes) / count,
         (later_io.write_bytes - io.write_bytes) / count,
         crate::trials::written_for_each_saved(&before, &after),
+        (after.rewritten_bytes_total - before.rewritten_bytes_total) as f64
+            / (after.saved_bytes_total - before.saved_bytes_total) as f64,
         process.status()?.vmhwm.unwrap_or(0) >> 10,
     );
     Ok(())
