@@ -1,6 +1,7 @@
 """The two ways to wait for a request."""
 
 import asyncio
+import atexit
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -9,6 +10,8 @@ from typing import Any, Generic, TypeVar
 from . import _native
 
 T = TypeVar("T")
+
+atexit.register(_native.begin_exit)
 
 
 @dataclass(slots=True)

@@ -1,6 +1,6 @@
 //! A request that Python waits for, by blocking or through a callback.
 
-use crate::process::{Local, runtime};
+use crate::process::{Local, Process};
 use futures_util::{FutureExt, future::BoxFuture};
 use oncekv_client::Error;
 use pyo3::{IntoPyObjectExt, exceptions::PyValueError, import_exception, prelude::*};
@@ -43,7 +43,7 @@ impl Call {
 impl Call {
     /// Other threads run meanwhile, and Ctrl-C ends it.
     fn wait(&mut self, py: Python<'_>) -> PyResult<Py<PyAny>> {
-        let (mut request, runtime) = (self.take(), runtime(py)?);
+        let (mut request, runtime) = (self.take(), &Process::this(py)?.runtime);
         loop {
             match py.detach(|| runtime.block_on(async { tokio::time::timeout(SIGNALS_EVERY, &mut request).await })) {
                 Ok(answer) => return answer(py),
@@ -54,15 +54,17 @@ impl Call {
 
     /// Another thread calls `done` with the result and the exception, of which one is `None`.
     fn start(&mut self, py: Python<'_>, done: Py<PyAny>) -> PyResult<()> {
+        let Process { runtime, exit, .. } = Process::this(py)?;
+        let unless_exiting = exit.guard();
         let tell = |answer: Answer| {
             let tell = move |py: Python<'_>| {
                 let arguments = answer(py).map_or_else(|error| (None, Some(error)), |result| (Some(result), None));
                 done.into_bound(py).call1(arguments).map(drop).unwrap_or_else(|error| error.write_unraisable(py, None));
             };
             // Python may be busy, and the other requests must not wait for it.
-            tokio::task::spawn_blocking(|| Python::try_attach(tell));
+            tokio::task::spawn_blocking(|| unless_exiting(tell));
         };
-        self.task = Some(Local::new(AbortOnDropHandle::new(runtime(py)?.spawn(self.take().map(tell)))));
+        self.task = Some(Local::new(AbortOnDropHandle::new(runtime.spawn(self.take().map(tell)))));
         Ok(())
     }
 

@@ -4,6 +4,7 @@
 
 mod call;
 mod client;
+mod exit;
 mod process;
 mod streams;
 
@@ -15,4 +16,10 @@ mod _native {
         client::{Client, Operation},
         streams::Stream,
     };
+    use pyo3::prelude::*;
+
+    #[pyfunction]
+    fn begin_exit(py: Python<'_>) -> PyResult<()> {
+        crate::process::Process::this(py).map(|process| process.exit.begin(py))
+    }
 }

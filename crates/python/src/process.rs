@@ -1,5 +1,6 @@
 //! Makes a fork safe. A child has none of its parent's threads, and shares its sockets, so it must touch nothing of that one's.
 
+use crate::exit::Exit;
 use pyo3::{exceptions::PyRuntimeError, prelude::*};
 use std::{process, sync::Mutex};
 use tokio::runtime::{Builder, Runtime};
@@ -7,15 +8,23 @@ use tokio::runtime::{Builder, Runtime};
 /// Python itself keeps about one core busy, and these do less for each request.
 const THREADS: usize = 2;
 
-/// This process's. Python forks only while no other thread is attached, so no child finds the lock held.
-pub fn runtime(_: Python<'_>) -> PyResult<&'static Runtime> {
-    static RUNTIME: Mutex<Option<(u32, &Runtime)>> = Mutex::new(None);
-    let mut current = RUNTIME.lock().expect("nothing panics under this lock");
-    if let Some((_, runtime)) = current.filter(|(id, _)| *id == process::id()) {
-        return Ok(runtime);
+pub struct Process {
+    id: u32,
+    pub runtime: Runtime,
+    pub exit: Exit,
+}
+
+impl Process {
+    /// Python forks only while no other thread is attached, so no child finds the lock held.
+    pub fn this(_: Python<'_>) -> PyResult<&'static Self> {
+        static LATEST: Mutex<Option<&Process>> = Mutex::new(None);
+        let mut latest = LATEST.lock().expect("nothing panics under this lock");
+        if let Some(this) = latest.filter(|it| it.id == process::id()) {
+            return Ok(this);
+        }
+        let runtime = Builder::new_multi_thread().worker_threads(THREADS).thread_name("oncekv").enable_all().build()?;
+        Ok(latest.insert(Box::leak(Self { id: process::id(), runtime, exit: Exit::default() }.into())))
     }
-    let runtime = Builder::new_multi_thread().worker_threads(THREADS).thread_name("oncekv").enable_all().build()?;
-    Ok(current.insert((process::id(), Box::leak(runtime.into()))).1)
 }
 
 /// What only the process that made it may use, or drop.

@@ -73,3 +73,38 @@ def test_the_example_backend_runs(own_cluster):
         "A save under the old name was refused",
         "After a restore and a rename: {'final': b'Write it once.'}",
     ]
+
+
+SLOW_EXIT = """
+import asyncio, atexit, sys, threading, time
+atexit.register(lambda: print(asyncio.run(oncekv.AsyncClient(sys.argv[1]).get("absent"))))
+import oncekv
+
+class Slow:
+    def __del__(self, sleep=time.sleep):
+        sleep(1)
+
+sys.dropped_while_finalizing = Slow()
+"""
+LINGERING_CALLBACK = """
+class Loop(asyncio.SelectorEventLoop):
+    def call_soon_threadsafe(self, *arguments):
+        super().call_soon_threadsafe(*arguments)
+        time.sleep(0.5)
+
+Loop().run_until_complete(oncekv.AsyncClient(sys.argv[1]).get("absent"))
+"""
+BUSY_DAEMON_THREAD = """
+def read(client):
+    while True:
+        client.get("absent")
+
+threading.Thread(target=read, args=[oncekv.Client(sys.argv[1])], daemon=True).start()
+time.sleep(0.2)
+"""
+
+
+@pytest.mark.parametrize("program", [LINGERING_CALLBACK, BUSY_DAEMON_THREAD], ids=["callback", "daemon"])
+def test_a_program_exits_cleanly_while_another_thread_is_in_the_client(own_cluster, program):
+    line = [sys.executable, "-c", SLOW_EXIT + program, f"http://127.0.0.1:{own_cluster.port}"]
+    assert subprocess.check_output(line, text=True, timeout=300) == "None\n"
