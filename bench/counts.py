@@ -17,6 +17,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 Table = defaultdict[str, Counter[str]]
 
@@ -62,25 +63,44 @@ COUNTED = "--collect-systime=yes --separate-callers=14 --separate-recs=1 --dump-
 
 
 @contextmanager
-def cluster(options: argparse.Namespace, folder: Path, wrapper: list[str]) -> Iterator[list[int]]:
-    """Gives the nodes' process ids."""
+def cluster(
+    options: argparse.Namespace, folder: Path, wrapper: list[str], secrets: Path | None = None
+) -> Iterator[list[int]]:
+    """Gives the nodes' process ids. With the folder's `secrets`, they use TLS, and a stored access key is left there."""
     words = [options.binary, "dev", f"--dir={folder}", f"--port={options.port}", "--set=storage.capacity=8GiB"]
+    words += ["--secure"] * bool(secrets)
     env = os.environ | ({"GLIBC_TUNABLES": TUNABLES} if wrapper else {})
     with subprocess.Popen([*wrapper, *words], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, env=env) as dev:
         try:
             if not dev.stdout or not dev.stdout.readline().startswith(b"ready"):
                 raise RuntimeError("the cluster did not start")
+            if secrets:
+                create = [options.binary, "key", "create", "bench", "--role=read-write", "--json"]
+                created = subprocess.check_output([*create, *reach(options, secrets, "admin")])
+                (secrets / "bench.key").write_text(json.loads(created)["token"])
             yield [int(path.read_text()) for path in folder.glob("n*.pid")]
         finally:
             dev.terminate()
 
 
-def drive(options: argparse.Namespace, arguments: str, mark: Callable[[int, bool], None]) -> tuple[int, float]:
-    """Calls `mark` with the client's id as the steady phase begins and ends. Gives its operations and its seconds."""
-    endpoint = f"--endpoint=http://127.0.0.1:{options.port}"
-    s3_urls = ",".join(f"http://127.0.0.1:{options.port + S3_PORT_OFFSET + node}" for node in range(3))
+def reach(options: argparse.Namespace, secrets: Path | None, key: str) -> list[str]:
+    if not secrets:
+        return [f"--endpoint=http://127.0.0.1:{options.port}"]
+    return [
+        f"--endpoint=https://127.0.0.1:{options.port}",
+        f"--ca={secrets}/ca.crt",
+        f"--token-file={secrets}/{key}.key",
+    ]
+
+
+def drive(
+    options: argparse.Namespace, arguments: str, mark: Callable[[int, bool], None], secrets: Path | None = None
+) -> Any:
+    """Calls `mark` with the client's id as the steady phase begins and ends. Gives its figures."""
+    endpoint, scheme = reach(options, secrets, "bench"), "https" if secrets else "http"
+    s3_urls = ",".join(f"{scheme}://127.0.0.1:{options.port + S3_PORT_OFFSET + node}" for node in range(3))
     arguments = arguments.replace("--s3", f"--s3={s3_urls}")
-    words = [options.client or options.binary, "bench", "--keep", "--json", "--steady=9TB", endpoint]
+    words = [options.client or options.binary, "bench", "--keep", "--json", "--steady=9TB", *endpoint]
     with subprocess.Popen([*words, *arguments.split()], stdout=subprocess.PIPE, stderr=subprocess.PIPE) as client:
         for figures in map(json.loads, client.stdout or []):
             if "second" not in figures:
@@ -88,7 +108,11 @@ def drive(options: argparse.Namespace, arguments: str, mark: Callable[[int, bool
         _, complaints = client.communicate()
     if client.returncode != 0:
         raise RuntimeError(complaints.decode())
-    return sum(kind["ops"] for kind in figures["latency"].values()), figures["seconds"]
+    return figures
+
+
+def operations_of(figures: Any) -> int:
+    return sum(kind["ops"] for kind in figures["latency"].values())
 
 
 def stage_of(callers: list[str]) -> str:
@@ -140,8 +164,8 @@ def count(options: argparse.Namespace, case: str, folder: Path) -> None:
     wrapper = f"{CALLGRIND} {COUNTED} --callgrind-out-file={folder}/%p.out {'--cache-sim=yes' * options.copies}"
     with cluster(options, folder, wrapper.split()) as pids:
         load = f"--load=8MB --workers={options.workers or 32} --duration={options.seconds or 15}s"
-        operations, _ = drive(options, f"{CASES[case].format(sessions=100, text=options.text)} {load}", mark)
-    show_counts(options, case, [folder / f"{pid}.out" for pid in pids], operations)
+        figures = drive(options, f"{CASES[case].format(sessions=100, text=options.text)} {load}", mark)
+    show_counts(options, case, [folder / f"{pid}.out" for pid in pids], operations_of(figures))
 
 
 def count_loop(options: argparse.Namespace, case: str, folder: Path) -> None:
@@ -191,7 +215,8 @@ def time_threads(options: argparse.Namespace, case: str, folder: Path) -> None:
     with cluster(options, folder, []) as pids:
         load = f"--load=200MB --workers={options.workers or 256} --duration={options.seconds or 4}s"
         load += f" --rate={options.rate}" if options.rate else ""
-        operations, seconds = drive(options, f"{CASES[case].format(sessions=2000, text=options.text)} {load}", mark)
+        figures = drive(options, f"{CASES[case].format(sessions=2000, text=options.text)} {load}", mark)
+    operations, seconds = operations_of(figures), figures["seconds"]
     show(f"{case}: {operations / seconds:,.0f} a second", table, ["cpu_us", "wake_ups"], operations, len(table))
 
 
@@ -204,13 +229,17 @@ def show(title: str, table: Table, columns: list[str], operations: int, most_row
             print("".join(f"{it:14,.{0 if it >= 100 else 2}f}" for it in each), "", name, flush=True)
 
 
+def add_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--client", help="another build, for `oncekv bench`")
+    parser.add_argument("--text", default=Path(__file__).parents[1] / "crates", help="what drafts are cut from")
+    parser.add_argument("--port", type=int, default=7400)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("cases", nargs="+", choices=CASES)
     parser.add_argument("--binary", default="target/release/oncekv")
-    parser.add_argument("--client", help="another build, for `oncekv bench`")
-    parser.add_argument("--text", default=Path(__file__).parents[1] / "crates", help="what drafts are cut from")
-    parser.add_argument("--port", type=int, default=7400)
+    add_options(parser)
     parser.add_argument("--workers", type=int, help="operations at a time; with few, little is done in batches")
     parser.add_argument("--seconds", type=int)
     parser.add_argument("--functions", type=int, metavar="N", help="also list our N dearest functions")

@@ -10,34 +10,33 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from counts import CASES, cluster, drive
+from compare import measure
+from counts import CASES, add_options
 
 ROOT = Path(__file__).resolve().parents[1]
 TARGET = ROOT / "target/guided"
-TRAINING = [
-    *(CASES[case] for case in ("put", "keyed", "autosave", "edit", "get", "s3-put", "s3-get")),
-    "--workload=half-text --text={text}",
-]
+TRAINING = [*CASES, "put@5000", "autosave@3000", "put+tls", "s3-put+tls", "get+tls"]
 
 
 def build(flag: str) -> None:
     words = ["cargo", "build", "--release", "--locked", "--package=oncekv", f"--target-dir={TARGET}"]
-    subprocess.run(words, check=True, cwd=ROOT, env=os.environ | {"RUSTFLAGS": flag})
+    subprocess.run(
+        words, check=True, cwd=ROOT, env=os.environ | {"RUSTFLAGS": f"{os.environ.get('RUSTFLAGS', '')} {flag}"}
+    )
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--llvm-profdata", default="llvm-profdata")
-    parser.add_argument("--port", type=int, default=7400, help="for the cluster that it trains on")
-    parser.set_defaults(binary=TARGET / "release/oncekv", client=None)
+    add_options(parser)
+    parser.set_defaults(binary=TARGET / "release/oncekv", sessions=2000, seconds=2)
     options = parser.parse_args()
     subprocess.run([options.llvm_profdata, "merge", "--version"], check=True)
     with tempfile.TemporaryDirectory() as profiles:
         build(f"-Cprofile-generate={profiles}/raw")
-        for arguments in TRAINING:
-            load = arguments.format(sessions=200, text=ROOT / "crates") + " --load=100MB --workers=64 --duration=4s"
-            with tempfile.TemporaryDirectory(dir="/dev/shm") as folder, cluster(options, Path(folder), []):
-                drive(options, load, lambda _client, _is_end: None)
+        for case in TRAINING:
+            with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+                measure(options, case, Path(folder))
         subprocess.run([options.llvm_profdata, "merge", f"--output={profiles}/all", f"{profiles}/raw"], check=True)
         build(f"-Cprofile-use={profiles}/all")
 

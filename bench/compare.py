@@ -1,0 +1,51 @@
+#!/usr/bin/env python3
+"""Times builds in turn, each on three nodes with their folders in memory.
+
+A case is one of those of counts.py. `put@18000` runs at that rate, and `put+tls` with TLS and a revocable access key.
+A line has thousands a second, the µs of all nodes and of their loops, the p99 in ms, the largest node's MiB, and
+the bytes that a node writes for each put.
+"""
+
+import argparse
+import tempfile
+from collections import Counter
+from pathlib import Path
+
+from counts import CASES, add_options, cluster, drive, operations_of, threads
+
+
+def measure(options: argparse.Namespace, case: str, folder: Path) -> str:
+    def mark(_client: int, is_end: bool) -> None:
+        for pid in pids:
+            for thread, cost in threads(pid).items():
+                cpu_us[thread] += cost["cpu_us"] if is_end else -cost["cpu_us"]
+
+    cpu_us = Counter[str]()
+    name, _, rate = case.removesuffix("+tls").partition("@")
+    load = CASES[name].format(sessions=options.sessions, text=options.text) + f" --rate={rate}" * bool(rate)
+    load += f" --load=200MB --workers={64 if name == 'megabyte' else 512} --duration={options.seconds}s"
+    secrets = folder / "secrets" if case.endswith("+tls") else None
+    with cluster(options, folder, [], secrets) as pids:
+        figures = drive(options, load + "".join(f" --pid={pid}" for pid in pids), mark, secrets)
+    count, p99_ms = operations_of(figures), max(kind["p99_ms"] for kind in figures["latency"].values())
+    speed = f"{count / figures['seconds'] / 1000:.2f} {cpu_us.total() / count:.0f} {cpu_us['node'] / count:.0f}"
+    return f"{speed} {p99_ms:.0f} {figures['peak_memory_bytes'] >> 20} {figures['written_bytes_per_put'] or 0}"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("cases", nargs="+")
+    parser.add_argument("--build", action="append", required=True, type=Path, help="give it for each program")
+    parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--seconds", type=int, default=3)
+    parser.add_argument("--sessions", type=int, default=2000, help="open drafts")
+    add_options(parser)
+    options = parser.parse_args()
+    for case in options.cases * options.rounds:
+        for options.binary in options.build:
+            with tempfile.TemporaryDirectory(prefix="oncekv-", dir="/dev/shm") as folder:
+                print(case, options.binary.name, measure(options, case, Path(folder)), flush=True)
+
+
+if __name__ == "__main__":
+    main()
