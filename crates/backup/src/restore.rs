@@ -88,7 +88,7 @@ impl Options {
         let registries = chain.last().header.as_ref().and_then(|header| header.registries.clone());
         let mut registries = registries.filter(|_| self.prefix.is_empty() && self.into.is_none());
         if let Some(registries) = &mut registries {
-            let differing = match is_standby && (self.overwrite || !chain.begins_with_full_backup()) {
+            let differing = match is_standby {
                 true if self.keep_existing => Differing::ReplaceOrKeep,
                 true => Differing::Replace,
                 false => Differing::Keep,
@@ -171,7 +171,8 @@ impl Options {
                 self.target_of_value(&saved.key, size).map_or(Ok(()), |key| check_storable(&key, saved, size))
             })?;
         }
-        Ok((chain, is_standby == Some(true)))
+        let is_standby = is_standby == Some(true) && (self.overwrite || !chain.begins_with_full_backup());
+        Ok((chain, is_standby))
     }
 
     fn restore_registries(&self, client: &Client, mut registries: Registries) -> Result<RegistriesRestored> {

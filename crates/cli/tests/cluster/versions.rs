@@ -219,6 +219,12 @@ fn a_standby_loses_the_versions_that_its_source_has_lost_and_none_that_a_client_
     follow("4.tar", "--since 3/");
     assert_eq!(history(&standby.node(1), "prefix=spared"), ["spared=-", "spared=mine", "spared=2", "spared=0"]);
 
+    for value in [b"a", b"b"] {
+        standby.node(1).send("PUT", "/v1/kv/dated", &[("oncekv-modified", "2020-01-01T00:00:00Z")], value);
+    }
+    standby.run(&format!("restore {} --keep-existing", ["1.tar", "2.tar", "3/", "4.tar"].map(path).join(" "))).text();
+    assert_eq!(history(&standby.node(1), "prefix=dated"), ["dated=b", "dated=a"]);
+
     // Going back to an older backup is no step of a standby's.
     standby.run(&format!("restore {} {} --overwrite", path("1.tar"), path("2.tar"))).text();
     assert!(history(&standby.node(1), "").contains(&"current=3".into()));
