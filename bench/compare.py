@@ -42,9 +42,10 @@ def main() -> None:
     add_options(parser)
     options = parser.parse_args()
     for case in options.cases * options.rounds:
-        for options.binary in options.build:
+        for binary in options.build:
+            options.binary = binary
             with tempfile.TemporaryDirectory(prefix="oncekv-", dir="/dev/shm") as folder:
-                print(case, options.binary.name, measure(options, case, Path(folder)), flush=True)
+                print(case, binary.name, measure(options, case, Path(folder)), flush=True)
 
 
 if __name__ == "__main__":
