@@ -6,5 +6,6 @@
 
 **The fix.** The value brings its id, and the rule decides only what is kept. Treating a null version as S3 does, by destroying the former one, would have
 emptied a history that only the target keeps. So the former one gets an id.
+At first that let a read-write key destroy any version, by giving a value its id. Now only an owner gives an earlier id.
 
 **Test.** `a_value_keeps_its_id_whatever_rule_the_target_has_when_it_arrives`.

@@ -610,4 +610,20 @@ fn each_site_has_its_own_authority_and_an_access_key_for_just_the_prefix() {
     run("zoe/", "read-write").fails_with("prefix");
     run("ada/", "read-write").text();
     assert_eq!(target.run(&format!("ls {admin}")).text(), "ada/k\n");
+
+    let ids = |site: &Cluster| {
+        let listed = site.run(&format!("versions ada/k --json {admin}")).json();
+        Vec::from_iter(
+            listed["versions"].as_array().unwrap().iter().map(|it| it["version"].as_str().unwrap().to_owned()),
+        )
+    };
+    [&source, &target].iter().for_each(|site| _ = site.run(&format!("rule set ada/ --history {admin}")).text());
+    for value in [b"kept", b"gone"] {
+        source.pipe(value, &format!("put ada/k {admin}")).text();
+        run("ada/", "read-write").text();
+    }
+    let before = ids(&target);
+    source.run(&format!("rm ada/k --version {} {admin}", before[0])).text();
+    run("ada/", "read-write").text();
+    assert_eq!(ids(&target)[1..], before, "a read-write key destroys no version");
 }

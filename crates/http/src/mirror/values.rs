@@ -41,6 +41,7 @@ struct Tickets {
     replaces: Option<Point>,
     version: Option<Version>,
     id: Option<Version>,
+    is_owner: bool,
 }
 
 impl Tickets {
@@ -50,7 +51,12 @@ impl Tickets {
         }
         let stamp = |point: &Point| point.within(&Span::only(&key))[0].1;
         let ticket = Ticket { seen: stamp(&self.seen), replaces: self.replaces.as_ref().map(stamp) };
-        Ok(Write::new(key, Change::Mirror(change(ticket).into()), Condition::default()))
+        let mut change = change(ticket);
+        // A value that brings an earlier id destroys the version that has it.
+        if !self.is_owner {
+            change.item.iter_mut().flat_map(|item| &mut item.versioning).for_each(|it| it.first_version = None);
+        }
+        Ok(Write::new(key, Change::Mirror(change.into()), Condition::default()))
     }
 }
 
@@ -88,7 +94,15 @@ impl Api {
         if replaces.as_ref().is_some_and(|(wider, _)| !wider.covers(&span)) {
             return Err(bad());
         }
-        Ok(Tickets { span, seen, replaces: replaces.map(|(_, point)| point), version: parse(version)?, id: parse(id)? })
+        let is_owner = call.grant.require(Role::Owner).is_ok();
+        Ok(Tickets {
+            span,
+            seen,
+            replaces: replaces.map(|(_, point)| point),
+            version: parse(version)?,
+            id: parse(id)?,
+            is_owner,
+        })
     }
 
     pub(super) async fn read_stored(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
