@@ -44,6 +44,8 @@ pub struct Settings {
     pub sort_below_bytes: u64,
     /// While the disk is not idle, keys are sorted only once they have been left alone for this long.
     pub cold_after: Duration,
+    /// While clients write, scattered values are sorted no faster, so that this adds little to what the disk takes.
+    pub sort_beside_saves_bytes_per_s: u64,
     /// The most that one step of cleanup reads and writes, unless a single value is larger.
     pub step_bytes: u64,
     /// What copies from peers and sorting get, however busy the disk is.
@@ -85,6 +87,7 @@ impl Settings {
             idle_bytes_per_s: MIB,
             sort_below_bytes: 32 * KIB,
             cold_after: Duration::from_secs(10),
+            sort_beside_saves_bytes_per_s: all_in_two_weeks.max(MIB),
             step_bytes: 2 * MIB,
             least_copy_bytes_per_s: MIB / 4,
             scrub_bytes_per_s: all_in_two_weeks.max(4 * MIB),

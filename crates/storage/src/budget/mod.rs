@@ -380,6 +380,11 @@ impl Budget {
         self.traffic.per_s
     }
 
+    /// Whether clients write more than they do to an idle disk.
+    pub fn has_saves(&self) -> bool {
+        self.saves.per_s > self.settings.idle_bytes_per_s
+    }
+
     /// As of the last tick.
     pub fn is_idle(&self) -> bool {
         self.ticked_at - self.busy_at >= self.settings.idle_after

@@ -6,6 +6,7 @@
 use super::{Tools, search::disk_bytes, vacate::Vacate, walk::Walk};
 use crate::{Result, budget::User, disk::SegmentKind, model::Located, read::cover};
 use oncekv_types::Moment;
+use std::time::Duration;
 
 /// What each read counts for in the budget. It keeps scattered blobs from using up the disk's operations.
 const READ_COST_BYTES: u64 = 8 << 10;
@@ -26,6 +27,8 @@ pub struct Sorter {
     walk: Walk,
     /// When the budget last allowed a step.
     allowed_at: Moment,
+    /// While clients write, the walk goes on no sooner.
+    walk_at: Moment,
 }
 
 impl Sorter {
@@ -56,6 +59,8 @@ impl Sorter {
         }
         if self.vacate.search(self.walk.is_sorting(), tools) {
             self.step = Step::FindingSurvivors;
+        } else if tools.budget.has_saves() && tools.now < self.walk_at {
+            // The sorted file stays open for its next step.
         } else if !lacks_space && self.walk.search(tools) {
             self.step = Step::FindingScattered;
         } else {
@@ -105,6 +110,8 @@ impl Sorter {
         self.walk.put_back(cut_to_fit(&mut blobs, tools));
         if tools.space.make_sorted_room(disk_bytes(&blobs), tools.jobs) {
             self.vacate.note_progress();
+            let seconds = disk_bytes(&blobs) as f64 / tools.settings.sort_beside_saves_bytes_per_s as f64;
+            self.walk_at = tools.now + Duration::from_secs_f64(seconds);
             return Ok(blobs);
         }
         if tools.space.is_growing(SegmentKind::Sorted) || self.vacate.can_make_way(tools) {

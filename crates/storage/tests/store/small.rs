@@ -95,6 +95,19 @@ fn cold_values_are_sorted_beside_traffic_and_hot_ones_are_left_alone() {
 }
 
 #[test]
+fn a_backlog_of_scattered_values_adds_under_a_twentieth_to_heavy_writes_and_is_sorted_after_them() {
+    let mut rig = scattered(2048);
+    for _ in 0..60 {
+        assert!(rig.put(5000..5004, MIB as usize));
+        rig.tick();
+    }
+    let moved_bytes = rig.store.metrics().rewritten_bytes_total;
+    assert!((1..60 * 4 * MIB / 20).contains(&moved_bytes), "{moved_bytes} bytes were moved");
+    (0..100).for_each(|_| rig.tick());
+    assert!(reads_for_20_keys(&mut rig, 2000) <= 2);
+}
+
+#[test]
 fn sorting_breaks_no_snapshot() {
     let mut rig = scattered(4000);
     let (pin, _) = rig.store.pin(Span::all());
