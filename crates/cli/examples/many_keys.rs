@@ -228,6 +228,7 @@ async fn churn(options: Churn) -> Result<()> {
 
 #[tokio::main(worker_threads = 2)]
 async fn main() -> Result<()> {
+    oncekv_host::grow_handle_table();
     match Mode::parse() {
         Mode::Load { config, keys } => load(&config, keys).await,
         Mode::Churn(options) => churn(options).await,

@@ -156,8 +156,11 @@ fn main() -> ExitCode {
     if json {
         output::warn_in_json();
     }
-    let outcome = runtime(&arguments.command).map_err(Into::into).and_then(|runtime| {
-        run::allow_many_files()?;
+    let outcome = run::allow_many_files().and_then(|()| {
+        if matches!(arguments.command, Command::Serve(_) | Command::Bench(_)) {
+            oncekv_host::grow_handle_table();
+        }
+        let runtime = runtime(&arguments.command)?;
         let outcome = runtime.block_on(run(arguments));
         runtime.shutdown_background();
         outcome

@@ -26,6 +26,7 @@ mod write_off;
 pub use config::Config;
 pub use folder::is_new_founder;
 pub use inspect::{FolderReport, Saved, inspect, save_remnants, witness_path};
+pub use oncekv_system::files::grow_handle_table;
 pub use secrets::{make_secrets, renew_certificates};
 pub use tls::Certificates;
 pub use write_off::{StaysOut, rescue};

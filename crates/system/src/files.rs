@@ -67,6 +67,16 @@ pub fn sync_folder(folder: &Path) -> io::Result<()> {
     patiently(|| File::open(folder))?.sync_all()
 }
 
+/// Grows the process's table of file handles to more than a node uses. That takes no time before any thread has started.
+///
+/// Linux doubles that table on demand. With threads, each doubling holds up every new socket and file for 25 to 75 ms.
+pub fn grow_handle_table() {
+    const HANDLES: u64 = 1 << 15;
+    let handles = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(HANDLES).min(HANDLES);
+    // If that fails, the table grows when it has to.
+    rustix::io::fcntl_dupfd_cloexec(io::stderr(), handles as i32 - 1).ok();
+}
+
 struct Real;
 
 impl FileSystem for Real {

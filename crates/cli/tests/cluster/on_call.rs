@@ -174,3 +174,11 @@ fn the_server_refuses_a_drain_that_could_never_finish() {
     assert_eq!((answer.status, &answer.json()["error"]), (409, &json!("no_room_to_drain")));
     assert_eq!(status(&cluster, 1)["nodes"][0]["draining"], false);
 }
+
+#[test]
+fn a_node_starts_with_room_for_the_handles_of_a_crowd() {
+    let cluster = Cluster::start("");
+    let status = fs::read_to_string(format!("/proc/{}/status", cluster.pid(1))).unwrap();
+    let handles: u32 = status.lines().find_map(|line| line.strip_prefix("FDSize:")).unwrap().trim().parse().unwrap();
+    assert!(handles >= 1024, "{handles}");
+}

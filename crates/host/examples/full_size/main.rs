@@ -25,6 +25,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[tokio::main]
 async fn main() -> Result<()> {
+    oncekv_host::grow_handle_table();
     let mut words = env::args().skip(1);
     let mut word = || words.next().context("give a folder, a number of nodes and a number of keys");
     let (folder, nodes, keys) = (word()?, word()?, word()?);
