@@ -20,16 +20,22 @@ pub struct Requests {
 
 #[derive(Default)]
 struct State {
-    /// Clients', each with what it is told if it runs out of time.
-    open: FxHashMap<RequestId, (Moment, Error)>,
-    /// The callers of those that are writes.
-    callers: FxHashMap<RequestId, Caller>,
-    /// The same for writes that peers have forwarded, with when each was first heard of. A withdrawal may come first.
+    open: FxHashMap<RequestId, Open>,
+    /// The callers of writes that peers have forwarded, with when each was first heard of. A withdrawal may come first.
     forwarded: FxHashMap<Version, (Caller, Moment)>,
     /// How many calls are being served.
     calls: usize,
     repeats: Repeats,
     replies: Vec<Effect>,
+}
+
+/// A client's request.
+struct Open {
+    deadline: Moment,
+    /// What it is told then.
+    late: Error,
+    /// Only a write has one.
+    caller: Option<Caller>,
 }
 
 impl Requests {
@@ -49,10 +55,10 @@ impl Requests {
         // Read here, as the node may learn of an absence before the task first runs.
         let (taken, is_settled) = cx.env(|env| (env.clock.take(sent_after), env.clock.is_settled()));
         let late = request.if_unanswered();
-        self.state.with(|state| state.open.insert(id, (cx.now() + ANSWER_WITHIN, late)));
         let caller = matches!(request, Request::Write(_) | Request::Batch(_))
             .then(|| Caller::default().with_urgency(deadline, is_bulk));
-        self.state.with(|state| state.callers.extend(caller.clone().map(|caller| (id, caller))));
+        let open = Open { deadline: cx.now() + ANSWER_WITHIN, late, caller: caller.clone() };
+        self.state.with(|state| state.open.insert(id, open));
         let gives_way =
             is_bulk && matches!(request, Request::Get { .. } | Request::GetWithin { .. } | Request::GetStored { .. });
         let delay = if gives_way { cx.env(|env| env.store.bulk_read_delay(env.now.moment)) } else { Duration::ZERO };
@@ -74,7 +80,6 @@ impl Requests {
                 Err(fatal @ Fail::Disk(_)) => return Err(fatal),
             };
             this.state.with(|state| {
-                state.callers.remove(&id);
                 state.replies.extend(state.open.remove(&id).map(|_| Effect::Reply { id, answer }));
             });
             Ok(())
@@ -82,7 +87,7 @@ impl Requests {
     }
 
     pub fn on_left(&self, id: RequestId) {
-        if let Some((leader, attempt)) = self.state.with(|state| state.callers.get(&id)?.leave()) {
+        if let Some((leader, attempt)) = self.state.with(|state| state.open.get(&id)?.caller.as_ref()?.leave()) {
             self.services.cx.env(|env| env.call(leader, Op::Withdraw(attempt)));
         }
     }
@@ -150,8 +155,8 @@ impl Requests {
     pub fn on_tick(&self, now: Moment) {
         self.state.with(|State { open, forwarded, replies, .. }| {
             forwarded.retain(|_, (_, heard_at)| now - *heard_at < ANSWER_WITHIN);
-            let late = open.extract_if(|_, (deadline, _)| now >= *deadline);
-            replies.extend(late.map(|(id, (_, error))| Effect::Reply { id, answer: Err(error) }));
+            let late = open.extract_if(|_, open| now >= open.deadline);
+            replies.extend(late.map(|(id, open)| Effect::Reply { id, answer: Err(open.late) }));
         });
     }
 

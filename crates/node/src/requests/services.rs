@@ -226,7 +226,7 @@ impl Services {
     /// Serves a call on this node, or refuses it.
     pub(super) async fn serve(&self, from: NodeId, op: Op, caller: Option<Caller>) -> Served<Reply> {
         match op {
-            Op::Client(request) => self.serve_client(from, request).await.map(Reply::Client),
+            Op::Client(request) => Box::pin(self.serve_client(from, request)).await.map(Reply::Client),
             Op::Write {
                 range, term, version, write, kept, waited_ms, expiry, patience_ms, is_bulk, encoding, ..
             } => {
@@ -266,7 +266,7 @@ impl Services {
             Op::Locate(key) => Err(self.router.answer_locate(&key).await),
             Op::Fetch(wanted) => {
                 wanted.first().into_iter().for_each(|(key, _)| self.snapshots.keep(from, key));
-                self.repair.lend(wanted).await
+                Box::pin(self.repair.lend(wanted)).await
             }
             Op::Leads(span) => Ok(Reply::Spans(self.cx.with(|replicas, env| scans::led_spans(replicas, env, &span)))),
             Op::OpenPart { span, hold_us } => {
@@ -275,7 +275,17 @@ impl Services {
             Op::ConfirmPart(part, committed) => Box::pin(self.parts.confirm(part, committed.unwrap_or_default())).await,
             Op::ReadPart { part, span, folders, size, is_first, since, versions } => {
                 let versions = versions == Some(true);
-                self.parts.read(PartRead { caller: from, part, span, folders, size, is_first, since, versions }).await
+                Box::pin(self.parts.read(PartRead {
+                    caller: from,
+                    part,
+                    span,
+                    folders,
+                    size,
+                    is_first,
+                    since,
+                    versions,
+                }))
+                .await
             }
             Op::RaiseStamps { span, least } => scans::raise_stamps(&self.cx, span, least).await.map(|()| DONE),
             Op::AwaitChange { wait, span, led } => self.change_waits.watch(wait, span, led).await.map(Reply::Client),
