@@ -191,3 +191,31 @@ fn a_follower_that_has_missed_a_move_is_sent_the_range_s_keys_once_and_no_value(
         assert!(cluster.metrics(2).catch_up_bytes_total < 90_000);
     });
 }
+
+#[test]
+fn a_follower_that_looks_for_moved_values_gives_up_on_a_leader_whose_disk_stalls() {
+    let mut shape = with_no_log();
+    (shape.settings.range_max_bytes, shape.settings.suspend_after) = (250_000, secs(600));
+    tell(shape, |cluster| {
+        version(cluster.put(0, "!", 9000));
+        cluster.sleep(secs(1));
+        cluster.kill(2);
+        time_to_write(cluster, 0, "other");
+        let moved = rename(cluster, "!", "z");
+        applied(cluster.call(0, batch(vec![moved])));
+        fill(cluster, 0, 0..40, 9000);
+        cluster.sleep(secs(10));
+        let (leader, has_asked) = (members(cluster, "!")[0], Rc::new(Cell::new(false)));
+        let note = has_asked.clone();
+        cluster.script.orders = Some(Vec::new());
+        cluster.script.alter = Some(Box::new(move |_, message| {
+            note.update(|has_asked| has_asked || matches!(message, Message::Call { op: Op::ListRemains(_), .. }));
+        }));
+        cluster.start(2);
+        assert!(cluster.run_until(secs(10), |_| has_asked.get()));
+        cluster.machines[leader].stalled_until = cluster.now + secs(3600);
+        let took = time_to_write(cluster, 1 - leader, "!");
+        assert!(took < secs(6), "{took:?}");
+        cluster.script = Default::default();
+    });
+}
