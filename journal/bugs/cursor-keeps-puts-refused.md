@@ -15,4 +15,4 @@ A leader's snapshot for a catch-up gave way only when its follower next used it,
 **Cost.** On such a disk a scan or a `verify` begins again where puts used to wait for it. [A catch-up](slow-copy-is-cut-off-again-and-again.md) did too, at first. Puts may still get 507 for the few seconds of grace: 294 of 41,468
 did in the case.
 
-**Tests.** `a_snapshot_gives_way_if_it_is_why_puts_are_refused` in the store's `index_room.rs`, and the story `nor_does_a_leader_for_a_follower_that_died_in_its_copy`.
+**Tests.** `a_snapshot_gives_way_if_it_is_why_puts_are_refused` in the store's `index_room.rs`, and the story `a_leader_keeps_no_replaced_tables_for_a_follower_that_died_in_its_copy`.

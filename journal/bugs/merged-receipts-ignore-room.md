@@ -10,4 +10,4 @@
 
 **Cost.** Such a merge needs more capacity on its node.
 
-**Test.** `or_before_their_receipts_do` in `cleanup/index_room.rs`.
+**Test.** `a_merge_of_copies_is_refused_before_their_receipts_fill_the_disk` in `cleanup/index_room.rs`.

@@ -14,4 +14,4 @@ The only other proposal that follows such a read is a purge's, which makes recei
 
 **Cost.** None. The client still gets 504 rather than 429, as for any step that its leader refuses, since the node that it asked may have tried twice.
 
-**Test.** `nor_is_a_prefix_delete_proposed_beside_it`.
+**Test.** `no_prefix_delete_is_proposed_beside_a_dead_node_and_one_with_no_room`.

@@ -14,4 +14,4 @@ merge, that is proposed in this state can still block the range's reads after a 
 
 **Cost.** None.
 
-**Tests.** `nor_is_a_split` in the stories' `index_room.rs`. `nor_is_a_change_of_members` is expected to fail.
+**Tests.** `no_split_is_proposed_beside_a_dead_node_and_one_with_no_room` in the stories' `index_room.rs`. `no_change_of_members_is_proposed_beside_a_dead_node_and_one_with_no_room` is expected to fail.

@@ -157,7 +157,7 @@ fn a_copy_that_waits_for_a_merge_keeps_no_tables_that_were_replaced() {
 }
 
 #[test]
-fn nor_does_a_leader_for_a_follower_that_died_in_its_copy() {
+fn a_leader_keeps_no_replaced_tables_for_a_follower_that_died_in_its_copy() {
     tell(splits_by_size(), |cluster| {
         let [leader, _, follower] = members(cluster, "a");
         cluster.script.orders = Some(Vec::new());
@@ -220,7 +220,7 @@ fn a_merge_of_copies_is_refused_before_their_rows_fill_the_disk() {
 }
 
 #[test]
-fn or_before_their_receipts_do() {
+fn a_merge_of_copies_is_refused_before_their_receipts_fill_the_disk() {
     merge_onto_a_small_disk(0, |cluster| {
         (0..2000).for_each(|number| _ = keyed_delete(cluster, &format!("gone/{number:0900}")).unwrap());
     });
@@ -317,7 +317,7 @@ fn a_copy_of_small_values_stops_short_of_a_full_disk_and_ends_once_they_are_dele
 }
 
 #[test]
-fn so_does_a_follower_that_gets_them_from_the_log() {
+fn a_follower_that_gets_small_values_from_the_log_stops_short_of_a_full_disk() {
     let mut shape = shape();
     (shape.settings.retained_log_bytes, shape.settings.repair_after) = (64 << 20, secs(3600));
     tell(shape, |cluster| {
@@ -379,7 +379,7 @@ fn a_replica_with_no_room_to_catch_up_still_confirms_reads() {
 
 /// In the log it would wait for as long as the third stays dead, and a restart would make it block the keys' reads.
 #[test]
-fn nor_is_a_prefix_delete_proposed_beside_it() {
+fn no_prefix_delete_is_proposed_beside_a_dead_node_and_one_with_no_room() {
     tell(splits_by_size(), |cluster| {
         let (whole, written) = partial_copy_beside_a_dead_node(cluster, 0);
         let span = Span::prefix(Key::new(Space::User, "a"));
@@ -394,7 +394,7 @@ fn nor_is_a_prefix_delete_proposed_beside_it() {
 
 /// After a restart of its leader, a split that waits in the log would block every read of the range.
 #[test]
-fn nor_is_a_split() {
+fn no_split_is_proposed_beside_a_dead_node_and_one_with_no_room() {
     for dies in [0, 1] {
         tell(splits_by_size(), |cluster| {
             let (whole, written) = partial_copy_beside_a_dead_node(cluster, dies);
@@ -418,7 +418,7 @@ fn nor_is_a_split() {
 /// An open bug: see `journal/bugs/split-waits-in-the-log.md`.
 #[test]
 #[should_panic(expected = "left: Err(Unavailable)")]
-fn nor_is_a_change_of_members() {
+fn no_change_of_members_is_proposed_beside_a_dead_node_and_one_with_no_room() {
     for dies in [0, 1] {
         tell(splits_by_size(), |cluster| {
             let (whole, written) = partial_copy_beside_a_dead_node(cluster, dies);
