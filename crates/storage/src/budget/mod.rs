@@ -224,13 +224,13 @@ impl Budget {
 
     /// How long after the last batch, which `began` then, one that is not large may begin.
     pub fn spacing(&self, began: Moment) -> Duration {
-        self.pace.spacing(began).max(self.thrift.spacing()).max(self.least_spacing())
+        self.pace.spacing(began).max(self.thrift.spacing()).max(self.least_spacing(began))
     }
 
     /// Rations let writes through one by one, where a real queue would have gathered them into cheap batches.
-    pub fn least_spacing(&self) -> Duration {
-        let queue = self.virtual_queue.length(self.ticked_at, 0, 0);
-        if self.is_rationed && !self.is_backlogged { RATIONED_SPACING.min(queue / 6) } else { Duration::ZERO }
+    pub fn least_spacing(&self, began: Moment) -> Duration {
+        let queue = self.virtual_queue.length(began, 0, 0);
+        if self.is_rationed && !self.is_backlogged { RATIONED_SPACING.min(queue / 2) } else { Duration::ZERO }
     }
 
     /// How fast the index may write. In one burst, a checkpoint would spend a whole slice of a capped disk's bytes.

@@ -181,3 +181,20 @@ fn the_scrub_stands_back_on_a_slow_disk_that_clients_fill() {
     };
     assert_eq!([0, 10, 100].map(scrubbed_mb).map(|mb| mb / 10), [41, 10, 41]);
 }
+
+#[test]
+fn rations_space_batches_only_while_the_disk_has_a_queue() {
+    let mut disk = Watched::new();
+    disk.budget.set_rationed(true);
+    for (bytes, is_backlogged) in [[(10_000_000, true); 30], [(0, false); 30]].concat() {
+        disk.budget.on_flush(disk.now, disk.written.bytes + bytes, is_backlogged);
+        disk.tick(bytes, Written { bytes, index_bytes: 0, operations: 10 }, false);
+    }
+    // Just before the next tick, on this disk of about 100 MB/s.
+    let began = disk.now + TICK * 9 / 10;
+    let spacings_ms = [10_000, 20_000_000].map(|bytes| {
+        disk.budget.on_flush(began, disk.written.bytes + bytes, false);
+        disk.budget.spacing(began).as_millis()
+    });
+    assert_eq!(spacings_ms, [0, RATIONED_SPACING.as_millis()]);
+}

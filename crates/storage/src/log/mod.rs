@@ -210,7 +210,7 @@ impl Log {
             _ if self.queue.is_empty() => return None,
             MAX_IN_FLIGHT.. => return None,
             _ if self.queued_bytes() >= large_bytes => Duration::ZERO,
-            0 if self.lone_batches >= 2 => budget.least_spacing(),
+            0 if self.lone_batches >= 2 => budget.least_spacing(self.started_at),
             0 => spacing,
             _ => spacing.max(OVERLAP_AFTER),
         };
