@@ -14,6 +14,9 @@ const LONG_TIME: Duration = Duration::from_secs(120);
 /// Each range that is done takes all its writes again, where one that waited needed only each key's last. So the rest takes longer
 /// than at the present pace: not at all if no key is overwritten, and over twice as long if overwrites take 80% of the disk.
 const SLOWING: f64 = 1.4;
+/// The last part in so many of the time may show that it has slowed more than that. Beyond this much, it has only stalled.
+const LATEST_PART: u32 = 3;
+const MOST_SLOWING: f64 = 2.0;
 /// What is left is the median of so many ticks, since it is miscounted for a moment as a range splits or gets another leader.
 const MEDIAN_OF: usize = 31;
 
@@ -32,6 +35,8 @@ pub struct RepairClock {
     peak: (Moment, u64),
     /// The ticks since then, and the nodes that were sending copies in each, added up.
     senders: (u64, u64),
+    /// What was left at each tick of the latest part of the time since the peak.
+    lately: VecDeque<(Moment, u64)>,
     seconds_left: Option<u64>,
 }
 
@@ -58,7 +63,19 @@ impl RepairClock {
         let longest_bytes = sending.map(|node| node.owed_bytes).max().filter(|_| !is_any_behind).unwrap_or(0);
         let unevenness = (longest_bytes / self.senders.0 * self.senders.1) as f64 / nodes.lacking_bytes.max(1) as f64;
         let as_if_bytes = (left_bytes as f64 * unevenness.max(1.0)) as u64;
-        self.seconds_left = time_left((now - self.peak.0).mul_f64(SLOWING), self.peak.1 - left_bytes, as_if_bytes);
+        let taken = self.time_at_expected_pace(now, left_bytes);
+        self.seconds_left = time_left(taken, self.peak.1 - left_bytes, as_if_bytes);
+    }
+
+    /// What the work so far would have taken at the pace that is expected for the rest.
+    fn time_at_expected_pace(&mut self, now: Moment, left_bytes: u64) -> Duration {
+        let taken = now - self.peak.0;
+        self.lately.push_back((now, left_bytes));
+        while self.lately.pop_front_if(|(at, _)| now - *at > taken / LATEST_PART).is_some() {}
+        let (since, then_bytes) = self.lately[0];
+        let done_part = then_bytes.saturating_sub(left_bytes).max(1) as f64 / (self.peak.1 - left_bytes).max(1) as f64;
+        let seconds = (now - since).as_secs_f64() / done_part;
+        taken.mul_f64(SLOWING).max(Duration::from_secs_f64(seconds.min(MOST_SLOWING * taken.as_secs_f64())))
     }
 
     pub fn seconds_left(&self) -> Option<u64> {

@@ -10,6 +10,10 @@ const VALUE_BYTES: usize = 16_000;
 const DISK_BYTES_PER_S: usize = 800_000;
 /// 1.3 times what all the values take at half of a disk's speed. Clients leave less than that.
 const MOST_SECONDS: usize = 13 * KEYS * VALUE_BYTES / (DISK_BYTES_PER_S / 2) / 10;
+/// Between clients. Two in five go on to another put, so they ask for 70% of the disks, or for all.
+const BUSY: Range<Duration> = ms(50)..ms(70);
+const SATURATED: Range<Duration> = ms(30)..ms(50);
+const NEW_KEYS: Range<usize> = KEYS..4 * KEYS;
 
 fn with_many_ranges(nodes: usize, retained_log_bytes: u64) -> Shape {
     let mut shape = Shape { nodes, ..Shape::default() };
@@ -20,12 +24,11 @@ fn with_many_ranges(nodes: usize, retained_log_bytes: u64) -> Shape {
     shape
 }
 
-/// Two clients in five go on to another put, so they then keep the disks 70% busy.
-fn fill_and_overwrite(cluster: &mut Cluster, keys: Range<usize>) {
+fn fill_and_overwrite(cluster: &mut Cluster, keys: Range<usize>, gap: Range<Duration>) {
     cluster.machines.iter_mut().for_each(|machine| machine.cap_disk(Some(DISK_BYTES_PER_S as u64)));
     fill(cluster, 0, 0..KEYS, VALUE_BYTES);
     cluster.sleep(secs(20));
-    let (gap, value_bytes) = (ms(50)..ms(70), VALUE_BYTES..VALUE_BYTES + 1);
+    let value_bytes = VALUE_BYTES..VALUE_BYTES + 1;
     cluster.set_load(Some(Load { gap, keys, value_bytes, write_percent: 100, delete_percent: 0, ..Load::default() }));
     cluster.sleep(secs(5));
 }
@@ -41,28 +44,49 @@ fn watch(cluster: &mut Cluster) -> Vec<(u64, Option<u64>)> {
                 "it is healthy after {} s, before the disks can have written it all",
                 looks.len()
             );
+            println!("healthy after {} looks", looks.len());
             return looks.into_iter().map(|(at, given): (Duration, _)| ((cluster.now - at).as_secs(), given)).collect();
         }
         looks.push((cluster.now, status.repair_seconds_left));
-        assert!(looks.len() < MOST_SECONDS, "it takes too long");
+        assert!(looks.len() < 600, "it never ends");
         cluster.sleep(secs(1));
     }
 }
 
 /// With so few ranges, one that splits or waits for a stalled disk upsets some looks. So nine in ten must hold.
-fn assert_estimates_hold(shape: Shape, written_keys: Range<usize>, fault: fn(&mut Cluster)) {
-    let looks = RefCell::new(Vec::new());
+///
+/// Returns the most seconds that it took to be healthy.
+fn check_estimates(shape: Shape, written_keys: Range<usize>, gap: Range<Duration>, fault: fn(&mut Cluster)) -> usize {
+    let runs = RefCell::new(Vec::new());
     tell(shape, |cluster| {
-        fill_and_overwrite(cluster, written_keys.clone());
+        fill_and_overwrite(cluster, written_keys.clone(), gap.clone());
         fault(cluster);
-        looks.borrow_mut().extend(watch(cluster));
+        runs.borrow_mut().push(watch(cluster));
     });
-    let pairs = Vec::from_iter(looks.borrow().iter().filter_map(|&(left, given)| Some((left, given?))));
-    assert!(2 * pairs.len() > looks.borrow().len(), "most looks have no estimate: {looks:?}");
+    let looks = runs.borrow().concat();
+    let pairs = Vec::from_iter(looks.iter().filter_map(|&(left, given)| Some((left, given?))));
+    assert!(2 * pairs.len() > looks.len(), "most looks have no estimate: {looks:?}");
     // A range is reported to be whole a few seconds after its last byte.
     let wrong = Vec::from_iter(pairs.iter().filter(|&&(left, given)| given > 2 * left + 4 || left > 2 * given + 4));
     println!("{} of {} estimates are wrong", wrong.len(), pairs.len());
     assert!(10 * wrong.len() <= pairs.len(), "the true and the given seconds differ: {wrong:?}");
+    runs.take().iter().map(Vec::len).max().unwrap()
+}
+
+fn assert_in_time(seconds: usize) {
+    assert!(seconds < MOST_SECONDS, "it takes too long: {seconds} s");
+}
+
+fn assert_estimates_hold(shape: Shape, fault: fn(&mut Cluster)) {
+    for gap in [BUSY, SATURATED] {
+        assert_in_time(check_estimates(shape.clone(), 0..KEYS, gap, fault));
+    }
+}
+
+fn return_empty(cluster: &mut Cluster) {
+    cluster.swap_disk(2, None);
+    cluster.sleep(secs(5));
+    cluster.start(2);
 }
 
 fn return_after_a_minute(cluster: &mut Cluster) {
@@ -73,37 +97,36 @@ fn return_after_a_minute(cluster: &mut Cluster) {
 
 #[test]
 fn a_catch_up_from_the_log_is_estimated_to_a_factor_of_two() {
-    assert_estimates_hold(with_many_ranges(3, 64 << 20), 0..KEYS, return_after_a_minute);
+    assert_estimates_hold(with_many_ranges(3, 64 << 20), return_after_a_minute);
 }
 
 #[test]
 fn the_refill_of_an_empty_disk_is_estimated_to_a_factor_of_two() {
-    assert_estimates_hold(with_many_ranges(3, 16 << 10), 0..KEYS, |cluster| {
-        cluster.swap_disk(2, None);
-        cluster.sleep(secs(5));
-        cluster.start(2);
-    });
+    assert_in_time(check_estimates(with_many_ranges(3, 16 << 10), 0..KEYS, BUSY, return_empty));
 }
 
 #[test]
 fn a_leader_whose_disk_stalls_hands_nothing_to_a_node_that_is_being_refilled() {
-    tell(with_many_ranges(3, 16 << 10), |cluster| {
-        fill_and_overwrite(cluster, 0..KEYS);
-        cluster.swap_disk(2, None);
-        cluster.start(2);
-        cluster.sleep(secs(25));
-        for node in [0, 1] {
-            cluster.machines[node].stalled_until = cluster.now + secs(1);
-            cluster.sleep(secs(4));
-            let status = cluster.eventually("no status", |cluster| cluster.status(0).ok_or("placement is away".into()));
-            assert_eq!((status.health, status.nodes[2].leaders), (Health::Degraded, 0));
-        }
-    });
+    for gap in [BUSY, SATURATED] {
+        tell(with_many_ranges(3, 16 << 10), |cluster| {
+            fill_and_overwrite(cluster, 0..KEYS, gap.clone());
+            cluster.swap_disk(2, None);
+            cluster.start(2);
+            cluster.sleep(secs(25));
+            for node in [0, 1] {
+                cluster.machines[node].stalled_until = cluster.now + secs(1);
+                cluster.sleep(secs(4));
+                let status =
+                    cluster.eventually("no status", |cluster| cluster.status(0).ok_or("placement is away".into()));
+                assert_eq!((status.health, status.nodes[2].leaders), (Health::Degraded, 0));
+            }
+        });
+    }
 }
 
 #[test]
 fn a_repair_under_load_is_estimated_to_a_factor_of_two() {
-    assert_estimates_hold(with_many_ranges(4, 16 << 10), 0..KEYS, |cluster| {
+    assert_estimates_hold(with_many_ranges(4, 16 << 10), |cluster| {
         cluster.kill(2);
         cluster.sleep(secs(10));
     });
@@ -111,10 +134,19 @@ fn a_repair_under_load_is_estimated_to_a_factor_of_two() {
 
 #[test]
 fn a_catch_up_that_copies_ranges_in_turn_is_estimated_to_a_factor_of_two() {
-    assert_estimates_hold(with_many_ranges(3, 16 << 10), 0..KEYS, return_after_a_minute);
+    assert_estimates_hold(with_many_ranges(3, 16 << 10), return_after_a_minute);
 }
 
 #[test]
 fn a_catch_up_of_ranges_that_keep_splitting_is_estimated_to_a_factor_of_two() {
-    assert_estimates_hold(with_many_ranges(3, 16 << 10), KEYS..4 * KEYS, return_after_a_minute);
+    assert_in_time(check_estimates(with_many_ranges(3, 16 << 10), NEW_KEYS, BUSY, return_after_a_minute));
+}
+
+/// A known issue. Their estimates must hold all the same.
+#[test]
+#[should_panic(expected = "it takes too long")]
+fn a_refill_and_a_catch_up_of_new_keys_end_in_time_though_saves_take_all_of_the_disks() {
+    let refill_s = check_estimates(with_many_ranges(3, 16 << 10), 0..KEYS, SATURATED, return_empty);
+    let catch_up_s = check_estimates(with_many_ranges(3, 16 << 10), NEW_KEYS, SATURATED, return_after_a_minute);
+    assert_in_time(refill_s.max(catch_up_s));
 }
