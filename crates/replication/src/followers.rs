@@ -134,6 +134,8 @@ impl Followers {
         let (now, last) = (around.tick(), raft.last().index);
         if now >= self.handover_until {
             raft.abort_handover();
+        } else {
+            self.urge_successor(raft);
         }
         for at in 0..raft.range().members.len() {
             let member = raft.range().members[at];
@@ -269,10 +271,18 @@ impl Followers {
             self.handover_until = around.tick() + HANDOVER_TICKS;
             raft.begin_handover(replica);
             // Raft would wait for this replica's own disk, which the successor has no need of.
-            let last = raft.last().index;
-            if last > raft.persisted() && self.get_mut(raft, replica).held_ack == last {
-                raft.say(replica, Body::TakeOver);
+            if raft.last().index > raft.persisted() {
+                self.urge_successor(raft);
             }
+        }
+    }
+
+    /// Tells it to take over, if it has every entry. One that had a commit to apply just then has ignored that.
+    pub fn urge_successor(&self, raft: &mut Consensus) {
+        let has_all = |node| self.get(raft, node).is_some_and(|it| it.held_ack == raft.last().index);
+        let successor = raft.range().members.iter().find(|it| raft.hands_over_to(it.replica) && has_all(it.node));
+        if let Some(replica) = successor.map(|member| member.replica) {
+            raft.say(replica, Body::TakeOver);
         }
     }
 }

@@ -6,7 +6,7 @@
 use super::{steer, table::Replicas};
 use crate::{TICK, env::Env};
 use oncekv_replication::Surroundings;
-use oncekv_types::{Format, Moment, RangeId};
+use oncekv_types::{Format, Moment, NodeId, RangeId};
 use oncekv_wire::Op;
 use std::time::Duration;
 
@@ -15,6 +15,7 @@ const LEAST_STALL: Duration = Duration::from_millis(120);
 /// A disk that is busy or slow has stalled only once a batch has taken this many times as long as they usually do.
 const UNUSUAL_BY: u32 = 4;
 const AVERAGED_BATCHES: u32 = 8;
+const TRY_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct Stalls {
@@ -47,7 +48,7 @@ impl Stalls {
         let now = env.now.moment;
         let Some(since) = env.store.waiting_since().filter(|&since| now - since >= self.patience()) else { return };
         let is_due = match self.proven.filter(|&(batch, _)| batch == since) {
-            Some((_, handed_over_at)) => now - handed_over_at >= TICK,
+            Some((_, handed_over_at)) => now - handed_over_at >= TRY_AGAIN_AFTER,
             None => env.formats.active() >= Format::FIFTH && replicas.iter().any(|it| it.group().is_outrun()),
         };
         if is_due {
@@ -57,10 +58,20 @@ impl Stalls {
                 let peers = Vec::from_iter(env.peers.iter().map(|(node, _)| node).filter(|&it| env.peers.is_up(it)));
                 peers.into_iter().for_each(|node| _ = env.call(node, Op::Backlogged));
             }
-            let led = replicas.iter().filter(|replica| replica.group().takes_proposals());
+            let led = replicas.iter().filter(|replica| replica.group().is_leader());
             // No save waits for the system range, and its next leader would have to learn the whole cluster again.
             let ranges = Vec::from_iter(led.map(|replica| replica.range().id).filter(|&id| id != RangeId::SYSTEM));
-            ranges.into_iter().for_each(|range| steer::hand_over_without_disk(replicas, env, range));
+            for range in ranges {
+                replicas.at(range).group.urge_successor();
+                replicas.touch(range);
+                steer::hand_over_without_disk(replicas, env, range);
+            }
         }
     }
+}
+
+/// A hand-over to that node would hold up its range's writes for as long as the stall lasts.
+pub fn on_peer_stalled(replicas: &mut Replicas, env: &mut Env, node: NodeId) {
+    env.peers.note_backlogged(node);
+    replicas.iter_mut().for_each(|replica| replica.group.abort_handover_to(node));
 }

@@ -115,7 +115,7 @@ impl Requests {
             Op::ReadStates(ranges) => {
                 cx.with(|replicas, env| env.answer(from, id, Ok(reads::answer_states(replicas, ranges))))
             }
-            Op::Backlogged => cx.env(|env| env.peers.note_backlogged(from)),
+            Op::Backlogged => cx.with(|replicas, env| crate::replicas::stalls::on_peer_stalled(replicas, env, from)),
             Op::Withdraw(attempt) => _ = self.caller_of(attempt).leave(),
             Op::Write { callee, .. } | Op::Prepare { callee, .. } if !self.is_first_arrival(from, id, callee) => {}
             op => {

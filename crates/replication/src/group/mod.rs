@@ -515,9 +515,21 @@ impl Group {
         self.followers.successor(&self.raft, around, willing)
     }
 
-    /// Whether it leads, and the others make a majority that has an entry which its own disk lacks.
+    /// Whether the others make a majority that has an entry which its own disk lacks.
     pub fn is_outrun(&self) -> bool {
-        self.is_leader() && self.followers.outrun_leader(&self.raft)
+        self.committed() > self.raft.persisted() || (self.is_leader() && self.followers.outrun_leader(&self.raft))
+    }
+
+    /// Repeats the last step of a hand-over, sooner than the next tick would.
+    pub fn urge_successor(&mut self) {
+        self.followers.urge_successor(&mut self.raft);
+    }
+
+    /// It takes writes again, if it was handing over to that node.
+    pub fn abort_handover_to(&mut self, node: NodeId) {
+        if self.range().member(node).is_some_and(|member| self.raft.hands_over_to(member.replica)) {
+            self.raft.abort_handover();
+        }
     }
 
     /// Does nothing unless the member could take over now.
