@@ -10,6 +10,7 @@
 
 mod backlog;
 mod caller;
+mod habits;
 mod pressure;
 mod rations;
 mod shares;
@@ -337,8 +338,9 @@ impl<T> Line<T> {
     }
 
     fn takes(&self, flow: Flow, bytes: u64, waiter: &Waiter, memory_bytes: u64, now: Moment) -> bool {
-        let fits =
-            |held_bytes, most_bytes| held_bytes <= most_bytes || self.shares.is_within_share(flow, bytes, most_bytes);
+        let fits = |held_bytes, most_bytes, shared_bytes| {
+            held_bytes <= shared_bytes || self.shares.is_within_share(flow, bytes, shared_bytes, most_bytes)
+        };
         // The rest of the caller's time is for the answer's way back, and for errors in the estimate.
         let told = waiter.caller.deadline.map(|deadline| (deadline - now) * 3 / 4);
         let usual = self.pressure.usual_patience();
@@ -349,8 +351,9 @@ impl<T> Line<T> {
         let timely_bytes =
             patience.filter(|_| now - waiter.since < PROMPTLY).and_then(|time| self.pressure.bytes_in(time));
         // Flows that have sent less will pass it.
-        let ahead_bytes = ahead_bytes * if self.pressure.has_refused() && self.shares.is_ahead(flow) { 2 } else { 1 };
-        fits(self.waiting_bytes, memory_bytes) && timely_bytes.is_none_or(|most_bytes| fits(ahead_bytes, most_bytes))
+        let slowness = if self.pressure.has_refused() && self.shares.is_ahead(flow) { 2 } else { 1 };
+        fits(self.waiting_bytes, memory_bytes, memory_bytes)
+            && timely_bytes.is_none_or(|most_bytes| fits(ahead_bytes, most_bytes, most_bytes / slowness))
     }
 
     fn end_begun(&mut self, account: &Account, now: Moment) {

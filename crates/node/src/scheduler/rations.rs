@@ -3,9 +3,10 @@
 //! A fair order at the leader is not enough, since links and disks are first come, first served. So each member tells
 //! its leaders of its disk's virtual queue, and a party may have only its *ration* of that from one leader. A ration
 //! shrinks for as long as its party is *hungry*: it wants more, here or on a peer. So whoever asks for less than there
-//! is goes at once, and those who want it all share the rest equally. See `journal/rations.md`.
+//! is goes at once, and those who want it all share the rest equally. A party that keeps to its
+//! [habit](super::habits) is not hungry, whatever its backlog. See `journal/rations.md`.
 
-use super::Tenant;
+use super::{Tenant, habits::Habits};
 use oncekv_types::{Moment, NameHash, NodeId};
 use oncekv_wire::{DiskQueue, Party, PartyKind};
 use rustc_hash::FxHashMap;
@@ -16,6 +17,10 @@ const FULL_RATION: Duration = Duration::from_millis(150);
 /// With more than this, one follower alone doesn't hold up small writes. It may be working off a stall, and a majority
 /// can do without it.
 const MODEST_RATION: Duration = Duration::from_millis(40);
+/// The most for a party that has left its habit, unless another has made the queue. A full one would fill the real queues
+/// before its hunger showed.
+const FIRST_RATION: Duration = Duration::from_millis(25);
+const BULK_RATION: Duration = Duration::from_millis(20);
 /// A party that has not made the queue keeps its full ration for so long, which works off the backlog of a second.
 const GRACE_TICKS: f64 = 25.0;
 const MOST_HUNGRY_TICKS: f64 = 250.0;
@@ -28,6 +33,12 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(2);
 const WORTH_TELLING: Duration = Duration::from_millis(10);
 /// A leader hears so many times in the time that the queue takes.
 const REPORTS_A_QUEUE: u32 = 4;
+/// A large write may join a queue of one part in so many of its wait. It waits for at most so many like itself.
+const TURN_LEAD_PART: u32 = 16;
+const MOST_TURNS: u32 = 6;
+const TURNS_FROM_TICKS: u8 = 5;
+/// After a write has waited, here or on a peer, or a queue has been more than modest.
+const CONTENDED_FOR: Duration = Duration::from_millis(300);
 
 pub fn party(tenant: Tenant, value_bytes: u64, is_bulk: bool) -> Party {
     let by_size = if value_bytes < LARGE_BYTES { PartyKind::Small } else { PartyKind::Large };
@@ -43,6 +54,19 @@ struct Queue {
 struct Used {
     time: Duration,
     at: Moment,
+    /// When its last write began, and what that takes.
+    last: (Moment, Duration),
+}
+
+impl Used {
+    /// Leaders that each began a large write as the queue ran out would put several before the next small one. So the one
+    /// that has waited longest goes a little sooner, and tells the others.
+    fn has_turn(&self, queue: Duration, now: Moment) -> bool {
+        let waited = now - self.last.0;
+        // While its own write is in the queue, its ration decides.
+        queue <= WORTH_TELLING + waited / TURN_LEAD_PART
+            || !(self.last.1 * 3 / 2..MOST_TURNS * self.last.1).contains(&waited)
+    }
 }
 
 #[derive(Default)]
@@ -56,6 +80,8 @@ pub struct Rations {
     queues: FxHashMap<NodeId, Queue>,
     used: FxHashMap<(Party, NodeId), Used>,
     hungry: FxHashMap<Party, Hunger>,
+    habits: Habits,
+    contended_until: Moment,
     /// As of the last tick.
     hungriest: Option<(Party, u8)>,
     /// The party with the most in line, likewise.
@@ -64,6 +90,7 @@ pub struct Rations {
     small_writers: [Option<(NameHash, Moment)>; 2],
     own_small_writer: Option<(NameHash, Moment)>,
     reports_due_at: FxHashMap<NodeId, Moment>,
+    to_warn: Vec<NodeId>,
 }
 
 impl Rations {
@@ -81,6 +108,9 @@ impl Rations {
     }
 
     pub fn set_queue(&mut self, node: NodeId, (length, bytes_per_s): (Duration, u64), now: Moment) {
+        if length > MODEST_RATION {
+            self.contended_until = now + CONTENDED_FOR;
+        }
         self.queues.insert(node, Queue { empty_at: now + length, bytes_per_s: bytes_per_s.max(1) });
     }
 
@@ -105,7 +135,9 @@ impl Rations {
         if let Some((party, ticks)) = report.hungriest {
             // Unfaded, it could go back and forth for ever.
             let hunger = self.hungry.entry(party).or_default();
-            hunger.ticks = hunger.ticks.max(f64::from(ticks) * FADE);
+            if f64::from(ticks) * FADE > hunger.ticks {
+                (hunger.ticks, self.contended_until) = (f64::from(ticks) * FADE, now + CONTENDED_FOR);
+            }
         }
     }
 
@@ -124,9 +156,8 @@ impl Rations {
     /// get out.
     fn ration(&self, party: Party) -> Duration {
         match (party.kind, self.hungry.get(&party)) {
-            (PartyKind::Bulk, _) => {
-                self.hungriest.map_or(MODEST_RATION, |(it, _)| MODEST_RATION.min(self.ration(it) / 2))
-            }
+            (PartyKind::Bulk, _) => self.hungriest.map_or(BULK_RATION, |(it, _)| BULK_RATION.min(self.ration(it) / 2)),
+            _ if self.habits.is_kept_by(party) => FULL_RATION,
             (_, Some(&Hunger { ticks, .. })) if ticks > GRACE_TICKS || self.is_suspect(party) => {
                 let most_ticks = ticks.max(self.hungriest.map_or(0.0, |(_, ticks)| ticks.into()));
                 FULL_RATION.div_f64(((1.0 + ticks) / (1.0 + most_ticks).sqrt()).max(1.0))
@@ -142,12 +173,17 @@ impl Rations {
         }
         let ration = self.ration(party);
         let (mut is_held, mut may_pass_one) = (false, party.kind == PartyKind::Small && ration > MODEST_RATION);
+        let is_trusted = self.habits.is_kept_by(party) || !self.is_suspect(party);
+        let ration = if is_trusted { ration } else { ration.min(FIRST_RATION) };
+        let takes_turns = party.kind == PartyKind::Large
+            && self.hungriest.is_some_and(|(it, ticks)| it == party && ticks >= TURNS_FROM_TICKS);
         for node in members {
             let Some((used, queue)) = self.used.get_mut(&(party, node)).zip(self.queues.get(&node)) else { continue };
             // A ration gets through in the time that the queue takes.
             let length = (queue.empty_at - now).max(Duration::from_micros(1));
             let drained = ration.mul_f64((now - used.at).div_duration_f64(length));
-            *used = Used { time: used.time.saturating_sub(drained).min(length), at: now };
+            (used.time, used.at) = (used.time.saturating_sub(drained).min(length), now);
+            is_held |= takes_turns && !used.has_turn(length, now);
             is_held |= used.time > ration && (node == leader || !std::mem::take(&mut may_pass_one));
         }
         if is_held {
@@ -157,6 +193,7 @@ impl Rations {
     }
 
     pub fn spend(&mut self, party: Party, members: impl Iterator<Item = NodeId>, bytes: u64, now: Moment) {
+        self.habits.on_begun(party, bytes);
         if self.queues.is_empty() || !self.has_neighbours(party, now) {
             return;
         }
@@ -164,8 +201,19 @@ impl Rations {
             let Some(queue) = self.queues.get_mut(&node) else { continue };
             let time = Duration::from_nanos(bytes * 1_000_000_000 / queue.bytes_per_s);
             queue.empty_at = queue.empty_at.max(now) + time;
-            self.used.entry((party, node)).or_insert(Used { time: Duration::ZERO, at: now }).time += time;
+            let used =
+                self.used.entry((party, node)).or_insert(Used { time: Duration::ZERO, at: now, last: (now, time) });
+            (used.time, used.last) = (used.time + time, (now, time));
+            if party.kind == PartyKind::Large {
+                self.reports_due_at.remove(&node);
+                self.to_warn.push(node);
+            }
         }
+    }
+
+    /// The members of large writes that have just begun. As leaders, they should hear of those before the values arrive.
+    pub fn take_warned(&mut self) -> Vec<NodeId> {
+        std::mem::take(&mut self.to_warn)
     }
 
     pub fn are_in_use(&self) -> bool {
@@ -181,11 +229,17 @@ impl Rations {
             self.hungry.entry(party).or_default().is_held_in_tick = true;
         }
         self.hungry.retain(|party, Hunger { ticks, is_held_in_tick }| {
-            let wants_more = std::mem::take(is_held_in_tick) && waiting.contains_key(party);
+            let wants_more =
+                std::mem::take(is_held_in_tick) && waiting.contains_key(party) && !self.habits.is_kept_by(*party);
             *ticks = if wants_more { MOST_HUNGRY_TICKS.min(*ticks + 1.0) } else { *ticks * FADE };
             *ticks >= 0.5 && party.kind != PartyKind::Bulk
         });
-        self.hungriest = self.hungry.iter().map(|(&party, hunger)| (party, hunger.ticks as u8)).max_by_key(|it| it.1);
+        let greedy = self.hungry.iter().filter(|&(&party, _)| !self.habits.is_kept_by(party));
+        self.hungriest = greedy.map(|(&party, hunger)| (party, hunger.ticks as u8)).max_by_key(|it| it.1);
+        if !waiting.is_empty() {
+            self.contended_until = now + CONTENDED_FOR;
+        }
+        self.habits.on_tick(now < self.contended_until);
         self.queues.retain(|_, queue| now - queue.empty_at < REMEMBERED_FOR);
         self.used.retain(|_, used| now - used.at < REMEMBERED_FOR);
     }

@@ -102,13 +102,13 @@ impl Shares {
         self.flows.get(&flow).is_some_and(|state| state.finish > self.time)
     }
 
-    /// Whether the tenant, or else the flow, would stay within its part of `all_bytes`.
-    pub fn is_within_share(&self, flow: Flow, bytes: u64, all_bytes: u64) -> bool {
+    /// Whether the tenant would stay within its part of `shared_bytes`, or else the flow within its part of `all_bytes`.
+    pub fn is_within_share(&self, flow: Flow, bytes: u64, shared_bytes: u64, all_bytes: u64) -> bool {
         let (tenant, state) = (self.tenants.get(&flow.tenant), self.flows.get(&flow));
-        let tenants_bytes = all_bytes / (self.tenants.len() as u64 + u64::from(tenant.is_none()));
+        let tenants = self.tenants.len() as u64 + u64::from(tenant.is_none());
         let flows = tenant.map_or(0, |tenant| tenant.flows) + u64::from(state.is_none());
-        tenant.map_or(0, |tenant| tenant.open_bytes) + bytes <= tenants_bytes
-            || state.map_or(0, |state| state.open_bytes) + bytes <= tenants_bytes / flows
+        tenant.map_or(0, |tenant| tenant.open_bytes) + bytes <= shared_bytes / tenants
+            || state.map_or(0, |state| state.open_bytes) + bytes <= all_bytes / tenants / flows
     }
 
     pub fn on_tick(&mut self) {

@@ -141,8 +141,8 @@ impl Admission {
         self.scheduler.on_answer(version, now);
     }
 
-    /// Another leader has sent this node entries.
-    pub fn on_entries(&mut self, env: &mut Env, leader: NodeId) {
+    /// For a leader that has sent this node entries, or that should hear of a large write.
+    pub fn report_queue(&mut self, env: &mut Env, leader: NodeId) {
         let now = env.now.moment;
         let queue = env.store.virtual_queue(now).filter(|_| env.formats.active() >= Format::FIFTH);
         if let Some(report) = queue.and_then(|queue| self.rations.report(leader, queue, now)) {
@@ -200,6 +200,11 @@ impl Admission {
             if paced_bytes > 0 {
                 let last = replicas.get(range).expect("it has just proposed").group().last().index;
                 self.pace.on_proposed(range, last, paced_bytes, now);
+            }
+        }
+        for node in self.rations.take_warned() {
+            if node != env.id {
+                self.report_queue(env, node);
             }
         }
     }

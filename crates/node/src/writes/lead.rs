@@ -350,7 +350,7 @@ impl Leader {
     }
 
     pub fn on_entries(&self, leader: NodeId) {
-        self.cx.env(|env| self.admission.with(|admission| admission.on_entries(env, leader)));
+        self.cx.env(|env| self.admission.with(|admission| admission.report_queue(env, leader)));
     }
 
     pub fn on_disk_queue(&self, node: NodeId, queue: DiskQueue) {

@@ -12,7 +12,7 @@ const FADE: f64 = 0.8;
 /// What the faded bytes stand for.
 const MEMORY: Duration = Duration::from_millis(450);
 /// The queue that these writes may add, beyond a little more than the quickest probe has lately taken.
-const QUEUE: Duration = Duration::from_millis(15);
+const QUEUE: Duration = Duration::from_millis(30);
 /// A batch that had others before it can't show how long the way takes without their queue. So one goes alone this often.
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 const PROBES_KEPT: usize = 8;

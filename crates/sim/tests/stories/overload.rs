@@ -170,6 +170,23 @@ fn a_stall_of_a_second_is_no_overload_and_has_no_put_refused() {
 }
 
 #[test]
+fn disks_that_stall_in_turn_add_little_to_any_put() {
+    let mut shape = Shape::default();
+    (shape.settings.range_max_keys, shape.settings.placement.heavy_load_bytes_per_s) = (50, 1 << 20);
+    tell(shape, |cluster| {
+        let crowd = &mut Crowd { rate: 300, value_bytes: Some(2000), ..Crowd::default() };
+        run(cluster, secs(8), &mut [crowd]);
+        let began = cluster.now;
+        for node in (0..3).cycle().take(9) {
+            cluster.machines[node].stalled_until = cluster.now + secs(1);
+            let rest = cluster.dice.spread(secs(4)..secs(6));
+            run(cluster, rest, &mut [crowd]);
+        }
+        crowd.assert_served_since(began, ms(200));
+    });
+}
+
+#[test]
 fn no_write_is_begun_for_a_caller_that_has_left_or_whose_timeout_has_passed() {
     let leaves = Urgency { leaves_after: Some(ms(300)), ..Urgency::default() };
     for urgency in [leaves, Urgency { timeout: Some(ms(300)), ..Urgency::default() }] {
@@ -259,6 +276,23 @@ fn an_import_that_is_not_marked_as_bulk_gives_way_once_it_has_slowed_others() {
             assert!(imported >= 0.8 * f64::from(CAPACITY - others.rate), "the import got {imported} puts a second");
         });
     }
+}
+
+#[test]
+fn others_that_use_most_of_the_disks_keep_their_speed_from_an_import_s_first_moment() {
+    tell_on_slow_disks(|cluster| {
+        let import = &mut Crowd { prefix: "import/", rate: 3 * CAPACITY, ..Crowd::default() };
+        // They have lately had a backlog of their own.
+        let others = &mut Crowd { prefix: "user/", rate: 2 * CAPACITY, ..Crowd::default() };
+        run(cluster, secs(3), &mut [others]);
+        others.rate = CAPACITY * 6 / 10;
+        run(cluster, secs(8), &mut [others]);
+        let began = cluster.now;
+        run(cluster, secs(10), &mut [import, others]);
+        let imported = import.successes(cluster, began);
+        others.assert_served_since(began, ms(200));
+        assert!(imported >= 0.8 * f64::from(CAPACITY - others.rate), "the import got {imported} puts a second");
+    });
 }
 
 #[test]

@@ -28,6 +28,10 @@ const MOST_AHEAD: f64 = 1.2;
 const LEAST_PART: f64 = 0.7;
 /// That falls by this part in each tick of saturation, since a disk can become slower.
 const MOST_FADES_BY: f64 = 0.005;
+/// The first speed rests on a few ticks, in which the disk may still have idled. So until it has been measured in full, it is at
+/// least this part of what the disk has done in so many.
+const FIRST_PART: f64 = 0.8;
+const FIRST_TICKS: usize = 5;
 
 #[derive(Default)]
 pub struct VirtualQueue {
@@ -45,6 +49,7 @@ pub struct VirtualQueue {
     busy_ticks: u16,
     backlogged_ticks: usize,
     probing_ticks: u32,
+    ticks_with_speed: usize,
 }
 
 impl VirtualQueue {
@@ -89,6 +94,9 @@ impl VirtualQueue {
         let shown =
             (self.heavy_ticks.trailing_ones() >= HEAVY_TICKS).then(|| self.done_bytes_per_s(HEAVY_TICKS as usize - 1));
         if let Some(speed) = self.bytes_per_s.or(is_saturated.then_some(done)).or(shown) {
+            self.ticks_with_speed += 1;
+            let is_first = self.ticks_with_speed < MEASURED_TICKS;
+            let speed = if is_first { speed.max(FIRST_PART * self.done_bytes_per_s(FIRST_TICKS)) } else { speed };
             self.bytes_per_s = Some(self.next_speed(now, speed, done).max(LEAST_PART * self.most_bytes_per_s));
         }
         (self.late_ticks, self.heavy_ticks) = (self.late_ticks << 1, self.heavy_ticks << 1);

@@ -1,0 +1,50 @@
+//! Remembers how fast each party writes while the disks have room for all.
+//!
+//! Once an import has filled the queues, every party has a backlog. What tells the others from it is that they ask for
+//! no more than they did before.
+
+use oncekv_wire::Party;
+use rustc_hash::FxHashMap;
+
+/// The weight of a tick in a party's usual rate.
+const LEARN: f64 = 0.05;
+/// Each tick of contention. So nobody keeps more than an equal share for over a minute or two.
+const FADE: f64 = 0.998;
+/// A party keeps to its habit while it writes no more than this many times its usual rate, over so many ticks.
+const HEADROOM: f64 = 1.5;
+const SAVED_TICKS: f64 = 5.0;
+/// A party that writes less than one part in so many never fills a ration, and is not remembered.
+const LEAST_PART: f64 = 64.0;
+
+#[derive(Default)]
+struct Habit {
+    /// In this tick, and in a usual one.
+    bytes: f64,
+    usual_bytes: f64,
+    credit_bytes: f64,
+}
+
+#[derive(Default)]
+pub struct Habits(FxHashMap<Party, Habit>);
+
+impl Habits {
+    pub fn on_begun(&mut self, party: Party, bytes: u64) {
+        self.0.entry(party).or_default().bytes += bytes as f64;
+    }
+
+    pub fn is_kept_by(&self, party: Party) -> bool {
+        self.0.get(&party).is_some_and(|habit| habit.bytes < habit.credit_bytes)
+    }
+
+    pub fn on_tick(&mut self, is_contended: bool) {
+        let all_bytes: f64 = self.0.values().map(|habit| habit.bytes.max(habit.usual_bytes)).sum();
+        self.0.retain(|_, Habit { bytes, usual_bytes, credit_bytes }| {
+            let bytes = std::mem::take(bytes);
+            *usual_bytes =
+                if is_contended { *usual_bytes * FADE } else { *usual_bytes + LEARN * (bytes - *usual_bytes) };
+            let allowed_bytes = HEADROOM * *usual_bytes;
+            *credit_bytes = (*credit_bytes - bytes).clamp(0.0, SAVED_TICKS * allowed_bytes) + allowed_bytes;
+            bytes.max(*usual_bytes) > (all_bytes / LEAST_PART).max(1.0)
+        });
+    }
+}
