@@ -96,52 +96,6 @@ fn a_deleted_value_that_is_restored_has_its_own_date_hold() {
 }
 
 #[test]
-fn an_archive_of_the_first_release_restores() {
-    let (cluster, archive) = (Cluster::start("--nodes 1"), include_bytes!("../formats/backup-1.tar.gz"));
-    assert_eq!(cluster.pipe(archive, "restore --json").json()["keys"], 4);
-    for key in ["../up", "a", "a/b", "é"] {
-        let answer = cluster.node(1).get(&kv(key));
-        assert_eq!((answer.text(), answer.header("oncekv-attributes")), (key, "owner=ada"));
-        assert!(answer.header("last-modified").starts_with("Wed, 06 Jan 2027 06:"));
-    }
-    cluster.write("old.tgz", archive);
-    assert_eq!(cluster.run("check-backup old.tgz --json").json()["keys"], 4);
-    cluster.run("backup '' next.tar --since old.tgz").fails_with("no versions");
-    // That release's backup of no keys.
-    assert_eq!(cluster.pipe(&[0; 1024], "restore --json").json()["keys"], 0);
-}
-
-#[test]
-fn a_chain_of_the_second_release_restores() {
-    check_sample_chain(include_bytes!("../formats/backup-2.tar.gz"));
-}
-
-#[test]
-fn a_chain_of_the_third_release_restores() {
-    check_sample_chain(include_bytes!("../formats/backup-3.tar.gz"));
-}
-
-#[test]
-fn a_chain_of_the_fourth_release_restores() {
-    check_sample_chain(include_bytes!("../formats/backup-4.tar.gz"));
-}
-
-/// The sample has a backup in parts, and an archive of the changes since.
-fn check_sample_chain(sample: &[u8]) {
-    let cluster = Cluster::start("--nodes 1");
-    tar::Archive::new(flate2::read::GzDecoder::new(sample)).unpack(cluster.path("")).unwrap();
-    assert_eq!(cluster.run("restore full --json").json()["keys"], 5);
-    assert_eq!(cluster.run("restore full later.tar --overwrite --json").json()["deleted"], 1);
-    assert_eq!(cluster.run("ls").text(), "a\na/b\ndir/\nphotos/cat\né\n");
-    for key in ["a", "a/b", "dir/", "photos/cat", "é"] {
-        let answer = cluster.node(1).get(&kv(key));
-        assert_eq!((answer.text(), answer.header("oncekv-attributes")), (key, "owner=ada"));
-    }
-    cluster.run("backup '' next.tar --since later.tar").text();
-    assert_eq!(cluster.run("check-backup full later.tar next.tar --json").json()["keys"], 5);
-}
-
-#[test]
 fn a_new_cluster_at_the_same_address_does_not_finish_the_old_ones_backup() {
     let mut cluster = Cluster::start("--nodes 1");
     cluster.node(1).put("a", "text");

@@ -4,6 +4,8 @@
 //! a format, run `a_sample_of_the_current_format_opens_whole` with `ONCEKV_SAVE_SAMPLE=FILE`, and with
 //! `ONCEKV_SAMPLE_WRITER=BINARY` if another build of that format is to write it.
 
+mod backups;
+mod fifth;
 mod objects;
 mod third;
 
@@ -83,6 +85,8 @@ fn save_as_delta(node: &Node, key: &str, first: &[u8], second: &[u8]) {
 fn write_sample(cluster: &Cluster) {
     let node = cluster.node(1);
     third::write_purged(cluster);
+    fifth::write_purged(cluster);
+    fifth::write(cluster, third::TIMES[0]);
     third::write(&node, third::TIMES[0]);
     save_twice(&node, DRAFTS[0]);
     objects::write(cluster, BUCKETS[0]);
@@ -105,6 +109,7 @@ fn write_sample(cluster: &Cluster) {
         }
     });
     save_twice(&node, DRAFTS[1]);
+    fifth::write(cluster, third::TIMES[1]);
     third::write(&node, third::TIMES[1]);
     third::write_annexed(cluster);
     assert_eq!(node.send("DELETE", &kv("small/100"), &[], b"").status, 204);
@@ -151,6 +156,10 @@ fn check_sample(format: u16, archive: &[u8]) {
         expected.extend(third::values());
         third::check(&node);
     }
+    if format >= 5 {
+        expected.extend(fifth::values());
+        fifth::check(&cluster);
+    }
     expected.remove("small/100");
     expected.insert("once".into(), "second body".into());
     assert_eq!(node.send("PUT", &kv("once"), &RECEIPT, b"first body").status, 200, "a repeat gets its first answer");
@@ -164,6 +173,9 @@ fn check_sample(format: u16, archive: &[u8]) {
     cluster.run("verify").text();
     if format >= 2 {
         objects::check(&mut cluster);
+    }
+    if format >= 5 {
+        fifth::check_access_key(&cluster);
     }
 }
 
@@ -188,6 +200,18 @@ fn format_4_opens_whole() {
 }
 
 #[test]
+fn format_5_opens_whole() {
+    check_sample(5, include_bytes!("../formats/5.tar.gz"));
+}
+
+fn new_archive() -> tar::Builder<GzEncoder<Vec<u8>>> {
+    let mut archive = tar::Builder::new(GzEncoder::new(Vec::new(), Compression::best()));
+    archive.mode(tar::HeaderMode::Deterministic);
+    archive.sparse(false);
+    archive
+}
+
+#[test]
 fn a_sample_of_the_current_format_opens_whole() {
     let mut cluster = Cluster::unstarted();
     if let Some(binary) = env::var_os("ONCEKV_SAMPLE_WRITER") {
@@ -196,9 +220,7 @@ fn a_sample_of_the_current_format_opens_whole() {
     cluster.try_start(ONE_NODE).unwrap();
     objects::write_access_keys(&mut cluster);
     write_sample(&cluster);
-    let mut archive = tar::Builder::new(GzEncoder::new(Vec::new(), Compression::best()));
-    archive.mode(tar::HeaderMode::Deterministic);
-    archive.sparse(false);
+    let mut archive = new_archive();
     cluster.write("name", name_line(&cluster));
     archive.append_path_with_name(cluster.path("name"), "name").unwrap();
     archive.append_dir_all("notes", cluster.path("data/notes")).unwrap();

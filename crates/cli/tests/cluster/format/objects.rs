@@ -11,7 +11,7 @@ use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle, actions::CreateMultipart
 use serde_json::{Value, json};
 use std::time::Duration;
 
-const HOUR: Duration = Duration::from_secs(3600);
+pub const HOUR: Duration = Duration::from_secs(3600);
 const HEADERS: [(&str, &str); 2] = [("content-type", "image/png"), ("x-amz-meta-owner", "ada")];
 const PART_BYTES: usize = 9 << 20;
 
@@ -94,6 +94,7 @@ pub fn write_access_keys(cluster: &mut Cluster) {
         admin(format!("key revoke {}", keys["revoked"]["key"]["id"].as_str().unwrap()));
         cluster.write(&format!("data/notes/{bucket}.keys"), keys.to_string());
     }
+    super::fifth::write_access_key(cluster);
     cluster.stop();
     cluster.write("data/n1.toml", open_settings);
     cluster.try_start(ONE_NODE).unwrap();
