@@ -30,7 +30,9 @@ its sync, no extent dies twice, and no value's date holds for its successor. Non
 
 ## A quick check
 
-`cargo xtask quick` runs the lints, each crate's own tests, the pinned bytes and some twenty seeds. It took 50 s after an edit in `node`, on four cores. It keeps the optimised profile, since a second profile would build everything twice.
+`cargo xtask quick` runs the lints, each crate's own tests, the pinned bytes and some twenty seeds. After an edit in `node` it took 90 s, in one run on two cores of a busy machine. When every crate had to be linted again, it took 192 s there, which misses the goal of two minutes. It keeps the optimised profile, since a second profile would build everything twice.
+
+One run took 206 s after the same small edit. `xtask` passed its own `CARGO_PKG_` variables on, and `ring` watches those. So each change between `xtask` and a plain `cargo` built `ring` again, and all above it. `xtask` now drops them.
 
 ## What was deleted
 

@@ -86,7 +86,14 @@ fn cargo(arguments: &str) -> Result<(), String> {
 
 fn run(program: &str, arguments: &str) -> Result<(), String> {
     eprintln!("==> {program} {arguments}");
-    match Command::new(program).args(arguments.split(' ')).status() {
+    let mut command = Command::new(program);
+    // `cargo run` sets these for us, and `ring` is built again whenever they change, as between this and a plain `cargo test`.
+    for (name, _) in env::vars_os() {
+        if name.to_str().is_some_and(|it| it.starts_with("CARGO_PKG_") || it.starts_with("CARGO_MANIFEST_")) {
+            command.env_remove(name);
+        }
+    }
+    match command.args(arguments.split(' ')).status() {
         Ok(status) if status.success() => Ok(()),
         Ok(_) => Err(format!("{program} {arguments}")),
         Err(error) => Err(format!("starting {program}: {error}")),
