@@ -3,7 +3,7 @@
 use crate::{
     Result,
     budget::Thrift,
-    disk::{FileId, FileInfo, SegmentId},
+    disk::{FileId, FileInfo, SegmentId, SegmentKind},
     format::{self, Table, rows::SegmentRow},
     index::{Index, View},
     model::{BLOCK, Extent, padded},
@@ -101,6 +101,7 @@ struct Account {
 pub struct Segments {
     accounts: foldhash::HashMap<SegmentId, Account>,
     in_order: BTreeSet<SegmentId>,
+    sorted_files: u64,
     totals: Totals,
     /// So that no step has to look at every segment.
     by_emptiness: BTreeSet<(u8, Reverse<SegmentId>)>,
@@ -133,6 +134,7 @@ impl Segments {
         segments.set_roomy_percent(Thrift::default().roomy_percent());
         found.keys().for_each(|&id| _ = segments.accounts.insert(id, Account::default()));
         segments.in_order.extend(found.keys());
+        segments.sorted_files = found.keys().filter(|id| id.kind == SegmentKind::Sorted).count() as u64;
         held.iter().for_each(|&extent| segments.hold(extent));
         for (id, loaded) in found {
             let state = if is_kept(id) { State::Kept } else { loaded.resting_state() };
@@ -153,6 +155,10 @@ impl Segments {
 
     pub fn totals(&self) -> Totals {
         self.totals
+    }
+
+    pub fn sorted_files(&self) -> u64 {
+        self.sorted_files
     }
 
     pub fn get(&self, id: SegmentId) -> Option<&Segment> {
@@ -191,13 +197,13 @@ impl Segments {
 
     pub fn insert(&mut self, id: SegmentId, size: u32, state: State) {
         self.accounts.insert(id, Account::default());
-        self.in_order.insert(id);
+        self.sorted_files += u64::from(self.in_order.insert(id) && id.kind == SegmentKind::Sorted);
         self.update(id, |segment| *segment = Segment { state, size, backed: size, is_clean: true, ..*segment });
     }
 
     pub fn remove(&mut self, id: SegmentId) {
         self.totals.add(&self.accounts.remove(&id).expect("only one job removes a file").segment, -1);
-        self.in_order.remove(&id);
+        self.sorted_files -= u64::from(self.in_order.remove(&id) && id.kind == SegmentKind::Sorted);
         self.emptied.remove(&id);
         self.retired.remove(&id);
     }
