@@ -26,7 +26,7 @@ struct Faulty {
 
 impl Disk for Faulty {
     fn run(&self, job: Job) -> Done {
-        let Job::Read(regions) = job.clone() else { return self.inner.run(job) };
+        let Job::Read(ReadJob { regions, .. }) = job.clone() else { return self.inner.run(job) };
         let read = regions.iter().zip(self.inner.run(job).into_regions().unwrap());
         Done::Read(
             read.map(|(region, bytes)| if (self.fails)(region) { Err(self.error.clone()) } else { bytes }).collect(),

@@ -75,7 +75,7 @@ pub enum Job {
     /// The same, once it has been [hashed](Job::hashed).
     HashAndWrite(Box<crate::log::Unhashed>),
     /// Answered by [`Done::Read`].
-    Read(Vec<Region>),
+    Read(ReadJob),
     /// Makes the file at least this long with all its space reserved, keeping what it holds, and syncs it and its
     /// folder. A new file that could not be made in full is not left behind.
     Create {
@@ -105,6 +105,26 @@ pub enum Job {
     Warm(Vec<Bytes>),
     /// Work that reads the index, and so may wait for the disk.
     Work(Work),
+}
+
+#[derive(Clone, Debug)]
+pub struct ReadJob {
+    pub regions: Vec<Region>,
+    pub(crate) assembly: Option<crate::read::Assembly>,
+}
+
+impl ReadJob {
+    /// Ends it with one result for each region. Unlike a bare [`Done::Read`], this spares the loop joining and checking the blobs.
+    pub fn done(&self, regions: Vec<Result<Bytes, DiskError>>) -> Done {
+        self.assembly.iter().for_each(|assembly| assembly.run(&regions));
+        Done::Read(regions)
+    }
+}
+
+impl From<Vec<Region>> for ReadJob {
+    fn from(regions: Vec<Region>) -> Self {
+        Self { regions, assembly: None }
+    }
 }
 
 #[derive(Clone, Debug)]

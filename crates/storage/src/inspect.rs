@@ -111,8 +111,8 @@ impl Inspection {
     }
 
     fn check_values(&mut self, disk: &dyn Disk, step: Vec<(Key, Record)>) -> Result<()> {
-        let regions = step.iter().flat_map(|(_, record)| extents(record)).map(Extent::region).collect();
-        let mut regions = disk.run(Job::Read(regions)).into_regions()?.into_iter();
+        let regions: Vec<_> = step.iter().flat_map(|(_, record)| extents(record)).map(Extent::region).collect();
+        let mut regions = disk.run(Job::Read(regions.into())).into_regions()?.into_iter();
         for (key, record) in step {
             self.keys += 1;
             self.live_bytes += record.item.size_bytes();

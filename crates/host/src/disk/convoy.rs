@@ -1,29 +1,28 @@
 //! Reads that one thread hands to the kernel together. Waking a thread for each costs more than a small read does.
 
 use super::{aio::READ_DEPTH, files::Files};
-use oncekv_storage::disk::{Done, JobId, Region};
+use oncekv_storage::disk::{Done, JobId, ReadJob, Region};
 
 /// Each read waits for the others, so together they are no longer than one that takes a drive a moment.
 const MOST_BYTES: u64 = 256 << 10;
 
 #[derive(Default)]
 pub struct Convoy {
-    /// Each with how many of the regions are its own.
-    jobs: Vec<(JobId, usize)>,
+    jobs: Vec<(JobId, ReadJob)>,
     regions: Vec<Region>,
 }
 
 impl Convoy {
     /// A read that is too large for company goes alone.
-    pub fn gather(reads: Vec<(JobId, Vec<Region>)>) -> Vec<Self> {
+    pub fn gather(reads: Vec<(JobId, ReadJob)>) -> Vec<Self> {
         let mut convoys = Vec::<Self>::new();
-        for (id, regions) in reads {
-            if !convoys.last().is_some_and(|last| last.has_room_for(&regions)) {
+        for (id, read) in reads {
+            if !convoys.last().is_some_and(|last| last.has_room_for(&read.regions)) {
                 convoys.push(Self::default());
             }
             let last = convoys.last_mut().expect("there is one now");
-            last.jobs.push((id, regions.len()));
-            last.regions.extend(regions);
+            last.regions.extend(&read.regions);
+            last.jobs.push((id, read));
         }
         convoys
     }
@@ -35,8 +34,8 @@ impl Convoy {
 
     pub fn run(self, files: &Files, finished: impl Fn(JobId, Done)) {
         let mut results = files.read(&self.regions).into_iter();
-        for (id, count) in self.jobs {
-            finished(id, Done::Read(results.by_ref().take(count).collect()));
+        for (id, read) in self.jobs {
+            finished(id, read.done(results.by_ref().take(read.regions.len()).collect()));
         }
     }
 }

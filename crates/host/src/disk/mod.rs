@@ -160,7 +160,7 @@ impl RealDisk {
                     let finished = finished.clone();
                     self.submit(job, move |done| finished(id, done));
                 }
-                Job::Read(regions) => reads.push((id, regions)),
+                Job::Read(read) => reads.push((id, read)),
                 job => {
                     let finished = finished.clone();
                     self.submit(job, move |done| finished(id, done));
@@ -249,7 +249,7 @@ impl Disk for RealDisk {
             std::ops::ControlFlow::Continue(job) => job,
         };
         let result = match job {
-            Job::Read(regions) => return Done::Read(self.files.read(&regions)),
+            Job::Read(read) => return read.done(self.files.read(&read.regions)),
             Job::HashAndWrite(_) => return self.run(job.hashed()),
             Job::Write(runs) => {
                 let began = Instant::now();

@@ -68,8 +68,8 @@ impl Phantom {
                 std::thread::sleep(done_at.saturating_duration_since(Instant::now()));
                 written.map_or_else(Done::Failed, |()| Done::Written { took: began.elapsed() })
             }
-            Job::Read(regions) if regions.iter().all(is_of_values) => {
-                Done::Read(regions.iter().map(|region| Ok(zeros(region.len_bytes as usize))).collect())
+            Job::Read(read) if read.regions.iter().all(is_of_values) => {
+                read.done(read.regions.iter().map(|region| Ok(zeros(region.len_bytes as usize))).collect())
             }
             Job::Punch(regions) if regions.iter().all(is_of_values) => Done::Ok,
             Job::Create { file: file @ FileId::Segment(_), len_bytes } => {

@@ -3,7 +3,7 @@
 use super::{DiskId, INDEX, WitnessFile, files::Files};
 use crate::files::real;
 use oncekv_index::Index;
-use oncekv_storage::disk::{Disk, DiskError, Done, FileInfo, Job, Tables, Usage, Witness};
+use oncekv_storage::disk::{Disk, DiskError, Done, FileInfo, Job, ReadJob, Tables, Usage, Witness};
 use std::{path::Path, sync::Arc};
 
 const CACHE_BYTES: u64 = 128 << 20;
@@ -30,7 +30,7 @@ fn read_only() -> DiskError {
 
 impl Disk for StoppedDisk {
     fn run(&self, job: Job) -> Done {
-        let Job::Read(regions) = job else { return Done::Failed(read_only()) };
+        let Job::Read(ReadJob { regions, .. }) = job else { return Done::Failed(read_only()) };
         Done::Read(self.files.read(&regions))
     }
 

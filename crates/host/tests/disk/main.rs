@@ -114,7 +114,8 @@ fn parts_are_padded_to_blocks_and_holes_read_as_zeros() {
     run(&disk, Job::Write(runs.chain([Run { region: blocks(0, 0), parts: Vec::new() }]).collect()));
     run(&disk, Job::Punch(vec![blocks(8, 8)]));
 
-    let Done::Read(read) = disk.run(Job::Read(vec![blocks(0, 3), blocks(8, 3), blocks(56, 3), blocks(63, 2)])) else {
+    let Done::Read(read) = disk.run(Job::Read(vec![blocks(0, 3), blocks(8, 3), blocks(56, 3), blocks(63, 2)].into()))
+    else {
         panic!("a read is answered with what it found")
     };
     let written = Ok(Bytes::from([vec![1; 5000], vec![3; 100], vec![0; 3092], vec![2; 10], vec![0; 4086]].concat()));
@@ -221,7 +222,7 @@ fn reads_that_go_together_each_get_their_own_answer() {
 
     // The last few reach past the file's end.
     let wanted = |job: u64| job..job + job % 4;
-    let jobs = (0..41).map(|job| (JobId(job), Job::Read(wanted(job).map(block).collect())));
+    let jobs = (0..41).map(|job| (JobId(job), Job::Read(Vec::from_iter(wanted(job).map(block)).into())));
     let (finished, answers) = std::sync::mpsc::channel();
     disk.submit_all(jobs.collect(), move |id, done| finished.send((id, done)).unwrap());
     let answers = BTreeMap::from_iter(answers);

@@ -2,7 +2,9 @@
 
 use super::index::Index;
 use bytes::Bytes;
-use oncekv_storage::disk::{BLOCK_BYTES, DiskError, Done, FileId, FileInfo, Job, LostSpan, Region, Run, Usage};
+use oncekv_storage::disk::{
+    BLOCK_BYTES, DiskError, Done, FileId, FileInfo, Job, LostSpan, ReadJob, Region, Run, Usage,
+};
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
@@ -163,7 +165,7 @@ impl Media {
     pub fn perform(&mut self, job: Job) -> Done {
         self.use_handles(&job);
         let result = match job {
-            Job::Read(regions) => {
+            Job::Read(ReadJob { regions, .. }) => {
                 self.read_bytes += regions.iter().map(|region| region.len_bytes).sum::<u64>();
                 return Done::Read(regions.iter().map(|region| self.read(region)).collect());
             }
@@ -216,7 +218,9 @@ impl Media {
     /// Opens the job's files. Those that it changes get their names back.
     fn use_handles(&mut self, job: &Job) {
         let files = match job {
-            Job::Read(regions) | Job::Punch(regions) => regions.iter().map(|region| region.file).collect(),
+            Job::Read(ReadJob { regions, .. }) | Job::Punch(regions) => {
+                regions.iter().map(|region| region.file).collect()
+            }
             Job::Write(runs) => runs.iter().map(|run| run.region.file).collect(),
             Job::Create { file, .. } | Job::Remove(file) => vec![*file],
             Job::Relink => self.held.nameless.iter().copied().collect(),

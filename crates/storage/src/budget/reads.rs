@@ -4,7 +4,7 @@
 //! empty, or once it has been first in line for [`LONGEST_TURN`].
 
 use super::{limits::Promptness, virtual_queue::VirtualQueue};
-use crate::disk::{Job, JobId, Region};
+use crate::disk::{Job, JobId, ReadJob, Region};
 use oncekv_types::Moment;
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -32,7 +32,7 @@ struct Running {
 pub struct ReadLine {
     queue: VirtualQueue,
     promptness: Promptness,
-    held: VecDeque<(JobId, Vec<Region>)>,
+    held: VecDeque<(JobId, ReadJob)>,
     running: BTreeMap<JobId, Running>,
     running_bytes: u64,
     bytes_total: u64,
@@ -51,33 +51,33 @@ impl ReadLine {
         let mut passed = Vec::with_capacity(jobs.len());
         for (id, job) in jobs {
             match job {
-                Job::Read(regions) if cost_bytes(&regions) >= LARGE_BYTES => {
+                Job::Read(read) if cost_bytes(&read.regions) >= LARGE_BYTES => {
                     if self.held.is_empty() {
                         self.turn_ends_at = self.turn_ends_at.max(now + LONGEST_TURN);
                     }
-                    self.held.push_back((id, regions));
+                    self.held.push_back((id, read));
                 }
-                Job::Read(regions) => {
+                Job::Read(read) => {
                     self.small_reads_until = now + SMALL_READS_COUNT_FOR;
-                    passed.push(self.begin(now, id, regions));
+                    passed.push(self.begin(now, id, read));
                 }
                 other => passed.push((id, other)),
             }
         }
         while self.due_at(now).is_some_and(|at| at <= now) {
-            let (id, regions) = self.held.pop_front().expect("one is due");
-            self.turn_ends_at = now + LONGEST_TURN + 2 * self.queue.time_for(cost_bytes(&regions));
-            passed.push(self.begin(now, id, regions));
+            let (id, read) = self.held.pop_front().expect("one is due");
+            self.turn_ends_at = now + LONGEST_TURN + 2 * self.queue.time_for(cost_bytes(&read.regions));
+            passed.push(self.begin(now, id, read));
         }
         passed
     }
 
-    fn begin(&mut self, now: Moment, id: JobId, regions: Vec<Region>) -> (JobId, Job) {
-        let bytes = cost_bytes(&regions);
+    fn begin(&mut self, now: Moment, id: JobId, read: ReadJob) -> (JobId, Job) {
+        let bytes = cost_bytes(&read.regions);
         (self.running_bytes, self.bytes_total) = (self.running_bytes + bytes, self.bytes_total + bytes);
         self.queue.fill(now, self.bytes_total);
         self.running.insert(id, Running { since: now, bytes, load_bytes: self.running_bytes });
-        (id, Job::Read(regions))
+        (id, Job::Read(read))
     }
 
     /// When the first that it holds may begin.

@@ -48,7 +48,7 @@ impl Annexes {
             None if self.named_bytes + u64::from(len_bytes) <= MOST_BYTES => {
                 self.named_bytes += u64::from(len_bytes);
                 let last_block = Extent::between(segment, len_bytes - BLOCK, len_bytes);
-                jobs.start(Job::Read(vec![last_block.region()]), Task::Measure(segment));
+                jobs.start(Job::Read(vec![last_block.region()].into()), Task::Measure(segment));
                 (Stage::NamedOnce, None)
             }
             Some(Stage::Measured) => (Stage::NamedTwice, Some(len_bytes)),

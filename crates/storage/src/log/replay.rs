@@ -164,7 +164,7 @@ fn read_regions(disk: &dyn Disk, regions: Vec<Region>) -> Result<Vec<Option<Byte
         Err(DiskError::Unreadable(_)) => Ok(None),
         other => other.map(Some),
     };
-    disk.run(Job::Read(regions)).into_regions()?.into_iter().map(if_readable).collect()
+    disk.run(Job::Read(regions.into())).into_regions()?.into_iter().map(if_readable).collect()
 }
 
 /// For a batch whose sync may not have ended: whether its values are all there. If so, they are synced now.

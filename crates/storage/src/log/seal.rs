@@ -29,7 +29,7 @@ pub fn write(journal_bytes: u64) -> Job {
 }
 
 pub fn read(journal_bytes: u64) -> Job {
-    Job::Read(vec![region(journal_bytes)])
+    Job::Read(vec![region(journal_bytes)].into())
 }
 
 /// For the end of a [`read`]. A few wrong bits say nothing of the other blocks.

@@ -1,13 +1,15 @@
 //! Reads blobs. A whole one is handed on only if it matches the fingerprint that it was stored with.
 
+mod assembly;
 mod cache;
 
 use crate::{
     Result,
-    disk::{Job, JobId},
+    disk::{Job, JobId, ReadJob},
     jobs::{Jobs, Task},
     model::{BLOCK, Extent, Located, Site, total_bytes},
 };
+pub use assembly::Assembly;
 use bytes::Bytes;
 use cache::Cache;
 use oncekv_types::{Fingerprint, Value, Version};
@@ -17,8 +19,6 @@ use std::collections::BTreeMap;
 const GAP_BYTES: u32 = 4 * BLOCK;
 /// Longer reads are cut up, so that they run side by side.
 const READ_BYTES: u32 = 256 * BLOCK;
-/// A smaller blob is cached as a copy, since the aligned buffer that it was read into may be ten times its size.
-const COPY_BELOW_BYTES: u64 = 16 << 10;
 
 pub enum Reading {
     /// `None` for each blob that is absent or damaged here.
@@ -36,14 +36,7 @@ pub enum Source {
     Parts,
 }
 
-struct Read {
-    source: Source,
-    wanted: Vec<Located>,
-    values: Vec<Option<Value>>,
-    /// What the job reads, in order.
-    covers: Vec<Extent>,
-}
-
+#[derive(Default)]
 pub struct Found {
     pub wanted: Vec<Located>,
     pub values: Vec<Option<Value>>,
@@ -61,7 +54,7 @@ pub struct Reads {
     cache: Cache,
     /// Blobs that the log has yet to sync. They can be read from nowhere else.
     unsynced: foldhash::HashMap<Version, Value>,
-    running: BTreeMap<JobId, Read>,
+    running: BTreeMap<JobId, Assembly>,
 }
 
 impl Reads {
@@ -109,9 +102,10 @@ impl Reads {
         if covers.is_empty() {
             return (Reading::Ready(values), 0);
         }
-        let (job, bytes) =
-            (jobs.start(Job::Read(covers.iter().map(Extent::region).collect()), task), total_bytes(&covers));
-        self.running.insert(job, Read { source, wanted, values, covers });
+        let (regions, bytes) = (covers.iter().map(Extent::region).collect(), total_bytes(&covers));
+        let assembly = Assembly::new(source, covers, Found { wanted, values, faults: Vec::new() });
+        let job = jobs.start(Job::Read(ReadJob { regions, assembly: Some(assembly.clone()) }), task);
+        self.running.insert(job, assembly);
         (Reading::Started(job), bytes)
     }
 
@@ -120,35 +114,9 @@ impl Reads {
     }
 
     pub fn finish(&mut self, job: JobId, regions: &[Result<Bytes>]) -> Found {
-        let Read { source, wanted, mut values, covers } = self.running.remove(&job).expect("it was under way");
-        let piece = |extent: &Extent| {
-            let starts = |cover: &Extent| (cover.segment, cover.offset_bytes);
-            let at = covers.partition_point(|cover| starts(cover) <= starts(extent)) - 1;
-            Ok(cut(regions[at].as_ref().map_err(ToString::to_string)?, covers[at], *extent))
-        };
-        let mut faults = Vec::new();
-        for (at, (blob, value)) in wanted.iter().zip(&mut values).enumerate() {
-            if value.is_some() || blob.place().is_nowhere() {
-                continue;
-            }
-            let pieces: std::result::Result<Vec<Bytes>, String> = blob.place().extents().iter().map(piece).collect();
-            if source == Source::Parts {
-                *value = pieces.ok().map(|pieces| Value::new(join(pieces)));
-                continue;
-            }
-            match pieces.and_then(|pieces| assemble(pieces, blob.fingerprint).ok_or_else(|| "wrong checksum".into())) {
-                Ok(found) => *value = Some(found),
-                Err(cause) => faults.push((at, cause)),
-            }
-            // Blobs that were read together share a buffer, which the cache would keep without counting it.
-            let one_value = wanted.len() <= 2 && wanted[0].key == wanted[wanted.len() - 1].key;
-            if let Some(value) = value.as_ref().filter(|_| source == Source::Cache && one_value) {
-                let small = value.size_bytes() < COPY_BELOW_BYTES;
-                let kept = if small { value.copied() } else { value.clone() };
-                self.cache.insert(blob.version, kept);
-            }
-        }
-        Found { wanted, values, faults }
+        let (found, to_cache) = self.running.remove(&job).expect("it was under way").finish(regions);
+        to_cache.into_iter().for_each(|(version, value)| self.cache.insert(version, value));
+        found
     }
 }
 

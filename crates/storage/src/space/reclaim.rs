@@ -50,7 +50,8 @@ pub fn reclaim_now(
 fn only_zeros(disk: &dyn Disk, id: SegmentId, mut holes: Holes) -> Result<Holes> {
     let mut zeros = Holes::default();
     while let Some((offset, len)) = holes.take(READ_BYTES) {
-        let read = disk.run(Job::Read(vec![Extent::between(id, offset, offset + len).region()])).into_regions()?;
+        let read =
+            disk.run(Job::Read(vec![Extent::between(id, offset, offset + len).region()].into())).into_regions()?;
         let blocks = read.iter().flatten().flat_map(|bytes| bytes.chunks(BLOCK_BYTES as usize));
         for (at, block) in (offset..).step_by(BLOCK_BYTES as usize).zip(blocks) {
             if block.iter().all(|&byte| byte == 0) {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use oncekv_storage::{
     Finished, Located, Reading, Record, Result, Room, Settings, Store,
-    disk::{Disk, DiskError, Done, FileId, FileInfo, Job, JobId, Pair, Run, Tables, Usage, Witness},
+    disk::{Disk, DiskError, Done, FileId, FileInfo, Job, JobId, Pair, ReadJob, Run, Tables, Usage, Witness},
     log::NewEntry,
 };
 use oncekv_types::{BootId, Epoch, Form, Item, Key, LogIndex, Moment, Position, RangeId, Span, Term, Value, Version};
@@ -80,14 +80,14 @@ impl Disk for Memory {
                     run.parts.iter().for_each(|(at, part)| region[*at..][..part.len()].copy_from_slice(part));
                 }
             }
-            Job::Read(regions) => {
-                let read = regions.iter().map(|region| {
+            Job::Read(job) => {
+                let read = job.regions.iter().map(|region| {
                     let file = files.get(&region.file).ok_or(DiskError::Unreadable("it is gone".into()))?;
                     let bytes =
                         file.get(region.offset_bytes as usize..(region.offset_bytes + region.len_bytes) as usize);
                     bytes.map(Bytes::copy_from_slice).ok_or(DiskError::Unreadable("it is short".into()))
                 });
-                return Done::Read(read.collect());
+                return job.done(read.collect());
             }
             Job::Create { file, .. } if *is_full && !files.contains_key(&file) => return Done::Failed(DiskError::Full),
             Job::Create { file, len_bytes } => files.entry(file).or_default().resize(len_bytes as usize, 0),
@@ -238,7 +238,7 @@ impl Rig {
                         self.count_write(run);
                     }
                 }
-                if let Job::Read(regions) = &job {
+                if let Job::Read(ReadJob { regions, .. }) = &job {
                     self.reads += regions.len() as u64;
                 }
                 if self.store.is_comparing(id) {
