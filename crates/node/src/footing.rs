@@ -120,6 +120,9 @@ impl Footing {
         if rival.is_among(caller.forgotten) {
             // The judge has missed a retirement, and may be that rival itself.
             Ok(())
+        } else if self.has_waited_for_records && !self.is_accepted {
+            // Judges that each remember another of the two may never hear placement. So they all turn to the same one.
+            if caller.info.peer_address < rival.peer_address { Ok(()) } else { Err(Objection::Undecided) }
         } else if is_on_record(rival) {
             Err(self.if_current(now, Objection::NameInUse))
         } else if is_rival_linked && !is_on_record(caller.info) {
@@ -225,5 +228,16 @@ mod tests {
         }
         assert_eq!(judge_namesake(&footing(true), &copy, &[], &other, true), Err(Objection::Undecided));
         assert_eq!(judge_namesake(&footing(true), &copy, &[], &other, false), Ok(()));
+    }
+
+    #[test]
+    fn judges_that_placement_has_never_answered_turn_to_the_same_namesake() {
+        let (one, other) = (info("n2", 9, "a"), info("n2", 2, "b"));
+        let verdicts = |footing: Footing| {
+            [(&one, &other), (&other, &one)].map(|(caller, rival)| judge_namesake(&footing, caller, &[], rival, true))
+        };
+        let waited = |is_accepted| Footing { has_waited_for_records: true, is_accepted, ..footing(false) };
+        assert_eq!(verdicts(waited(false)), [Ok(()), Err(Objection::Undecided)]);
+        assert_eq!([footing(false), waited(true)].map(verdicts), [[Err(Objection::Undecided), Ok(())]; 2]);
     }
 }
