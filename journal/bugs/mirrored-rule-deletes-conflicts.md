@@ -6,6 +6,7 @@ A rule that `recover` brought back at the source took the last copy of a lost wr
 **Cause.** Rules were copied first, whatever the target held.
 
 **The fix.** A rule that deletes sooner waits until its prefix is empty, or a later pass has found no conflict. A bucket's rules don't land on a bucket of the target's own.
+Removing an exemption counts too. Longer prefixes are copied first, or a shorter one's rule would hold for their keys meanwhile.
 A mark in the rule that spares the site's earlier values was rejected: after a backup and a restore, nothing tells those from copies.
 
 **Tests.** `a_rule_that_recover_brings_back_at_the_source_takes_no_last_copy_from_the_target` and

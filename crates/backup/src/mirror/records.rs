@@ -13,7 +13,7 @@ use oncekv_types::PrefixRules;
 use serde::Deserialize;
 use serde_json::Value;
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet},
     convert::Infallible,
     time::{Duration, Instant},
 };
@@ -42,6 +42,16 @@ fn intent(id: &str, digest: u64) -> String {
 /// The target refuses any that are malformed.
 fn rules(record: Option<&Value>) -> PrefixRules {
     record.and_then(|record| PrefixRules::deserialize(record).ok()).unwrap_or_default()
+}
+
+/// Once the target has the source's record for the prefix. If that has no rule, a shorter prefix's counts, which may be either site's.
+fn may_delete_sooner(prefix: &str, target: &BTreeMap<String, Value>, source: &BTreeMap<String, Value>) -> bool {
+    let under = |own: &BTreeMap<String, Value>, wider: &BTreeMap<String, Value>| {
+        let mut shorter = prefix.char_indices().rev().filter_map(|(at, _)| rules(wider.get(&prefix[..at])).rule);
+        let own = rules(own.get(prefix));
+        PrefixRules { rule: own.rule.or_else(|| shorter.next()), ..own }
+    };
+    [target, source].iter().any(|wider| under(source, wider).may_delete_before(&under(target, target)))
 }
 
 async fn registries(site: &Site) -> Result<Records> {
@@ -92,7 +102,9 @@ impl Copier {
         let waited = std::mem::take(&mut self.waiting);
         // In this order, no bucket is ever without its versioning.
         for registry in [RULES, BUCKETS] {
-            for name in BTreeSet::from_iter(source[registry].keys().chain(target[registry].keys())) {
+            // And in this one, no key is ever under a rule that it has at neither site.
+            let removed = target[registry].keys().filter(|name| !source[registry].contains_key(*name));
+            for name in source[registry].keys().rev().chain(removed) {
                 let (keys, id) = (keys_of_record(registry, name), format!("{registry}/{name}"));
                 let [from, to] = [&target, &source].map(|site| site[registry].get(name).cloned());
                 let [old, new] = [&from, &to].map(|record| record.as_ref().map(digest));
@@ -111,10 +123,10 @@ impl Copier {
                         record.is_some_and(|it| copied.get(&id) != Some(&it) && !copied.contains_key(&intent(&id, it)))
                             && record != source[registry].get(name).map(digest)
                     };
-                    let [old_rules, new_rules] =
-                        [&from, &to].map(|it| rules(it.as_ref().filter(|_| registry == RULES)));
                     if is_own(registry, name)
-                        || (new_rules.bucket.is_some() && is_own(BUCKETS, name.trim_end_matches('/')))
+                        || (registry == RULES
+                            && rules(to.as_ref()).bucket.is_some()
+                            && is_own(BUCKETS, name.trim_end_matches('/')))
                     {
                         self.warn_once(format!(
                             "Conflict: the target keeps {name:?} among its {registry}, as it was set there"
@@ -125,12 +137,18 @@ impl Copier {
                         && to.is_none()
                         && listing::has_keys(&link.target, link.target.client.scan(&keys)).await?;
                     let since = waited.get(&keys).filter(|it| it.0 == new).map_or_else(Instant::now, |it| it.1);
-                    if new_rules.may_delete_before(&old_rules)
+                    if registry == RULES
+                        && may_delete_sooner(name, &target[RULES], &source[RULES])
                         && self.may_have_conflicts(link, &notes, &keys, began - since).await?
                     {
                         self.waiting.insert(keys.clone(), (new, since));
                     }
-                    if is_in_use || self.waiting.contains_key(&keys) {
+                    if is_in_use
+                        || self
+                            .waiting
+                            .keys()
+                            .any(|longer| *longer == keys || (registry == RULES && longer.starts_with(&keys)))
+                    {
                         continue;
                     }
                     // Or after a crash the record would seem to have been set at the target.

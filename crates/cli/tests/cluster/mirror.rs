@@ -251,6 +251,26 @@ fn a_rule_that_deletes_is_copied_only_once_the_target_has_no_value_of_its_own_th
 }
 
 #[test]
+fn no_key_at_the_target_falls_under_the_rule_of_a_shorter_prefix_too_early() {
+    let (source, (relay, target)) = (Cluster::start("--nodes 1"), Relay::with_cluster());
+    ["tmp/keep/", "tmp/ --expire 9d"].iter().for_each(|rule| _ = source.run(&format!("rule set {rule}")).text());
+    let (node, (tell, told)) = (target.node(1), mpsc::channel());
+    let rules = move || ["tmp/", "tmp/keep/"].map(|prefix| node.get(&format!("/v1/rules/{prefix}")).status);
+    relay.set(move |line| {
+        if line.contains("PUT /v1/mirror/records") {
+            tell.send(rules()).unwrap();
+        }
+        Verdict::Pass
+    });
+    source.run(&format!("mirror '' --once --to {}", relay.url)).text();
+    assert!(told.try_iter().any(|seen| seen == [404, 200]));
+    put(&target, "tmp/keep/own", "own");
+    source.run("rule remove tmp/keep/").text();
+    mirror(&source, &target, "--once").fails_with("1 conflicting value");
+    assert_eq!(rules(), [200, 200]);
+}
+
+#[test]
 fn a_mirror_that_starts_while_its_source_is_down_waits_for_it() {
     let [mut source, target] = sites();
     put(&source, "a", "first");
