@@ -14,8 +14,8 @@ const MEMORY: Duration = Duration::from_millis(450);
 /// The queue that these writes may add, beyond a little more than the quickest probe has lately taken.
 const QUEUE: Duration = Duration::from_millis(30);
 /// A batch that had others before it can't show how long the way takes without their queue. So one goes alone this often.
-const PROBE_EVERY: Duration = Duration::from_secs(1);
-const PROBES_KEPT: usize = 8;
+const PROBE_EVERY: Duration = Duration::from_secs(3);
+const PROBES_KEPT: usize = 4;
 /// A replica that takes longer is stalled or slow, and other rules deal with it.
 const COUNTS_FOR: Duration = Duration::from_millis(500);
 
