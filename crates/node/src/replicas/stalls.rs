@@ -53,6 +53,7 @@ impl Stalls {
         };
         if is_due {
             env.peers.note_backlogged(env.id);
+            env.waiters.on_news();
             if self.proven.replace((since, now)).is_none_or(|(batch, _)| batch != since) {
                 // Placement will order other ranges handed to a node that leads none, sooner than a pong would warn of it.
                 let peers = Vec::from_iter(env.peers.iter().map(|(node, _)| node).filter(|&it| env.peers.is_up(it)));

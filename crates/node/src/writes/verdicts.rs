@@ -5,6 +5,7 @@ use crate::{
     TICK,
     cx::Cx,
     env::Env,
+    replicas::Replicas,
     task::{Fail, Served},
 };
 use futures_util::{
@@ -35,7 +36,7 @@ pub async fn settle(
     let after = cx.with(|replicas, _| replicas.get(range).map(|replica| replica.group().applied().index));
     let sought = Sought { range, term: attempt.term, version: attempt.version, after };
     let ask = || Box::pin(ask_members(cx, &key, sought, deadline));
-    let is_troubled = || cx.env(|env| is_troubled(env, &key, leader, sought));
+    let is_troubled = || cx.with(|replicas, env| is_troubled(replicas, env, &key, leader, sought));
     let verdict = async {
         cx.news().await;
         while !is_troubled() {
@@ -63,8 +64,10 @@ fn answers(env: &Env, node: NodeId) -> bool {
 }
 
 /// Whether the leader is silent, is stalled or has been replaced. In format 4 there is nobody to ask, so it never counts as that.
-fn is_troubled(env: &Env, key: &Key, leader: NodeId, Sought { range, term, .. }: Sought) -> bool {
-    let is_replaced = env.routes.find(key).is_some_and(|it| it.range.id == range && it.term > term);
+fn is_troubled(replicas: &Replicas, env: &Env, key: &Key, leader: NodeId, Sought { range, term, .. }: Sought) -> bool {
+    // On a stalled node the route comes late, as the new leader's word waits behind its entries.
+    let is_replaced = env.routes.find(key).is_some_and(|it| it.range.id == range && it.term > term)
+        || replicas.get(range).is_some_and(|own| own.group().term() > term);
     (is_replaced || !answers(env, leader)) && env.formats.active() >= Format::FIFTH
 }
 
