@@ -4,7 +4,7 @@
 //! stands still.
 
 use crate::{
-    Caller,
+    Caller, Urgency,
     ledger::{Ledger, Line, Ticket},
     transfers::{LOOK_AGAIN, Transfers},
 };
@@ -160,6 +160,7 @@ impl Reservation {
         let began = Instant::now();
         let outcome = self.stand_in_line(granted, began, patience, can_spool).await;
         self.budget.state().waited += began.elapsed();
+        Urgency::note_current_wait(began.elapsed());
         outcome
     }
 

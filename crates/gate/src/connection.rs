@@ -201,7 +201,7 @@ impl Gate {
         // The handler refuses a request for which this fails.
         let (timeout, is_bulk) = head::load(&head.headers).unwrap_or_default();
         let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout.saturating_sub(waited)));
-        let urgency = Urgency { deadline, is_bulk, left: link.left.clone() };
+        let urgency = Urgency { deadline, is_bulk, has_waited: false, left: link.left.clone() };
         let upload = Upload::new(body, self.limits.idle, caller.clone());
         let (is_old, reads) = (head.version == Version::HTTP_10, head.method.is_safe());
         head.extensions.insert(caller);

@@ -74,9 +74,9 @@ impl Service for Dated {
                 return Box::pin(std::future::ready(Err(Error::Unavailable)));
             }
         }
-        if let Some(Urgency { deadline, is_bulk, .. }) = urgency {
+        if let Some(Urgency { deadline, is_bulk, has_waited, .. }) = urgency {
             arrival.deadline = deadline.map(|at| self.node.now() + at.saturating_duration_since(Instant::now()));
-            arrival.is_bulk = is_bulk;
+            (arrival.is_bulk, arrival.has_waited) = (is_bulk, has_waited);
         }
         let departure =
             urgency.filter(|_| matches!(request, Request::Write(_) | Request::Batch(_))).map(Urgency::departure);

@@ -8,6 +8,8 @@ use tokio_util::sync::CancellationToken;
 /// A client that closes its half of the connection after the request looks like one that has left. It is still served
 /// if its write need not wait.
 const GRACE: Duration = Duration::from_millis(100);
+/// A refusal should come within 100 ms, and the body has yet to be read and forwarded.
+const LONG_WAIT: Duration = Duration::from_millis(80);
 
 tokio::task_local! {
     static URGENCY: RefCell<Urgency>;
@@ -17,6 +19,8 @@ tokio::task_local! {
 pub struct Urgency {
     pub deadline: Option<Instant>,
     pub is_bulk: bool,
+    /// See [`oncekv_types::Arrival::has_waited`].
+    pub has_waited: bool,
     /// Cancelled once the caller's connection has ended.
     pub left: CancellationToken,
 }
@@ -35,6 +39,10 @@ impl Urgency {
     /// For when the request's access key has turned out to be a bulk one.
     pub fn make_current_bulk() {
         let _is_no_request = URGENCY.try_with(|urgency| urgency.borrow_mut().is_bulk = true);
+    }
+
+    pub(crate) fn note_current_wait(time: Duration) {
+        let _is_no_request = URGENCY.try_with(|urgency| urgency.borrow_mut().has_waited |= time >= LONG_WAIT);
     }
 
     /// For a call that is made now.

@@ -61,7 +61,7 @@ impl Cluster {
                 let wakes_in = process.paused_by(Duration::MAX) - paused_for;
                 self.calls.open.insert(id, Call { life, request: request.clone(), sent: self.now, paused_for, client });
                 let deadline = urgency.timeout.map(|timeout| self.clocks_of(node).moment + timeout);
-                let arrival = Arrival { sent_after, deadline, is_bulk: urgency.is_bulk };
+                let arrival = Arrival { sent_after, deadline, is_bulk: urgency.is_bulk, has_waited: false };
                 if let Some(time) = urgency.leaves_after {
                     self.after(time, move |cluster| cluster.tell(life, Event::Left(RequestId(id))));
                 }

@@ -11,6 +11,8 @@ pub struct Arrival {
     pub deadline: Option<Moment>,
     /// It gets only what others leave.
     pub is_bulk: bool,
+    /// Its front end has kept it in line for so long that a refusal for overload would come late.
+    pub has_waited: bool,
 }
 
 /// Ends once the caller has left.

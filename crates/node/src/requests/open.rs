@@ -48,7 +48,7 @@ impl Requests {
     }
 
     pub fn on_request(self: &Arc<Self>, id: RequestId, arrival: Arrival, request: Request) {
-        let (cx, Arrival { sent_after, deadline, is_bulk }) = (&self.services.cx, arrival);
+        let (cx, Arrival { sent_after, deadline, is_bulk, has_waited }) = (&self.services.cx, arrival);
         if request.may_change() && sent_after < cx.env(|env| env.clock.back_at()) {
             return self.state.with(|state| state.replies.push(Effect::Reply { id, answer: Err(Error::Unavailable) }));
         }
@@ -56,7 +56,7 @@ impl Requests {
         let (taken, is_settled) = cx.env(|env| (env.clock.take(sent_after), env.clock.is_settled()));
         let late = request.if_unanswered();
         let caller = matches!(request, Request::Write(_) | Request::Batch(_))
-            .then(|| Caller::default().with_urgency(deadline, is_bulk));
+            .then(|| Caller::default().with_urgency(deadline, is_bulk).having_waited(has_waited));
         let open = Open { deadline: cx.now() + ANSWER_WITHIN, late, caller: caller.clone() };
         self.state.with(|state| state.open.insert(id, open));
         let gives_way =

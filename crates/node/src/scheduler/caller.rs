@@ -1,9 +1,12 @@
 //! Who waits for a write.
 
 use oncekv_types::{Moment, NodeId, Version};
-use std::sync::{
-    Arc, Mutex, MutexGuard,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 /// Its clones share what becomes of the caller. The default is the node itself, which never leaves.
@@ -11,6 +14,8 @@ use std::sync::{
 pub struct Caller {
     pub deadline: Option<Moment>,
     pub is_bulk: bool,
+    /// In its front end's line.
+    pub waited: Duration,
     presence: Arc<Presence>,
 }
 
@@ -23,6 +28,10 @@ struct Presence {
 impl Caller {
     pub fn with_urgency(self, deadline: Option<Moment>, is_bulk: bool) -> Self {
         Self { deadline, is_bulk, ..self }
+    }
+
+    pub fn having_waited(self, has_waited: bool) -> Self {
+        Self { waited: if has_waited { super::PROMPTLY } else { Duration::ZERO }, ..self }
     }
 
     /// Returns the attempt that another node has to be told of.

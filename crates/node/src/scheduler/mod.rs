@@ -348,8 +348,9 @@ impl<T> Line<T> {
         let patience = known.or((self.waiting.len() >= FEW_WRITES).then_some(usual));
         let ahead_bytes = self.waiting_bytes.saturating_sub(self.passed_bytes) + self.begun_bytes;
         // One that has waited elsewhere was let in there, and has only changed its leader or come the next step.
-        let timely_bytes =
-            patience.filter(|_| now - waiter.since < PROMPTLY).and_then(|time| self.pressure.bytes_in(time));
+        let timely_bytes = patience
+            .filter(|_| now - waiter.since + waiter.caller.waited < PROMPTLY)
+            .and_then(|time| self.pressure.bytes_in(time));
         // Flows that have sent less will pass it.
         let slowness = if self.pressure.has_refused() && self.shares.is_ahead(flow) { 2 } else { 1 };
         fits(self.waiting_bytes, memory_bytes, memory_bytes)

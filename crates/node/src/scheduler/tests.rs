@@ -124,3 +124,29 @@ fn a_write_passes_any_number_that_wait_for_their_own_party_s_window() {
         bench.scheduler.on_answer(id, bench.now);
     }
 }
+
+#[test]
+fn a_busy_range_that_others_pass_is_let_in_only_for_what_it_gets_through_in_time() {
+    let mut bench = Bench::new();
+    for tick in 0..100 {
+        for range in [0; 30].into_iter().chain(1..=10) {
+            let write = bench.write("a", range, BYTES);
+            bench.offer(write);
+        }
+        let longest = bench.serve(20).iter().map(|write| bench.now - write.waiter.since).max().unwrap();
+        assert!(tick < 60 || longest < Duration::from_millis(1300), "a write has waited for {longest:?}");
+    }
+}
+
+#[test]
+fn an_overloaded_line_takes_a_write_that_has_waited_in_its_front_end() {
+    let mut bench = Bench::new();
+    bench.parts([("a", 100, 1)]);
+    let mut offer = |has_waited| {
+        let mut write = bench.write("a", 0, BYTES);
+        write.waiter.caller = Caller::default().having_waited(has_waited);
+        bench.offer(write)
+    };
+    while offer(false) {}
+    assert!(offer(true));
+}

@@ -83,7 +83,7 @@ impl Forwarder {
                 return Err(Error::Overloaded(refused_by.map_or(Limit::Leader, |_| Limit::RangeChange)).into());
             }
             let (waited, caller) = (self.cx.now() - began, waiter.caller.clone());
-            let waited_ms = waited.as_millis() as u32;
+            let waited_ms = (waited + caller.waited).as_millis() as u32;
             let mut attempt = Box::new(Attempt {
                 range,
                 term,
