@@ -88,7 +88,9 @@ fn yield_to_better(replicas: &mut Replicas, env: &Env, range: RangeId) {
 pub(super) fn hand_over_without_disk(replicas: &mut Replicas, env: &Env, range: RangeId) {
     let replica = replicas.at(range);
     let can_elect = replica.range().has_quorum(|node| node != env.id && replica.group.keeps_up(node, &env.peers));
-    if let Some(to) = successor(replica, env).filter(|_| can_elect && may_hand_over(replica, env)) {
+    // A split that it has proposed waits for this disk too, and its successor will commit that.
+    let is_free = replica.group.takes_changes() && *replica.merge() == Merge::None;
+    if let Some(to) = successor(replica, env).filter(|_| can_elect && is_free) {
         replica.group.hand_over(to, &env.peers);
         replicas.touch(range);
     }
