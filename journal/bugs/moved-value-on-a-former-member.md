@@ -26,3 +26,7 @@ Writing the test of that last rule showed two more ways to lose a spare after a 
 | A former member looked for the lacking blobs among its keys, but not among its spares | It looks at both |
 
 Each fix has a story in `batches/old_keys.rs` that fails without it.
+
+A trial that shifted the stories' timing showed a last way. Placement added the returning node to the old key's range alone. That replica was complete and lacked nothing, so the spare went. An item
+that had applied went with the copy itself. Now a spare in a range that has had moves goes only once the voters confirm that they don't lack it, as an orphan does. And a learner puts off its copy while its
+leader lacks a blob that it has. It lends that from the old key even if it has copied the new key, with no blob. Both have stories too. The lesson: a replica alone can't tell that a blob is unwanted, once values move.

@@ -11,7 +11,7 @@ use crate::{
     task::{Fail, Served},
 };
 use oncekv_storage::View;
-use oncekv_types::{Item, Key, NodeId, Span, Unique, Version};
+use oncekv_types::{Descriptor, Item, Key, NodeId, Span, Unique, Version};
 use oncekv_wire::{Op, RangeState, Reply};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
@@ -39,6 +39,9 @@ pub(super) async fn find(cx: &Cx, repair: &ValueRepair, shape: Unique, source: S
     })?;
     if stamps.last_move <= after.unwrap_or_default() {
         return Ok(Vec::new());
+    }
+    if after.is_none() && range.is_learner(cx.env(|env| env.id)) && has_lacking_blob(cx, repair, leader, range).await? {
+        return Err(Fail::Lost);
     }
     // A split may since have parted the two keys.
     let mut rest = Span { end: own_end.max(range.span.end.clone()), ..range.span.clone() };
@@ -74,6 +77,16 @@ pub(super) async fn find(cx: &Cx, repair: &ValueRepair, shape: Unique, source: S
         rest.start = next.unwrap_or_else(|| end.clone());
     }
     Ok(moved.into_values().collect())
+}
+
+/// A former member may rejoin only the range of a value's old key. Its copy waits while the leader lacks that value under
+/// the new one. To ask also has the leader borrow from here.
+async fn has_lacking_blob(cx: &Cx, repair: &ValueRepair, leader: NodeId, range: &Descriptor) -> Served<bool> {
+    let span = Span { start: range.span.start.clone(), end: range.span.start.clone() };
+    match cx.ask(leader, Op::ConfirmValues { span, generation: range.generation }).await? {
+        Reply::Lacking(names) => Ok(repair.old_keys.has_any(cx, &range.span, names).await?),
+        _ => Ok(false),
+    }
 }
 
 fn add_moved(items: Vec<(Key, Item)>, holders: &Holders, moved: &mut BTreeMap<Key, Moved>) {

@@ -129,7 +129,13 @@ impl ValueRepair {
             .or_else(|| store.locate_spare(key, name))
             .or_else(unapplied)
         {
-            None => self.old_keys.key_of(name).map_or(Ok(None), |old| intents::locate(store.view(), &old, name, false)),
+            // A copy of the new key's range may have brought its item here, with no blob.
+            found
+                if found.as_ref().is_none_or(Located::needs_repair)
+                    && let Some(old) = self.old_keys.key_of(name) =>
+            {
+                Ok(intents::locate(store.view(), &old, name, false)?.or(found))
+            }
             found => Ok(found),
         }
     }

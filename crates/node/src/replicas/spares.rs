@@ -12,7 +12,7 @@ use crate::env::Env;
 use oncekv_replication::Proposal;
 use oncekv_storage::{Result, Store, log::Entry};
 use oncekv_types::{Key, Route, Span, Stamp, Version};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Each with its place in the store's list. The last comes first, so that taking one moves none of the rest.
 pub fn list(store: &Store) -> Vec<(usize, Key, Version)> {
@@ -53,6 +53,11 @@ fn has_all_ranges(replicas: &Replicas, env: &Env) -> bool {
 
 /// Gives spares to the keys that wait for them, and discards those that are known to be unwanted.
 pub fn reuse(replicas: &mut Replicas, env: &mut Env) -> Result<()> {
+    reuse_or_discard(replicas, env, &BTreeSet::new())
+}
+
+/// The same. One that may have moved to a range on other nodes goes only if it is among those that voters have `confirmed` they don't lack.
+pub fn reuse_or_discard(replicas: &mut Replicas, env: &mut Env, confirmed: &BTreeSet<Version>) -> Result<()> {
     if env.store.spares().is_empty() {
         return Ok(());
     }
@@ -66,17 +71,17 @@ pub fn reuse(replicas: &mut Replicas, env: &mut Env) -> Result<()> {
         };
         let waiting =
             store.view().item(&key)?.filter(|old| old.locate_missing(&key).any(|blob| blob.version == version));
-        // After a move and a split, the key that wants it may be in a range that has yet to be copied.
-        let shows_all =
-            |own: &Replica| own.is_complete() && (own.stamps.last_move == Stamp(0) || (are_all && has_all_ranges));
-        match (waiting, replicas.owner(&key).map(shows_all)) {
+        match (waiting, replicas.owner(&key)) {
             (Some(old), _) => {
                 let place = store.take_spare(at);
                 store.supply(&key, &old, version, place);
             }
-            (None, Some(true)) => discard(store, at),
-            (None, Some(false)) => {}
-            (None, None) => replicas.notify(Notice::Disowned),
+            (None, Some(own)) if !own.is_complete() => {}
+            (None, Some(own)) if own.stamps.last_move == Stamp(0) => discard(store, at),
+            // After a move and a split, the key that wants it may be in a range that has yet to be copied.
+            (None, Some(_)) if !(are_all && has_all_ranges) => {}
+            (None, Some(_)) if confirmed.contains(&version) => discard(store, at),
+            (None, _) => replicas.notify(Notice::Disowned),
         }
     }
     Ok(())

@@ -15,9 +15,13 @@ use crate::{
 };
 use futures_util::future::join_all;
 use oncekv_storage::{Result, Store, View};
-use oncekv_types::{Descriptor, Key, Span};
+use oncekv_types::{Descriptor, Key, Span, Stamp};
 use oncekv_wire::{Op, Reply};
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 const GAPS_PER_TICK: usize = 200;
 const EVERY: Duration = Duration::from_secs(1);
@@ -41,6 +45,7 @@ impl Orphans {
     pub async fn drop_forever(self: Arc<Self>) -> Served<()> {
         loop {
             self.cx.sleep(EVERY).await;
+            self.drop_moved_spares().await?;
             let mut from = if self.suspected.with(std::mem::take) { Key::default() } else { Key::END };
             while from < Key::END {
                 match self.cx.with(|replicas, env| self.next(replicas, env, &mut from))? {
@@ -52,6 +57,30 @@ impl Orphans {
                 }
             }
         }
+    }
+
+    /// For the ranges here that have had moves. A spare's value may now belong to a range that this node is no member of.
+    async fn drop_moved_spares(&self) -> Served<()> {
+        let mut ranges = BTreeMap::<_, (Descriptor, BTreeSet<_>)>::new();
+        self.cx.with(|replicas, env| {
+            for (_, key, version) in spares::list(&env.store) {
+                if let Some(own) =
+                    replicas.owner(&key).filter(|own| own.is_complete() && own.stamps().last_move > Stamp(0))
+                {
+                    ranges
+                        .entry(own.range().id)
+                        .or_insert_with(|| (own.range().clone(), BTreeSet::new()))
+                        .1
+                        .insert(version);
+                }
+            }
+        });
+        for (range, versions) in ranges.into_values() {
+            if self.are_values_confirmed(&range.span, &range).await? {
+                self.cx.with(|replicas, env| spares::reuse_or_discard(replicas, env, &versions))?;
+            }
+        }
+        Ok(())
     }
 
     /// Looks a little way for orphans of a range that doesn't name this node, and moves `from` past them.

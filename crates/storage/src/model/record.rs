@@ -62,6 +62,10 @@ impl Located {
         Blob { version: self.version, fingerprint: self.fingerprint }
     }
 
+    pub fn needs_repair(&self) -> bool {
+        self.slot.needs_repair()
+    }
+
     /// Where these of its bytes are on the disk. The fingerprint is still that of the whole.
     pub(crate) fn part(&self, bytes: &std::ops::Range<usize>) -> Self {
         let place = self.place().part(bytes.start as u32..bytes.end as u32);

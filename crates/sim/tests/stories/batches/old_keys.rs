@@ -2,7 +2,7 @@
 
 use super::{applied, batch, key, rename};
 use crate::{fill, members, route, spoil, tell, time_to_write, version};
-use oncekv_service::{Request, Response};
+use oncekv_service::{Order, Request, Response};
 use oncekv_sim::{Cluster, Shape, secs};
 use oncekv_types::{Action, Error};
 use oncekv_wire::{Message, Op, Reply};
@@ -57,13 +57,17 @@ fn with_no_log() -> Shape {
     shape
 }
 
-/// The second member is then down. It has the value's only intact copy, in an entry that it has not applied.
-fn move_a_spare(cluster: &mut Cluster, from: &str, to: &str) -> [usize; 3] {
+/// The second member is then down. It has the value's only intact copy, and `has_applied` its entry or not.
+fn move_the_last_copy(cluster: &mut Cluster, from: &str, to: &str, has_applied: bool) -> [usize; 3] {
     let [leader, holder, absent] = members(cluster, from);
     cluster.kill(absent);
     let put = cluster.write(from, Some(9000));
     let bytes = put.change.body().unwrap().bytes().clone();
     let written = version(cluster.call(leader, Request::Write(put)));
+    if has_applied {
+        cluster.sleep(secs(1));
+        version(cluster.put(leader, "other", 10));
+    }
     cluster.kill(holder);
     assert!(cluster.machines[leader].media().damage_value(&mut cluster.dice, &bytes) > 0);
     cluster.start(absent);
@@ -80,7 +84,7 @@ fn keep_a_spare_across_a_split(hears_of_range: bool) {
     shape.settings.range_max_bytes = 250_000;
     for (from, to) in [("!", "z"), ("z", "!")] {
         tell(shape.clone(), |cluster| {
-            let [leader, holder, _] = move_a_spare(cluster, from, to);
+            let [leader, holder, _] = move_the_last_copy(cluster, from, to, false);
             fill(cluster, leader, 0..40, 9000);
             cluster.sleep(secs(10));
             cluster.script.orders = Some(Vec::new());
@@ -116,7 +120,7 @@ fn a_former_member_that_never_applied_a_put_keeps_its_last_copy_after_a_move_and
     let mut shape = Shape { nodes: 4, ..Shape::tiny() };
     shape.settings.storage.cache_bytes = 0;
     tell(shape, |cluster| {
-        let [leader, holder, _] = move_a_spare(cluster, "!", "z");
+        let [leader, holder, _] = move_the_last_copy(cluster, "!", "z", false);
         fill(cluster, leader, 0..40, 9000);
         cluster.sleep(secs(5));
         let old = route(cluster, &key("!")).range;
@@ -133,10 +137,42 @@ fn a_former_member_that_never_applied_a_put_keeps_its_last_copy_after_a_move_and
     });
 }
 
+/// The holder was replaced. As it returns, it is added to the range of the old key alone.
+fn rejoin_the_old_key_s_range(has_applied: bool) {
+    let mut shape = Shape { nodes: 4, ..Shape::tiny() };
+    shape.settings.storage.cache_bytes = 0;
+    tell(shape, |cluster| {
+        let [leader, holder, _] = move_the_last_copy(cluster, "!", "z", has_applied);
+        fill(cluster, leader, 0..40, 9000);
+        cluster.sleep(secs(5));
+        let (old, leaver) = (route(cluster, &key("!")).range, members(cluster, "!")[2]);
+        let (add, remove) = (Some((cluster.id(holder), Default::default())), Some(cluster.id(leaver)));
+        cluster.script.orders = Some(vec![Order::Move { range: old.id, generation: old.generation, add, remove }]);
+        cluster.script.censor =
+            Some(Box::new(move |_, to, it| to == holder && matches!(it, Message::Call { op: Op::Fetch(_), .. })));
+        cluster.start(holder);
+        cluster.sleep(secs(10));
+        cluster.script.censor = None;
+        cluster.sleep(secs(20));
+        version(cluster.get(leader, "z"));
+        cluster.script.orders = None;
+    });
+}
+
+#[test]
+fn a_former_member_that_rejoins_only_the_old_key_s_range_keeps_a_moved_value_s_last_spare() {
+    rejoin_the_old_key_s_range(false);
+}
+
+#[test]
+fn a_former_member_that_rejoins_only_the_old_key_s_range_keeps_a_moved_value_s_last_item() {
+    rejoin_the_old_key_s_range(true);
+}
+
 /// So many other values have no intact copy meanwhile.
 fn keep_a_moved_spare(unreadable: usize) {
     tell(with_no_log(), |cluster| {
-        let [leader, holder, absent] = move_a_spare(cluster, "a", "b");
+        let [leader, holder, absent] = move_the_last_copy(cluster, "a", "b", false);
         let others = Vec::from_iter((0..unreadable).map(|number| format!("a{number}")));
         for name in &others {
             let put = cluster.write(name, Some(9000));
