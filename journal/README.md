@@ -122,6 +122,7 @@ These record runs. [Performance](../docs/performance.md) and [Sizing](../docs/si
 | [Checking the promises](promise-check.md) | Two checks of release 0.3.0 from outside, with their own clients and checkers, and what earlier checks found |
 | [CPU](cpu.md) | What each stage of a request costs, what lowered that, and what is still over its budget |
 | [Wake-ups](wake-ups.md) | Reads share their calls, an idle loop delivers its own effects, and requests gather only if asked to |
+| [Rooflines](rooflines.md) | Our code bounds the goals flat out, and wake-ups those at part load. Why an edit had become dearer |
 | [An autosave's CPU](autosave-cpu.md) | Its roofline, and why no one change comes near it |
 | [Memory](memory.md) | Where a node's memory went; jemalloc; the bases get what the rest leaves |
 | [Connections](connections.md) | What a request and a peer's message cost, and why the client keeps HTTP/1.1 |

@@ -3,7 +3,7 @@
 ## The problem
 
 The goal was half of release 0.4.0's CPU for a put of 8 KiB, an edit and a get, and twice its rates. **It is missed by far: the CPU is about what it was.** The gains below
-have paid for most of what [format 5](cost-of-format-5.md), the scheduler, batches and the feed of changes added, and no more. [The second attempt](wake-ups.md) says why.
+have paid for most of what [format 5](cost-of-format-5.md), the scheduler, batches and the feed of changes added, and no more. [The second attempt](wake-ups.md) and [the rooflines](rooflines.md) say why.
 
 The *yardstick* is a prototype with the same threads, which only receives a value, sends it to two peers, and writes it. It has no elections, durable index, free space or limits.
 It takes 46 µs for a put of 8 KiB over three nodes, where 0.4.0 takes 161. With everything on one thread, its own code takes 14 µs and ours 108.

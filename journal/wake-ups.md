@@ -59,7 +59,7 @@ same instant. At 1 ms that made no difference (303 for 298), so it was taken out
 
 ## What bounds the goals
 
-These are bounds on this design, from the product's own threads. The yardstick has not run on this VM.
+These are bounds on this design, from the product's own threads. [The yardstick](rooflines.md) has since run on such a VM.
 
 | Goal | Why it is missed |
 |---|---|
@@ -85,7 +85,7 @@ One node's bytes for each save, in 10 s flat out with 20,000 sessions, each rele
 | Saves a second | 27,000 | 39,000 |
 
 Of the segments' rise, 105 bytes are larger blobs: the faster run saved each draft more often. The zeros follow the growth of the folder, of which both releases prime 85%.
-It grew by 95 MB and by 186, nearly all of it free or dead space. **We have not found why it grew more.** In a run at 12,000 a second, in which neither primed anything, they wrote
+It grew by 95 MB and by 186, nearly all of it free or dead space. For the same number of saves, [it grows no more](rooflines.md#bytes-latency-and-memory). In a run at 12,000 a second, in which neither primed anything, they wrote
 3,040 and 2,930. Over 3 s at that rate with 2,000 sessions, they wrote 3,280 and 3,690. An edit writes 1,670 and 1,790.
 
 ## Wrong guesses
