@@ -47,3 +47,24 @@ To drop the term for the busiest sender made placement's model fail.
 Once saturated disks had stopped sorting too, it turned out that those stories' clients asked for *all* of the disks: two in five go on to another put. Sorting's stalls had been holding them back.
 With no speed to spare, a catch-up of new keys took over 104 s. At 70% of the disks, a refill takes 65 to 70 s, where 1.3 times its bytes over the spare speed is 190. There 15 of 702 looks are wrong.
 A node that follows the log also sorted a quarter of its time, since no batch ends during a long step. Now a backlog stops sorting too.
+
+## On saturated disks
+
+The stories now run at both loads. With clients that ask for all of the disks, a refill's copies fall from nearly the whole disk to a fifth of it, which is more than the factor of 1.4 allows for.
+
+| The pace for the rest | Wrong looks of the refill, saturated | Of new keys, at 70% |
+|---|---|---|
+| The mean, divided by 1.4 | 55 of 325 | 0 of 143 |
+| The lesser of the mean and the last third's, divided by 1.4 | 2 of 332 | 23 of 141 |
+| **The lesser of the mean divided by 1.4, and the last third's** | 1 of 331 | 6 of 147 |
+
+**The time is still missed.** The limit is 104 s. That refill takes 93 to 107, and the catch-up of new keys 127 to 133. The refilled disk is busy throughout, so only slowing the clients would help.
+The new keys are some 40 MB, so the limit would need about half of the disk.
+
+| Copies get at least, of what clients write | Refill, s | New keys, s |
+|---|---|---|
+| **An eighth** | 93 to 107 | 127 to 144 |
+| A quarter | 93 to 108 | 125 to 131 |
+| Half | 91 to 100 | Not run to its end |
+
+Half would leave clients only two thirds of the disks, which is less than the load that a cluster is sized for. So the eighth stays, and the story is an expected failure.

@@ -80,6 +80,54 @@ The others had got hungry only nine ticks after the import, so their rations soo
 With 4 s, one of two greedy tenants got under 35% in 4 of 16 runs, since each new leader grants that time again. With 2.5 s none did, and the 60% still got out in all of 8.
 
 **What is left.** On twelve slow disks, before those last two changes, the others' p99 was 99 ms in one run. In three more beside two other trials on the same four cores it was 1,285, 294 and 210, and in the first of those one save got 503.
-The import got 29 to 34% of what looks spare. With both changes, one of three runs on reference disks still had a p99 of 1.6 s for puts, and 23 ms for gets. So the others were held, presumably as the hungriest. Neither is traced.
+The import got 29 to 34% of what looks spare. With both changes, one of three runs on reference disks still had a p99 of 1.6 s for puts, and 23 ms for gets. So the others were held: see [habits](#habits).
 
 Bulk work's ration went from 20 to 40 ms, to give it more. It got 61 to 71%, against 73 and 81 before. So the ration is probably not its limit. Its pace stays, as nothing else sees links and processors.
+
+## Habits
+
+A trace of a run with a p99 of 1.9 s showed why. The import's full ration let the virtual queues grow to 450 ms before it was first held, and by then the others were held too.
+The two counted 10 and 10 ticks, then 22 and 22, and so got equal rations for 12 s. The guess had been a hitch *before* the import. None is needed.
+
+| Option | Verdict |
+|---|---|
+| A longer head start | Tried above: it is unfair between two greedy tenants |
+| A head start earned by being content | Not built. A tenant would then spend it on its own import |
+| **Each leader remembers each party's rate while nothing waits** | Chosen. Within 1.5 times that, a party has the full ration. One that is squeezed below it is no longer hungry, so no equal share can last |
+
+With the others safe, a party that leaves its habit can begin with 25 ms, not 150. These are single runs of `import` on four cores of a busy machine.
+
+| | The others' p99 before the import, ms | Beside it | The import, % of what is spare |
+|---|---|---|---|
+| Without | 101, 77, 29 | 226, 787, 1,940 | 99, 87, 86 |
+| With both changes | 60, 48, 33 | 131, 55, 47 | 89, 89, 98 |
+
+A fourth run, beside a simulation on the same cores, gave 138. The two changes were not measured apart.
+
+At first a tick counted as calm if nothing waited on that leader. Large puts then got a habit on the leaders where they had no line. Now a long queue at any member counts too.
+
+## Turns for large writes
+
+Small puts waited for 400 to 500 ms beside values of 16 MiB, which take 160. All three leaders saw the queue run out in the same moment, and each began one.
+Now the leader that has waited longest goes a little sooner, and at once reports its queue to the others. In one run each, the p99 went from 495 to 271 ms, and beside 2 MiB from 181 to 64.
+
+When a leader also waited for its *own* write in this way, a lone leader's disk idled between values, and it wrote 15 a second of 19.
+
+The bound is one value's time on the disk, since a range's log and the disk's are both in order. Only storing such values in pieces would lower it. That was not built, as edits need them whole.
+
+## Bulk work
+
+Its pace and the spacing of batches worked against each other. The pace allowed 15 ms more than an empty round trip, while rations of 40 ms on three leaders spaced batches by 20. Single runs on a busy machine:
+
+| Ration | The pace allows | A probe | % of what is spare |
+|---|---|---|---|
+| 40 ms | 15 ms | Each second | 33 |
+| 20 | 30 | Each second | 76, 88 |
+| 20 | 60 | Each second | 81 |
+| 20 | 60 | Empties nothing | 93 |
+| **20** | **30** | **Each 3 s** | 91 |
+
+## The first speed
+
+In one seed of 16, two greedy tenants got only 88% of the disks together. The leader had taken its first speed from four ticks, in which its window was still opening: 2.97 MB/s of 4.15.
+Probing took 5 s to mend that. For its first 2 s a speed is now at least 80% of what the disk did in any half second, and 24 of 24 seeds give 90 to 94%.

@@ -78,3 +78,13 @@ Only 61 to 74% of a surge's refusals came within 100 ms. The front ends pass on 
 | **Goes by the store's slowest answer too** | 92% |
 
 A fixed crowd's line stands and a surge's grows, so only a line that has grown by a sixth is refused. It knows nothing of tenants.
+
+The late ones of one run were then counted by the second in which they came. Each row adds one change, and has one run.
+
+| Change | Refused in 100 ms |
+|---|---|
+| None | 89% |
+| A flow that others pass is taken into half of the line even if its tenant is within its share. A lone tenant always was | 94.5% |
+| A write that has waited 80 ms in its front end is not refused on arrival | 97.6% |
+
+Nearly all of the rest were let in, and were given up after 1 to 2 s. A flow's true wait depends on what others send after it has come. Estimating it from the speed of virtual time was not tried.

@@ -6,7 +6,10 @@
 
 **Fix.** [Rations](../rations.md), from format 5 on. Without access keys, a tenant is a key's name up to its first slash.
 
-**What is left.** If the others want half of the disks or more, and have been hungry for as long as the import, each gets an equal share, and some of the others' writes are refused.
+**A second cause.** The import's first second put the others into a backlog too, so both counted as hungry from the same tick. Their puts then took 2 s for 12 s.
+Now a party that [keeps to its usual rate](../rations.md#habits) is not hungry. `others_that_use_most_of_the_disks_keep_their_speed_from_an_import_s_first_moment` fails without that.
+
+**What is left.** If the others want half of the disks or more, have no such rate yet, and have been hungry for as long as the import, each gets an equal share, and some of the others' writes are refused.
 In the simulator that happened at half in one seed of eight, when both begin in the same moment on disks whose speed is not known yet.
 
 **Test.** `an_import_that_is_not_marked_as_bulk_gives_way_once_it_has_slowed_others` failed before, with a looser limit.
