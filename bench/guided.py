@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Builds target/guided/release/oncekv, which the compiler optimizes by a profile of the usual workloads.
 
-It builds twice, and needs an `llvm-profdata` of the LLVM version that `rustc -vV` shows.
+It builds twice, and needs `ss`, and an `llvm-profdata` of the LLVM version that `rustc -vV` shows.
 """
 
 import argparse

@@ -57,7 +57,43 @@ that a request's memory comes back from the loop's core anyway, and that an idle
 
 The goal was three quarters of the plain rate. [TLS and S3's gets meet it, and S3's puts reach 0.67](fifth-release-figures.md). Hashes don't forbid more: MD5 takes
 3 to 4% of the nodes' CPU at 8 KiB, and SHA-256 under 2%. The loop is the limit. It takes 76 µs for such a put where a plain one takes 47, so each node's is over 90% busy.
-An SDK's put leaves a receipt, and two in three are forwarded. A [brief key](brief-keys.md) for an SDK's first attempt is what to try next.
+An SDK's put leaves a receipt, and two in three are forwarded.
+**A [brief key](brief-keys.md) for an SDK's first attempt was not built.** A resend must name its first attempt's time, and come within the 5 s or so for which a busy node remembers it.
+An SDK's retry names no such time, and often follows a timeout of 60 s. It would have to be refused, where today it is answered. Nor is one other item large: in a profile of such puts,
+no function on the loop takes 2% of the nodes' CPU, with all that it calls in libraries.
+
+## Large values
+
+Puts of 150 KB and of 1 MB both stop at about 2.2 GB a second. These are shares of the nodes' CPU, from one busy profile of each at `03e90f18`.
+
+| Pass over a value | How many, on three nodes | 1 MB | 150 KB |
+|---|---|---|---|
+| The kernel receives it from the client | 1 | 4% | 3% |
+| We copy it out of hyper's buffer | 1 | 2% | 1% |
+| The kernel sends it to a follower, and receives it there | 2 and 2 | 25% | 17% |
+| The kernel writes it to a folder in memory | 3 | 17% | 17% |
+| Its CRC | 3 | 4% | 2% |
+| The batch's hash | 3 | 5% | 5% |
+| Page faults in its buffers: 76 and 16 for a put | | 4% | 3% |
+
+So a value is copied nine times, eight of them by the kernel, and hashed six times. With no copy, hash or page fault of ours, 150 KB would cost 0.89 of what it does, and the goal was 0.67.
+
+**The wrong guess:** one thread hashes each batch and then writes it, in 450 µs a MB, which is just that ceiling. `1ddfe0c1` hashes beside the writes. Three quiet runs of 2 s by turns, in thousands a second (median µs):
+
+| | 1 MB | 150 KB |
+|---|---|---|
+| One thread | 2.16, 2.14, 2.47 (6,560) | 13.7, 13.3, 14.7 (1,140) |
+| The hash beside the writes | 2.31, 2.41, 2.26 (6,930) | 14.1, 14.2, 14.7 (1,170) |
+| Also up to three writers, by files | 2.20, 2.37, 2.29 (6,920) | 14.7, 12.7, 14.5 (1,130) |
+| Also six threads for sockets, not four | 2.36, 2.33, 2.26 (6,920) | 15.4, 14.4, 14.7 (1,240) |
+
+That is within the noise, for more CPU, and was not kept. **We have not found what sets this ceiling.** A batch that lies in one file still had one writer. And in one busy run two nodes led nearly all the puts, so four
+TCP streams carried all the copies. At 6.5 ms each, twice Ceph's 1,900 puts would take 25 of the 32 cores for the nodes alone.
+
+## The release profile
+
+It stays at thin LTO. [Fat LTO](autosave-cpu.md#tried-or-worked-out-and-not-kept) triples the build's time. Thin LTO with one unit of code had not been built after 230 s on 32 cores, beside a plain build, so its speed is
+not known. [A profile](cpu.md#the-build-that-a-profile-guides) gains more, but is tied to one compiler and needs a tool that Rust doesn't install by default. So `bench/guided.py` stays a command of its own.
 
 ## The codec
 
