@@ -82,9 +82,7 @@ impl Footing {
         let has_missed_upgrade = own.formats.active >= Format::FIFTH && other.formats.required < Format::FIFTH;
         let record = self.on_record.get(&other.info.id());
         if has_missed_upgrade && record.is_none_or(|record| record.folder_id() != other.info.folder_id()) {
-            // The system range may be waiting for this very name. The folder is an old one whatever a current record would say.
-            let objection = Objection::NotOnRecord;
-            return Err(if self.has_waited_for_records { objection } else { self.if_current(now, objection) });
+            return Err(self.unless_awaiting_records(now, Objection::NotOnRecord));
         }
         Ok(())
     }
@@ -99,7 +97,7 @@ impl Footing {
         match record.filter(|record| may_renew && record.peer_address == other.info.peer_address) {
             None => Objection::Forgotten,
             // This node was away, and has yet to hear where the successor is, or that there is none.
-            Some(record) if record.is_among(own.forgotten) => self.if_current(now, Objection::Forgotten),
+            Some(record) if record.is_among(own.forgotten) => self.unless_awaiting_records(now, Objection::Forgotten),
             Some(_) => Objection::NeedsNewId,
         }
     }
@@ -130,6 +128,11 @@ impl Footing {
         } else {
             Ok(())
         }
+    }
+
+    /// For a folder that is an old one whatever a current record would say. The system range may be waiting for its very name.
+    fn unless_awaiting_records(&self, now: Moment, objection: Objection) -> Objection {
+        if self.has_waited_for_records { objection } else { self.if_current(now, objection) }
     }
 
     fn if_current(&self, now: Moment, objection: Objection) -> Objection {
@@ -191,6 +194,8 @@ mod tests {
         assert_eq!(judge(&footing(true), &[9], &old, Format::FOURTH, &[]), Err(Objection::Forgotten));
         assert_eq!(judge(&footing(true), &[2, 9], &old, Format::FIFTH, &[]), Err(Objection::Forgotten));
         assert_eq!(judge(&footing(false), &[2, 9], &old, Format::FIFTH, &[]), Err(Objection::Undecided));
+        let waited = Footing { has_waited_for_records: true, ..footing(false) };
+        assert_eq!(judge(&waited, &[2, 9], &old, Format::FIFTH, &[]), Err(Objection::Forgotten));
     }
 
     #[test]
