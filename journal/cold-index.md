@@ -43,8 +43,23 @@ So neither the drive nor memory forbids the goal. The loop does, if it touches t
 - We expected the aged node to miss 20,000 puts, as it took 7,000 to 13,000 on four cores of a busy machine. Its threads were waiting for those cores. On a quiet one, only the gets were short.
 - We expected filters to be most of a lookup. In a profile, reading and checking blocks was over half, and decoding them a tenth.
 
+## The tail
+
+The rates were then kept, but with a p99 of 146 to 159 ms over HTTP, and of 40 to 50 ms for the aged node's mixed load. One spell wrote 1.37 bytes a byte.
+We set the slowest request of each tenth of a second (`many_keys churn --timeline`) beside a log of long turns and jobs.
+
+| Cause | How we knew | Change |
+|---|---|---|
+| Linux doubles a process's table of file handles on demand, and with threads each doubling waits for the other cores | Only a run's first 300 ms were slow, with no long turn or job. `strace -T` showed 25 to 75 ms in each `socket` that returned 256, 512 or 1,024. Each spell had a new client, so most of that p99 was the client's own | `serve`, `bench` and both examples grow the table as they start |
+| Each second's report counted the sorted files among all | A turn of 13 to 20 ms once a second. That count took 4 ms with 70,000 files | The count is kept |
+| The loop joined and checked each blob that was read | About a fifth of its profile, beside gets of 150 KB | The thread that has read it does so. A second job would cost another wake-up |
+| Sorting scattered small values took up to a third of the clients' traffic | Cleanup wrote 0.13 to 0.21 bytes a byte in eight spells, with 20 million keys. The benchmark overstates the backlog, since a small value's copies are neighbours | While clients write, it keeps to the whole disk in two weeks. Cleanup then wrote at most 0.025 at full size. A backlog now lasts longer, unless writes pause |
+
+Only their sum was timed on a quiet machine, and not by turns with the build before: over HTTP 29 to 41 ms, and for the mixed load 17 to 20.
+
 ## Still open
 
-- **Over HTTP, small values keep the rate with a p99 of 60 to 160 ms**, and a median of 2 to 6. It is not traced. Each run lasts 15 s and opens 1,024 connections as it begins, so its first 150 ms could alone make that p99.
-- **One spell wrote 1.37 bytes for each saved**, and one before these changes 1.14. We take it for sorting: the benchmark's copies of a small value are neighbours, 500 in a row, and its disk has no limit.
+- **The first seconds after a start** have a p99 of 36 to 230 ms. The page cache is empty then, and no turn is long.
+- Over HTTP, each run of puts had one turn of about 50 ms, some 20 s after the start. It is not traced.
+- Puts of 150 KB beside a whole merge have a p99 of about 260 ms. That is 3 GB/s.
 - Hot ranges are split in the first minutes, and their walks took about as much CPU as all lookups. They decode each whole record to learn its size.

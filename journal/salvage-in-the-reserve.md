@@ -76,3 +76,18 @@ No such tuning reaches 10 s, since 7.6 GB must be read. These designs could, and
 | Write the small tables (logs, ranges, segments) in full now and then, and note when. An older table's loss then takes none of their rows, and the running comparison will do | The lost table's age and bounds in the record of the loss, and tables that end where the items do |
 
 A young table has rows of every range. So whatever is done, its loss spares no range a comparison with its leader. A quick start would give back the node's votes, and keep `repair.after` from passing.
+
+## The rebuild on many threads
+
+Neither design was built. The first helps only if the very newest table is gone whole. The second helps only for the two or three tables at an old run's seams. A third, to compare only the rows that the younger runs name, still
+reads nearly every segment's list on a busy node. Every blocking case gains from more threads, and no rule changes.
+
+So the walks are cut where tables begin, and go 64 parts at a time to the disk's 16 threads. They share only the sketch's sums and some counts, so their order changes no result. Segments are settled side by side too. One that has
+a contest only names its losers, and is settled again once they have given up their blobs. One thread still makes every change.
+
+| 20 million keys, with the third newest table lost, on four cores of a busy machine; one run each | Down for | CPU | Peak memory |
+|---|---|---|---|
+| One thread | 94 s | 89 s | 306 MiB |
+| Many | 30 s | 93 s | 372 MiB |
+
+That is 4.6 core-seconds for each million keys. So 100 million would take at least 29 s on 16 cores, and **10 s stays out of reach**. It has not been timed at that size.
