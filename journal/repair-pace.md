@@ -47,3 +47,6 @@ There, a surge beside the repair only showed that the processors were full. One 
   few copies left. In 15 TB neither would count, but that was not measured.
 - The hot folder moved during the repair, but only after 30 s. We did not find which of the waits took that long.
 - Peers ended at 33. All ranges of that run are warm, and only cold ones are gathered.
+
+We tried gathering ranges of up to 1.5 times the mean load too. Placement's model gets back to 32 peers either way, so that was not kept. A second try with processes was void:
+we put 150 of them on one machine, which also lost up to 43% of its cores. So both goals stay missed. The share of a third bounds a repair at 0.8 hours.

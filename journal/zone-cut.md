@@ -35,7 +35,8 @@ We had expected the elections to be the trouble. They were not: 41 to 44 failove
 
 The question is the same, and also what each fix gains. Strain and the cost of returning pages show only where machines differ and cores are stolen.
 
-[Sizing](../docs/sizing.md#12-machines-in-three-zones) has the main figures. These were other machines, and worse: two lost 3 and 4.6 cores, and both were in the zones that stayed.
+At 40,000 saves a second, `ccfe87eb` had a p99 of 79 ms before the cut and 6,100 during it, and 0.4.0 had 139 and 22,000. Edits reached 64,000 to 79,000, against 60,000 to 84,000.
+These were other machines, and worse: two lost 3 and 4.6 cores, and both were in the zones that stayed.
 The others lost up to 1.1. Before the cut no machine resent over 18 packets a second. **Every goal for latency and for edits is missed.**
 
 | Change | What it gained |
@@ -55,3 +56,36 @@ The cluster now keeps the rate through the cut, but single clients fall seconds 
 ## Bytes between zones in release 0.4.0
 
 For each operation of `autosave`, release 0.4.0 sent 31.5 KB between zones for whole saves, and 5.0 KB for edits. [The manual](../docs/placement.md#traffic-between-zones) has the method, and the figures since.
+
+## Spacing, and replicas on strained nodes
+
+Two questions for 12 machines. Which rule spaces their batches? And does the tail fall once hot replicas leave strained nodes? On one machine no rule ever spaced a batch, and its nodes don't differ.
+
+**The spacing** was [a bug](bugs/empty-queue-spaces-batches.md). These machines lost under a core each for most of the time, and never showed it. We found it in the earlier counters, and a unit test shows it.
+So what its fix gains by itself was not measured. Ignoring a believed cap on operations in every other 10 s made no difference that we could see.
+
+**The idle follower** was only worked out, and not reproduced. Its leader's loop was full, and took about 50 ms to hear of a finished job. A follower that is behind gets 4 MiB for each read and send,
+which is two such waits, or 40 MB/s. It took 38. We left the window, since a range that fills a loop now splits.
+
+**Hot replicas now leave a strained node.** We paused one node in each zone that stayed, for 45% of the time, 12 ms at a time on average. One run each, of one build:
+
+| From 10 s into the cut | Replicas stay | They leave |
+|---|---|---|
+| Replicas on the paused nodes | 33 and 37 | None, within a minute of the first pause |
+| Each client's p99, ms | 56, 101, 110, 113, 139, 143, 148 and 2,051 | 59, 63, 71, 71, 71, 79, 98 and 182 |
+| The median client's p50, ms | 18 | 22 |
+
+The 2,051 is no fair comparison: that client lost 1.5 of its four cores, and resent 750 packets a second. Before the cut both had a p99 of 31 to 51 ms, as a majority does without a late follower.
+Only a range whose load comes to its size in five minutes moves. So this won't help a full node whose load is even, nor one that turns late after the zone has gone.
+
+## The release, and its bounds
+
+The last question was whether the release holds the rate for five minutes with a p99 under 50 ms. [It doesn't](../docs/sizing.md#12-machines-in-three-zones), so we did not go to 120 machines.
+Every node wrote 376 to 956 batches a second. A node resent 2 to 48 packets a second, and a client 4 to 146.
+
+| Goal | What bounds it |
+|---|---|
+| A p99 of 50 ms | Stolen cores. In stretches of 10 s it was 23 to 51 ms while no machine lost over 1.2 cores. In stretches of 15 s it was 56 ms or more while one lost 1.7 to 3.9 |
+| The same over a run with a cut | A third of the saves wait about a second for new leaders. With the first load's spreading, that takes much of the hundredth that may be slow |
+| 100 ms during the cut | The same. It was 53 to 77 ms while no machine lost a core, and 65 to 166 while one lost 1.4 to 3.7 |
+| 120,000 edits a second | The loop. At 8,000 edits a second for each node, the one that we looked at ran for 0.78 of the time, and waited 0.12 for a core. That allows about 105,000 in all. Its profile is flat, but for a tenth in `memmove` |
