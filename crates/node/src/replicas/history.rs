@@ -189,6 +189,17 @@ impl Replacement<'_> {
     }
 }
 
+/// What the write of `new` has kept of `old`, if it has kept one version since that.
+pub fn kept_by(old: &Item, new: &Item) -> Option<Item> {
+    let (next, unix_ms) = (new.versioning(), new.modified_unix_ms);
+    let keeps_old = next.is_named && next.most_older == old.versioning().most_older + 1 && old.stamp() < new.stamp();
+    Keeping { keeps_old, keeps_all: false, next, marker: None, unix_ms, erases: None, names_old: false }.kept(
+        old,
+        Some(new),
+        new.stamp(),
+    )
+}
+
 impl Keeping {
     /// What the old item becomes in the entry with this stamp, if it is kept.
     pub fn kept(&self, old: &Item, new: Option<&Item>, stamp: Stamp) -> Option<Item> {

@@ -10,7 +10,7 @@
 //! Invariant: an intact row gives way to an earlier one only if it is *refuted*: a certain receipt shows that its write did
 //! not store it. So every copy's receipts are read before any item. A key that ends up behind any receipt or tombstone is named.
 
-use super::{absences::Absences, receipts, rows::NamedRow, table::Replicas, tombstones};
+use super::{absences::Absences, history, receipts, rows::NamedRow, table::Replicas, tombstones};
 use crate::{
     env::{Env, RECEIPT_BYTES},
     records,
@@ -86,6 +86,7 @@ impl Remains {
             if self.absences.has_ended(store.view(), &key, &item)? {
                 continue;
             }
+            needed.extend(self.keep_replaced(store, &key, &item)?);
             let own = store.view().item(&key)?;
             let theirs = self.guesses.get(&(copy, key.clone())).cloned().unwrap_or_default();
             let is_kept = match &own {
@@ -110,6 +111,24 @@ impl Remains {
             needed.extend(store.view().item(&key)?.iter().flat_map(|record| record.locate_missing(&key)));
         }
         Ok(needed)
+    }
+
+    /// One copy's value may be the next after the other's, and have lost the row that kept that. This makes the row again, and
+    /// returns the blobs that it needs. The true one outranks it.
+    fn keep_replaced(&mut self, store: &mut Store, key: &Key, other: &Item) -> Result<Vec<Located>> {
+        let Some(own) = store.view().item(key)?.filter(|_| !key.is_hidden()) else { return Ok(Vec::new()) };
+        let kept = history::kept_by(&own.item, other).or_else(|| history::kept_by(other, &own.item));
+        let Some(kept) = kept else { return Ok(Vec::new()) };
+        let (hidden, as_of) = (kept.position(key), Some(AsOf::default()));
+        if store.view().item(&hidden)?.is_some() || self.absences.has_ended(store.view(), &hidden, &kept)? {
+            return Ok(Vec::new());
+        }
+        self.stamps.has_kept = true;
+        match kept.version == own.item.version {
+            true => store.share((key, &own), &hidden, None, kept, as_of),
+            false => store.put(&hidden, None, kept, as_of, Place::default()),
+        }
+        Ok(store.view().item(&hidden)?.iter().flat_map(|record| record.locate_missing(&hidden)).collect())
     }
 
     /// Returns whether the copies have to be gone through again.

@@ -2,7 +2,7 @@
 
 use super::{items, load, lose_and_merge_on, receipts::have_the_commit_noted, uncached};
 use crate::{
-    time_to_write, version,
+    members, time_to_write, version,
     versions::{erase, history},
 };
 use oncekv_service::{Request, Response, Setback, Setbacks};
@@ -150,5 +150,23 @@ fn a_value_that_is_current_in_one_copy_and_kept_in_another_is_listed_once_and_na
         let answers = lose_and_merge_on(cluster, merger, [only_the_item(key), only_the_item(key), items(16..24)]);
         assert_eq!(listed(cluster, key), saves);
         assert_eq!(answers, naming(key, Setback::Older));
+    });
+}
+
+/// Only the leader has applied the second put, and it loses the key's history.
+#[test]
+fn a_version_whose_row_is_lost_is_kept_again_from_a_copy_in_which_it_is_current() {
+    with_each_merger(true, |cluster, key, merger| {
+        let [leader, followers @ ..] = members(cluster, key);
+        let first = version(cluster.put(leader, key, 9000));
+        cluster.sleep(secs(40));
+        let second = version(cluster.put(leader, key, 9000));
+        followers.into_iter().for_each(|node| cluster.kill(node));
+        cluster.sleep(secs(40));
+        let (history, row) = (Key::user(key).unwrap().history(), |key: Key| [b"k", key.raw()].concat().into());
+        let mut lost = [items(8..16), items(16..24), items(24..32)];
+        lost[leader] = LostSpan { start: row(history.start), end: row(history.end) };
+        assert_eq!(lose_and_merge_on(cluster, merger, lost), [Response::Done]);
+        assert_eq!(listed(cluster, key), [first, second]);
     });
 }
