@@ -129,7 +129,8 @@ impl Planner<'_> {
     }
 
     fn is_too_hot_for(node: &Node, range: &Range) -> bool {
-        node.strain.sheds() && range.load * HOT_WITHIN_S > range.tally.stored_bytes
+        // One that is named as slow has its own rules.
+        node.strain.sheds() && !node.pace.is_slow() && range.load * HOT_WITHIN_S > range.tally.stored_bytes
     }
 
     fn can_take_on(&self, node: &Node, range: &Range) -> bool {
