@@ -37,9 +37,17 @@ struct Queue {
     due: Due,
     /// Of peers' messages that are not due yet.
     delivered_bytes: u64,
+    /// A few messages of the log lane are worth no turn.
+    puts_off_entries: bool,
     /// The loop sleeps, and must be woken for what is at least this urgent.
     wakes_for: Option<Due>,
     is_closed: bool,
+}
+
+impl Queue {
+    fn urgency_of_delivered(&self, lane: Lane) -> Due {
+        if self.delivered_bytes == 0 || (lane == Lane::Log && self.puts_off_entries) { Due::Never } else { Due::Now }
+    }
 }
 
 /// When an input is worth a turn.
@@ -145,11 +153,41 @@ impl Inbox {
         });
     }
 
-    pub fn announce_delivered(&self) {
-        self.change(|queue| if queue.delivered_bytes > 0 { Due::Now } else { Due::Never });
+    pub fn announce_delivered(&self, lane: Lane) {
+        self.change(|queue| queue.urgency_of_delivered(lane));
+    }
+
+    /// While it does, the loop must come for them by itself.
+    pub fn put_off_entries(&self, puts_off: bool) {
+        self.change(|queue| {
+            queue.puts_off_entries = puts_off;
+            queue.urgency_of_delivered(Lane::Log)
+        });
     }
 
     pub fn set_wants_log(&self, wanted: bool) {
         self.0.wants_log.send_if_modified(|current| std::mem::replace(current, wanted) != wanted);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use oncekv_wire::Op;
+
+    #[tokio::test]
+    async fn only_a_few_entries_are_put_off_and_only_while_the_loop_says_so() {
+        for (lane, bytes, waits) in
+            [(Lane::Log, 9000, true), (Lane::Log, ANNOUNCED_BYTES, false), (Lane::Control, 1, false)]
+        {
+            let inbox = Inbox::default();
+            let is_due = || inbox.0.queue.lock().due == Due::Now;
+            inbox.put_off_entries(true);
+            inbox.deliver(NodeId(1), lane, Message::Call { id: Default::default(), op: Op::Backlogged }, bytes).await;
+            inbox.announce_delivered(lane);
+            assert_eq!(is_due(), !waits, "{bytes} bytes on {lane:?}");
+            inbox.put_off_entries(false);
+            assert!(is_due());
+        }
     }
 }
