@@ -50,6 +50,8 @@ use std::{
 const MAX_IN_FLIGHT: usize = 4;
 /// The least time from one batch to the next, while the first is still under way.
 const OVERLAP_AFTER: Duration = Duration::from_millis(2);
+/// The same once it has ended, for several writers. A batch costs the CPU of several saves: see `journal/rooflines.md`.
+const FOLLOW_AFTER: Duration = Duration::from_micros(700);
 /// What a record takes in memory, roughly.
 const RECORD_BYTES: u64 = 512;
 
@@ -220,7 +222,7 @@ impl Log {
             MAX_IN_FLIGHT.. => return None,
             _ if self.queued_bytes() >= large_bytes => Duration::ZERO,
             0 if self.lone_batches >= 2 => budget.least_spacing(self.started_at),
-            0 => spacing,
+            0 => spacing.max(FOLLOW_AFTER),
             _ => spacing.max(OVERLAP_AFTER),
         };
         Some(self.started_at + spacing)
