@@ -211,7 +211,7 @@ impl Log {
             MAX_IN_FLIGHT.. => return None,
             _ if self.queued_bytes() >= large_bytes => Duration::ZERO,
             0 if self.lone_batches >= 2 => budget.least_spacing(self.started_at),
-            0 => spacing,
+            0 => spacing.max(Duration::from_micros(u64::from({ static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("FLOOR").map_or(0, |it| it.parse().unwrap())); *V }))),
             _ => spacing.max(OVERLAP_AFTER),
         };
         Some(self.started_at + spacing)
