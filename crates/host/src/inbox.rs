@@ -37,9 +37,17 @@ struct Queue {
     due: Due,
     /// Of peers' messages that are not due yet.
     delivered_bytes: u64,
+    /// A few messages of the log lane are worth no turn.
+    puts_off_entries: bool,
     /// The loop sleeps, and must be woken for what is at least this urgent.
     wakes_for: Option<Due>,
     is_closed: bool,
+}
+
+impl Queue {
+    fn urgency_of_delivered(&self, lane: Lane) -> Due {
+        if self.delivered_bytes == 0 || (lane == Lane::Log && self.puts_off_entries) { Due::Never } else { Due::Now }
+    }
 }
 
 /// When an input is worth a turn.
@@ -145,8 +153,16 @@ impl Inbox {
         });
     }
 
-    pub fn announce_delivered(&self) {
-        self.change(|queue| if queue.delivered_bytes > 0 { Due::Now } else { Due::Never });
+    pub fn announce_delivered(&self, lane: Lane) {
+        self.change(|queue| queue.urgency_of_delivered(lane));
+    }
+
+    /// While it does, the loop must come for them by itself.
+    pub fn put_off_entries(&self, puts_off: bool) {
+        self.change(|queue| {
+            queue.puts_off_entries = puts_off;
+            queue.urgency_of_delivered(Lane::Log)
+        });
     }
 
     pub fn set_wants_log(&self, wanted: bool) {

@@ -90,6 +90,11 @@ impl Node {
         self.core.wake_at()
     }
 
+    /// Until then, a few messages of the log lane need no turn of their own: their entries would only wait for the next batch.
+    pub fn log_busy_until(&self) -> Option<oncekv_types::Moment> {
+        self.core.cx().env(|env| env.store.log_busy_until())
+    }
+
     /// While false, the log lane should not be read, so that leaders feel this node's disk.
     pub fn wants_log(&self) -> bool {
         self.core.wants_log()

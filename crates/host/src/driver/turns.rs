@@ -59,7 +59,9 @@ impl Loop {
     ) -> Result<(), DiskError> {
         let (mut inputs, mut tick_at, mut requests_at) = (Vec::new(), Moment::default(), None);
         while !self.stopped {
-            let wake_at = self.node.wake_at().map_or(tick_at, |at| at.min(tick_at));
+            let entries_at = self.node.log_busy_until().filter(|_| 1 == { static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("LAZY").map_or(0, |it| it.parse().unwrap())); *V });
+            self.inbox.put_off_entries(entries_at.is_some());
+            let wake_at = [self.node.wake_at(), entries_at].into_iter().flatten().fold(tick_at, Moment::min);
             let Some(requests) = self.inbox.take(&mut inputs, self.began.instant(wake_at), requests_at) else { break };
             let now = self.began.now();
             if requests > 0 {

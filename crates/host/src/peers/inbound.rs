@@ -151,7 +151,7 @@ impl Receiver<'_> {
         // The node is woken once the lane has run dry, so that what was sent together shares a turn.
         let receive = poll_fn(|context| {
             let polled = receive.as_mut().poll(context);
-            self.inbox.announce_delivered();
+            self.inbox.announce_delivered(self.lane);
             polled
         });
         tokio::select! {

@@ -203,11 +203,20 @@ impl Log {
     }
 
     pub fn next_batch_at(&self, budget: &Budget) -> Option<Moment> {
+        self.free_at(budget).filter(|_| !self.queue.is_empty())
+    }
+
+    /// While it has records that are not synced: the time before which no few others would leave, if that is soon.
+    pub fn busy_until(&self, now: Moment, budget: &Budget) -> Option<Moment> {
+        self.free_at(budget).filter(|&at| self.synced < self.queue.appended() && now < at && at <= now + OVERLAP_AFTER)
+    }
+
+    /// When the next batch may begin.
+    fn free_at(&self, budget: &Budget) -> Option<Moment> {
         let spacing = budget.spacing(self.started_at);
         // A disk that is at a limit has enough to do meanwhile.
         let large_bytes = self.settings.batch_bytes / if budget.thrift().spacing().is_zero() { 4 } else { 1 };
         let spacing = match self.in_flight.len() {
-            _ if self.queue.is_empty() => return None,
             MAX_IN_FLIGHT.. => return None,
             _ if self.queued_bytes() >= large_bytes => Duration::ZERO,
             0 if self.lone_batches >= 2 => budget.least_spacing(self.started_at),

@@ -145,6 +145,11 @@ impl Store {
         self.index.remember(records)
     }
 
+    /// A few entries that are appended before then are synced no sooner for that.
+    pub fn log_busy_until(&self) -> Option<Moment> {
+        self.log.busy_until(self.now, &self.budget)
+    }
+
     /// When to flush again, even if nothing has happened by then.
     pub fn wake_at(&self) -> Option<Moment> {
         [self.log.next_batch_at(&self.budget), self.read_line.due_at(self.now)]
