@@ -138,7 +138,9 @@ fn runtime(command: &Command) -> io::Result<Runtime> {
     let several = cores.min(MAX_WORKERS);
     let workers = match command {
         // Each further thread moves more memory between cores: see `journal/cpu.md`.
-        Command::Serve(options) => options.threads.map_or((cores / 4).clamp(2, 4), usize::from),
+        Command::Serve(options) => options
+            .threads
+            .map_or(std::env::var("X_THREADS").map_or((cores / 4).clamp(2, 4), |it| it.parse().unwrap()), usize::from),
         Command::Cp(options) if options.uploads() => several,
         Command::CheckBackup(_) => several,
         Command::Backup(_) | Command::Restore(_) | Command::Mirror(_) => cores.min(2 * MAX_WORKERS),

@@ -3,6 +3,7 @@
 //! Slow work is asked for as a [`Job`], and its [`Done`] comes back later. Jobs may run side by side and finish in
 //! any order. Only lookups in the index are made in line.
 
+pub use crate::log::Unhashed;
 pub use crate::{
     changes::Changes,
     format::{Scope, stamp_of},
@@ -73,7 +74,7 @@ pub enum Job {
     /// become of those.
     Write(Vec<Run>),
     /// The same, once it has been [hashed](Job::hashed).
-    HashAndWrite(Box<crate::log::Unhashed>),
+    HashAndWrite(Box<Unhashed>),
     /// Answered by [`Done::Read`].
     Read(Vec<Region>),
     /// Makes the file at least this long with all its space reserved, keeping what it holds, and syncs it and its

@@ -11,6 +11,7 @@ mod handles;
 #[cfg(feature = "phantom")]
 pub mod phantom;
 mod requirements;
+mod shares;
 mod stopped;
 mod witness;
 
@@ -32,7 +33,7 @@ use convoy::Convoy;
 use files::Files;
 use oncekv_index::Index;
 use oncekv_storage::disk::{
-    Changes, Disk, DiskError, Done, FileId, FileInfo, Job, JobId, Run, Tables, Usage, Witness, Work,
+    Changes, Disk, DiskError, Done, FileId, FileInfo, Job, JobId, Run, Tables, Unhashed, Usage, Witness, Work,
 };
 use std::{
     fs, io,
@@ -142,7 +143,20 @@ impl RealDisk {
             | Job::Scrub { .. } => &self.chores,
         };
         let disk = self.clone();
-        pool.spawn(move || finished(disk.run(job)));
+        pool.spawn(move || {
+            finished(match job {
+                Job::HashAndWrite(batch) if batch.blob_bytes() >= shares::knob("X_FROM", shares::FROM_BYTES) => {
+                    disk.write_in_shares(batch)
+                }
+                job => disk.run(job),
+            })
+        });
+    }
+
+    fn write_in_shares(self: &Arc<Self>, batch: Box<Unhashed>) -> Done {
+        let (began, disk) = (Instant::now(), self.clone());
+        let all = self.writes.map(shares::divide(batch), move |share| disk.run(share.clone()));
+        all.into_iter().find(|done| matches!(done, Done::Failed(_))).unwrap_or(Done::Written { took: began.elapsed() })
     }
 
     /// Starts the jobs of one turn. Small reads share a thread and a submission.

@@ -17,6 +17,19 @@ pub struct Unhashed {
     pub(super) blobs: Vec<Bytes>,
 }
 
+impl Unhashed {
+    pub fn blob_bytes(&self) -> usize {
+        self.blobs.iter().map(Bytes::len).sum()
+    }
+
+    /// Takes out the runs of all files but the header's. They need not wait for the hash.
+    pub fn take_other_files(&mut self) -> Vec<Run> {
+        let has_header = |run: &&Run| run.parts.iter().any(|(_, part)| part.as_ptr() == self.header.as_ptr());
+        let file = self.runs.iter().find(has_header).expect("the header is written").region.file;
+        self.runs.extract_if(.., |run| run.region.file != file).collect()
+    }
+}
+
 impl Job {
     /// Makes a [`Job::HashAndWrite`] a [`Job::Write`], and leaves any other as it is.
     pub fn hashed(self) -> Self {
