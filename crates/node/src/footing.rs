@@ -140,12 +140,12 @@ impl Footing {
     }
 }
 
-/// Notes on a stopped node's disk that it lacks synced writes, so that each replica starts with a gap. Two such disks then
-/// make no majority. It blocks, and `seed` is random.
+/// Notes on a stopped node's disk that it lacks synced writes, so that each replica starts with a gap, also one that it
+/// gets later. Two such disks then make no majority. It blocks, and `seed` is random.
 pub fn mark_as_old(settings: &Settings, disk: Arc<dyn Disk>, seed: u64) -> oncekv_storage::Result<()> {
     let mut rng = StdRng::seed_from_u64(seed);
     let mut store = Store::open(settings.storage.clone(), disk, Epoch(seed), rng.random(), Moment::default())?;
-    store.note_lost_batches();
+    store.begin_as_another_folder(Epoch(seed));
     store.checkpoint_now()
 }
 

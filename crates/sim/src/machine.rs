@@ -140,6 +140,10 @@ impl Cluster {
         node
     }
 
+    pub fn epoch(&self, node: usize) -> oncekv_types::Epoch {
+        self.machines[node].process.as_ref().expect("it is up").node.epoch()
+    }
+
     pub(crate) fn draw_boot(&mut self) -> BootId {
         BootId(self.dice.within(1..u64::MAX))
     }

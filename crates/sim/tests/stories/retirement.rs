@@ -319,6 +319,21 @@ fn two_retired_disks_in_their_successors_places_make_no_majority_with_a_node_tha
     });
 }
 
+/// A descriptor may name the folder as the one that a replica began on, though the disk was taken out before it had stored
+/// that replica. With an epoch of that folder, the replica would begin empty and have no gap.
+#[test]
+fn a_retired_disk_that_takes_a_new_id_has_the_epochs_of_another_folder() {
+    tell(Shape::default(), |cluster| {
+        let before = cluster.epoch(2);
+        let retired = replace_disk(cluster, 2);
+        cluster.swap_disk(2, Some(retired));
+        cluster.start(2);
+        cluster.sleep(secs(5));
+        cluster.wait_until_healthy();
+        assert!(!cluster.epoch(2).shares_folder_with(before));
+    });
+}
+
 /// A split names each member's folder. Were those the empty ones, both real disks would have gaps in the new range.
 #[test]
 fn a_range_that_was_to_split_during_two_starts_on_bare_mount_points_serves_with_the_real_disks() {

@@ -202,6 +202,13 @@ impl Store {
         self.checkpoints.request();
     }
 
+    /// For a folder that takes a new id. Its later epochs follow this one, so no descriptor takes it for the folder that
+    /// a replica began on. Durable with the next checkpoint, after which the store must be closed.
+    pub fn begin_as_another_folder(&mut self, epoch: Epoch) {
+        self.epoch = epoch;
+        self.note_lost_batches();
+    }
+
     /// A peer has heard this node get further from this epoch than the disk has. The next flush fails.
     pub fn note_gone_back(&mut self) {
         self.has_gone_back = true;

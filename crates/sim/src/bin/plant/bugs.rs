@@ -51,8 +51,8 @@ pub const BUGS: [Bug; 66] = [
         name: "put-passes-over-tombstone",
         edit: (
             "crates/node/src/replicas/write.rs",
-            "let before = before.unwrap_or(",
-            "let before = before.filter(|_| old.is_some()).unwrap_or(",
+            "None => self.take_tombstone(key)?,",
+            "None => self.take_tombstone(key)?.filter(|_| false),",
         ),
     },
     Bug {

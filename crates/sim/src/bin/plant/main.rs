@@ -99,7 +99,7 @@ fn main() -> Result<()> {
     let mut missed = Vec::new();
     for bug in BUGS.iter().filter(|bug| options.bugs.is_empty() || options.bugs.iter().any(|name| name == bug.name)) {
         let caught = hunt(bug, &options)?;
-        println!("{:<36}{}", bug.name, caught.as_deref().unwrap_or("NOT CAUGHT"));
+        println!("{:<40} {}", bug.name, caught.as_deref().unwrap_or("NOT CAUGHT"));
         missed.extend(caught.is_none().then_some(bug.name));
     }
     ensure!(missed.is_empty(), "{} seeds did not catch {missed:?}", options.seeds);
