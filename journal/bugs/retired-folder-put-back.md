@@ -26,6 +26,12 @@ The old id stays barred. A node no longer writes itself off on finding its id in
 | Move its files aside | The disk may have no room for two copies |
 | A new id alone | Two such disks and a node that lags serve a stale value. The second story shows that |
 
+## The first fix forked a range
+
+It kept the folder's line of epochs. In seed 124541, a retired disk lacked a replica that the descriptor said had begun on it. The note of lost writes ends once no replica has a gap,
+so that replica then began empty and with none. A second retired disk counted its answer, and elected a node that lagged. Two committed entries were lost.
+So the folder now begins a new line of epochs too, as an empty one does.
+
 ## Tests
 
 `a_retired_disk_that_is_put_back_in_its_successor_s_place_catches_up`, `two_retired_disks_in_their_successors_places_make_no_majority_with_a_node_that_lags`,
