@@ -127,6 +127,10 @@ Its pace and the spacing of batches worked against each other. The pace allowed 
 | 20 | 60 | Empties nothing | 93 |
 | **20** | **30** | **Each 3 s** | 91 |
 
+**That did not hold on a quiet machine.** There three runs gave 52 to 57%, against 61 to 71 before. So the cause above is at best a part, and tuning on busy cores was a mistake.
+The spacing of batches changed in between too, and the two were not measured apart. The others' median is 7 ms there, and 11 beside an unmarked import that gets 80%.
+So smaller batches may be spending the cap on operations. That is not traced.
+
 ## The first speed
 
 In one seed of 16, two greedy tenants got only 88% of the disks together. The leader had taken its first speed from four ticks, in which its window was still opening: 2.97 MB/s of 4.15.
