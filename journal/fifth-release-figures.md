@@ -1,7 +1,34 @@
 # The fifth release's figures
 
-Every run behind [Performance](../docs/performance.md) for 0.5.0, which has the method and the terms. They are of `b261823b`, beside release 0.4.0. The build also had a
-trial that was switched off. Cells give the runs in their order.
+Every run behind [Performance](../docs/performance.md) for 0.5.0, which has the method and the terms. Cells give the runs in their order.
+
+## At `317bd815`
+
+Runs of 2 s by `bench/compare.py`, under 0.4.0's client, in thousands a second (µs). In the three turns, the VM's cores waited 9, 58 and 28 s for the host's.
+
+| | 0.4.0 | Plain | Guided | Loops' median µs: 0.4.0, plain |
+|---|---|---|---|---|
+| Puts | 53.3 (193), 45.0 (209), 56.8 (179) | 55.7 (174), 57.3 (170), 58.4 (170) | 64.7 (155), 63.0 (156), 73.1 (143) | 46, 43 |
+| Keyed | 33.0 (224), 33.9 (222), 33.4 (225) | 42.9 (217), 44.2 (213), 44.8 (208) | | 72, 57 |
+| Gets | 103 (115), 89 (114), 112 (105) | 124 (97), 73 (111), 116 (96) | 115 (90), 81 (92), 131 (82) | 22, 16 |
+| Autosaves | 36.4 (403), 24.7 (454), 46.5 (342) | 37.4 (398), 31.4 (385), 37.8 (376) | 40.9 (367), 41.1 (356), 45.0 (331) | 64, 71 |
+| Edits | 40.6 (248), 39.9 (249), 50.1 (240) | 45.9 (246), 45.7 (242), 45.8 (247) | 51.1 (222), 49.9 (224), 59.4 (197) | 52, 61 |
+| 150 KB | 10.2 (1,192), 11.3 (1,087), 7.8 (1,510) | 12.7 (1,224), 11.5 (1,416), 8.5 (1,496) | | 196, 175 |
+| 1 MB | 1.53 (5,546), 1.46 (7,382), 1.40 (6,078) | 2.15 (6,180), 1.86 (7,748), 1.80 (7,615) | | 955, 606 |
+| 18,000 puts | (342), (380), (333) | (325), (357), (336) | | 91, 97 |
+| 36,000 gets | (152), (182), (157) | (154), (190), (166) | | 32, 38 |
+| 12,000 autosaves | (570), (630), (656) | (614), (708), (638) | | 121, 146 |
+| 15,000 edits | (375), (476), (384) | (446), (473), (446) | | 94, 122 |
+
+| The plain build, under its own client | Puts | Gets |
+|---|---|---|
+| HTTP | 59.3 (171), 44.0 (216), 63.7 (176) | 146 (87), 139 (89), 136 (91) |
+| TLS, with a revocable key | 41.0 (282), 46.7 (267), 49.1 (241) | 93 (127), 68 (170), 98 (123) |
+| S3 | 37.2 (331), 31.4 (360), 38.8 (319) | 104 (133), 82 (161), 99 (138) |
+
+Autosaves through S3 ran at 26.3, 14.3 and 29.8 thousand a second. Gets with a revocable key are slower than they were below with the admin's, which we have not traced.
+
+The sections that follow are of an earlier commit, `b261823b`. That build also had a trial that was switched off.
 
 ## Folders in memory
 

@@ -55,7 +55,7 @@ that a request's memory comes back from the loop's core anyway, and that an idle
 
 ## S3 and TLS
 
-The goal was three quarters of the plain rate. [TLS and S3's gets meet it, and S3's puts reach 0.67](fifth-release-figures.md). Hashes don't forbid more: MD5 takes
+The goal was three quarters of the plain rate. [Puts with TLS meet it. Their gets reach 0.67, S3's gets 0.72, and S3's puts 0.63](fifth-release-figures.md). Hashes don't forbid more: MD5 takes
 3 to 4% of the nodes' CPU at 8 KiB, and SHA-256 under 2%. The loop is the limit. It takes 76 µs for such a put where a plain one takes 47, so each node's is over 90% busy.
 An SDK's put leaves a receipt, and two in three are forwarded.
 **A [brief key](brief-keys.md) for an SDK's first attempt was not built.** A resend must name its first attempt's time, and come within the 5 s or so for which a busy node remembers it.
