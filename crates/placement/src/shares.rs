@@ -68,12 +68,13 @@ pub fn refresh(atlas: &mut Atlas, now: Moment, elapsed: Duration, settings: &Set
     outlook
 }
 
-/// Each node's `size`. But a slow node's share is no more than it `holds`, so that the others share out the rest.
+/// Each node's `size`. But a slow or strained node's share is no more than it `holds`, so that the others share out the rest.
 fn weights(nodes: &[&mut Node], size: fn(&Node) -> f64, holds: fn(&Node) -> u64) -> Vec<f64> {
-    let others = || nodes.iter().filter(|node| !node.pace.is_resting());
+    let is_spared = |node: &Node| node.pace.is_resting() || node.strain.is_spared();
+    let others = || nodes.iter().filter(|node| !is_spared(node));
     let held = others().map(|node| holds(node)).sum::<u64>().max(1) as f64;
     let size_per_held = others().map(|node| size(node)).sum::<f64>().max(1.0) / held;
-    let weight = |node: &Node| match node.pace.is_resting() {
+    let weight = |node: &Node| match is_spared(node) {
         true => size(node).min(holds(node).max(1) as f64 * size_per_held),
         false => size(node),
     };

@@ -23,6 +23,10 @@ const OVERLOAD_TOLERANCES: f64 = 5.0;
 /// A node whose disk is behind holds up clients, so less excess is put up with.
 const BACKLOGGED_ALARM: f64 = 3.0;
 const STUCK_PAUSE: Duration = Duration::from_secs(2);
+/// Strain passes, so only a range whose load comes to its size in this time is worth moving for it.
+const HOT_WITHIN_S: u64 = 300;
+/// For a strained node, another takes on up to this many times the mean load.
+const MOST_TAKEN_ON: f64 = 1.6;
 
 pub struct Candidate {
     range: RangeId,
@@ -124,6 +128,14 @@ impl Planner<'_> {
             && node.shedding.bytes < node.metrics.disk.capacity_bytes / 32
     }
 
+    fn is_too_hot_for(node: &Node, range: &Range) -> bool {
+        node.strain.sheds() && range.load * HOT_WITHIN_S > range.tally.stored_bytes
+    }
+
+    fn can_take_on(&self, node: &Node, range: &Range) -> bool {
+        node.strain.is_at_ease() && (node.holds.load + range.load) as f64 <= MOST_TAKEN_ON * self.mean_load() as f64
+    }
+
     /// The replicas of a range that might be better off elsewhere, judged against the emptiest and idlest nodes.
     pub(super) fn candidates(&self, range: &Range) -> impl Iterator<Item = Candidate> {
         let settled = self.now - range.resized >= self.settings.load_settles_after;
@@ -144,7 +156,7 @@ impl Planner<'_> {
                 bytes: least_bytes / self.bytes_tolerance(node),
                 load: least_load / self.load_tolerance(node),
             };
-            let promise = if self.must_shed(node, range) {
+            let promise = if self.must_shed(node, range) || Self::is_too_hot_for(node, range) {
                 f64::INFINITY
             } else if Self::is_lopsided(self.excess(node), best, range) {
                 let gain = self.relief(node, range) - self.slope(node, range, 1.0, least_bytes, least_load);
@@ -163,7 +175,9 @@ impl Planner<'_> {
         let clashes = |node: &Node| zone_clashes(&stayers, node);
         let shunned = range.left.filter(|&(_, when)| self.now - when < self.settings.move_rest).map(|(slot, _)| slot);
         self.best_target(range, Some(from), self.haste(from), |slot, node| {
-            let helps = || Self::is_lopsided(excess, self.excess(node), range) && self.strain(node, range) < relief;
+            let evens = || Self::is_lopsided(excess, self.excess(node), range) && self.strain(node, range) < relief;
+            let eases = || Self::is_too_hot_for(source, range) && self.can_take_on(node, range);
+            let helps = || !node.strain.is_spared() && (eases() || evens());
             clashes(node) <= clashes(source) && Some(slot) != shunned && (sheds || helps())
         })
     }

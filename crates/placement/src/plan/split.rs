@@ -48,7 +48,7 @@ impl Planner<'_> {
     }
 
     /// Of a node's replicas.
-    fn mean_load(&self) -> u64 {
+    pub(super) fn mean_load(&self) -> u64 {
         self.atlas.nodes.total.load * REPLICAS as u64 / self.outlook.nodes.max(1) as u64
     }
 

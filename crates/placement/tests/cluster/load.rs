@@ -96,6 +96,37 @@ fn a_weaker_node_leads_only_what_it_can_and_its_share_again_once_it_is_as_strong
     assert!(run_with(&mut cluster, 100, 90) >= 30, "{}", cluster.summary());
 }
 
+/// Runs with n1's pings late by so much, whatever it leads. Returns the load of its replicas, as a part of the mean.
+fn share_of_a_late_node(cluster: &mut Cluster, late_ms: u64, seconds: u64) -> f64 {
+    for node in cluster.nodes.values_mut() {
+        (node.leads_with_ease, node.late_ms) = (Some(1000), if node.info.name == "n1" { late_ms } else { 0 });
+    }
+    cluster.run(seconds);
+    let mean = cluster.nodes.values().map(|node| node.load).sum::<f64>() / cluster.nodes.len() as f64;
+    cluster.nodes[&oncekv_types::NodeId::of("n1")].load / mean
+}
+
+#[test]
+fn hot_replicas_leave_a_node_that_stays_late_and_return_once_it_is_prompt() {
+    let mut cluster = Layout { zones: 3, ..Layout::new(12, 120) }.build();
+    cluster.traffic = Some(Traffic::uniform(100 * MIB));
+    assert!(share_of_a_late_node(&mut cluster, 0, 60) > 0.9);
+    assert!(share_of_a_late_node(&mut cluster, 20, 3) > 0.9, "a moment's delay has moved data");
+    assert!(share_of_a_late_node(&mut cluster, 20, 60) < 0.1, "{}", cluster.summary());
+    share_of_a_late_node(&mut cluster, 20, 60);
+    cluster.costs = Costs::default();
+    assert!(share_of_a_late_node(&mut cluster, 20, 120) < 0.1 && cluster.costs.moves == 0, "{}", cluster.summary());
+    assert!(cluster.is_protected(3));
+    assert!(share_of_a_late_node(&mut cluster, 0, 240) > 0.85, "{}", cluster.summary());
+}
+
+#[test]
+fn ranges_that_are_large_for_their_load_stay_on_a_late_node() {
+    let mut cluster = Layout { zones: 3, ..Layout::new(12, 480) }.build();
+    cluster.traffic = Some(Traffic::uniform(MIB));
+    assert!(share_of_a_late_node(&mut cluster, 20, 120) > 0.8, "{}", cluster.summary());
+}
+
 #[test]
 fn a_move_that_does_not_end_keeps_no_busy_range_from_splitting() {
     let mut cluster = Layout { copy_bytes_per_s: 10, range_bytes: MIB, ..Layout::new(9, 12) }.build();

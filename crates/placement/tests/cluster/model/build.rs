@@ -129,6 +129,7 @@ impl Cluster {
                 missing_values: 0,
                 overwritten_percent: 0,
                 leads_with_ease: None,
+                late_ms: 0,
                 led: BTreeSet::new(),
                 next_report: self.now + STEP * self.rng.random_range(0..10),
                 info,

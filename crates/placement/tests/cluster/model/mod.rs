@@ -46,6 +46,8 @@ pub struct Node {
     pub overwritten_percent: u64,
     /// Its pings take a millisecond more for each range that it leads beyond this many. `None` if it times none.
     pub leads_with_ease: Option<usize>,
+    /// They take this much more in any case.
+    pub late_ms: u64,
     reporter: Reporter,
     led: BTreeSet<RangeId>,
     next_report: Moment,
@@ -211,7 +213,8 @@ impl Cluster {
             full: node.bytes > node.capacity_bytes / 20 * 19,
             ..DiskMetrics::default()
         };
-        let round_trip_us = node.leads_with_ease.map(|most| 1000 * (1 + node.led.len().saturating_sub(most)) as u64);
+        let round_trip_us =
+            node.leads_with_ease.map(|most| 1000 * (1 + node.late_ms + node.led.len().saturating_sub(most) as u64));
         node.reporter.report(NodeMetrics {
             delays: round_trip_us.map(|round_trip_us| Delays { round_trip_us, sync_us: 0, least_sync_us: 0 }),
             ready: true,
