@@ -197,10 +197,14 @@ def judge_pace(seen: list[tuple[float, Figures]], zone: str) -> Figures:
         nodes = [node["metrics"] for node in status["nodes"] if node["zone"] == zone]
         return sum(it["catch_up_bytes_total"] for it in nodes), sum(it["disk"]["saved_bytes_total"] for it in nodes)
 
-    copied, saved = (last - first for first, last in zip(total(seen[0][1]), total(seen[-1][1]), strict=True))
-    per_saved_byte = copied / saved
+    def pace(looks: list[tuple[float, Figures]]) -> float:
+        copied, saved = (last - first for first, last in zip(total(looks[0][1]), total(looks[-1][1]), strict=True))
+        return copied / saved
+
+    per_saved_byte, quarters = pace(seen), pairwise(sorted({at * (len(seen) - 1) // 4 for at in range(5)}))
     return {
         "copied_per_saved_byte": round(per_saved_byte, 3),
+        "the_same_by_quarter": [round(pace(seen[first : last + 1]), 3) for first, last in quarters],
         "full_size_hours": round(FULL_SIZE_HOURS_AT_CLIENTS_PACE / per_saved_byte, 2),
     } | judge_estimates(seen)
 

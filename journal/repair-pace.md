@@ -47,3 +47,6 @@ There, a surge beside the repair only showed that the processors were full. One 
   few copies left. In 15 TB neither would count, but that was not measured.
 - The hot folder moved during the repair, but only after 30 s. We did not find which of the waits took that long.
 - Peers ended at 33. All ranges of that run are warm, and only cold ones are gathered.
+
+Two questions are left for such a machine. Is the pace short throughout, or only in the repair's first and last seconds? And do peers fall to 32 if ranges of the mean load are gathered too?
+Placement's model can't say: it gets back to 32 either way.

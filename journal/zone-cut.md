@@ -55,3 +55,8 @@ The cluster now keeps the rate through the cut, but single clients fall seconds 
 ## Bytes between zones in release 0.4.0
 
 For each operation of `autosave`, release 0.4.0 sent 31.5 KB between zones for whole saves, and 5.0 KB for edits. [The manual](../docs/placement.md#traffic-between-zones) has the method, and the figures since.
+
+## Spacing, and replicas on strained nodes
+
+Two questions for the same 12 machines. Which rule spaces their batches, and what does that cost? And does the tail fall once hot replicas leave strained nodes?
+On one machine no rule ever spaced a batch: not with six nodes on four busy cores, nor with one paused for 25 ms again and again. Nor do its nodes differ.

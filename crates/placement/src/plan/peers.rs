@@ -25,13 +25,19 @@ impl Planner<'_> {
         keeps(one, other) && keeps(other, one)
     }
 
+    /// A busier range would soon be moved for its load. Where ranges are few, none is cold.
+    fn is_light(&self, range: &Range) -> bool {
+        let total = self.atlas.nodes.total;
+        self.is_cold(range) || range.load * total.count <= total.load * 3 / 2
+    }
+
     /// The range's replicas that are in a pair which is not kept.
     pub(super) fn strays(&self, range: &Range) -> impl Iterator<Item = (RangeId, Slot)> {
         let homes = &range.footprint.homes;
         let follows_repair = self.agenda.precedence.has_repaired() || self.outlook.has_dead_node;
         let is_crowded = follows_repair && homes.iter().any(|&slot| self.node(slot).peers.len() > self.settings.peers);
         let may_move = is_crowded
-            && self.is_cold(range)
+            && self.is_light(range)
             && range.pairing(self.now).is_none()
             && self.agenda.precedence.allows_balance(self.now);
         let is_stray = move |slot: Slot| homes.iter().any(|&other| other != slot && !self.is_kept(slot, other));
