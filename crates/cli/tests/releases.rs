@@ -15,6 +15,30 @@ fn bench(seed: u64) -> Bench {
     Bench { binary, folder: env!("CARGO_TARGET_TMPDIR").into(), seed, ..Bench::default() }
 }
 
+fn soak_beside(earlier: &str) -> Result<()> {
+    let bench = Bench { beside: Some(release(earlier)), ..bench(1) };
+    let (time, pace) = (Duration::from_secs(30), Pace { clients: 12, rest_ms: 10 });
+    Soak { nodes: 5, time, pace, faults: Fault::possible(&bench) }.run(&bench)
+}
+
+#[test]
+#[ignore = "run by `cargo xtask releases`"]
+fn an_upgrade_from_0_5_0_node_by_node_fails_no_request() -> Result<()> {
+    bench(1).upgrade(&release("0.5.0"), false)
+}
+
+#[test]
+#[ignore = "run by `cargo xtask releases`"]
+fn an_upgrade_from_0_5_0_zone_by_zone_fails_no_request() -> Result<()> {
+    bench(1).upgrade(&release("0.5.0"), true)
+}
+
+#[test]
+#[ignore = "run by `cargo xtask releases`"]
+fn nodes_that_take_turns_in_0_5_0_and_this_release_survive_every_fault() -> Result<()> {
+    soak_beside("0.5.0")
+}
+
 #[test]
 #[ignore = "run by `cargo xtask releases`"]
 fn an_upgrade_from_0_4_0_node_by_node_fails_no_request() -> Result<()> {
@@ -30,9 +54,7 @@ fn an_upgrade_from_0_4_0_zone_by_zone_fails_no_request() -> Result<()> {
 #[test]
 #[ignore = "run by `cargo xtask releases`"]
 fn nodes_that_take_turns_in_0_4_0_and_this_release_survive_every_fault() -> Result<()> {
-    let bench = Bench { beside: Some(release("0.4.0")), ..bench(1) };
-    let (time, pace) = (Duration::from_secs(30), Pace { clients: 12, rest_ms: 10 });
-    Soak { nodes: 5, time, pace, faults: Fault::possible(&bench) }.run(&bench)
+    soak_beside("0.4.0")
 }
 
 /// The index is left as a kill during a salvage leaves it: items are gone, and their loss is marked as seen.

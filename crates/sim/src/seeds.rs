@@ -76,6 +76,8 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
         if has_front_ends(seed) {
             if dice.chance(25) {
                 shape.settings.release.newest_format = oncekv_types::Format::OLDEST;
+            } else if seed.is_multiple_of(3) {
+                shape.settings.release.newest_format = oncekv_types::Format::FIFTH;
             }
             // The front ends count on a receipt's whole life.
             shape.settings.receipt_life = Shape::default().settings.receipt_life;

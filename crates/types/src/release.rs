@@ -19,7 +19,8 @@ impl Format {
     pub const OLDEST: Self = Self::FOURTH;
     pub const FOURTH: Self = Self(4);
     pub const FIFTH: Self = Self(5);
-    pub const NEWEST: Self = if cfg!(feature = "next-format") { Self(6) } else { Self::FIFTH };
+    pub const SIXTH: Self = Self(6);
+    pub const NEWEST: Self = if cfg!(feature = "next-format") { Self(7) } else { Self::SIXTH };
 }
 
 impl fmt::Display for Format {
