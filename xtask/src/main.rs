@@ -3,11 +3,17 @@
 //! `cargo xtask upgrade` runs only the last part: an upgrade from this code to a made-up next release.
 //! `cargo xtask releases` upgrades from real releases to this code. It needs `git` with the whole history, and `tar`.
 
+mod time_limit;
+
 use std::{
     env, fs,
     path::Path,
     process::{Command, ExitCode},
+    time::Duration,
 };
+
+/// For one test, with room for a machine of two cores.
+const TEST_TIME: Duration = Duration::from_secs(20 * 60);
 
 const CHECK: [&str; 4] = [
     "fmt --all --check",
@@ -21,8 +27,8 @@ const CHECK: [&str; 4] = [
 const QUICK: [&str; 4] = [
     CHECK[0],
     CHECK[1],
-    "test --workspace --locked --no-fail-fast --quiet --lib --test golden --test compatibility --test protocol --test store --test keys",
-    "test --workspace --locked --quiet --test seeds replay",
+    "test --workspace --locked --no-fail-fast --lib --test golden --test compatibility --test protocol --test store --test keys",
+    "test --workspace --locked --test seeds replay",
 ];
 
 /// This release is installed apart, since the next is built under the same name. `--workspace` keeps the libraries'
@@ -41,12 +47,19 @@ const RELEASES: [(&str, &str); 4] = [
 ];
 
 fn main() -> ExitCode {
+    let (arguments, callers_folder) = (Vec::from_iter(env::args().skip(1)), env::current_dir().expect("it is there"));
     env::set_current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("..")).expect("the workspace is there");
-    let outcome = match Vec::from_iter(env::args().skip(1)).join(" ").as_str() {
-        "check" => CHECK.into_iter().chain(UPGRADE).try_for_each(cargo),
-        "quick" => QUICK.into_iter().try_for_each(cargo),
-        "upgrade" => UPGRADE.into_iter().try_for_each(cargo),
-        "releases" => releases(),
+    let outcome = match Vec::from_iter(arguments.iter().map(String::as_str))[..] {
+        ["check"] => CHECK.into_iter().chain(UPGRADE).try_for_each(cargo),
+        ["quick"] => QUICK.into_iter().try_for_each(cargo),
+        ["upgrade"] => UPGRADE.into_iter().try_for_each(cargo),
+        ["releases"] => releases(),
+        // How Cargo starts each test program for us.
+        ["run-tests", program, ref rest @ ..] => {
+            let mut program = Command::new(program);
+            program.args(rest).current_dir(callers_folder);
+            time_limit::run(program, TEST_TIME)
+        }
         _ => {
             eprintln!("usage: cargo xtask check | quick | upgrade | releases");
             return ExitCode::from(2);
@@ -73,8 +86,8 @@ fn install_release(name: &str, commit: &str) -> Result<(), String> {
         return Ok(());
     }
     fs::create_dir_all(&root).map_err(|error| format!("making {root}: {error}"))?;
-    run("git", &format!("archive --prefix source/ --output {root}/source.tar {commit}"))?;
-    run("tar", &format!("--extract --file {root}/source.tar --directory {root}"))?;
+    run(Command::new("git"), &format!("archive --prefix source/ --output {root}/source.tar {commit}"))?;
+    run(Command::new("tar"), &format!("--extract --file {root}/source.tar --directory {root}"))?;
     cargo(&format!(
         "install --path {root}/source/crates/cli --root {root} --target-dir target --debug --locked --quiet"
     ))?;
@@ -82,12 +95,14 @@ fn install_release(name: &str, commit: &str) -> Result<(), String> {
 }
 
 fn cargo(arguments: &str) -> Result<(), String> {
-    run(env!("CARGO"), arguments)
+    let (mut cargo, own) = (Command::new(env!("CARGO")), env::current_exe().expect("this program has a path"));
+    cargo.args(["--config", &format!("target.'cfg(all())'.runner = [{own:?}, 'run-tests']")]);
+    run(cargo, arguments)
 }
 
-fn run(program: &str, arguments: &str) -> Result<(), String> {
+fn run(mut command: Command, arguments: &str) -> Result<(), String> {
+    let program = command.get_program().display().to_string();
     eprintln!("==> {program} {arguments}");
-    let mut command = Command::new(program);
     // `cargo run` sets these for us, and `ring` is built again whenever they change, as between this and a plain `cargo test`.
     for (name, _) in env::vars_os() {
         if name.to_str().is_some_and(|it| it.starts_with("CARGO_PKG_") || it.starts_with("CARGO_MANIFEST_")) {

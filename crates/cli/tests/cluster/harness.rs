@@ -81,6 +81,8 @@ impl Ran {
 pub struct Cluster {
     folder: TempDir,
     pub port: u16,
+    /// Where commands go first: the first node's, or that of a proxy before it.
+    pub endpoint_port: u16,
     pub scheme: &'static str,
     pub binary: PathBuf,
     dev: Option<Child>,
@@ -95,7 +97,8 @@ impl Cluster {
         let claim = |port| Some((port, TcpListener::bind(("127.0.0.1", port + PORTS - 1)).ok()?));
         let (port, _claim) = firsts.find_map(claim).unwrap();
         let folder = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-        Self { folder, port, scheme: "http", binary: env!("CARGO_BIN_EXE_oncekv").into(), dev: None, _claim }
+        let binary = env!("CARGO_BIN_EXE_oncekv").into();
+        Self { folder, port, endpoint_port: port, scheme: "http", binary, dev: None, _claim }
     }
 
     pub fn start(arguments: &str) -> Self {
@@ -162,11 +165,15 @@ impl Cluster {
         fs::write(self.path(name), bytes).unwrap();
     }
 
+    pub fn endpoint(&self) -> String {
+        format!("{}://127.0.0.1:{}", self.scheme, self.endpoint_port)
+    }
+
     /// The words of `line` are the arguments, and `''` is an empty one.
     pub fn command(&self, line: &str) -> Command {
         let mut command = Command::new(&self.binary);
         command.args(line.split_whitespace().map(|word| word.trim_matches('\''))).current_dir(&self.folder).env_clear();
-        command.env("ONCEKV_ENDPOINT", format!("{}://127.0.0.1:{}", self.scheme, self.port));
+        command.env("ONCEKV_ENDPOINT", self.endpoint());
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         command
     }

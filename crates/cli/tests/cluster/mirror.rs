@@ -24,7 +24,7 @@ fn sites() -> [Cluster; 2] {
 }
 
 fn line(to: &Cluster, options: &str) -> String {
-    format!("mirror '' --to http://127.0.0.1:{} --json {options}", to.port)
+    format!("mirror '' --to {} --json {options}", to.endpoint())
 }
 
 fn mirror(from: &Cluster, to: &Cluster, options: &str) -> Ran {
@@ -461,7 +461,7 @@ fn a_key_that_is_deleted_between_its_listing_and_its_read_is_deleted_in_that_sam
         Verdict::Pass
     });
     mirror(&source, &target, "--once").text();
-    assert_eq!(told.recv().unwrap(), 404);
+    assert_eq!(told.try_recv(), Ok(404));
 }
 
 fn fill_several_ranges(source: &Cluster) {

@@ -30,13 +30,14 @@ impl Relay {
         Self::serve(TcpListener::bind("127.0.0.1:0").unwrap(), port)
     }
 
-    /// A cluster of one node, whose routes lead to the relay.
+    /// A cluster of one node, whose routes lead to the relay. So does its endpoint, which gets a request whose route is not yet known.
     pub fn with_cluster() -> (Self, Cluster) {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let (address, mut cluster) = (listener.local_addr().unwrap(), Cluster::start("--nodes 1"));
         let relay = Self::serve(listener, cluster.port);
         cluster.stop();
         cluster.try_start(&format!("--nodes 1 --set http.advertise={address}")).unwrap();
+        cluster.endpoint_port = address.port();
         (relay, cluster)
     }
 
