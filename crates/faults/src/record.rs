@@ -1,12 +1,12 @@
 //! Everything that clients sent and got, on one clock, and the verdict on it.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use oncekv_history::{Action, Batch, BatchOutcome, Operation, Span};
 use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
     fmt::Display,
-    fs::File,
+    fs::{self, File},
     io::{BufWriter, Write},
     ops::Range,
     path::Path,
@@ -29,6 +29,8 @@ struct State {
     late: Vec<(usize, Range<u64>, String)>,
     frozen: Vec<(usize, Range<u64>)>,
     clock_wrong_until_us: BTreeMap<usize, u64>,
+    /// When every node was first seen to be in format 5 or later.
+    format_4_ended_us: Option<u64>,
 }
 
 /// Counts since the start.
@@ -142,8 +144,19 @@ impl Record {
         self.state.lock().clock_wrong_until_us.insert(node, until_us);
     }
 
-    pub fn clock_was_wrong(&self, node: usize, since_us: u64) -> bool {
-        self.state.lock().clock_wrong_until_us.get(&node).is_some_and(|&until_us| since_us < until_us)
+    /// The nodes whose clocks have been wrong since then.
+    pub fn wrong_clocks(&self, since_us: u64) -> Vec<usize> {
+        let state = self.state.lock();
+        state.clock_wrong_until_us.iter().filter(|&(_, &until_us)| since_us < until_us).map(|(&node, _)| node).collect()
+    }
+
+    pub fn note_end_of_format_4(&self) {
+        self.state.lock().format_4_ended_us.get_or_insert(self.now_us());
+    }
+
+    /// Whether a request that was sent then may have met a node in format 4.
+    pub fn may_meet_format_4(&self, sent_us: u64) -> bool {
+        self.state.lock().format_4_ended_us.is_none_or(|ended_us| sent_us < ended_us)
     }
 
     /// Notes an answer that is wrong whatever else happened.
@@ -159,9 +172,7 @@ impl Record {
     pub fn check(&self) -> Result<()> {
         let state = self.state.lock();
         oncekv_history::check(&state.operations)?;
-        if let Some(first) = state.wrong.first() {
-            bail!("{} wrong answers; the first: {first}", state.wrong.len());
-        }
+        ensure!(state.wrong.is_empty(), "{} wrong answers:\n{}", state.wrong.len(), state.wrong.join("\n"));
         if let Some((node, during, request)) = state.late.first() {
             let (count, node) = (state.late.len(), node + 1);
             bail!("{count} answers took over {ANSWER_BOUND:?}; the first: {request} to n{node}, during {during:?} us");
@@ -184,12 +195,25 @@ impl Record {
         });
     }
 
-    /// One JSON line for each operation.
+    /// One JSON line for each operation. The answers that are wrong in themselves go beside it, into a file that ends in `.wrong`.
     pub fn save(&self, path: &Path) -> Result<()> {
-        let mut file = BufWriter::new(File::create(path)?);
-        for operation in &self.state.lock().operations {
+        let (state, mut file) = (self.state.lock(), BufWriter::new(File::create(path)?));
+        fs::write(path.with_extension("wrong"), state.wrong.join("\n"))?;
+        for operation in &state.operations {
             writeln!(file, "{}", serde_json::to_string(operation)?)?;
         }
         Ok(file.flush()?)
+    }
+}
+
+#[test]
+fn every_wrong_answer_is_told_and_saved() {
+    let (record, folder) = (Record::new(), tempfile::tempdir().unwrap());
+    ["one", "another"].into_iter().for_each(|answer| record.wrong(answer));
+    record.save(&folder.path().join("record.jsonl")).unwrap();
+    for text in
+        [record.check().unwrap_err().to_string(), fs::read_to_string(folder.path().join("record.wrong")).unwrap()]
+    {
+        assert!(text.contains("us, one\n") && text.ends_with("us, another"), "{text}");
     }
 }

@@ -108,7 +108,11 @@ impl Trial {
 
     /// Waits until the cluster is healthy.
     pub fn settle(&mut self) -> Result<ClusterStatus> {
-        self.until(Client::healthy)
+        let status = self.until(Client::healthy)?;
+        if status.nodes.iter().all(|node| node.metrics.formats.active >= oncekv_types::Format::FIFTH) {
+            self.client.record.note_end_of_format_4();
+        }
+        Ok(status)
     }
 
     /// Waits until damage has been found and repaired.

@@ -31,7 +31,9 @@ impl Reader {
             first.during.end = client.record.now_us();
         }
         // In an upgrade, some nodes hear of format 5 later than others.
-        let Some(reply) = client.accepted(&first, &[200, 409, 410]).filter(|reply| reply.status != 409) else { return };
+        let allowed =
+            if client.record.may_meet_format_4(first.during.start) { &[200, 409, 410][..] } else { &[200, 410] };
+        let Some(reply) = client.accepted(&first, allowed).filter(|reply| reply.status != 409) else { return };
         self.point.take_if(|_| reply.status == 410);
         let mut lines = Lines::default();
         let mut end = client.read_page(&first, self.values, &mut lines);

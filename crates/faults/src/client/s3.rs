@@ -26,11 +26,13 @@ impl Client {
         Bucket::new(url, UrlStyle::Path, BUCKET, "us-east-1").expect("the URL names a host")
     }
 
-    /// A node whose clock is wrong may refuse a signature as too old or too new.
+    /// A node may refuse a signature as too old or too new if its own clock is wrong, or if half of all clocks are.
     pub(super) fn s3_send(&self, request: Builder, body: &[u8]) -> Exchange {
         let mut sent = self.send(request, body);
-        let refused = sent.reply.as_ref().is_ok_and(|reply| reply.status == 403);
-        if refused && self.record.clock_was_wrong(self.node, sent.during.start) {
+        let is_for_age = |text: &str| text.contains("RequestTimeTooSkewed") || text.contains("Request has expired");
+        let refused = sent.reply.as_ref().is_ok_and(|reply| reply.status == 403 && is_for_age(&reply.text()));
+        let wrong = self.record.wrong_clocks(sent.during.start);
+        if refused && (wrong.contains(&self.node) || 2 * wrong.len() >= self.nodes()) {
             sent.reply = Err(Silence::NeverTaken);
         }
         sent
