@@ -16,7 +16,7 @@ use std::path::PathBuf;
 pub struct Chain(Vec<Backup>);
 
 /// One archive of one backup.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Place {
     pub backup: usize,
     archive: usize,
@@ -133,7 +133,7 @@ impl Chain {
             // Only in parts is the listing in a file of its own, which reading the archive doesn't check.
             return backup.is_in_parts().then(|| backup.lines(place.archive, span.clone())).transpose().map(drop);
         }
-        let own = backup.lines(place.archive, span.clone())?;
+        let own = self.own_lines(place)?;
         let lines = match backup.listed(place.archive) {
             // A key from before is deleted, unless it has a line of its own.
             Listed::AllButDeletes => {
@@ -152,27 +152,22 @@ impl Chain {
         Ok(())
     }
 
-    /// Tells, for keys in order, whether the archive lists the key's last value. `None` if it holds all that it lists.
-    pub fn lists_last_value(&self, place: Place) -> Result<Option<impl FnMut(&str) -> Result<bool>>> {
-        let backup = &self.0[place.backup];
-        if backup.is_full() || !backup.lists_versions() {
-            return Ok(None);
-        }
-        let (mut own, mut last) =
-            (Walk::new(backup.lines(place.archive, self.span(place).clone())?)?, self.walk_from(place)?);
-        Ok(Some(move |key: &str| {
-            let listed = own.version_of(key)?;
-            Ok(listed.is_some() && listed == last.version_of(key)?)
-        }))
+    pub fn own_lines(&self, place: Place) -> Result<Lines<'_>> {
+        self.0[place.backup].lines(place.archive, self.span(place).clone())
+    }
+
+    /// What the archive and the later backups say of the keys of its span.
+    pub fn lines_from(&self, place: Place) -> Lines<'_> {
+        listing(&self.0[place.backup..], self.span(place))
     }
 
     pub fn span(&self, place: Place) -> &Span {
         &self.0[place.backup].spans[place.archive]
     }
 
-    /// Only ranges that have never kept a version are listed as changes.
-    pub fn lists_last_histories(&self, place: Place) -> bool {
-        matches!(&self.0[place.backup..], [last] if last.has_listing() && last.listed(place.archive) != Listed::Changes)
+    /// Only ranges that have never kept a version are listed so.
+    pub fn lists_only_changes(&self, place: Place) -> bool {
+        self.0[place.backup].listed(place.archive) == Listed::Changes
     }
 
     /// Whether the archive lacks deletes that the chain can't work out either.
@@ -182,6 +177,6 @@ impl Chain {
 
     /// Along the keys of the archive's span that it and the later backups list, and that count at the chain's end.
     pub fn walk_from(&self, place: Place) -> Result<Walk<'_>> {
-        Walk::new(listing(&self.0[place.backup..], self.span(place)))
+        Walk::new(self.lines_from(place))
     }
 }

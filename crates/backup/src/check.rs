@@ -4,7 +4,7 @@
 
 use crate::{
     archive::{Saved, Summary},
-    chain::Chain,
+    chain::{Chain, Place},
     source::Settings,
     threads::{for_each, run_blocking},
 };
@@ -45,15 +45,15 @@ pub(crate) fn check_storable(key: &str, mut saved: Saved, size: u64) -> Result<(
     Ok(())
 }
 
-/// Checks the archives that may hold keys with `prefix`, and has `judge` look at each key and its value's size.
-pub(crate) fn check(
+/// Checks the archives that may hold keys with `prefix`, and has each one's judge look at each key and its value's size.
+pub(crate) fn check<J: FnMut(Saved, u64) -> Result<()>>(
     chain: &Chain,
     prefix: &str,
-    judge: impl Fn(Saved, u64) -> Result<()> + Sync,
+    judge_of: impl Fn(Place) -> Result<J> + Sync,
 ) -> Result<Vec<Checked>> {
     let all = Meter::new();
     for_each(JOBS, &chain.places(prefix), |&place| {
-        let mut meter = all.sibling();
+        let (mut meter, mut judge) = (all.sibling(), judge_of(place)?);
         let summary = chain.audit(place, prefix, |saved, value| {
             if saved.lineage.order.is_some() {
                 meter.count_version(value.size())
@@ -71,7 +71,8 @@ impl Options {
     pub async fn run(self, json: bool, ca: Option<PathBuf>) -> Result<()> {
         run_blocking(move || {
             let chain = Chain::open(&self.backups, Settings { ca: ca.as_deref(), ..Settings::default() })?;
-            let checked = check(&chain, "", |saved, size| check_storable(&saved.key.clone(), saved, size))?;
+            let checked =
+                check(&chain, "", |_| Ok(|saved: Saved, size| check_storable(&saved.key.clone(), saved, size)))?;
             let totals: Totals = checked.iter().fold(Totals::default(), |sum, it| sum + it.totals);
             let mut summaries = checked.into_iter().filter_map(|it| Some((it.backup, it.summary?))).into_group_map();
             let summary = |number| summaries.remove(&number).and_then(|all| all.into_iter().reduce(Summary::and));

@@ -3,7 +3,7 @@
 //!
 //! Among them are the lines of all kept versions, in the order of their [names](kept_name). Readers take one kind or the other.
 
-use crate::spool::Spool;
+use crate::{history::is_among_versions, spool::Spool};
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use oncekv_api::NULL_ID;
@@ -13,6 +13,7 @@ use std::{
     cmp::Ordering,
     fs::File,
     io::{BufRead, BufReader, BufWriter, Read, Write},
+    iter::Peekable,
 };
 
 /// Enough for the longest key, even if JSON has to escape every byte of it.
@@ -184,5 +185,33 @@ impl<'a> Walk<'a> {
     pub fn version_of(&mut self, key: &str) -> Result<Option<String>> {
         while self.next_before(Some(key))?.is_some() {}
         Ok(self.take_if(|next| next == key)?.and_then(|line| line.version))
+    }
+
+    /// For a walk along kept versions: moves past those of the key, and gives them.
+    pub fn kept_of(&mut self, key: &str) -> Result<Vec<Line>> {
+        let [start, end] = ["", &char::MAX.to_string()].map(|order| kept_name(key, order));
+        std::iter::from_fn(|| self.next_before(Some(&end)).transpose()).filter_ok(|line| line.key >= start).collect()
+    }
+}
+
+/// Finds the lines of keys that come as in a scan with versions: in order, but for one that comes again after those
+/// [among](is_among_versions) its versions.
+pub struct Lookup<'a> {
+    lines: Peekable<Lines<'a>>,
+    passed: Vec<Line>,
+}
+
+impl<'a> Lookup<'a> {
+    pub fn new(lines: Lines<'a>) -> Self {
+        Self { lines: lines.peekable(), passed: Vec::new() }
+    }
+
+    pub fn line_of(&mut self, key: &str) -> Result<Option<&Line>> {
+        let may_come = |line: &Line| is_among_versions(key, &line.key);
+        self.passed.retain(may_come);
+        while let Some(line) = self.lines.next_if(|line| line.as_ref().map_or(true, |line| *line.key <= *key)) {
+            self.passed.extend(Some(line?).filter(may_come));
+        }
+        Ok(self.passed.last().filter(|line| line.key == key))
     }
 }

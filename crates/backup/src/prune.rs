@@ -1,37 +1,44 @@
 //! Destroys the kept versions of a standby that its source no longer has.
 //!
-//! A restore keeps each value that it replaces, and a backup doesn't say what was destroyed. So this goes by the last backup's listing,
-//! once all else has been written. It spares whatever a client wrote.
+//! A backup doesn't say what was destroyed, and a standby's own rules may keep more than the source's. So this goes by the last
+//! backup's listing. It spares whatever a client wrote.
 
 use crate::{
-    history::{Histories, is_among_versions},
-    listing::{Line, Listings, Walk, kept_name},
+    chain::{Chain, Place, listing},
+    history::is_among_versions,
+    listing::{Line, Lookup},
+    omissions::{Omission, Omissions},
+    put::Writer,
+    replay::UNDER_WAY,
     threads::wait,
 };
 use anyhow::Result;
-use oncekv_api::NO_ID;
+use itertools::Itertools;
+use oncekv_api::{NO_ID, SINCE_NOW};
 use oncekv_client::{Client, Entry, Error, Record, Scan};
 use oncekv_command::transfer::Uploads;
 use std::collections::HashMap;
 
-/// `source_key` gives a scanned key's name in `listed`. Returns how many versions it destroyed.
+/// For an archive of the last backup. `source_key` gives a scanned key's name there. Returns how many versions it destroyed.
 pub fn prune(
-    (client, histories): (&Client, &Histories),
+    (writer, omissions): (&Writer, &Omissions),
+    (chain, place): (&Chain, Place),
     scan: Scan,
     source_key: impl Fn(&str) -> String,
-    mut listed: Listings,
     mut erasures: Uploads,
 ) -> Result<u64> {
-    let mut scanner = match wait(scan.versions().modified_given().read_ahead()) {
-        // Before format 5 there are none.
-        Err(Error::Refused { status: 400 | 409, .. }) => return Ok(0),
-        scanner => scanner?,
-    };
+    if !wait(has_kept_any(scan.clone()))? {
+        return Ok(0);
+    }
+    let mut keys = Lookup::new(listing(chain.backups(), chain.span(place)));
+    let mut versions = chain.last().walk_versions(chain.span(place))?;
+    let lacks_unchanged = chain.lists_only_changes(place) && !chain.begins_with_full_backup();
+    let mut scanner = wait(scan.versions().modified_given().read_ahead())?;
     let (mut key, mut unmatched) = (None, HashMap::new());
     // The keys whose current values were restored, and whose kept versions may still come.
-    let (mut with_value, mut walked_to) = (Vec::<String>::new(), String::new());
+    let mut with_value = Vec::<String>::new();
     while let Some(Entry::Key(record, _)) = wait(scanner.next())? {
-        if !was_restored(&record) {
+        if !was_restored(&record) || record.id.as_deref() == Some(UNDER_WAY) {
             continue;
         }
         with_value.retain(|key| is_among_versions(&record.key, key));
@@ -41,40 +48,35 @@ pub fn prune(
         }
         if key.as_ref() != Some(&record.key) {
             let name = source_key(key.insert(record.key.clone()));
-            unmatched = count_ids(&mut listed.versions, &name)?;
-            // It may be the backup's current value, which a client has replaced here. A zero byte can have taken the walk past that.
-            if !with_value.contains(&record.key) {
-                walked_to = walked_to.max(name.clone());
-                if name < walked_to || listed.keys.version_of(&name)?.is_some() {
-                    continue;
-                }
+            unmatched = versions.kept_of(&name)?.iter().counts_by(|line| line.lasting_id().to_owned());
+            // It may be the backup's current value, which a client has replaced here.
+            let has_value = keys.line_of(&name)?.map_or(lacks_unchanged, |line| line.version.is_some());
+            if has_value && !with_value.contains(&record.key) {
+                continue;
             }
         }
         match unmatched.get_mut(Line::from(&record).lasting_id()) {
             Some(count @ 1..) => *count -= 1,
-            _ if histories.may_destroy(client, &record.key)? => {
-                wait(erasures.start(record.key.clone(), 0, destroy(client.clone(), record)))?
+            _ if writer.may_write_versions(&record.key)? => {
+                wait(erasures.start(record.key.clone(), 0, destroy(writer.client.clone(), record)))?
             }
-            _ => {}
+            _ => omissions.add(Omission::Destructions, 1),
         }
     }
     Ok(wait(erasures.finish())?.keys)
 }
 
+/// Whether any of the scan's ranges has ever kept a version. Those refuse a scan of changes with versions.
+pub async fn has_kept_any(scan: Scan) -> Result<bool, Error> {
+    match scan.versions().since(SINCE_NOW).await {
+        Err(error) if error.is_point_gone() => Ok(true),
+        opened => opened?.next().await.map(|_| false),
+    }
+}
+
 /// A marker has no date to give, but only a restore gives it an id that is not its version.
 pub fn was_restored(record: &Record) -> bool {
     record.modified_given || (record.deleted && record.id.as_ref().is_some_and(|id| !id.ends_with(&record.version)))
-}
-
-fn count_ids(listed: &mut Walk, key: &str) -> Result<HashMap<String, usize>> {
-    let [start, end] = ["", &char::MAX.to_string()].map(|order| kept_name(key, order));
-    let mut counts = HashMap::new();
-    while let Some(line) = listed.next_before(Some(&end))? {
-        if line.key >= start {
-            *counts.entry(line.lasting_id().to_owned()).or_default() += 1;
-        }
-    }
-    Ok(counts)
 }
 
 /// No older value comes back.

@@ -1,16 +1,18 @@
 //! Restores one value. The value that a key has is the saved one only if its bytes and all its attributes are.
 
 use crate::{
-    archive::{Saved, Value},
+    archive::{self, Saved, Value},
     threads::wait,
 };
-use anyhow::Result;
+use anyhow::{Result, bail};
 use bytes::Bytes;
-use oncekv_api::UNVERSIONED;
+use oncekv_api::{NO_ID, UNVERSIONED};
 use oncekv_client::{Attributes, Client, Download, Entry, Error, Record, Scan, Write};
 use oncekv_command::stream::put_reader;
+use oncekv_types::{Format, Version};
 use std::{
-    io::Read,
+    io::{Read, Seek, Write as _},
+    sync::{Arc, OnceLock},
     time::{Duration, SystemTime},
 };
 
@@ -25,6 +27,35 @@ pub enum Existing {
     Update,
     Keep,
     Overwrite,
+}
+
+/// The cluster, and what a restore may do there.
+#[derive(Clone)]
+pub struct Writer {
+    pub client: Client,
+    pub format: Format,
+    pub existing: Existing,
+    is_owner: Arc<OnceLock<bool>>,
+}
+
+impl Writer {
+    pub fn new(client: &Client, format: Format, existing: Existing) -> Self {
+        Self { client: client.clone(), format, existing, is_owner: Arc::default() }
+    }
+
+    /// Asks once, with a delete whose condition can't hold.
+    pub fn may_write_versions(&self, key: &str) -> Result<bool> {
+        if let Some(known) = self.is_owner.get().copied().or((self.format < Format::FIFTH).then_some(false)) {
+            return Ok(known);
+        }
+        let probe = self.client.delete(key).restoring_id(NO_ID).if_version(&Version::default().to_string());
+        let is_owner = match wait(probe) {
+            Err(Error::Refused { status: 403, .. }) => false,
+            Err(Error::ConditionFailed { .. }) => true,
+            other => other.map(|()| true)?,
+        };
+        Ok(*self.is_owner.get_or_init(|| is_owner))
+    }
 }
 
 /// A scan tells the attributes exactly. A get's headers don't: they always have a content type.
@@ -93,9 +124,10 @@ pub fn restoring(put: Write<String>, saved: &Saved, list: &[u8]) -> Write<String
     if list.is_empty() { put.restoring() } else { put.restoring_parts(list.len() / size_of::<u64>()) }
 }
 
-/// `whole` and `streamed` say whether the key now has the saved value.
+/// `any`, `whole` and `streamed` say whether the key now has the saved value. If not, it has another.
 pub struct Put {
     client: Client,
+    format: Format,
     saved: Saved,
     existing: Existing,
     /// The version that it may replace.
@@ -103,8 +135,8 @@ pub struct Put {
 }
 
 impl Put {
-    pub fn new(client: Client, saved: Saved, existing: Existing) -> Self {
-        Self { client, saved, existing, outdated: None }
+    pub fn new(writer: &Writer, saved: Saved) -> Self {
+        Self { client: writer.client.clone(), format: writer.format, saved, existing: writer.existing, outdated: None }
     }
 
     async fn find_outdated(&mut self) -> Result<(), Error> {
@@ -114,32 +146,68 @@ impl Put {
         Ok(())
     }
 
-    pub async fn whole(mut self, bytes: Bytes) -> Result<bool, Error> {
-        self.find_outdated().await?;
-        let size = bytes.len() as u64;
-        match self.send_whole(&bytes).await {
-            Err(Error::ConditionFailed { .. }) if self.existing == Existing::Keep => Ok(false),
-            // As after a restore that was interrupted.
-            Err(Error::ConditionFailed { .. }) => {
-                let Some(record) = look_up(&self.client, &self.saved.key).await? else { return Ok(false) };
-                let Some(mut found) = self.download_if_alike(record, size).await? else { return Ok(false) };
-                Ok(found.next_bytes().await?.unwrap_or_default() == bytes)
-            }
-            answer => answer.map(|_| true),
+    pub fn any(self, value: Value) -> Result<bool> {
+        match value {
+            Value::Whole(bytes) => Ok(wait(self.whole(bytes))?),
+            Value::Streamed { size, source } => self.streamed(size, source),
         }
     }
 
-    fn send_whole(&mut self, bytes: &Bytes) -> Write<String> {
-        let list = if self.saved.attributes_fit() { Vec::new() } else { self.saved.take_list(bytes.len() as u64) };
-        let body = if list.is_empty() { bytes.clone() } else { [&list[..], bytes].concat().into() };
-        self.options(self.client.put(&self.saved.key, body), &list)
+    pub async fn whole(mut self, bytes: Bytes) -> Result<bool, Error> {
+        self.find_outdated().await?;
+        let list = self.take_long_list(&bytes);
+        // The value that is in the way may expire at any moment.
+        loop {
+            match self.send_whole(&bytes, &list).await {
+                Err(Error::ConditionFailed { current: Some(_) }) if self.existing == Existing::Keep => {
+                    return Ok(false);
+                }
+                Err(Error::ConditionFailed { .. }) => self.outdated = None,
+                answer => return answer.map(|_| true),
+            }
+            let Some(record) = self.look_up().await? else { continue };
+            // It is the same after a restore that was interrupted.
+            let is_same = match self.download_if_alike(&record, bytes.len() as u64).await? {
+                Some(mut found) => found.next_bytes().await?.unwrap_or_default() == bytes,
+                None => false,
+            };
+            if !(is_same && self.lacks_mark(&record)) {
+                return Ok(is_same);
+            }
+            self.outdated = Some(record.version);
+        }
     }
 
-    /// Stores it only if the key has that version, or no value. Gives the new version.
-    pub fn replace(mut self, version: Option<String>, value: Value) -> Result<Result<String, Error>> {
+    async fn look_up(&self) -> Result<Option<Record>, Error> {
+        let scan = self.client.scan(&self.saved.key).attributes();
+        only_record(if self.format < Format::FIFTH { scan } else { scan.modified_given() }, &self.saved.key).await
+    }
+
+    /// For a value that is like the saved one: whether it was restored in format 4, which didn't note that. Only a restore
+    /// gives another version the same date, where no rule has been.
+    fn lacks_mark(&self, record: &Record) -> bool {
+        let has_its_date = archive::unix_ms(record).is_ok_and(|unix_ms| unix_ms == self.saved.plain_unix_ms());
+        let is_copy = !self.saved.version.is_empty() && record.version != self.saved.version && record.id.is_none();
+        self.format >= Format::FIFTH && !record.modified_given && has_its_date && is_copy
+    }
+
+    fn take_long_list(&mut self, bytes: &Bytes) -> Vec<u8> {
+        if self.saved.attributes_fit() { Vec::new() } else { self.saved.take_list(bytes.len() as u64) }
+    }
+
+    fn send_whole(&self, bytes: &Bytes, list: &[u8]) -> Write<String> {
+        let body = if list.is_empty() { bytes.clone() } else { [list, bytes].concat().into() };
+        self.options(self.client.put(&self.saved.key, body), list)
+    }
+
+    /// Stores it only if the key has that version, which is then kept, or no value. Gives the new version.
+    pub fn succeed(mut self, version: Option<String>, value: Value) -> Result<Result<String, Error>> {
         (self.outdated, self.existing) = (version, Existing::Keep);
         match value {
-            Value::Whole(bytes) => Ok(wait(self.send_whole(&bytes))),
+            Value::Whole(bytes) => {
+                let list = self.take_long_list(&bytes);
+                Ok(wait(self.send_whole(&bytes, &list)))
+            }
             Value::Streamed { size, source } => {
                 let list = self.saved.take_list(size);
                 self.send_stream(size, &list, source)
@@ -152,16 +220,23 @@ impl Put {
         let list = self.saved.take_list(size);
         wait(self.find_outdated())?;
         let replaces = self.existing == Existing::Overwrite || self.outdated.is_some();
-        let record = (!replaces).then(|| wait(look_up(&self.client, &self.saved.key)));
+        let record = (!replaces).then(|| wait(self.look_up()));
         let Some(record) = record.transpose()?.flatten() else { return self.store(size, &list, source) };
-        let Some(mut found) = wait(self.download_if_alike(record, size))? else { return Ok(false) };
-        let (mut is_same, mut saved) = (true, Vec::new());
-        while is_same && let Some(bytes) = wait(found.next_bytes())? {
+        let Some(mut found) = wait(self.download_if_alike(&record, size))? else { return Ok(false) };
+        let mut copy = self.lacks_mark(&record).then(tempfile::tempfile).transpose()?;
+        let mut saved = Vec::new();
+        while let Some(bytes) = wait(found.next_bytes())? {
             saved.resize(bytes.len(), 0);
             source.read_exact(&mut saved)?;
-            is_same = bytes == saved;
+            if bytes != saved {
+                return Ok(false);
+            }
+            copy.iter_mut().try_for_each(|file| file.write_all(&saved))?;
         }
-        Ok(is_same)
+        let Some(mut copy) = copy else { return Ok(true) };
+        copy.rewind()?;
+        self.outdated = Some(record.version);
+        self.store(size, &list, &mut copy)
     }
 
     fn send_stream(&self, size: u64, list: &[u8], source: &mut dyn Read) -> Result<Result<String, Error>> {
@@ -171,6 +246,7 @@ impl Put {
 
     fn store(&self, size: u64, list: &[u8], source: &mut dyn Read) -> Result<bool> {
         match self.send_stream(size, list, source)? {
+            Err(Error::ConditionFailed { current: None }) => bail!("its old value went meanwhile; run it again"),
             Err(Error::ConditionFailed { .. }) => Ok(false),
             answer => Ok(answer.map(|_| true)?),
         }
@@ -186,8 +262,9 @@ impl Put {
     }
 
     /// The value of `record`, if it is to be compared, and only its bytes could differ.
-    async fn download_if_alike(&self, record: Record, size: u64) -> Result<Option<Download>, Error> {
-        let [found, saved] = [record.attributes.unwrap_or_default(), self.saved.attributes.clone()].map(without_parts);
+    async fn download_if_alike(&self, record: &Record, size: u64) -> Result<Option<Download>, Error> {
+        let [found, saved] =
+            [record.attributes.clone().unwrap_or_default(), self.saved.attributes.clone()].map(without_parts);
         if self.existing == Existing::Keep || record.size != size || found != saved {
             return Ok(None);
         }

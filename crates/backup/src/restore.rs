@@ -1,15 +1,17 @@
 //! `restore`. It replaces no value that a client wrote unless told to, and a damaged backup changes nothing.
 
 use crate::{
-    archive::Saved,
+    archive::{Saved, Value},
     chain::{Chain, Place},
     check::{check, check_storable},
     foreign::Naming,
-    history::Histories,
+    history::Restorer,
     last_restore::Note,
-    listing::Listings,
+    omissions::{Omission, Omissions},
+    outlook::{Deferred, Outlooks},
     prune::prune,
-    put::{Existing, Marking, delete},
+    put::{Existing, Marking, Writer, delete},
+    replay::UNDER_WAY,
     rules::{self, Differing},
     source::Settings,
     span::Span,
@@ -24,8 +26,8 @@ use oncekv_command::{
     output::{counted, warn},
     transfer::{Meter, Totals, Uploads, is_zero},
 };
-use oncekv_types::{Key, PIECES, REPLICAS};
-use std::{num::NonZeroUsize, path::PathBuf};
+use oncekv_types::{Format, Key, PIECES, REPLICAS};
+use std::{num::NonZeroUsize, path::PathBuf, sync::Arc};
 
 /// By default one archive is restored for each three nodes at a time, up to this many.
 const MOST_JOBS: usize = 8;
@@ -49,6 +51,9 @@ pub struct Options {
     /// Skip a key that has a value, and don't fail for it
     #[arg(long)]
     keep_existing: bool,
+    /// Don't fail for the kept versions, rules, buckets and access keys that have to be left out
+    #[arg(long)]
+    partial: bool,
     /// If a backup of changes lacks some deletes, delete every key of its prefix that it doesn't list
     #[arg(long)]
     delete_unlisted: bool,
@@ -72,6 +77,16 @@ enum AccessKeys {
     Skip,
 }
 
+/// What all the archives of a restore share.
+struct Job {
+    chain: Chain,
+    writer: Writer,
+    is_standby: bool,
+    deferred: Deferred,
+    omissions: Arc<Omissions>,
+    meter: Meter,
+}
+
 impl Options {
     pub async fn run(self, cluster: &Cluster) -> Result<()> {
         let cluster = cluster.clone();
@@ -82,9 +97,21 @@ impl Options {
         let client = &cluster.client;
         // So that a wrong endpoint or token shows before the backups have been read through.
         wait(client.load_routes(self.into.as_ref().unwrap_or(&self.prefix)))?;
-        let (chain, is_standby) = self.open_checked(cluster).context("nothing was restored")?;
-        let by_default = || wait(client.status()).map(|status| (status.nodes.len() / REPLICAS).clamp(1, MOST_JOBS));
-        let jobs = self.jobs.map_or_else(by_default, |jobs| Ok(jobs.get()))?;
+        let status = wait(client.status())?;
+        let format = status.formats().active;
+        ensure!(format != Format::default(), "the cluster's format is unknown; try again once it is healthy");
+        let jobs = self.jobs.map_or((status.nodes.len() / REPLICAS).clamp(1, MOST_JOBS), NonZeroUsize::get);
+        let deferred = Deferred::default();
+        let (chain, is_standby) = self.open_checked(cluster, format, &deferred).context("nothing was restored")?;
+        let existing = match (self.overwrite, self.keep_existing) {
+            (true, _) => Existing::Overwrite,
+            _ if !chain.begins_with_full_backup() => Existing::Update,
+            (_, true) => Existing::Keep,
+            _ => Existing::Compare,
+        };
+        let writer = Writer::new(client, format, existing);
+        let job = Job { chain, writer, is_standby, deferred, omissions: Arc::default(), meter: Meter::new() };
+        let chain = &job.chain;
         let registries = chain.last().header.as_ref().and_then(|header| header.registries.clone());
         let mut registries = registries.filter(|_| self.prefix.is_empty() && self.into.is_none());
         if let Some(registries) = &mut registries {
@@ -96,27 +123,18 @@ impl Options {
             rules::settle(client, registries, differing).context("no value was restored")?;
         }
         let registries =
-            self.restore_registries(client, registries.unwrap_or_default()).context("no value was restored")?;
+            self.restore_registries(&job, registries.unwrap_or_default()).context("no value was restored")?;
 
-        let has_versions = chain.last().lists_versions();
-        let (meter, mut places) = (Meter::new(), chain.places(&self.prefix));
-        // Neighbours would all write to the same few ranges.
-        rand::seq::SliceRandom::shuffle(&mut places[..], &mut rand::rng());
-        // A key's versions are written in order.
-        let turn = |place: &Place| if has_versions { place.backup } else { 0 };
-        places.sort_by_key(turn);
-        let (histories, mut restored) = (Histories::default(), Vec::new());
-        for places in places.chunk_by(|one, next| turn(one) == turn(next)) {
-            restored.extend(for_each(jobs, places, |&place| {
-                let restore = || self.restore_archive(client, (&chain, place), is_standby, &meter, &histories);
-                if chain.backups()[place.backup].is_in_parts() { retrying(restore) } else { restore() }
-            })?);
-        }
-        places.retain(|&place| is_standby && chain.lists_last_histories(place));
-        let prune = |&place: &Place| retrying(|| self.prune(client, (&chain, place), &meter, &histories));
-        let destroyed = for_each(jobs, &places, prune)?.into_iter().sum();
-        histories.warn_of_those_left_out();
-        let totals = restored.into_iter().fold(meter.finish(), |sum, totals| sum + totals);
+        // A key may have no room for its new versions beside those that are to go.
+        let mut destroyed =
+            if chain.last().lists_versions() { self.prune(&job, jobs, &Omissions::default())? } else { 0 };
+        let totals = self.restore_values(&job, jobs)?;
+        destroyed += self.prune(&job, jobs, &job.omissions)?;
+        let is_whole = job.omissions.report(|omission| match omission {
+            Omission::VersionsBeneathOthers => true,
+            Omission::VersionsBehindValues => self.keep_existing || self.partial,
+            _ => self.partial,
+        });
         report(cluster, totals, destroyed, registries)?;
         let misnamed = chain.last().foreign_names().map_or(0, |names| names.misnamed);
         ensure!(misnamed == 0, "left out {}, since a key must be UTF-8", counted(misnamed, "file"));
@@ -125,7 +143,8 @@ impl Options {
             "{} had a value other than the backup's, and kept it; choose --overwrite or --keep-existing",
             counted(totals.skipped, "key")
         );
-        self.note(client, &chain)
+        is_whole?;
+        self.note(client, format, chain)
             .map_or(Ok(()), |note| note.set(chain.last()))
             .context("all is restored, but the cluster could not note that; run it again")
     }
@@ -139,23 +158,25 @@ impl Options {
             .map(|it| it.0)
     }
 
-    fn note<'a>(&self, client: &'a Client, chain: &Chain) -> Option<Note<'a>> {
-        let from = self.source_prefix(chain)?;
+    fn note<'a>(&self, client: &'a Client, format: Format, chain: &Chain) -> Option<Note<'a>> {
+        // Format 4 can't tell a restored value from a client's.
+        let from = self.source_prefix(chain).filter(|_| format >= Format::FIFTH)?;
         Some(Note::new(client, from, &self.target(from)?))
     }
 
     /// Reads the backups through once first, so that a damaged one changes nothing. A pipe can't be read twice.
     /// Also says whether the cluster is a standby for them.
-    fn open_checked(&self, cluster: &Cluster) -> Result<(Chain, bool)> {
+    fn open_checked(&self, cluster: &Cluster, format: Format, deferred: &Deferred) -> Result<(Chain, bool)> {
         let naming = if self.exact_names { Naming::Exact } else { Naming::Unpacked };
         let chain =
             Chain::open(&self.backups, Settings { ca: cluster.ca.as_deref(), naming, takes_empty_archive: true })?;
         if let Some((path, key)) = chain.last().foreign_names().and_then(|names| names.changed.as_ref()) {
             warn(format_args!("Names are taken as `tar -x` takes them, so {path:?} is {key:?}; see --exact-names"));
         }
-        let is_standby = self.note(&cluster.client, &chain).map(|note| note.is_continued_by(&chain)).transpose()?;
+        let is_standby =
+            self.note(&cluster.client, format, &chain).map(|note| note.is_continued_by(&chain)).transpose()?;
         ensure!(
-            chain.begins_with_full_backup() || is_standby != Some(false),
+            chain.begins_with_full_backup() || is_standby == Some(true) || self.source_prefix(&chain).is_none(),
             "{} holds only changes, and this cluster's last restore was not of the backup before it; name the backups before it first",
             chain.backups()[0].name
         );
@@ -167,15 +188,20 @@ impl Options {
             );
         }
         if !chain.last().is_pipe() {
-            check(&chain, &self.prefix, |saved, size| {
-                self.target_of_value(&saved.key, size).map_or(Ok(()), |key| check_storable(&key, saved, size))
+            check(&chain, &self.prefix, |place| {
+                let mut survey = deferred.survey(&chain, place)?;
+                Ok(move |saved: Saved, size| {
+                    let Some(key) = self.target_of_value(&saved.key, size) else { return Ok(()) };
+                    survey(&saved, size)?;
+                    check_storable(&key, saved, size)
+                })
             })?;
         }
         let is_standby = is_standby == Some(true) && (self.overwrite || !chain.begins_with_full_backup());
         Ok((chain, is_standby))
     }
 
-    fn restore_registries(&self, client: &Client, mut registries: Registries) -> Result<RegistriesRestored> {
+    fn restore_registries(&self, job: &Job, mut registries: Registries) -> Result<RegistriesRestored> {
         registries.access_keys.take_if(|_| self.access_keys == Some(AccessKeys::Skip));
         let read = |path: &PathBuf| Credentials::read(path).context(path.display().to_string());
         let old_admin_key = self.old_admin_key.as_ref().map(read).transpose()?.map(|key| key.expose_token());
@@ -183,9 +209,11 @@ impl Options {
             RestoreRegistries { registries, old_admin_key, add_access_keys: self.access_keys == Some(AccessKeys::Add) };
         let was_asked_for = request.add_access_keys || request.old_admin_key.is_some();
         while request.registries != Registries::default() {
-            match wait(client.call_json(Method::PUT, "/v1/registries", Some(&request))) {
+            match wait(job.writer.client.call_json(Method::PUT, "/v1/registries", Some(&request))) {
                 // A key that may write the values can restore them, whatever else the backup holds.
-                Err(Error::Refused { status: 403, .. }) if !was_asked_for => leave_out_next(&mut request.registries),
+                Err(Error::Refused { status: 403, .. }) if !was_asked_for => {
+                    leave_out_next(&mut request.registries, &job.omissions)
+                }
                 answer => {
                     return answer.context(
                         "can't restore the buckets and access keys (see --old-admin-key, and `--access-keys skip`)",
@@ -205,48 +233,67 @@ impl Options {
         self.target(key).filter(|target| !(target.is_empty() && key.ends_with('/') && size == 0))
     }
 
-    fn restore_archive(
-        &self,
-        client: &Client,
-        (chain, place): (&Chain, Place),
-        is_standby: bool,
-        meter: &Meter,
-        histories: &Histories,
-    ) -> Result<Totals> {
-        let existing = match (self.overwrite, self.keep_existing) {
-            (true, _) => Existing::Overwrite,
-            _ if !chain.begins_with_full_backup() => Existing::Update,
-            (_, true) => Existing::Keep,
-            _ => Existing::Compare,
+    fn restore_values(&self, job: &Job, jobs: usize) -> Result<Totals> {
+        let (chain, mut places) = (&job.chain, job.chain.places(&self.prefix));
+        // Neighbours would all write to the same few ranges.
+        rand::seq::SliceRandom::shuffle(&mut places[..], &mut rand::rng());
+        // A key's versions are written in order.
+        let has_versions = chain.last().lists_versions();
+        let turn = |place: &Place| if has_versions { place.backup } else { 0 };
+        places.sort_by_key(turn);
+        let mut restored = Vec::new();
+        let mut restore_each = |places: &[Place], restore: &(dyn Fn(Place) -> Result<Totals> + Sync)| {
+            let restore = |&place: &Place| match chain.backups()[place.backup].is_in_parts() {
+                true => retrying(|| restore(place)),
+                false => restore(place),
+            };
+            for_each(jobs, places, restore).map(|totals| restored.extend(totals))
         };
-        let (mut puts, mut lists_last_value) =
-            (histories.restorer(client, existing, meter), chain.lists_last_value(place)?);
-        let read = chain.each_value(place, |mut saved, value| {
+        for places in places.chunk_by(|one, next| turn(one) == turn(next)) {
+            restore_each(places, &|place| Ok(self.put_all(job, place, false)? + self.delete_all(job, place)?))?;
+        }
+        restore_each(&job.deferred.places(), &|place| self.put_all(job, place, true))?;
+        Ok(restored.into_iter().fold(Totals::default(), |sum, totals| sum + totals))
+    }
+
+    /// The archive's values that are deferred, or all others.
+    fn put_all(&self, job: &Job, place: Place, are_deferred: bool) -> Result<Totals> {
+        let outlooks = Outlooks::new(&job.chain, place, &job.deferred)?;
+        let mut puts = Restorer::new(&job.writer, &job.omissions, outlooks, &job.meter);
+        let read = job.chain.each_value(place, |mut saved: Saved, value: Value| {
             let Some(key) = self.target_of_value(&saved.key, value.size()) else { return Ok(()) };
+            if job.deferred.takes(place, &saved) != are_deferred || saved.lineage.id.as_deref() == Some(UNDER_WAY) {
+                return Ok(());
+            }
             // Release 0.1 let clients set it.
             if saved.attributes.remove(PIECES).is_some() {
                 warn(format_args!("Left out the attribute {PIECES:?} of {key:?}, which is now the store's own"));
             }
-            let is_listed = lists_last_value.as_mut().map_or(Ok(false), |lists| lists(&saved.key))?;
-            puts.add(Saved { key, ..saved }, value, is_listed)
+            // That is only a hint, and nothing has looked ahead in a pipe.
+            saved.lineage.is_followed |= job.chain.last().is_pipe() && saved.lineage.id.is_some();
+            puts.add(key, saved, value)
         });
-        let (puts, has_markers) = (puts.finish(read)?, chain.last().lists_versions());
-        let mut deletes = Uploads::new(meter.sibling());
+        puts.finish(read)
+    }
+
+    fn delete_all(&self, job: &Job, place: Place) -> Result<Totals> {
+        let Job { chain, writer: writer @ Writer { client, existing, .. }, .. } = job;
+        let (mut deletes, has_markers) = (Uploads::new(job.meter.sibling()), chain.last().lists_versions());
         let delete = |key: String| {
             let Some(key) = self.target(&key).filter(|key| Key::user(key).is_ok()) else { return Ok(()) };
-            let marking = match is_standby && histories.is_allowed(client, &key)? {
+            let marking = match job.is_standby && writer.may_write_versions(&key)? {
                 true => Marking::Never,
                 false if has_markers => Marking::IfItHasValue,
                 false => Marking::Always,
             };
-            wait(deletes.start(key.clone(), 0, delete(client.clone(), key, existing, marking)))
+            wait(deletes.start(key.clone(), 0, delete(client.clone(), key, *existing, marking)))
         };
         match chain.lacks_deletes(place) {
             true => self.each_unlisted(client, chain, place, delete)?,
             false => chain.each_deleted(place, delete)?,
         }
         let deletes = wait(deletes.finish())?;
-        Ok(Totals { deleted: deletes.keys, skipped: puts.skipped + deletes.skipped, ..puts })
+        Ok(Totals { deleted: deletes.keys, skipped: deletes.skipped, ..Totals::default() })
     }
 
     /// A scan of the cluster's keys that belong into the span, and what gives their names there.
@@ -259,17 +306,18 @@ impl Options {
         Some((crate::span::scan(&span, client, &into), move |key: &str| format!("{from}{}", &key[into.len()..])))
     }
 
-    fn prune(
-        &self,
-        client: &Client,
-        (chain, place): (&Chain, Place),
-        meter: &Meter,
-        histories: &Histories,
-    ) -> Result<u64> {
-        let Some((scan, source_key)) = self.scan_target(client, chain, chain.span(place)) else { return Ok(0) };
-        let listed =
-            Listings { keys: chain.walk_from(place)?, versions: chain.last().walk_versions(chain.span(place))? };
-        prune((client, histories), scan, source_key, listed, Uploads::new(meter.sibling()))
+    /// Returns how many versions it destroyed.
+    fn prune(&self, job: &Job, jobs: usize, omissions: &Omissions) -> Result<u64> {
+        let (chain, mut places) = (&job.chain, job.chain.places(&self.prefix));
+        places
+            .retain(|place| job.is_standby && chain.last().has_listing() && place.backup + 1 == chain.backups().len());
+        let prune = |place: Place| {
+            let Some((scan, source_key)) = self.scan_target(&job.writer.client, chain, chain.span(place)) else {
+                return Ok(0);
+            };
+            prune((&job.writer, omissions), (chain, place), scan, source_key, Uploads::new(job.meter.sibling()))
+        };
+        Ok(for_each(jobs, &places, |&place| retrying(|| prune(place)))?.into_iter().sum())
     }
 
     /// Hands over the cluster's keys that belong into the archive's span and that the chain doesn't have, by their names there.
@@ -294,15 +342,14 @@ impl Options {
 }
 
 /// The access keys and the rules, which take the most rights, and then the buckets.
-fn leave_out_next(registries: &mut Registries) {
-    let (count, noun, needs) = match registries.access_keys.take() {
-        Some(keys) => (keys.count, "access key", "an admin key"),
+fn leave_out_next(registries: &mut Registries, omissions: &Omissions) {
+    match registries.access_keys.take() {
+        Some(keys) => omissions.add(Omission::AccessKeys, keys.count),
         None if !registries.rules.is_empty() => {
-            (std::mem::take(&mut registries.rules).len() as u64, "rule", "an admin key")
+            omissions.add(Omission::RulesWithoutRight, std::mem::take(&mut registries.rules).len() as u64)
         }
-        None => (std::mem::take(&mut registries.buckets).len() as u64, "bucket", "a read-write key with no prefix"),
-    };
-    warn(format_args!("Left out {}, as that needs {needs}", counted(count, noun)));
+        None => omissions.add(Omission::Buckets, std::mem::take(&mut registries.buckets).len() as u64),
+    }
 }
 
 fn report(cluster: &Cluster, totals: Totals, destroyed: u64, registries: RegistriesRestored) -> Result<()> {

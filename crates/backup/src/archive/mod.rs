@@ -149,7 +149,7 @@ pub struct Lineage {
     /// Only a kept version has it.
     pub order: Option<String>,
     pub is_marker: bool,
-    /// Kept versions follow. It is noted only for a current value that is streamed, which a restore can't otherwise hold back.
+    /// Kept versions are likely to follow. It is noted only for a current value that is streamed, which a restore can't otherwise hold back.
     pub is_followed: bool,
 }
 
@@ -210,7 +210,7 @@ impl Saved {
     }
 
     /// The date as release 0.4.0 reads it, and as the checksum covers it. A shared one's true time has a field of its own.
-    fn plain_unix_ms(&self) -> u64 {
+    pub fn plain_unix_ms(&self) -> u64 {
         match self.is_modified_shared {
             true => GivenDate::shared(self.modified_unix_ms, Format::FOURTH).unix_ms,
             false => self.modified_unix_ms,

@@ -418,7 +418,9 @@ fn a_key_with_fewer_rights_restores_its_values_from_a_whole_backup() {
     let old = Cluster::start("--nodes 1");
     assert_eq!(old.node(1).s3(Node::OPEN, "PUT", "/ada", &[], b"").status, 200);
     old.node(1).put("ada/cat", "meow");
-    let ran = cluster.pipe(&old.run("backup ''").out, "restore --json --token-file ada.key");
+    let archive = old.run("backup ''").out;
+    cluster.pipe(&archive, "restore --token-file ada.key").fails_with("Left out 1 bucket");
+    let ran = cluster.pipe(&archive, "restore --partial --json --token-file ada.key");
     assert!(ran.json()["keys"] == 1 && ran.err.contains("Left out 1 bucket"), "{}", ran.err);
     assert_eq!(cluster.run("get ada/cat --token-file ada.key").text(), "meow");
 }

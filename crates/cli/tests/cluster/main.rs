@@ -31,6 +31,7 @@ mod recover_guard;
 mod registries;
 mod relay;
 mod rescue;
+mod restored_histories;
 mod revocation;
 mod rules;
 mod scans;

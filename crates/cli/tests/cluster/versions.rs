@@ -8,7 +8,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 /// Each one's key and value. A delete marker has `-`.
-fn history(node: &Node, query: &str) -> Vec<String> {
+pub fn history(node: &Node, query: &str) -> Vec<String> {
     let (mut lines, mut found) = (node.get(&format!("/v1/scan?versions=true&limit=2&{query}")).lines(), Vec::new());
     loop {
         let end = lines.pop().unwrap();
@@ -101,7 +101,7 @@ fn a_large_value_keeps_its_pieces_as_a_version_through_a_purge() {
 }
 
 /// Of each version: its key, its id if it is kept, a value's date, and the checksum of its bytes.
-fn lineage(node: &Node, prefix: &str) -> Vec<String> {
+pub fn lineage(node: &Node, prefix: &str) -> Vec<String> {
     let mut lines = node.get(&format!("/v1/scan?versions=true&prefix={prefix}")).lines();
     lines.pop();
     Vec::from_iter(lines.iter().map(|line| {
@@ -172,7 +172,7 @@ fn state(node: &Node) -> Vec<String> {
     }))
 }
 
-fn destroy(cluster: &Cluster, key: &str, place: usize) {
+pub fn destroy(cluster: &Cluster, key: &str, place: usize) {
     let version = cluster.run(&format!("versions {key} --json")).json()["versions"][place]["version"].take();
     cluster.run(&format!("rm {key} --version {}", version.as_str().unwrap())).text();
 }
@@ -308,7 +308,8 @@ fn only_an_owner_restores_versions_and_only_once_all_of_a_key_s_have_been_read()
         "writer.key",
         cluster.run(&by_admin("key create writer --role read-write --json")).json()["token"].as_str().unwrap(),
     );
-    let ran = cluster.pipe(&archive, &by("writer", "restore --into e/"));
+    cluster.pipe(&archive, &by("writer", "restore --into e/")).fails_with("Left out 2 kept versions");
+    let ran = cluster.pipe(&archive, &by("writer", "restore --into e/ --partial"));
     assert!(ran.text().contains("1 key") && ran.err.contains("Left out 2 kept versions"), "{}", ran.err);
     assert_eq!(count("e/d/a"), 1);
 }

@@ -3,7 +3,7 @@
 //! `tests/formats/backup-N.tar.gz` has those of format N, and never changes. To add one, run
 //! `a_chain_of_this_release_restores` with `ONCEKV_SAVE_BACKUP=FILE`.
 
-use super::{fifth::history, new_archive};
+use super::{fifth::history, new_archive, start_on_sample};
 use crate::{harness::Cluster, http::kv};
 use std::{env, fs};
 
@@ -78,6 +78,23 @@ fn a_chain_of_this_release_restores() {
         fs::write(path, &sample).unwrap();
     }
     check_sample_with_versions(&sample);
+}
+
+#[test]
+fn a_standby_from_format_4_takes_changes_once_its_chain_has_been_restored_again() {
+    let (cluster, standby) = (Cluster::start("--nodes 1"), start_on_sample(include_bytes!("../../formats/4.tar.gz")));
+    let restore = |name: &str| _ = standby.run(&format!("restore {}", cluster.path(name).display())).text();
+    cluster.node(1).put("warm/small", "1");
+    cluster.node(1).put("warm/large", "1".repeat(oncekv_types::MAX_VALUE_BYTES + 1));
+    cluster.run("backup warm/ 1.tar").text();
+    restore("1.tar");
+    standby.run("finish-upgrade").text();
+    restore("1.tar");
+    cluster.node(1).put("warm/small", "2");
+    cluster.run("rm warm/large").text();
+    cluster.run("backup warm/ 2.tar --since 1.tar").text();
+    restore("2.tar");
+    assert_eq!([standby.run("ls warm/").text(), standby.run("get warm/small").text()], ["warm/small\n", "2"]);
 }
 
 fn start_beside(sample: &[u8]) -> Cluster {

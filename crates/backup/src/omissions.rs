@@ -1,0 +1,53 @@
+//! What a restore has left undone. Once it has done the rest, it names each kind, and fails for any that no option accepts.
+
+use anyhow::{Result, ensure};
+use oncekv_command::output::{counted, warn};
+use std::{collections::BTreeMap, sync::Mutex};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Omission {
+    AccessKeys,
+    RulesWithoutRight,
+    Buckets,
+    VersionsWithoutRight,
+    VersionsBehindValues,
+    /// The cluster has later ones of the same backup, so it has had these too, and has destroyed them.
+    VersionsBeneathOthers,
+    Destructions,
+}
+
+#[derive(Default)]
+pub struct Omissions(Mutex<BTreeMap<Omission, u64>>);
+
+impl Omission {
+    fn describe(self, count: u64) -> String {
+        let (noun, reason) = match self {
+            Self::AccessKeys => ("access key", "that needs an admin key"),
+            Self::RulesWithoutRight => ("rule", "that needs an admin key"),
+            Self::Buckets => ("bucket", "that needs a read-write key with no prefix"),
+            Self::VersionsWithoutRight => ("kept version", "that needs an owner's key, and format 5"),
+            Self::VersionsBehindValues => ("kept version", "their keys have values that must stay"),
+            Self::VersionsBeneathOthers => ("kept version", "the cluster has later ones; --into brings them back"),
+            Self::Destructions => {
+                let versions = counted(count, "version");
+                return format!("Kept {versions} that the backup no longer has, as destroying needs an owner's key");
+            }
+        };
+        format!("Left out {}, as {reason}", counted(count, noun))
+    }
+}
+
+impl Omissions {
+    pub fn add(&self, omission: Omission, count: u64) {
+        if count > 0 {
+            *self.0.lock().expect("nothing panics under this lock").entry(omission).or_default() += count;
+        }
+    }
+
+    pub fn report(&self, is_accepted: impl Fn(Omission) -> bool) -> Result<()> {
+        let all = self.0.lock().expect("nothing panics under this lock");
+        all.iter().for_each(|(omission, &count)| warn(omission.describe(count)));
+        ensure!(all.keys().copied().all(is_accepted), "not all was restored; mend that, or accept it with --partial");
+        Ok(())
+    }
+}

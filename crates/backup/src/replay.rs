@@ -1,0 +1,212 @@
+//! Restores one key's kept versions by writing them again, the oldest first. Each has its id, by which a later restore knows it.
+//!
+//! Invariant: that displaces a key's value only if the backup's own value or delete may replace it, and is sure to follow.
+//! It is decided once, before anything is written.
+
+use crate::{
+    archive::{self, Saved, Value},
+    history::History,
+    listing::Line,
+    omissions::{Omission, Omissions},
+    outlook::{Outlook, Sequel},
+    prune::{destroy, was_restored},
+    put::{Existing, Put, Writer},
+    threads::wait,
+};
+use anyhow::{Context, Result, ensure};
+use oncekv_api::{NO_ID, NULL_ID, UNVERSIONED};
+use oncekv_client::{Error, Record};
+use oncekv_command::transfer::Totals;
+use oncekv_types::MAX_VERSIONS;
+use std::collections::HashSet;
+
+/// The id of a marker that a key has while a replay is under way. After an interruption, it tells the old version that was
+/// left as the key's value from one that an earlier backup has restored. No write has this version.
+pub const UNDER_WAY: &str = "v0.1";
+/// One version may expire this often in the moment for which it is current.
+const MOST_SETBACKS: usize = 10;
+
+pub struct Replay<'a> {
+    pub writer: &'a Writer,
+    pub history: &'a History,
+    pub outlook: Outlook,
+}
+
+/// The versions that the cluster has of the key.
+struct Found {
+    value: Option<Record>,
+    /// The newest first.
+    kept: Vec<Record>,
+    kept_ids: HashSet<Option<String>>,
+}
+
+impl Found {
+    /// A value that no rule had touched when it was saved is restored with no id.
+    fn has_as_value(&self, saved: &Saved) -> bool {
+        let is_null = saved.lineage.id.as_ref().is_none_or(|id| id == UNVERSIONED || id.starts_with(NULL_ID));
+        let has_its_date = |value| archive::unix_ms(value).is_ok_and(|it| it == saved.modified_unix_ms);
+        self.value.as_ref().is_some_and(|value| {
+            value.id == saved.lineage.id
+                || (is_null && !saved.lineage.is_marker && value.modified_given && has_its_date(value))
+        })
+    }
+
+    fn has(&self, saved: &Saved) -> bool {
+        self.kept_ids.contains(&saved.lineage.id) || self.has_as_value(saved)
+    }
+
+    fn mark(&self) -> Option<&Record> {
+        self.kept.iter().find(|record| record.id.as_deref() == Some(UNDER_WAY))
+    }
+}
+
+impl Replay<'_> {
+    pub fn run(&self, omissions: &Omissions) -> Result<Totals> {
+        let (found, kept, current) = (self.find()?, self.history.kept(), self.history.current());
+        // Nothing can be put beneath a version that is there.
+        let missing = match self.has_later_version(&found) {
+            true => 0,
+            false => kept.iter().take_while(|(saved, _)| !found.has(saved)).count(),
+        };
+        let beneath = kept[missing..].iter().filter(|(saved, _)| !found.has(saved)).count();
+        omissions.add(Omission::VersionsBeneathOthers, beneath as u64);
+
+        let is_restored = found.value.as_ref().is_some_and(|value| value.modified_given);
+        let is_past = kept.iter().any(|(saved, _)| found.has_as_value(saved));
+        let was_interrupted = found.mark().is_some() && is_restored && is_past;
+        let may_write = found.value.is_none() || was_interrupted || self.may_displace(is_restored);
+        let wanted = missing + usize::from(current.is_some());
+        let (mut left, mut is_marked) = (wanted, found.mark().is_some());
+        if may_write && (missing > 0 || is_past) {
+            if !is_marked && !self.may_displace(true) && found.kept.len() + wanted < MAX_VERSIONS {
+                is_marked = unless_overtaken(self.delete(UNDER_WAY, None))?.is_some();
+            }
+            left = self.write(wanted, &found, is_past)?;
+        } else if is_restored && current.is_none_or(|(saved, _)| !found.has_as_value(saved)) {
+            // The replay of a later archive has left it.
+            is_marked = false;
+        }
+        if is_marked && let Some(mark) = self.find()?.mark() {
+            wait(destroy(self.writer.client.clone(), mark.clone()))?;
+        }
+
+        let mut totals = Totals::default();
+        for (place, (saved, held)) in self.history.versions[..wanted].iter().enumerate() {
+            let put = |value: Value| Put::new(self.writer, with_id(saved)).any(value);
+            let is_kept = saved.lineage.order.is_some();
+            match (place >= left || (!is_kept && self.history.read(held, put)?), is_kept) {
+                (true, true) => (totals.versions, totals.bytes) = (totals.versions + 1, totals.bytes + held.size()),
+                (true, false) => (totals.keys, totals.bytes) = (1, totals.bytes + held.size()),
+                (false, true) => omissions.add(Omission::VersionsBehindValues, 1),
+                (false, false) => totals.skipped = 1,
+            }
+        }
+        // The backup's list of deletes counts any other.
+        totals.deleted = u64::from(self.outlook.sequel == Sequel::Marker && found.value.is_some() && left < wanted);
+        Ok(totals)
+    }
+
+    fn find(&self) -> Result<Found> {
+        let mut all = wait(self.writer.client.versions(&self.history.key))?.into_iter().peekable();
+        let (value, kept) = (all.next_if(|record| record.order.is_none()), Vec::from_iter(all));
+        Ok(Found { value, kept_ids: kept.iter().map(|record| record.id.clone()).collect(), kept })
+    }
+
+    /// For a value that a restore has stored, or for one that a client has.
+    fn may_displace(&self, is_restored: bool) -> bool {
+        self.outlook.sequel != Sequel::Nothing
+            && match self.writer.existing {
+                Existing::Overwrite => true,
+                Existing::Update => is_restored,
+                Existing::Compare | Existing::Keep => false,
+            }
+    }
+
+    /// Whether the cluster's newest kept version that the backup has too is later than all of this archive's.
+    fn has_later_version(&self, found: &Found) -> bool {
+        let own = HashSet::<_>::from_iter(self.history.kept().iter().map(|(saved, _)| &saved.lineage.id));
+        let current = self.history.current().map(|(saved, _)| with_id(saved).lineage.id);
+        let is_later = |record: &Record| match &record.id {
+            id if own.contains(id) => Some(false),
+            id if Some(id) == current.as_ref() => Some(true),
+            _ => self.outlook.is_later.get(Line::from(record).lasting_id()).copied(),
+        };
+        found.kept.iter().find_map(is_later) == Some(true)
+    }
+
+    /// Writes the newest `left` versions. Returns how many are left, since a client has written the key meanwhile.
+    fn write(&self, mut left: usize, found: &Found, is_past: bool) -> Result<usize> {
+        let (wanted, mut version) = (left, found.value.as_ref().map(|value| value.version.clone()));
+        // Which of the backup's versions the key's value is.
+        let mut place = self.history.versions.iter().rposition(|(saved, _)| is_past && found.has_as_value(saved));
+        let mut setbacks = Vec::new();
+        while left > 0 || (version.is_some() && self.history.current().is_none()) {
+            let step = match &version {
+                // Only a rule may keep a value that the backup doesn't.
+                Some(version) if place.is_none() => self.delete(UNVERSIONED, Some(version)).map(|()| None),
+                // It could expire again while the next is on its way.
+                Some(version) if left == 0 || !setbacks.is_empty() => self.delete(NO_ID, Some(version)).map(|()| None),
+                _ => self.write_one(left - 1, version.take()).inspect(|_| (left, place) = (left - 1, Some(left - 1))),
+            };
+            version = match step {
+                Err(error) if matches!(error.downcast_ref(), Some(Error::ConditionFailed { current: None })) => {
+                    let found = self.undo_expiry()?;
+                    left += usize::from(place == Some(left) && !found.has(&self.history.versions[left].0));
+                    setbacks.retain(|&earlier| earlier == left);
+                    setbacks.push(left);
+                    ensure!(setbacks.len() <= MOST_SETBACKS, "an old version keeps expiring before it can be kept");
+                    None
+                }
+                step => match unless_overtaken(step)? {
+                    Some(version) => version,
+                    None => break,
+                },
+            };
+        }
+        Ok(left.min(wanted))
+    }
+
+    /// Onto the value with this version, or onto none. Gives the version of the key's new value, if it has one.
+    fn write_one(&self, place: usize, version: Option<String>) -> Result<Option<String>> {
+        let (saved, held) = &self.history.versions[place];
+        if saved.lineage.is_marker {
+            let id = saved.lineage.id.as_deref().context("a kept version has no id")?;
+            return self.delete(id, version.as_deref()).map(|()| None);
+        }
+        self.history.read(held, |value| Ok(Some(Put::new(self.writer, with_id(saved)).succeed(version, value)??)))
+    }
+
+    fn delete(&self, id: &str, version: Option<&str>) -> Result<()> {
+        let delete = self.writer.client.delete(&self.history.key).restoring_id(id);
+        Ok(wait(match version {
+            Some(version) => delete.if_version(version),
+            None => delete.if_absent(),
+        })?)
+    }
+
+    /// An old value is often past its expiry. Under a rule, that has kept it and left a marker.
+    fn undo_expiry(&self) -> Result<Found> {
+        let found = self.find()?;
+        if let Some(marker) = found.kept.first().filter(|it| found.value.is_none() && it.deleted && !was_restored(it)) {
+            wait(destroy(self.writer.client.clone(), marker.clone()))?;
+        }
+        Ok(found)
+    }
+}
+
+/// A value that no rule had touched needs one too, beside kept versions.
+fn with_id(saved: &Saved) -> Saved {
+    let mut saved = saved.clone();
+    if saved.lineage.id.as_deref() == Some(UNVERSIONED) {
+        saved.lineage.id = Some(format!("{NULL_ID}{}", saved.version));
+    }
+    saved
+}
+
+/// `None` if a client has written the key meanwhile.
+fn unless_overtaken<T>(written: Result<T>) -> Result<Option<T>> {
+    match written {
+        Err(error) if matches!(error.downcast_ref(), Some(Error::ConditionFailed { .. })) => Ok(None),
+        other => other.map(Some),
+    }
+}

@@ -1,0 +1,189 @@
+//! A restore writes kept versions through their key's value, and must still touch that only as its options allow.
+
+use crate::{
+    backup_changes::{put, remove},
+    harness::{Cluster, until},
+    http::kv,
+    relay::{Relay, Verdict},
+    versions::{destroy, history, lineage},
+};
+use oncekv_types::{MAX_VALUE_BYTES, MAX_VERSIONS};
+use serde_json::json;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+pub fn sites<const N: usize>() -> [Cluster; N] {
+    [(); N].map(|()| Cluster::start("--nodes 1"))
+}
+
+/// Makes a backup, whose name is the first word. Gives its path.
+pub fn back_up(cluster: &Cluster, words: &str) -> String {
+    cluster.run(&format!("backup '' {words}")).text();
+    cluster.path(words.split(' ').next().unwrap()).display().to_string()
+}
+
+/// Has `judge` decide each request with these words in its first line, by its number from 1 on.
+pub fn at_each(relay: &Relay, words: &'static str, judge: impl Fn(usize) -> Verdict + Send + Sync + 'static) {
+    let count = AtomicUsize::new(1);
+    relay.set(move |line| if line.contains(words) { judge(count.fetch_add(1, Relaxed)) } else { Verdict::Pass });
+}
+
+pub fn refusal() -> Verdict {
+    Verdict::Answer(400, json!({ "error": "refused", "message": "by the test" }))
+}
+
+#[test]
+fn keep_existing_keeps_the_values_that_an_older_backup_has_restored() {
+    let [cluster, fresh] = sites();
+    cluster.run("rule set --all --history").text();
+    put(&cluster, "deleted spoilt", "good");
+    let monday = back_up(&cluster, "1.tar");
+    remove(&cluster, "deleted");
+    put(&cluster, "spoilt", "bad");
+    let tuesday = back_up(&cluster, "2.tar");
+    for site in [cluster.node(1), fresh.node(1)] {
+        let run = |line: String| _ = cluster.run(&format!("{line} --endpoint http://127.0.0.1:{}", site.port)).text();
+        run(format!("restore {monday} --overwrite"));
+        run(format!("restore {tuesday} --keep-existing"));
+        assert_eq!(["deleted", "spoilt"].map(|key| site.get(&kv(key)).body), [b"good"; 2]);
+    }
+}
+
+#[test]
+fn a_restore_that_was_interrupted_at_an_old_version_goes_on_from_there() {
+    let ([cluster], (relay, fresh)) = (sites(), Relay::with_cluster());
+    cluster.run("rule set --all --history").text();
+    ["1", "2", "3"].iter().for_each(|value| put(&cluster, "a", value));
+    let archive = back_up(&cluster, "1.tar");
+    at_each(&relay, "PUT /v1/kv/a", |number| if number == 2 { refusal() } else { Verdict::Pass });
+    fresh.run(&format!("restore {archive}")).fails_with("stopped at the versions");
+    assert_eq!(fresh.run("get a").text(), "1");
+    fresh.run(&format!("restore {archive} --keep-existing")).text();
+    assert_eq!(lineage(&fresh.node(1), ""), lineage(&cluster.node(1), ""));
+}
+
+#[test]
+fn overwrite_leaves_a_key_of_which_the_backup_has_neither_a_value_nor_a_delete() {
+    let [old, new] = sites();
+    old.run("rule set a --history").text();
+    ["1", "2"].iter().for_each(|value| put(&old, "a", value));
+    old.run("rule remove a").text();
+    remove(&old, "a");
+    put(&new, "a", "mine");
+    let ran = new.run(&format!("restore {} --overwrite", back_up(&old, "1.tar")));
+    assert_eq!(history(&new.node(1), ""), ["a=mine"]);
+    ran.fails_with("Left out 1 kept version");
+}
+
+#[test]
+fn a_large_value_is_restored_over_a_version_that_was_destroyed_while_it_was_saved() {
+    let ((relay, cluster), [fresh]) = (Relay::with_cluster(), sites());
+    let node = cluster.node(1);
+    cluster.run("rule set --all --history").text();
+    let first = node.put("a", "first").replace('"', "");
+    node.put("a", "x".repeat(MAX_VALUE_BYTES + 1));
+    let wanted = lineage(&node, "");
+    at_each(&relay, "end=a%00", move |_| {
+        node.send("DELETE", &format!("/v1/kv/a?version={first}"), &[], b"");
+        Verdict::Pass
+    });
+    let archive = back_up(&cluster, "1.tar");
+    assert_eq!(lineage(&cluster.node(1), "").len(), 1);
+    fresh.run(&format!("restore {archive} --overwrite --into file/")).text();
+    fresh.pipe(&std::fs::read(&archive).unwrap(), "restore --overwrite --into pipe/").text();
+    assert_eq!(["file/", "pipe/"].map(|prefix| lineage(&fresh.node(1), prefix)), [wanted.clone(), wanted]);
+}
+
+#[test]
+fn a_chain_that_goes_on_at_a_second_site_restores_the_versions_that_it_saved_there() {
+    let [east, west, fresh] = sites();
+    east.run("rule set --all --history").text();
+    for value in ["1", "2"] {
+        put(&east, "a a\0", value);
+        east.run(&format!("mirror '' --once --to http://127.0.0.1:{}", west.port)).text();
+    }
+    let monday = back_up(&east, "1.tar");
+    let tuesday = back_up(&west, &format!("2.tar --since {monday}"));
+    for options in ["", "", "--overwrite"] {
+        fresh.run(&format!("restore {monday} {tuesday} {options}")).text();
+        assert_eq!(history(&fresh.node(1), ""), ["a=2", "a\0=2", "a\0=1", "a=1"]);
+    }
+}
+
+#[test]
+fn no_version_is_restored_on_top_of_a_later_one() {
+    let [cluster] = sites();
+    cluster.run("rule set --all --history").text();
+    ["1", "2"].iter().for_each(|value| put(&cluster, "a b", value));
+    back_up(&cluster, "1.tar");
+    put(&cluster, "b", "3");
+    back_up(&cluster, "2.tar --since 1.tar");
+    [("a", 1), ("b", 2)].into_iter().for_each(|(key, place)| destroy(&cluster, key, place));
+    remove(&cluster, "a b");
+    cluster.run("restore 1.tar 2.tar").text();
+    assert_eq!(history(&cluster.node(1), ""), ["a=2", "a=-", "b=3", "b=-", "b=2"]);
+}
+
+#[test]
+fn a_restore_ends_though_an_old_version_expires_whenever_the_next_is_on_its_way() {
+    let (relay, cluster) = Relay::with_cluster();
+    let node = cluster.node(1);
+    cluster.run("rule set old/ --history").text();
+    assert!(node.send("PUT", &kv("old/a"), &[("oncekv-expires", "3s")], b"1").status < 300);
+    ["2", "3"].iter().for_each(|value| put(&cluster, "old/a", value));
+    back_up(&cluster, "1.tar");
+    at_each(&relay, "PUT /v1/kv/new", move |number| {
+        until("it has expired", || node.get(&kv("new/a")).body != b"1");
+        if number > 12 { refusal() } else { Verdict::Pass }
+    });
+    cluster.run("restore 1.tar --prefix old/ --into new/").text();
+    assert_eq!(lineage(&cluster.node(1), "new/"), lineage(&cluster.node(1), "old/"));
+}
+
+#[test]
+fn a_standby_makes_room_for_a_key_s_new_versions_before_it_writes_them() {
+    let [cluster, standby] = sites();
+    [&cluster, &standby].iter().for_each(|site| _ = site.run("rule set --all --history").text());
+    // It is far quicker for the standby's clients to make most of them than for a restore.
+    std::thread::scope(|scope| {
+        for node in [(); 49].map(|()| standby.node(1)) {
+            scope.spawn(move || (0..(MAX_VERSIONS - 4) / 49).for_each(|_| _ = node.put("a", "own")));
+        }
+    });
+    (0..4).for_each(|_| put(&cluster, "a", "old"));
+    standby.run(&format!("restore {} --overwrite", back_up(&cluster, "1.tar"))).text();
+    for value in ["new", "newer", "newest"] {
+        destroy(&cluster, "a", 3);
+        put(&cluster, "a", value);
+    }
+    standby.run(&format!("restore {}", back_up(&cluster, "2.tar --since 1.tar"))).text();
+    assert_eq!(standby.run("get a").text(), "newest");
+}
+
+#[test]
+fn a_standby_s_own_rule_keeps_no_value_that_the_source_has_deleted_or_replaced() {
+    let [cluster, standby] = sites();
+    standby.run("rule set d/ --history").text();
+    put(&cluster, "d/deleted d/replaced d/unchanged", "1");
+    standby.run(&format!("restore {} --prefix d/", back_up(&cluster, "1.tar"))).text();
+    remove(&cluster, "d/deleted");
+    put(&cluster, "d/replaced", "2");
+    put(&standby, "d/unchanged", "mine");
+    standby.run(&format!("restore {} --prefix d/", back_up(&cluster, "2.tar --since 1.tar"))).text();
+    assert_eq!(history(&standby.node(1), ""), ["d/replaced=2", "d/unchanged=mine", "d/unchanged=1"]);
+}
+
+#[test]
+fn a_standby_gets_a_key_whose_old_value_goes_just_before_it_is_replaced() {
+    let ([cluster], (relay, standby)) = (sites(), Relay::with_cluster());
+    put(&cluster, "a", "1");
+    standby.run(&format!("restore {}", back_up(&cluster, "1.tar"))).text();
+    put(&cluster, "a", "2");
+    let node = standby.node(1);
+    at_each(&relay, "PUT /v1/kv/a", move |_| {
+        node.send("DELETE", &kv("a"), &[], b"");
+        Verdict::Pass
+    });
+    let changes = back_up(&cluster, "2.tar --since 1.tar");
+    standby.run(&format!("restore {changes} --keep-existing")).text();
+    assert_eq!(standby.run("get a").text(), "2");
+}
