@@ -185,10 +185,10 @@ fn digest_some(
     progress: &mut CheckProgress,
     limits: (usize, u64),
 ) -> Result<Vec<Located>> {
-    let ((most_values, most_bytes), mut wanted, before) = (limits, Vec::new(), progress.read.bytes);
-    for row in view.items(span) {
+    let ((most_values, most_bytes), mut wanted, mut bytes) = (limits, Vec::new(), 0);
+    for (number, row) in view.items(span).enumerate() {
         let (key, record) = row?;
-        if wanted.len() >= most_values || progress.read.bytes - before >= most_bytes {
+        if number >= most_values || bytes >= most_bytes {
             span.start = key;
             return Ok(wanted);
         }
@@ -197,7 +197,12 @@ fn digest_some(
         progress.read.bytes += record.item.size_bytes();
         progress.read.stored_bytes += record.item.stored_bytes();
         progress.digest = checksum(&format::encode(&(progress.digest, &key, &record.item)));
-        wanted.extend(record.locate_all(&key));
+        for blob in record.locate_all(&key) {
+            if blob.needs_repair() || !view.is_under_later_version(&blob)? {
+                bytes += u64::from(blob.fingerprint.size_bytes);
+                wanted.push(blob);
+            }
+        }
     }
     progress.finished = true;
     Ok(wanted)

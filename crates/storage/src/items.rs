@@ -15,7 +15,7 @@ use crate::{
     salvage::Mender,
     space::Space,
 };
-use oncekv_types::{AsOf, Item, Key, Version};
+use oncekv_types::{AsOf, Fingerprint, Item, Key, Version};
 use std::collections::VecDeque;
 
 /// The parts that a change to a record touches, borrowed for one change.
@@ -39,6 +39,13 @@ pub struct Loan(Slot);
 impl Loan {
     /// It owns the blob meanwhile, and no item has it.
     const OWNER: Key = Key::END;
+}
+
+/// A shared blob of which only some owners point at the copy yet. Meanwhile it is simply two blobs, so it may stay so.
+pub struct HalfMoved {
+    old: Slot,
+    new: Slot,
+    fingerprint: Fingerprint,
 }
 
 #[derive(Default)]
@@ -279,25 +286,50 @@ impl Items<'_> {
         blobs.into_iter().map(if_live).filter_map(Result::transpose).collect()
     }
 
-    /// Points all its owners at a synced copy of a blob, unless it has been overwritten or moved since it was located.
-    pub fn repoint(&mut self, from: &Located, to: Place) -> Result<()> {
-        let Some(old) = self.unchanged(from)? else {
+    /// Points a key at a synced copy of its blob, unless that has been overwritten or moved since it was located.
+    pub fn repoint(&mut self, from: &Located, to: Place) -> Result<Option<HalfMoved>> {
+        let Some(record) = self.unchanged(from)? else {
             self.garbage.bury(to.extents());
-            return Ok(());
+            return Ok(None);
         };
-        let slot = old.slot(from.version).expect("it is unchanged");
-        let mut others = owners::sharing(self.index.view(), &from.key, slot)?;
-        others.retain(|owner| *owner != from.key);
-        let moved = Slot { is_shared: !others.is_empty() && !to.extents().is_empty(), ..Slot::new(to, self.batch) };
-        self.replace(&from.key, Some(&old), Some(old.with_slot(from.version, moved.clone())));
-        for other in others {
-            let old = self.index.view().item(&other)?.expect("an owner has a record");
-            // A record from the past may have had another blob in that very slot.
-            if old.blobs().any(|(blob, own)| own.is_at(slot) && blob.fingerprint == from.fingerprint) {
-                self.replace(&other, Some(&old), Some(old.with_place(slot, moved.clone())));
+        let old = record.slot(from.version).expect("it is unchanged").clone();
+        let has_others = self.sharing(&from.key, &old).len() > 1;
+        let new = Slot { is_shared: has_others && !to.extents().is_empty(), ..Slot::new(to, self.batch) };
+        self.replace(&from.key, Some(&record), Some(record.with_slot(from.version, new.clone())));
+        Ok(has_others.then_some(HalfMoved { old, new, fingerprint: from.fingerprint }))
+    }
+
+    /// Points the next few owners at the copy. Returns how many, which is none once it is done.
+    pub fn repoint_more(&mut self, HalfMoved { old, new, fingerprint }: &HalfMoved) -> Result<usize> {
+        const AT_ONCE: usize = 16;
+        if new.is_shared && self.first_owners(new, *fingerprint, 1)?.is_empty() {
+            return Ok(0);
+        }
+        let mut owners = self.first_owners(old, *fingerprint, AT_ONCE + 2)?;
+        // One that was left alone would lose its row among the owners, and so not be found again.
+        if owners.len() == AT_ONCE + 2 {
+            owners.truncate(AT_ONCE);
+        }
+        for (key, record) in &owners {
+            self.replace(key, Some(record), Some(record.with_place(old, new.clone())));
+        }
+        Ok(owners.len())
+    }
+
+    /// A record from the past may have had another blob in that very slot. So may a later one, if the blob has died.
+    fn first_owners(&self, slot: &Slot, fingerprint: Fingerprint, most: usize) -> Result<Vec<(Key, Record)>> {
+        let (view, mut found) = (self.index.view(), Vec::new());
+        for key in owners::of(view, owners::name_of(slot).expect("only blocks are shared")) {
+            let key = key?;
+            let record = view.item(&key)?.expect("an owner has a record");
+            if record.blobs().any(|(blob, own)| own.is_at(slot) && blob.fingerprint == fingerprint) {
+                found.push((key, record));
+            }
+            if found.len() == most {
+                break;
             }
         }
-        Ok(())
+        Ok(found)
     }
 
     /// A blob that has died since it was located is not damaged: its blocks may have been written again.

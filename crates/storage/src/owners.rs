@@ -9,13 +9,13 @@ use crate::{
     Result,
     format::{self, Table},
     index::{Index, View},
-    model::{Extent, Record, Slot},
+    model::{Extent, Located, Record, Slot},
 };
 use itertools::Itertools;
 use oncekv_types::{Key, Span, checksum};
 use std::collections::BTreeSet;
 
-/// A leader has no copy share a blob that has this many owners, since cleanup repoints them in one step.
+/// A leader has no copy share a blob that has this many owners, since cleanup rewrites the row of each when it moves the blob.
 pub const MOST_OWNERS: usize = 64;
 
 /// What all rows of one blob begin with: where its first extent begins, and a checksum of the rest of its slot.
@@ -44,8 +44,12 @@ pub fn remove(index: &mut Index, name: BlobName, owner: &Key) {
 
 /// In order.
 pub fn of(view: &View, name: BlobName) -> impl Iterator<Item = Result<Key>> {
-    let rows = view.range(Table::Owners, &name, Some(&row_key(name, &Key::END.successor())));
-    rows.map_ok(move |(at, _)| Key::from_raw(&at[name.len()..]))
+    within(view, name, &Span { start: Key::default(), end: Key::END.successor() })
+}
+
+fn within<'a>(view: &'a View, name: BlobName, owners: &Span) -> impl Iterator<Item = Result<Key>> + use<'a> {
+    let [start, end] = [&owners.start, &owners.end].map(|owner| Key::from_raw(&row_key(name, owner)));
+    view.owner_rows(Span { start, end }).map_ok(|row| parse(row.raw()).1)
 }
 
 fn includes(view: &View, name: BlobName, key: &Key) -> Result<bool> {
@@ -54,12 +58,11 @@ fn includes(view: &View, name: BlobName, key: &Key) -> Result<bool> {
 
 /// Whether another version of the same client's key is an owner.
 pub fn has_other_version(view: &View, name: BlobName, key: &Key) -> Result<bool> {
-    let (current, Span { start, end }) = (key.client_key(), key.client_key().history());
+    let current = key.client_key();
     if current != *key && includes(view, name, &current)? {
         return Ok(true);
     }
-    let kept = view.range(Table::Owners, &row_key(name, &start), Some(&row_key(name, &end)));
-    Ok(kept.filter_ok(|(at, _)| at[name.len()..] != *key.raw()).next().transpose()?.is_some())
+    Ok(within(view, name, &current.history()).filter_ok(|owner| owner != key).next().transpose()?.is_some())
 }
 
 /// Every row.
@@ -102,6 +105,16 @@ pub fn first_sharing(view: &View, key: &Key, slot: &Slot, most: usize) -> Result
 /// Whether the slot's extents are listed under another key.
 pub fn is_borrowed(view: &View, key: &Key, slot: &Slot) -> Result<bool> {
     Ok(first_sharing(view, key, slot, 1)?.first().is_some_and(|least| least != key))
+}
+
+impl View {
+    /// Whether a later version of the same key has the blob in the same place, so that whoever reads all need not read this.
+    pub fn is_under_later_version(&self, Located { key, slot, .. }: &Located) -> Result<bool> {
+        let Some(name) = (slot.is_shared && key.is_kept()).then(|| name_of(slot)).flatten() else { return Ok(false) };
+        let (current, end) = (key.client_key(), key.clone());
+        let mut later = within(self, name, &Span { end, ..current.history() });
+        Ok(includes(self, name, &current)? || later.next().transpose()?.is_some())
+    }
 }
 
 /// Those of the record's extents that are listed under its own key.

@@ -59,7 +59,7 @@ impl Joiner {
     /// Begins a step, if there is anything to do and the budget allows.
     pub fn search(&mut self, tools: &mut Tools) {
         self.review(tools);
-        if self.search.is_some() || self.moving {
+        if self.search.is_some() || self.moving || tools.is_repointing {
             return;
         }
         // Once the log has turned to it, longer holes would come too late.

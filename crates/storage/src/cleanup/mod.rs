@@ -54,6 +54,8 @@ pub struct Tools<'a> {
     pub pinned_bytes: u64,
     pub saved_bytes_total: u64,
     pub index_awaits_merge: bool,
+    /// Some keys still point at a blob that has been copied. A search would find it again.
+    pub is_repointing: bool,
 }
 
 impl Tools<'_> {

@@ -8,13 +8,14 @@ use crate::{
     disk::BLOCK_BYTES,
     index::View,
     model::{Extent, Located},
+    owners,
 };
 use oncekv_types::{Key, Span};
 
 /// Keys that follow each other.
 #[derive(Default)]
 pub struct Window {
-    /// Those that are on disk, and intact.
+    /// Those that are on disk, and intact. A shared one comes only under the least of its keys.
     pub blobs: Vec<Located>,
     /// When each key was written.
     pub modified_unix_ms: Vec<u64>,
@@ -34,8 +35,10 @@ pub fn window(view: &View, start: Key, limit_bytes: u64) -> Result<Window> {
         }
         window.modified_unix_ms.push(record.item.modified_unix_ms);
         for blob in record.locate_all(&key).filter(|blob| !blob.slot.damaged && blob.place().disk_bytes() > 0) {
-            bytes += blob.place().disk_bytes();
-            window.blobs.push(blob);
+            if !owners::is_borrowed(view, &key, &blob.slot)? {
+                bytes += blob.place().disk_bytes();
+                window.blobs.push(blob);
+            }
         }
     }
     Ok(window)

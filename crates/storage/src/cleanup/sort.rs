@@ -46,7 +46,7 @@ impl Sorter {
             return;
         }
         self.allowed_at = tools.now;
-        if self.step != Step::None {
+        if self.step != Step::None || tools.is_repointing {
             return;
         }
         if self.walk.begin_if_due(tools) {

@@ -4,7 +4,7 @@
 
 mod changed;
 mod extents;
-mod intact;
+mod gaps;
 mod layer;
 mod receipts;
 mod recent;
@@ -120,7 +120,8 @@ pub struct Index {
     committed_bytes_total: u64,
     freezes: u64,
     changes: u64,
-    intact: std::cell::RefCell<intact::Intact>,
+    /// Those in the list of missing blobs, which is searched for each heartbeat.
+    intact: std::cell::RefCell<gaps::Gaps>,
 }
 
 impl Index {
@@ -139,6 +140,8 @@ impl Index {
                 tables,
                 receipts: None,
                 commits: 0,
+                item_gaps: Default::default(),
+                owner_gaps: Default::default(),
             },
             recent: Default::default(),
             frozen_segments: Vec::new(),
@@ -242,6 +245,7 @@ impl Index {
         let (all_bytes, own_bytes) = patches.map_or((0, 0), |patches| (patches.size_bytes(), patches.own_bytes()));
         let record_bytes = key.raw().len() + record.as_ref().map_or(0, Record::memory_bytes);
         self.recent.remove(key);
+        record.iter().for_each(|_| self.view.item_gaps.note_row(key));
         let is_first = self.view.fresh_items.insert(key, record.map(Arc::new));
         self.fresh_bytes +=
             CHANGE_OVERHEAD_BYTES + (record_bytes + if is_first { all_bytes } else { own_bytes }) as u64;
@@ -319,7 +323,7 @@ impl Index {
     /// Adds a key that is absent, or removes one that is present, in a table without values.
     pub fn flip(&mut self, table: Table, key: &[u8], present: bool) {
         if present && matches!(table, Table::Damaged) {
-            self.intact.get_mut().note_missing(&Key::from_raw(key));
+            self.intact.get_mut().note_row(&Key::from_raw(key));
         }
         if self.view.fresh.remove(&tagged(table, key)).is_none() {
             self.change(table, key, present.then(Bytes::new));
@@ -329,6 +333,9 @@ impl Index {
     fn change(&mut self, table: Table, key: &[u8], row: Option<Bytes>) {
         self.changes += 1;
         self.fresh_bytes += CHANGE_OVERHEAD_BYTES + (1 + key.len() + row.as_ref().map_or(0, Bytes::len)) as u64;
+        if matches!(table, Table::Owners) && row.is_some() {
+            self.view.owner_gaps.note_row(&Key::from_raw(key));
+        }
         if !matches!(table, Table::Receipts) {
             self.view.fresh.insert(tagged(table, key), row);
             return;

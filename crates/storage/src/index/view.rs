@@ -1,6 +1,7 @@
 //! Reads the index as it was at one moment: the changes then in memory, over the tables of the checkpoint before.
 
 use super::{
+    gaps::Walked,
     layer::{Change, Layer, WeakLayer},
     receipts, recent,
 };
@@ -39,6 +40,8 @@ pub struct View {
     pub(super) receipts: Option<Arc<receipts::Filter>>,
     /// How many checkpoints have reached the tables since the start.
     pub(super) commits: u64,
+    pub(super) item_gaps: Walked,
+    pub(super) owner_gaps: Walked,
 }
 
 /// Some keys' records, as the tables of a [`View`] have them.
@@ -109,7 +112,21 @@ impl View {
         self.item_rows(span).map_ok(|(key, _)| key)
     }
 
-    fn item_rows<'a>(&'a self, span: &Span) -> Box<dyn Iterator<Item = Result<(Key, Row)>> + 'a> {
+    /// The names of the rows in that table. A name is no item's key.
+    pub(crate) fn owner_rows(&self, span: Span) -> impl Iterator<Item = Result<Key>> {
+        let get = |name: &Key| self.get(Table::Owners, name.raw(), |_| Ok(()));
+        let range = |Span { start, end }| {
+            self.range(Table::Owners, start.raw(), Some(end.raw())).map_ok(|(name, _)| (Key::from_raw(&name), ()))
+        };
+        self.owner_gaps.walk(span, get, range).map_ok(|(name, ())| name)
+    }
+
+    fn item_rows<'a>(&'a self, span: &Span) -> impl Iterator<Item = Result<(Key, Row)>> + use<'a> {
+        let get = |key: &Key| Ok(self.item(key)?.map(|record| Row::Decoded(record.into())));
+        self.item_gaps.walk(span.clone(), get, |part| self.all_item_rows(&part))
+    }
+
+    fn all_item_rows<'a>(&'a self, span: &Span) -> Box<dyn Iterator<Item = Result<(Key, Row)>> + 'a> {
         let stored = self.range(Table::Items, span.start.raw(), Some(span.end.raw()));
         let stored = Box::new(stored.map_ok(|(key, row)| (Key::from_raw(&key), Row::Encoded(row))));
         self.layers().rfold(stored, |older, layer| {

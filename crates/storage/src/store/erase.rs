@@ -156,6 +156,11 @@ impl Store {
         Ok(match stage {
             Stage::Wipe(wipe) => self.wipe(wipe)?,
             _ if self.erasure.failure.is_some() => Stage::Ended,
+            // A copy that waits its turn may be of a blob that has died.
+            stage if !self.rewrites.copied.is_empty() => {
+                self.await_index();
+                stage
+            }
             stage if !self.unlisted.is_empty() => {
                 self.put_off(
                     "values that a damaged index lost are kept until their ranges are whole; see `oncekv status`",
@@ -182,10 +187,7 @@ impl Store {
             Stage::Sifted(newest) => Stage::Unpin(newest),
             Stage::Checkpoint(None) => Stage::Checkpoint(Some(self.request_checkpoint())),
             Stage::Checkpoint(Some(number)) if self.checkpointed() < number => {
-                if self.checkpoints.has_failed() {
-                    self.erasure.failure = Some("the file system has no room for a checkpoint".into());
-                }
-                self.erasure.resume_at = self.now + PAUSE;
+                self.await_index();
                 Stage::Checkpoint(Some(number))
             }
             Stage::Checkpoint(Some(_)) => {
@@ -232,6 +234,13 @@ impl Store {
 
     fn start_step(&mut self, job: Job) {
         self.erasure.job = Some(self.jobs.start(job, Task::Erase));
+    }
+
+    fn await_index(&mut self) {
+        if self.checkpoints.has_failed() {
+            self.erasure.failure = Some("the file system has no room for a checkpoint".into());
+        }
+        self.erasure.resume_at = self.now + PAUSE;
     }
 
     fn await_all_jobs(&mut self) {

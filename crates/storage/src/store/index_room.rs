@@ -63,6 +63,11 @@ impl Store {
         self.cleanup.squeeze.awaits_merge(self.index_figures())
     }
 
+    /// Each few rows show in the figures at once, so they need no promise.
+    pub(super) fn has_room_to_repoint(&self) -> bool {
+        !self.checkpoints.has_failed() && !self.is_behind() && !self.index_awaits_merge()
+    }
+
     /// Whether a step that rewrites or removes so many rows may begin. If not, ask again after a tick.
     pub fn allows_step(&mut self, rows: usize) -> bool {
         let figures = self.index_figures();

@@ -8,6 +8,7 @@ use crate::{
     model::{Extent, Located, Place},
     owners,
     read::{Reading, Source},
+    rewrite::Copied,
     room::Room,
     salvage::{Finding, Loss, Mender, Stage, has_extent},
     space::Target,
@@ -45,6 +46,7 @@ impl Store {
     fn take_stage(&mut self, stage: Stage) -> Result<Option<Stage>> {
         match stage {
             Stage::Compare if self.index_awaits_merge() || self.is_behind() => return Ok(Some(stage)),
+            Stage::Compare if !self.rewrites.copied.is_empty() => return Ok(Some(stage)),
             Stage::Compare => self.compare()?,
             Stage::Copy(blobs) => match self.room(self.bytes_for(&blobs)) {
                 Room::Now => {
@@ -144,9 +146,10 @@ impl Store {
         for (blob, value) in strays {
             match value {
                 Some(value) => intact.push((blob, value)),
-                None => self.items().repoint(&blob, Place::default())?,
+                None => self.rewrites.copied.push_back(Copied::Whole(blob, Place::default())),
             }
         }
+        self.repoint_copies()?;
         self.mender().stage = Some(if intact.is_empty() { Stage::Compare } else { Stage::Copy(intact) });
         Ok(())
     }

@@ -68,6 +68,8 @@ pub struct Store {
     garbage: Garbage,
     reads: Reads,
     rewrites: Rewrites,
+    /// Since the last flush.
+    repointed_rows: usize,
     health: Health,
     log: Log,
     mark: Mark,
@@ -122,7 +124,9 @@ impl Store {
             |keys: &[&_], jobs: &mut _, task| self.lookahead.start(&self.index, index_bytes, keys, jobs, task);
         self.log.start_batches(now, is_behind, &mut self.budget, &mut self.space, &mut self.jobs, look_ahead);
         self.mark.flush(now, &self.log, &mut self.jobs);
+        self.repoint_copies()?;
         self.items().unshare_lone()?;
+        self.repointed_rows = 0;
         self.mend()?;
         self.erase()?;
         self.checkups.flush(now, self.settings.journal_bytes, self.checkpoints.last().number, &mut self.jobs);
@@ -210,7 +214,7 @@ impl Store {
                 self.finish_batch(number)?;
             }
             Task::Search(chore) => done.into_result().and_then(|()| self.read_for(chore))?,
-            Task::Repair => return self.finish_rewrite(job, done).map(|()| Some(Finished::Repaired)),
+            Task::Repair => return self.finish_repair(job, done).map(|()| Some(Finished::Repaired)),
             Task::WriteFor(chore) => {
                 self.finish_rewrite(job, done)?;
                 self.clean(|cleanup, tools| cleanup.on_step_end(chore, tools));
@@ -236,7 +240,33 @@ impl Store {
 
     fn finish_rewrite(&mut self, job: JobId, done: Done) -> Result<()> {
         done.into_result()?;
-        self.rewrites.finish(job).into_iter().try_for_each(|(from, to)| self.items().repoint(&from, to))
+        let copies = self.rewrites.finish(job);
+        self.rewrites.copied.extend(copies);
+        self.repoint_copies()
+    }
+
+    /// Its caller takes the keys that it named for repaired, so only other owners wait their turn.
+    fn finish_repair(&mut self, job: JobId, done: Done) -> Result<()> {
+        done.into_result()?;
+        for copy in self.rewrites.finish(job) {
+            let (_, rest) = copy.repoint_some(&mut self.items())?;
+            self.rewrites.copied.extend(rest);
+            // Or the next key, if it shares that blob, would keep a copy of its own.
+            self.repoint_copies()?;
+        }
+        Ok(())
+    }
+
+    fn repoint_copies(&mut self) -> Result<()> {
+        /// That takes a few milliseconds.
+        const ROWS_IN_A_TURN: usize = 512;
+        while !self.rewrites.copied.is_empty() && self.repointed_rows < ROWS_IN_A_TURN && self.has_room_to_repoint() {
+            let next = self.rewrites.copied.pop_front().expect("there is one");
+            let (rows, rest) = next.repoint_some(&mut self.items())?;
+            rest.into_iter().for_each(|rest| self.rewrites.copied.push_front(rest));
+            self.repointed_rows += rows;
+        }
+        Ok(())
     }
 
     fn read_for(&mut self, chore: Chore) -> Result<()> {
@@ -442,6 +472,7 @@ impl Store {
                 pinned_bytes: self.garbage.pinned_bytes(),
                 saved_bytes_total,
                 index_awaits_merge,
+                is_repointing: !self.rewrites.copied.is_empty(),
             },
         )
     }

@@ -147,6 +147,7 @@ impl Store {
             garbage: Default::default(),
             reads: Reads::new(settings.cache_bytes),
             rewrites: Default::default(),
+            repointed_rows: 0,
             health: Health::new(last.missing_values, last.borrowed_bytes),
             log: Log::new(
                 settings.clone(),

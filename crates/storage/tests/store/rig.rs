@@ -54,6 +54,7 @@ pub struct Image {
     pub committed_rows: usize,
     /// If it is counted. It has the outdated rows too, until they are merged away.
     pub index_bytes: Option<u64>,
+    pub most_index_bytes: u64,
     pub replaced_bytes: u64,
     pub is_index_cramped: bool,
 }
@@ -69,7 +70,7 @@ impl Memory {
 
 impl Disk for Memory {
     fn run(&self, job: Job) -> Done {
-        let Image { committed_rows, files, rows, index_bytes, is_full, .. } = &mut *self.image();
+        let Image { committed_rows, files, rows, index_bytes, most_index_bytes, is_full, .. } = &mut *self.image();
         match job {
             Job::HashAndWrite(_) => return self.run(job.hashed()),
             Job::Write(runs) => {
@@ -111,6 +112,7 @@ impl Disk for Memory {
             Job::Work(work) => work.run(),
             Job::Warm(_) | Job::Relink | Job::Scrub { .. } => {}
         }
+        *most_index_bytes = index_bytes.unwrap_or(0).max(*most_index_bytes);
         Done::Ok
     }
 

@@ -1,8 +1,11 @@
 //! Blobs that several keys own.
 
-use crate::rig::{MIB, Rig, key};
+use crate::rig::{MIB, ROWS_READ, Rig, key};
 use bytes::Bytes;
-use oncekv_storage::{Settings, disk::LostSpan};
+use oncekv_storage::{
+    Erasing, Settings,
+    disk::{LostSpan, Scope},
+};
 use oncekv_types::{Form, Key, Span};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -74,6 +77,77 @@ fn a_blob_that_was_located_before_it_was_shared_stays_shared_once_it_is_found_da
     assert!(rig.read([located])[0].is_none() && rig.record(&key(1)).needs_repair());
     delete(&mut rig, 1);
     rig.store.audit().unwrap();
+}
+
+/// Key 1 has a blob that shares its block with a dead one, and the keys from 2 on share that blob.
+fn with_many_owners(owners: usize, note_bytes: usize) -> Rig {
+    let mut rig = Rig::new(Settings::new(24 * MIB));
+    rig.disk.image().index_bytes = Some(0);
+    assert!(rig.put([0, 1], 1500));
+    delete(&mut rig, 0);
+    for number in 2..=owners {
+        let lent = rig.record(&key(1));
+        let mut item = lent.item.clone();
+        item.attributes.insert("note".into(), "n".repeat(note_bytes));
+        rig.store.share((&key(1), &lent), &key(number), None, item, None);
+    }
+    rig.checkpoint();
+    rig
+}
+
+#[test]
+fn removing_rows_in_order_passes_over_no_removed_one_twice() {
+    const OWNERS: usize = 1000;
+    let mut rig = with_many_owners(OWNERS, 0);
+    ROWS_READ.set(0);
+    for number in 1..=OWNERS {
+        assert_eq!(rig.store.view().keys(&Span::all()).next(), Some(Ok(key(number))));
+        delete(&mut rig, number);
+    }
+    assert!(ROWS_READ.get() < 30 * OWNERS, "{} rows were read", ROWS_READ.get());
+    rig.checkpoint();
+}
+
+#[test]
+fn the_scrub_reads_a_shared_blob_once() {
+    let mut rig = with_many_owners(100, 0);
+    (0..100).for_each(|_| rig.tick());
+    assert_eq!(rig.store.metrics().scrubbed_bytes_total, 4096);
+}
+
+#[test]
+fn a_blob_moves_though_the_disk_has_no_room_for_all_its_owners_rows_twice() {
+    let mut rig = with_many_owners(1500, 8000);
+    rig.store.start_erasing(Scope::all());
+    for _ in 0..200 {
+        rig.tick();
+        let used_bytes = rig.disk.image().most_index_bytes + rig.settings.journal_bytes;
+        assert!(used_bytes < rig.settings.capacity_bytes, "it has taken {used_bytes} bytes");
+    }
+    assert_eq!(rig.store.erasing(), Erasing::Finished);
+    rig.assert_all_readable();
+}
+
+#[test]
+fn a_blob_that_is_half_moved_outlives_deletes_and_a_crash() {
+    for (deleted, crashes) in [(0, true), (1400, false), (10, false)] {
+        let mut rig = with_many_owners(1500, 8000);
+        let before = [1, 1500].map(|number| rig.record(&key(number)));
+        rig.store.start_erasing(Scope::all());
+        while rig.record(&key(1)) == before[0] {
+            rig.tick();
+        }
+        assert!(rig.record(&key(1500)) == before[1], "all have moved at once");
+        (1..=deleted).for_each(|number| delete(&mut rig, number));
+        rig.checkpoint();
+        crashes.then(|| rig.reopen().unwrap());
+        (0..100).for_each(|_| rig.tick());
+        for _ in 0..50 {
+            assert!(rig.put(2000..2010, 1500));
+            rig.tick();
+        }
+        rig.assert_all_readable();
+    }
 }
 
 #[test]
