@@ -75,11 +75,18 @@ pub(crate) fn write(write: &Write, answer: &Answer, patched: &BTreeMap<u64, Body
                 history::Outcome::ConditionFailed { current: current.map(|version| version.to_string()) }
             }
             Outcome::IdempotencyMismatch => history::Outcome::IdempotencyMismatch,
-            Outcome::Batch(_) | Outcome::Erased { .. } => panic!("wrong answer: a write got {outcome:?}"),
-            Outcome::Unchanged | Outcome::NotMirrored(_) => history::Outcome::Refused,
+            Outcome::Unchanged if matches!(write.change, Change::Nothing | Change::Mirror(_)) => {
+                history::Outcome::Refused
+            }
+            Outcome::NotMirrored(_) if matches!(write.change, Change::Mirror(_)) => history::Outcome::Refused,
             Outcome::Misfit(Misfit::Absent) => history::Outcome::NotFound,
             Outcome::Misfit(Misfit::OutOfRange) => history::Outcome::OutOfRange,
-            Outcome::Misfit(Misfit::TooLarge | Misfit::WrongDigest | Misfit::InPieces) => history::Outcome::Refused,
+            Outcome::Misfit(Misfit::TooLarge | Misfit::WrongDigest | Misfit::InPieces)
+                if matches!(write.change, Change::Patch(_)) =>
+            {
+                history::Outcome::Refused
+            }
+            _ => panic!("wrong answer: a write got {outcome:?}"),
         },
         Err(Error::Overloaded(_) | Error::Unavailable | Error::NoSpace | Error::Revoked | Error::TooManyVersions) => {
             history::Outcome::Refused

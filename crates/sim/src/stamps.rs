@@ -2,7 +2,7 @@
 
 use crate::Cluster;
 use oncekv_service::{Answer, Request, Response};
-use oncekv_types::{Descriptor, Item, Key, ScanEntry, Space, Stamp, Version};
+use oncekv_types::{Descriptor, Item, Key, ScanEntry, Space, Span, Stamp, Version};
 use std::{
     collections::{BTreeMap, btree_map::Entry},
     time::Duration,
@@ -21,14 +21,14 @@ pub(crate) struct Sightings {
     of_keys: BTreeMap<Key, BTreeMap<Version, Sighting>>,
     /// A scan may show a value of these, or of a front end's batches, while it has the stamp of its intent, and has yet to get its last.
     pub batched: std::collections::BTreeSet<Key>,
-    /// From then on, keys may have gone back to earlier values.
-    pub has_forced: bool,
+    /// The spans that a forced recovery has been asked for. Their keys may have gone back to earlier values.
+    forced: Vec<Span>,
 }
 
 impl Sightings {
     pub fn add(&mut self, request: &Request, answer: &Answer, sent: Duration, answered: Duration) {
-        self.has_forced |= matches!(request, Request::ForceRange { .. });
         match (request, answer) {
+            (Request::ForceRange { range, .. }, _) => self.forced.push(range.span.clone()),
             (Request::Get { key, .. }, Ok(Response::Found { item, .. })) => self.see(key, item, sent, answered),
             (_, Ok(Response::Page(page))) => {
                 // A later page shows an earlier moment than that of its request.
@@ -43,11 +43,16 @@ impl Sightings {
         }
     }
 
+    fn was_forced(&self, key: &Key) -> bool {
+        self.forced.iter().any(|span| span.contains(key))
+    }
+
     fn see(&mut self, key: &Key, item: &Item, sent: Duration, answered: Duration) {
         if item.stamped.is_none()
             || key.selector().is_some()
             || item.replaced_unix_ms().is_some()
             || !key.is_in(Space::User)
+            || self.was_forced(key)
         {
             return;
         }
@@ -61,14 +66,14 @@ impl Sightings {
                 } else {
                     now.0.stamp
                 };
-                assert!(first == now || self.has_forced, "wrong stamp: {key:?} had {first:?}, and has {item:?}");
+                assert!(first == now, "wrong stamp: {key:?} had {first:?}, and has {item:?}");
             }
         }
     }
 
     /// Each key's stamps rise in the order in which its values were seen, and no value's date holds for a later one.
     pub fn check(&self) {
-        for (key, sightings) in self.of_keys.iter().filter(|_| !self.has_forced) {
+        for (key, sightings) in self.of_keys.iter().filter(|(key, _)| !self.was_forced(key)) {
             let mut sightings = Vec::from_iter(sightings.values());
             sightings.sort_by_key(|sighting| sighting.item.stamp());
             for (at, later) in sightings.iter().enumerate() {
@@ -95,7 +100,7 @@ impl Cluster {
     /// has long been replaced.
     pub fn check_tombstones(&self, verified: &[Descriptor]) {
         let sightings = &self.record.sightings;
-        for (key, seen) in sightings.of_keys.iter().filter(|_| !sightings.has_forced) {
+        for (key, seen) in sightings.of_keys.iter().filter(|(key, _)| !sightings.was_forced(key)) {
             let range = verified.iter().find(|range| range.span.contains(key)).expect("all keys are verified");
             let members = range.voters().chain(range.suspended()).map(|member| self.number(member));
             let stored = seen.values().map(|it| it.item.stamp()).max();

@@ -94,14 +94,14 @@ impl Ledger {
     }
 
     /// For a whole scan of the span, which was sent at this time.
-    fn check(&self, span: &Span, listed: &[Listed], sent: Duration, undone_until: Duration) {
+    fn check(&self, span: &Span, listed: &[Listed], sent: Duration, undone: &super::Undone) {
         let mut ids = BTreeSet::new();
         for (place, (key, item, value)) in listed.iter().enumerate() {
             let name = (key.clone(), item.version);
             let is_erased = self
                 .erasures
                 .get(&name)
-                .is_some_and(|at| at.is_some_and(|(from, to)| undone_until <= from && to < sent));
+                .is_some_and(|at| at.is_some_and(|(from, to)| undone.until(key) <= from && to < sent));
             assert!(!is_erased, "erased version: {name:?} is listed");
             if let Some(saved) = self.saved.get(&name) {
                 let checksum = value.as_ref().map(|value| value.fingerprint().checksum).or(item.checksum());
@@ -115,7 +115,7 @@ impl Ledger {
         }
         for (name, saved) in self.saved.iter().filter(|((key, _), saved)| span.contains(key) && saved.answered < sent) {
             assert!(
-                ids.contains(name) || saved.sent < undone_until || self.erasures.contains_key(name),
+                ids.contains(name) || saved.sent < undone.until(&name.0) || self.erasures.contains_key(name),
                 "lost version: {name:?}, {saved:?}"
             );
         }
@@ -145,6 +145,6 @@ impl Cluster {
     pub(crate) fn check_listed(&mut self, span: &Span, listed: &[Listed], sent: Duration) {
         self.coverage
             .add("versions: listed", listed.iter().filter(|it| it.1.replaced_unix_ms().is_some()).count() as u64);
-        self.versions.ledger.check(span, listed, sent, self.versions.undone_until);
+        self.versions.ledger.check(span, listed, sent, &self.versions.undone);
     }
 }

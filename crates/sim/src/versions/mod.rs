@@ -22,20 +22,32 @@ pub(crate) struct Versions {
     pub ledger: ledger::Ledger,
     sequels: BTreeMap<u64, Sequel>,
     pub recovery_loses_nothing: bool,
-    /// A forced recovery may have undone changes that were sent before then. It has no bound while one is under way.
-    undone_until: Duration,
+    undone: Undone,
+}
+
+/// The span of each forced recovery, and when that ended. It has no end while it is under way.
+#[derive(Default)]
+struct Undone(Vec<(Span, Duration)>);
+
+impl Undone {
+    /// The key's changes that were sent before then may have been undone.
+    fn until(&self, key: &Key) -> Duration {
+        self.0.iter().filter(|(span, _)| span.contains(key)).map(|&(_, end)| end).max().unwrap_or_default()
+    }
 }
 
 impl Versions {
     pub fn on_sent(&mut self, request: &Request, now: Duration) {
         self.ledger.on_sent(request, now);
-        if matches!(request, Request::ForceRange { .. }) && !self.recovery_loses_nothing {
-            self.undone_until = Duration::MAX;
+        if let Request::ForceRange { range, .. } = request
+            && !self.recovery_loses_nothing
+        {
+            self.undone.0.push((range.span.clone(), Duration::MAX));
         }
     }
 
     pub fn on_recovered(&mut self, now: Duration) {
-        self.undone_until = self.undone_until.min(now);
+        self.undone.0.iter_mut().for_each(|(_, end)| *end = now.min(*end));
     }
 }
 

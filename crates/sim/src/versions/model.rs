@@ -125,7 +125,7 @@ impl Cluster {
     }
 
     fn expect(&mut self, is_right: bool, answer: &dyn std::fmt::Debug, model: Model) {
-        if model.began < self.versions.undone_until {
+        if model.key.as_ref().is_some_and(|key| model.began < self.versions.undone.until(key)) {
             return self.follow_model(Model::default());
         }
         assert!(is_right, "wrong version: it got {answer:?}, and expected {:?}", model.outline());

@@ -38,9 +38,9 @@ fn finish_upgrade(cluster: &mut Cluster) {
             cluster.start(node);
         }
     }
-    cluster.call(0, Request::RequireFormat(Format::FIFTH)).unwrap();
+    cluster.call(0, Request::RequireFormat(Format::NEWEST)).unwrap();
     cluster.sleep(secs(10));
-    assert_eq!(cluster.machines[0].media().formats.active, Format::FIFTH);
+    assert_eq!(cluster.machines[0].media().formats.active, Format::NEWEST);
 }
 
 /// The successors take a put that n0 misses, and crash. Nobody else who runs has it.
@@ -115,7 +115,7 @@ fn a_node_on_a_disk_from_before_the_upgrade_claims_no_format_until_a_peer_greets
         assert_eq!(format_after_a_while(cluster, 1).1, Certainty::Unknown);
 
         [0, 2].into_iter().for_each(|node| cluster.start(node));
-        assert_eq!(format_after_a_while(cluster, 1), (Format::FIFTH, Certainty::Confirmed));
+        assert_eq!(format_after_a_while(cluster, 1), (Format::NEWEST, Certainty::Confirmed));
         assert_eq!(cluster.machines[1].media().formats.required, Format::FOURTH, "only placement's word is stored");
         cluster.script.censor = None;
     });
@@ -130,7 +130,7 @@ fn a_node_is_sure_of_format_4_only_while_placement_says_that_no_upgrade_has_begu
         assert_eq!(format_after_a_while(cluster, 1), (Format::FOURTH, Certainty::Presumed));
         cluster.start(0);
         assert_eq!(format_after_a_while(cluster, 1), (Format::FOURTH, Certainty::Confirmed));
-        cluster.call(0, Request::RequireFormat(Format::FIFTH)).unwrap();
+        cluster.call(0, Request::RequireFormat(Format::NEWEST)).unwrap();
         assert_eq!(format_after_a_while(cluster, 1), (Format::FOURTH, Certainty::Presumed));
     });
 }
