@@ -1,10 +1,9 @@
 //! An access key's id and secret. A secret leaves these types only through a call named `expose`.
 
+use oncekv_text::{MIN_SECRET_BYTES, without_secrets};
 use serde::{Deserialize, Serialize};
 use std::{fmt, io, path::Path, str::FromStr};
 use subtle::ConstantTimeEq;
-
-const MIN_SECRET_BYTES: usize = 32;
 
 /// Compares in constant time, and prints as `<secret>`.
 #[derive(Clone, Eq, Serialize, Deserialize)]
@@ -58,9 +57,13 @@ impl Credentials {
         Self { id: "oncekv".into(), secret: Secret("oncekv".into()) }
     }
 
-    /// Reads a file that holds one token. An error never quotes the file's text.
+    /// Reads a file that holds one token. An error names the file, and never has a secret, even if that was given as the name.
     pub fn read(path: &Path) -> io::Result<Self> {
-        oncekv_text::read(path)?.trim().parse().map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+        let parse =
+            |text: String| text.trim().parse().map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error));
+        let name =
+            |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", without_secrets(path.display())));
+        oncekv_text::read(path).and_then(parse).map_err(name)
     }
 
     pub fn expose_token(&self) -> String {

@@ -6,6 +6,8 @@
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use std::{fs, io, path::Path};
 
+pub const MIN_SECRET_BYTES: usize = 32;
+
 fn invalid(why: impl ToString) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, why.to_string())
 }
@@ -16,6 +18,13 @@ pub fn read(path: &Path) -> io::Result<String> {
         (text, _, false) => Ok(text.into_owned()),
         (_, _, true) => Err(invalid("it is not UTF-8 text; save it as that")),
     }
+}
+
+/// For an error that quotes a setting, in which someone may have pasted a token. It leaves out each word that is long enough to be a secret.
+pub fn without_secrets(text: impl std::fmt::Display) -> String {
+    let text = text.to_string();
+    let secrets = text.split(|it: char| !it.is_ascii_alphanumeric()).filter(|word| word.len() >= MIN_SECRET_BYTES);
+    secrets.fold(text.clone(), |text, secret| text.replacen(secret, "<secret>", 1))
 }
 
 fn sections(pem: &[u8]) -> io::Result<Vec<pem::Pem>> {

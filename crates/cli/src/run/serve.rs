@@ -97,7 +97,7 @@ impl Options {
 /// `None` if the node asks for no credentials.
 pub fn admin_key(config: &Config) -> Result<Option<Credentials>> {
     let path = config.auth.admin_key.as_ref().filter(|_| config.wants_credentials());
-    path.map(|path| Credentials::read(path).with_context(|| format!("auth.admin_key: {}", path.display()))).transpose()
+    path.map(|path| Credentials::read(path).context("auth.admin_key")).transpose()
 }
 
 fn limits(config: &Config) -> Limits {

@@ -77,3 +77,29 @@ fn web_pages_are_kept_away_from_an_open_cluster() {
         }
     }
 }
+
+#[test]
+fn a_token_in_the_place_of_its_file_is_not_printed() {
+    let cluster = Cluster::unstarted();
+    cluster.run("secrets . localhost").text();
+    let token = cluster.read("admin.key").trim().to_owned();
+    for (name, text) in [
+        ("quoted", format!("auth.admin_key = {token:?}")),
+        ("bare", format!("auth.admin_key = {token}")),
+        ("section", format!("auth = {token:?}")),
+    ] {
+        cluster.write(
+            name,
+            format!("name = \"n1\"\ncluster = \"c\"\ndir = \"data\"\nfounders = [\"127.0.0.1:9400\"]\n{text}\n"),
+        );
+    }
+    let serves = ["quoted", "bare", "section", "admin.key"].map(|name| format!("serve --config {name}"));
+    let to = format!("http://127.0.0.1:{}", cluster.port);
+    for line in serves
+        .into_iter()
+        .chain([format!("ls --token-file {token}"), format!("mirror '' --to {to} --to-token-file {token}")])
+    {
+        let ran = cluster.run(&line);
+        assert!(!ran.ok && !ran.err.contains(token.split_once('.').unwrap().1), "{line}: {}", ran.err);
+    }
+}

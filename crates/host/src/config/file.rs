@@ -20,6 +20,10 @@ impl Config {
 
     /// Checks them too.
     pub fn parse(text: &str) -> Result<Self> {
+        Self::parse_and_check(text).map_err(|error| anyhow!(oncekv_text::without_secrets(error)))
+    }
+
+    fn parse_and_check(text: &str) -> Result<Self> {
         let line = |offset: usize| format!("line {}: ", text[..offset].matches('\n').count() + 1);
         let reader = toml::Deserializer::parse(text).map_err(|error| anyhow!("{}", error.to_string().trim_end()))?;
         let config: Self = serde_path_to_error::deserialize(reader).map_err(|error| {
