@@ -7,7 +7,7 @@ import sys
 import uuid
 from dataclasses import dataclass, field
 
-from oncekv import Client, ConditionFailed, Deleted, Operation, PointGone, Version
+from oncekv import Client, ConditionFailed, Deleted, Operation, PointGone, ScanBroken, Version
 
 
 @dataclass
@@ -66,6 +66,8 @@ class Device:
             changes = list(scan)
         except PointGone:
             self.point = None
+            return self.sync()
+        except ScanBroken:
             return self.sync()
         if self.point is None:
             self.files.clear()

@@ -5,11 +5,13 @@ mod escape;
 pub mod mirror;
 mod rules;
 mod span;
+mod time;
 
 pub use batch::{BatchApplied, BatchLine};
 pub use escape::{BadEscape, decode_pairs, decode_text, encode, encode_pairs, unescape};
 pub use rules::{BadPeriod, History, Period, Rule, RuleList};
 pub use span::Span;
+pub use time::{LONGEST_TIME, parse_time};
 
 pub use oncekv_types::{PART_SIZES, is_derived};
 

@@ -58,8 +58,6 @@ pub struct Period(u32);
 pub struct BadPeriod;
 
 impl Period {
-    const MAX_SECONDS: u64 = 36_525 * 86_400;
-
     pub fn seconds(self) -> u32 {
         self.0
     }
@@ -69,8 +67,8 @@ impl FromStr for Period {
     type Err = BadPeriod;
 
     fn from_str(text: &str) -> Result<Self, BadPeriod> {
-        let time = humantime::parse_duration(text).map_err(|_| BadPeriod)?;
-        let is_valid = time.subsec_nanos() == 0 && (1..=Self::MAX_SECONDS).contains(&time.as_secs());
+        let time = crate::parse_time(text).ok_or(BadPeriod)?;
+        let is_valid = time.subsec_nanos() == 0 && (1..=crate::LONGEST_TIME.as_secs()).contains(&time.as_secs());
         is_valid.then_some(Self(time.as_secs() as u32)).ok_or(BadPeriod)
     }
 }

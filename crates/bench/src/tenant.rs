@@ -124,7 +124,7 @@ impl Tenant {
             return Ok(());
         }
         tokio::select! {
-            deleted = finish_deletion(cluster.client.delete_prefix(prefix)) => deleted.map(drop)?,
+            deleted = finish_deletion(cluster.client.delete_prefix(prefix), 0) => deleted.map(drop)?,
             () = told_to_stop()? => bail!("interrupted; `oncekv rm --prefix {prefix}` deletes the rest"),
         }
         if let Some(bucket) = &self.driver.manner.bucket {

@@ -53,8 +53,8 @@ impl Builder {
         Self { timeout, ..self }
     }
 
-    /// Ends each request after this long, even during an attempt; for a scan or a download, only until it has begun. The
-    /// nodes are told, so an overloaded one refuses at once what it could not begin in time. By default there is none.
+    /// Ends each request after this long, even during an attempt; once a scan or a download has begun, each wait for more of it.
+    /// The nodes are told, so an overloaded one refuses at once what it could not begin in time. By default there is none.
     pub fn deadline(self, deadline: Duration) -> Self {
         Self { deadline: Some(deadline), ..self }
     }
@@ -77,7 +77,7 @@ impl Builder {
         if endpoints.iter().any(|url| url.starts_with("https:") != secure) {
             return Err(Error::invalid("the endpoints must be all http or all https"));
         }
-        let mut tcp = HttpConnector::new();
+        let mut tcp = HttpConnector::new_with_resolver(crate::lookups::Resolver);
         tcp.enforce_http(false);
         tcp.set_nodelay(true);
         tcp.set_connect_timeout(Some(CONNECT_TIME));

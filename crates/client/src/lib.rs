@@ -46,7 +46,11 @@ mod deletion;
 mod diff;
 mod edit;
 mod error;
+#[cfg(unix)]
+#[doc(hidden)]
+pub mod file;
 mod identity;
+mod lookups;
 mod mirror;
 mod payload;
 mod pool;
@@ -68,6 +72,7 @@ pub use deletion::Deletion;
 pub use edit::Edits;
 pub use error::Error;
 pub use http::Method;
+pub use lookups::pause_lookups;
 pub use oncekv_api::{History, Period, Record, Rule};
 pub use oncekv_service::ClusterStatus;
 pub use oncekv_types::{Attributes, MAX_BATCH_OPERATIONS, MAX_KEY_BYTES, MAX_VALUE_BYTES};
@@ -112,19 +117,29 @@ impl Client {
 
     /// Any other call of the HTTP API that takes and gives JSON. An empty answer reads as `null`.
     ///
-    /// A `POST` whose outcome is unknown is not tried again.
+    /// A change whose outcome is unknown is not tried again, since that could undo a later one.
     pub async fn call_json<T: DeserializeOwned>(
         &self,
         method: Method,
         path: &str,
         body: Option<&impl Serialize>,
     ) -> Result<T, Error> {
+        self.send_json(Call::new(method, path.into()), body).await
+    }
+
+    /// The same, for a change that does no harm if it applies twice, whatever others do in between. So it is tried again.
+    pub async fn call_json_repeatable<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: Option<&impl Serialize>,
+    ) -> Result<T, Error> {
+        self.send_json(Call { repeatable: true, ..Call::new(method, path.into()) }, body).await
+    }
+
+    async fn send_json<T: DeserializeOwned>(&self, call: Call, body: Option<&impl Serialize>) -> Result<T, Error> {
         let body = body.map(serde_json::to_vec).transpose().map_err(Error::invalid)?.unwrap_or_default();
-        let call = Call {
-            repeatable: method != Method::POST,
-            body: Payload::Whole(body.into()),
-            ..Call::new(method, path.into())
-        };
+        let call = Call { body: Payload::Whole(body.into()), ..call };
         let answer = self.0.fetch(&call).await?.into_body();
         serde_json::from_slice(if answer.is_empty() { b"null" } else { &answer }).map_err(Error::protocol)
     }

@@ -14,7 +14,11 @@ impl Client {
     pub async fn read_stored(&self, read: &Read) -> Result<Bytes, Error> {
         let body = Payload::Whole(serde_json::to_vec(read).map_err(Error::invalid)?.into());
         let key = read.keys.first().map(|(key, _)| key.clone());
-        Ok(self.0.fetch(&Call { body, key, ..Call::new(Method::POST, "/v1/mirror/read".into()) }).await?.into_body())
+        Ok(self
+            .0
+            .fetch(&Call { body, key, repeatable: true, ..Call::new(Method::POST, "/v1/mirror/read".into()) })
+            .await?
+            .into_body())
     }
 
     /// It is not sent again once it may have taken effect, since its caller must then set a fence.
@@ -25,7 +29,7 @@ impl Client {
         body: Bytes,
     ) -> Result<Vec<Written>, Error> {
         let (body, key) = (Payload::Whole(body), Some(first_key.into()));
-        let mut call = Call { body, key, repeatable: false, ..Call::new(Method::POST, "/v1/mirror/write".into()) };
+        let mut call = Call { body, key, ..Call::new(Method::POST, "/v1/mirror/write".into()) };
         call.headers.insert(HEADER, header(permission).try_into().expect("it is percent-encoded"));
         serde_json::from_slice(self.0.fetch(&call).await?.body()).map_err(Error::protocol)
     }

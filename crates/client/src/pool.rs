@@ -3,7 +3,7 @@
 //! hyper's own pool gives each connection a task, so a request changes threads twice, and its body once for each chunk.
 //! See `journal/front-end-cpu.md`.
 
-use crate::{payload::Body, routes::Url};
+use crate::{lookups::Resolver, payload::Body, routes::Url};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use http::{HeaderValue, Request, Response, Uri, header};
@@ -50,7 +50,7 @@ pub(crate) enum Failure {
 }
 
 pub(crate) struct Pool {
-    tcp: HttpConnector,
+    tcp: HttpConnector<Resolver>,
     tls: TlsConnector,
     idle: Arc<Mutex<Idle>>,
 }
@@ -95,7 +95,7 @@ impl Connection {
 }
 
 impl Pool {
-    pub fn new(tcp: HttpConnector, tls: TlsConnector) -> Self {
+    pub fn new(tcp: HttpConnector<Resolver>, tls: TlsConnector) -> Self {
         Self { tcp, tls, idle: Arc::default() }
     }
 

@@ -2,7 +2,8 @@
 
 use crate::{
     Attributes, Client, Error,
-    transport::{Arriving, Call, version},
+    ahead::Ahead,
+    transport::{Call, version},
 };
 use bytes::Bytes;
 use http::{Method, Response, header};
@@ -33,7 +34,7 @@ impl Object {
     }
 }
 
-/// One version of a key's value, of any size, as it arrives.
+/// One version of a key's value, of any size, as it arrives. While it is not read it goes on slowly, into up to 32 MiB of memory.
 pub struct Download {
     /// Of the value, in bytes.
     pub size: u64,
@@ -43,7 +44,7 @@ pub struct Download {
     pub modified: SystemTime,
     /// As in [`Object`].
     pub attributes: Attributes,
-    body: Arriving,
+    body: Ahead,
 }
 
 impl Download {
@@ -105,7 +106,11 @@ impl Client {
         let Some(response) = found(self.0.open(call).await)? else { return Ok(None) };
         let (version, modified, attributes) = about(&response).ok_or_else(no_headers)?;
         let size = text(&response, "content-length").and_then(|text| text.parse().ok()).ok_or_else(no_headers)?;
-        Ok(Some(Download { size, version, modified, attributes, body: response.into_body() }))
+        let body = Ahead::new(response.into_body());
+        if size > crate::MAX_VALUE_BYTES as u64 {
+            body.keep_moving();
+        }
+        Ok(Some(Download { size, version, modified, attributes, body }))
     }
 }
 

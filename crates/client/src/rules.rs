@@ -1,4 +1,4 @@
-//! Rules for versions and expiry. They need an admin key.
+//! Rules for versions and expiry. They need an admin key. A change whose outcome is unknown is not tried again.
 
 use crate::{Client, Error, Rule};
 use http::Method;

@@ -109,10 +109,11 @@ impl IntoFuture for Scan {
             }
             let first_key = self.query.get("prefix").max(self.query.get("start")).cloned();
             let path = format!("/v1/scan?{}", oncekv_api::encode_pairs(&self.query));
+            let wait = self.query.get("wait").and_then(|text| oncekv_api::parse_time(text)).unwrap_or_default();
             let body = self
                 .client
                 .0
-                .open(&Call { key: first_key, via: self.via, ..Call::new(Method::GET, path) })
+                .open(&Call { key: first_key, via: self.via, wait, ..Call::new(Method::GET, path) })
                 .await?
                 .into_body();
             let body = Ahead::new(body);

@@ -8,12 +8,26 @@ use crate::{
 };
 use bytes::Bytes;
 use http::{Response, StatusCode};
-use oncekv_api::{ErrorBody, IDEMPOTENCY_KEY, NOW};
+use oncekv_api::{CLUSTER, ErrorBody, IDEMPOTENCY_KEY, NOW};
 use std::time::{Duration, SystemTime};
 use tokio::time::Instant;
 
 /// The refusals that a range decides in its log, and keeps under the idempotency key.
-const VERDICTS: [&str; 5] = ["not_found", "bad_edits", "bad_digest", "too_large", "idempotency_mismatch"];
+/// `idempotency_mismatch` is none: it shows that some attempt with this key was applied.
+const VERDICTS: [&str; 4] = ["not_found", "bad_edits", "bad_digest", "too_large"];
+/// These count as a node's even if the answer names no cluster, as while a node starts.
+const OTHER_CODES: [&str; 10] = [
+    "bad_body",
+    "bad_header",
+    "condition_failed",
+    "forbidden",
+    "no_space",
+    "outcome_unknown",
+    "overloaded",
+    "unauthorized",
+    "unavailable",
+    "unreadable",
+];
 
 /// How an attempt failed.
 #[derive(Debug)]
@@ -53,6 +67,25 @@ impl Setback {
             _ => Self::Final(Error::Refused { status: status.as_u16(), code: error, message }),
         }
     }
+
+    /// What it comes to if a gateway gave it, for a write that the gateway had whole.
+    pub fn doubted(self) -> Self {
+        match self {
+            Self::Busy(why) | Self::NotApplied(why) | Self::Final(Error::Refused { status: 408, message: why, .. }) => {
+                Self::Gateway(why)
+            }
+            Self::Final(Error::OutcomeUnknown(_)) => self,
+            Self::Final(error) => Self::Final(Error::OutcomeUnknown(format!("no node gave the answer: {error}"))),
+            _ => self,
+        }
+    }
+}
+
+/// Whether a node made this refusal, and not some gateway before it.
+pub(crate) fn is_from_node(response: &Response<Bytes>) -> bool {
+    serde_json::from_slice::<ErrorBody>(response.body()).is_ok_and(|body| {
+        response.headers().contains_key(CLUSTER) || VERDICTS.iter().chain(&OTHER_CODES).any(|code| *code == body.error)
+    })
 }
 
 /// Whether a refusal holds for the earlier attempts at `call` too.

@@ -8,7 +8,7 @@ use crate::{
     pool::{Answer, Failure, Pool},
     read::Hot,
     routes::{Choice, Routes, Traffic, Url},
-    setback::{Doubt, Setback, is_verdict},
+    setback::{Doubt, Setback, is_from_node, is_verdict},
     watch::{LOOK_EVERY, once_slow},
     window::Pass,
 };
@@ -78,18 +78,21 @@ pub(crate) struct Call {
     pub repeatable: bool,
     /// Its caller did not ask for the idempotency key that it has.
     pub is_keyed_unasked: bool,
+    /// How long the node is asked to hold its answer back.
+    pub wait: Duration,
 }
 
 impl Call {
     pub fn new(method: Method, path: String) -> Self {
         Self {
+            repeatable: method.is_safe(),
             method,
             path,
             headers: HeaderMap::new(),
             body: Payload::Whole(Bytes::new()),
             key: None,
             via: None,
-            repeatable: true,
+            wait: Duration::ZERO,
             is_keyed_unasked: false,
         }
     }
@@ -120,7 +123,7 @@ impl Call {
 /// An answer's body, as it arrives.
 pub(crate) enum Arriving {
     Whole(Option<Bytes>),
-    Streamed { body: Answer, transport: Arc<Transport>, url: Url },
+    Streamed { body: Answer, transport: Arc<Transport>, url: Url, wait: Duration },
     Broken(String),
 }
 
@@ -129,10 +132,12 @@ impl Arriving {
     pub async fn next_chunk(&mut self) -> Result<Option<Bytes>, String> {
         let chunk = match self {
             Self::Whole(bytes) => Ok(bytes.take()),
-            Self::Streamed { body, transport, url } => tokio::select! {
+            Self::Streamed { body, transport, url, wait } => tokio::select! {
                 biased;
                 chunk = next_chunk(body) => chunk,
                 () = once_slow(|| transport.until_silent(url)) => Err(SILENT.into()),
+                () = async { sleep(transport.deadline.unwrap_or_default().saturating_add(*wait)).await },
+                    if transport.deadline.is_some() => Err(PAST_DEADLINE.into()),
             },
             Self::Broken(why) => Err(why.clone()),
         };
@@ -167,7 +172,7 @@ impl Transport {
             if stated_bytes.is_some_and(|bytes| bytes <= MAX_VALUE_BYTES as u64) {
                 return Ok(read_whole(response).await?.map(|bytes| Arriving::Whole(Some(bytes))));
             }
-            Ok(response.map(|body| Arriving::Streamed { body, transport: self.clone(), url }))
+            Ok(response.map(|body| Arriving::Streamed { body, transport: self.clone(), url, wait: call.wait }))
         };
         self.persist(call, &mut None, begin).await
     }
@@ -326,7 +331,7 @@ impl Transport {
             let left = format!("{}ms", deadline.saturating_sub(began.elapsed()).as_millis().max(1));
             request.headers_mut().insert(TIMEOUT, left.try_into().expect("it is plain text"));
         }
-        let (is_connected, is_answering) = (AtomicBool::new(false), AtomicBool::new(false));
+        let [is_connected, is_answering, is_from_gateway] = [false; 3].map(AtomicBool::new);
         let exchange = async {
             let response = self.exchange(url, request, &is_connected).await?;
             is_answering.store(true, Relaxed);
@@ -336,7 +341,9 @@ impl Transport {
                 return Err(Setback::InDoubt(format!("{} came from no node of this cluster", response.status())));
             }
             if !response.status().is_success() {
-                return Err(Box::pin(refusal(response)).await);
+                let response = Box::pin(read_whole(response)).await?;
+                is_from_gateway.store(!call.reads() && !is_from_node(&response), Relaxed);
+                return Err(Setback::of(response));
             }
             finish(response, url.clone()).await
         };
@@ -371,6 +378,7 @@ impl Transport {
                 Err(Setback::Final(Error::Invalid(format!("the value could not be read: {why}"))))
             }
             (Err(Setback::InDoubt(why) | Setback::Gateway(why)), Stage::Unfinished) => Err(Setback::NotApplied(why)),
+            (Err(setback), Stage::Finished) if is_from_gateway.load(Relaxed) => Err(setback.doubted()),
             (answer, _) => answer,
         }
     }
@@ -415,7 +423,8 @@ impl Transport {
     pub async fn ask(&self, url: &Url, path: &str) -> Result<Response<Bytes>, Setback> {
         let (request, _) = self.request(&Call::new(Method::GET, path.into()))?;
         let response = self.exchange(url, request, &AtomicBool::default()).await?;
-        if response.status().is_success() { read_whole(response).await } else { Err(refusal(response).await) }
+        let response = read_whole(response).await?;
+        if response.status().is_success() { Ok(response) } else { Err(Setback::of(response)) }
     }
 
     async fn exchange(
@@ -438,10 +447,6 @@ impl Transport {
         self.routes().heard_from(url).note_round_trip(began.elapsed());
         Ok(response)
     }
-}
-
-async fn refusal(response: Response<Answer>) -> Setback {
-    read_whole(response).await.map_or_else(|setback| setback, Setback::of)
 }
 
 async fn until_too_old(doubt: Option<Doubt>) {

@@ -152,7 +152,7 @@ async fn a_broken_download_never_ends_well() {
 
 #[tokio::test]
 async fn a_gateways_failure_promises_nothing() {
-    for status in [503, 507] {
+    for status in [400, 403, 408, 413, 429, 503, 507] {
         let answer = scripted(vec![failure(status, "Service Unavailable")]).await.put("k", "").await;
         assert!(matches!(answer, Err(Error::OutcomeUnknown(_))), "{answer:?}");
     }
@@ -161,7 +161,9 @@ async fn a_gateways_failure_promises_nothing() {
 #[tokio::test]
 async fn after_a_doubt_only_a_verdict_from_the_log_is_a_refusal() {
     let after_doubt = async |status, code| scripted(vec![failure(504, "outcome_unknown"), failure(status, code)]).await;
-    for (status, code) in [(404, "no route"), (409, "conflict"), (412, "a gateway's"), (302, "")] {
+    for (status, code) in
+        [(404, "no route"), (409, "conflict"), (412, "a gateway's"), (422, "idempotency_mismatch"), (302, "")]
+    {
         let answer = after_doubt(status, code).await.append("k", b"more").await;
         assert!(matches!(answer, Err(Error::OutcomeUnknown(_))), "{answer:?}");
     }
@@ -170,6 +172,57 @@ async fn after_a_doubt_only_a_verdict_from_the_log_is_a_refusal() {
     assert_eq!(after_doubt(408, "bad_body").await.append("k", b"more").await.unwrap(), "v1");
     let revoked = after_doubt(404, "not_found").await.call_json::<()>(Method::DELETE, "/v1/keys/a", None::<&()>).await;
     assert!(matches!(revoked, Err(Error::OutcomeUnknown(_))), "{revoked:?}");
+}
+
+#[tokio::test]
+async fn a_change_of_a_rule_in_doubt_is_not_repeated() {
+    let in_doubt = async || scripted(vec![failure(504, "outcome_unknown"), Response::new("{}".into())]).await;
+    for answer in [in_doubt().await.set_rule("a", &Default::default()).await, in_doubt().await.remove_rule("a").await] {
+        assert!(matches!(answer, Err(Error::OutcomeUnknown(_))), "{answer:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_deadline_ends_a_scan_that_has_begun_but_not_a_wait_that_was_asked_for() {
+    let (listener, url) = socket().await;
+    gate().listen(listener, None, async |request| {
+        let end = async {
+            sleep(Duration::from_secs(15)).await;
+            Ok::<_, io::Error>(Frame::data(Bytes::from(json!({ "key": "k", "deleted": true }).to_string() + "\n")))
+        };
+        Response::new(StreamBody::new(stream::once(end).take((request.uri().path() == "/v1/scan").into()).boxed()))
+    });
+    let client = Client::builder(&url).deadline(Duration::from_secs(8)).build().unwrap();
+    for wait in [0, 20] {
+        let mut changes = client.scan("").since("now").wait(Duration::from_secs(wait)).await.unwrap();
+        let (change, ()) = tokio::join!(changes.next(), skip(16));
+        assert_eq!(change.is_ok(), wait > 0, "{change:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_download_keeps_moving_while_its_reader_is_busy() {
+    const PIECES: usize = 24;
+    let ((listener, url), made) = (socket().await, Arc::new(AtomicUsize::new(0)));
+    let counter = made.clone();
+    gate().listen(listener, None, move |request| {
+        let (made, count) = (counter.clone(), if request.uri().path() == "/v1/kv/k" { PIECES } else { 0 });
+        let pieces = (0..count).map(move |_| {
+            made.fetch_add(1, Relaxed);
+            Ok::<_, io::Error>(Frame::data(Bytes::from(vec![0; 1 << 20])))
+        });
+        let head = Response::builder().header("content-length", count << 20).header("etag", "v1");
+        let head = head.header("content-type", "a/b").header("last-modified", "Thu, 01 Jan 1970 00:00:00 GMT");
+        std::future::ready(head.body(StreamBody::new(stream::iter(pieces).boxed())).unwrap())
+    });
+    let _download = Client::builder(&url).build().unwrap().download("k").await.unwrap().unwrap();
+    for _ in 0..3000 {
+        if made.load(Relaxed) < PIECES {
+            skip(1).await;
+            sleep(Duration::from_millis(1)).await;
+        }
+    }
+    assert_eq!(made.load(Relaxed), PIECES);
 }
 
 #[tokio::test]

@@ -43,6 +43,7 @@ fn respond(script: &mut Script, request: Request<Upload>) -> Response<Full<Bytes
     script.briefs.extend(request.headers().get("oncekv-attempt").map(|text| text.to_str().unwrap().into()));
     let status = script.statuses.pop_front().unwrap_or(200);
     let code = match status {
+        429 => "overloaded",
         503 => "unavailable",
         504 => "outcome_unknown",
         507 => "no_space",

@@ -1,12 +1,17 @@
 //! Takes over a stored form that another cluster has made. Each function gives the value's own fingerprint too, or `None`
-//! if the blobs don't give the item's value.
+//! if the item is past a value's limits, or the blobs don't give its value.
 
 use crate::{Ancestry, Difference, Encoded, compress, differ, rebuild, sketch};
 use oncekv_types::{Base, Fingerprint, Form, Item, Value};
 
 /// For an item that keeps no earlier value.
 pub fn adopt(item: &Item, blob: Value) -> Option<(Fingerprint, Encoded)> {
+    item.is_within_limits(&blob).then_some(())?;
     let value = rebuild(item, std::slice::from_ref(&blob))?;
+    // Memory and room are set aside by a value's size.
+    if blob.size_bytes() > value.size_bytes() {
+        return Some((value.fingerprint(), compress(&value)));
+    }
     let form = match item.form {
         Form::Compressed { .. } | Form::Rewritten { compressed: true, .. } => {
             Form::Compressed { stored: blob.fingerprint() }
@@ -27,6 +32,7 @@ pub fn adopt_on_base(
     base_blob: Value,
     may_be_delta: bool,
 ) -> Option<(Fingerprint, Encoded)> {
+    item.is_within_limits(&blob).then_some(())?;
     let (form, blobs) = match item.form {
         Form::Delta { spent_bytes, sketch, .. } => (
             Form::Delta { stored: blob.fingerprint(), base, spent_bytes, sketch },
@@ -35,12 +41,18 @@ pub fn adopt_on_base(
         whole => (whole, vec![base_blob.clone()]),
     };
     let value = rebuild(&Item { form, ..item.clone() }, &blobs)?;
-    // The source decides when a base is spent.
-    let ancestry = Ancestry { base, spent_bytes: 0, last_bytes: 0, deltas: None };
-    let difference = match (may_be_delta, &item.tail) {
-        (false, _) => Difference::Drifted,
-        (true, None) => Difference::Small(Encoded { blob, form }),
-        (true, Some(_)) => differ(&value, ancestry, base_blob.bytes()),
+    let delta = match (may_be_delta, &item.tail) {
+        (false, _) => None,
+        (true, None) if blob.size_bytes() <= value.size_bytes() => Some(Encoded { blob, form }),
+        (true, _) => fresh_delta(&value, base, &base_blob),
     };
-    Some((value.fingerprint(), if let Difference::Small(delta) = difference { delta } else { compress(&value) }))
+    Some((value.fingerprint(), delta.unwrap_or_else(|| compress(&value))))
+}
+
+/// `None` if it doesn't pay. What earlier deltas took doesn't count, since a key's own leader decides when a base is spent.
+pub fn fresh_delta(value: &Value, base: Base, base_blob: &Value) -> Option<Encoded> {
+    match differ(value, Ancestry { base, spent_bytes: 0, last_bytes: 0, deltas: None }, base_blob.bytes()) {
+        Difference::Small(delta) => Some(delta),
+        Difference::Drifted | Difference::Unrelated => None,
+    }
 }

@@ -152,8 +152,8 @@ impl Uploads {
 }
 
 /// Shows its progress, and returns how many keys it deleted.
-pub async fn finish_deletion(mut deletion: Deletion) -> Result<u64> {
-    let bar = progress("{spinner} deleted {human_pos} keys in {elapsed}");
+pub async fn finish_deletion(mut deletion: Deletion, deleted_before: u64) -> Result<u64> {
+    let bar = progress("{spinner} deleted {human_pos} keys in {elapsed}").with_position(deleted_before);
     let stopped = || format!("stopped after {}", counted(bar.position(), "key"));
     while let Some(deleted) = deletion.step().await.with_context(stopped)? {
         bar.inc(deleted);

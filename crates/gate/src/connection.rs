@@ -203,7 +203,7 @@ impl Gate {
         let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout.saturating_sub(waited)));
         let urgency = Urgency { deadline, is_bulk, has_waited: false, left: link.left.clone() };
         let upload = Upload::new(body, self.limits.idle, caller.clone());
-        let (is_old, reads) = (head.version == Version::HTTP_10, head.method.is_safe());
+        let (is_old, is_safe) = (head.version == Version::HTTP_10, head.method.is_safe());
         head.extensions.insert(caller);
         let answer = Box::pin(with_urgency(urgency, handler(Request::from_parts(head, upload))));
         async move {
@@ -211,6 +211,7 @@ impl Gate {
             link.set_grant(None);
             link.set_shows_data(false);
             let mut response = answer.await;
+            let reads = is_safe || response.extensions().get::<crate::ShowsData>().is_some();
             link.set_shows_data(reads && response.status().is_success());
             self.correct_date(response.headers_mut());
             // An HTTP/1.0 request is refused if it does not say where its body ends.

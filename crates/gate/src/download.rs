@@ -69,9 +69,10 @@ pub(crate) fn reserved(bytes: Bytes, reservation: Arc<Reservation>) -> Bytes {
 }
 
 impl Reservation {
-    /// Makes `bytes` keep as much of it as they take, until they have been sent.
-    pub fn hold(mut self, bytes: Bytes) -> Bytes {
+    /// Makes `bytes` keep as much of it as they take, until they have been sent to `caller`.
+    pub fn hold(mut self, bytes: Bytes, caller: &Caller) -> Bytes {
         self.try_resize(bytes.len());
+        self.begin_transfer(caller, None);
         reserved(bytes, self.into())
     }
 }

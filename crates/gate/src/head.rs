@@ -1,7 +1,7 @@
 //! Refuses a request whose head leaves open what its body is, or what it asks for.
 
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Version, header};
-use oncekv_api::{BULK, HEADER_PREFIX, PRIORITY, REQUEST_HEADERS, TIMEOUT};
+use oncekv_api::{BULK, HEADER_PREFIX, LONGEST_TIME, PRIORITY, REQUEST_HEADERS, TIMEOUT, parse_time};
 use std::time::Duration;
 
 /// Each of these takes one value, and a second line would be ignored. So would that of any `oncekv-` header.
@@ -67,7 +67,7 @@ pub fn check_head<B>(request: &http::Request<B>) -> Result<(), BadHead> {
 
 /// How long the caller will wait, and whether the request is bulk work.
 pub(crate) fn load(headers: &HeaderMap) -> Result<(Option<Duration>, bool), BadHead> {
-    let parse = |text: &HeaderValue| humantime::parse_duration(text.to_str().ok()?).ok();
+    let parse = |text: &HeaderValue| Some(parse_time(text.to_str().ok()?)?.min(LONGEST_TIME));
     let timeout = header_lines(headers, TIMEOUT).next().map(|text| parse(text).ok_or(BadHead::Timeout)).transpose()?;
     match header_lines(headers, PRIORITY).next() {
         Some(text) if !text.as_bytes().eq_ignore_ascii_case(BULK.as_bytes()) => {

@@ -77,6 +77,10 @@ const LOBBY: usize = 1024;
 #[derive(Clone, Copy)]
 pub struct PartlyFailed(pub http::StatusCode);
 
+/// In a response's extensions: it is a read's, whatever the method, and so is broken off if its key is revoked.
+#[derive(Clone, Copy)]
+pub struct ShowsData;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// For all request and response bodies together.

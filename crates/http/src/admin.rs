@@ -15,26 +15,14 @@ use oncekv_types::{
     drain_key, forgotten_folders_key, forgotten_key, format, former_folder_of, former_folders, node_key,
     repair_paused_key, zone_repair_key,
 };
-use serde::de::DeserializeOwned;
 use serde_json::json;
 
-const MAX_JSON_BYTES: usize = 64 << 10;
-
 impl Api {
-    pub(crate) async fn read_json<T: DeserializeOwned>(&self, call: &Call, upload: Upload) -> Result<T, Failure> {
-        let (bytes, _reservation) = self.receive(call, upload).await?;
-        if bytes.len() > MAX_JSON_BYTES {
-            return Err(Failure::bad("bad_body", format!("this body may have at most {MAX_JSON_BYTES} bytes")));
-        }
-        serde_json::from_slice(&bytes).map_err(|error| Failure::bad("bad_body", error))
-    }
-
     pub(crate) async fn list_keys(&self, call: &Call) -> Result<Reply, Failure> {
         Ok(body::json(&json!({ "keys": self.access.list_keys(&call.grant).await? })))
     }
 
     pub(crate) async fn create_key(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
-        call.grant.require(Role::Admin)?;
         let spec: KeySpec = self.read_json(call, upload).await?;
         // A node of release 0.4.0 would drop these when it next wrote the keys.
         if spec.bulk || spec.expires_in_seconds.is_some() || spec.role == Role::Owner {
@@ -51,7 +39,7 @@ impl Api {
     }
 
     pub(crate) async fn set_drain(&self, call: &Call, name: &str, draining: bool) -> Result<Reply, Failure> {
-        let status = self.full_status(call).await?;
+        let status = self.full_status().await?;
         let node = member(&status, name)?;
         if draining {
             status.drain_targets(node).map_err(|why| Failure::new(StatusCode::CONFLICT, "no_room_to_drain", why))?;
@@ -61,23 +49,20 @@ impl Api {
     }
 
     pub(crate) async fn pause_repair(&self, call: &Call) -> Result<Reply, Failure> {
-        self.require_format_5(call)?;
+        self.require_format_5()?;
         tracing::info!("an admin is pausing repair");
         self.change(call, repair_paused_key(), mark()).await
     }
 
     pub(crate) async fn resume_repair(&self, call: &Call) -> Result<Reply, Failure> {
-        self.require_format_5(call)?;
-        let lost_zones = self.full_status(call).await?.repair_holds.lost_zones;
+        self.require_format_5()?;
+        let lost_zones = self.full_status().await?.repair_holds.lost_zones;
         tracing::info!(?lost_zones, "an admin is resuming repair");
-        for zone in lost_zones {
-            self.change(call, zone_repair_key(&zone), mark()).await?;
-        }
-        self.change(call, repair_paused_key(), Change::Delete).await
+        let marks = lost_zones.iter().map(|zone| (zone_repair_key(zone), mark()));
+        self.change_all(call, marks.chain([(repair_paused_key(), Change::Delete)]).collect()).await
     }
 
-    fn require_format_5(&self, call: &Call) -> Result<(), Failure> {
-        call.grant.require(Role::Admin)?;
+    fn require_format_5(&self) -> Result<(), Failure> {
         if !self.gate.is_active(Format::FIFTH)? {
             let message = "this needs format 5; upgrade every node, and run `oncekv finish-upgrade`";
             return Err(Failure::new(StatusCode::CONFLICT, "not_upgraded", message));
@@ -86,7 +71,7 @@ impl Api {
     }
 
     pub(crate) async fn forget_node(&self, call: &Call, name: &str) -> Result<Reply, Failure> {
-        let status = self.full_status(call).await?;
+        let status = self.full_status().await?;
         let node = member(&status, name)?;
         // While the members of some range are unknown, no node is safe to stop.
         if node.up || node.is_member() || !node.safe_to_stop {
@@ -95,10 +80,13 @@ impl Api {
         }
         tracing::info!(node = node.name, "an admin is forgetting a node");
         self.bar_folders(call, &node.name).await?;
-        self.change(call, forgotten_key(&node.name), mark()).await?;
-        self.change(call, node_key(&node.name), Change::Delete).await?;
-        // Placement takes a node for up a moment after it has stopped, and would move replicas to it without this mark.
-        self.change(call, drain_key(&node.name), Change::Delete).await
+        let steps = vec![
+            (forgotten_key(&node.name), mark()),
+            (node_key(&node.name), Change::Delete),
+            // Placement takes a node for up a moment after it has stopped, and would move replicas to it without this mark.
+            (drain_key(&node.name), Change::Delete),
+        ];
+        self.change_all(call, steps).await.map_err(Failure::after_a_step)
     }
 
     /// Adds the node's folder to the [`ForgottenFolders`], and any that have had its name before.
@@ -122,7 +110,6 @@ impl Api {
 
     /// The caller names the format, so that it never gets a later one than it has checked.
     pub(crate) async fn require_format(&self, call: &Call, number: &str) -> Result<Reply, Failure> {
-        call.grant.require(Role::Admin)?;
         let format = Format(number.parse().map_err(|_| Failure::bad("bad_format", "a format is a number"))?);
         let not_upgraded = |message| Failure::new(StatusCode::CONFLICT, "not_upgraded", message);
         let common = self.status().await?.common_format().map_err(|obstacle| not_upgraded(obstacle.to_string()))?;
@@ -136,12 +123,11 @@ impl Api {
     /// Passes on the requests that `verify`, `purge`, `node vouch` and `recover` are made of, in the form that this release gives them.
     pub(crate) async fn maintain(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
         use Request::*;
-        call.grant.require(Role::Admin)?;
         let request = self.read_json(call, upload).await?;
         match &request {
             Routes(span) | StartCheck(span) | DropBases(span) if !span.is_empty() => {}
             PollCheck { .. } | Purge { .. } | Replicas { .. } => {}
-            Vouch { .. } | TrimRange(_) | AbsorbRange(_) => self.require_format_5(call)?,
+            Vouch { .. } | TrimRange(_) | AbsorbRange(_) => self.require_format_5()?,
             ForceRange { node, range, .. } if !range.span.is_empty() => {
                 tracing::warn!(%node, range = %range.id, "an admin is forcing a range back into service");
             }
@@ -151,13 +137,19 @@ impl Api {
         Ok(body::json(&call.service.call(request).await?))
     }
 
-    async fn full_status(&self, call: &Call) -> Result<ClusterStatus, Failure> {
-        call.grant.require(Role::Admin)?;
+    async fn full_status(&self) -> Result<ClusterStatus, Failure> {
         let status = self.status().await?;
         if !status.complete {
             return Err(Error::Unavailable.into());
         }
         Ok(*status)
+    }
+
+    async fn change_all(&self, call: &Call, steps: Vec<(Key, Change)>) -> Result<Reply, Failure> {
+        for (done, (key, change)) in steps.into_iter().enumerate() {
+            self.change(call, key, change).await.map_err(|it| if done > 0 { it.after_a_step() } else { it })?;
+        }
+        Ok(body::empty(StatusCode::NO_CONTENT))
     }
 
     async fn change(&self, call: &Call, key: Key, change: Change) -> Result<Reply, Failure> {

@@ -1,5 +1,6 @@
 //! Says who did what, in one line of JSON for each request that matters. No line has a secret or a signature.
 
+use crate::{Route, traffic::OTHER};
 use http::{HeaderValue, Method, StatusCode, Uri, header};
 use oncekv_access::Credentials;
 use oncekv_gate::Note;
@@ -56,7 +57,9 @@ struct State {
 
 /// What is kept of a request until its answer.
 pub(crate) struct Asked {
-    operation: &'static str,
+    pub operation: &'static str,
+    /// Unless it turns out to matter more.
+    level: Option<AuditLevel>,
     pub method: Method,
     uri: Uri,
     host: Option<HeaderValue>,
@@ -94,21 +97,30 @@ fn shortened(text: &str) -> String {
 }
 
 impl Asked {
-    pub fn of<B>(operation: &'static str, request: &http::Request<B>) -> Self {
-        let [host, authorization] = [header::HOST, header::AUTHORIZATION].map(|it| request.headers().get(it).cloned());
-        Self { operation, method: request.method().clone(), uri: request.uri().clone(), host, authorization }
+    pub fn of_route<B>(route: Option<&Route>, request: &http::Request<B>) -> Self {
+        let (operation, level) = route.map_or((OTHER, None), |route| (route.operation, route.audit));
+        Self::of(operation, level, request)
     }
 
-    /// `None` for probes, metrics, routes and the status.
+    pub fn of_s3<B>(operation: &'static str, request: &http::Request<B>) -> Self {
+        let level = match operation {
+            _ if request.method().is_safe() => AuditLevel::All,
+            "s3_delete_many" | "s3_bucket" => AuditLevel::Admin,
+            _ => AuditLevel::Writes,
+        };
+        Self::of(operation, Some(level), request)
+    }
+
+    fn of<B>(operation: &'static str, level: Option<AuditLevel>, request: &http::Request<B>) -> Self {
+        let [host, authorization] = [header::HOST, header::AUTHORIZATION].map(|it| request.headers().get(it).cloned());
+        Self { operation, level, method: request.method().clone(), uri: request.uri().clone(), host, authorization }
+    }
+
     fn level(&self, note: &Note) -> Option<AuditLevel> {
-        let shows_keys = matches!(self.uri.path(), "/v1/keys" | "/v1/registries");
-        match (self.operation, self.method.is_safe()) {
-            ("other", true) => shows_keys.then_some(AuditLevel::Admin),
-            (_, true) | ("mirror_read", _) => Some(AuditLevel::All),
-            ("other" | "delete_many" | "s3_delete_many" | "s3_bucket", false) => Some(AuditLevel::Admin),
-            ("delete" | "s3_delete", false) if self.names_version() => Some(AuditLevel::Admin),
-            ("batch" | "mirror_notes", false) if note.remark.is_some() => Some(AuditLevel::Admin),
-            (_, false) => Some(AuditLevel::Writes),
+        match self.operation {
+            "delete" | "s3_delete" if self.names_version() => Some(AuditLevel::Admin),
+            "batch" | "mirror_notes" if note.remark.is_some() => Some(AuditLevel::Admin),
+            _ => self.level,
         }
     }
 
@@ -129,7 +141,10 @@ impl Asked {
         if self.uri.path().strip_prefix("/v1/keys/").is_some_and(|id| !Credentials::is_generated_id(id)) {
             return "/v1/keys/".into();
         }
-        let is_shown = |pair: &&str| PARAMETERS.contains(&pair.split('=').next().unwrap_or_default());
+        let is_shown = |pair: &&str| {
+            let name = oncekv_api::decode_text(pair.split('=').next().unwrap_or_default());
+            name.is_ok_and(|name| PARAMETERS.contains(&&*name))
+        };
         let query = Vec::from_iter(self.uri.query().unwrap_or_default().split('&').filter(is_shown)).join("&");
         shortened(format!("{}?{query}", self.uri.path()).trim_end_matches('?'))
     }

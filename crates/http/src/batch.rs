@@ -30,7 +30,7 @@ impl Api {
     pub(crate) async fn batch(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
         call.grant.require(Role::ReadWrite)?;
         self.needs_format_5("a batch")?;
-        let (body, _reservation) = self.receive_up_to(MAX_BATCH_BYTES as usize, call, upload).await?;
+        let (body, _reservation) = self.receive(call, upload).await?;
         let batch = match body.len() <= patch::INLINE_BYTES {
             true => parse(body),
             false => oncekv_runtime::compute(|| parse(body)).await,

@@ -37,9 +37,9 @@ impl Failure {
         Self::new(StatusCode::BAD_REQUEST, code, message)
     }
 
-    pub fn method(allowed: &'static str) -> Self {
+    pub fn method(allowed: &str) -> Self {
         Self::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", format!("this path takes {allowed}"))
-            .with(header::ALLOW, HeaderValue::from_static(allowed))
+            .with(header::ALLOW, allowed.try_into().expect("methods are plain text"))
     }
 
     pub fn idempotency_mismatch() -> Self {
@@ -50,6 +50,15 @@ impl Failure {
     /// Whether a write that failed so may still take effect.
     pub fn is_unknown(&self) -> bool {
         self.status == StatusCode::GATEWAY_TIMEOUT
+    }
+
+    /// For a request whose earlier steps have applied. Any other status would say that nothing has changed.
+    pub fn after_a_step(self) -> Self {
+        Self::new(
+            StatusCode::GATEWAY_TIMEOUT,
+            "outcome_unknown",
+            format!("a part was applied, and then: {}", self.message),
+        )
     }
 
     pub fn with(self, name: HeaderName, value: HeaderValue) -> Self {

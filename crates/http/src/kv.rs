@@ -162,9 +162,15 @@ pub fn checked_attributes(
     }
     if restoring == Restoring::No {
         attributes.retain(|name, _| !oncekv_api::is_derived(name) && name != oncekv_types::EXPIRES);
+        if attributes
+            .get(CONTENT_TYPE)
+            .is_some_and(|text| text.contains(|it: char| it.is_ascii_control() && it != '\t'))
+        {
+            return Err("a content type can't have control characters".into());
+        }
     }
     attributes.extend(expiry);
-    if attributes.iter().map(|(name, text)| name.len() + text.len()).sum::<usize>() > MAX_ATTRIBUTE_BYTES {
+    if !oncekv_types::attributes_fit(&attributes) {
         return Err(format!("the content type and attributes may have {MAX_ATTRIBUTE_BYTES} bytes in all"));
     }
     Ok(attributes)

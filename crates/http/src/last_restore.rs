@@ -4,33 +4,36 @@ use crate::{
     Api, Call,
     body::{self, Reply},
     failure::Failure,
+    note_names::{name, old_name},
 };
 use http::StatusCode;
-use oncekv_access::Role;
 use oncekv_api::LastRestore;
 use oncekv_gate::Upload;
 use oncekv_service::{Request, Response};
-use oncekv_types::{Change, Condition, Key, Space, Span, Value, Write, checksum};
+use oncekv_types::{Change, Condition, Format, Key, Space, Value, Write};
 
-/// It has only a checksum of the prefix, since it outlasts a purge.
-fn note_key(call: &mut Call, role: Role) -> Result<Key, Failure> {
-    let prefix = call.query.bound("prefix")?;
-    call.query.finish()?;
-    call.grant.require_span(role, &Span::prefix(Key::new(Space::User, &prefix)))?;
-    Ok(Key::new(Space::Internal, &format!("restored/{:016x}", checksum(prefix.as_bytes()))))
+fn note_key(name: &str) -> Key {
+    Key::new(Space::Internal, &format!("restored/{name}"))
 }
 
 impl Api {
     pub(crate) async fn last_restore(&self, mut call: Call) -> Result<Reply, Failure> {
-        let key = note_key(&mut call, Role::ReadOnly)?;
-        match call.service.call(Request::Get { key, value: true }).await? {
-            Response::Found { value: Some(note), .. } => Ok(body::text("application/json", note.bytes().clone())),
-            _ => Err(Failure::new(StatusCode::NOT_FOUND, "not_found", "no backup has been restored into this prefix")),
+        let prefix = call.only_prefix()?;
+        // A key's holder didn't choose its prefix, and so can't have given that another's old name.
+        let owns_old = ["", &prefix].contains(&&*call.grant.prefix) || !self.gate.is_active(Format::SIXTH)?;
+        for name in [name(&prefix)].into_iter().chain(owns_old.then(|| old_name(&prefix))) {
+            if let Response::Found { value: Some(note), .. } =
+                call.service.call(Request::Get { key: note_key(&name), value: true }).await?
+            {
+                return Ok(body::text("application/json", note.bytes().clone()));
+            }
         }
+        Err(Failure::new(StatusCode::NOT_FOUND, "not_found", "no backup has been restored into this prefix"))
     }
 
     pub(crate) async fn note_restore(&self, mut call: Call, upload: Upload) -> Result<Reply, Failure> {
-        let key = note_key(&mut call, Role::ReadWrite)?;
+        let name = if self.gate.is_active(Format::SIXTH)? { name } else { old_name };
+        let key = note_key(&name(&call.only_prefix()?));
         let note: LastRestore = self.read_json(&call, upload).await?;
         let value = Value::new(serde_json::to_vec(&note).expect("it is plain text").into());
         let put = Change::Put { value, attributes: Default::default(), modified_unix_ms: None, guard: None };

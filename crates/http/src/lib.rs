@@ -1,6 +1,6 @@
 //! The HTTP API, the metrics and the status page, over any [`Service`].
 //!
-//! This file routes requests. Every handler but those of the probes and the page's own files is given a [`Grant`].
+//! This file holds each request to its [`Route`], and passes it on. Every handler but those of the probes and the page's own files is given a [`Grant`].
 
 mod admin;
 mod audit;
@@ -16,6 +16,7 @@ mod kv;
 mod last_restore;
 mod metrics;
 mod mirror;
+mod note_names;
 mod page;
 mod patch;
 mod pieces;
@@ -24,6 +25,7 @@ mod query;
 mod readiness;
 mod receive;
 mod registries;
+mod router;
 mod routes;
 mod rules;
 mod scan;
@@ -32,6 +34,7 @@ mod versions;
 
 pub use audit::{Audit, AuditLevel};
 pub use pieces::SweepParts;
+pub use router::{ROUTES, Route};
 
 use audit::Asked;
 use body::Reply;
@@ -39,11 +42,12 @@ use failure::Failure;
 use http::{Method, StatusCode, request::Parts};
 use hyper::body::Body as _;
 use oncekv_access::{Access, Exported, Grant, Role};
-use oncekv_gate::{Caller, Gate, PartlyFailed, Upload, Urgency};
+use oncekv_gate::{Caller, Gate, PartlyFailed, ShowsData, Upload, Urgency};
 use oncekv_large::ScanKeepAlives;
 use oncekv_service::{ClusterStatus, NodeMetrics, RecentRequests, Request, Response, Service};
 use oncekv_types::{Error, Format};
 use query::Query;
+use router::Handler;
 use std::{
     convert::Infallible,
     sync::{Arc, OnceLock},
@@ -61,10 +65,13 @@ pub struct Api {
     watchers: readiness::Watchers,
     scan_keep_alives: Arc<ScanKeepAlives>,
     collections: pieces::Collections,
+    /// Held while a long record of a mirror is in memory, parsed.
+    swapping: tokio::sync::Mutex<()>,
 }
 
 /// A request whose sender is known.
 struct Call {
+    route: &'static Route,
     head: Parts,
     query: Query,
     grant: Grant,
@@ -78,6 +85,14 @@ struct Call {
 impl Call {
     fn caller(&self) -> &Caller {
         self.head.extensions.get().expect("the gate names the caller")
+    }
+
+    /// For a request whose one parameter is a prefix, all of which the grant must cover.
+    fn only_prefix(&mut self) -> Result<String, Failure> {
+        let prefix = self.query.bound("prefix")?;
+        self.query.finish()?;
+        self.grant.require_span(self.route.role, &query::span_of(&prefix, "", ""))?;
+        Ok(prefix)
     }
 }
 
@@ -100,15 +115,21 @@ impl Api {
             watchers: Default::default(),
             scan_keep_alives,
             collections: pieces::Collections::new(sweep_parts),
+            swapping: Default::default(),
         })
     }
 
     /// The handler for [`Gate::listen`].
     pub async fn answer(self: Arc<Self>, request: http::Request<Upload>) -> Reply {
-        let operation = traffic::operation(request.method(), request.uri().path());
-        self.observe(operation, request, async |request| {
-            let routed = oncekv_gate::in_time(request, |request| self.route(request)).await;
+        let route = Route::find(request.method(), request.uri().path());
+        let reads = route.is_none_or(Route::reads);
+        self.observe_as(Asked::of_route(route, &request), request, async |request| {
+            let caller: Caller = request.extensions().get().cloned().expect("the gate names the caller");
+            let routed = caller.in_time(reads, || self.route(route, request)).await;
             let mut reply = routed.unwrap_or_else(|late| Err(late.into())).unwrap_or_else(Failure::into_reply);
+            if reads && route.is_some_and(|route| route.method == "POST") {
+                reply.extensions_mut().insert(ShowsData);
+            }
             self.name_cluster(&mut reply);
             reply
         })
@@ -120,22 +141,30 @@ impl Api {
         assert!(self.audit.set(audit).is_ok(), "a node has one audit log");
     }
 
-    /// Has `answer` answer a request of either API, and puts that in this node's metrics and its audit log.
-    pub async fn observe<B, F: Future<Output = http::Response<B>>>(
+    /// Has `answer` answer a request of the S3 API, and puts that in this node's metrics and its audit log.
+    pub fn observe<B, F: Future<Output = http::Response<B>>>(
         &self,
         operation: &'static str,
         request: http::Request<Upload>,
         answer: impl FnOnce(http::Request<Upload>) -> F,
+    ) -> impl Future<Output = http::Response<B>> {
+        self.observe_as(Asked::of_s3(operation, &request), request, answer)
+    }
+
+    async fn observe_as<B, F: Future<Output = http::Response<B>>>(
+        &self,
+        asked: Asked,
+        request: http::Request<Upload>,
+        answer: impl FnOnce(http::Request<Upload>) -> F,
     ) -> http::Response<B> {
         let caller: Caller = request.extensions().get().cloned().expect("the gate names the caller");
-        let (asked, began, received_bytes) =
-            (Asked::of(operation, &request), Instant::now(), request.body().size_hint().lower());
+        let (began, received_bytes) = (Instant::now(), request.body().size_hint().lower());
         let reply = answer(request).await;
         let status = reply.extensions().get().map_or(reply.status(), |&PartlyFailed(status)| status);
         if let Some(reason) = reply.headers().get(oncekv_api::OVERLOAD).and_then(|reason| reason.to_str().ok()) {
             self.traffic.record_overload(reason);
         }
-        self.traffic.record(operation, status, began.elapsed());
+        self.traffic.record(asked.operation, status, began.elapsed());
         let note = caller.take_note();
         if let Some(id) = note.access_key.as_ref().filter(|_| !self.access.is_open()) {
             let stated = reply.headers().get(http::header::CONTENT_LENGTH).filter(|_| asked.method != Method::HEAD);
@@ -163,7 +192,7 @@ impl Api {
         self.watchers.give_notice().await;
     }
 
-    async fn route(&self, request: http::Request<Upload>) -> Result<Reply, Failure> {
+    async fn route(&self, route: Option<&'static Route>, request: http::Request<Upload>) -> Result<Reply, Failure> {
         oncekv_gate::check_head(&request).map_err(|error| Failure::bad("bad_header", error))?;
         self.check_cluster(request.headers())?;
         let (head, upload) = request.into_parts();
@@ -179,102 +208,82 @@ impl Api {
         }
         let grant = self.access.authenticate(&head.headers).await?;
         grant.is_bulk.then(Urgency::make_current_bulk);
-        receive::check_headers(&head)?;
-        // An operator needs these of a node that has lost all its peers.
-        if !matches!(path, "/v1/status" | "/v1/routes" | "/v1/maintenance" | "/metrics" | "/metrics/cluster") {
+        head.extensions.get::<Caller>().expect("the gate names the caller").answer_under(&grant);
+        let route = route.ok_or_else(|| router::refusal(path))?;
+        grant.require(route.role)?;
+        receive::check_headers(&head, route)?;
+        if !route.works_alone {
             self.gate.await_format().await?;
         }
         let (service, arrived) = (grant.guard(&self.service), self.gate.time_of_day());
-        let mut call = Call {
-            query: Query::parse(uri.query())?,
-            head,
-            service,
-            grant,
-            arrived,
-            began: tokio::time::Instant::now(),
-        };
-        call.caller().answer_under(&call.grant);
-        if let Some(key) = path.strip_prefix("/v1/kv/")
-            && let Some(version) = call.query.text("version")
-        {
-            call.query.finish()?;
-            return Box::pin(self.route_version(&call, key, &version)).await;
+        let (query, began) = (Query::parse(uri.query())?, tokio::time::Instant::now());
+        if !route.takes_query {
+            query.finish()?;
         }
-        if !matches!(
-            path,
-            "/v1/scan"
-                | "/v1/routes"
-                | "/v1/status"
-                | "/v1/delete-prefix"
-                | "/v1/last-restore"
-                | "/v1/mirror"
-                | "/v1/mirror/fence"
-        ) {
-            call.query.finish()?;
-        }
-        match (path.strip_prefix("/v1/kv/"), method.as_str()) {
-            (Some(key), "GET" | "HEAD") => self.get(&call, kv::key(&call, key, Role::ReadOnly)?).await,
-            (Some(key), "PUT") if call.head.headers.contains_key(oncekv_api::mirror::HEADER) => {
-                Box::pin(self.put_mirrored(&call, key, upload)).await
-            }
-            (Some(key), "PUT") => self.put(&call, key, upload).await,
-            (Some(key), "PATCH") => self.patch(&call, key, upload).await,
-            (Some(key), "DELETE") => self.delete(&call, key).await,
-            (Some(_), _) => Err(Failure::method("GET, HEAD, PUT, PATCH, DELETE")),
+        let (mut call, name) = (Call { route, query, head, service, grant, arrived, began }, &path[route.path.len()..]);
+        if route.path != "/v1/kv/" {
             // Boxed, or every request would have to make room for the largest of these.
-            (None, method) => Box::pin(self.route_other(call, method, path, upload)).await,
+            return Box::pin(self.route_other(call, name, upload)).await;
+        }
+        let version = call.query.text("version");
+        call.query.finish()?;
+        match route.handler {
+            _ if let Some(version) = &version => Box::pin(self.route_version(&call, name, version)).await,
+            Handler::Get => self.get(&call, kv::key(&call, name, Role::ReadOnly)?).await,
+            Handler::Put if call.head.headers.contains_key(oncekv_api::mirror::HEADER) => {
+                Box::pin(self.put_mirrored(&call, name, upload)).await
+            }
+            Handler::Put => self.put(&call, name, upload).await,
+            Handler::Patch => self.patch(&call, name, upload).await,
+            Handler::Delete => self.delete(&call, name).await,
+            _ => unreachable!("no other route names a key"),
         }
     }
 
-    async fn route_other(&self, call: Call, method: &str, path: &str, upload: Upload) -> Result<Reply, Failure> {
-        let segments: Vec<&str> = path.splitn(4, '/').skip(1).collect();
-        match (&segments[..], method) {
-            (["v1", "batch"], "POST") => self.batch(&call, upload).await,
-            (["v1", "delete"], "POST") => self.delete_many(&call, upload).await,
-            (["v1", "delete-prefix"], "POST") => self.delete_prefix(call, upload).await,
-            (["v1", "mirror", rest @ ..], _) => self.mirror(call, method, rest, upload).await,
-            (["v1", "scan"], "GET") => self.scan(call).await,
-            (["v1", "routes"], "GET") => self.routes(call).await,
-            (["v1", "status"], "GET") => self.status_for(call).await,
-            (["metrics"], "GET") => Ok(self.node_metrics_page().await),
-            (["metrics", "cluster"], "GET") => self.cluster_metrics_page(&call).await,
-            (["v1", "scan" | "routes" | "status"] | ["metrics"] | ["metrics", "cluster"], _) => {
-                Err(Failure::method("GET"))
+    async fn route_other(&self, call: Call, name: &str, upload: Upload) -> Result<Reply, Failure> {
+        use Handler::*;
+        match call.route.handler {
+            Get | Put | Patch | Delete => unreachable!("these name a key"),
+            Batch => self.batch(&call, upload).await,
+            DeleteMany => self.delete_many(&call, upload).await,
+            DeletePrefix => self.delete_prefix(call, upload).await,
+            Scan => self.scan(call).await,
+            Routes => self.routes(call).await,
+            Status => self.status_for(call).await,
+            NodeMetrics => Ok(self.node_metrics_page().await),
+            ClusterMetrics => self.cluster_metrics_page(&call).await,
+            ListNotes | WriteNote | ReadStored | WriteStored | Fence | ListRecords | SwapRecord
+                if let Err(too_early) = self.needs_format_5("a mirror") =>
+            {
+                Err(too_early)
             }
-            (["v1", "registries"], "GET") => self.export_registries(&call).await,
-            (["v1", "registries"], "PUT") => self.restore_registries(&call, upload).await,
-            (["v1", "last-restore"], "GET") => self.last_restore(call).await,
-            (["v1", "last-restore"], "PUT") => self.note_restore(call, upload).await,
-            (["v1", "registries" | "last-restore"], _) => Err(Failure::method("GET, PUT")),
-            (["v1", "rules"], "GET") => self.list_rules(&call).await,
-            (["v1", "rules"], _) => Err(Failure::method("GET")),
-            (["v1", "rules", prefix], "GET") => self.get_rule(&call, prefix).await,
-            (["v1", "rules", prefix], "PUT") => self.set_rule(&call, prefix, upload).await,
-            (["v1", "rules", prefix], "DELETE") => self.remove_rule(&call, prefix).await,
-            (["v1", "rules", _], _) => Err(Failure::method("GET, PUT, DELETE")),
-            (["v1", "keys"], "GET") => self.list_keys(&call).await,
-            (["v1", "keys"], "POST") => self.create_key(&call, upload).await,
-            (["v1", "keys"], _) => Err(Failure::method("GET, POST")),
-            (["v1", "keys", id], "DELETE") => self.revoke_key(&call, id).await,
-            (["v1", "nodes", name], "DELETE") => self.forget_node(&call, name).await,
-            (["v1", "keys" | "nodes", _], _) => Err(Failure::method("DELETE")),
-            (["v1", "drains", name], "PUT") => self.set_drain(&call, name, true).await,
-            (["v1", "drains", name], "DELETE") => self.set_drain(&call, name, false).await,
-            (["v1", "drains", _], _) => Err(Failure::method("PUT, DELETE")),
-            (["v1", "repair", "pause"], "POST") => self.pause_repair(&call).await,
-            (["v1", "repair", "resume"], "POST") => self.resume_repair(&call).await,
-            (["v1", "repair", "pause" | "resume"], _) => Err(Failure::method("POST")),
-            (["v1", "formats", format], "PUT") => self.require_format(&call, format).await,
-            (["v1", "formats", _], _) => Err(Failure::method("PUT")),
-            (["v1", "maintenance"], "POST") => self.maintain(&call, upload).await,
-            (["v1", "maintenance", "pieces"], "POST") => self.collect_pieces(&call, upload).await,
-            (["v1", "maintenance", "audit"], "POST") => self.audit_pieces(&call, upload).await,
-            (
-                ["v1", "maintenance" | "batch" | "delete" | "delete-prefix"]
-                | ["v1", "maintenance", "pieces" | "audit"],
-                _,
-            ) => Err(Failure::method("POST")),
-            _ => Err(Failure::new(StatusCode::NOT_FOUND, "no_such_path", "no such path; keys are under /v1/kv/")),
+            ListNotes => self.list_notes(call).await,
+            WriteNote => self.write_note(call, upload).await,
+            ReadStored => self.read_stored(&call, upload).await,
+            WriteStored => self.write_stored(&call, upload).await,
+            Fence => mirror::fence(call).await,
+            ListRecords => self.list_records(&call).await,
+            SwapRecord => self.swap_record(&call, upload).await,
+            ExportRegistries => self.export_registries(&call).await,
+            RestoreRegistries => self.restore_registries(&call, upload).await,
+            LastRestore => self.last_restore(call).await,
+            NoteRestore => self.note_restore(call, upload).await,
+            ListRules => self.list_rules(&call).await,
+            GetRule => self.get_rule(name).await,
+            SetRule => self.set_rule(&call, name, upload).await,
+            RemoveRule => self.remove_rule(&call, name).await,
+            ListKeys => self.list_keys(&call).await,
+            CreateKey => self.create_key(&call, upload).await,
+            RevokeKey => self.revoke_key(&call, name).await,
+            ForgetNode => self.forget_node(&call, name).await,
+            BeginDrain => self.set_drain(&call, name, true).await,
+            EndDrain => self.set_drain(&call, name, false).await,
+            PauseRepair => self.pause_repair(&call).await,
+            ResumeRepair => self.resume_repair(&call).await,
+            RequireFormat => self.require_format(&call, name).await,
+            Maintain => self.maintain(&call, upload).await,
+            CollectPieces => self.collect_pieces(&call, upload).await,
+            AuditPieces => self.audit_pieces(&call, upload).await,
         }
     }
 

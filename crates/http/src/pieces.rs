@@ -12,7 +12,6 @@ use futures_util::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
-use oncekv_access::Role;
 use oncekv_gate::Upload;
 use oncekv_large::Audit;
 use oncekv_service::Service;
@@ -85,13 +84,11 @@ async fn collect(
 
 impl Api {
     pub(crate) async fn audit_pieces(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
-        call.grant.require(Role::Admin)?;
         let audit: Audit = self.read_json(call, upload).await?;
         Ok(body::json(&audit.step(call.service.clone()).await?))
     }
 
     pub(crate) async fn collect_pieces(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
-        call.grant.require(Role::Admin)?;
         let asked = match self.read_json(call, upload).await? {
             Body::All(purge) => Asked { purge, prefix: None },
             Body::Some(asked) => asked,

@@ -1,6 +1,6 @@
 //! Takes in a request. Each header that would change its meaning is honoured or refused, never ignored.
 
-use crate::{Api, Call, failure::Failure};
+use crate::{Api, Call, Route, failure::Failure};
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header, request::Parts};
@@ -14,11 +14,12 @@ use oncekv_large::{
     ATTEMPTS_WITHIN, Body, ClaimError, Claims, DIGEST_HEADERS, FIRST_LOOK_WITHIN, Large, MAX_LARGE_BYTES,
     MAX_PUT_BYTES, Staged,
 };
-use oncekv_types::{Key, MAX_IDEMPOTENCY_KEY_BYTES, MAX_VALUE_BYTES, Write};
+use oncekv_types::{Key, MAX_IDEMPOTENCY_KEY_BYTES, Write};
+use serde::de::DeserializeOwned;
 use std::{io, pin::pin, time::Duration};
 
 /// Refuses the headers that the request's handler would not honour.
-pub fn check_headers(head: &Parts) -> Result<(), Failure> {
+pub fn check_headers(head: &Parts, route: &Route) -> Result<(), Failure> {
     let (path, reads) = (head.uri.path(), head.method.is_safe());
     let names_key = path.starts_with("/v1/kv/");
     for (name, text) in &head.headers {
@@ -35,9 +36,7 @@ pub fn check_headers(head: &Parts) -> Result<(), Failure> {
             "if-match" | "if-unmodified-since" if !names_key => "only keys have versions",
             "if-none-match" if !names_key && !reads => "only keys have versions",
             "if-unmodified-since" if !reads => "a date can't tell two writes in one second apart, so use If-Match",
-            IDEMPOTENCY_KEY
-                if head.method == Method::POST && !matches!(path, "/v1/batch" | "/v1/delete" | "/v1/delete-prefix") =>
-            {
+            IDEMPOTENCY_KEY if !reads && !route.keeps_idempotency_key => {
                 "only puts, patches, deletes and batches keep one"
             }
             ATTEMPT if !names_key || !head.headers.contains_key(IDEMPOTENCY_KEY) => {
@@ -134,17 +133,12 @@ impl Restoring {
 impl Api {
     /// Reads and verifies a request's body. Keep the reservation until the store has answered.
     pub(crate) async fn receive(&self, call: &Call, upload: Upload) -> Result<(Bytes, Reservation), Failure> {
-        self.receive_up_to(MAX_VALUE_BYTES, call, upload).await
+        claimed_body(&self.large(call), call.route.body_bytes, upload, claims(&call.head.headers)?).await
     }
 
-    /// The same, for one that may be longer than a value.
-    pub(crate) async fn receive_up_to(
-        &self,
-        limit_bytes: usize,
-        call: &Call,
-        upload: Upload,
-    ) -> Result<(Bytes, Reservation), Failure> {
-        claimed_body(&self.large(call), limit_bytes, upload, claims(&call.head.headers)?).await
+    /// For a body that is too short to need counting once it is parsed.
+    pub(crate) async fn read_json<T: DeserializeOwned>(&self, call: &Call, upload: Upload) -> Result<T, Failure> {
+        json(&self.receive(call, upload).await?.0)
     }
 
     pub(crate) fn large(&self, call: &Call) -> Large {
@@ -155,6 +149,10 @@ impl Api {
     pub(crate) fn large_for(&self, call: &Call, write: &Write) -> Large {
         self.large(call).keyed(&write.key, write.idempotency_key.clone())
     }
+}
+
+pub fn json<T: DeserializeOwned>(body: &[u8]) -> Result<T, Failure> {
+    serde_json::from_slice(body).map_err(|error| Failure::bad("bad_body", error))
 }
 
 pub async fn claimed_body(

@@ -5,7 +5,7 @@ use crate::{
     body::{self, Reply},
     failure::Failure,
 };
-use oncekv_access::{Credentials, Role, parse_rules};
+use oncekv_access::{AccessError, Credentials, Role, parse_rules};
 use oncekv_api::{RegistriesRestored, SealedKeys};
 use oncekv_gate::Upload;
 use oncekv_types::{Key, Space, Span};
@@ -34,6 +34,10 @@ struct RestoreRegistries<'a> {
 
 fn require_all_keys(call: &Call, role: Role) -> Result<(), Failure> {
     Ok(call.grant.require_span(role, &Span::prefix(Key::new(Space::User, "")))?)
+}
+
+fn failure(error: AccessError, so_far: RegistriesRestored) -> Failure {
+    if so_far.access_keys + so_far.rules > 0 { Failure::from(error).after_a_step() } else { error.into() }
 }
 
 impl Api {
@@ -66,6 +70,12 @@ impl Api {
         let count = self.buckets.check(buckets).await?;
         let mut restored = RegistriesRestored { buckets: count as u64, ..Default::default() };
         let rules = rules.map(|text| self.needs_format_5("a rule").and(Ok(parse_rules(text)?))).transpose()?;
+        if let Some(rules) = &rules {
+            call.grant.require(Role::Admin)?;
+            let mut together = rules.clone();
+            together.extend(self.access.all_rules().await?);
+            parse_rules(&serde_json::value::to_raw_value(&together).expect("records have text keys"))?;
+        }
         if let Some(SealedKeys { count, sealed }) = access_keys {
             restored.access_keys =
                 self.access.import_keys(&call.grant, &sealed, old_admin.as_ref(), add_access_keys).await?;
@@ -73,11 +83,11 @@ impl Api {
         }
         // Before the buckets, so that none is ever without its versioning.
         if let Some(rules) = rules {
-            self.access.import_rules(&call.grant, &rules).await?;
+            self.access.import_rules(&call.grant, &rules).await.map_err(|error| failure(error, restored))?;
             restored.rules = rules.len() as u64;
         }
         if count > 0 {
-            self.buckets.import(call.service.clone(), buckets).await?;
+            self.buckets.import(call.service.clone(), buckets).await.map_err(|error| failure(error, restored))?;
         }
         Ok(body::json(&restored))
     }

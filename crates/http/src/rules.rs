@@ -6,25 +6,24 @@ use crate::{
     failure::Failure,
 };
 use http::StatusCode;
-use oncekv_access::Role;
 use oncekv_api::{Period, Rule, RuleList};
 use oncekv_gate::Upload;
 use std::collections::BTreeMap;
 
 impl Api {
     pub(crate) async fn list_rules(&self, call: &Call) -> Result<Reply, Failure> {
-        self.admit_to_rules(call, "")?;
+        self.admit_to_rules("")?;
         self.counted_json(call, async || Ok(RuleList { rules: self.rules().await? })).await
     }
 
-    pub(crate) async fn get_rule(&self, call: &Call, path: &str) -> Result<Reply, Failure> {
-        let prefix = self.admit_to_rules(call, path)?;
+    pub(crate) async fn get_rule(&self, path: &str) -> Result<Reply, Failure> {
+        let prefix = self.admit_to_rules(path)?;
         let missing = || Failure::new(StatusCode::NOT_FOUND, "not_found", "this prefix has no rule of its own");
         Ok(body::json(self.rules().await?.get(&prefix).ok_or_else(missing)?))
     }
 
     pub(crate) async fn set_rule(&self, call: &Call, path: &str, upload: Upload) -> Result<Reply, Failure> {
-        let (prefix, rule): (_, Rule) = (self.admit_to_rules(call, path)?, self.read_json(call, upload).await?);
+        let (prefix, rule): (_, Rule) = (self.admit_to_rules(path)?, self.read_json(call, upload).await?);
         call.caller().remark(serde_json::to_string(&rule).expect("it is only text"));
         self.access
             .set_rule(&call.grant, &prefix, rule.history.map(Into::into), rule.expire.map(Period::seconds))
@@ -33,13 +32,12 @@ impl Api {
     }
 
     pub(crate) async fn remove_rule(&self, call: &Call, path: &str) -> Result<Reply, Failure> {
-        self.access.remove_rule(&call.grant, &self.admit_to_rules(call, path)?).await?;
+        self.access.remove_rule(&call.grant, &self.admit_to_rules(path)?).await?;
         Ok(body::empty(StatusCode::NO_CONTENT))
     }
 
     /// Gives the prefix.
-    fn admit_to_rules(&self, call: &Call, path: &str) -> Result<String, Failure> {
-        call.grant.require(Role::Admin)?;
+    fn admit_to_rules(&self, path: &str) -> Result<String, Failure> {
         self.needs_format_5("a rule")?;
         oncekv_api::decode_text(path).map_err(|error| Failure::bad("bad_key", error))
     }

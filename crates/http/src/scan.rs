@@ -111,12 +111,13 @@ impl Api {
 }
 
 fn wait_time(start: &Start, query: &mut Query) -> Result<Option<Duration>, Failure> {
-    let Some(time) = query.parsed::<humantime::Duration>("wait", "a time, such as 30s")? else { return Ok(None) };
+    let Some(text) = query.text("wait") else { return Ok(None) };
+    let time = oncekv_api::parse_time(&text).ok_or_else(|| bad_query("`wait` must be a time, such as 30s"))?;
     match start {
-        _ if *time > LONGEST_WAIT => Err(bad_query("`wait` may be 10m at most")),
+        _ if time > LONGEST_WAIT => Err(bad_query("`wait` may be 10m at most")),
         Start::Changes(scan, Some(_)) if scan.span.is_empty() => Err(bad_query("no key can be within these bounds")),
         Start::Changes(scan, _) if scan.versions => Err(bad_query("`wait` can't go with `versions`")),
-        Start::Changes(_, Some(_)) => Ok(Some(*time)),
+        Start::Changes(_, Some(_)) => Ok(Some(time)),
         _ => Err(bad_query("`wait` needs `since`")),
     }
 }

@@ -1,6 +1,6 @@
 //! Counts the answers of both APIs: for Prometheus, for the cluster's status, and for the log.
 
-use http::{Method, StatusCode};
+use http::StatusCode;
 use oncekv_service::{LATENCY_BOUNDS_S, RecentRequests};
 use prometheus::{HistogramOpts, HistogramVec, IntCounterVec, Opts, core::Collector};
 use std::{
@@ -12,28 +12,12 @@ use std::{
 
 const VALID: &str = "our metrics have valid names";
 /// Probes, metrics and administration, which say nothing of how keys are served.
-const OTHER: &str = "other";
+pub const OTHER: &str = "other";
 const SAMPLE_EVERY: Duration = Duration::from_millis(200);
 /// [`RecentRequests`] cover this many samples.
 const WINDOW: usize = 20;
 /// Refusals are logged together, no more often than this.
 const LOG_PAUSE: Duration = Duration::from_secs(10);
-
-pub fn operation(method: &Method, path: &str) -> &'static str {
-    match (path.starts_with("/v1/kv/"), method.as_str()) {
-        (true, "GET" | "HEAD") => "get",
-        (true, "PUT") => "put",
-        (true, "PATCH") => "patch",
-        (true, "DELETE") => "delete",
-        _ if path == "/v1/scan" => "scan",
-        _ if path == "/v1/batch" => "batch",
-        _ if path == "/v1/mirror/read" => "mirror_read",
-        _ if path == "/v1/mirror/write" => "mirror_write",
-        _ if matches!(path, "/v1/mirror" | "/v1/mirror/fence") => "mirror_notes",
-        _ if matches!(path, "/v1/delete" | "/v1/delete-prefix") => "delete_many",
-        _ => OTHER,
-    }
-}
 
 pub struct Traffic {
     requests: IntCounterVec,

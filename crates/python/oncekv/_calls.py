@@ -1,17 +1,53 @@
 """The two ways to wait for a request."""
 
 import asyncio
-import atexit
+import os
 from collections.abc import Callable
-from contextlib import suppress
 from dataclasses import dataclass
-from typing import Any, Generic, TypeVar
+from itertools import count
+from typing import Any, ClassVar, Generic, TypeVar
 
 from . import _native
 
 T = TypeVar("T")
 
-atexit.register(_native.begin_exit)
+os.register_at_fork(before=_native.before_fork, after_in_parent=_native.after_fork, after_in_child=_native.after_fork)
+
+
+class _Waiters:
+    """One event loop's calls, for as long as any is under way."""
+
+    _all: ClassVar[dict[tuple[int, asyncio.AbstractEventLoop], "_Waiters"]] = {}
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self._pid, self._loop, self._inbox, self._numbers = os.getpid(), loop, _native.Inbox(), count()
+        self._futures: dict[int, asyncio.Future[tuple[Any, BaseException | None]]] = {}
+        loop.add_reader(self._inbox.fileno(), self._settle)
+        self._all[self._pid, loop] = self
+
+    @classmethod
+    def of_running_loop(cls) -> "_Waiters":
+        loop = asyncio.get_running_loop()
+        return cls._all.get((os.getpid(), loop)) or cls(loop)
+
+    def _settle(self) -> None:
+        for number, result, error in self._inbox.take():
+            if (future := self._futures.get(number)) and not future.cancelled():
+                future.set_result((result, error))
+
+    async def run(self, call: _native.Call) -> tuple[Any, BaseException | None]:
+        number = next(self._numbers)
+        self._futures[number] = self._loop.create_future()
+        try:
+            call.start(self._inbox, number)
+            return await self._futures[number]
+        finally:
+            call.cancel()
+            del self._futures[number]
+            # A forked process shares its parent's selector.
+            if not self._futures and self._pid == os.getpid():
+                del self._all[self._pid, self._loop]
+                self._loop.remove_reader(self._inbox.fileno())
 
 
 @dataclass(slots=True)
@@ -23,22 +59,7 @@ class Call(Generic[T]):
         return self.convert(self.native.wait())
 
     async def run(self) -> T:
-        loop = asyncio.get_running_loop()
-        future: asyncio.Future[tuple[Any, BaseException | None]] = loop.create_future()
-
-        def settle(result: Any, error: BaseException | None) -> None:
-            if not future.cancelled():
-                future.set_result((result, error))
-
-        def done(result: Any, error: BaseException | None) -> None:
-            with suppress(RuntimeError):  # The loop has been closed.
-                loop.call_soon_threadsafe(settle, result, error)
-
-        self.native.start(done)
-        try:
-            result, error = await future
-        finally:
-            self.native.cancel()
+        result, error = await _Waiters.of_running_loop().run(self.native)
         if error is not None:
             raise error
         return self.convert(result)

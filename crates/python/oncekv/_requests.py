@@ -11,6 +11,8 @@ from ._calls import Call
 from ._operations import Operation, WriteOptions, described
 from ._results import Deleted, Download, Folder, Object, Record, Scan, Version, record, scan_with, version_of
 
+_native.warm_up((WriteOptions(), {"values": False, "attributes": False}, timedelta(), Path(), [""]))
+
 
 class Base:
     def __init__(

@@ -1,6 +1,9 @@
-//! A request that Python waits for, by blocking or through a callback.
+//! A request that Python waits for, by blocking or through an [`Inbox`].
 
-use crate::process::{Local, Process};
+use crate::{
+    inbox::Inbox,
+    process::{Local, Process},
+};
 use futures_util::{FutureExt, future::BoxFuture};
 use oncekv_client::Error;
 use pyo3::{IntoPyObjectExt, exceptions::PyValueError, import_exception, prelude::*};
@@ -16,7 +19,7 @@ import_exception!(oncekv._errors, Refused);
 import_exception!(oncekv._errors, ScanBroken);
 import_exception!(oncekv._errors, Unavailable);
 
-type Answer = Box<dyn FnOnce(Python<'_>) -> PyResult<Py<PyAny>> + Send>;
+pub type Answer = Box<dyn FnOnce(Python<'_>) -> PyResult<Py<PyAny>> + Send>;
 
 /// Nothing is sent until it is waited for or started. Dropping it withdraws it.
 #[pyclass]
@@ -52,18 +55,9 @@ impl Call {
         }
     }
 
-    /// Another thread calls `done` with the result and the exception, of which one is `None`.
-    fn start(&mut self, py: Python<'_>, done: Py<PyAny>) -> PyResult<()> {
-        let Process { runtime, exit, .. } = Process::this(py)?;
-        let unless_exiting = exit.guard();
-        let tell = |answer: Answer| {
-            let tell = move |py: Python<'_>| {
-                let arguments = answer(py).map_or_else(|error| (None, Some(error)), |result| (Some(result), None));
-                done.into_bound(py).call1(arguments).map(drop).unwrap_or_else(|error| error.write_unraisable(py, None));
-            };
-            // Python may be busy, and the other requests must not wait for it.
-            tokio::task::spawn_blocking(|| unless_exiting(tell));
-        };
+    /// Its answer goes to the inbox, under that number.
+    fn start(&mut self, py: Python<'_>, inbox: &Inbox, number: u64) -> PyResult<()> {
+        let (runtime, tell) = (&Process::this(py)?.runtime, inbox.sender(number)?);
         self.task = Some(Local::new(AbortOnDropHandle::new(runtime.spawn(self.take().map(tell)))));
         Ok(())
     }
@@ -71,6 +65,19 @@ impl Call {
     fn cancel(&mut self) {
         self.task = None;
     }
+}
+
+/// See [`warm_up`](crate::client::warm_up).
+pub fn import_exceptions(py: Python<'_>) {
+    let _all = [
+        py.get_type::<ConditionFailed>(),
+        py.get_type::<OutcomeUnknown>(),
+        py.get_type::<PointGone>(),
+        py.get_type::<Refused>(),
+        py.get_type::<ScanBroken>(),
+        py.get_type::<Unavailable>(),
+        py.get_type::<pyo3::panic::PanicException>(),
+    ];
 }
 
 pub fn exception(error: Error) -> PyErr {

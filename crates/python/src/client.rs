@@ -6,18 +6,15 @@ use crate::{
     streams::{Source, Stream},
 };
 use bytes::Bytes;
-use oncekv_client::{self as rust, Attributes, Edits, History, Period, Rule, Write};
+use oncekv_client::{self as rust, Attributes, Edits, History, Period, Rule, Write, file::Contents};
 use pyo3::prelude::*;
-use std::{fs::File, path::PathBuf, time::Duration};
-use tokio_util::io::ReaderStream;
-
-const READ_BYTES: usize = 256 << 10;
+use std::{path::PathBuf, time::Duration};
 
 #[pyclass(frozen)]
 pub struct Client(Local<rust::Client>);
 
 #[derive(FromPyObject)]
-struct WriteOptions {
+pub struct WriteOptions {
     if_version: Option<String>,
     if_source_version: Option<String>,
     if_absent: bool,
@@ -37,16 +34,20 @@ impl WriteOptions {
         self.if_version.as_deref().into_iter().fold(write, Write::if_version)
     }
 
-    fn call(self, write: Write<String>) -> PyResult<Call> {
+    fn for_value(&self, write: Write<String>, expires: Option<Period>) -> Write<String> {
         let write = self.attributes.iter().fold(self.for_any(write), Write::attributes);
-        let write = period(self.expires.as_deref())?.into_iter().fold(write, Write::expires_in);
-        Ok(Call::new(if self.if_absent { write.if_absent() } else { write }.into_future()))
+        let write = expires.into_iter().fold(write, Write::expires_in);
+        if self.if_absent { write.if_absent() } else { write }
+    }
+
+    fn call(self, write: Write<String>) -> PyResult<Call> {
+        Ok(Call::new(self.for_value(write, period(self.expires.as_deref())?).into_future()))
     }
 }
 
 #[derive(FromPyObject)]
 #[pyo3(from_item_all)]
-struct ScanOptions {
+pub struct ScanOptions {
     #[pyo3(default)]
     prefix: String,
     #[pyo3(default)]
@@ -74,6 +75,17 @@ impl ScanOptions {
         // A Python program may well take minutes over one page.
         if self.attributes { scan.attributes() } else { scan }.read_ahead()
     }
+}
+
+/// Converts one of everything. PyO3 looks up each type and name at its first use, under a lock that it holds while other threads
+/// run. A process that one of those forks would wait for it for ever.
+#[pyfunction]
+pub fn warm_up(
+    py: Python<'_>,
+    _arguments: (WriteOptions, ScanOptions, Duration, PathBuf, Vec<String>),
+) -> std::time::SystemTime {
+    crate::call::import_exceptions(py);
+    std::time::SystemTime::now()
 }
 
 #[pymethods]
@@ -127,14 +139,22 @@ impl Client {
         options.call(self.0.get()?.put(key, Bytes::copy_from_slice(value)))
     }
 
-    fn put_file(&self, key: &str, path: PathBuf, options: WriteOptions) -> PyResult<Call> {
-        let metadata = path.metadata()?;
+    fn put_file(&self, key: String, path: PathBuf, options: WriteOptions) -> PyResult<Call> {
         // A second attempt would get only the rest of a pipe.
-        if !metadata.is_file() {
+        if !path.metadata()?.is_file() {
             return Err(exception(rust::Error::Invalid(format!("{} is not a regular file", path.display()))));
         }
-        let open = move || Ok(ReaderStream::with_capacity(tokio::fs::File::from_std(File::open(&path)?), READ_BYTES));
-        options.call(self.0.get()?.put_stream(key, Some(metadata.len()), open))
+        let (client, expires) = (self.0.get()?.clone(), period(options.expires.as_deref())?);
+        Ok(Call::new(async move {
+            let opened = tokio::task::spawn_blocking(move || Contents::of_file(&path)).await.expect("it doesn't panic");
+            let write = match opened {
+                Ok(Contents::Whole(value)) => client.put(&key, value),
+                Ok(Contents::Large(file)) => file.put(&client, &key),
+                Ok(Contents::Piped(_)) => return Err(rust::Error::Invalid("the file is longer than its size".into())),
+                Err(why) => return Err(rust::Error::Invalid(format!("the value could not be read: {why}"))),
+            };
+            options.for_value(write, expires).await
+        }))
     }
 
     fn save(

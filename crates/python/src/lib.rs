@@ -4,7 +4,7 @@
 
 mod call;
 mod client;
-mod exit;
+mod inbox;
 mod process;
 mod streams;
 
@@ -13,13 +13,9 @@ mod _native {
     #[pymodule_export]
     use crate::{
         call::Call,
-        client::{Client, Operation},
+        client::{Client, Operation, warm_up},
+        inbox::Inbox,
+        process::{after_fork, before_fork},
         streams::Stream,
     };
-    use pyo3::prelude::*;
-
-    #[pyfunction]
-    fn begin_exit(py: Python<'_>) -> PyResult<()> {
-        crate::process::Process::this(py).map(|process| process.exit.begin(py))
-    }
 }

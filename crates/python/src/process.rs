@@ -1,8 +1,11 @@
 //! Makes a fork safe. A child has none of its parent's threads, and shares its sockets, so it must touch nothing of that one's.
 
-use crate::exit::Exit;
 use pyo3::{exceptions::PyRuntimeError, prelude::*};
-use std::{process, sync::Mutex};
+use std::{
+    cell::Cell,
+    process,
+    sync::{Mutex, RwLockWriteGuard},
+};
 use tokio::runtime::{Builder, Runtime};
 
 /// Python itself keeps about one core busy, and these do less for each request.
@@ -11,7 +14,6 @@ const THREADS: usize = 2;
 pub struct Process {
     id: u32,
     pub runtime: Runtime,
-    pub exit: Exit,
 }
 
 impl Process {
@@ -23,8 +25,22 @@ impl Process {
             return Ok(this);
         }
         let runtime = Builder::new_multi_thread().worker_threads(THREADS).thread_name("oncekv").enable_all().build()?;
-        Ok(latest.insert(Box::leak(Self { id: process::id(), runtime, exit: Exit::default() }.into())))
+        Ok(latest.insert(Box::leak(Self { id: process::id(), runtime }.into())))
     }
+}
+
+thread_local! {
+    static PAUSED: Cell<Option<RwLockWriteGuard<'static, ()>>> = const { Cell::new(None) };
+}
+
+#[pyfunction]
+pub fn before_fork(py: Python<'_>) {
+    py.detach(|| PAUSED.set(Some(oncekv_client::pause_lookups())));
+}
+
+#[pyfunction]
+pub fn after_fork() {
+    PAUSED.set(None);
 }
 
 /// What only the process that made it may use, or drop.

@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -108,3 +109,69 @@ time.sleep(0.2)
 def test_a_program_exits_cleanly_while_another_thread_is_in_the_client(own_cluster, program):
     line = [sys.executable, "-c", SLOW_EXIT + program, f"http://127.0.0.1:{own_cluster.port}"]
     assert subprocess.check_output(line, text=True, timeout=300) == "None\n"
+
+
+WAITING_EXIT = """
+import asyncio, atexit, sys, threading
+atexit.register(lambda: print(len(wait.result(60))))
+import oncekv
+
+async def read():
+    changes = await oncekv.AsyncClient(sys.argv[1]).changes("", "now", wait=1)
+    loop.call_soon(begun.set)
+    return [change async for change in changes]
+
+loop, begun = asyncio.new_event_loop(), threading.Event()
+threading.Thread(target=loop.run_forever, daemon=True).start()
+wait = asyncio.run_coroutine_threadsafe(read(), loop)
+begun.wait()
+"""
+FORK_BESIDE_FIRST_ANSWER = """
+import asyncio, os, signal, sys, time
+import oncekv
+
+async def main():
+    oncekv.Client(sys.argv[1]).put("plan", b"")
+    get = asyncio.ensure_future(oncekv.AsyncClient(sys.argv[1]).get("plan"))
+    await asyncio.sleep(0)
+    children = []
+    for _ in range(30):
+        if not (child := os.fork()):
+            signal.alarm(60), oncekv.Client(sys.argv[1]).get("plan"), os._exit(0)
+        children.append(child)
+    await get
+    print(sum(os.waitpid(child, 0)[1] for child in children))
+
+asyncio.run(main())
+"""
+
+
+@pytest.mark.parametrize(("program", "runs"), [(WAITING_EXIT, 1), (FORK_BESIDE_FIRST_ANSWER, 10)], ids=["exit", "fork"])
+def test_calls_end_that_are_under_way_at_an_exit_or_a_fork(own_cluster, program, runs):
+    for _ in range(runs):
+        line = [sys.executable, "-c", program, f"http://localhost:{own_cluster.port}"]
+        assert subprocess.check_output(line, text=True, timeout=300) == "0\n"
+
+
+def test_a_file_that_is_rewritten_during_its_put_is_never_stored_as_a_mix(client, folder, tmp_path):
+    def rewrite():
+        number = 0
+        while not puts.done():
+            # So in each state of the file, its first number is its last, or the next.
+            number += 1
+            for offset in (0, size - 8):
+                os.pwrite(file.fileno(), number.to_bytes(8), offset)
+
+    def put():
+        for _ in range(5):
+            with suppress(ValueError):
+                client.put(folder, path)
+                value = client.get(folder).value
+                assert int.from_bytes(value[:8]) - int.from_bytes(value[-8:]) in (0, 1)
+
+    for size in (8 << 20, 17 << 20):
+        (path := tmp_path / "plan").write_bytes(bytes(size))
+        with path.open("r+b") as file, ThreadPoolExecutor(1) as threads:
+            puts = threads.submit(put)
+            rewrite()
+        puts.result()

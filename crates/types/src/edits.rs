@@ -8,6 +8,9 @@ use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
+/// No [`Tail`] is longer. One is let grow this far while appends queue for its key, since only a round's last can fold it.
+pub const MAX_TAIL_BYTES: usize = 32 << 10;
+
 /// Three numbers of twenty digits, with what follows each.
 const MAX_LINE_BYTES: usize = 63;
 

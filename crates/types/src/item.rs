@@ -116,6 +116,12 @@ impl fmt::Debug for Value {
 /// Named texts stored with a value, such as `content-type`. The store doesn't interpret them.
 pub type Attributes = BTreeMap<String, String>;
 
+/// Whether a value may have them. An expiry's text doesn't count, as the value's leader [writes](crate::fix_expiry) that anew.
+pub fn attributes_fit(attributes: &Attributes) -> bool {
+    let expiry_bytes = attributes.get(crate::EXPIRES).map_or(0, |text| text.len().min(crate::expiry_in(0).len()));
+    attributes.iter().map(|(name, text)| name.len() + text.len()).sum::<usize>() - expiry_bytes <= MAX_ATTRIBUTE_BYTES
+}
+
 /// What every replica knows about a key's current value.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Item {
@@ -270,6 +276,15 @@ impl Item {
         }
         (0..STAMPED_FIELD).try_for_each(|_| decoder.skip())?;
         Ok(decoder.decode::<Option<Stamped>>()?.unwrap_or_default().stamp)
+    }
+
+    /// Whether puts and edits could have made it. Check one from outside before any work is done on it.
+    pub fn is_within_limits(&self, blob: &Value) -> bool {
+        let fingerprints = [self.fingerprint, self.formed_fingerprint(), blob.fingerprint()];
+        fingerprints.iter().all(|it| it.size_bytes as usize <= MAX_VALUE_BYTES)
+            && self.tail_bytes() <= crate::MAX_TAIL_BYTES
+            && self.modified_unix_ms <= crate::LATEST_UNIX_MS
+            && attributes_fit(&self.attributes)
     }
 
     /// That of the value which the form and the blobs give. Unless it has a tail or has been moved, that is the item's own.

@@ -84,6 +84,9 @@ pub struct StoredKey {
 }
 
 impl StoredKey {
+    /// Room for the longest key and tail, and the most attributes. Decoding one takes many times its size.
+    const MAX_RECORD_BYTES: u32 = 64 << 10;
+
     /// Its record's length in four big-endian bytes, that record, and the blob.
     pub fn encode_onto(&self, body: &mut Vec<u8>) {
         let record = format::encode(self);
@@ -95,7 +98,7 @@ impl StoredKey {
     /// Takes one off the front. `None` if it is cut short or damaged.
     pub fn take(body: &mut Bytes) -> Option<Self> {
         let take = |body: &mut Bytes, bytes: u32| (bytes as usize <= body.len()).then(|| body.split_to(bytes as usize));
-        let record_bytes = body.try_get_u32().ok()?;
+        let record_bytes = body.try_get_u32().ok().filter(|&bytes| bytes <= Self::MAX_RECORD_BYTES)?;
         let mut stored: Self = format::decode(&take(body, record_bytes)?).ok()?;
         if let Some(blob) = &mut stored.blob {
             *blob = Value::checked(take(body, blob.fingerprint().size_bytes)?, blob.fingerprint())?;

@@ -40,9 +40,8 @@ impl Partial {
     pub fn decode(head: &[u8]) -> Result<Self, WireError> {
         let mut message: Message = format::decode(head)?;
         let value_sizes: Vec<_> = message.values_mut().iter().map(|value| value.size_bytes() as usize).collect();
-        if value_sizes.iter().any(|&size| size > MAX_VALUE_BYTES)
-            || value_sizes.iter().sum::<usize>() > MAX_VALUES_BYTES
-        {
+        // One may be larger than a value: release 0.5.0 has logged such blobs, and their ranges must go on.
+        if value_sizes.iter().sum::<usize>() > MAX_VALUES_BYTES {
             return Err(WireError::TooLarge);
         }
         Ok(Self { message, head_bytes: head.len(), value_sizes })

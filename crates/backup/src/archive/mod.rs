@@ -26,7 +26,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use oncekv_api::{PART_SIZES, Registries, encode, encode_pairs};
 use oncekv_command::transfer::{Totals, is_zero};
-use oncekv_types::{Attributes, Format, GivenDate, MAX_ATTRIBUTE_BYTES, MAX_VALUE_BYTES, checksum};
+use oncekv_types::{Attributes, Format, GivenDate, MAX_VALUE_BYTES, checksum};
 use serde::{Deserialize, Serialize};
 use std::{fmt, io::Read};
 
@@ -206,7 +206,7 @@ impl Saved {
 
     /// Whether a node takes that many.
     pub fn attributes_fit(&self) -> bool {
-        self.attributes.iter().map(|(name, text)| name.len() + text.len()).sum::<usize>() <= MAX_ATTRIBUTE_BYTES
+        oncekv_types::attributes_fit(&self.attributes)
     }
 
     /// The date as release 0.4.0 reads it, and as the checksum covers it. A shared one's true time has a field of its own.

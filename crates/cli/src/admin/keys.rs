@@ -82,7 +82,8 @@ impl Command {
                 )
             }
             Self::Revoke { id } => {
-                cluster.call(Method::DELETE, &format!("/v1/keys/{}", oncekv_api::encode(&id))).await?;
+                let path = format!("/v1/keys/{}", oncekv_api::encode(&id));
+                cluster.client.call_json_repeatable::<()>(Method::DELETE, &path, None::<&()>).await?;
                 cluster.report(json!({ "revoked": id }), format_args!("Revoked {id}"))
             }
         }

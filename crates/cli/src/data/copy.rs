@@ -1,7 +1,7 @@
 //! `cp`. A download writes only below its folder: it follows no link there, and skips a key such as `../x`.
 
 use super::{
-    file::{Contents, content_type},
+    file::{Contents, content_type, put_large},
     folder_prefix, is_plain_path,
     target::{NewFile, save_download},
     transfer::{Meter, Totals, Uploads},
@@ -67,7 +67,7 @@ impl Options {
 async fn start(uploads: &mut Uploads, client: &Client, key: String, path: &Path, value: Contents) -> Result<()> {
     let (size, mut put) = match value {
         Contents::Whole(value) => (value.len() as u64, client.put(&key, value)),
-        Contents::Large(file) => (file.size(), file.put(client, &key)),
+        Contents::Large(file) => (file.size(), put_large(client, &key, file)),
         Contents::Piped(_) => bail!("{} is no regular file, and holds more than 16 MiB; use `put`", path.display()),
     };
     if let Some(text) = content_type(path) {

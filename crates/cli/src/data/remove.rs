@@ -50,7 +50,8 @@ impl Options {
             let own = client.delete_prefix(key).end(&format!("{key}\0")).await;
             deleted += own.with_context(|| format!("the key {key:?} itself (`rm -r {prefix}` leaves it out)"))?;
         }
-        deleted += finish_deletion(if self.all { client.delete_all() } else { client.delete_prefix(&prefix) }).await?;
+        let rest = if self.all { client.delete_all() } else { client.delete_prefix(&prefix) };
+        let deleted = finish_deletion(rest, deleted).await?;
         cluster.report(json!({ "deleted": deleted }), format_args!("Deleted {}", counted(deleted, "key")))
     }
 }

@@ -54,6 +54,13 @@ impl Options {
                 first_keys(client.scan(&inner)).await?.is_empty(),
                 "{inner:?} would take the place of {from:?}; move it first"
             );
+            // A second run would take it for the folder's own key, and move it again.
+            let inner = &inner[..inner.len() - 1];
+            ensure!(
+                from == self.from || first_keys(client.scan(inner).end(&format!("{inner}\0"))).await?.is_empty(),
+                "{inner:?} would take the place of {:?}; move it first",
+                self.from
+            );
         }
         let (mut pairs, mut start) = (Vec::new(), from.clone());
         if from != self.from {

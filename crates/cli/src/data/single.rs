@@ -1,7 +1,7 @@
 //! `put` and `get`.
 
 use super::{
-    file::{Contents, content_type},
+    file::{Contents, content_type, put_large},
     stream::put_reader,
     target::{copy_download, save_download},
 };
@@ -76,7 +76,7 @@ impl Put {
             }
             Contents::Large(file) => {
                 let size = file.size();
-                (self.options(file.put(&client, &key)).await?, size)
+                (self.options(put_large(&client, &key, file)).await?, size)
             }
             Contents::Piped(source) => {
                 let put = move || {

@@ -6,7 +6,7 @@ use crate::{
 };
 use anyhow::{Context, Result};
 use oncekv_api::ScanLine;
-use oncekv_client::{Change, ChangeScan, Error};
+use oncekv_client::{Change, Changes, Error, Scan};
 use std::{
     io::{self, BufWriter, Write},
     time::Duration,
@@ -31,40 +31,79 @@ pub struct Options {
 
 impl Options {
     pub async fn run(self, cluster: &Cluster) -> Result<()> {
-        let scan = || cluster.client.scan(&self.prefix);
-        let first = self.since.as_ref().map_or_else(|| scan().changes(), |point| scan().since(point));
-        let mut point = show(first, cluster.json).await?;
-        if self.once {
-            return Ok(());
-        }
+        let scan = cluster.client.scan(&self.prefix).read_ahead();
+        let mut watch = Watch { scan, json: cluster.json, since: self.since, begun_at: None, last_key: None };
+        let (mut wait, mut has_begun) = (Duration::ZERO, false);
         loop {
-            match show(scan().since(&point).wait(QUIET), cluster.json).await {
-                Err(error) if matches!(error.downcast_ref(), Some(Error::Unavailable(_) | Error::ScanBroken(_))) => {
+            match watch.show(wait).await {
+                Ok(true) if self.once => return Ok(()),
+                Ok(has_point) => wait = if has_point { QUIET } else { Duration::ZERO },
+                Err(error) => {
+                    match error.downcast_ref() {
+                        Some(Error::ScanBroken(_)) => {}
+                        Some(Error::Unavailable(_)) if has_begun && !self.once => {}
+                        _ => return Err(error),
+                    }
                     warn(format_args!("trying again: {error}"));
                     tokio::time::sleep(TRY_AGAIN).await;
                 }
-                shown => point = shown?,
             }
+            has_begun = true;
         }
     }
 }
 
-/// Prints one scan, and returns its point.
-async fn show(scan: ChangeScan, json: bool) -> Result<String> {
-    let (mut changes, mut count, mut out) = (scan.await?, 0, BufWriter::with_capacity(64 << 10, io::stdout()));
-    let mut print = |verb: &str, name: &str, line: ScanLine| match json {
-        true => writeln!(out, "{}", serde_json::to_string(&line)?),
-        false => writeln!(out, "{verb:6} {}", printable(name)),
-    };
-    while let Some(change) = changes.next().await? {
-        count += 1;
-        match change {
-            Change::Stored(record, _) => print("put", &record.key.clone(), ScanLine::Record(record)),
-            Change::Deleted(key) => print("delete", &key.clone(), ScanLine::Deleted { key, deleted: true }),
-        }?;
+/// A scan that breaks off goes on after its last key, or a slow reader might get the same keys for ever. Its lines are then of
+/// several moments, so the changes since it began must follow before any point does.
+struct Watch {
+    scan: Scan,
+    json: bool,
+    /// `None` until every key has been listed.
+    since: Option<String>,
+    /// A point from before the lines of the scan under way.
+    begun_at: Option<String>,
+    last_key: Option<String>,
+}
+
+fn point_of(changes: &Changes) -> Result<String> {
+    Ok(changes.point().context("`watch` needs format 5; run `oncekv finish-upgrade`")?.into())
+}
+
+impl Watch {
+    /// Prints one scan, or the rest of one. Returns whether that ended with a point.
+    async fn show(&mut self, wait: Duration) -> Result<bool> {
+        // A scan of changes can begin again, so it needs no such point until it has broken off once.
+        if self.begun_at.is_none() && (self.since.is_none() || self.last_key.is_some()) {
+            let mut none = self.scan.clone().since(oncekv_api::SINCE_NOW).await?;
+            none.next().await?;
+            (self.begun_at, self.last_key) = (Some(point_of(&none)?), None);
+        }
+        let (scan, shown) = (self.scan.clone(), self.last_key.clone());
+        let mut changes = match &self.since {
+            Some(point) => scan.since(point).wait(wait).await?,
+            None => shown.as_deref().into_iter().fold(scan, Scan::start).changes().await?,
+        };
+        let (mut count, mut out) = (0, BufWriter::with_capacity(64 << 10, io::stdout()));
+        let mut print = |verb: &str, name: &str, line: ScanLine| match self.json {
+            true => writeln!(out, "{}", serde_json::to_string(&line)?),
+            false => writeln!(out, "{verb:6} {}", printable(name)),
+        };
+        while let Some(change) = changes.next().await? {
+            let (verb, key, line) = match change {
+                Change::Stored(record, _) => ("put", record.key.clone(), ScanLine::Record(record)),
+                Change::Deleted(key) => ("delete", key.clone(), ScanLine::Deleted { key, deleted: true }),
+            };
+            if Some(&key) > shown.as_ref() {
+                print(verb, &key, line)?;
+                (count, self.last_key) = (count + 1, Some(key));
+            }
+        }
+        (self.since, self.last_key) = (self.begun_at.take(), None);
+        if shown.is_none() {
+            let point = self.since.insert(point_of(&changes)?);
+            print("point", point, ScanLine::End { done: true, count, cursor: None, point: Some(point.clone()) })?;
+        }
+        out.flush()?;
+        Ok(shown.is_none())
     }
-    let point = changes.point().context("`watch` needs format 5; run `oncekv finish-upgrade`")?;
-    print("point", point, ScanLine::End { done: true, count, cursor: None, point: Some(point.into()) })?;
-    out.flush()?;
-    Ok(point.into())
 }

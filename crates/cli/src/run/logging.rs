@@ -3,7 +3,10 @@
 
 use oncekv_host::config::{Audited, Config, LogFormat};
 use oncekv_http::{Audit, AuditLevel};
-use std::io::{self, IsTerminal, Write};
+use std::{
+    backtrace::{Backtrace, BacktraceStatus},
+    io::{self, IsTerminal, Write},
+};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::{
     filter::{LevelFilter, Targets},
@@ -34,5 +37,12 @@ pub fn start(config: &Config) -> (WorkerGuard, Option<Audit>) {
         LogFormat::Text => logs.with_ansi(io::stderr().is_terminal()).finish().with(filter).init(),
         LogFormat::Json => logs.json().flatten_event(true).finish().with(filter).init(),
     }
+    std::panic::set_hook(Box::new(log_panic));
     (guard, audit)
+}
+
+/// The usual hook would wait for standard error.
+fn log_panic(panic: &std::panic::PanicHookInfo) {
+    let trace = Some(Backtrace::capture()).filter(|trace| trace.status() == BacktraceStatus::Captured);
+    tracing::error!(thread = std::thread::current().name(), trace = trace.map(tracing::field::display), "{panic}");
 }

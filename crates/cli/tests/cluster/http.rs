@@ -126,7 +126,8 @@ impl Node {
     }
 }
 
-fn exchange(port: u16, method: &str, path: &str, headers: &[(&str, &str)], body: &[u8]) -> Answer {
+/// The answer is not checked against the description.
+pub fn exchange(port: u16, method: &str, path: &str, headers: &[(&str, &str)], body: &[u8]) -> Answer {
     let request = Request::builder().method(method).uri(format!("http://127.0.0.1:{port}{path}"));
     let request = headers.iter().fold(request, |request, (name, text)| request.header(*name, *text));
     let agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build().new_agent();

@@ -615,7 +615,7 @@ fn each_site_has_its_own_authority_and_an_access_key_for_just_the_prefix() {
     let admin = "--ca data/secrets/ca.crt --token-file data/secrets/admin.key";
     for site in [&mut source, &mut target] {
         site.scheme = "https";
-        for role in ["read-only", "read-write"] {
+        for role in ["read-only", "read-write", "owner"] {
             let key = site.run(&format!("key create {role} --role {role} --prefix ada/ --json {admin}")).json();
             site.write(role, key["token"].as_str().unwrap());
         }
@@ -626,9 +626,9 @@ fn each_site_has_its_own_authority_and_an_access_key_for_just_the_prefix() {
         let to = format!("--to https://127.0.0.1:{} --to-ca {folder}data/secrets/ca.crt", target.port);
         source.run(&format!("mirror {prefix} --once {own} {to} --to-token-file {folder}{role}"))
     };
-    run("ada/", "read-only").fails_with("read-write");
-    run("zoe/", "read-write").fails_with("prefix");
-    run("ada/", "read-write").text();
+    run("ada/", "read-write").fails_with("owner");
+    run("zoe/", "owner").fails_with("prefix");
+    run("ada/", "owner").text();
     assert_eq!(target.run(&format!("ls {admin}")).text(), "ada/k\n");
 
     let ids = |site: &Cluster| {
@@ -640,10 +640,10 @@ fn each_site_has_its_own_authority_and_an_access_key_for_just_the_prefix() {
     [&source, &target].iter().for_each(|site| _ = site.run(&format!("rule set ada/ --history {admin}")).text());
     for value in [b"kept", b"gone"] {
         source.pipe(value, &format!("put ada/k {admin}")).text();
-        run("ada/", "read-write").text();
+        run("ada/", "owner").text();
     }
     let before = ids(&target);
     source.run(&format!("rm ada/k --version {} {admin}", before[0])).text();
-    run("ada/", "read-write").text();
-    assert_eq!(ids(&target)[1..], before, "a read-write key destroys no version");
+    run("ada/", "read-write").fails_with("owner");
+    assert_eq!(ids(&target), before, "a read-write key destroys no version");
 }

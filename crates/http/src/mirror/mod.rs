@@ -8,6 +8,7 @@ use crate::{
     body::{self, Reply},
     conditions,
     failure::Failure,
+    receive,
 };
 use http::StatusCode;
 use oncekv_access::Role;
@@ -16,29 +17,13 @@ use oncekv_gate::Upload;
 use oncekv_service::{Request, Response};
 use oncekv_types::{Key, Space, Span};
 
-impl Api {
-    pub(crate) async fn mirror(
-        &self,
-        call: Call,
-        method: &str,
-        path: &[&str],
-        upload: Upload,
-    ) -> Result<Reply, Failure> {
-        self.needs_format_5("a mirror")?;
-        match (path, method) {
-            ([], "GET") => self.list_notes(call).await,
-            ([], "PUT") => self.write_note(call, upload).await,
-            (["read"], "POST") => self.read_stored(&call, upload).await,
-            (["write"], "POST") => self.write_stored(&call, upload).await,
-            (["fence"], "PUT") => fence(call).await,
-            (["records"], "GET") => self.list_records(&call).await,
-            (["records"], "PUT") => self.swap_record(&call, upload).await,
-            _ => Err(Failure::new(StatusCode::NOT_FOUND, "no_such_path", "this is no request of a mirror")),
-        }
-    }
+const SHORT_SWAP_BYTES: usize = 4 << 10;
+/// Two records of a bucket, each with all the CORS rules that it may have. Only rules take more.
+const BUCKET_SWAP_BYTES: usize = 1 << 20;
 
+impl Api {
     /// Those of which the caller may read all keys.
-    async fn list_records(&self, call: &Call) -> Result<Reply, Failure> {
+    pub(crate) async fn list_records(&self, call: &Call) -> Result<Reply, Failure> {
         let list = async || {
             let mut all = Records::new();
             for (registry, text) in
@@ -53,10 +38,16 @@ impl Api {
         self.counted_json(call, list).await
     }
 
-    async fn swap_record(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
-        let SwapRecord { registry, name, from, to } = self.read_json(call, upload).await?;
+    pub(crate) async fn swap_record(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
+        let (body, _reservation) = self.receive(call, upload).await?;
+        if body.len() > BUCKET_SWAP_BYTES {
+            call.grant.require(Role::Admin)?;
+        }
+        // Parsed JSON can take a hundred times as much memory.
+        let _turn = if body.len() > SHORT_SWAP_BYTES { Some(self.swapping.lock().await) } else { None };
+        let SwapRecord { registry, name, from, to } = receive::json(&body)?;
         let keys = Span::prefix(Key::new(Space::User, &keys_of_record(&registry, &name)));
-        call.grant.require_span(Role::ReadWrite, &keys)?;
+        call.grant.require_span(Role::Owner, &keys)?;
         call.caller().remark(format!("{registry} {name}"));
         let is_swapped = match &registry[..] {
             BUCKETS => self.buckets.swap(&call.grant, call.service.clone(), &name, from, to).await?,
@@ -68,10 +59,10 @@ impl Api {
 }
 
 /// It works for about a second, and answers with the percent-encoded key to go on `from`, or with `null`.
-async fn fence(mut call: Call) -> Result<Reply, Failure> {
+pub(crate) async fn fence(mut call: Call) -> Result<Reply, Failure> {
     let (span, from) = (call.query.span()?.0, call.query.text("from").unwrap_or_default());
     call.query.finish()?;
-    call.grant.require_span(Role::ReadWrite, &span)?;
+    call.grant.require_span(Role::Owner, &span)?;
     let from = oncekv_api::unescape(&from).map_err(crate::query::bad_query)?;
     let mut rest = span.from(&Key::from_raw(&[&[Space::User as u8], &from[..]].concat()));
     while !rest.is_empty() {

@@ -5,31 +5,51 @@ use crate::{
     body::{self, Reply},
     conditions,
     failure::Failure,
+    note_names, receive,
 };
-use oncekv_access::Role;
 use oncekv_api::mirror::{Content, Noted, Notes, Plan, Progress, WriteNote};
-use oncekv_gate::{Start, Upload};
+use oncekv_gate::{Batch, Start, Upload};
 use oncekv_service::{Request, Response};
 use oncekv_types::{
-    Change, Condition, Error, GivenDate, Key, Outcome, Scan, ScanEntry, Space, Span, Value, Write, checksum,
+    Change, Condition, Error, Format, GivenDate, Item, Key, Limit, MAX_VALUE_BYTES, Outcome, Scan, ScanEntry, Space,
+    Span, Value, Write,
 };
+use std::collections::BTreeSet;
 
 /// They lie together, so that the metrics find all mirrors.
 const PLANS: &str = "mirror/plan/";
+/// A cluster's id is far shorter.
+const MAX_ID_BYTES: usize = 128;
+/// The note of records, and those of as many parts as a mirror makes. A prefix that has more gets no listing.
+const MAX_NOTES_BYTES: usize = MAX_VALUE_BYTES + (8 << 20);
+/// What a note takes in memory, beside its text.
+const NOTE_BYTES: usize = 512;
 
-fn plan_key(prefix: &str) -> Key {
-    Key::new(Space::Internal, &format!("{PLANS}{:016x}", checksum(prefix.as_bytes())))
+fn plan_key(name: &str) -> Key {
+    Key::new(Space::Internal, &format!("{PLANS}{name}"))
 }
 
-fn other_key(prefix: &str, name: &str) -> Key {
-    Key::new(Space::Internal, &format!("mirror/{:016x}/{name}", checksum(prefix.as_bytes())))
+fn other_key(name: &str, note: &str) -> Key {
+    Key::new(Space::Internal, &format!("mirror/{name}/{note}"))
 }
 
-fn prefix(call: &mut Call, role: Role) -> Result<String, Failure> {
-    let prefix = call.query.bound("prefix")?;
-    call.query.finish()?;
-    call.grant.require_span(role, &Span::prefix(Key::new(Space::User, &prefix)))?;
-    Ok(prefix)
+fn noted(item: &Item) -> Noted {
+    Noted { version: item.version.to_string(), unix_ms: item.modified_unix_ms }
+}
+
+fn parse(text: &[u8]) -> Result<Content, Error> {
+    serde_json::from_slice(text).map_err(|_| Error::Unreadable)
+}
+
+fn parse_plan(value: &Value) -> Result<Plan, Error> {
+    if let Content::Plan(plan) = parse(value.bytes())? { Ok(plan) } else { Err(Error::Unreadable) }
+}
+
+async fn plan_named(call: &Call, name: &str) -> Result<Option<(Plan, Noted)>, Error> {
+    match call.service.call(Request::Get { key: plan_key(name), value: true }).await? {
+        Response::Found { item, value: Some(value) } => Ok(Some((parse_plan(&value)?, noted(&item)))),
+        _ => Ok(None),
+    }
 }
 
 fn unix_ms(call: &Call) -> u64 {
@@ -37,67 +57,116 @@ fn unix_ms(call: &Call) -> u64 {
 }
 
 impl Api {
-    pub(super) async fn list_notes(&self, mut call: Call) -> Result<Reply, Failure> {
-        let prefix = prefix(&mut call, Role::ReadOnly)?;
-        let plans = self.notes_under(&call, Key::new(Space::Internal, PLANS)).await?;
-        Ok(body::json(&self.notes(&call, &prefix, &plans).await?))
+    /// What the keys of the prefix's notes have in its place. A mirror that began before format 6 keeps its old name, which its
+    /// plan shows to be its own.
+    async fn name_of(&self, call: &Call, prefix: &str) -> Result<String, Failure> {
+        let old = note_names::old_name(prefix);
+        match plan_named(call, &old).await? {
+            Some((plan, _)) if plan.prefix == prefix => Ok(old),
+            _ if self.gate.is_active(Format::SIXTH)? => Ok(note_names::name(prefix)),
+            None => Ok(old),
+            Some(_) => Err(oncekv_access::AccessError::OutsidePrefix.into()),
+        }
     }
 
-    /// Of each prefix that is being mirrored here, and that the caller may read.
+    pub(crate) async fn list_notes(&self, mut call: Call) -> Result<Reply, Failure> {
+        let prefix = call.only_prefix()?;
+        let list = async || {
+            let mut overlapping = BTreeSet::new();
+            self.each_running_plan(&call, |other| {
+                if other.prefix != prefix && (other.prefix.starts_with(&prefix) || prefix.starts_with(&other.prefix)) {
+                    overlapping.insert(other.source);
+                }
+            })
+            .await?;
+            Ok(Notes { overlapping: Vec::from_iter(overlapping), ..self.notes(&call, &prefix).await? })
+        };
+        self.counted_json(&call, list).await
+    }
+
+    /// Of each prefix that is being mirrored here, and that the caller may read. One whose notes can't be read is infinitely far behind.
     pub(crate) async fn mirrors(&self, call: &Call) -> Result<Vec<(String, Progress)>, Error> {
-        let (plans, mut mirrors) = (self.notes_under(call, Key::new(Space::Internal, PLANS)).await?, Vec::new());
-        for Plan { prefix, .. } in running(&plans).filter(|plan| plan.prefix.starts_with(&call.grant.prefix)) {
-            mirrors.extend(self.notes(call, prefix, &plans).await?.progress().map(|it| (prefix.clone(), it)));
+        let (mut prefixes, mut mirrors) = (BTreeSet::new(), Vec::new());
+        let is_allowed = |prefix: &String| prefix.starts_with(&call.grant.prefix);
+        self.each_running_plan(call, |plan| prefixes.extend(Some(plan.prefix).filter(is_allowed))).await?;
+        for prefix in prefixes {
+            let progress = self.notes(call, &prefix).await.ok().and_then(|notes| notes.progress());
+            mirrors.push((prefix, progress.unwrap_or(Progress { lag_seconds: f64::INFINITY, ..Progress::default() })));
         }
         Ok(mirrors)
     }
 
-    async fn notes(&self, call: &Call, prefix: &str, plans: &[(Content, Noted)]) -> Result<Notes, Error> {
-        let mut notes = self.notes_under(call, other_key(prefix, "")).await?;
-        notes
-            .extend(plans.iter().filter(|(it, _)| matches!(it, Content::Plan(plan) if plan.prefix == prefix)).cloned());
-        let overlaps =
-            |it: &&Plan| it.prefix != prefix && (it.prefix.starts_with(prefix) || prefix.starts_with(&it.prefix));
-        let overlapping = running(plans).filter(overlaps).map(|plan| plan.source.clone()).collect();
+    async fn notes(&self, call: &Call, prefix: &str) -> Result<Notes, Failure> {
+        let name = self.name_of(call, prefix).await?;
+        let plan = plan_named(call, &name).await?.filter(|(plan, _)| plan.prefix == prefix);
+        // They stay text, and counted, for as long as this may wait.
+        let (mut texts, mut bytes) = (Vec::new(), 0);
+        self.each_note(call, other_key(&name, ""), |batch, item, value| {
+            texts.push((batch.hold(value.bytes().clone()), noted(item)));
+            bytes += value.bytes().len() + NOTE_BYTES;
+            if bytes <= MAX_NOTES_BYTES { Ok(()) } else { Err(Error::Overloaded(Limit::Memory)) }
+        })
+        .await?;
+        let notes = texts.into_iter().map(|(text, noted)| Ok((parse(&text)?, noted)));
+        let notes =
+            notes.chain(plan.map(|(plan, noted)| Ok((Content::Plan(plan), noted)))).collect::<Result<_, Error>>()?;
         let cluster = format!("{:032x}", self.service.cluster_id().unwrap_or_default());
-        Ok(Notes { cluster, now_unix_ms: unix_ms(call), notes, overlapping })
+        Ok(Notes { cluster, now_unix_ms: unix_ms(call), notes, overlapping: Vec::new() })
     }
 
-    async fn notes_under(&self, call: &Call, prefix: Key) -> Result<Vec<(Content, Noted)>, Error> {
-        let start = Start::New(Scan { span: Span::prefix(prefix), folders: None, versions: false });
-        let (mut pages, mut notes) =
-            (self.gate.scan(&call.service, call.caller(), start, true, None).await?, Vec::new());
+    /// Release 0.5.0 took plans that name no cluster. Those are passed over.
+    async fn each_running_plan(&self, call: &Call, mut take: impl FnMut(Plan)) -> Result<(), Error> {
+        self.each_note(call, plan_key(""), |_, _, value| {
+            let plan = parse_plan(value)?;
+            if !plan.is_promoted && plan.source.len() <= MAX_ID_BYTES {
+                take(plan);
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    async fn each_note(
+        &self,
+        call: &Call,
+        under: Key,
+        mut take: impl FnMut(&Batch, &Item, &Value) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let start = Start::New(Scan { span: Span::prefix(under), folders: None, versions: false });
+        let mut pages = self.gate.scan(&call.service, call.caller(), start, true, None).await?;
         while let Some(batch) = pages.next().await? {
             for entry in &batch.entries {
                 let ScanEntry::Item { item, value: Some(value), .. } = entry else { panic!("{entry:?} is no note") };
-                let noted = Noted { version: item.version.to_string(), unix_ms: item.modified_unix_ms };
-                notes.push((serde_json::from_slice(value.bytes()).map_err(|_| Error::Unreadable)?, noted));
+                take(&batch, item, value)?;
             }
         }
-        Ok(notes)
+        Ok(())
     }
 
-    pub(super) async fn write_note(&self, mut call: Call, upload: Upload) -> Result<Reply, Failure> {
-        let prefix = prefix(&mut call, Role::ReadWrite)?;
-        let WriteNote { content, replaces, plan, deletes } = self.read_json(&call, upload).await?;
+    pub(crate) async fn write_note(&self, mut call: Call, upload: Upload) -> Result<Reply, Failure> {
+        let prefix = call.only_prefix()?;
+        let name = self.name_of(&call, &prefix).await?;
+        let (body, _reservation) = self.receive(&call, upload).await?;
+        let WriteNote { content, replaces, plan, deletes } = receive::json(&body)?;
         let key = match &content {
-            Content::Plan(plan) => Some(plan_key(&prefix)).filter(|_| plan.prefix == prefix),
-            other => Some(other_key(&prefix, &other.name())).filter(Key::could_be_stored),
+            Content::Plan(plan) => {
+                Some(plan_key(&name)).filter(|_| plan.prefix == prefix && plan.source.len() <= MAX_ID_BYTES)
+            }
+            other => Some(other_key(&name, &other.name())).filter(Key::could_be_stored),
         };
+        let value = Value::new(serde_json::to_vec(&content).expect("it has text keys").into());
+        let key = key.filter(|_| value.bytes().len() <= MAX_VALUE_BYTES);
         let key = key.ok_or_else(|| Failure::bad("bad_body", "this is no note for that prefix"))?;
         if let Content::Plan(plan) = &content {
             call.caller().remark(if plan.is_promoted { "promote" } else { "begin" }.into());
         }
+        drop((body, content));
         let replaces =
             replaces.map(|text| text.parse()).transpose().map_err(|error| Failure::bad("bad_body", error))?;
-        if let Some(plan) = plan {
-            let found = call.service.call(Request::Get { key: plan_key(&prefix), value: false }).await?;
-            if !matches!(found, Response::Found { item, .. } if item.version.to_string() == plan) {
-                return Err(conditions::failed(None));
-            }
+        if plan.is_some() && plan != plan_named(&call, &name).await?.map(|(_, noted)| noted.version) {
+            return Err(conditions::failed(None));
         }
-        let (value, unix_ms) =
-            (Value::new(serde_json::to_vec(&content).expect("it has text keys").into()), unix_ms(&call));
+        let unix_ms = unix_ms(&call);
         let put = Change::Put {
             value,
             attributes: Default::default(),
@@ -117,11 +186,4 @@ impl Api {
             _ => Err(conditions::failed(None)),
         }
     }
-}
-
-fn running(plans: &[(Content, Noted)]) -> impl Iterator<Item = &Plan> {
-    plans.iter().filter_map(|(content, _)| match content {
-        Content::Plan(plan) if !plan.is_promoted => Some(plan),
-        _ => None,
-    })
 }

@@ -7,22 +7,19 @@ use crate::{
     failure::Failure,
     kv,
     point::Scope,
-    query,
-    receive::{self, Restoring},
+    query, receive,
 };
 use futures_util::future::join_all;
 use http::{StatusCode, header};
 use oncekv_access::Role;
 use oncekv_api::mirror::{BoundPoint, HEADER, MAX_BYTES, MAX_KEYS, Permission, Read, Written};
 use oncekv_gate::{Upload, WRITE_BYTES};
+use oncekv_large::is_reserved;
 use oncekv_service::{Answer, Request, Response};
 use oncekv_types::{
-    Change, Condition, Error, Item, Key, MAX_VALUE_BYTES, MirrorChange, MirrorRefusal, Outcome, Point, Span, Stamped,
-    StoredKey, Ticket, Version, VersionInfo, Write,
+    Change, Condition, Error, Item, Key, MirrorChange, MirrorRefusal, Outcome, Point, Span, Stamped, StoredKey, Ticket,
+    Value, Version, VersionInfo, Write,
 };
-
-/// The end of the year 9999, after which a date can't be written.
-const LAST_UNIX_MS: u64 = 253_402_300_799_999;
 
 fn bad_body(message: impl std::fmt::Display) -> Failure {
     Failure::bad("bad_body", message)
@@ -41,7 +38,6 @@ struct Tickets {
     replaces: Option<Point>,
     version: Option<Version>,
     id: Option<Version>,
-    is_owner: bool,
 }
 
 impl Tickets {
@@ -51,20 +47,14 @@ impl Tickets {
         }
         let stamp = |point: &Point| point.within(&Span::only(&key))[0].1;
         let ticket = Ticket { seen: stamp(&self.seen), replaces: self.replaces.as_ref().map(stamp) };
-        let mut change = change(ticket);
-        // A value that brings an earlier id destroys the version that has it.
-        if !self.is_owner {
-            change.item.iter_mut().flat_map(|item| &mut item.versioning).for_each(|it| it.first_version = None);
-        }
-        Ok(Write::new(key, Change::Mirror(change.into()), Condition::default()))
+        Ok(Write::new(key, Change::Mirror(change(ticket).into()), Condition::default()))
     }
 }
 
 /// It is held to the limits of a put.
-fn check_item(item: &Item) -> Result<(), Failure> {
-    kv::checked_attributes(item.attributes.clone(), Restoring::Whole, None).map_err(bad_body)?;
-    let fits = item.fingerprint.size_bytes.max(item.formed_fingerprint().size_bytes) as usize <= MAX_VALUE_BYTES;
-    if fits && item.modified_unix_ms <= LAST_UNIX_MS { Ok(()) } else { Err(bad_body("no value has this size or date")) }
+fn check_item(item: &Item, blob: &Value) -> Result<(), Failure> {
+    let fits = item.is_within_limits(blob) && !item.attributes.keys().any(|name| is_reserved(name));
+    if fits { Ok(()) } else { Err(bad_body("no value has this size, date, edits or attributes")) }
 }
 
 fn written(answer: Answer) -> Written {
@@ -90,22 +80,15 @@ impl Api {
             Scope::new(self.service.cluster_id(), &span).decode(&point).map(|point| (span, point))
         };
         let ((span, seen), replaces) = (decode(seen)?, replaces.map(decode).transpose()?);
-        call.grant.require_span(Role::ReadWrite, &span)?;
-        if replaces.as_ref().is_some_and(|(wider, _)| !wider.covers(&span)) {
+        call.grant.require_span(Role::Owner, &span)?;
+        // `now` would be later than every fence.
+        if seen == Point::NOW || replaces.as_ref().is_some_and(|(wider, _)| !wider.covers(&span)) {
             return Err(bad());
         }
-        let is_owner = call.grant.require(Role::Owner).is_ok();
-        Ok(Tickets {
-            span,
-            seen,
-            replaces: replaces.map(|(_, point)| point),
-            version: parse(version)?,
-            id: parse(id)?,
-            is_owner,
-        })
+        Ok(Tickets { span, seen, replaces: replaces.map(|(_, point)| point), version: parse(version)?, id: parse(id)? })
     }
 
-    pub(super) async fn read_stored(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
+    pub(crate) async fn read_stored(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
         let Read { keys, has_bases } = self.read_json(call, upload).await?;
         let room_bytes = keys.iter().map(|&(_, room_bytes)| room_bytes as usize).sum();
         check_size(keys.len(), room_bytes)?;
@@ -130,24 +113,26 @@ impl Api {
         }
         match error.filter(|_| body.is_empty()) {
             Some(failure) => Err(failure),
-            None => Ok(body::text("application/octet-stream", reservation.hold(body.into()))),
+            None => Ok(body::text("application/octet-stream", reservation.hold(body.into(), call.caller()))),
         }
     }
 
-    pub(super) async fn write_stored(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
+    pub(crate) async fn write_stored(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
         let tickets = self.tickets(call)?;
-        let (mut body, _reservation) = self.receive_up_to(MAX_BYTES, call, upload).await?;
-        let (mut writes, mut value_bytes) = (Vec::new(), 0);
+        let (mut body, _reservation) = self.receive(call, upload).await?;
+        let (mut writes, mut value_bytes, mut own_bytes) = (Vec::new(), 0, 0);
         while !body.is_empty() {
             let StoredKey { key, item, blob } =
                 StoredKey::take(&mut body).ok_or_else(|| bad_body("a key is damaged"))?;
-            item.iter().try_for_each(check_item)?;
-            value_bytes += item.as_ref().map_or(0, Item::size_bytes) as usize;
             let blob = blob.unwrap_or_default();
+            item.iter().try_for_each(|item| check_item(item, &blob))?;
+            value_bytes += item.as_ref().map_or(0, Item::size_bytes) as usize;
+            own_bytes += WRITE_BYTES + item.as_ref().map_or(0, Item::attribute_memory_bytes);
             writes.push(tickets.write(key, |ticket| MirrorChange { item, blob, guard: None, ticket })?);
             check_size(writes.len(), value_bytes)?;
         }
-        let _under_way = self.gate.reserve(writes.len() * WRITE_BYTES).await?;
+        // More might never be granted beside the body.
+        let _under_way = self.gate.reserve(own_bytes.min(oncekv_types::MAX_VALUE_BYTES)).await?;
         let answers = join_all(writes.into_iter().map(|write| call.service.call(Request::Write(write)))).await;
         Ok(body::json(&Vec::from_iter(answers.into_iter().map(written))))
     }
@@ -163,7 +148,7 @@ impl Api {
             .ok_or_else(|| Failure::bad("bad_header", "a mirror's put has a version and a date"))?;
         let (large, attributes) = (self.large(call), kv::attributes(headers, None)?);
         let staged = receive::value(&large, headers, &key, upload).await?;
-        let put = |blob: oncekv_types::Value, attributes, guard| async move {
+        let put = |blob: Value, attributes, guard| async move {
             let item = Some(Item {
                 version,
                 fingerprint: blob.fingerprint(),

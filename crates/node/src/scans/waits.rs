@@ -67,6 +67,7 @@ impl ChangeWaits {
     pub async fn await_change(&self, span: Span, since: Point) -> Served<Response> {
         let began = self.cx.now();
         let (find_until, deadline) = (began + FIND_WITHIN, began + (ANSWER_WITHIN - Duration::from_millis(500)));
+        let mut has_looked_in_vain = false;
         while self.cx.env(|env| env.now.moment < find_until) {
             if self.cx.env(|env| env.peers.own().leaving) {
                 return Err(Error::Unavailable.into());
@@ -84,13 +85,15 @@ impl ChangeWaits {
                 (Err(Fail::Lost | Fail::Refused(Refusal::Elsewhere(_))), Some((key, lead)))
                     if self.cx.now() < find_until =>
                 {
+                    has_looked_in_vain = true;
                     self.router.await_other_route(&key, lead, deadline).await?;
                 }
                 (Err(Fail::Lost | Fail::Refused(Refusal::Elsewhere(_))), _) => {}
                 (answer, _) => return response(answer?),
             }
         }
-        Ok(Response::Done)
+        // A leader that is cut off goes on naming itself, and refuses each time.
+        if has_looked_in_vain { Err(Error::Unavailable.into()) } else { Ok(Response::Done) }
     }
 
     /// This node is always among them, so that its limit holds for its readers, and its stop ends their waits.

@@ -22,12 +22,10 @@ use oncekv_codec::{Digests, Encoded, ExpandedBase};
 use oncekv_replication::{EditCommand, Effect, Put, WriteCommand};
 use oncekv_storage::Record;
 use oncekv_types::{
-    Claim, Error, Form, Format, GivenDate, Item, Key, Misfit, PIECES, Patch, Value, Versions, is_derived,
+    Claim, Error, Form, Format, GivenDate, Item, Key, MAX_TAIL_BYTES, Misfit, PIECES, Patch, Value, Versions,
+    is_derived,
 };
 use std::sync::Arc;
-
-/// No tail is longer. One is let grow this far while appends queue for its key, since only a round's last can fold it.
-const MAX_TAIL_BYTES: usize = 32 << 10;
 
 /// A tail is full at this many times the cube root of its blobs' size: 2 KB for 9 KB, and 10 KB for a megabyte.
 const TAIL_SCALE: f64 = 96.0;

@@ -1,0 +1,63 @@
+//! What a command says and does after it has been stopped halfway.
+
+use crate::{
+    harness::Cluster,
+    http::kv,
+    relay::{Relay, Verdict},
+};
+use serde_json::json;
+use std::{
+    collections::BTreeSet,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+#[test]
+fn a_move_that_a_second_run_would_repeat_is_refused() {
+    let cluster = Cluster::start("--nodes 1");
+    cluster.node(1).put("app/app/app", "x");
+    cluster.run("mv -r --force app/app app").fails_with("move it first");
+    cluster.run("mv -r app/app/ app").text();
+    assert_eq!(cluster.run("ls").text(), "app/app\n");
+}
+
+#[test]
+fn a_removal_that_stops_counts_the_folder_s_own_key() {
+    let (relay, cluster) = Relay::with_cluster();
+    cluster.node(1).put("ada", "x");
+    relay.set(|line| match line.starts_with("POST") && !line.contains("&end=") {
+        true => Verdict::Answer(403, json!({ "error": "forbidden", "message": "no" })),
+        false => Verdict::Pass,
+    });
+    cluster.run(&format!("rm -r ada --endpoint {}", relay.url)).fails_with("stopped after 1 key");
+}
+
+#[test]
+fn a_watch_whose_every_long_scan_breaks_off_still_prints_all_keys_and_deletes() {
+    let (relay, cluster) = Relay::with_cluster();
+    let (node, scans) = (cluster.node(1), AtomicUsize::new(0));
+    let empty = node.get("/v1/scan").json()["point"].as_str().unwrap().to_owned();
+    (0..60).for_each(|number| drop(node.put(&format!("{number:02}"), "x")));
+    relay.set(move |line| {
+        // A scan of changes can't begin at a key, so it has to get through in the end.
+        if !line.contains("/v1/scan") || (line.contains("since=") && scans.fetch_add(1, Relaxed) % 5 == 4) {
+            return Verdict::Pass;
+        }
+        if line.contains("start=") {
+            node.send("DELETE", &kv("00"), &[], b"");
+        }
+        Verdict::CutAfter(2500)
+    });
+    for since in [String::new(), format!("--since {empty}")] {
+        let (ran, mut keys) = (cluster.run(&format!("watch --once {since} --endpoint {}", relay.url)), BTreeSet::new());
+        let (changes, point) = ran.text().trim().rsplit_once('\n').unwrap();
+        for (verb, key) in changes.lines().map(|line| line.split_at(7)) {
+            match verb.trim() {
+                "put" => keys.insert(key),
+                "delete" => keys.remove(key),
+                other => panic!("{other} came before the end"),
+            };
+        }
+        assert!(point.starts_with("point"));
+        assert_eq!(Vec::from_iter(keys), Vec::from_iter((1..60).map(|number| format!("{number:02}"))));
+    }
+}
