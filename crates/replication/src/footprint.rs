@@ -4,7 +4,7 @@
 //! here before it compiles, and they then handle it. Catch-up names each field that it passes over, so a new field stops it too.
 
 use crate::{BatchCommand, BatchPhase, Command, Put, Resolution, WriteCommand};
-use oncekv_types::{Descriptor, Few, Form, Keep, Key, Space, Span, Version};
+use oncekv_types::{Descriptor, Few, Form, Keep, Key, Span, Version};
 
 #[derive(Debug, Default)]
 pub struct Footprint<'a> {
@@ -22,10 +22,6 @@ pub struct Footprint<'a> {
     pub receipt: Option<(&'a Key, &'a str)>,
     /// Whether it may change or remove receipts that it doesn't name.
     pub sweeps_receipts: bool,
-    /// Whether it is short, and yet may change thousands of rows.
-    pub is_step: bool,
-    /// Whether it takes room in the index that no merge gives back. A leader proposes none such for a short index.
-    pub grows_index: bool,
     pub reshapes: Option<Reshape>,
 }
 
@@ -112,16 +108,15 @@ impl Command {
                 deletes: Some(&deletion.found),
                 histories: deletion.keep.as_ref().map(HistoryChange::of),
                 receipt: Some((&deletion.step.start, &deletion.idempotency_key)),
-                is_step: true,
                 ..nothing
             },
-            Self::Age { .. } => Footprint { sweeps_receipts: true, is_step: true, ..nothing },
-            Self::Anonymize(_) => Footprint { sweeps_receipts: true, is_step: true, grows_index: true, ..nothing },
+            Self::Age { .. } => Footprint { sweeps_receipts: true, ..nothing },
+            Self::Anonymize(_) => Footprint { sweeps_receipts: true, ..nothing },
             Self::EraseTombstones { keys, .. } | Self::EraseKept(keys) => {
-                Footprint { keys: keys.iter().collect(), is_step: true, ..nothing }
+                Footprint { keys: keys.iter().collect(), ..nothing }
             }
             // Catch-up always compares all flags on bundles.
-            Self::CleanBundles(_) => Footprint { is_step: true, ..nothing },
+            Self::CleanBundles(_) => nothing,
             Self::Resolve(Resolution { keys, taken, .. }) => Footprint {
                 keys: keys.iter().chain(taken).collect(),
                 histories: Some(HistoryChange::Extends),
@@ -166,7 +161,7 @@ impl WriteCommand {
         if let Some(batch) = self.batch.as_ref().filter(|batch| batch.phase != BatchPhase::Stage) {
             let (keys, bases) = (batch.keys().collect(), all_blobs(batch.taken()));
             let histories = batch.clauses.iter().flat_map(|clause| &clause.keep).map(HistoryChange::of).max();
-            return Footprint { keys, histories, grows_index: batch.stores(), bases, receipt, ..Footprint::default() };
+            return Footprint { keys, histories, bases, receipt, ..Footprint::default() };
         }
         let bases = match self.put.as_ref().map(|put| put.form) {
             Some(Form::Delta { base, .. }) => Some(Bases::One(base.blob.version)),
@@ -180,8 +175,6 @@ impl WriteCommand {
             bases: bases.map_or_else(Few::default, |bases| (key, bases).into()),
             receipt,
             sweeps_receipts: false,
-            is_step: false,
-            grows_index: self.stored_bytes().is_some() && !key.is_in(Space::Internal),
             reshapes: None,
         }
     }

@@ -15,7 +15,7 @@ use crate::{
     salvage::Mender,
     space::Space,
 };
-use oncekv_types::{AsOf, Fingerprint, Item, Key, Version};
+use oncekv_types::{AsOf, Blob, Fingerprint, Item, Key, Version};
 use std::collections::VecDeque;
 
 /// The parts that a change to a record touches, borrowed for one change.
@@ -52,6 +52,8 @@ pub struct HalfMoved {
 pub struct Health {
     missing_keys: u64,
     borrowed_bytes: u64,
+    /// See [`crate::Store::repeated_bytes`].
+    pub repeated_bytes: i64,
     /// Shared blobs that have lost all owners but this one.
     lone: Vec<(Key, Slot)>,
     damaged_total: u64,
@@ -158,12 +160,13 @@ impl Items<'_> {
         let (mut flagged, mut passed) = (old.clone(), Vec::new());
         let mut slots = old.blobs().map(|(blob, slot)| {
             if next.as_ref().is_none_or(|(next, ..)| next.blobs().all(|other| other != blob)) {
-                return passed.push_mut(self.pass_on(key, slot)).clone();
+                return passed.push_mut((blob.fingerprint.size_bytes, self.pass_on(key, slot))).1.clone();
             }
             let lent = self.lend(key, &mut flagged, slot);
             // The key stays the lesser owner, and a version borrows nothing from its own key.
             if lent.is_shared {
                 owners::add(self.index, &lent, hidden);
+                self.health.repeated_bytes += i64::from(blob.fingerprint.size_bytes);
             }
             lent
         });
@@ -173,7 +176,7 @@ impl Items<'_> {
             Some((next, as_of, place)) => self.put(key, Some(&flagged), next, as_of, place),
             None => self.replace(key, Some(&flagged), None),
         }
-        passed.iter().for_each(|slot| self.take_up(hidden, slot));
+        passed.iter().for_each(|(size_bytes, slot)| self.take_up(hidden, slot, *size_bytes));
         self.set_record(hidden, None, Some(Record { item, as_of: old.as_of, own, base }));
     }
 
@@ -196,7 +199,7 @@ impl Items<'_> {
     pub fn begin_loan(&mut self, key: &Key, mut record: Record, version: Version) -> Loan {
         let slot = record.slot(version).filter(|slot| !slot.needs_repair());
         let slot = slot.cloned().map(|slot| self.lend(key, &mut record, &slot)).unwrap_or_default();
-        self.take_up(&Loan::OWNER, &slot);
+        self.take_up(&Loan::OWNER, &slot, 0);
         Loan(slot)
     }
 
@@ -209,7 +212,7 @@ impl Items<'_> {
     }
 
     pub fn end_loan(&mut self, Loan(slot): Loan) {
-        self.give_up(&Loan::OWNER, &slot);
+        self.give_up(&Loan::OWNER, &slot, 0);
     }
 
     /// Makes each blob that has one owner left a plain one again. Call it only while nobody has a record in hand.
@@ -288,15 +291,15 @@ impl Items<'_> {
 
     /// Points a key at a synced copy of its blob, unless that has been overwritten or moved since it was located.
     pub fn repoint(&mut self, from: &Located, to: Place) -> Result<Option<HalfMoved>> {
-        let Some(record) = self.unchanged(from)? else {
+        let Some(old) = self.unchanged(from)? else {
             self.garbage.bury(to.extents());
             return Ok(None);
         };
-        let old = record.slot(from.version).expect("it is unchanged").clone();
-        let has_others = self.sharing(&from.key, &old).len() > 1;
+        let slot = old.slot(from.version).expect("it is unchanged").clone();
+        let has_others = self.sharing(&from.key, &slot).len() > 1;
         let new = Slot { is_shared: has_others && !to.extents().is_empty(), ..Slot::new(to, self.batch) };
-        self.replace(&from.key, Some(&record), Some(record.with_slot(from.version, new.clone())));
-        Ok(has_others.then_some(HalfMoved { old, new, fingerprint: from.fingerprint }))
+        self.replace(&from.key, Some(&old), Some(old.with_slot(from.version, new.clone())));
+        Ok(has_others.then_some(HalfMoved { old: slot, new, fingerprint: from.fingerprint }))
     }
 
     /// Points the next few owners at the copy. Returns how many, which is none once it is done.
@@ -348,8 +351,8 @@ impl Items<'_> {
 
     pub fn replace(&mut self, key: &Key, old: Option<&Record>, record: Option<Record>) {
         let new = record.as_ref();
-        only_in(old, new).for_each(|slot| self.give_up(key, slot));
-        only_in(new, old).for_each(|slot| self.take_up(key, slot));
+        only_in(old, new).for_each(|(blob, slot)| self.give_up(key, slot, blob.fingerprint.size_bytes));
+        only_in(new, old).for_each(|(blob, slot)| self.take_up(key, slot, blob.fingerprint.size_bytes));
         self.set_record(key, old, record);
     }
 
@@ -367,13 +370,17 @@ impl Items<'_> {
         self.index.set_item(key, record);
     }
 
-    fn give_up(&mut self, key: &Key, slot: &Slot) {
+    fn give_up(&mut self, key: &Key, slot: &Slot, size_bytes: u32) {
         let sharing = if slot.is_shared { self.sharing(key, slot) } else { Vec::new() };
         if !sharing.is_empty() {
             owners::remove(self.index, owners::name_of(slot).expect("it has owners"), key);
         }
         let heir = sharing.iter().find(|owner| *owner != key);
-        self.health.borrowed_bytes -= heir.map_or(0, |_| self.bytes_borrowed_by(key, slot));
+        match heir.map(|_| self.has_other_version(key, slot)) {
+            Some(true) => self.health.repeated_bytes -= i64::from(size_bytes),
+            Some(false) => self.health.borrowed_bytes -= slot.place.disk_bytes(),
+            None => {}
+        }
         self.health.lone.extend(heir.filter(|_| sharing.len() == 2).map(|heir| (heir.clone(), slot.clone())));
         heir.filter(|heir| key < *heir).into_iter().for_each(|heir| owners::list_under(self.index, slot, heir));
         for &extent in slot.place.extents() {
@@ -387,12 +394,16 @@ impl Items<'_> {
         }
     }
 
-    fn take_up(&mut self, key: &Key, slot: &Slot) {
+    fn take_up(&mut self, key: &Key, slot: &Slot, size_bytes: u32) {
         if let Some(name) = slot.is_shared.then(|| owners::name_of(slot)).flatten() {
             let least = owners::of(self.index.view(), name).next().transpose();
             let least = self.unless_faulty(least);
             owners::add(self.index, slot, key);
-            self.health.borrowed_bytes += least.as_ref().map_or(0, |_| self.bytes_borrowed_by(key, slot));
+            match least.as_ref().map(|_| self.has_other_version(key, slot)) {
+                Some(true) => self.health.repeated_bytes += i64::from(size_bytes),
+                Some(false) => self.health.borrowed_bytes += slot.place.disk_bytes(),
+                None => {}
+            }
             match &least {
                 Some(least) if key < least => return owners::list_under(self.index, slot, key),
                 Some(_) => return,
@@ -406,9 +417,9 @@ impl Items<'_> {
     }
 
     /// For a slot that has other owners.
-    fn bytes_borrowed_by(&mut self, key: &Key, slot: &Slot) -> u64 {
+    fn has_other_version(&mut self, key: &Key, slot: &Slot) -> bool {
         let has_kin = owners::has_other_version(self.index.view(), owners::name_of(slot).expect("it has owners"), key);
-        if self.unless_faulty(has_kin) { 0 } else { slot.place.disk_bytes() }
+        self.unless_faulty(has_kin)
     }
 
     /// Returns whether it was the key's.
@@ -427,7 +438,7 @@ fn has_same_blobs(item: &Item, other: &Record) -> bool {
 }
 
 /// The slots of `record` that `other` doesn't have. An item from the past may name the very blocks that its key's next blob has.
-fn only_in<'a>(record: Option<&'a Record>, other: Option<&'a Record>) -> impl Iterator<Item = &'a Slot> {
-    let slots = |record: Option<&'a Record>| record.into_iter().flat_map(Record::slots);
-    slots(record).filter(move |slot| slots(other).all(|other| !other.is_at(slot)))
+fn only_in<'a>(record: Option<&'a Record>, other: Option<&'a Record>) -> impl Iterator<Item = (Blob, &'a Slot)> {
+    let blobs = |record: Option<&'a Record>| record.into_iter().flat_map(Record::blobs);
+    blobs(record).filter(move |(_, slot)| blobs(other).all(|(_, other)| !other.is_at(slot)))
 }

@@ -18,7 +18,7 @@
 //! | `log`, `items` | The queue, the journal and the groups' entries; the count of missing blobs |
 //! | `garbage`, `read`, `rewrite`, `lookahead` | Dead extents and pins; the cache and reads; copies being written; records that entries will replace |
 //! | `space` | The segments, their holes and their files |
-//! | `index`, `budget`, `checkpoint`, `room` | Changes to the index; the disk's time; when to checkpoint; who waits |
+//! | `index`, `budget`, `checkpoint`, `room`, `ledger` | Changes to the index; the disk's time; when to checkpoint; who waits; the room that entries are promised |
 //! | `format`, `jobs` | The bytes of records; the jobs under way |
 //! | `model`, [`disk`], `settings` | Nothing: plain values |
 
@@ -35,6 +35,7 @@ mod index;
 mod inspect;
 mod items;
 mod jobs;
+mod ledger;
 pub mod log;
 mod lookahead;
 mod model;
@@ -50,12 +51,14 @@ mod unlisted;
 mod work;
 
 pub use budget::Duty;
+pub use cleanup::squeeze::Claim;
 pub use format::NodeTable;
 pub use garbage::PinId;
 pub use index::{Glimpse, LookedUp, View};
 pub use inspect::{Inspection, view_of};
 pub use items::{Loan, Next};
-pub use model::{Located, Place, Record};
+pub use ledger::{Cost, Ledger};
+pub use model::{Located, Place, Record, RowSize};
 pub use owners::MOST_OWNERS;
 pub use read::Reading;
 pub use room::Room;

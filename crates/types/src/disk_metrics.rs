@@ -56,6 +56,12 @@ pub struct DiskMetrics {
     /// How often it has ended scans, to get the space of overwritten values back. Absent if never.
     #[n(21)]
     pub scans_ended_for_space_total: Option<u64>,
+    /// Set while its checkpoints fail, so that no delete frees anything. This much more room ends that.
+    #[n(22)]
+    pub lacking_bytes: Option<u64>,
+    /// Set if its keys would take this much more than its disk has, once each had its own copy of what they share.
+    #[n(23)]
+    pub overcommitted_bytes: Option<u64>,
 }
 
 impl DiskMetrics {

@@ -74,6 +74,9 @@ pub struct Vitals {
     /// It is copying a range in which it has a vote, so its disk has no time to spare.
     #[cbor(n(10), default, skip_if = "oncekv_types::format::is_default")]
     pub is_behind: bool,
+    /// What its index could grow by, beyond what it has promised to entries.
+    #[n(11)]
+    pub row_room_bytes: Option<u64>,
 }
 
 /// How far a node's disk has got.

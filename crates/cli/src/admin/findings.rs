@@ -247,7 +247,15 @@ fn short_of_space(NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding {
         let step = format!("remove other programs' files from the file system of {name}, or enlarge it");
         return Some((format!("{name}'s file system has run out of inodes, so it can make no file"), Some(step)));
     }
-    let problem = if disk.full {
+    if let Some(lacking) = disk.lacking_bytes.map(bytes) {
+        let step = format!("give the file system of {name} {lacking} more room, or move its folder to a larger one");
+        return Some((format!("{name} has no room for a checkpoint, so deletes free nothing there"), Some(step)));
+    }
+    let problem = if let Some(excess) = disk.overcommitted_bytes.map(bytes) {
+        format!(
+            "{name} refuses puts, and its copies and moved values would overfill a new disk of its size by {excess}"
+        )
+    } else if disk.full {
         format!("{name} is full, and refuses puts")
     } else if (disk.available_bytes as f64) < LOW_SPACE * disk.capacity_bytes as f64 {
         format!("{name} has only {} free", bytes(disk.available_bytes))

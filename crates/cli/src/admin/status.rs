@@ -273,6 +273,15 @@ mod tests {
     }
 
     #[test]
+    fn a_node_that_deletes_cannot_help_says_how_much_room_it_needs() {
+        let mut status = ClusterStatus { health: Health::Degraded, ranges_refusing_puts: 12, ..healthy() };
+        status.nodes[0].metrics.disk.lacking_bytes = Some(60_000_000);
+        status.nodes[1].metrics.disk.overcommitted_bytes = Some(70_000_000);
+        let text = render(&status);
+        assert!(text.contains("MB more room") && text.contains("overfill a new disk of its size by 70"), "{text}");
+    }
+
+    #[test]
     fn a_slow_node_is_named() {
         let mut status = healthy();
         status.nodes[1].slow = Some(oncekv_service::Slowness::Disk);

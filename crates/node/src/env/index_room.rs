@@ -1,18 +1,23 @@
 //! What a range's leader may add to its members' indexes. Every member applies each entry, so the fullest one counts.
 //!
-//! A follower that is sent too much all the same protects itself, in `shipping/inbox.rs`.
+//! A follower that is sent too much all the same protects itself, in `replicas/intake.rs`.
 
 use super::Env;
-use oncekv_types::Descriptor;
+use oncekv_storage::{Claim, Cost, Room};
+use oncekv_types::{Descriptor, NodeId, REPLICAS, RangeId};
 use oncekv_wire::ShortIndex;
 
 /// What a receipt takes beyond its key and its idempotency key.
 pub const RECEIPT_BYTES: usize = 64;
+/// Leaders don't know what the others are sending a node. So each takes only this part of its room, until it reports again.
+const LEADERS: u64 = REPLICAS as u64;
+/// Several times what the largest entry can cost.
+const PLENTY_BYTES: u64 = 512 << 20;
 
 impl Env {
     /// Has this node's answers to pings say how its index stands now.
     pub fn publish_index_room(&mut self) {
-        self.peers.set_short_index(self.short_index());
+        self.peers.set_index_room(self.short_index(), self.store.row_prospects()[1]);
     }
 
     fn short_index(&self) -> Option<ShortIndex> {
@@ -27,6 +32,62 @@ impl Env {
             false => self.peers.vitals(node).filter(|vitals| !vitals.stalled)?.short_index,
         };
         range.voters().filter_map(of).max_by_key(|short| short.awaits_merge)
+    }
+
+    /// What this leader may still send the node, by its last report. A node that is down or stalled sets no limit.
+    fn row_share_at(&self, node: NodeId) -> u64 {
+        let room_bytes = self.peers.vitals(node).filter(|vitals| !vitals.stalled).and_then(|it| it.row_room_bytes);
+        room_bytes.map_or(u64::MAX, |bytes| (bytes / LEADERS).saturating_sub(self.peers.unreported(node).row_bytes))
+    }
+
+    /// What an entry may cost, if it is to be proposed at once.
+    pub fn spare_row_bytes(&self, range: &Descriptor) -> u64 {
+        range.voters().map(|node| self.row_share_at(node)).fold(self.store.spare_row_bytes(), u64::min)
+    }
+
+    pub fn has_plenty_of_room(&self, range: &Descriptor) -> bool {
+        self.spare_row_bytes(range) >= PLENTY_BYTES
+    }
+
+    /// What an entry that only removes rows may cost however little room there is, so that they can always be removed.
+    pub fn least_step_bytes(&self) -> u64 {
+        self.settings.storage.least_journal_bytes / 8
+    }
+
+    /// Whether to propose an entry. With [`Room::Now`], [`Env::promise`] must come before it is.
+    pub fn room_for(&mut self, range: &Descriptor, cost: &Cost) -> Room {
+        let &Cost { row_bytes, borrowed_bytes, lasts, .. } = cost;
+        if range.id == RangeId::SYSTEM || row_bytes == 0 {
+            return Room::Now;
+        }
+        let promised_bytes = self.store.ledger().promised_to(range.id).row_bytes;
+        let mut must_wait = false;
+        for (node, vitals) in range.voters().filter_map(|node| Some((node, self.peers.vitals(node)?))) {
+            let (unreported, is_own) = (self.peers.unreported(node), node == self.id);
+            if borrowed_bytes > 0 {
+                let spare_bytes = if is_own { self.store.spare_bytes() } else { vitals.spare_bytes };
+                if spare_bytes <= borrowed_bytes {
+                    return Room::Never;
+                }
+                must_wait |= !is_own && spare_bytes <= borrowed_bytes + unreported.borrowed_bytes();
+            }
+            // Its report says nothing of the entries that it has not taken.
+            let has_backlog = !is_own && !vitals.stalled && vitals.row_room_bytes.is_some_and(|it| it < promised_bytes);
+            let fits = row_bytes <= self.row_share_at(node) && !has_backlog;
+            let awaits_merge = vitals.short_index.is_some_and(|short| short.awaits_merge);
+            must_wait |= !fits && (lasts || awaits_merge || unreported.row_bytes > self.least_step_bytes());
+        }
+        match () {
+            () if lasts && row_bytes > self.store.row_prospects()[0] / LEADERS => Room::Never,
+            () if must_wait => Room::Soon,
+            () => self.store.0.room_for_rows(row_bytes, if lasts { Claim::Growth } else { Claim::Removal }),
+        }
+    }
+
+    /// For an entry that this node proposes in this turn.
+    pub fn promise(&mut self, range: &Descriptor, cost: Cost) {
+        range.voters().for_each(|node| self.peers.note_sent(node, cost.row_bytes, cost.borrowed_bytes));
+        self.store.0.promise(range.id, cost);
     }
 
     /// Whether to propose an entry now that rewrites or removes so many rows. If not, ask again after a tick.

@@ -1,10 +1,10 @@
 //! The store, as the layers above `replicas` have it: they read, pin and repair, but change no key and no log.
 
 use oncekv_storage::{
-    Duty, Finished, Located, LookedUp, PinId, Reading, Record, Result, Room, Store, View,
+    Claim, Duty, Finished, Located, LookedUp, PinId, Reading, Record, Result, Room, Store, View,
     disk::{Done, Job, JobId, Work},
 };
-use oncekv_types::{Blob, Key, Moment, Span, Value, Version};
+use oncekv_types::{Blob, Key, LogIndex, Moment, RangeId, Span, Value, Version};
 use std::{ops::Deref, sync::Arc};
 
 /// The right to change keys and logs. A node makes one, and `Replicas` keeps it to its own module.
@@ -72,8 +72,16 @@ impl StoreHandle {
         self.0.room(bytes)
     }
 
+    pub fn room_for_rows(&mut self, bytes: u64, claim: Claim) -> Room {
+        self.0.room_for_rows(bytes, claim)
+    }
+
     pub fn set_index_copied(&mut self, is_copied: bool) {
         self.0.set_index_copied(is_copied);
+    }
+
+    pub fn settle_promises(&mut self, range: RangeId, applied: LogIndex, last: LogIndex, has_intents: bool) {
+        self.0.settle_promises(range, applied, last, has_intents);
     }
 
     pub fn allows_step(&mut self, rows: usize) -> bool {

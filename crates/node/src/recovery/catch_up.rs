@@ -14,7 +14,7 @@ use crate::{
     format4::past_dates,
     records::page,
     replicas::{
-        Count, Replicas,
+        Census, Count, Replicas,
         copies::{Difference, Target},
         rows, spares, split,
     },
@@ -164,7 +164,7 @@ impl CatchUp {
 
     /// Compares every key in that part of the range.
     async fn copy_items(&self, copy: &Copy, part: &Span) -> Served<Count> {
-        let (mut count, mut from) = (Count::default(), Some(part.start.clone()));
+        let (mut census, mut from) = (Census::default(), Some(part.start.clone()));
         let limit = self.cx.env(|env| 4 * env.settings.step_keys);
         while let Some(start) = from {
             let op =
@@ -173,7 +173,7 @@ impl CatchUp {
                 return Err(Fail::Lost);
             };
             for (key, item) in &items {
-                count.replace(key, None, Some(item));
+                census.add(key, item);
                 self.note_listed(key, Some(item));
             }
             let mut span = Span { start, end: next.clone().unwrap_or(part.end.clone()) };
@@ -188,7 +188,7 @@ impl CatchUp {
             }
             from = next;
         }
-        Ok(count)
+        Ok(census.count)
     }
 
     async fn copy_changes(&self, copy: &Copy, outline: &Outline) -> Served<Count> {

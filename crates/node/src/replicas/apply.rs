@@ -38,7 +38,12 @@ pub(super) fn apply_committed(replicas: &mut Replicas, env: &mut Env, range: Ran
         }
         let Some(proposal) = proposal else { continue };
         let (id, watcher) = (proposal.id, replica.watchers.take(proposal.id));
+        // A merge applies the other range's entries too, and those have been counted there.
+        let repeated_bytes = (!matches!(proposal.command, Command::Absorb { .. })).then(|| env.store.repeated_bytes());
         let fate = apply(replicas, env, range, position, proposal, place)?;
+        if let Some(before) = repeated_bytes {
+            replicas.at(range).count_mut().stored_bytes -= env.store.repeated_bytes() - before;
+        }
         if is_sure && fate != Fate::Conflict {
             replicas.fates.note(id, &fate, env.settings.remembered_fates);
         }

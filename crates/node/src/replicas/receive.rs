@@ -3,7 +3,7 @@
 use super::{
     contest,
     holds::Ended,
-    membership, merge, settle,
+    intake, membership, merge, settle,
     standing::Standing,
     table::{Notice, Replicas},
 };
@@ -12,7 +12,7 @@ use crate::{
     records,
 };
 use oncekv_replication::{Group, Proposal, Received};
-use oncekv_storage::Result;
+use oncekv_storage::{Result, Room};
 use oncekv_types::{LogIndex, NodeId, RangeId, Route, Term, Unique};
 use oncekv_wire::{Body, GroupMessage, Message};
 use std::collections::VecDeque;
@@ -32,10 +32,11 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
     }
     // A base is on two other members' disks, as any older value is. To wait for it would hold up every first delta.
     let stands_in = replicas.get(range).is_some_and(|replica| replica.group.is_standing_in());
-    let mut offered = VecDeque::new();
+    let (mut offered, mut unreachable_commit) = (VecDeque::new(), None);
     if let Body::Append { after, commit, entries } = &mut message.body {
         offered.reserve(entries.len());
-        let mut taken = 0;
+        let term_at = |replicas: &Replicas, index| Some(replicas.get(range)?.group.position(index)?.term);
+        let (mut taken, follows_log) = (0, term_at(replicas, after.index) == Some(after.term));
         for (index, entry) in after.index.following().zip(&mut *entries) {
             match Proposal::check(&entry.command) {
                 Ok(Some(proposal)) => {
@@ -43,6 +44,13 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
                     let lacks_base = !committed && !stands_in && replicas.absent.awaits_base(&env.store, &footprint)?;
                     if lacks_base || !merge::may_take(replicas, env, range, &proposal.command, committed) {
                         break;
+                    }
+                    if follows_log && term_at(replicas, index) != Some(entry.term) {
+                        let room = intake::reserve(replicas, env, range, &proposal.command, committed)?;
+                        if room != Room::Now {
+                            unreachable_commit = (committed && room == Room::Never).then_some(*commit);
+                            break;
+                        }
                     }
                     replicas.absent.note(range, index, proposal.id, &footprint, entry.value.is_some());
                     if !footprint.keys.is_empty() {
@@ -79,11 +87,12 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
     }
     settle::persist(replicas, env, range, offered);
     replicas.touch(range);
+    unreachable_commit.into_iter().for_each(|commit| copy_instead(replicas, range, from, commit));
     Ok(())
 }
 
-/// Has a follower copy its range, if it lacks committed entries that it will never have room for.
-pub fn copy_instead(replicas: &mut Replicas, range: RangeId, leader: NodeId, commit: LogIndex) {
+/// For a follower that will never have room for some committed entries. Only a copy gets to the deletes behind them.
+fn copy_instead(replicas: &mut Replicas, range: RangeId, leader: NodeId, commit: LogIndex) {
     let lacks = |group: &Group| !group.is_leader() && group.last().index < commit;
     if replicas.get(range).is_some_and(|replica| replica.standing().takes_entries() && lacks(&replica.group)) {
         replicas.notify(Notice::Behind { range, leader });

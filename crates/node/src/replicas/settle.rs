@@ -103,6 +103,8 @@ pub(super) fn settle(replicas: &mut Replicas, env: &mut Env, range: RangeId) -> 
     } else {
         LogIndex::MAX
     });
+    let (applied, last) = (replica.group.applied().index, replica.group.last().index);
+    env.store.settle_promises(range, applied, last, replica.stamps.intents > 0);
     let (synced, leads) = (replica.group.is_synced(), replica.group.is_leader());
     let (messages, route) = (replica.group.take_messages(), replica.take_new_route());
     if !synced {

@@ -1,22 +1,48 @@
-//! Walks a range's keys, off the loop: to count them exactly after a split, or to find where to split.
+//! Walks a range's keys, off the loop: to count them exactly after a split or a change of kept versions, or to find where to split.
 
 use crate::{
     cx::Cx,
     env::Env,
-    replicas::{Count, Replica, boundary, history, steer},
+    replicas::{Census, Count, Replica, Replicas, boundary, history, steer},
     task::{Fail, Served, survive},
 };
 use oncekv_storage::{Result, View};
-use oncekv_types::{Item, Key, RangeId, Span, Unique};
+use oncekv_types::{Item, Key, LogIndex, Moment, RangeId, Span, Unique};
 use std::{collections::BTreeMap, ops::ControlFlow, time::Duration};
 
 /// About 5 ms of work, so that lookups which wait for the same threads get their turn.
 const KEYS_PER_STEP: usize = 15_000;
 /// After a walk that has found only the versions of one key.
 const REST_WHEN_INDIVISIBLE: Duration = Duration::from_secs(10);
+/// A node counts no more than 10,000 keys a second for their versions, and no range more often than this.
+const REST_FOR_A_KEY: Duration = Duration::from_micros(100);
+const REST_OF_A_RANGE: Duration = Duration::from_secs(2);
+
+/// Chooses the next of the ranges with kept versions that have changed since they were counted.
+#[derive(Default)]
+struct Recounts {
+    last: BTreeMap<RangeId, (Moment, (Unique, LogIndex))>,
+    not_before: Moment,
+}
+
+impl Recounts {
+    fn next(&mut self, replicas: &Replicas, now: Moment) -> Option<RangeId> {
+        self.last.retain(|&range, _| replicas.get(range).is_some());
+        let state = |own: &Replica| (own.shape(), own.group().applied().index);
+        let last = |own: &Replica| self.last.get(&own.range().id);
+        let is_due =
+            |own: &&Replica| last(own).is_none_or(|&(at, then)| then != state(own) && now - at >= REST_OF_A_RANGE);
+        let versioned =
+            replicas.iter().filter(|own| now >= self.not_before && own.is_complete() && own.stamps().has_kept);
+        let own = versioned.filter(is_due).min_by_key(|own| last(own).map(|(at, _)| *at))?;
+        self.last.insert(own.range().id, (now, state(own)));
+        self.not_before = now + REST_FOR_A_KEY.mul_f64(own.count().tally().keys as f64);
+        Some(own.range().id)
+    }
+}
 
 pub async fn survey_forever(cx: Cx) -> Served<()> {
-    let mut resting = BTreeMap::new();
+    let (mut resting, mut recounts) = (BTreeMap::new(), Recounts::default());
     loop {
         cx.tick().await;
         resting.retain(|_, until| cx.now() < *until);
@@ -25,8 +51,9 @@ pub async fn survey_forever(cx: Cx) -> Served<()> {
                 replicas.iter().filter(|it| it.is_complete() && wanted(it, env)).map(|it| it.range().id).collect()
             })
         };
+        let versioned = cx.with(|replicas, env| recounts.next(replicas, env.now.moment));
         // Also while a replica waits for its members, since `recover` shows its count.
-        for range in ranges(|replica, _| replica.count().estimated) {
+        for range in ranges(|replica, _| replica.count().estimated).into_iter().chain(versioned) {
             survive(recount(&cx, range).await)?;
         }
         for range in ranges(|replica, env| replica.standing().takes_entries() && is_oversized(replica, env)) {
@@ -78,11 +105,11 @@ async fn walk<S: Send + 'static>(
 
 async fn recount(cx: &Cx, range: RangeId) -> Served<()> {
     let (view, span, estimate, shape) = snapshot(cx, range)?;
-    let count = |exact: &mut Count, key, item: &Item| {
-        exact.replace(&key, None, Some(item));
+    let count = |census: &mut Census, key, item: &Item| {
+        census.add(&key, item);
         ControlFlow::Continue(())
     };
-    let exact = walk(cx, &view, span, Count::default(), count).await?;
+    let exact = walk(cx, &view, span, Census::default(), count).await?.count;
     cx.with(|replicas, _| replicas.correct_count(range, shape, estimate, exact))
 }
 
@@ -112,6 +139,7 @@ struct Middle {
     by_bytes: bool,
     total: i64,
     passed: i64,
+    census: Census,
     previous: Option<Key>,
     best: Option<Key>,
     /// The range, if it has any.
@@ -123,6 +151,7 @@ impl Middle {
         if key.is_staged() {
             return ControlFlow::Continue(());
         }
+        self.census.add(&key, item);
         let key = key.client_key();
         let is_next = self.previous.as_ref() < Some(&key);
         if let Some(previous) = self.previous.as_ref().filter(|_| is_next) {
@@ -137,7 +166,7 @@ impl Middle {
                 self.best = Some(here);
             }
         }
-        self.passed += if self.by_bytes { item.counted_bytes() as i64 } else { 1 };
+        self.passed = if self.by_bytes { self.census.count.stored_bytes } else { self.census.count.keys };
         if is_next {
             self.previous = Some(key);
         }

@@ -10,7 +10,7 @@ use super::{
 use crate::{
     env::Env,
     replicas::{
-        Fate, Replica, Replicas, intents, lost_receipts,
+        Fate, Replica, Replicas, cost, intents, lost_receipts,
         settle::{self, Admitted},
     },
     scheduler::{self, Bounds, Exit, OVERHEAD_BYTES, Rations, Scheduled, Scheduler, Served, Ticket, Waiter},
@@ -273,6 +273,22 @@ fn fits_short_index(env: &mut Env, command: &WriteCommand, short: ShortIndex) ->
     }
 }
 
+/// The last check. The write begins if its members have room for the rows that it writes, and the blobs that it borrows.
+fn reserve(env: &mut Env, replica: &Replica, command: &WriteCommand, disk_bytes: u64, is_exempt: bool) -> Verdict {
+    // An error here is met again when the entry is applied.
+    let cost = cost::of_write(env, replica, command).unwrap_or_default();
+    // It is short, and `fits_short_index` has weighed it against what it frees.
+    let is_plain_delete = !cost.lasts && command.batch.is_none() && command.erases.is_none();
+    match if is_exempt || is_plain_delete { Room::Now } else { env.room_for(replica.range(), &cost) } {
+        Room::Now => {
+            env.promise(replica.range(), cost);
+            Verdict::Begin { bytes: disk_bytes }
+        }
+        Room::Soon => Verdict::Wait(Limit::Space),
+        Room::Never => Verdict::End(Fate::Refused(Error::NoSpace)),
+    }
+}
+
 impl Round {
     fn take_turn(
         &mut self,
@@ -350,7 +366,7 @@ impl Round {
                 return Verdict::Wait(Limit::Followers);
             }
             return match short_index.is_none_or(|short| fits_short_index(env, command, short)) {
-                true => Verdict::Begin { bytes: 0 },
+                true => reserve(env, replica, command, 0, false),
                 false => Verdict::Wait(Limit::Space),
             };
         };
@@ -381,7 +397,7 @@ impl Round {
             return Verdict::Wait(Limit::Space);
         }
         match env.store.room(self.admitted_bytes + disk_bytes) {
-            Room::Now => Verdict::Begin { bytes: disk_bytes },
+            Room::Now => reserve(env, replica, command, disk_bytes, exempt),
             Room::Never => Verdict::End(Fate::Refused(Error::NoSpace)),
             Room::Soon => {
                 self.waits_for_room = true;

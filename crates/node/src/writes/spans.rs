@@ -10,14 +10,14 @@ use crate::{
     cx::Cx,
     env::{Env, Taken},
     reads,
-    replicas::{Fate, Replicas, history, lost_receipts, receipts, repeats},
+    replicas::{Fate, Replica, Replicas, cost, history, lost_receipts, receipts, repeats},
     routing::{Router, response},
     task::{FIND_WITHIN, Fail, Served},
 };
 use futures_channel::oneshot::Receiver;
 use oncekv_replication::{Command, SpanDeletion};
 use oncekv_service::{Request, Response};
-use oncekv_storage::{Result, View};
+use oncekv_storage::{Record, Result, Room, RowSize, Settings, View};
 use oncekv_types::{DeleteSpan, Descriptor, Error, Key, Limit, Moment, Position, RangeId, Span, Step, checksum};
 use oncekv_wire::{Op, Refusal};
 use std::{
@@ -27,6 +27,8 @@ use std::{
 
 /// Times the usual keys of a step. Each holds up every replica's loop for two microseconds, and each step waits for a commit.
 const STEP_KEYS_FACTOR: usize = 8;
+/// For the rows that one step writes, as they are in memory.
+const STEP_MEMORY_BYTES: u64 = 16 << 20;
 const ROOM_WITHIN: Duration = Duration::from_secs(2);
 
 /// The part of the node that a client gave the request to.
@@ -64,8 +66,9 @@ async fn take_step(
     bar: impl Fn(&Span),
     permit_has_lapsed: impl Fn(Moment) -> bool,
 ) -> Served<Step> {
-    let room = await_room(cx, &delete.span.start).await?;
-    let plan = match plan(cx, &delete, room.most_keys).await? {
+    let limits = await_limits(cx, &delete.span.start).await?;
+    let is_short = limits.is_short;
+    let plan = match plan(cx, &delete, limits).await? {
         Break(first) => return Ok(first),
         Continue(plan) => plan,
     };
@@ -79,10 +82,10 @@ async fn take_step(
     if cx.env(|env| has_expired(env, delete.expiry) || permit_has_lapsed(env.now.moment)) {
         return Err(Error::Unavailable.into());
     }
-    if room.is_short && !cx.env(|env| fits_short_index(env, &plan.deletion)) {
+    if is_short && !cx.env(|env| fits_short_index(env, &plan.deletion)) {
         return Err(Error::Overloaded(Limit::Space).into());
     }
-    if let Some(fate) = cx.with(|replicas, env| plan.propose(replicas, env, &delete.span.start)) {
+    if let Some(fate) = cx.with(|replicas, env| plan.propose(replicas, env, &delete.span.start))? {
         match fate.await {
             Ok(Fate::Stepped(step)) => return Ok(step),
             Ok(Fate::Refused(error)) => return Err(error.into()),
@@ -101,7 +104,7 @@ struct Plan {
 }
 
 /// For a repeat, it breaks with the first answer.
-async fn plan(cx: &Cx, delete: &DeleteSpan, most_keys: usize) -> Served<ControlFlow<Step, Plan>> {
+async fn plan(cx: &Cx, delete: &DeleteSpan, limits: Limits) -> Served<ControlFlow<Step, Plan>> {
     let span = &delete.span;
     // No header can hold a zero byte, so this is no write's key.
     let idempotency_key = format!("\0{:x}\0{}", checksum(span.end.raw()), delete.idempotency_key);
@@ -113,22 +116,37 @@ async fn plan(cx: &Cx, delete: &DeleteSpan, most_keys: usize) -> Served<ControlF
     // A client's cursor may have any length, and the receipt is filed under it.
     let start = part.start.shortened().max(range.span.start.clone());
     let part = Span { end: part.end.min(cx.env(|env| env.rules.latest().next_bound(&start))), start };
+    let keeps = cx.env(|env| env.keep(&part.start).is_some());
     let look = move |view: &View| {
         let receipt = receipts::find(view, &range.span.start, &part.start, &idempotency_key)?;
         if let Some(first) = receipt.and_then(|it| it.step) {
             return Served::Ok(Break(first));
         }
-        let (step, found) = measure(view, part, most_keys)?;
+        let (step, found) = measure(view, part, keeps, &limits)?;
         Ok(Continue(Plan { deletion: SpanDeletion { step, found, idempotency_key, keep: None }, range, applied }))
     };
     cx.unless_stalled(cx.read_index(&view, look)).await?
 }
 
 impl Plan {
-    /// Adds the keys that the log has written since the snapshot. `None` unless this node leads at `start`, and the step
-    /// is still no repeat, and under one rule.
-    fn propose(self, replicas: &mut Replicas, env: &mut Env, start: &Key) -> Option<Receiver<Fate>> {
-        let own = replicas.owner(start).filter(|own| repeats::may_propose_step(own, env, &self.deletion))?;
+    /// `None` unless this node leads at `start`, the step is still no repeat and under one rule, and its rows have room.
+    fn propose(self, replicas: &mut Replicas, env: &mut Env, start: &Key) -> Served<Option<Receiver<Fate>>> {
+        let own = replicas.owner(start).filter(|own| repeats::may_propose_step(own, env, &self.deletion));
+        let Some((own, command)) = own.and_then(|own| Some((own, self.into_command(own, env)?))) else {
+            return Ok(None);
+        };
+        let (range, cost) = (own.range().clone(), cost::of(env, own, &command)?);
+        match env.room_for(&range, &cost) {
+            Room::Now => {
+                Ok(replicas.propose(env, range.id, command).map(|it| it.1).inspect(|_| env.promise(&range, cost)))
+            }
+            Room::Soon => Ok(None),
+            Room::Never => Err(Error::Overloaded(Limit::Space).into()),
+        }
+    }
+
+    /// Adds the keys that the log has written since the snapshot.
+    fn into_command(self, own: &Replica, env: &Env) -> Option<Command> {
         let SpanDeletion { step, found, idempotency_key, .. } = self.deletion;
         if !own.knows_rules(env) || env.rules.latest().next_bound(&step.start) < step.end {
             return None;
@@ -136,7 +154,7 @@ impl Plan {
         let written = own.written_after(self.applied).filter(|_| *own.range() == self.range);
         let found = written.map_or_else(|| step.clone(), |keys| widen(found, &step, keys));
         let deletion = SpanDeletion { keep: env.keep(&step.start), step, found, idempotency_key };
-        replicas.propose(env, own.range().id, Command::DeleteSpan(deletion.into())).map(|(_, fate)| fate)
+        Some(Command::DeleteSpan(deletion.into()))
     }
 }
 
@@ -148,22 +166,27 @@ fn fits_short_index(env: &mut Env, SpanDeletion { step, found, idempotency_key, 
     env.allows_lone_receipt(step.start.raw().len() + step.end.raw().len() + idempotency_key.len())
 }
 
-/// What the members' indexes have room for.
-struct Room {
-    most_keys: usize,
+/// How large a step the members' indexes have room for.
+struct Limits {
+    keys: usize,
+    row_bytes: u64,
     /// One of them is short of room.
     is_short: bool,
+    storage: Settings,
 }
 
 /// Each deleted key takes room in the members' indexes, until they are merged.
-async fn await_room(cx: &Cx, start: &Key) -> Served<Room> {
+async fn await_limits(cx: &Cx, start: &Key) -> Served<Limits> {
     let deadline = cx.now() + ROOM_WITHIN;
     while cx.now() < deadline {
         let allowed = cx.with(|replicas, env| {
             let range = replicas.owner(start).ok_or_else(|| env.elsewhere(start))?.range();
-            let is_short = env.short_index_in(range).is_some();
-            let most_keys = env.settings.step_keys * if is_short { 1 } else { STEP_KEYS_FACTOR };
-            Served::Ok(env.allows_step(range, most_keys).then_some(Room { most_keys, is_short }))
+            let (short, storage) = (env.short_index_in(range), env.settings.storage.clone());
+            let keys = env.settings.step_keys * if short.is_some() { 1 } else { STEP_KEYS_FACTOR };
+            // The rest is for what is written until the step is proposed.
+            let row_bytes = (env.spare_row_bytes(range) / 2).max(env.least_step_bytes());
+            let limits = Limits { keys, row_bytes, is_short: short.is_some(), storage };
+            Served::Ok(env.allows_step(range, 0).then_some(limits))
         })?;
         match allowed {
             Some(allowed) => return Ok(allowed),
@@ -186,17 +209,19 @@ async fn await_followers(cx: &Cx, range: RangeId) -> Served<()> {
 }
 
 /// The first step, and the part of it that has keys.
-fn measure(view: &View, mut step: Span, most_keys: usize) -> Result<(Span, Span)> {
-    let (mut first, mut last) = (None, None);
+fn measure(view: &View, mut step: Span, keeps: bool, limits: &Limits) -> Result<(Span, Span)> {
+    let (mut first, mut last, mut row_bytes, mut memory_bytes) = (None, None, 0, 0);
     for (number, row) in
         history::skipping(view, &step).filter(|row| !row.as_ref().is_ok_and(|(key, _)| key.is_staged())).enumerate()
     {
         let (key, record) = row?;
-        if number == most_keys {
+        if number == limits.keys || row_bytes >= limits.row_bytes || row_bytes + memory_bytes >= STEP_MEMORY_BYTES {
             step.end = key;
             break;
         }
-        if record.is_some() {
+        if let Some(Record { item, .. }) = record {
+            row_bytes += cost::deletion_bytes(&key, keeps.then(|| RowSize::of(&item, &limits.storage)));
+            memory_bytes += if keeps { item.attribute_memory_bytes() as u64 } else { 0 };
             first.get_or_insert_with(|| key.clone());
             last = Some(key);
         }

@@ -85,14 +85,21 @@ impl Cluster {
         }
     }
 
-    /// Returns the bytes that they count as.
+    /// Returns the bytes that they add to the current values': each blob counts once for a key.
     pub(crate) fn check_kept_versions(&mut self, node: usize, span: Span) -> Result<u64, String> {
         if self.versions.rules.is_none() {
             return Ok(0);
         }
         let (sent, listed) = (self.now, self.scan_versions(node, span.clone())?);
         self.check_listed(&span, &listed, sent);
-        Ok(listed.iter().filter(|it| it.1.replaced_unix_ms().is_some()).map(|it| it.1.counted_bytes()).sum())
+        let (mut seen, mut bytes) = (std::collections::BTreeSet::new(), 0);
+        for (key, item, _) in &listed {
+            let new = item.blobs().filter(|blob| seen.insert((key.clone(), blob.version)));
+            let own_bytes =
+                new.map(|blob| u64::from(blob.fingerprint.size_bytes)).sum::<u64>() + item.tail_bytes() as u64;
+            bytes += item.replaced_unix_ms().map_or(0, |_| own_bytes);
+        }
+        Ok(bytes)
     }
 
     /// Every version in the span, with its value.

@@ -1,9 +1,11 @@
 //! Space: giving it back, running out of it, and never giving back too much.
 
+mod counts;
 mod full_followers;
 mod full_starts;
 mod index_room;
 mod keep_alives;
+mod long_rows;
 
 use crate::{fill, members, tell, version};
 use oncekv_service::{Request, Response};

@@ -59,7 +59,7 @@ impl Release {
         let borrowed_bytes = (settings.index_reserve_bytes as i64 / 2).min(space.index_reserve_bytes() / 4);
         let spare = match () {
             () if space.has_more_to_give_back() => None,
-            () if space.growable_bytes() < -borrowed_bytes => {
+            () if space.growable_bytes() < space.owed_to_index_bytes().max(-borrowed_bytes) => {
                 space.emptiest_spare(1, promised_bytes as i64, promised_bytes)
             }
             () if self.shedding => surplus_segment(sorting, tools),

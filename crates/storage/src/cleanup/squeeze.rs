@@ -10,6 +10,8 @@
 //!
 //! The second wait ends with the merge, even if that fails or frees nothing. So rows can always be removed in the end.
 //!
+//! Whatever is to change rows later first makes a [`Claim`] for them, and the room is then promised to it.
+//!
 //! Puts are refused well before either, so the index also gives up what it doesn't need as their room runs out: it is
 //! merged as eagerly as an idle one, and the snapshots that keep its replaced tables give way.
 
@@ -18,6 +20,7 @@ use crate::{
     disk::Job,
     garbage::{Garbage, PinId},
     jobs::{Jobs, Task},
+    room::Room,
 };
 use oncekv_types::{MAX_VALUE_BYTES, Moment};
 use std::time::Duration;
@@ -30,12 +33,38 @@ const SNAPSHOTS_GRACE: Duration = Duration::from_secs(2);
 const TRICKLE_BYTES: i64 = 64 << 10;
 const TRICKLE_TICKS: i64 = 1200;
 
+/// Free blocks go back to the file system for a claim that was made this lately.
+const WANTED_FOR: Duration = Duration::from_secs(1);
+const WANTED_IN_VAIN_AFTER: Duration = Duration::from_secs(5);
+
+/// How far into the reserve some rows may go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Claim {
+    /// They may last, and can still be refused. They need an index that is not short, and may leave it a little so.
+    Growth,
+    /// They may last, and a leader has taken them on already. They may take all but a quarter.
+    Owed,
+    /// They only remove or replace others. Some go ahead in each tick even beyond that quarter, unless the index awaits a merge.
+    Removal,
+}
+
+/// A claim that only more of the file system can meet.
+#[derive(Clone, Copy)]
+struct Wanted {
+    bytes: u64,
+    since: Moment,
+    last_at: Moment,
+}
+
 /// The index at one moment. Its changes count with what they take in memory, which is more than in a table.
 #[derive(Clone, Copy)]
 pub struct Figures {
     /// What it may still grow by, once the changes in memory are in its tables.
     pub room_bytes: i64,
     pub reserve_bytes: i64,
+    /// To entries that have yet to be applied.
+    pub promised_bytes: i64,
+    pub in_memory_bytes: i64,
     /// What is left for puts. Negative by as much as they lack.
     pub put_room_bytes: i64,
     /// Of tables that have been replaced, and are still being read.
@@ -63,7 +92,12 @@ impl Figures {
 
     /// What is left before even changes that remove rows wait.
     pub fn spare_bytes(&self) -> i64 {
-        self.room_bytes - self.reserve_bytes / 4
+        self.room_for(Claim::Removal) - self.promised_bytes
+    }
+
+    /// With what is promised.
+    pub fn room_for(&self, claim: Claim) -> i64 {
+        self.room_bytes - self.reserve_bytes / 8 * if claim == Claim::Growth { 3 } else { 2 }
     }
 
     /// Past this, merges wait for snapshots to give way. Those then have to: see [`Squeeze::limit_snapshots`].
@@ -101,16 +135,20 @@ pub struct Squeeze {
     crowded: Option<(Moment, Option<PinId>)>,
     snapshots_cut_off: Option<Moment>,
     /// For the steps that have been allowed in this tick.
-    promised_bytes: u64,
+    stepped_bytes: u64,
+    wanted: Option<Wanted>,
     trickled_bytes: i64,
+    overdrawn_bytes: u64,
 }
 
 impl Squeeze {
     pub fn tick(&mut self, now: Moment, index: Figures, checkpoints: &mut Checkpoints, jobs: &mut Jobs) {
-        self.promised_bytes = 0;
+        self.stepped_bytes = 0;
+        self.wanted.take_if(|wanted| now - wanted.last_at > WANTED_FOR);
         self.trickled_bytes = (self.trickled_bytes - index.trickle_bytes() / TRICKLE_TICKS).max(0);
         self.short_since = index.is_short().then(|| self.short_since.unwrap_or(now));
         if !index.is_short() {
+            self.overdrawn_bytes = if index.spare_bytes() > 0 { 0 } else { self.overdrawn_bytes };
             self.changed_bytes_when_roomy = index.changed_bytes_total;
             self.relief.take_if(|relief| relief.awaited_checkpoint.is_some());
             return;
@@ -164,11 +202,41 @@ impl Squeeze {
         }
     }
 
-    /// Steps show in the figures only once they have been applied, so those of one tick must fit together.
+    /// With [`Room::Now`], the caller must promise the room at once.
+    pub fn claim(&mut self, now: Moment, index: Figures, bytes: u64, claim: Claim) -> Room {
+        let may_grow = claim != Claim::Growth || !index.is_short();
+        if may_grow && bytes as i64 + index.promised_bytes <= index.room_for(claim) {
+            self.wanted.take_if(|wanted| wanted.bytes <= bytes);
+            return Room::Now;
+        }
+        if claim == Claim::Removal {
+            return if self.allows_step(index, bytes) { Room::Now } else { Room::Soon };
+        }
+        if bytes as i64 <= index.room_for(claim) + index.in_memory_bytes {
+            return Room::Soon;
+        }
+        let wanted = self.wanted.get_or_insert(Wanted { bytes, since: now, last_at: now });
+        (wanted.bytes, wanted.last_at) = (wanted.bytes.max(bytes), now);
+        if now - wanted.since > WANTED_IN_VAIN_AFTER { Room::Never } else { Room::Soon }
+    }
+
+    /// What files of values must leave the index beyond its reserve. Negative by as much as they may take of that.
+    pub fn owed_bytes(&self, index: Figures) -> i64 {
+        let wanted_bytes = self.wanted.map_or(0, |wanted| wanted.bytes as i64);
+        index.promised_bytes + index.in_memory_bytes + wanted_bytes - index.reserve_bytes / 2
+    }
+
+    /// For a removal that is promised nothing. It shows in the figures only later, so those of one tick must fit together.
     pub fn allows_step(&mut self, index: Figures, bytes: u64) -> bool {
-        let fits = (self.promised_bytes + bytes) as i64 <= index.spare_bytes();
-        let allowed = fits || (self.promised_bytes == 0 && !self.awaits_merge(index));
-        self.promised_bytes += if allowed { bytes } else { 0 };
+        let fits = (self.stepped_bytes + bytes) as i64 <= index.spare_bytes();
+        let allowed = fits || (self.stepped_bytes as i64 <= index.reserve_bytes / 16 && !self.awaits_merge(index));
+        self.stepped_bytes += if allowed { bytes } else { 0 };
+        allowed
+    }
+
+    pub fn allows_overdraft(&mut self, bytes: u64, most_bytes: u64) -> bool {
+        let allowed = self.overdrawn_bytes + bytes <= most_bytes;
+        self.overdrawn_bytes += if allowed { bytes } else { 0 };
         allowed
     }
 

@@ -4,6 +4,7 @@
 //! and for the reads that began before that checkpoint ended.
 
 mod pins;
+mod shared;
 
 use crate::{
     Settings,
@@ -16,11 +17,7 @@ use crate::{
 use oncekv_types::{Key, Moment, Span};
 pub use pins::PinId;
 use pins::Pins;
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 const SIFT_EVERY: Duration = Duration::from_secs(1);
 /// A checkpoint may free 100,000 extents, which would hold up the loop for 50 ms.
@@ -39,7 +36,6 @@ pub struct Garbage {
     most_pinned_bytes: u64,
     pins_broken_total: u64,
     sifted_at: Moment,
-    extra_owners: ExtraOwners,
     /// For the next checkpoint.
     buried: Vec<Extent>,
     buried_bytes: u64,
@@ -51,27 +47,15 @@ pub struct Garbage {
     freed: Freed,
 }
 
-/// An extent that has moved to another key, or that several share, dies once under each, as pins may need it under any. Only its last death counts.
-#[derive(Clone, Default)]
-struct ExtraOwners(BTreeMap<Extent, u32>);
-
-impl ExtraOwners {
-    fn is_last_death(&mut self, extent: &Extent) -> bool {
-        let Some(owners) = self.0.remove(extent) else { return true };
-        self.0.extend((owners > 1).then_some((*extent, owners - 1)));
-        false
-    }
-}
-
 impl Garbage {
     /// For a live extent that is about to die under one key, and to live on under another.
     pub fn add_owner(&mut self, extent: Extent) {
-        *self.extra_owners.0.entry(extent).or_default() += 1;
+        self.pins.shared.add_owner(extent);
     }
 
     /// For extents that the index never pointed at.
     pub fn bury(&mut self, extents: &[Extent]) {
-        for extent in extents.iter().filter(|extent| self.extra_owners.is_last_death(extent)) {
+        for extent in extents.iter().filter(|&&extent| self.pins.shared.bury(extent)) {
             self.buried.push(*extent);
             self.buried_bytes += u64::from(extent.len_bytes);
             self.dying_bytes += u64::from(extent.len_bytes);
@@ -105,8 +89,8 @@ impl Garbage {
 
     pub fn extents(&self) -> impl Iterator<Item = Extent> {
         let unread = self.unread.iter().flat_map(|(_, extents)| extents);
-        let mut owners = self.extra_owners.clone();
-        let pinned = self.pins.extents().filter(move |extent| owners.is_last_death(extent));
+        let mut shared = self.pins.shared.clone();
+        let pinned = self.pins.extents().filter(move |&extent| shared.bury(extent));
         self.buried.iter().chain(&self.in_checkpoint).chain(unread).copied().chain(pinned)
     }
 

@@ -4,6 +4,7 @@
 //! *sifts* the list: each extent goes to the newest pin that needs it, or is let go. When a pin ends, its extents
 //! are listed again.
 
+use super::shared::SharedExtents;
 use crate::{
     disk::Output,
     index::Footprint,
@@ -11,7 +12,11 @@ use crate::{
     model::Extent,
 };
 use oncekv_types::{Key, Span};
-use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// What a listed extent takes in memory, with a key of the usual length.
 const DEAD_MEMORY_BYTES: u64 = size_of::<Dead>() as u64 + 48;
@@ -45,17 +50,20 @@ struct Dead {
     since_batch: u64,
     /// This pin and later ones never saw it.
     before: PinId,
+    /// Another key had it as this one gave it up.
+    lives_on: bool,
 }
 
 #[derive(Default)]
 struct List {
     dead: Vec<Dead>,
+    /// Of those that have not lived on.
     bytes: u64,
 }
 
 impl List {
     fn push(&mut self, dead: Dead) {
-        self.bytes += u64::from(dead.extent.len_bytes);
+        self.bytes += if dead.lives_on { 0 } else { u64::from(dead.extent.len_bytes) };
         self.dead.push(dead);
     }
 
@@ -88,6 +96,7 @@ struct Sift {
 pub struct Pins {
     pins: imbl::OrdMap<PinId, Arc<Pin>>,
     next: PinId,
+    pub(super) shared: SharedExtents,
     unsifted: List,
     sift: Option<Sift>,
     held: BTreeMap<PinId, List>,
@@ -135,21 +144,28 @@ impl Pins {
 
     fn take_held(&mut self, id: PinId) -> List {
         let held = self.held.remove(&id).unwrap_or_default();
-        self.held_bytes -= held.bytes;
+        self.held_bytes -= self.set_held(&held, false);
         self.held_extents -= held.dead.len() as u64;
         held
     }
 
+    /// Returns by how much that changes their cost.
+    fn set_held(&mut self, list: &List, is_held: bool) -> u64 {
+        list.extents().filter(|&it| self.shared.set_held(it, is_held)).map(|it| u64::from(it.len_bytes)).sum()
+    }
+
     /// Takes a dead extent, unless no pin can need it. The index had pointed at it since `since_batch`.
     pub fn take(&mut self, key: &Key, extent: Extent, since_batch: u64) -> bool {
+        self.held_bytes += if self.shared.die(extent) { u64::from(extent.len_bytes) } else { 0 };
         let maybe_needed = self.pins.get_max().is_some_and(|(_, newest)| newest.batch >= since_batch);
         if maybe_needed {
-            self.unsifted.push(Dead { key: key.raw().into(), extent, since_batch, before: self.next });
+            let lives_on = self.shared.is_live(extent);
+            self.unsifted.push(Dead { key: key.raw().into(), extent, since_batch, before: self.next, lives_on });
         }
         maybe_needed
     }
 
-    /// What pins are known to need.
+    /// What pins are known to need, and no key does.
     pub fn held_bytes(&self) -> u64 {
         self.held_bytes
     }
@@ -183,7 +199,7 @@ impl Pins {
         let Sifted { held, unneeded } = self.sift.take().expect("one was started").output.take();
         for (id, list) in held {
             if self.is_pinned(id) {
-                self.held_bytes += list.bytes;
+                self.held_bytes += self.set_held(&list, true);
                 self.held_extents += list.dead.len() as u64;
                 self.held.entry(id).or_default().append(list);
             } else {
@@ -217,8 +233,10 @@ impl Pins {
     /// Breaks the oldest pin that holds its share or more, and the older ones that may need what it holds. Returns
     /// the extents that this lets go.
     pub fn break_costly(&mut self) -> Vec<Extent> {
+        let dead = |held: &List| BTreeSet::from_iter(held.extents().filter(|&extent| !self.shared.is_live(extent)));
+        let cost_bytes = |held| dead(held).iter().map(|extent| u64::from(extent.len_bytes)).sum::<u64>();
         let share_bytes = self.held_bytes / self.held.len().max(1) as u64;
-        let Some((&id, _)) = self.held.iter().find(|(_, held)| held.bytes >= share_bytes) else { return Vec::new() };
+        let Some((&id, _)) = self.held.iter().find(|(_, it)| cost_bytes(it) >= share_bytes) else { return Vec::new() };
         let (span, mut extents) = (self.pins[&id].reach(), Vec::new());
         let broken =
             Vec::from_iter(self.pins.range(..=id).filter(|(_, pin)| pin.reach().overlaps(&span)).map(|it| *it.0));
@@ -255,7 +273,7 @@ fn sift(mut dead: Vec<Dead>, pins: &imbl::OrdMap<PinId, Arc<Pin>>) -> Sifted {
                 if dead.since_batch <= pin.batch { held.push(dead) } else { sifted.unneeded.push(dead.extent) }
             }
         }
-        sifted.held.extend((held.bytes > 0).then_some((id, held)));
+        sifted.held.extend((!held.dead.is_empty()).then_some((id, held)));
     }
     sifted.unneeded.extend(undecided.into_values().flatten().chain(later).map(|dead| dead.extent));
     sifted

@@ -8,4 +8,4 @@ pub use entry::{Annex, Batch, Checkpoint, Entry, GroupLog, JournalPoint, Note, P
 pub use place::{BLOCK, Extent, Extents, Place, total_bytes};
 pub(crate) use place::{Site, padded};
 pub(crate) use record::Slot;
-pub use record::{Located, Record};
+pub use record::{Located, Record, RowSize};

@@ -1,7 +1,8 @@
 //! What the index holds for a key: its item, and a place for each of the item's blobs.
 
 use super::{Place, Site};
-use oncekv_types::{AsOf, Blob, Fingerprint, Item, Key, Version};
+use crate::Settings;
+use oncekv_types::{AsOf, Attributes, Blob, Fingerprint, Item, Key, Version};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Record {
@@ -32,6 +33,42 @@ pub struct Located {
     pub version: Version,
     pub fingerprint: Fingerprint,
     pub(crate) slot: Slot,
+}
+
+/// About what an item takes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RowSize {
+    /// In the index, without its key.
+    pub row_bytes: u64,
+    /// Of its blobs that have blocks.
+    pub disk_bytes: u64,
+}
+
+impl RowSize {
+    pub fn new(
+        attributes: &Attributes,
+        tail_bytes: usize,
+        blobs: impl Iterator<Item = Fingerprint>,
+        settings: &Settings,
+    ) -> Self {
+        let text_bytes: usize = attributes.iter().map(|(name, text)| name.len() + text.len() + 2).sum();
+        let mut size = Self { row_bytes: (size_of::<Record>() + text_bytes + tail_bytes) as u64, disk_bytes: 0 };
+        for blob in blobs {
+            match settings.bytes_on_disk(blob) {
+                0 => size.row_bytes += u64::from(blob.size_bytes),
+                bytes => size.disk_bytes += bytes,
+            }
+        }
+        size
+    }
+
+    pub fn of(item: &Item, settings: &Settings) -> Self {
+        Self::new(&item.attributes, item.tail_bytes(), item.blobs().map(|blob| blob.fingerprint), settings)
+    }
+
+    pub fn or_larger(self, other: Self) -> Self {
+        Self { row_bytes: self.row_bytes.max(other.row_bytes), disk_bytes: self.disk_bytes.max(other.disk_bytes) }
+    }
 }
 
 impl Slot {

@@ -42,6 +42,8 @@ enum Resize {
 pub struct Files {
     settings: Settings,
     usage: Usage,
+    /// Beyond its reserve.
+    pub owed_to_index_bytes: i64,
     next_number: u32,
     /// At most one makes a log file, one a sorted file, and one gives space back.
     resizing: Vec<(JobId, Resize)>,
@@ -61,6 +63,7 @@ impl Files {
         Self {
             settings,
             usage: Usage::default(),
+            owed_to_index_bytes: 0,
             next_number: segments.iter().next_back().map_or(1, |(id, _)| id.number + 1).max(least_number),
             resizing: Vec::new(),
             unprimed: None,
@@ -87,6 +90,11 @@ impl Files {
     pub fn growable_bytes(&self, segments: &Segments) -> i64 {
         let allowed = self.settings.capacity_bytes as i64 - self.used_bytes(segments) as i64;
         allowed.min(self.usage.free_bytes as i64) - self.index_reserve_bytes()
+    }
+
+    /// The same, as long as the index is owed what it is.
+    fn unowed_bytes(&self, segments: &Segments) -> i64 {
+        self.growable_bytes(segments) - self.owed_to_index_bytes.max(0)
     }
 
     pub fn index_reserve_bytes(&self) -> i64 {
@@ -177,7 +185,7 @@ impl Files {
         jobs: &mut Jobs,
     ) -> bool {
         let wanted = self.usual_segment_bytes(segments).max(least_bytes.next_multiple_of(BLOCK_BYTES));
-        let len_bytes = wanted.min(self.growable_bytes(segments).max(0) as u64) / BLOCK_BYTES * BLOCK_BYTES;
+        let len_bytes = wanted.min(self.unowed_bytes(segments).max(0) as u64) / BLOCK_BYTES * BLOCK_BYTES;
         let enough = if kind == SegmentKind::Sorted { least_bytes } else { self.settings.min_segment_bytes / 4 };
         if len_bytes < enough.max(BLOCK_BYTES) {
             return false;
@@ -195,7 +203,7 @@ impl Files {
     pub fn revive(&mut self, wanted_bytes: u64, segments: &mut Segments, jobs: &mut Jobs) -> bool {
         let punched = |segment: &Segment| segment.size.saturating_sub(segment.backed);
         let most_bytes = 2 * self.usual_segment_bytes(segments).max(wanted_bytes) as i64;
-        let most_bytes = most_bytes.min(self.growable_bytes(segments));
+        let most_bytes = most_bytes.min(self.unowed_bytes(segments));
         // An empty one is about to be removed.
         let fits = |&(id, it): &(_, &Segment)| {
             punched(it) > it.size / 4 && i64::from(punched(it)) <= most_bytes && it.live > 0 && !self.is_working_on(id)

@@ -130,6 +130,15 @@ impl Space {
         self.files.index_reserve_bytes()
     }
 
+    /// What they leave it for now, beyond that.
+    pub fn owed_to_index_bytes(&self) -> i64 {
+        self.files.owed_to_index_bytes
+    }
+
+    pub fn set_owed_to_index(&mut self, bytes: i64) {
+        self.files.owed_to_index_bytes = bytes;
+    }
+
     pub fn usual_segment_bytes(&self) -> u64 {
         self.files.usual_segment_bytes(&self.segments)
     }

@@ -129,6 +129,7 @@ impl Store {
     /// Forgets the group, as of the next checkpoint.
     pub fn drop_group(&mut self, range: RangeId) {
         self.log.drop_group(range);
+        self.ledger.forget(range);
     }
 }
 
@@ -219,6 +220,11 @@ impl Store {
 
     pub fn end_loan(&mut self, loan: Loan) {
         self.items().end_loan(loan);
+    }
+
+    /// The size of each blob, times the versions of one key beyond the first that share it here. Only its changes mean anything.
+    pub fn repeated_bytes(&self) -> i64 {
+        self.health.repeated_bytes
     }
 
     /// The most keys that share any one blob of this key, up to [`owners::MOST_OWNERS`].
@@ -448,7 +454,8 @@ impl Store {
     /// How much new puts may take.
     pub fn spare_bytes(&self) -> u64 {
         // A node that copies the keys gets a blob for each, so sharing must not let them outgrow its disk.
-        let spare = (self.put_room_bytes().max(0) as u64).saturating_sub(self.health.borrowed_bytes());
+        let borrowed_bytes = self.health.borrowed_bytes() + self.ledger.total().borrowed_bytes;
+        let spare = (self.put_room_bytes().max(0) as u64).saturating_sub(borrowed_bytes);
         if self.checkpoints.has_failed() || self.room_in_index() == Room::Never {
             0
         } else if self.waiters.has_waited_long(self.now, &self.settings) && !self.is_making_room() {
@@ -456,6 +463,11 @@ impl Store {
         } else {
             spare
         }
+    }
+
+    /// What an empty disk of this size would lack for the blobs that keys share here.
+    pub(super) fn overcommitted_bytes(&self) -> Option<u64> {
+        self.health.borrowed_bytes().checked_sub(self.space.available_bytes()).filter(|&bytes| bytes > 0)
     }
 
     /// Whether the disk has room beyond what writes under way may need.

@@ -1,8 +1,8 @@
 //! What the node may add to the index. `cleanup/squeeze.rs` has the rules.
 
 use super::Store;
-use crate::{Result, cleanup::squeeze::Figures, disk::DiskError, room::Room};
-use oncekv_types::Moment;
+use crate::{Claim, Cost, Ledger, Result, cleanup::squeeze::Figures, disk::DiskError, room::Room};
+use oncekv_types::{LogIndex, Moment, RangeId};
 
 /// What a step is taken to need for each of its rows. Only those with very long keys take more.
 const STEP_ROW_BYTES: u64 = 512;
@@ -15,6 +15,8 @@ impl Store {
         Figures {
             room_bytes: self.space.growable_bytes() + reserve_bytes - self.index.footprint().bytes as i64,
             reserve_bytes,
+            promised_bytes: self.ledger.total().row_bytes as i64,
+            in_memory_bytes: self.index.footprint().bytes as i64,
             put_room_bytes: self.put_room_bytes(),
             replaced_bytes: self.space.usage().index_replaced_bytes,
             changed_bytes_total: self.index.changed_bytes_total(),
@@ -27,6 +29,54 @@ impl Store {
         self.disk.set_index_cramped(figures.is_cramped() && !self.cleanup.squeeze.is_index_copied);
         self.cleanup.squeeze.tick(self.now, figures, &mut self.checkpoints, &mut self.jobs);
         self.cleanup.squeeze.limit_snapshots(self.now, figures, &mut self.garbage);
+    }
+
+    /// Call it before any file can be made.
+    pub(super) fn keep_room_for_index(&mut self) {
+        self.space.set_owed_to_index(self.cleanup.squeeze.owed_bytes(self.index_figures()));
+    }
+
+    /// For a checkpoint that has failed, and for the merge after it.
+    pub(super) fn lacking_bytes(&self) -> u64 {
+        let Figures { in_memory_bytes, promised_bytes, reserve_bytes, .. } = self.index_figures();
+        (in_memory_bytes + promised_bytes + reserve_bytes) as u64
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// Whether an entry that writes rows of this size may be appended. If so, [`Store::promise`] must come before the next call.
+    pub fn room_for_rows(&mut self, bytes: u64, claim: Claim) -> Room {
+        let figures = self.index_figures();
+        match claim {
+            // It would free nothing without a checkpoint, and make that larger.
+            Claim::Removal if self.checkpoints.has_failed() => Room::Soon,
+            _ => self.cleanup.squeeze.claim(self.now, figures, bytes, claim),
+        }
+    }
+
+    /// What any claim can have at once.
+    pub fn spare_row_bytes(&self) -> u64 {
+        let figures = self.index_figures();
+        (figures.room_for(Claim::Growth) - figures.promised_bytes).max(0) as u64
+    }
+
+    /// What it could have once all free blocks had gone back to the file system: with nothing else under way, and as things are.
+    pub fn row_prospects(&self) -> [u64; 2] {
+        let figures = self.index_figures();
+        let free_bytes = figures.put_room_bytes + self.settings.log_reserve_bytes as i64;
+        let bytes = figures.room_for(Claim::Growth) + (free_bytes - self.space.growable_bytes()).max(0);
+        [bytes + figures.in_memory_bytes, bytes - figures.promised_bytes].map(|bytes| bytes.max(0) as u64)
+    }
+
+    /// For an entry that is about to be appended. It lasts until [`Store::settle_promises`] says that this has been applied.
+    pub fn promise(&mut self, range: RangeId, cost: Cost) {
+        self.ledger.promise(range, cost);
+    }
+
+    pub fn settle_promises(&mut self, range: RangeId, applied: LogIndex, last: LogIndex, has_intents: bool) {
+        self.ledger.settle(range, [applied, last], has_intents, self.now);
     }
 
     /// A merge that fails leaves the index sound, and is tried again.
@@ -65,7 +115,9 @@ impl Store {
 
     /// Each few rows show in the figures at once, so they need no promise.
     pub(super) fn has_room_to_repoint(&self) -> bool {
-        !self.checkpoints.has_failed() && !self.is_behind() && !self.index_awaits_merge()
+        let figures = self.index_figures();
+        let has_room = figures.spare_bytes() > 0 || (figures.promised_bytes == 0 && !self.index_awaits_merge());
+        has_room && !self.checkpoints.has_failed() && !self.is_behind()
     }
 
     /// Whether a step that rewrites or removes so many rows may begin. If not, ask again after a tick.
@@ -79,6 +131,11 @@ impl Store {
     pub fn allows_trickle(&mut self, bytes: u64) -> bool {
         let figures = self.index_figures();
         self.cleanup.squeeze.allows_trickle(figures, bytes)
+    }
+
+    /// Whether it takes rows that it has no room for. It takes a few in all, until it is no longer short.
+    pub fn allows_overdraft(&mut self, bytes: u64) -> bool {
+        self.cleanup.squeeze.allows_overdraft(bytes, self.settings.index_reserve_bytes / 4)
     }
 
     /// Whether a peer is copying from a snapshot. An early merge would then free nothing, and take as much room again.

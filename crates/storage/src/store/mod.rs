@@ -22,6 +22,7 @@ use crate::{
     index::{Frozen, Index},
     items::{Health, Items},
     jobs::{Chore, Jobs, Task, Written},
+    ledger::Ledger,
     log::{Log, mark::Mark},
     lookahead::Lookahead,
     model::{Checkpoint, Located, Record},
@@ -64,6 +65,7 @@ pub struct Store {
     /// A checkpoint's changes, while a job puts them in order.
     frozen: Option<Output<Changes>>,
     waiters: Waiters,
+    ledger: Ledger,
     space: Space,
     garbage: Garbage,
     reads: Reads,
@@ -100,6 +102,7 @@ impl Store {
         self.read_line.tick(now);
         self.space.tick(self.disk.usage(), self.budget.thrift());
         self.disk.pace_index(self.budget.index_bytes_per_s().filter(|_| !self.awaits_checkpoint()));
+        self.ledger.tick(now);
         self.keep_index_in_its_room();
         let checkpointed = self.checkpoints.last().replay_from.batch;
         self.mark.tick(now, &self.log, checkpointed);
@@ -447,6 +450,7 @@ impl Store {
     }
 
     fn clean<T>(&mut self, call: impl FnOnce(&mut Cleanup, &mut Tools) -> T) -> T {
+        self.keep_room_for_index();
         let index_awaits_merge = self.index_awaits_merge();
         let Self { now, settings, index, space, budget, jobs, log, cleanup, .. } = self;
         let demand = Demand {
@@ -500,6 +504,8 @@ impl Store {
             checkpoints_total: self.checkpoints.total(),
             lacks_inodes: usage.lacks_inodes.then_some(true),
             scans_ended_for_space_total: Some(self.garbage.pins_broken_total()).filter(|&count| count > 0),
+            lacking_bytes: self.checkpoints.has_failed().then(|| self.lacking_bytes()),
+            overcommitted_bytes: self.overcommitted_bytes(),
         }
     }
 }

@@ -143,6 +143,7 @@ impl Store {
             budget: Budget::new(settings.clone(), now),
             index,
             waiters: Default::default(),
+            ledger: Default::default(),
             space,
             garbage: Default::default(),
             reads: Reads::new(settings.cache_bytes),

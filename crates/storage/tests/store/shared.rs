@@ -109,6 +109,27 @@ fn removing_rows_in_order_passes_over_no_removed_one_twice() {
 }
 
 #[test]
+fn a_snapshot_costs_only_the_blocks_that_no_key_has() {
+    let mut rig = Rig::new(Settings::new(24 * MIB));
+    assert!(rig.put([0], 2_000_000));
+    (1..50).for_each(|number| share(&mut rig, 0, number));
+    let (pin, snapshot) = rig.store.pin(Span::all());
+    for owners in [1..50, 0..1] {
+        owners.for_each(|number| delete(&mut rig, number));
+        (0..30).for_each(|_| rig.tick());
+        rig.checkpoint();
+        assert!(rig.store.is_pinned(pin));
+    }
+    assert!(rig.read([snapshot.item(&key(7)).unwrap().unwrap().locate(&key(7))])[0].is_some());
+    while rig.store.is_pinned(pin) {
+        let number = rig.rng.random_range(100..100_000);
+        assert!(rig.put([number], 500_000), "the dead blob keeps puts out");
+        rig.tick();
+    }
+    rig.checkpoint();
+}
+
+#[test]
 fn the_scrub_reads_a_shared_blob_once() {
     let mut rig = with_many_owners(100, 0);
     (0..100).for_each(|_| rig.tick());

@@ -50,6 +50,8 @@ pub fn metrics() -> NodeMetrics {
             checkpoints_total: 16,
             lacks_inodes: None,
             scans_ended_for_space_total: None,
+            lacking_bytes: None,
+            overcommitted_bytes: None,
         },
         release: release(),
         formats: FORMATS,

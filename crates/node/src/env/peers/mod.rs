@@ -4,6 +4,7 @@
 //! a request with this node are pinged. Time is counted in ticks, so a node that was paused doesn't blame its peers.
 
 mod lost_zones;
+mod unreported;
 
 use super::{
     links::Links,
@@ -19,6 +20,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
+use unreported::Unreported;
 
 const PING_TICKS: u64 = 3;
 pub(super) const DOWN_AFTER_TICKS: u64 = 16;
@@ -37,6 +39,7 @@ struct Peer {
     rival: Option<NodeInfo>,
     /// As last heard. The epoch outlives this node's restarts.
     vitals: Vitals,
+    unreported: Unreported,
     up: bool,
     watched_until: u64,
     /// Beyond this, it is pinged only for another node's sake.
@@ -74,6 +77,8 @@ pub enum PeerNews {
 pub struct Peers {
     me: NodeId,
     own: Vitals,
+    /// Of this node, since its last tick.
+    unreported: Unreported,
     tick: u64,
     /// What its pings and pongs say.
     time: Option<ClusterTime>,
@@ -150,6 +155,7 @@ impl Peers {
         Self {
             me,
             own,
+            unreported: Unreported::default(),
             tick: 1,
             time: None,
             left_by: None,
@@ -446,12 +452,23 @@ impl Peers {
         self.own.is_behind = is_behind;
     }
 
-    pub fn set_short_index(&mut self, short_index: Option<ShortIndex>) {
-        self.own.short_index = short_index;
+    pub(super) fn unreported(&self, node: NodeId) -> Unreported {
+        if node == self.me { self.unreported } else { self.all.get(&node).map(|it| it.unreported).unwrap_or_default() }
+    }
+
+    pub(super) fn note_sent(&mut self, node: NodeId, row_bytes: u64, borrowed_bytes: u64) {
+        let peer = self.all.get_mut(&node).map(|peer| &mut peer.unreported);
+        let unreported = if node == self.me { Some(&mut self.unreported) } else { peer };
+        unreported.into_iter().for_each(|it| it.add(row_bytes, borrowed_bytes));
+    }
+
+    pub fn set_index_room(&mut self, short_index: Option<ShortIndex>, row_room_bytes: u64) {
+        (self.own.short_index, self.own.row_room_bytes) = (short_index, Some(row_room_bytes));
     }
 
     /// The arguments describe this node's disk.
     pub fn on_tick(&mut self, stalled: bool, spare_bytes: u64, entries_wait: bool) {
+        self.unreported.on_report();
         self.tick += 1;
         // It takes several ticks either way, so one short stall of a busy disk doesn't count.
         self.pressure =
@@ -548,6 +565,7 @@ impl Peers {
             return;
         };
         let old = std::mem::replace(&mut peer.vitals, vitals);
+        peer.unreported.on_report();
         (peer.answered, peer.least_serial) = (id.serial, id.serial + 1);
         if !vitals.stalled {
             (peer.able_at, peer.has_been_able) = (id.serial as i64, true);

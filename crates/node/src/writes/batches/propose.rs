@@ -99,7 +99,7 @@ impl Leader {
         (id, carrier): (Version, WriteCommand),
     ) -> Served<Option<Fate>> {
         self.cx.warm(Vec::from_iter(clauses.iter().map(|clause| &clause.key))).await?;
-        if !self.may_share(proposer.range, &clauses)? {
+        if !self.may_share(&clauses)? {
             return Ok(Some(Fate::Conflict));
         }
         let (mut values, mut entries) = (values.into_iter().peekable(), Vec::new());
@@ -131,20 +131,14 @@ impl Leader {
         Ok(fate)
     }
 
-    /// False if a source has too many owners. A copy takes room as a put does, though it writes nothing yet.
-    fn may_share(&self, range: RangeId, clauses: &[Clause]) -> Served<bool> {
-        self.cx.with(|replicas, env| {
-            let mut bytes: u64 = clauses.iter().flat_map(Clause::borrowed).map(|(_, item)| item.stored_bytes()).sum();
-            for Clause { key, .. } in clauses.iter().filter(|clause| matches!(clause.deed, Deed::Lend(_))) {
-                if env.store.most_owners(key)? >= MOST_OWNERS {
-                    return Ok(false);
-                }
-                bytes += env.store.view().item(key)?.map_or(0, |record| record.item.stored_bytes());
+    /// False if a source has too many owners.
+    fn may_share(&self, clauses: &[Clause]) -> Served<bool> {
+        for Clause { key, .. } in clauses.iter().filter(|clause| matches!(clause.deed, Deed::Lend(_))) {
+            if self.cx.env(|env| env.store.most_owners(key))? >= MOST_OWNERS {
+                return Ok(false);
             }
-            let mut voters = replicas.get(range).into_iter().flat_map(|own| own.range().voters());
-            let is_full = |node| env.peers.vitals(node).is_some_and(|vitals| vitals.spare_bytes <= bytes);
-            if bytes > 0 && voters.any(is_full) { Err(Error::NoSpace.into()) } else { Ok(true) }
-        })
+        }
+        Ok(true)
     }
 
     /// Has the clause take a staged key. Returns that, and the version to put there.

@@ -8,7 +8,7 @@ use crate::{
     cx::Cx,
     reads,
     replicas::{
-        Fate,
+        Fate, cost,
         intents::{Aim, Intent},
     },
     routing::{Router, Who},
@@ -17,6 +17,7 @@ use crate::{
 use futures_util::future::join_all;
 use oncekv_replication::{Command, Resolution};
 use oncekv_service::Response;
+use oncekv_storage::{Claim, Room};
 use oncekv_types::{BatchId, Key, Span, Step};
 use oncekv_wire::{Holder, Op, Reply, Ruling};
 use std::{
@@ -104,8 +105,16 @@ pub(super) async fn erase_decision(cx: &Cx, holder: Holder) -> Served<()> {
 async fn propose(cx: &Cx, key: &Key, command: Command) -> Served<()> {
     let proposed = cx.with(|replicas, env| {
         // What can't commit would only pile up in the log.
-        let range = replicas.serving(key).filter(|own| own.majority_takes_entries(&env.peers))?.range().id;
-        replicas.propose(env, range, command)
+        let own = replicas.serving(key).filter(|own| own.majority_takes_entries(&env.peers))?;
+        // An error here is met again when the entry is applied.
+        let cost = cost::of(env, own, &command).unwrap_or_default();
+        // Its keys can't be deleted while they are locked, so a short one never waits.
+        if cost.row_bytes > env.least_step_bytes() && env.store.room_for_rows(cost.row_bytes, Claim::Owed) != Room::Now
+        {
+            return None;
+        }
+        let range = own.range().clone();
+        replicas.propose(env, range.id, command).inspect(|_| env.promise(&range, cost))
     });
     let (_, fate) = proposed.ok_or_else(|| cx.elsewhere(key))?;
     if fate.await == Ok(Fate::Applied) { Ok(()) } else { Err(cx.elsewhere(key)) }

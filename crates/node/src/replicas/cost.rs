@@ -1,0 +1,207 @@
+//! Works out the most that applying a command writes, from the records that it touches.
+//!
+//! A command's own length says little: a move names two keys, and writes a whole row, or under a rule three.
+
+use super::{Replica, history, receipts};
+use crate::{
+    env::{Env, RECEIPT_BYTES},
+    records::page,
+};
+use oncekv_replication::{BatchCommand, BatchPhase, Command, Resolution, SpanDeletion, WriteCommand};
+use oncekv_storage::{Cost, Result, RowSize};
+use oncekv_types::{Form, Key, RangeId};
+use oncekv_wire::{Clause, Deed};
+
+/// What a row takes beyond its key and its contents, until a checkpoint has it.
+const ROW_BYTES: u64 = 120;
+/// A marker's contents, or an intent's but for its keys.
+const SHORT: RowSize = RowSize { row_bytes: 256, disk_bytes: 0 };
+/// With the most attributes and the longest tail.
+const LONGEST: RowSize = RowSize { row_bytes: 48 << 10, disk_bytes: 0 };
+
+/// For the replica's next entry.
+pub fn of(env: &Env, replica: &Replica, command: &Command) -> Result<Cost> {
+    let mut sum = Sum::new(env, replica);
+    match command {
+        Command::Write(write) => sum.write(write)?,
+        Command::DeleteSpan(deletion) => sum.delete_span(deletion)?,
+        Command::Resolve(resolution) => sum.resolve(resolution)?,
+        Command::EraseKept(keys) => keys.iter().for_each(|key| sum.cost.row_bytes += removal_bytes(key)),
+        Command::EraseTombstones { keys, .. } => keys.iter().for_each(|key| sum.row(key.raw().len())),
+        Command::CleanBundles(flags) => flags.iter().for_each(|_| sum.row(replica.range().span.start.raw().len())),
+        Command::Anonymize(names) => {
+            sum.cost.lasts = true;
+            for name in names {
+                sum.row(name.key.raw().len() + name.idempotency_key.len());
+                sum.row(replica.range().span.start.raw().len() + RECEIPT_BYTES);
+            }
+        }
+        Command::Age { from, .. } => {
+            let (aged, _) = page(receipts::within(env.store.view(), &replica.range().span, from), receipts::PER_ENTRY)?;
+            aged.iter().for_each(|(name, _)| sum.row(name.len() + RECEIPT_BYTES));
+        }
+        Command::Barrier
+        | Command::Check(_)
+        | Command::EraseDecision(_)
+        | Command::KeepBasesInPlace(_)
+        | Command::FenceMirrors { .. }
+        | Command::NoteRules(_)
+        | Command::Reconfigure { .. }
+        | Command::Split { .. }
+        | Command::Intend { .. }
+        | Command::Freeze { .. }
+        | Command::Absorb { .. }
+        | Command::Abandon { .. } => {}
+    }
+    Ok(sum.cost)
+}
+
+/// The same. A leader may ask before it has put the write under its rules.
+pub fn of_write(env: &Env, replica: &Replica, write: &WriteCommand) -> Result<Cost> {
+    let mut sum = Sum::new(env, replica);
+    sum.write(write).map(|()| sum.cost)
+}
+
+/// With the version that it keeps, if any, and its marker.
+pub fn deletion_bytes(key: &Key, kept: Option<RowSize>) -> u64 {
+    removal_bytes(key) + kept.map_or(0, |size| item_bytes(key, size) + row_bytes(key) + SHORT.row_bytes)
+}
+
+fn row_bytes(key: &Key) -> u64 {
+    ROW_BYTES + key.raw().len() as u64
+}
+
+/// The item's row, a tombstone, and the row of its extent or of an owner.
+fn removal_bytes(key: &Key) -> u64 {
+    3 * row_bytes(key)
+}
+
+/// With the rows of its extent and of an owner.
+fn item_bytes(key: &Key, size: RowSize) -> u64 {
+    size.row_bytes + row_bytes(key) * if size.disk_bytes > 0 { 3 } else { 1 }
+}
+
+struct Sum<'a> {
+    env: &'a Env,
+    replica: &'a Replica,
+    range: RangeId,
+    cost: Cost,
+}
+
+impl<'a> Sum<'a> {
+    fn new(env: &'a Env, replica: &'a Replica) -> Self {
+        Self { env, replica, range: replica.range().id, cost: Cost::default() }
+    }
+
+    /// The largest item that the key may have as the entry applies.
+    fn look_up(&self, key: &Key) -> Result<RowSize> {
+        let Env { store, settings, .. } = self.env;
+        let size = store.replaced_by_entry(key)?.map(|record| RowSize::of(&record.item, &settings.storage));
+        Ok(size.unwrap_or_default().or_larger(store.ledger().coming_item(self.range, key)))
+    }
+
+    /// The same for its row alone. While there is plenty of room, that is not worth a lookup, which may wait for the disk.
+    fn size(&self, key: &Key) -> Result<RowSize> {
+        if self.env.has_plenty_of_room(self.replica.range()) { Ok(LONGEST) } else { self.look_up(key) }
+    }
+
+    fn keeps(&self, key: &Key) -> bool {
+        self.env.keep(key).is_some()
+    }
+
+    fn row(&mut self, bytes: usize) {
+        self.cost.row_bytes += ROW_BYTES + bytes as u64;
+    }
+
+    fn store(&mut self, key: &Key, size: RowSize, keeps: bool) -> Result<()> {
+        self.cost.row_bytes += item_bytes(key, size) + if keeps { item_bytes(key, self.size(key)?) } else { 0 };
+        self.cost.items.push((key.clone(), size));
+        self.cost.lasts = true;
+        Ok(())
+    }
+
+    fn delete(&mut self, key: &Key, keeps: bool) -> Result<()> {
+        self.cost.row_bytes += deletion_bytes(key, keeps.then(|| self.size(key)).transpose()?);
+        self.cost.lasts |= keeps;
+        Ok(())
+    }
+
+    fn write(&mut self, write: &WriteCommand) -> Result<()> {
+        let key = &write.key;
+        write.idempotency_key.iter().for_each(|text| self.row(key.raw().len() + text.len() + RECEIPT_BYTES));
+        write.batch.iter().try_for_each(|batch| self.batch(batch))?;
+        let keeps = !key.is_hidden() && (write.keep.is_some() || self.keeps(key));
+        if let Some(put) = &write.put {
+            let base = if let Form::Delta { base, .. } = put.form { Some(base.blob.fingerprint) } else { None };
+            let blobs = [put.form.stored().unwrap_or(put.fingerprint)].into_iter().chain(base);
+            self.store(key, RowSize::new(&put.attributes, 0, blobs, &self.env.settings.storage), keeps)?;
+        } else if let Some(extension) = write.extension() {
+            let old = self.size(key)?;
+            let row_bytes = LONGEST.row_bytes.min(old.row_bytes + extension.patch.len() as u64);
+            self.store(key, RowSize { row_bytes, ..old }, keeps)?;
+        } else if write.erases.is_some() {
+            // Which version comes back depends on all the erasures before it. Its old row goes, so nothing lasts.
+            self.cost.row_bytes += 2 * removal_bytes(key) + item_bytes(key, LONGEST);
+            self.cost.items.push((key.clone(), LONGEST));
+        } else if write.is_deletion() && write.condition != oncekv_types::Condition::never() {
+            self.delete(key, keeps)?;
+        }
+        Ok(())
+    }
+
+    fn batch(&mut self, BatchCommand { holder, phase, clauses }: &BatchCommand) -> Result<()> {
+        self.cost.prepares = matches!(phase, BatchPhase::Prepare { .. }).then_some(holder.batch);
+        let intent_bytes = holder.home.raw().len() + SHORT.row_bytes as usize;
+        // A staged value's intent, or the decision.
+        self.row(intent_bytes);
+        for clause @ Clause { key, deed, .. } in clauses {
+            if !matches!(phase, BatchPhase::Commit { .. }) {
+                self.row(intent_bytes + key.raw().len() + clause.taken().map_or(0, |from| from.raw().len()));
+            }
+            let keeps = clause.keep.is_some() || self.keeps(key);
+            match deed {
+                Deed::Keep => {}
+                Deed::Delete | Deed::Give(_) => self.delete(key, keeps)?,
+                Deed::Lend(_) => self.cost.row_bytes += item_bytes(key, self.size(key)?),
+                Deed::Take(from) | Deed::Share(from) => self.store(key, self.size(from)?, keeps)?,
+                Deed::Borrow(_, item) => {
+                    let size = RowSize::of(item, &self.env.settings.storage);
+                    self.cost.borrowed_bytes += size.disk_bytes;
+                    self.cost.row_bytes += item_bytes(key, size);
+                    self.store(key, size, false)?;
+                }
+            }
+            // A source that keeps a version lends as much as that of a copy. Only the leader can refuse it.
+            let lends = matches!(deed, Deed::Lend(_)) || (keeps && matches!(deed, Deed::Give(_)));
+            if lends && (self.replica.group().is_leader() || self.env.store.is_cached(key)) {
+                self.cost.borrowed_bytes += self.look_up(key)?.disk_bytes;
+            }
+        }
+        Ok(())
+    }
+
+    /// It was paid for as the batch was prepared, unless this node has restarted or the range has changed since.
+    fn resolve(&mut self, Resolution { batch, is_committed, keys, taken }: &Resolution) -> Result<()> {
+        self.cost.resolves = Some(*batch);
+        if self.env.store.ledger().has_prepared(self.range, *batch) {
+            return Ok(());
+        }
+        keys.iter().chain(taken).try_for_each(|key| self.delete(key, *is_committed && self.keeps(key)))?;
+        taken.iter().try_for_each(|key| self.store(key, self.size(key)?, false))
+    }
+
+    fn delete_span(&mut self, SpanDeletion { step, found, idempotency_key, keep }: &SpanDeletion) -> Result<()> {
+        let Env { store, settings, .. } = self.env;
+        self.row(step.start.raw().len() + step.end.raw().len() + idempotency_key.len() + RECEIPT_BYTES);
+        let mut delete = |key: &Key, size| {
+            self.cost.row_bytes += deletion_bytes(key, keep.map(|_| size));
+            self.cost.lasts = keep.is_some();
+        };
+        store.ledger().coming_items(self.range, found).for_each(|(key, size)| delete(key, size));
+        for row in history::skipping(store.view(), found) {
+            let (key, record) = row?;
+            record.iter().for_each(|record| delete(&key, RowSize::of(&record.item, &settings.storage)));
+        }
+        Ok(())
+    }
+}

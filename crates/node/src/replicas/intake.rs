@@ -1,0 +1,40 @@
+//! Which entries a follower's index has room for.
+//!
+//! A leader keeps to what its followers have reported, but not while they are away, and it doesn't know what other leaders
+//! send them. So only this check is exact. The leader sends again what was not taken.
+
+use super::{cost, table::Replicas};
+use crate::env::Env;
+use oncekv_replication::Command;
+use oncekv_storage::{Claim, Result, Room};
+use oncekv_types::RangeId;
+
+/// With [`Room::Now`] the room has been promised. Otherwise waiting helps only with [`Room::Soon`].
+pub(super) fn reserve(
+    replicas: &Replicas,
+    env: &mut Env,
+    range: RangeId,
+    command: &Command,
+    is_committed: bool,
+) -> Result<Room> {
+    let Some(replica) = replicas.get(range).filter(|it| range != RangeId::SYSTEM && it.standing().takes_entries())
+    else {
+        return Ok(Room::Now);
+    };
+    let cost = cost::of(env, replica, command)?;
+    let store = env.store.writable(replicas.custody);
+    let is_for_one_key =
+        matches!(command, Command::Write(it) if it.batch.as_ref().is_none_or(|it| it.clauses.len() < 2));
+    let room = match () {
+        // Its leader stops as soon as it hears of a shortage, and the deletes that make room must not be stuck behind it.
+        () if cost.row_bytes == 0 || (is_for_one_key && !is_committed) => Room::Now,
+        () if !cost.lasts => store.room_for_rows(cost.row_bytes, Claim::Removal),
+        () => store.room_for_rows(cost.row_bytes, if is_committed { Claim::Growth } else { Claim::Owed }),
+    };
+    // So that a follower which is only a little behind stays whole, and gets to the deletes.
+    if room == Room::Now || store.allows_overdraft(cost.row_bytes) {
+        store.promise(range, cost);
+        return Ok(Room::Now);
+    }
+    Ok(if cost.lasts && store.room_in_index() == Room::Never { Room::Never } else { room })
+}

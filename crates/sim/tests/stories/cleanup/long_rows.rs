@@ -1,0 +1,155 @@
+//! Short commands that write long rows, on disks that are nearly full.
+//!
+//! The check of linearizability passes over keys that begin with `front-`.
+
+use crate::{
+    batches::{applied, batch, key},
+    tell,
+};
+use oncekv_service::{Answer, Request, Response};
+use oncekv_sim::{Cluster, Load, Shape, secs};
+use oncekv_types::{Action, Change, Condition, DeleteSpan, Error, Keep, Operation, Outcome, Source, Span, Write};
+
+const ROWS: usize = 240;
+
+fn shape() -> Shape {
+    let mut shape = Shape::tiny();
+    let settings = &mut shape.settings;
+    (settings.storage.capacity_bytes, settings.storage.memtable_bytes) = (8 << 20, 16 << 20);
+    (settings.storage.journal_bytes, settings.range_max_bytes, settings.step_keys) = (1 << 20, 1 << 30, 100);
+    (settings.retained_log_bytes, settings.repair_after, settings.message_bytes) = (64 << 20, secs(3600), 64 << 10);
+    (settings.placement.heavy_load_bytes_per_s, settings.waiting_bytes) = (1 << 40, 16 << 20);
+    shape
+}
+
+fn name(folder: &str, number: usize) -> String {
+    format!("front-{folder}/{number:03}")
+}
+
+fn put_long_rows(cluster: &mut Cluster) {
+    for number in 0..ROWS {
+        let mut write = cluster.write(&name("a", number), Some(1));
+        let Change::Put { attributes, .. } = &mut write.change else { panic!("it has a value") };
+        attributes.insert("note".into(), "n".repeat(8000));
+        cluster.call(0, Request::Write(write)).unwrap();
+    }
+}
+
+/// Returns how many values that took.
+fn fill_disks(cluster: &mut Cluster) -> usize {
+    cluster.sleep(secs(35));
+    (0..).take_while(|&number| cluster.put(0, &Load::key(number), 30_000).is_ok()).count()
+}
+
+fn transfers(how: fn(Source) -> Action, from: &str, to: &str, numbers: std::ops::Range<usize>) -> Request {
+    let transfer = |number| Operation::new(key(&name(to, number)), how(Source::new(key(&name(from, number)))));
+    batch(numbers.map(transfer).collect())
+}
+
+fn all_at_once(cluster: &mut Cluster, requests: impl Iterator<Item = Request>) -> Vec<Answer> {
+    let sent = Vec::from_iter(requests.map(|request| cluster.submit(0, request)));
+    sent.into_iter().map(|id| cluster.wait(id)).collect()
+}
+
+#[track_caller]
+fn assert_deletes_make_room(cluster: &mut Cluster, stored: usize) {
+    cluster.sleep(secs(10));
+    assert_eq!(cluster.coverage.times("disk: job refused for lack of space"), 0);
+    (0..stored).for_each(|number| _ = cluster.delete(0, &Load::key(number)).unwrap());
+    cluster.eventually("still full", |cluster| cluster.put(0, "new", 5000).map_err(|error| error.to_string()));
+    cluster.wait_until_healthy();
+}
+
+#[test]
+fn a_prefix_delete_that_keeps_long_rows_leaves_room_for_checkpoints() {
+    tell(shape(), |cluster| {
+        cluster.keep_versions(&[("front-", Keep::default())]);
+        put_long_rows(cluster);
+        let (stored, mut span) = (fill_disks(cluster), Span::prefix(key("front-")));
+        while !span.is_empty() {
+            let delete = DeleteSpan { span: span.clone(), idempotency_key: "d".into(), permit: None, expiry: None };
+            let answer = cluster.call(0, Request::DeleteSpan(delete));
+            let Ok(Response::Step(step)) = answer else { panic!("{answer:?}") };
+            span.start = step.next;
+        }
+        assert_deletes_make_room(cluster, stored);
+    });
+}
+
+#[test]
+fn moves_that_keep_long_rows_leave_room_for_checkpoints() {
+    tell(shape(), |cluster| {
+        cluster.keep_versions(&[("front-", Keep::default())]);
+        put_long_rows(cluster);
+        let stored = fill_disks(cluster);
+        assert_eq!(cluster.call(0, transfers(Action::Move, "a", "b", 0..ROWS)), Err(Error::NoSpace));
+        let renames = (0..ROWS).step_by(8).map(|first| transfers(Action::Move, "a", "b", first..first + 8));
+        assert!(all_at_once(cluster, renames).iter().any(Result::is_ok));
+        assert_deletes_make_room(cluster, stored);
+    });
+}
+
+#[test]
+fn erasures_that_bring_back_long_rows_leave_room_for_checkpoints() {
+    tell(shape(), |cluster| {
+        cluster.keep_versions(&[("front-", Keep::default())]);
+        put_long_rows(cluster);
+        let erasures = Vec::from_iter((0..ROWS).map(|number| {
+            let answer = cluster.delete(0, &name("a", number));
+            let Ok(Response::Written(Outcome::Marked { id })) = answer else { panic!("{answer:?}") };
+            Request::Write(Write::new(key(&name("a", number)), Change::Erase(id), Condition::default()))
+        }));
+        let stored = fill_disks(cluster);
+        assert!(all_at_once(cluster, erasures.into_iter()).iter().any(Result::is_ok));
+        assert_deletes_make_room(cluster, stored);
+    });
+}
+
+#[test]
+fn a_follower_that_has_missed_moves_of_long_rows_leaves_room_for_checkpoints() {
+    tell(shape(), |cluster| {
+        put_long_rows(cluster);
+        let stored = fill_disks(cluster);
+        cluster.kill(2);
+        cluster.sleep(secs(3));
+        for first in (0..ROWS).step_by(8) {
+            applied(cluster.call(0, transfers(Action::Move, "a", "b", first..first + 8)));
+            cluster.sleep(secs(1));
+        }
+        cluster.start(2);
+        assert_deletes_make_room(cluster, stored);
+    });
+}
+
+fn put_folder(cluster: &mut Cluster) {
+    (0..20).for_each(|number| _ = cluster.put(0, &name("0", number), 100_000).unwrap());
+}
+
+#[track_caller]
+fn assert_an_empty_disk_holds_it_all(cluster: &mut Cluster, answers: &[Answer]) {
+    assert!(answers.iter().any(Result::is_ok) && answers.contains(&Err(Error::NoSpace)), "{answers:?}");
+    cluster.swap_disk(2, None);
+    cluster.start(2);
+    cluster.sleep(secs(3));
+    cluster.eventually("not verified", Cluster::verify);
+}
+
+#[test]
+fn copies_that_come_at_once_take_no_more_than_an_empty_disk_holds() {
+    tell(shape(), |cluster| {
+        put_folder(cluster);
+        let answers = all_at_once(cluster, (1..8).map(|to| transfers(Action::Copy, "0", &to.to_string(), 0..20)));
+        assert_an_empty_disk_holds_it_all(cluster, &answers);
+    });
+}
+
+#[test]
+fn moves_that_keep_versions_take_no_more_than_an_empty_disk_holds() {
+    tell(shape(), |cluster| {
+        cluster.keep_versions(&[("front-", Keep::default())]);
+        put_folder(cluster);
+        let rename = |from: usize| transfers(Action::Move, &from.to_string(), &(from + 1).to_string(), 0..20);
+        let answers = Vec::from_iter((0..6).map(|from| cluster.call(0, rename(from))));
+        assert_an_empty_disk_holds_it_all(cluster, &answers);
+    });
+}
