@@ -31,7 +31,11 @@ second reboot of the copy still asks about the same epoch.
 epoch. The pong says so, and the node compares that with its own log, so a late ping raises no alarm. It then drops its witness and opens again, as after a reboot, and
 the rules above find it old. That is a race with its first vote, which it wins in practice: the pong comes over the same ordered link, a round trip before the vote is asked for.
 
-**What is left.** If nobody who is up has heard either disk since its copy, and both machines have rebooted, every bit is as after a power cut. A peer stores what it heard with
-its checkpoints, so its crash forgets up to 30 s. A peer that missed a whole epoch can't link the next to the copy's.
+**What is left.** If nobody who is up has heard either disk since its copy, and both machines have rebooted, every bit is as after a power cut.
+
+**Numbers, from format 6 on.** Links to the epoch before [lost the proof](bugs/proof-of-old-disks-gets-lost.md) wherever a peer had missed one. So the count of epochs is back, with its fault mended:
+an epoch's number is above all that peers have told the disk of, and no less than the cluster's time. A copy that has caught up is then ahead of its original even for a peer that it has not asked.
+
+A peer now also logs what it hears, each second. Those records make batches too, which the others would hear of and log, for ever. So a node tells only of batches that hold something else.
 
 **What changes for an operator.** Copies of running disks that are put back on most nodes now need `recover`, even where the third replica has every write: nobody can know that it has.

@@ -36,6 +36,9 @@ pub struct Bounds {
     pub writes: u8,
     #[arg(long, default_value_t = 1)]
     pub forks: u8,
+    /// Each fork is another folder, which begins empty and may act before an excuse too. Only the first disk of its replica reboots
+    #[arg(long)]
+    pub bare: bool,
     #[arg(long, default_value_t = 0)]
     pub reboots: u8,
     /// Clean stops in which a replica parks
@@ -93,6 +96,10 @@ pub enum Flaw {
     ExcuseBesideGaps,
     /// A parked replica goes on without its trustee, if that is excused
     ExcuseTrustee,
+    /// A disk goes on without an excused voter, though another has run in its place
+    ExcuseReplacedDisk,
+    /// A disk in another's place takes just the next incarnation
+    NoLeap,
     /// A sole voter in doubt asks only the members that it knows
     TrustAlone,
     /// A replica with a damaged value gives way without asking who else has the entry

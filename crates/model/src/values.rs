@@ -28,8 +28,8 @@ pub enum ValueFlaw {
     StandInAlwaysGoes,
     /// A stand-in counts as a copy before a checkpoint has made its values durable.
     NoCheckpoint,
-    /// It gives up a value that the voters lack, however many members are suspended.
-    GivesUpEarly,
+    /// Once no stand-in is left, a member may go whatever the others lack.
+    FullMemberAlwaysGoes,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -99,7 +99,7 @@ impl Disks {
     }
 
     fn is_copy(&self, node: &Node) -> bool {
-        node.role == Role::Voter && !node.stands_in && node.claims() == self.acknowledged
+        node.role == Role::Voter && !node.stands_in && node.claims() | node.unsynced == self.acknowledged
     }
 }
 
@@ -112,17 +112,14 @@ impl StandIns {
             Some(ValueFlaw::StandInAlwaysGoes) if node.stands_in => true,
             _ if node.stands_in => rest.count(|it| disks.is_copy(it)) >= 2,
             _ if rest.count(|it| it.stands_in) > 0 || rest.count(|it| it.role != Role::None) < 3 => false,
-            // An absent member goes unchecked, as in any repair. The others fetch what they lack without waiting for an
-            // order, so by then they have the new value. Only a fill brings the old one.
-            _ => disks.acknowledged == OLD || rest.count(|it| it.claims() & NEW != 0) >= 2,
+            Some(ValueFlaw::FullMemberAlwaysGoes) => true,
+            _ => rest.count(|it| disks.is_copy(it)) >= 2,
         }
     }
 
     fn has_fetched(&self, disks: &Disks, node: &Node) -> bool {
         let unsynced = if self.flaw == Some(ValueFlaw::NoCheckpoint) { node.unsynced } else { 0 };
-        let has_asked_enough =
-            disks.count(|it| it.role == Role::Suspended) <= 1 || self.flaw == Some(ValueFlaw::GivesUpEarly);
-        let given_up = if has_asked_enough { !disks.lent_by(Role::Voter) } else { 0 };
+        let given_up = !disks.lent_by(Role::Voter);
         disks.acknowledged & !(node.claims() | unsynced | given_up) == 0
     }
 

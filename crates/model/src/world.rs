@@ -117,7 +117,7 @@ impl World {
         let first_disks = &self.disks[..bounds.everyone().count_ones() as usize];
         let has_grown = |disk: &Disk| disk.generation() as usize == bounds.generations().len() - 1;
         let is_growing = bounds.changes == Changes::Grow && !first_disks.iter().all(has_grown);
-        if is_growing || self.excuses < bounds.excuses { first_disks } else { &self.disks }
+        if is_growing || (self.excuses < bounds.excuses && !bounds.bare) { first_disks } else { &self.disks }
     }
 
     fn is_consistent(&self) -> bool {
@@ -175,7 +175,8 @@ impl Model for Bounds {
             events.extend(disk.may_stand(self).then_some(Event::Stand(at)));
             events.extend((disk.is_leader() && world.writes < self.writes).then_some(Event::Write(at)));
             events.extend(disk.may_change(self).then_some(Event::Change(at)));
-            events.extend((world.reboots < self.reboots || disk.is_stopping()).then_some(Event::Reboot(at)));
+            let may_reboot = world.reboots < self.reboots && (!self.bare || world.victim == Some(at));
+            events.extend((may_reboot || disk.is_stopping()).then_some(Event::Reboot(at)));
             events.extend((self.releases > 0 && disk.is_stopping()).then_some(Event::Restart(at)));
             let released = (0..REPLICAS).filter(|&it| world.releases < self.releases && disk.may_release(it, self));
             events.extend(released.map(|parked| Event::Release { disk: at, parked }));
@@ -193,7 +194,12 @@ impl Model for Bounds {
                 events.extend((disk.commit..disk.log.len()).map(|intact| Event::Spoil { disk: at, intact }));
             }
             if world.forks < self.forks && may_suffer {
-                events.extend([false, true].map(|empty| Event::Fork { of: at, empty }));
+                events.extend(
+                    [true, false]
+                        .into_iter()
+                        .filter(|&empty| empty || !self.bare)
+                        .map(|empty| Event::Fork { of: at, empty }),
+                );
             }
             let trustees = (0..REPLICAS).filter(|&it| world.parkings < self.parkings && disk.may_park(it, self));
             events.extend(trustees.map(|trustee| Event::Park { disk: at, trustee }));
@@ -222,7 +228,11 @@ impl Model for Bounds {
                 world.forks += 1;
                 world.victim = Some(world.disks[of].replica);
                 world.disks.push(if empty { world.disks[of].emptied() } else { world.disks[of].clone() });
-                world.reboot(world.disks.len() - 1, self);
+                let fork = world.disks.len() - 1;
+                if self.bare {
+                    world.disks[fork].wipe(self);
+                }
+                world.reboot(fork, self);
             }
             Event::Reboot(disk) => {
                 world.reboots += u8::from(!world.disks[disk].is_stopping());
@@ -281,7 +291,7 @@ impl Model for Bounds {
     fn within_boundary(&self, world: &World) -> bool {
         let most =
             1 + (2 * self.forks).saturating_sub(1) + self.reboots + self.losses + 2 * self.wipes + 2 * self.parkings;
-        world.disks.iter().all(|disk| disk.incarnations[disk.replica].number <= most)
+        world.disks.iter().all(|disk| disk.incarnations[disk.replica].number % crate::disk::Incarnation::LEAP <= most)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {

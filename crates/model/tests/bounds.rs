@@ -71,6 +71,11 @@ fn a_disk_that_was_copied_before_an_excuse_does_no_harm_after_it() {
 }
 
 #[test]
+fn an_excuse_loses_nothing_after_a_start_on_a_bare_mount_point() {
+    holds("--bare --reboots 2 --excuses 1 --writes 0 --replica 1", &[EXCUSED, FENCED]);
+}
+
+#[test]
 fn a_disk_from_when_its_replica_was_alone_does_no_harm() {
     holds("--changes grow --replica 0 --elections 2", &[FENCED, LAST_CHANGE]);
 }
@@ -93,6 +98,8 @@ fn the_model_finds_each_flaw() {
         "--flaw empty-without-gap --forks 0 --wipes 2",
         "--flaw excuse-beside-gaps --forks 0 --losses 1 --excuses 1",
         "--flaw excuse-trustee --parkings 1 --excuses 1 --replica 1 --writes 0",
+        "--flaw excuse-replaced-disk --bare --reboots 1 --excuses 1 --replica 1 --writes 0",
+        "--flaw no-leap --bare --reboots 2 --excuses 1 --replica 1 --writes 0",
         "--flaw trust-alone --changes grow --replica 0",
         "--flaw give-way-unasked --forks 0 --spoils 1",
         "--flaw relay-overwritten --forks 0 --relays 1",

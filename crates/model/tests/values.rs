@@ -17,7 +17,7 @@ fn no_value_is_lost_though_stand_ins_make_a_majority() {
 #[test]
 fn each_looser_rule_for_stand_ins_loses_a_value() {
     use ValueFlaw::*;
-    for flaw in [VoteCountsAsCopy, StandInAlwaysGoes, NoCheckpoint, GivesUpEarly] {
+    for flaw in [VoteCountsAsCopy, StandInAlwaysGoes, NoCheckpoint, FullMemberAlwaysGoes] {
         assert!(found(Some(flaw)).contains(&NO_LOSS), "{flaw:?}");
     }
 }

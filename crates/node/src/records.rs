@@ -18,6 +18,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// No range has this id. Its ballot has the cluster's time for a term, so that earlier releases can pass over it.
 const TIME_KEEPER: RangeId = RangeId(0);
+/// Nor this. From format 6 on, it has in place of a ballot what peers have told of their disks since the last checkpoint.
+const PROGRESS_KEEPER: RangeId = RangeId(u64::MAX);
 
 /// The first byte of a key in the node's table. An id follows, big-endian. Folders of 0.3.0 may have a row under `a`,
 /// which nothing reads.
@@ -54,6 +56,8 @@ enum Tag {
     SettledEpoch = b'e' as isize,
     /// By node, from format 5 on: its id, and the [`Progress`] that it has told of.
     HeardProgress = b'h' as isize,
+    /// Under the id 0: the latest epochs since the disk was last found to have lost synced batches, if it ever was.
+    EpochsSinceLoss = b'o' as isize,
 }
 
 impl Tag {
@@ -119,6 +123,17 @@ pub struct SettledEpoch {
     /// Set by the first start after it.
     #[n(2)]
     pub last_batch: Option<u64>,
+    /// Format 6. See [`Progress::number`].
+    #[n(3)]
+    pub number: Option<u64>,
+}
+
+pub fn load_epochs_since_loss(view: &View) -> Result<Option<Vec<Epoch>>> {
+    view.row(NodeTable::State, &Tag::EpochsSinceLoss.key(0))
+}
+
+pub fn save_epochs_since_loss(store: &mut Store, epochs: &Vec<Epoch>) {
+    store.put_row(NodeTable::State, &Tag::EpochsSinceLoss.key(0), epochs);
 }
 
 pub fn load_settled_epoch(view: &View) -> Result<Option<SettledEpoch>> {
@@ -131,6 +146,16 @@ pub fn save_settled_epoch(store: &mut Store, settled: &SettledEpoch) {
 
 pub fn load_heard_progress(view: &View) -> Result<BTreeMap<NodeId, Vec<Progress>>> {
     Ok(Tag::HeardProgress.load(view)?.into_iter().collect())
+}
+
+/// The last that [`append_heard_progress`] was given.
+pub fn logged_heard_progress(store: &Store) -> Result<Vec<(NodeId, Progress)>> {
+    let Some(log) = store.groups().get(&PROGRESS_KEEPER) else { return Ok(Vec::new()) };
+    format::decode(&log.ballot).map_err(|error| DiskError::Malformed(error.to_string()))
+}
+
+pub fn append_heard_progress(store: &mut Store, heard: &Vec<(NodeId, Progress)>) -> Lsn {
+    store.append_ballot(PROGRESS_KEEPER, format::encode(heard))
 }
 
 /// `None` forgets the node.
@@ -282,13 +307,18 @@ pub fn least_replica(store: &Store, range: RangeId) -> Result<ReplicaId> {
     Ok(saved.max(ballot(store, range).map(|ballot| ballot.replica)).unwrap_or_default())
 }
 
+/// Those that have a [`Ballot`], or may get one.
+pub fn logs(store: &Store) -> impl Iterator<Item = (&RangeId, &GroupLog)> {
+    store.groups().range(..PROGRESS_KEEPER)
+}
+
 /// Call it before [`ballot`], and before the log's entries are decoded.
 pub fn check_logs(store: &Store) -> Result<()> {
     let check = |log: &GroupLog| {
         log.entries.iter().try_for_each(|entry| Proposal::check(&entry.command).map(drop))?;
         if log.ballot.is_empty() { Ok(()) } else { format::decode::<Ballot>(&log.ballot).map(drop) }
     };
-    store.groups().values().try_for_each(check).map_err(|error| DiskError::Malformed(error.to_string()))
+    logs(store).try_for_each(|(_, log)| check(log)).map_err(|error| DiskError::Malformed(error.to_string()))
 }
 
 /// `None` if the group has never written one.
@@ -384,5 +414,13 @@ mod tests {
         });
         let keys = [Tag::Peer, Tag::Replica, Tag::LeastReplica].map(|tag| tag.key(1).escape_ascii().to_string());
         insta::assert_snapshot!(format!("{golden}\n{}", keys.join("\n")));
+    }
+
+    #[test]
+    fn a_settled_epoch_keeps_its_bytes() {
+        let settled = SettledEpoch { epoch: Epoch(2), parent: Epoch(1), last_batch: Some(3), number: None };
+        let mut golden = Golden::default();
+        golden.record(settled).record(SettledEpoch { number: Some(4), ..settled });
+        insta::assert_snapshot!(golden);
     }
 }

@@ -25,9 +25,12 @@ pub struct Ballot {
     pub incarnations: Incarnations,
     #[n(7)]
     pub parked: Option<Parked>,
-    /// Set while it has a gap because it began empty, in the place of a folder that may have acknowledged entries.
+    /// Set while it has a gap because it began empty, in the place of a disk that may have acknowledged entries.
     #[n(8)]
     pub emptied: Option<bool>,
+    /// Another disk has asked to act as this replica, since this one was last out of doubt. An earlier release ignores it.
+    #[cbor(n(9), default, skip_if = "oncekv_types::format::is_default")]
+    pub has_had_successor: bool,
 }
 
 impl Ballot {

@@ -42,6 +42,11 @@ impl Fence {
         self.known.learn(self.me, self.own().next(epoch).entrusted_to(trustee));
     }
 
+    /// Call it after a renewal, for a disk that takes another's place. That one then can't come back without hearing of this.
+    pub fn leap(&mut self) {
+        self.known.learn(self.me, self.own().leapt());
+    }
+
     /// A replica that has parked with this one, and that it has not released.
     pub fn entrusted(&self) -> Option<(ReplicaId, Incarnation)> {
         self.known.iter().find(|(_, incarnation)| incarnation.trustee() == Some(self.me))

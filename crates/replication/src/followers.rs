@@ -62,6 +62,11 @@ impl Followers {
         self.all.retain(|&replica, _| keep(replica));
     }
 
+    /// What another member has last said of itself in this term.
+    pub fn last_state(&self, raft: &Consensus, node: NodeId) -> Option<FollowerState> {
+        self.get(raft, node)?.state
+    }
+
     /// Another member's state, if it is at most a moment behind.
     pub fn current_state(&self, raft: &Consensus, node: NodeId) -> Option<FollowerState> {
         self.get(raft, node).filter(|follower| raft.matched(node) >= follower.commits[0])?.state

@@ -148,12 +148,14 @@ impl Inquiry {
             && !self.is_changing(voter)
     }
 
-    /// Asks those that have not replied, and those whose gap may have closed since, if it is time to.
+    /// Asks those that have not replied, and those whose gap or change of members may have ended since, if it is time to.
     pub fn ask(&mut self, raft: &mut Consensus, around: &impl Surroundings) {
         if around.tick() >= self.ask_at {
             self.ask_at = around.tick() + ASK_EVERY_TICKS;
-            let with_gaps = self.range.members.iter().copied().filter(|member| self.reports_gap(member.replica));
-            for member in self.unheard().chain(with_gaps) {
+            let may_be_stale = |member: &Member| {
+                self.replies.get(&member.replica).is_some_and(|(_, log)| log.has_gap || !log.changing.is_empty())
+            };
+            for member in self.unheard().chain(self.range.members.iter().copied().filter(may_be_stale)) {
                 raft.note_address(member.replica, member.node);
                 raft.say(member.replica, Body::Inquire { round: self.round(around) });
             }

@@ -36,6 +36,7 @@ mod footprint;
 mod group;
 mod inquiry;
 mod lag;
+mod leaving;
 mod members;
 #[cfg(feature = "next-format")]
 mod next_format;

@@ -28,7 +28,7 @@ impl Group {
     ) -> Option<Step> {
         match (add, remove) {
             (None, Some(node)) if self.range().is_learner(node) => Some(self.without(node)),
-            (_, Some(node)) if !self.may_go(node, around) => None,
+            (None, Some(node)) if !self.may_go(node, around) => None,
             (Some((node, born)), replaces) if !self.range().has_stand_in() => {
                 self.add_learner(node, born, replaces, None)
             }
@@ -69,13 +69,13 @@ impl Group {
             let is_missed = !is_replaced && range.voters().count() <= REPLICAS;
             return Some(self.step_to(self.with_roles(|member| match member.role {
                 Role::Incoming => Role::Voter,
-                Role::Outgoing if is_missed || !self.may_go(member.node, around) => Role::Suspended,
+                Role::Outgoing if is_missed || !self.may_soon_go(member.node, around) => Role::Suspended,
                 Role::Outgoing => Role::Retired,
                 role => role,
             })));
         }
         if let Some(retired) = members.iter().find(|member| member.role == Role::Retired) {
-            return Some(self.without(retired.node));
+            return self.see_off(retired.node, around);
         }
         // It need not have caught up: it is then a voter that lags, as it would be had it never been suspended. But
         // beside three voters, a fourth that takes no entries would make each of them vital.
@@ -89,6 +89,14 @@ impl Group {
             .and_then(|(incoming, outgoing)| self.swap(incoming, outgoing, around))
             .or_else(|| self.move_on(around, is_gone))
             .or_else(|| self.end_standing_in(around))
+    }
+
+    /// The next step for a retired member. One that may have a value's last copy stays, as a suspended one does.
+    fn see_off(&self, node: NodeId, around: &impl Surroundings) -> Option<Step> {
+        if self.may_soon_go(node, around) {
+            return self.may_go(node, around).then(|| self.without(node));
+        }
+        Some(self.step_to(self.with_roles(|member| if member.node == node { Role::Suspended } else { member.role })))
     }
 
     /// The next step for a learner.
@@ -145,7 +153,7 @@ impl Group {
         (works && !needless_risk).then(|| self.step_to(members))
     }
 
-    /// For a member that doesn't vote.
+    /// For a learner, or a member with no vote that [may go](Self::may_go).
     fn without(&self, node: NodeId) -> Step {
         self.step_to(self.range().members.iter().filter(|member| member.node != node).copied().collect())
     }

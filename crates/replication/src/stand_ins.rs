@@ -1,10 +1,8 @@
 //! A *stand-in* copies only the keys, and then votes in an absent member's place. Its mark in the descriptor goes once it
 //! has fetched the values too.
 //!
-//! Invariant: every committed value is on the disks of two members, but for what faults have taken. A commit puts it there,
-//! since a stand-in stores new values as any voter does. A majority no longer implies a copy, though, and a node that is
-//! no member may be erased at any time. So while a range has a stand-in, [`Group::may_go`] decides who may leave it.
-//! `model/values.rs` has the history that needs each rule.
+//! It stores new values as any voter does. But a majority then no longer implies a copy of the older ones, so only
+//! stand-ins [leave](crate::leaving) a range that has one.
 
 use crate::{Group, Step, Surroundings};
 use oncekv_types::{Epoch, Member, NodeId, REPLICAS, Role, StandIn};
@@ -33,15 +31,6 @@ impl Group {
                 && matches!(self.state_of(member.node, around), Some(FollowerState::Sound | FollowerState::Repairing))
         };
         self.range().stand_ins().find(has_values).map(|full| self.with_mark(full.node, None))
-    }
-
-    /// Only a stand-in may, and only once the leader and another voter lack no value. The leader must be one of the two,
-    /// since otherwise a follower that has just said so may since have got entries without their values.
-    pub(crate) fn may_go(&self, node: NodeId, around: &impl Surroundings) -> bool {
-        let range = self.range();
-        let lacks_nothing = |&voter: &NodeId| self.state_of(voter, around) == Some(FollowerState::Sound);
-        let copies = Vec::from_iter(range.full_voters().filter(lacks_nothing));
-        !range.has_stand_in() || (range.is_stand_in(node) && copies.len() >= 2 && copies.contains(&self.node()))
     }
 
     fn with_mark(&self, node: NodeId, stand_in: Option<StandIn>) -> Step {

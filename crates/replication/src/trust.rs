@@ -19,7 +19,8 @@
 //! in another folder's place has a gap too.
 //!
 //! An operator may *excuse* a voter that is down, by vouching that the other disks are current. A majority of replicas with
-//! no gaps then goes on from its own logs, as in plain Raft.
+//! no gaps then goes on from its own logs, as in plain Raft. That doesn't go for a disk in whose place another has run
+//! since, as only the excused voter may know what that one acknowledged.
 //!
 //! A replica that alone is a majority has no voter to ask, and the range may have gained voters since its disk was
 //! copied. It stays in doubt until its node has found that no other node knows of that.
@@ -47,7 +48,8 @@ enum State {
 pub struct Trust {
     state: State,
     has_gap: bool,
-    /// These five are as in the [`Ballot`].
+    /// These six are as in the [`Ballot`].
+    has_had_successor: bool,
     emptied: Option<bool>,
     floor: Position,
     proven: Position,
@@ -63,21 +65,22 @@ impl Trust {
         };
         // Damage may have cost it entries, and left the ballot.
         let parked = ballot.parked.filter(|parked| parked.last == raft.last());
-        let Ballot { floor, proven, cleared, .. } = *ballot;
+        let Ballot { floor, proven, cleared, has_had_successor, .. } = *ballot;
         // It may have ended between reaching its floor and noting that.
         let emptied = ballot.emptied.filter(|_| floor == Position::default() || raft.last() < floor);
-        Self { state, has_gap: emptied.is_some(), emptied, floor, proven, cleared, parked }
+        Self { state, has_gap: emptied.is_some(), has_had_successor, emptied, floor, proven, cleared, parked }
     }
 
     /// Its own fields of the ballot.
     pub fn ballot(&self) -> Ballot {
-        let Self { floor, proven, cleared, parked, emptied, .. } = *self;
-        Ballot { floor, proven, cleared, parked, emptied, ..Ballot::default() }
+        let Self { floor, proven, cleared, parked, emptied, has_had_successor, .. } = *self;
+        Ballot { floor, proven, cleared, parked, emptied, has_had_successor, ..Ballot::default() }
     }
 
     pub fn is_written_in(&self, ballot: &Ballot) -> bool {
         (self.floor, self.proven, self.cleared, self.parked, self.emptied)
             == (ballot.floor, ballot.proven, ballot.cleared, ballot.parked, ballot.emptied)
+            && self.has_had_successor == ballot.has_had_successor
     }
 
     pub fn is_in_doubt(&self) -> bool {
@@ -105,6 +108,15 @@ impl Trust {
 
     pub fn open_gap(&mut self) {
         self.has_gap = true;
+    }
+
+    pub fn takes_another_disk_s_place(&self) -> bool {
+        self.emptied.is_some() || self.has_had_successor
+    }
+
+    /// It holds until the doubt ends.
+    pub fn note_successor(&mut self) {
+        self.has_had_successor = true;
     }
 
     /// Does nothing until the synced log has reached the floor.
@@ -208,6 +220,7 @@ impl Trust {
             // Its floor doesn't sink, as the voter that showed it may be the one that is excused.
             State::InDoubt(inquiry)
                 if !self.may_have_gap(around)
+                    && !self.has_had_successor
                     && !self.awaits_all_nodes()
                     && inquiry.is_excused(around)
                     && self.parked.is_none_or(|parked| inquiry.has_spent_parking(&parked)) =>
@@ -227,7 +240,7 @@ impl Trust {
             let latest = inquiry.replies().map(|(term, _)| *term).fold(raft.term(), Term::max);
             raft.abstain(Term(latest.0 + skipped_terms));
             self.cleared = around.epoch();
-            self.parked = None;
+            (self.parked, self.has_had_successor) = (None, false);
         }
         floor
     }

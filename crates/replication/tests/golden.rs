@@ -102,6 +102,7 @@ fn a_ballot() {
         incarnations,
         parked: Some(Parked { deputy: None, trustee: ReplicaId(7), incarnation, last: POSITION }),
         emptied: None,
+        has_had_successor: false,
     });
     insta::assert_snapshot!(golden);
 }
@@ -121,6 +122,13 @@ fn the_ballot_of_a_replica_that_can_be_released() {
 fn the_ballot_of_an_emptied_replica() {
     let mut golden = Golden::default();
     golden.record(Ballot { emptied: Some(true), ..Ballot::default() });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn the_ballot_of_a_replica_that_has_had_a_successor() {
+    let mut golden = Golden::default();
+    golden.record(Ballot { has_had_successor: true, ..Ballot::default() });
     insta::assert_snapshot!(golden);
 }
 

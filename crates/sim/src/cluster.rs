@@ -53,7 +53,7 @@ pub struct Cluster {
     /// The random faults have been ended.
     pub(crate) calm: bool,
     pub(crate) genesis: Genesis,
-    /// All nodes', in the order in which they began.
+    /// That of each start, followed by those of all processes that then ran under its name.
     pub(crate) epochs: Vec<oncekv_types::Epoch>,
     /// Of the processes that have ended, whose messages may still arrive.
     pub(crate) last_cards: BTreeMap<BootId, Card>,

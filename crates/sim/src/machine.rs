@@ -213,10 +213,10 @@ impl Cluster {
             _ if fuse.is_some() => self.restart_soon(node),
             Err(error) => self.on_fatal(node, &error),
             Ok(opened) => {
-                if !self.epochs.contains(&opened.epoch()) {
-                    self.epochs.push(opened.epoch());
-                }
+                self.epochs.push(opened.epoch());
                 machine.process = Some(Process::new(opened, boot, self.now, self.dice.within(970..=1030)));
+                let namesakes = self.machines.iter().filter(|other| other.id == self.machines[node].id);
+                self.epochs.extend(namesakes.filter_map(|other| Some(other.process.as_ref()?.node.epoch())));
                 let first_tick = self.now + self.dice.spread(ms(1)..ms(100));
                 self.plan(first_tick, Happening::Tick(Life { node, boot }));
                 self.wake(Life { node, boot });
@@ -250,8 +250,8 @@ impl Cluster {
         tracing::info!("n{node} fails: {error}");
         self.coverage.hit("node: exit on a disk error");
         let epoch = self.machines[node].process.as_ref().map(|process| process.node.epoch());
-        let has_later_copy =
-            epoch.is_some_and(|own| self.epochs.iter().rfind(|it| it.shares_folder_with(own)) != Some(&own));
+        let mut have_run_since = self.epochs.iter().skip_while(|&&other| Some(other) != epoch);
+        let has_later_copy = epoch.is_some_and(|own| have_run_since.any(|&it| it != own && it.shares_folder_with(own)));
         self.end_process(node);
         let salvages = matches!(error, DiskError::IndexDamaged(_)) && self.machines[node].media().has_damaged_index();
         let has_gone_back = *error == DiskError::WentBack && (self.script.has_two_histories || has_later_copy);

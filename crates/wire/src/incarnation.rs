@@ -45,6 +45,11 @@ impl Incarnation {
         self.holder == Some(epoch)
     }
 
+    /// So far ahead that no number of starts takes another disk past it.
+    pub fn leapt(self) -> Self {
+        Self { number: self.number.saturating_add(1 << 20), ..self }
+    }
+
     /// What someone who has heard of both knows.
     pub fn join(self, other: Self) -> Self {
         match self.number.cmp(&other.number) {

@@ -89,6 +89,9 @@ pub struct Progress {
     /// The epoch that came before. Without it this is a question, from a disk that may be an old copy.
     #[n(2)]
     pub parent: Option<Epoch>,
+    /// Format 6. Of two epochs of one folder or its copies, the one that settled later has the greater number.
+    #[n(3)]
+    pub number: Option<u64>,
 }
 
 /// What a node has heard of a peer's disk, beyond the [`Progress`] that this has just told of.
@@ -101,6 +104,9 @@ pub struct Judgement {
     pub later_batch: Option<u64>,
     #[n(2)]
     pub has_later_epoch: bool,
+    /// Format 6. The greatest [number](Progress::number) of that folder's other epochs.
+    #[n(3)]
+    pub number: Option<u64>,
 }
 
 /// A node's index has so little room left that nothing lasting may be added to it.

@@ -37,6 +37,9 @@ pub struct Incarnation {
 }
 
 impl Incarnation {
+    /// What a disk in another's place adds to its number. It is more than all starts together.
+    pub const LEAP: u8 = 16;
+
     fn released(self) -> Self {
         Self { trustee: None, ..self }
     }
@@ -124,6 +127,8 @@ pub struct Disk {
     proven: Position,
     /// It knows that it has lost entries, and has not reached a floor since.
     has_gap: bool,
+    /// Another disk has asked to act as its replica, since it was last out of doubt.
+    has_had_successor: bool,
     previous: [Incarnation; REPLICAS],
     /// An inquiry that it makes while it takes part.
     review: Option<Inquiry>,
@@ -154,6 +159,7 @@ impl Disk {
             floor: (0, 0),
             proven: (0, 0),
             has_gap: false,
+            has_had_successor: false,
             previous: Default::default(),
             review: None,
             unreadable: None,
@@ -332,6 +338,7 @@ impl Disk {
                 continue;
             }
             if replica == self.replica {
+                self.has_had_successor |= bounds.bare && self.incarnations[replica] != before.released();
                 // An empty disk has to guess its first number.
                 if self.is_in_doubt() {
                     self.doubt(None, bounds)

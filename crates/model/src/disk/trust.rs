@@ -42,7 +42,7 @@ impl Inquiry {
 
     pub(super) fn ask(&self, me: usize, to: usize, bounds: &Bounds) -> Option<Body> {
         let is_asked = self.audience(me, bounds) & only(to) != 0;
-        let is_due = self.replies[to].is_none_or(|reply| reply.has_gap);
+        let is_due = self.replies[to].is_none_or(|reply| reply.has_gap || reply.changing != 0);
         (is_asked && is_due).then_some(Body::Inquire { round: self.round })
     }
 
@@ -77,8 +77,13 @@ impl Disk {
         self.role = Role::InDoubt { inquiry: Inquiry { generation, ..Inquiry::default() }, parked, stopping: false };
         self.review = None;
         if bounds.flaw != Some(Flaw::NoFence) {
+            let leaps = bounds.bare && (self.has_gap || self.has_had_successor) && bounds.flaw != Some(Flaw::NoLeap);
             let own = &mut self.incarnations[self.replica];
-            *own = Incarnation { number: own.number + 1, holder: self.epoch, trustee: None };
+            *own = Incarnation {
+                number: own.number + 1 + u8::from(leaps) * Incarnation::LEAP,
+                holder: self.epoch,
+                trustee: None,
+            };
         }
     }
 
@@ -227,6 +232,7 @@ impl Disk {
             inquiry.replies[trustee].is_some() || deputy.and_then(|it| inquiry.replies[it]).is_some_and(knows_release)
         };
         is_sound(self.has_gap)
+            && (!self.has_had_successor || bounds.flaw == Some(Flaw::ExcuseReplacedDisk))
             && self.members(bounds).has_quorum(sound)
             && (parked.is_none_or(is_spent) || bounds.flaw == Some(Flaw::ExcuseTrustee))
     }
@@ -243,7 +249,7 @@ impl Disk {
         if self.is_in_doubt() {
             self.term = inquiry.replies().map(|reply| reply.term).fold(self.term, u8::max);
             self.role = Role::Follower;
-            self.has_voted = true;
+            (self.has_voted, self.has_had_successor) = (true, false);
         }
     }
 

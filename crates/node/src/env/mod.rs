@@ -4,6 +4,7 @@ mod callers;
 mod change_waiters;
 mod clock;
 mod folders;
+mod heard_progress;
 mod index_room;
 mod lasting_routes;
 mod links;
@@ -26,6 +27,7 @@ use change_waiters::ChangeWaiters;
 use clock::Clock;
 pub use clock::Taken;
 use folders::Folders;
+use heard_progress::HeardProgress;
 pub use index_room::RECEIPT_BYTES;
 use lasting_routes::LastingRoutes;
 use oncekv_placement::{FormatKeeper, keepers::Quarters};
@@ -36,7 +38,7 @@ use oncekv_types::{
 };
 use oncekv_wire::{Message, Op, Refusal, Reply, Vitals};
 pub use peers::{PeerNews, Peers};
-use progress::{HeardProgress, OwnProgress};
+use progress::OwnProgress;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 pub use read_rounds::Question;
 use read_rounds::ReadRounds;
@@ -212,8 +214,14 @@ impl Env {
 
     /// `is_clear` says whether the node has replicas, and none is in doubt.
     pub fn tick_progress(&mut self, is_clear: impl FnOnce() -> bool) {
-        self.heard_progress.tick(&mut self.store.0, self.now.moment, self.settings.storage.checkpoint_age);
-        self.peers.progress.tick(&mut self.store.0, || self.formats.active() >= Format::FIFTH && is_clear());
+        let (store, format) = (&mut self.store.0, self.formats.active());
+        self.peers.progress.tick(store, format, self.clock.settled_time(), is_clear);
+        self.heard_progress.tick(store, self.now.moment, self.settings.storage.checkpoint_age);
+        if format >= Format::SIXTH
+            && let Some(record) = self.heard_progress.log(store, self.now.moment)
+        {
+            self.peers.progress.pass_over(record);
+        }
     }
 
     pub fn unique(&mut self) -> Unique {

@@ -1,22 +1,25 @@
-//! Lets peers prove that a disk is an old copy, after a reboot has taken its witness.
+//! Lets peers prove that this disk is an old copy, after a reboot has taken its witness.
 //!
 //! Once none of its replicas is in doubt, a node stores its epoch as *settled*, and its pings say how far it has got in
-//! that. Its peers remember. In a later epoch it first asks each of them about the last settled one on its disk. The disk is
-//! old if a peer has heard a later batch of that epoch, or of an epoch that followed it. A disk that is current
-//! has had both, so it is never taken for old.
+//! that. Its peers [remember](super::heard_progress). In a later epoch it first asks each of them about the last settled one
+//! on its disk, or says that it has none. The disk is old if a peer has heard a later batch of that epoch, or a later epoch
+//! of the folder. A disk that is current has had both, so it is never taken for old.
 //!
 //! A machine that goes back to a snapshot with its memory stays in its epoch, and asks nothing. But its pings then lag what
 //! a peer has heard, and the pong says so. The same goes for a folder that has kept its witness while a copy of it ran
 //! elsewhere. It must leave its epoch at once: after it had caught up, the copy's epoch would still seem to prove it old.
+//!
+//! A disk that has lost batches may have lost whole replicas, and hear of them at any later time. So for good, it
+//! [accounts](OwnProgress::accounts_for) only for the epochs since.
 
 use crate::records::{self, SettledEpoch};
 use oncekv_storage::{Result, Store};
-use oncekv_types::{Epoch, Moment, NodeId};
+use oncekv_types::{ClusterTime, Epoch, Format, Lsn, NodeId};
 use oncekv_wire::{Judgement, Progress};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-/// Of each peer. A copy from before so many reboots goes unnoticed.
-const MOST_EPOCHS: usize = 16;
+/// A replica that is first made here after more reboots than this gets a needless gap.
+const EPOCHS_SINCE_LOSS: usize = 16;
 
 /// What this node says of its own disk.
 #[derive(Default)]
@@ -25,30 +28,61 @@ pub struct OwnProgress {
     question: Option<Progress>,
     /// The peers that have answered it.
     judges: BTreeSet<NodeId>,
+    /// The greatest of the folder's earlier epochs, by this disk or those peers.
+    earlier_number: Option<u64>,
     /// With the checkpoint that makes it durable.
     settled: Option<(SettledEpoch, u64)>,
     reached: Option<Progress>,
-}
-
-fn reached(SettledEpoch { epoch, parent, .. }: SettledEpoch, store: &Store) -> Progress {
-    Progress { epoch, batch: store.synced_batch(), parent: Some(parent) }
+    /// The batch that it tells of, and the record up to which the log has nothing more to tell.
+    told: (u64, Lsn),
+    /// `None` if it has never lost batches.
+    epochs_since_loss: Option<Vec<Epoch>>,
 }
 
 impl OwnProgress {
     pub fn load(store: &mut Store) -> Result<Self> {
-        Ok(match records::load_settled_epoch(store.view())? {
-            None => Self::default(),
-            Some(settled) if settled.epoch == store.epoch() => {
-                Self { settled: Some((settled, 0)), reached: Some(reached(settled, store)), ..Self::default() }
+        let mut own = Self { told: (store.synced_batch(), store.synced()), ..Self::default() };
+        match records::load_settled_epoch(store.view())? {
+            None => {
+                let before_any = store.epoch().followed_by(Epoch::default());
+                own.question = Some(Progress { epoch: before_any, batch: 0, parent: None, number: None });
             }
+            Some(settled) if settled.epoch == store.epoch() => own.settled = Some((settled, 0)),
             // What the node writes while it is in doubt must not count, at this start or a later one.
-            Some(settled) => {
+            Some(settled @ SettledEpoch { epoch, number, .. }) => {
                 let batch = settled.last_batch.unwrap_or(store.synced_batch());
                 records::save_settled_epoch(store, &SettledEpoch { last_batch: Some(batch), ..settled });
                 store.request_checkpoint();
-                Self { question: Some(Progress { epoch: settled.epoch, batch, parent: None }), ..Self::default() }
+                (own.question, own.earlier_number) = (Some(Progress { epoch, batch, parent: None, number }), number);
             }
-        })
+        }
+        own.update_reached(store);
+        if store.has_lost_batches() {
+            own.note_loss(store);
+        } else if let Some(epochs) = records::load_epochs_since_loss(store.view())? {
+            own.add_present_epoch(store, epochs);
+        }
+        Ok(own)
+    }
+
+    /// The store has been found to have lost batches.
+    pub fn note_loss(&mut self, store: &mut Store) {
+        self.add_present_epoch(store, Vec::new());
+    }
+
+    fn add_present_epoch(&mut self, store: &mut Store, mut epochs: Vec<Epoch>) {
+        if !epochs.contains(&store.epoch()) {
+            epochs.insert(0, store.epoch());
+            epochs.truncate(EPOCHS_SINCE_LOSS);
+            records::save_epochs_since_loss(store, &epochs);
+            store.request_checkpoint();
+        }
+        self.epochs_since_loss = Some(epochs);
+    }
+
+    /// Whether a replica that this folder made in that epoch would be on the disk, for all that is known.
+    pub fn accounts_for(&self, epoch: Epoch) -> bool {
+        self.epochs_since_loss.as_ref().is_none_or(|epochs| epochs.contains(&epoch))
     }
 
     /// For a ping to that node.
@@ -60,72 +94,60 @@ impl OwnProgress {
         self.question.is_some() && !self.judges.contains(&node)
     }
 
-    pub fn on_answer(&mut self, from: NodeId) {
+    pub fn on_answer(&mut self, from: NodeId, judgement: Judgement) {
         self.judges.insert(from);
+        self.earlier_number = self.earlier_number.max(judgement.number);
+        self.reached.take_if(|reached| is_outnumbered(reached.number, self.earlier_number));
     }
 
-    /// `may_settle` is asked only until it holds.
-    pub(super) fn tick(&mut self, store: &mut Store, may_settle: impl FnOnce() -> bool) {
-        match self.settled {
-            // Peers must hear of no epoch that a power cut could make this disk forget.
-            Some((settled, checkpoint)) if store.checkpointed() >= checkpoint => {
-                self.reached = Some(reached(settled, store));
-            }
-            None if !store.has_lost_batches() && may_settle() => {
+    /// For a record that peers need not hear of. If they did of each other's notes, they would keep each other writing.
+    pub(super) fn pass_over(&mut self, record: Lsn) {
+        if record == self.told.1.next() {
+            self.told.1 = record;
+        }
+    }
+
+    /// `is_clear` is asked only until it holds.
+    pub(super) fn tick(
+        &mut self,
+        store: &mut Store,
+        format: Format,
+        time: Option<ClusterTime>,
+        is_clear: impl FnOnce() -> bool,
+    ) {
+        let earlier = self.earlier_number.max((format >= Format::SIXTH).then_some(0));
+        // The time puts a copy that has caught up ahead of its original, even for a peer that it has yet to ask.
+        let number = earlier.map(|earlier| time.map_or(0, |time| time.0).max(earlier + 1));
+        let unsaved = match self.settled {
+            Some((settled, _)) => is_outnumbered(settled.number, earlier).then_some(SettledEpoch { number, ..settled }),
+            None => (format >= Format::FIFTH && !store.has_lost_batches() && is_clear()).then(|| {
                 let parent = self.question.map_or_else(Epoch::default, |question| question.epoch);
-                let settled = SettledEpoch { epoch: store.epoch(), parent, last_batch: None };
-                records::save_settled_epoch(store, &settled);
-                self.settled = Some((settled, store.request_checkpoint()));
-            }
-            _ => {}
+                SettledEpoch { epoch: store.epoch(), parent, last_batch: None, number }
+            }),
+        };
+        if let Some(settled) = unsaved {
+            records::save_settled_epoch(store, &settled);
+            self.settled = Some((settled, store.request_checkpoint()));
         }
+        self.update_reached(store);
+    }
+
+    fn update_reached(&mut self, store: &Store) {
+        if store.synced() > self.told.1 {
+            self.told = (store.synced_batch(), store.synced());
+        }
+        // Peers must hear of no epoch that a power cut could make this disk forget.
+        let durable = self.settled.filter(|&(_, checkpoint)| store.checkpointed() >= checkpoint);
+        self.reached = durable.map(|(SettledEpoch { epoch, parent, number, .. }, _)| Progress {
+            epoch,
+            batch: self.told.0,
+            parent: Some(parent),
+            number,
+        });
     }
 }
 
-/// What this node has heard of its peers' disks.
-pub struct HeardProgress {
-    /// One for each epoch, in the order in which they were first heard.
-    by_node: BTreeMap<NodeId, Vec<Progress>>,
-    unsaved: BTreeSet<NodeId>,
-    unsaved_since: Option<Moment>,
-}
-
-impl HeardProgress {
-    pub fn load(store: &Store) -> Result<Self> {
-        Ok(Self { by_node: records::load_heard_progress(store.view())?, unsaved: BTreeSet::new(), unsaved_since: None })
-    }
-
-    pub fn on_ping(&mut self, from: NodeId, said: Progress) -> Option<Judgement> {
-        let heard = self.by_node.entry(from).or_default();
-        let known = heard.iter().position(|it| it.epoch == said.epoch);
-        let later_batch = known.map(|at| heard[at].batch).filter(|&batch| batch > said.batch);
-        let has_later_epoch = heard.iter().any(|it| it.parent == Some(said.epoch));
-        if said.parent.is_none() || later_batch.is_some() || has_later_epoch {
-            return Some(Judgement { epoch: said.epoch, later_batch, has_later_epoch });
-        }
-        match known {
-            Some(at) if heard[at] == said => return None,
-            Some(at) => heard[at] = said,
-            None => heard.push(said),
-        }
-        heard.drain(..heard.len().saturating_sub(MOST_EPOCHS));
-        self.unsaved.insert(from);
-        None
-    }
-
-    /// A ping may come just after the last checkpoint that an idle node would have made.
-    pub(super) fn tick(&mut self, store: &mut Store, now: Moment, save_within: std::time::Duration) {
-        if !self.unsaved.is_empty() && now - *self.unsaved_since.get_or_insert(now) >= save_within {
-            store.request_checkpoint();
-        }
-    }
-
-    /// For a checkpoint that is about to start. It drops the nodes that are no longer known.
-    pub(super) fn save(&mut self, store: &mut Store, is_known: impl Fn(NodeId) -> bool) {
-        self.unsaved_since = None;
-        self.unsaved.extend(self.by_node.extract_if(.., |node, _| !is_known(*node)).map(|(node, _)| node));
-        for node in std::mem::take(&mut self.unsaved) {
-            records::save_heard_progress(store, node, self.by_node.get(&node));
-        }
-    }
+/// Whether an epoch with the `other` number passes for the later one. An epoch from before format 6 has none.
+pub(super) fn is_outnumbered(number: Option<u64>, other: Option<u64>) -> bool {
+    other.is_some() && number <= other
 }

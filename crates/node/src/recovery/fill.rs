@@ -1,7 +1,7 @@
 //! A stand-in fetches its range's older values, once placement has ordered that. It goes at the pace of any copy.
 //!
-//! Its leader then counts it as a copy, and lets the absent member go. So a fill ends only after a checkpoint, and leaves a
-//! value missing only if it is lost to damage: every member that answers lacks it, and at most one doesn't answer.
+//! Its leader then counts it as a copy, so a fill ends only after a checkpoint. It leaves a value missing only if that has met
+//! damage: every member that answers lacks it, and at most one doesn't answer. That one may have it, and so stays a member.
 
 use super::repair::{Stored, ValueRepair};
 use crate::{

@@ -1,5 +1,6 @@
 //! While the store knows that it has lost synced batches, every replica starts with a gap, and says so to its members.
-//! That ends once all have got back what they may have lost. An emptied replica has its gap in its own ballot.
+//! That ends once all have got back what they may have lost. A replica that the disk has lost altogether has its gap
+//! in its own ballot, whenever it is made again.
 
 use super::table::Replicas;
 use crate::env::Env;
@@ -14,7 +15,7 @@ const COMPLAIN_FIRST_AT_TICK: u64 = 30;
 impl Replicas {
     /// What a peer has heard of this disk, in answer to `ping`.
     pub fn on_judgement(&mut self, env: &mut Env, from: NodeId, ping: Unique, judgement: Judgement) {
-        let Judgement { epoch, later_batch, has_later_epoch } = judgement;
+        let Judgement { epoch, later_batch, has_later_epoch, .. } = judgement;
         if epoch == env.store.epoch() {
             if has_later_epoch || later_batch > Some(env.store.synced_batch()) {
                 env.store.writable(self.custody).note_gone_back();
@@ -24,7 +25,7 @@ impl Replicas {
         if ping.boot != env.peers.boot() || !env.peers.progress.awaits(from) {
             return;
         }
-        env.peers.progress.on_answer(from);
+        env.peers.progress.on_answer(from, judgement);
         if later_batch.is_none() && !has_later_epoch {
             return;
         }
@@ -32,6 +33,7 @@ impl Replicas {
             let peer = env.peers.info(from).map(|info| &info.name);
             tracing::warn!(peer, "a peer has heard this disk further on, so it is an old copy of itself");
             env.store.writable(self.custody).note_lost_batches();
+            env.peers.progress.note_loss(env.store.writable(self.custody));
         }
         self.iter_mut().for_each(|replica| replica.group.open_gap_if_in_doubt());
     }

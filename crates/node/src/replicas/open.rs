@@ -58,7 +58,7 @@ pub fn load(env: &mut Env, custody: Custody) -> Result<Replicas> {
 
 /// Deals with the logs that belong to no replica.
 fn drop_stray_logs(replicas: &mut Replicas, env: &mut Env) -> Result<()> {
-    let stray = env.store.groups().iter().filter(|(range, _)| replicas.get(**range).is_none());
+    let stray = records::logs(&env.store).filter(|(range, _)| replicas.get(**range).is_none());
     for (range, had_entries) in stray.map(|(&range, log)| (range, !log.entries.is_empty())).collect::<Vec<_>>() {
         let least = records::least_replica(&env.store, range)?;
         match records::ballot(&env.store, range).filter(|ballot| ballot.replica >= least) {

@@ -321,6 +321,9 @@ impl Replicas {
         }
         if let Some(born) = born.filter(|_| stored.is_none() || phase == Phase::Empty) {
             ballot.begin_empty(born, env.store.epoch());
+            if !env.peers.progress.accounts_for(born) {
+                ballot.emptied = Some(true);
+            }
         }
         if self.distrusted.remove(&id) {
             ballot.cleared = Epoch::default();

@@ -9,7 +9,7 @@ use super::{
 use crate::{TICK, env::Env};
 use oncekv_replication::{Surroundings, Ticked};
 use oncekv_storage::Result;
-use oncekv_types::{LogIndex, Moment, RangeId};
+use oncekv_types::{LogIndex, Moment, REPLICAS, RangeId};
 use std::{collections::BTreeSet, time::Duration};
 
 /// Of a longer time between two ticks, the rest doesn't count towards a receipt's age. It may be a pause, or a leap of a
@@ -71,7 +71,10 @@ impl Ticker {
                 let route = env.routes.find(&replica.range().span.start).filter(|route| route.range.id == range);
                 route.into_iter().for_each(|route| replica.group.learn_members(&route.range));
             }
-            if replica.group.is_leader() && replica.range().has_stand_in() {
+            // While any value is missing here, that reads the index.
+            let has_spare_member =
+                || replica.range().members.len() > replica.range().full_voters().take(REPLICAS).count();
+            if replica.group.is_leader() && (!env.store.is_missing_any() || has_spare_member()) {
                 replica.note_repairs(&env.store)?;
             }
             busy.extend(replica.group.has_news().then_some(range));

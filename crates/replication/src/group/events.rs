@@ -168,8 +168,12 @@ impl Group {
         let has_left = |replica: ReplicaId| {
             self.whole && replica.0 <= range.generation.0 && range.members.iter().all(|it| it.replica != replica)
         };
+        let released = self.fence.own().released();
         for replica in self.fence.learn(theirs, has_left) {
             if replica == self.replica() {
+                if self.fence.own() != released {
+                    self.trust.note_successor();
+                }
                 self.doubt(None, around);
                 continue;
             }
@@ -219,6 +223,9 @@ impl Group {
         self.resign();
         let named = parking.and_then(|(trustee, deputy)| deputy.and(Some(trustee)));
         self.fence.renew_with_trustee(around.epoch(), named);
+        if self.trust.takes_another_disk_s_place() {
+            self.fence.leap();
+        }
         let parked = parking.map(|(trustee, deputy)| Parked {
             trustee,
             deputy,

@@ -74,6 +74,9 @@ impl Group {
         let mut fence = Fence::new(ballot.replica, ballot.incarnations.clone(), epoch);
         if trust.is_in_doubt() {
             fence.renew(epoch);
+            if trust.takes_another_disk_s_place() {
+                fence.leap();
+            }
         }
         Self {
             raft,
@@ -205,7 +208,7 @@ impl Group {
     }
 
     /// Whether some of the range's values wait for repair. Say so before each heartbeat that it gets, and before it steers
-    /// a range that has a stand-in.
+    /// a range that a member may leave.
     pub fn set_repairing(&mut self, repairing: bool) {
         self.repairing = repairing;
     }
@@ -458,6 +461,11 @@ impl Group {
         let state =
             if node == self.node() { Some(self.own_state()) } else { self.followers.current_state(&self.raft, node) };
         state.filter(|_| around.is_able(node))
+    }
+
+    /// The same, however long ago it said so, and however far behind it is.
+    pub(crate) fn last_state_of(&self, node: NodeId) -> Option<FollowerState> {
+        if node == self.node() { Some(self.own_state()) } else { self.followers.last_state(&self.raft, node) }
     }
 
     /// Whether the member is able, sound, and at most a moment behind.

@@ -4,7 +4,7 @@ use crate::{fill, members, route, spoil, tell, time_to_write, version};
 use oncekv_service::{Request, Response};
 use oncekv_sim::{Cluster, Cut, Damage, Load, Shape, ms, secs};
 use oncekv_storage::disk::LostSpan;
-use oncekv_types::{Change, DeleteSpan, Error, Key, Space, Span, Value};
+use oncekv_types::{Change, DeleteSpan, Key, Space, Span, Value};
 use oncekv_wire::{Body, GroupMessage, Message};
 
 /// Leaves a put in the leader's log alone, and reboots the followers, which will then take that log as their floor.
@@ -226,14 +226,11 @@ fn a_node_that_was_replaced_while_away_hands_over_the_last_intact_copy() {
             let written = version(cluster.put(leader, "k", 9000));
             cluster.sleep(if applied { secs(1) } else { ms(0) });
             cluster.kill(holder);
-            for _ in 0..20 {
-                cluster.machines[leader].media().damage(&mut cluster.dice, Damage::FlipValueBits);
-            }
             cluster.start(absent);
             cluster.sleep(secs(20));
             let holder_id = cluster.id(holder);
             assert!(route(cluster, &Key::new(Space::User, "k")).range.member(holder_id).is_none());
-            assert_eq!(cluster.get(leader, "k"), Err(Error::Unreadable));
+            crate::spoil_on_all_members(cluster, "k");
 
             cluster.start(holder);
             cluster.wait_until_healthy();

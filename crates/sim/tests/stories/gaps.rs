@@ -1,5 +1,7 @@
 //! Journals that are damaged, or disks that are empty, on several nodes.
 
+mod proofs;
+
 use crate::{members, tell, time_to_write, version};
 use oncekv_service::Response;
 use oncekv_sim::{Cluster, Damage, Media, Shape, secs};

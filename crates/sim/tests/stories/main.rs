@@ -144,6 +144,13 @@ fn spoil(cluster: &mut Cluster, via: usize, key: &str, nodes: &[usize]) {
     }
 }
 
+/// Each of them then finds the damage.
+fn spoil_on_all_members(cluster: &mut Cluster, key: &str) {
+    let nodes = members(cluster, key);
+    spoil(cluster, nodes[0], key, &nodes);
+    nodes.into_iter().for_each(|node| assert_eq!(cluster.get(node, key), Err(oncekv_types::Error::Unreadable)));
+}
+
 fn elections(cluster: &Cluster) -> u64 {
     cluster.nodes().map(|node| cluster.metrics(node).elections_total).sum()
 }

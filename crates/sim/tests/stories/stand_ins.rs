@@ -5,7 +5,7 @@ use oncekv_service::{Health, Order, Request, Response, Setback};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_storage::disk::Job;
 use oncekv_types::{Descriptor, Error, Form, Key, PurgeProgress, Space, Version};
-use oncekv_wire::{Message, Op};
+use oncekv_wire::{Body, GroupMessage, Message, Op};
 
 const VALUE_BYTES: usize = 100_000;
 
@@ -223,9 +223,33 @@ fn a_value_that_damage_has_taken_from_both_copies_does_not_keep_the_repair_from_
         spoil(cluster, a, &Load::key(3), &[a, b]);
         cluster.destroy(dead);
         cluster.sleep(secs(30));
+        let pinned = range(cluster);
+        assert_eq!((pinned.full_voters().count(), Vec::from_iter(pinned.suspended())), (3, vec![cluster.id(dead)]));
+        version(cluster.put(a, &Load::key(3), 100));
+        cluster.sleep(secs(30));
         let range = range(cluster);
         assert_eq!((range.full_voters().count(), range.members.len()), (3, 3));
-        version(cluster.put(a, &Load::key(3), 100));
+    });
+}
+
+/// Format 4 has no stand-ins, so there a learner takes the dead member's place.
+#[test]
+fn a_dead_member_stays_while_it_has_the_only_intact_copy_of_a_value() {
+    crate::tell_in_both_formats(repairing_after(10), |cluster| {
+        let [dead, damaged, away] = members(cluster, "k");
+        cluster.kill(away);
+        let stored = version(cluster.put(dead, "k", VALUE_BYTES));
+        cluster.sleep(secs(1));
+        spoil(cluster, dead, "k", &[damaged]);
+        cluster.kill(dead);
+        cluster.start(away);
+        cluster.sleep(secs(90));
+        let range = range(cluster);
+        assert!(range.member(cluster.id(dead)).is_some() && range.full_voters().count() == 3, "{range:?}");
+        assert!(cluster.status(away).unwrap().nodes[dead].replicas > 0);
+        cluster.start(dead);
+        cluster.wait_until_healthy();
+        assert_eq!(version(cluster.get(away, "k")), stored);
     });
 }
 
@@ -350,4 +374,28 @@ fn values_that_are_moved_while_a_member_is_away_outlast_the_leader_s_disk() {
             assert_eq!(cluster.scan_all(away).unwrap().len(), 19);
         });
     }
+}
+
+/// The stand-in's first answer is made to be one from between its logging the suspension and its applying that.
+#[test]
+fn a_rebooted_voter_does_not_wait_for_a_suspended_one_on_an_answer_from_before_the_suspension() {
+    tell(shape(), |cluster| {
+        let [a, b, dead, stand_in] = lose_a_member(cluster);
+        let range = range(cluster);
+        let [suspended, late] = [dead, stand_in].map(|node| range.member(cluster.id(node)).unwrap().replica);
+        let mut is_first = true;
+        cluster.script.alter = Some(Box::new(move |_, message| {
+            if let Message::Group(GroupMessage { range: id, from, body: Body::InquireReply { log, .. }, .. }) = message
+                && (*id, *from) == (range.id, late)
+                && std::mem::take(&mut is_first)
+            {
+                log.changing = vec![suspended];
+            }
+        }));
+        cluster.cut_power(a);
+        cluster.start(a);
+        cluster.sleep(secs(5));
+        cluster.kill(b);
+        assert!(time_to_write(cluster, a, "k") < secs(5));
+    });
 }

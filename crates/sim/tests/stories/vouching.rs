@@ -3,7 +3,8 @@
 use crate::{fill, time_to_write, version};
 use oncekv_placement::rescue;
 use oncekv_sim::{Cluster, Load, Shape, secs};
-use oncekv_types::{Error, Version};
+use oncekv_types::{Error, RangeId, Version};
+use oncekv_wire::{Message, Op};
 
 const KEYS: usize = 40;
 
@@ -126,5 +127,39 @@ fn a_vouch_does_not_leave_an_absent_trustee_to_vouch_for_a_copy_of_a_parked_disk
         [parked, trustee].into_iter().for_each(|node| cluster.start(node));
         cluster.sleep(secs(5));
         assert_eq!(version(cluster.get(trustee, &key)), latest);
+    });
+}
+
+/// Node 2 starts on a bare mount point, and helps to commit a put that node 0 misses. Its real disk is then mounted.
+#[test]
+fn a_vouch_does_not_cover_a_disk_in_whose_place_another_folder_has_run() {
+    crate::tell(Shape::default(), |cluster| {
+        cluster.sleep(secs(2));
+        let real = cluster.swap_disk(2, None);
+        // Placement would retire the real disk.
+        cluster.script.censor = Some(Box::new(|from, _, message| {
+            from == 2 && matches!(message, Message::Call { op: Op::OpenSource { range: RangeId::SYSTEM, .. }, .. })
+        }));
+        cluster.start(2);
+        cluster.sleep(secs(5));
+        cluster.kill(0);
+        time_to_write(cluster, 1, "k");
+        cluster.sleep(secs(1));
+        let written = version(cluster.put(1, "k", 9000));
+        cluster.swap_disk(2, Some(real));
+        [1, 2].into_iter().for_each(|node| cluster.cut_power(node));
+        cluster.script.censor = None;
+        // The second time it has to remember it.
+        for _ in 0..2 {
+            [0, 2].into_iter().for_each(|node| cluster.kill(node));
+            [0, 2].into_iter().for_each(|node| cluster.start(node));
+            cluster.sleep(secs(5));
+            cluster.vouch(&[1]);
+            cluster.sleep(secs(5));
+            assert_eq!(cluster.get(0, "k"), Err(Error::Unavailable));
+        }
+        cluster.start(1);
+        cluster.wait_until_healthy();
+        assert_eq!(version(cluster.get(0, "k")), written);
     });
 }

@@ -286,10 +286,18 @@ fn broken_links() {
 fn a_disks_progress() {
     use oncekv_types::Epoch;
     let (id, vitals, mut golden) = (oncekv_types::Unique::default(), Vitals::default(), Golden::default());
-    let progress = Some(Progress { epoch: Epoch(7), batch: 8, parent: Some(Epoch(6)) });
+    let progress = Some(Progress { epoch: Epoch(7), batch: 8, parent: Some(Epoch(6)), number: None });
     golden.record(Message::Ping { id, time: None, missed: None, is_empty: None, progress });
-    let judgement = Some(Judgement { epoch: Epoch(7), later_batch: Some(9), has_later_epoch: true });
+    let judgement = Some(Judgement { epoch: Epoch(7), later_batch: Some(9), has_later_epoch: true, number: None });
     golden.record(Message::Pong { id, vitals, time: None, leapt_to: None, reached: None, absences: None, judgement });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn the_numbers_of_epochs() {
+    let (epoch, number, mut golden) = (oncekv_types::Epoch(7), Some(5), Golden::default());
+    golden.record(Progress { epoch, batch: 8, parent: None, number });
+    golden.record(Judgement { epoch, later_batch: None, has_later_epoch: true, number });
     insta::assert_snapshot!(golden);
 }
 

@@ -1,7 +1,7 @@
 //! Nodes that have missed a move, and so have its value under the old key.
 
 use super::{applied, batch, key, rename};
-use crate::{fill, members, route, spoil, tell, time_to_write, version};
+use crate::{fill, members, route, tell, time_to_write, version};
 use oncekv_service::{Order, Request, Response};
 use oncekv_sim::{Cluster, Shape, secs};
 use oncekv_types::{Action, Error};
@@ -18,11 +18,11 @@ fn hand_over_the_last_copy(is_split: bool) {
         cluster.sleep(secs(1));
         let Ok(Response::Found { item, value: Some(value) }) = cluster.get(leader, "!") else { panic!("it is gone") };
         version(cluster.put(leader, "other", 10));
-        spoil(cluster, leader, "!", &[leader]);
         cluster.kill(holder);
         cluster.start(absent);
         cluster.sleep(secs(20));
         assert!(route(cluster, &key("!")).range.member(cluster.id(holder)).is_none());
+        crate::spoil_on_all_members(cluster, "!");
 
         let moved = cluster.transfer(Action::Move, &key("!"), (item.version, value.bytes()), &key("z"));
         let id = applied(cluster.call(leader, batch(vec![moved])));

@@ -1,0 +1,97 @@
+//! Two old disks make no majority, whatever has happened since they were copied, if the third node has heard them since.
+
+use crate::{members, tell, time_to_write, version};
+use oncekv_sim::{Cluster, Media, Shape, secs};
+use oncekv_types::Error;
+
+fn reboot(cluster: &mut Cluster, node: usize) {
+    cluster.cut_power(node);
+    cluster.start(node);
+    cluster.sleep(secs(3));
+}
+
+fn stop(cluster: &mut Cluster, node: usize) {
+    cluster.stop(node);
+    assert!(cluster.run_until(secs(20), |cluster| !cluster.machines[node].is_up()));
+}
+
+/// The third node is down. The two commit a put, and start on their copies. The range must wait for a real disk.
+fn expect_refusal(cluster: &mut Cluster, copies: [(usize, Media); 2], third: usize, reboots: bool) {
+    let nodes @ [a, _] = [copies[0].0, copies[1].0];
+    time_to_write(cluster, a, "k");
+    cluster.sleep(secs(1));
+    let written = version(cluster.put(a, "k", 500));
+    let [real, _] = copies.map(|(node, copy)| cluster.swap_disk(node, Some(copy)));
+    nodes.into_iter().filter(|_| reboots).for_each(|node| cluster.cut_power(node));
+    // The second time the nodes have to remember it.
+    for _ in 0..2 {
+        nodes.into_iter().for_each(|node| cluster.kill(node));
+        nodes.into_iter().for_each(|node| cluster.start(node));
+        cluster.sleep(secs(3));
+    }
+    cluster.start(third);
+    cluster.sleep(secs(12));
+    assert_eq!(cluster.get(third, "k"), Err(Error::Unavailable));
+    cluster.swap_disk(a, Some(real));
+    cluster.end_faults();
+    cluster.wait_until_healthy();
+    assert_eq!(version(cluster.get(third, "k")), written);
+}
+
+fn copy_n0_and_n1(cluster: &mut Cluster) -> [(usize, Media); 2] {
+    cluster.sleep(secs(2));
+    [0, 1].map(|node| (node, cluster.image(node)))
+}
+
+#[test]
+fn copies_from_before_the_nodes_had_any_replica_are_proved_old_by_a_witness_or_by_a_peer() {
+    for reboots in [false, true] {
+        tell(Shape::default(), |cluster| {
+            let joiners = [(); 2].map(|()| cluster.join());
+            cluster.sleep(secs(2));
+            assert!(joiners.iter().all(|&node| cluster.metrics(node).replicas == 0));
+            let copies = joiners.map(|node| (node, cluster.image(node)));
+            [0, 1].into_iter().for_each(|node| cluster.set_draining(node, true));
+            assert!(cluster.run_until(secs(100), |cluster| (0..2).all(|node| cluster.metrics(node).replicas == 0)));
+            assert!(members(cluster, "k").contains(&2));
+            cluster.sleep(secs(35));
+            cluster.kill(2);
+            expect_refusal(cluster, copies, 2, reboots);
+        });
+    }
+}
+
+#[test]
+fn copies_from_before_many_reboots_are_proved_old() {
+    tell(Shape::default(), |cluster| {
+        let copies = copy_n0_and_n1(cluster);
+        (0..40).for_each(|turn| reboot(cluster, turn % 2));
+        stop(cluster, 2);
+        expect_refusal(cluster, copies, 2, true);
+    });
+}
+
+#[test]
+fn a_peer_that_never_heard_the_epochs_in_between_proves_copies_old() {
+    tell(Shape::default(), |cluster| {
+        let copies = copy_n0_and_n1(cluster);
+        (0..4).for_each(|turn| reboot(cluster, turn % 2));
+        cluster.swap_disk(2, None);
+        cluster.start(2);
+        cluster.sleep(secs(3));
+        cluster.wait_until_healthy();
+        stop(cluster, 2);
+        expect_refusal(cluster, copies, 2, true);
+    });
+}
+
+#[test]
+fn a_peer_that_loses_power_before_its_next_checkpoint_proves_copies_old() {
+    tell(Shape::default(), |cluster| {
+        let copies = copy_n0_and_n1(cluster);
+        version(cluster.put(0, "k", 500));
+        cluster.sleep(secs(2));
+        cluster.cut_power(2);
+        expect_refusal(cluster, copies, 2, true);
+    });
+}
