@@ -1,9 +1,9 @@
 //! The cluster's access keys: checking, creating, listing and revoking them.
 
-use crate::{Credentials, Grant, Registry, Role, Secret, browser, holder::Holder};
+use crate::{Credentials, Grant, Records, Registry, Role, Secret, browser, holder::Holder};
 use http::{HeaderMap, header};
 use oncekv_service::Service;
-use oncekv_types::{MAX_KEY_BYTES, NameHash, PrefixRules, RULES};
+use oncekv_types::{Error, Format, MAX_KEY_BYTES, NameHash, PrefixRules, RULES};
 use serde::{Deserialize, Serialize};
 use std::{
     num::NonZeroU32,
@@ -43,8 +43,11 @@ pub enum AccessError {
     /// 404.
     #[error("no access key has this id")]
     NoSuchKey,
+    /// 409.
+    #[error("this kind of access key needs format {0}; run `oncekv finish-upgrade`")]
+    OldFormat(Format),
     #[error(transparent)]
-    Store(#[from] oncekv_types::Error),
+    Store(#[from] Error),
 }
 
 /// What a new key is for.
@@ -91,6 +94,23 @@ pub(crate) struct Record {
     secret: Secret,
 }
 
+impl Record {
+    /// The oldest that has all of it. A release without that would drop a field when it next wrote the keys, or read none of them.
+    fn format(&self) -> Format {
+        let KeyInfo {
+            id: _,
+            name: _,
+            role,
+            prefix: _,
+            bulk,
+            created_unix_ms: _,
+            expires_unix_ms,
+            last_used_unix_ms: _,
+        } = self.info;
+        if bulk || expires_unix_ms.is_some() || role == Role::Owner { Format::FIFTH } else { Format::FOURTH }
+    }
+}
+
 /// Cheap to clone. A node makes one, inside its runtime, and gives it to both APIs.
 #[derive(Clone)]
 pub struct Access {
@@ -102,6 +122,7 @@ pub struct Access {
     pub(crate) rules: Arc<Registry<PrefixRules>>,
     pub(crate) service: Arc<dyn Service>,
     time_of_day: Arc<dyn Fn() -> SystemTime + Send + Sync>,
+    is_active: Arc<dyn Fn(Format) -> Result<bool, Error> + Send + Sync>,
 }
 
 impl Access {
@@ -114,6 +135,7 @@ impl Access {
             rules: Registry::start(service.clone(), RULES),
             service,
             time_of_day: Arc::new(oncekv_runtime::time_of_day),
+            is_active: Arc::new(|_| Ok(true)),
         }
     }
 
@@ -125,6 +147,11 @@ impl Access {
     /// With the cluster's time, one node's wrong clock ends no key early, and lets none go on.
     pub fn with_clock(self, time_of_day: impl Fn() -> SystemTime + Send + Sync + 'static) -> Self {
         Self { time_of_day: Arc::new(time_of_day), ..self }
+    }
+
+    /// Without this, every format counts as active.
+    pub fn with_formats(self, is_active: impl Fn(Format) -> Result<bool, Error> + Send + Sync + 'static) -> Self {
+        Self { is_active: Arc::new(is_active), ..self }
     }
 
     pub(crate) fn now_unix_ms(&self) -> u64 {
@@ -187,16 +214,26 @@ impl Access {
             last_used_unix_ms: None,
         };
         let record = Record { info: info.clone(), secret: credentials.secret.clone() };
-        let insert = |keys: &mut crate::Records<Record>| {
-            if keys.len() >= MAX_ACCESS_KEYS {
-                return Err(AccessError::Invalid("a cluster holds at most 1,000 access keys; revoke one first"));
-            }
-            keys.insert(info.id.clone(), record.clone());
-            Ok(())
-        };
-        self.keys.change(&*caller.guard(&self.service), insert).await?;
+        self.add_keys(caller, &[(info.id.clone(), record)].into()).await?;
         tracing::info!(id = info.id, role = %info.role, prefix = ?info.prefix, "access key created");
         Ok((info, credentials))
+    }
+
+    /// Every key is stored through here. One whose id is there already stays as it is.
+    pub(crate) async fn add_keys(&self, caller: &Grant, keys: &Records<Record>) -> Result<(), AccessError> {
+        if let Some(format) = keys.values().map(Record::format).max()
+            && !(self.is_active)(format)?
+        {
+            return Err(AccessError::OldFormat(format));
+        }
+        let add = |present: &mut Records<Record>| {
+            for (id, record) in keys {
+                present.entry(id.clone()).or_insert_with(|| record.clone());
+            }
+            let too_many = AccessError::Invalid("a cluster holds at most 1,000 access keys; revoke some first");
+            if present.len() <= MAX_ACCESS_KEYS { Ok(()) } else { Err(too_many) }
+        };
+        self.keys.change(&*caller.guard(&self.service), add).await
     }
 
     /// This node's configured key, then the stored ones.

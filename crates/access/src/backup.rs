@@ -1,6 +1,6 @@
 //! Takes registries into a backup and back. A restore only adds records: it replaces and removes none.
 
-use crate::{Access, AccessError, Credentials, Grant, MAX_ACCESS_KEYS, Records, Role, access::Record, sealed};
+use crate::{Access, AccessError, Credentials, Grant, Records, Role, access::Record, sealed};
 use futures_util::future::BoxFuture;
 use oncekv_service::Service;
 use serde_json::value::RawValue;
@@ -60,14 +60,7 @@ impl Access {
         }
         let locked = "the access keys open only with the first admin key of the cluster that was backed up";
         let keys = keys.ok_or(AccessError::Invalid(locked))?;
-        let add = |present: &mut Records<Record>| {
-            for (id, record) in &keys {
-                present.entry(id.clone()).or_insert_with(|| record.clone());
-            }
-            let too_many = AccessError::Invalid("the cluster would hold more access keys than it may");
-            if present.len() <= MAX_ACCESS_KEYS { Ok(()) } else { Err(too_many) }
-        };
-        self.keys.change(&*caller.guard(&self.service), add).await?;
+        self.add_keys(caller, &keys).await?;
         tracing::info!(count = keys.len(), "access keys restored");
         Ok(keys.len() as u64)
     }

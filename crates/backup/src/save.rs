@@ -84,16 +84,9 @@ impl Job {
         let mut saver =
             Saver { client: &self.client, node, archive, listing, meter: self.meter.sibling(), opened: None };
         let scan = || crate::span::scan(span, &self.client, &self.header.prefix).via(node);
-        let (point, listed) = match self.add_keys(&mut saver, span, || scan().versions()) {
-            // Before format 5 there are none, and release 0.4.0 doesn't know the word.
-            Err(error)
-                if saver.opened.is_none()
-                    && matches!(error.downcast_ref(), Some(Error::Refused { status: 400 | 409, .. })) =>
-            {
-                self.add_keys(&mut saver, span, scan)?
-            }
-            added => added?,
-        };
+        let has_versions = wait(self.client.has_format(oncekv_types::Format::FIFTH))?;
+        let (point, listed) =
+            self.add_keys(&mut saver, span, || if has_versions { scan().versions() } else { scan() })?;
         let to = saver.opened.expect("a scan was opened");
         saver.archive.finish(saver.listing, Summary { totals: saver.meter.finish(), from, to }, point, listed)
     }

@@ -49,6 +49,7 @@ mod error;
 #[cfg(unix)]
 #[doc(hidden)]
 pub mod file;
+mod formats;
 mod identity;
 mod lookups;
 mod mirror;

@@ -23,7 +23,7 @@ use std::{
     pin::pin,
     sync::{
         Arc, Mutex, MutexGuard, OnceLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU16, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -59,6 +59,8 @@ pub(crate) struct Transport {
     pub routes: Mutex<Routes>,
     /// The id of the one cluster that we talk to, once an endpoint has told it.
     pub cluster: OnceLock<HeaderValue>,
+    /// The latest that has been seen.
+    pub active_format: AtomicU16,
     pub clock: Clock,
     pub hot: Hot,
     /// Each upload that is taking long holds a clone.

@@ -7,7 +7,7 @@ use crate::{
 };
 use bytes::Bytes;
 use http::StatusCode;
-use oncekv_access::{KeySpec, Role};
+use oncekv_access::KeySpec;
 use oncekv_gate::Upload;
 use oncekv_service::{ClusterStatus, NodeStatus, Request, Response};
 use oncekv_types::{
@@ -24,10 +24,6 @@ impl Api {
 
     pub(crate) async fn create_key(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
         let spec: KeySpec = self.read_json(call, upload).await?;
-        // A node of release 0.4.0 would drop these when it next wrote the keys.
-        if spec.bulk || spec.expires_in_seconds.is_some() || spec.role == Role::Owner {
-            self.needs_format_5("a key that is bulk, expires or is an owner's")?;
-        }
         let (key, credentials) = self.access.create_key(&call.grant, spec).await?;
         call.caller().remark(format!("created {}", key.id));
         Ok(body::json(&json!({ "key": key, "secret": credentials.secret, "token": credentials.expose_token() })))

@@ -20,7 +20,10 @@ use std::time::{Duration, SystemTime};
 impl Api {
     pub(crate) async fn put(&self, call: &Call, path: &str, upload: Upload) -> Result<Reply, Failure> {
         let (write, attributes) =
-            (self.write_with_id(call, path)?, attributes(&call.head.headers, self.expiry(call)?)?);
+            (self.write_with_id(call, path)?, attributes(&call.head.headers, expiry::attribute(call)?)?);
+        if attributes.contains_key(oncekv_types::EXPIRES) {
+            self.needs_format_5("an expiry")?;
+        }
         let modified_unix_ms = given_date(&call.head.headers, self.gate.format())?;
         let large = self.large_for(call, &write);
         let staged = receive::value(&large, &call.head.headers, &write.key, upload).await?;

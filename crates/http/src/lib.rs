@@ -104,6 +104,8 @@ impl Api {
         buckets: Arc<dyn Exported>,
         sweep_parts: SweepParts,
     ) -> Arc<Self> {
+        let formats = gate.clone();
+        let access = access.with_formats(move |wanted| formats.is_active(wanted));
         let scan_keep_alives = ScanKeepAlives::new(service.clone());
         Arc::new(Self {
             service,

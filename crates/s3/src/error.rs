@@ -50,6 +50,7 @@ pub fn denied(error: AccessError) -> S3Error {
     match error {
         AccessError::Store(error) => failed(error),
         AccessError::BadCredentials | AccessError::NoSuchKey => s3_error!(InvalidAccessKeyId, "{error}"),
+        AccessError::OldFormat(_) => custom(StatusCode::CONFLICT, "OldFormat", error),
         AccessError::Invalid(_) => s3_error!(InvalidArgument, "{error}"),
         AccessError::NoCredentials
         | AccessError::NeedsRole(_)

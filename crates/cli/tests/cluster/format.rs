@@ -6,7 +6,7 @@
 
 mod backups;
 mod fifth;
-mod objects;
+pub mod objects;
 mod third;
 
 use crate::{

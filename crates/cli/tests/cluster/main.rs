@@ -39,4 +39,5 @@ mod rules;
 mod scans;
 mod tar_archives;
 mod transfers;
+mod unfinished_upgrade;
 mod versions;

@@ -77,7 +77,7 @@ pub fn write(cluster: &Cluster, bucket: &str) {
     cluster.write(&format!("data/notes/{bucket}.etags"), etags.to_string());
 }
 
-fn require_credentials(cluster: &mut Cluster) {
+pub fn require_credentials(cluster: &mut Cluster) {
     cluster.stop();
     cluster.run("secrets . localhost").text();
     cluster.try_start(&format!("{ONE_NODE} --set auth.admin_key={}", cluster.path("admin.key").display())).unwrap();
