@@ -7,7 +7,9 @@
 use crate::vouchers::{self, Nodes};
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use oncekv_service::{Request, Response, Service};
-use oncekv_types::{Error, NameHash, NodeId, NodeInfo, TableCopy, TableReport, Voucher, timeouts::LEASE_AT_MOST};
+use oncekv_types::{
+    Descriptor, Error, NameHash, NodeId, NodeInfo, Span, TableCopy, TableReport, Voucher, timeouts::LEASE_AT_MOST,
+};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -64,6 +66,12 @@ impl Round {
         2 * vouchers.intersection(&self.having(0)).count() >= vouchers.len()
     }
 
+    /// Nodes that are cut off may all have been forgotten since, and a change then settles without them. That can't happen
+    /// while they have some range's majority. Without one they could serve no key anyway.
+    pub fn has_most_of(&self, range: &Descriptor) -> bool {
+        range.has_quorum(|node| self.reports.contains_key(&node))
+    }
+
     /// Whether no copy from before this one can be vouched for any more. `members` were read after it.
     pub fn outdates_all_before(&self, copy: &TableCopy, members: &Nodes) -> bool {
         let informed = self.having(copy.serial);
@@ -103,6 +111,17 @@ impl Round {
     /// A table that release 0.2.0 wrote names none, and that release counts the nodes that it knows.
     fn vouchers_of<'a>(&'a self, copy: &'a TableCopy) -> &'a Nodes {
         copy.vouchers.as_ref().map_or(&self.asked, |vouchers| &vouchers.current)
+    }
+}
+
+/// As this node last heard of them.
+pub(crate) async fn ranges(
+    service: &dyn Service,
+    span: Span,
+) -> Result<impl Iterator<Item = Descriptor> + use<>, Error> {
+    match service.call(Request::Routes(span)).await? {
+        Response::Routes { routes, .. } => Ok(routes.into_iter().map(|route| route.range)),
+        other => panic!("a request for routes was answered with {other:?}"),
     }
 }
 

@@ -12,8 +12,8 @@ use crate::{
 };
 use oncekv_service::{Request, Response, Service};
 use oncekv_types::{
-    Change, Condition, Error, Key, Limit, NameHash, Outcome, Permit, ReceiptOptions, Space, TableCopy, Value, Voucher,
-    Vouchers, Write, timeouts::LEASE,
+    Change, Condition, Error, Key, Limit, NameHash, Outcome, Permit, ReceiptOptions, Space, Span, TableCopy, Value,
+    Voucher, Vouchers, Write, era, timeouts::LEASE,
 };
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
@@ -36,6 +36,9 @@ pub const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(2);
 /// The attribute that orders a table's changes. Format 1 has none, which reads as 0.
 const SERIAL: &str = "serial";
+/// Enough for the microseconds until the year 2112. A serial's higher bits have the system range's era.
+const TIME_BITS: u32 = 52;
+const MAX_ERA: u64 = u64::MAX >> TIME_BITS;
 /// The attribute that holds its [`Vouchers`], as JSON.
 const VOUCHERS: &str = "vouchers";
 
@@ -152,7 +155,10 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
                 kept => kept,
             };
             let idempotency_key = idempotency_key.map(|text| numbered(text, number));
-            let options = idempotency_key.as_ref().and(options.clone().map(Box::new));
+            let options = idempotency_key
+                .as_ref()
+                .and(options.clone())
+                .map(|it| ReceiptOptions { lasts_long: true, ..it }.into());
             let write = Write { idempotency_key, options, ..self.replacement(&table.raw, &records, vouchers) };
             if is_stored(through, write).await? {
                 // The change stands even if this read fails. The background refresh then picks it up.
@@ -189,8 +195,22 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
     /// second, or four or more if a node is silent or has just started.
     /// If half of them are, it fails with [`Error::OutcomeUnknown`].
     pub async fn settle(&self) -> Result<(), Error> {
-        let table = self.fresh().await.map_err(|_| Error::OutcomeUnknown)?;
+        let table = self.in_this_era().await.map_err(|_| Error::OutcomeUnknown)?;
         peers::settle(&*self.service, &table.raw).await
+    }
+
+    /// The table, with a greater serial than any change that `recover` has undone, whatever clock made that.
+    async fn in_this_era(&self) -> Result<Arc<Table<T>>, Error> {
+        loop {
+            let table = self.fresh().await?;
+            let eras = peers::ranges(&*self.service, Span::only(&self.key)).await?.map(|range| era(range.generation));
+            let least = eras.max().ok_or(Error::Unavailable)?.min(MAX_ERA) << TIME_BITS;
+            if table.raw.serial >= least {
+                return Ok(table);
+            }
+            let old = TableCopy { serial: least, ..table.raw.clone() };
+            is_stored(&*self.service, self.replacement(&old, &table.records, old.vouchers.clone())).await?;
+        }
     }
 
     /// Names the last change, as of now.
@@ -257,7 +277,8 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
             Some(copy) => Arc::new(Table::parse(copy.clone()).ok()?),
             None => own?,
         };
-        round.vouches_for(&table.raw).then(|| self.copy.renew(table, asked, Source::Peers))
+        let has_range = peers::ranges(&*self.service, Span::all()).await.ok()?.any(|range| round.has_most_of(&range));
+        (has_range && round.vouches_for(&table.raw)).then(|| self.copy.renew(table, asked, Source::Peers))
     }
 
     /// Has the vouchers follow the cluster's members. Every node does, at moments that are spread so that few collide.

@@ -99,20 +99,32 @@ async fn a_node_that_missed_a_revocation_never_honours_the_key() {
 
 #[tokio::test(start_paused = true)]
 async fn a_copy_that_missed_a_revocation_does_not_spread_after_a_recovery_has_undone_its_last_changes() {
-    revoke_after_a_recovery(false).await;
+    revoke_after_a_recovery(false, false).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_copy_that_missed_a_revocation_does_not_spread_after_a_recovery_has_undone_the_key() {
-    revoke_after_a_recovery(true).await;
+    revoke_after_a_recovery(true, false).await;
 }
 
-async fn revoke_after_a_recovery(undoes_the_key: bool) {
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_missed_a_revocation_does_not_spread_after_a_recovery_has_undone_a_change_by_a_faster_clock() {
+    revoke_after_a_recovery(false, true).await;
+}
+
+async fn revoke_after_a_recovery(undoes_the_key: bool, was_dated_ahead: bool) {
     let cluster = Cluster::start().await;
     let (mut revoked, kept) = (cluster.key(Role::Admin, "").await, cluster.key(Role::ReadWrite, "").await);
     let key = Key::new(Space::System, "access-keys");
     let found = cluster.store.call(Request::Get { key: key.clone(), value: true }).await;
     let Ok(Response::Found { item, value: Some(value) }) = found else { panic!("{found:?}") };
+    if was_dated_ahead {
+        let mut attributes = item.attributes.clone();
+        attributes
+            .insert("serial".into(), (item.attributes["serial"].parse::<u64>().unwrap() + 3_600_000_000).to_string());
+        let ahead = Change::Put { value: value.clone(), attributes, modified_unix_ms: None, guard: None };
+        cluster.store.call(Request::Write(Write::new(key.clone(), ahead, Condition::default()))).await.unwrap();
+    }
     for _ in 0..20 {
         cluster.key(Role::ReadOnly, "").await;
     }
@@ -133,6 +145,9 @@ async fn revoke_after_a_recovery(undoes_the_key: bool) {
         keep: None,
     };
     cluster.store.call(Request::Write(set_back)).await.unwrap();
+    if was_dated_ahead {
+        cluster.store.begin_era();
+    }
     sleep(2 * REFRESH_INTERVAL).await;
     let answer = cluster.a.revoke_key(&cluster.admin, &revoked.id).await;
     assert_eq!(answer.err(), undoes_the_key.then_some(AccessError::NoSuchKey));
@@ -171,39 +186,51 @@ async fn a_revocation_is_not_acknowledged_while_a_range_may_still_commit_one_of_
     assert_eq!(cluster.a.revoke_key(&cluster.admin, &key.id).await, Err(AccessError::NoSuchKey));
 }
 
-/// A cluster of four with a key in use, of which the last two nodes are then cut off together.
-async fn split_in_halves() -> (Cluster, Credentials, Arc<Embedded>, Access) {
+#[tokio::test(start_paused = true)]
+async fn a_half_that_was_forgotten_while_it_ran_does_not_honour_a_revoked_key() {
     let cluster = Cluster::start().await;
     let key = cluster.key(Role::ReadWrite, "").await;
-    let fourth = cluster.store.add_node();
-    let d = Access::required(fourth.clone(), cluster.first.clone());
+    let half = [(); 3].map(|()| cluster.store.add_node());
+    let [d, _e, _f] = half.clone().map(|node| Access::required(node, cluster.first.clone()));
     sleep(REFRESH_INTERVAL * 10).await;
-    Embedded::cut_off_together(&[&cluster.nodes[2], &fourth]);
-    (cluster, key, fourth, d)
+    Embedded::cut_off_together(&half.each_ref().map(|node| &**node));
+    half.iter().for_each(|node| node.forget());
+    cluster.a.revoke_key(&cluster.admin, &key.id).await.unwrap();
+    assert_eq!(d.authenticate(&bearer(&key)).await, Err(AccessError::Store(Error::Unavailable)));
+}
+
+/// A cluster of four with a key in use. Two nodes that have the ranges' majority are then cut off together.
+async fn split_in_halves() -> (Cluster, Credentials, Access) {
+    let cluster = Cluster::start().await;
+    let key = cluster.key(Role::ReadWrite, "").await;
+    let fourth = Access::required(cluster.store.add_node(), cluster.first.clone());
+    sleep(REFRESH_INTERVAL * 10).await;
+    Embedded::cut_off_together(&[&cluster.nodes[1], &cluster.nodes[2]]);
+    (cluster, key, fourth)
 }
 
 /// The pair can't know of the revocation, and is half of the nodes that it knows. So it is not acknowledged yet.
-async fn the_revocation_waits_for_the_pair(cluster: &Cluster, key: &Credentials, d: &Access) {
+async fn the_revocation_waits_for_the_pair(cluster: &Cluster, key: &Credentials) {
     sleep(REFRESH_INTERVAL * 20).await;
     assert_eq!(cluster.a.revoke_key(&cluster.admin, &key.id).await, Err(Error::OutcomeUnknown.into()));
-    assert!(d.authenticate(&bearer(key)).await.is_ok());
+    assert!(cluster.b.authenticate(&bearer(key)).await.is_ok());
     cluster.nodes[2].set_cut_off(false);
     assert_eq!(cluster.a.revoke_key(&cluster.admin, &key.id).await, Err(AccessError::NoSuchKey));
-    assert!(d.authenticate(&bearer(key)).await.is_err());
+    assert!(cluster.b.authenticate(&bearer(key)).await.is_err());
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_node_that_joins_does_not_outvote_a_half_that_is_cut_off() {
-    let (cluster, key, _fourth, d) = split_in_halves().await;
+    let (cluster, key, _fourth) = split_in_halves().await;
     let _fifth = Access::required(cluster.store.add_node(), cluster.first.clone());
-    the_revocation_waits_for_the_pair(&cluster, &key, &d).await;
+    the_revocation_waits_for_the_pair(&cluster, &key).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn forgetting_a_node_does_not_outvote_a_half_that_is_cut_off() {
-    let (cluster, key, fourth, d) = split_in_halves().await;
-    fourth.forget();
-    the_revocation_waits_for_the_pair(&cluster, &key, &d).await;
+    let (cluster, key, _fourth) = split_in_halves().await;
+    cluster.nodes[1].forget();
+    the_revocation_waits_for_the_pair(&cluster, &key).await;
 }
 
 #[tokio::test(start_paused = true)]

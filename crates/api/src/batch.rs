@@ -47,3 +47,8 @@ pub struct BatchApplied {
     /// One for each operation. A delete and a check have none.
     pub versions: Vec<Option<String>>,
 }
+
+impl BatchLine {
+    /// Begins an idempotency key that its client never gives to another body. Only the batch's home then gets a receipt.
+    pub const SAME_BODY: &str = "same-body-";
+}

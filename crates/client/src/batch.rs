@@ -134,6 +134,10 @@ impl Client {
         };
         let versions =
             |answer: http::Response<Bytes>| Some(serde_json::from_slice::<BatchApplied>(answer.body()).ok()?.versions);
-        Write::new(self.clone(), call, versions).exactly_once()
+        Write::new(self.clone(), call, versions).idempotency_key(&format!(
+            "{}{}",
+            BatchLine::SAME_BODY,
+            crate::write::new_idempotency_key()
+        ))
     }
 }

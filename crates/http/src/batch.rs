@@ -10,19 +10,22 @@ use crate::{
     versions,
 };
 use bytes::{BufMut, Bytes};
+use futures_util::{StreamExt, stream};
 use http::StatusCode;
 use oncekv_access::{Grant, Role};
 use oncekv_api::{BatchApplied, BatchLine};
-use oncekv_gate::Upload;
+use oncekv_gate::{Upload, WRITE_BYTES};
 use oncekv_large::ShareError;
+use oncekv_service::{Request, Response};
 use oncekv_types::{
-    Action, BadBatch, Batch, BatchOutcome, Condition, Key, MAX_BATCH_BYTES, MAX_BATCH_OPERATIONS, MAX_VALUE_BYTES,
-    Operation, Patch, Source, Value, ValueBuffer, Version, Versions,
+    Action, BadBatch, Batch, BatchOutcome, Change, Condition, Error, Key, MAX_BATCH_BYTES, MAX_BATCH_OPERATIONS,
+    MAX_VALUE_BYTES, Operation, Outcome, Patch, ReceiptOptions, Source, Value, ValueBuffer, Version, Versions, Write,
 };
 use std::fmt::Display;
 
 /// A batch with so many is in the audit log by default.
 const MANY_DELETES: usize = 10;
+const RECEIPTS_AT_ONCE: usize = 256;
 /// Room for two keys and all attributes, with every character escaped.
 const MAX_LINE_BYTES: usize = 128 << 10;
 
@@ -41,12 +44,52 @@ impl Api {
         if deletes.len() >= MANY_DELETES {
             call.caller().remark_deletes(deletes.iter().map(|it| it.key.name()));
         }
+        self.reserve_idempotency_key(call, &batch).await?;
         let outcome = self.large(call).batch(batch.clone()).await.map_err(|error| match error {
             ShareError::TooMany => too_large(error),
             ShareError::Store(error) => error.into(),
         })?;
         answer(&batch.operations, outcome)
     }
+
+    /// Leaves a receipt with the batch's digest under each key that it changes, but for its home, which gets the outcome's. So a
+    /// retry that was built anew is refused if it shares any of those keys, whichever is its own home.
+    async fn reserve_idempotency_key(&self, call: &Call, batch: &Batch) -> Result<(), Failure> {
+        if batch.idempotency_key.as_ref().is_none_or(|text| text.starts_with(BatchLine::SAME_BODY)) {
+            return Ok(());
+        }
+        let home = batch.home();
+        let keys = Vec::from_iter(batch.operations.iter().flat_map(changed_keys).filter(|key| *key != home).cloned());
+        let _under_way = self.gate.reserve(keys.len().min(RECEIPTS_AT_ONCE) * WRITE_BYTES).await?;
+        let leave_receipt = |key| {
+            let options = Some(ReceiptOptions { request: Some(batch.digest), ..Default::default() }.into());
+            let nothing = Write::new(key, Change::Nothing, Condition::default());
+            call.service.call(Request::Write(Write {
+                idempotency_key: batch.idempotency_key.clone(),
+                options,
+                ..nothing
+            }))
+        };
+        let mut answers = stream::iter(keys).map(leave_receipt).buffer_unordered(RECEIPTS_AT_ONCE);
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Ok(Response::Written(Outcome::Unchanged)) => {}
+                Ok(_) => return Err(Failure::idempotency_mismatch()),
+                // The batch itself has not been sent.
+                Err(Error::OutcomeUnknown) => return Err(Error::Unavailable.into()),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+}
+
+fn changed_keys(operation: &Operation) -> impl Iterator<Item = &Key> {
+    operation.keys().take(match operation.action {
+        Action::Check => 0,
+        Action::Put { .. } | Action::Edit(_) | Action::Delete | Action::Copy(_) => 1,
+        Action::Move(_) => 2,
+    })
 }
 
 fn allow(grant: &Grant, operation: &Operation) -> Result<(), Failure> {

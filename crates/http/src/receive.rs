@@ -14,9 +14,9 @@ use oncekv_large::{
     ATTEMPTS_WITHIN, Body, ClaimError, Claims, DIGEST_HEADERS, FIRST_LOOK_WITHIN, Large, MAX_LARGE_BYTES,
     MAX_PUT_BYTES, Staged,
 };
-use oncekv_types::{Key, MAX_IDEMPOTENCY_KEY_BYTES, Write};
+use oncekv_types::{Key, MAX_IDEMPOTENCY_KEY_BYTES, Write, timeouts::LONGEST_PAUSE};
 use serde::de::DeserializeOwned;
-use std::{io, pin::pin, time::Duration};
+use std::{io, pin::pin};
 
 /// Refuses the headers that the request's handler would not honour.
 pub fn check_headers(head: &Parts, route: &Route) -> Result<(), Failure> {
@@ -71,8 +71,7 @@ pub fn idempotency_key(call: &Call) -> Result<Option<String>, Failure> {
         Some(text) if !(1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&text.len()) => {
             Err(Failure::bad("bad_header", format!("an Idempotency-Key has 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes")))
         }
-        Some(_) if age(call) > Some(ATTEMPTS_WITHIN) => {
-            let message = "the Date is over five minutes old, so another attempt may have been applied and forgotten";
+        Some(_) if let Some(message) = fault_of_date(call) => {
             let (name, now) = now_header(call);
             Err(Failure::bad("bad_header", format!("{message}; nothing changed")).with(name, now))
         }
@@ -85,9 +84,14 @@ pub fn idempotency_key(call: &Call) -> Result<Option<String>, Failure> {
     }
 }
 
-fn age(call: &Call) -> Option<Duration> {
+fn fault_of_date(call: &Call) -> Option<&'static str> {
     let date = httpdate::parse_http_date(call.head.headers.get(header::DATE)?.to_str().ok()?).ok()?;
-    call.arrived.duration_since(date).ok()
+    if date < call.arrived - ATTEMPTS_WITHIN {
+        return Some("the Date is over five minutes old, so another attempt may have been applied and forgotten");
+    }
+    // A receipt allows for that long in a socket, and a date is checked only after that.
+    (date > call.arrived + LONGEST_PAUSE)
+        .then_some("the Date is over 10 s ahead, so an attempt with it could outlast this one's record")
 }
 
 /// Not `Date`, which is by this node's own clock, or by a proxy's.

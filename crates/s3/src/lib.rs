@@ -81,6 +81,7 @@ impl S3 {
             buckets,
             access: access.clone(),
             upload_lifetime,
+            large_md5s: Arc::default(),
             long_receipts: Arc::default(),
         });
         tokio::spawn(multipart::keep_sweeping(Arc::downgrade(&store), upload_lifetime));

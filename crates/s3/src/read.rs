@@ -60,13 +60,14 @@ impl Call<'_> {
         let (mut item, mut stored) = (self.head(&key).await?, None);
         if (input.part_number.is_some() && is_large(&item)) || self.rclone_lacks_md5(&item) {
             let found = self.download(&key).await?;
-            (item, stored) = (found.item, Some(found.bytes));
+            (item, stored) = (found.item.clone(), Some(found));
         }
-        let part = input.part_number.map(|number| (number, part_sizes(&item, stored.as_deref())));
+        let part = input.part_number.map(|number| (number, part_sizes(&item, stored.as_ref().map(|it| &*it.bytes))));
         check(&Conditions::for_read(&self.headers), &item)?;
         let Selection { content_range, mut headers, .. } = self.select(&item, input.range, part)?;
-        if let Some(value) = stored.filter(|_| self.rclone_lacks_md5(&item)) {
-            headers.insert(rclone::MD5, rclone::md5(value).await.try_into().expect("base64 is plain text"));
+        if let Some(found) = stored.filter(|_| self.rclone_lacks_md5(&item)) {
+            let md5 = self.md5_for_rclone(key, found).await.map_err(failed)?;
+            headers.insert(rclone::MD5, md5.try_into().expect("base64 is plain text"));
         }
         let version_id = self.id_of_item(&input.bucket, &item).await?;
         Ok(S3Response::with_headers(HeadObjectOutput { content_range, version_id, ..Default::default() }, headers))
@@ -145,9 +146,7 @@ impl Call<'_> {
     ) -> S3Result<Selection> {
         let size_bytes = size_bytes(item);
         let mut headers = attributes::to_headers(&item.attributes, attributes::describes);
-        if self.rclone_lacks_md5(item) {
-            headers.remove(rclone::MD5);
-        }
+        self.hide_from_rclone(item, &mut headers);
         headers.entry(header::CONTENT_TYPE).or_insert(HeaderValue::from_static("application/octet-stream"));
         headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
         headers.extend(validators(item));

@@ -10,7 +10,7 @@ use crate::{
 use http::{StatusCode, Uri, header};
 use oncekv_access::Role;
 use oncekv_large::ShareError;
-use oncekv_types::{Action, Batch, BatchOutcome, Operation, Source, checksum, format};
+use oncekv_types::{Action, Batch, BatchOutcome, Operation, ReceiptOptions, Source, checksum, format};
 use s3s::{S3Response, S3Result, dto::*, s3_error, stream::ByteStream};
 
 const SOURCE: &str = "x-amz-rename-source";
@@ -34,7 +34,9 @@ impl Call<'_> {
         let key = self.key(Role::ReadWrite, bucket, &input.key)?;
         let operation = Operation { key, condition: conditions.for_store(), action: Action::Move(source) };
         let (digest, idempotency_key) = (checksum(&format::encode(&operation)), self.idempotency_key_for(String::new)?);
-        let batch = Batch { digest, idempotency_key: idempotency_key.clone(), ..Batch::new(vec![operation]) };
+        let options =
+            idempotency_key.is_some().then(|| ReceiptOptions { lasts_long: true, ..Default::default() }.into());
+        let batch = Batch { digest, idempotency_key: idempotency_key.clone(), options, ..Batch::new(vec![operation]) };
         batch.check().map_err(|_| s3_error!(InvalidRequest, "an object can't be renamed to its own name"))?;
         let target = self.target(batch.home().clone(), idempotency_key);
         error::needs_format_5(&self.store.gate)?;

@@ -16,6 +16,7 @@ pub struct Store {
     pub buckets: Catalog,
     pub access: Access,
     pub upload_lifetime: Duration,
+    pub large_md5s: Arc<crate::rclone::LargeMd5s>,
     pub long_receipts: Arc<crate::once::LongReceipts>,
 }
 

@@ -52,6 +52,7 @@ struct State {
     failure: Option<(Span, Error)>,
     failure_of_puts: Option<(Span, Error)>,
     delay: Option<Duration>,
+    recoveries: u64,
     members: Vec<NodeInfo>,
     cut_off: BTreeMap<NodeId, Island>,
 }
@@ -134,6 +135,11 @@ impl Embedded {
     /// Front ends are no longer told that this node is a member.
     pub fn forget(&self) {
         self.state().members.retain(|info| info.id() != self.id);
+    }
+
+    /// Front ends are told that every range has been through `recover` once more.
+    pub fn begin_era(&self) {
+        self.state().recoveries += 1;
     }
 
     /// From now on, every call that names a key gets this error, and the node gives no metrics.
@@ -231,7 +237,17 @@ impl Embedded {
         let state = self.state();
         let members = state.cut_off.get(&self.id).map_or(&state.members, |island| &island.known);
         match &mut response {
-            Response::Routes { nodes, .. } => nodes.retain(|node| members.iter().any(|it| it.name == node.name)),
+            Response::Routes { nodes, routes } => {
+                nodes.retain(|node| members.iter().any(|it| it.name == node.name));
+                for range in routes.iter_mut().map(|route| &mut route.range) {
+                    range.generation.0 += state.recoveries * oncekv_types::LEAP;
+                    // No node is forgotten until others have taken over its replicas.
+                    let ids = || members.iter().map(NodeInfo::id);
+                    let heirs = Vec::from_iter(ids().filter(|&id| range.member(id).is_none()));
+                    let forgotten = range.members.iter_mut().filter(|member| ids().all(|id| id != member.node));
+                    forgotten.zip(heirs).for_each(|(member, heir)| member.node = heir);
+                }
+            }
             Response::Page(page) if lists_members => {
                 page.entries.retain(|entry| members.iter().any(|it| node_key(&it.name) == *entry.key()));
             }

@@ -12,6 +12,7 @@ use oncekv_client::{MAX_VALUE_BYTES, Period, Write};
 use serde_json::json;
 use std::{
     io::{self, Read},
+    os::fd::AsFd,
     path::PathBuf,
 };
 
@@ -56,7 +57,7 @@ impl Put {
         let (client, key, file) = (cluster.client.clone(), self.key.clone(), named(self.file.take()));
         let contents = match &file {
             Some(path) => Contents::of_file(path).context(path.display().to_string())?,
-            None => Contents::read(io::stdin(), 0)?,
+            None => Contents::of_open_file(io::stdin().as_fd().try_clone_to_owned()?.into())?,
         };
         if self.append {
             ensure!(matches!(contents, Contents::Whole(_)), "an append may have at most 16 MiB");

@@ -237,3 +237,17 @@ fn mv_moves_a_folder_of_more_keys_than_one_batch_takes() {
     assert_eq!(Vec::from_iter(others), [vec!["ab".into()], names("z")].concat());
     assert_eq!(cluster.node(2).get(&kv("z/1999")).text(), "a/1999");
 }
+
+#[test]
+fn a_batch_that_is_built_anew_under_its_idempotency_key_changes_no_key_twice() {
+    let cluster = Cluster::start("--nodes 1");
+    let (node, once) = (cluster.node(1), [("Idempotency-Key", "payment")]);
+    node.put("ledger", "");
+    let pay = |record: &str| {
+        let record = json!({ "put": record, "size": 1 }).to_string();
+        batch(node, &once, &[r#"{"edit":"ledger","size":9}"#, "end 0 1\n5", &record, "5"]).status
+    };
+    assert_eq!(["receipt/1", "receipt/2", "bill/1", "receipt/1"].map(pay), [200, 422, 422, 200]);
+    let alone = node.send("PATCH", &kv("ledger"), &[once[0], ("Content-Type", oncekv_api::EDITS)], b"end 0 1\n5");
+    assert_eq!((alone.status, node.get(&kv("ledger")).text()), (422, "5"));
+}

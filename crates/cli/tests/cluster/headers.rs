@@ -55,7 +55,8 @@ fn a_body_is_stored_only_as_its_headers_describe_it() {
     assert_eq!(node.get(&kv("k")).header("etag"), etag);
 
     assert_eq!(put(&format!("Content-MD5: {md5}\r\nContent-Digest: sha-256=:{sha256}:, sha-512=:{sha512}:")), 200);
-    assert_eq!(put("Idempotency-Key: in time\r\nDate: Fri, 01 Jan 2100 00:00:00 GMT"), 200);
+    let now = node.get("/v1/routes").header("oncekv-now").to_owned();
+    assert_eq!(put(&format!("Idempotency-Key: in time\r\nDate: {now}")), 200);
     assert_eq!([put("Content-Encoding: identity"), chunked("Chunked", "")], [200, 200]);
     assert_eq!(node.raw("PUT /v1/kv/k HTTP/1.0\r\nContent-Length: 2\r\n\r\nhi"), 200);
     assert_eq!(node.get(&kv("k")).text(), "hi");
@@ -138,4 +139,23 @@ fn a_body_with_the_same_checksum_is_no_repeat() {
         cluster.node(1).send("PUT", &kv("k"), &[("Idempotency-Key", "once")], &sealed).status
     };
     assert_eq!([put(b"balance: 100"), put(b"balance: 250"), put(b"balance: 100")], [200, 422, 200]);
+}
+
+#[test]
+fn a_keyed_write_that_is_dated_ahead_is_refused() {
+    let cluster = Cluster::start("--nodes 1");
+    let headers = [("Idempotency-Key", "once"), ("Date", "Fri, 31 Dec 9999 23:59:59 GMT")];
+    let answer = cluster.node(1).send("PUT", &kv("k"), &headers, b"x");
+    assert_eq!((answer.status, answer.header("oncekv-now").is_empty()), (400, false));
+}
+
+#[test]
+fn rclone_is_told_the_md5_of_a_large_value_that_came_through_http() {
+    let cluster = Cluster::start("--nodes 1");
+    let (node, key) = (cluster.node(1), crate::http::Node::OPEN);
+    assert_eq!(node.s3(key, "PUT", "/docs", &[], b"").status, 200);
+    node.put("docs/video", vec![0; 17 << 20]);
+    let head = || node.s3(key, "HEAD", "/docs/video", &[("user-agent", "rclone/v1.60.1")], b"");
+    crate::harness::until("it has been read", || head().status == 200);
+    assert_eq!(head().header("x-amz-meta-md5chksum"), "49kbYVCWuCZbWMXQ761CVA==");
 }

@@ -69,6 +69,7 @@ impl Node {
         let credentials = Credentials::new(key.0, key.1);
         let url = match method {
             "GET" => bucket.get_object(Some(&credentials), object).sign(day),
+            "HEAD" => bucket.head_object(Some(&credentials), object).sign(day),
             "LIST" => bucket.list_objects_v2(Some(&credentials)).sign(day),
             "DELETE" if object.is_empty() => bucket.delete_bucket(&credentials).sign(day),
             "PUT" if object.is_empty() => bucket.create_bucket(&credentials).sign(day),

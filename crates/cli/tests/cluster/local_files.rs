@@ -264,3 +264,39 @@ sys.stdin.read()";
     assert!(said.contains("interrupted"), "{said}");
     assert_eq!(fs::read_dir(cluster.path("copy")).unwrap().count(), 1);
 }
+
+#[test]
+fn a_file_that_is_rewritten_under_its_old_time_is_not_stored_as_a_mix_even_from_standard_input() {
+    use std::{io::Seek, os::unix::fs::FileExt};
+    // That is more than a connection's buffers hold.
+    const SIZE: u64 = 64 << 20;
+    let cluster = Cluster::start("--nodes 1");
+    for line in ["put db db", "put db"] {
+        let mut file =
+            fs::File::options().read(true).write(true).create(true).truncate(true).open(cluster.path("db")).unwrap();
+        file.set_len(SIZE).and_then(|()| file.rewind()).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut command = cluster.command(&format!("{line} --endpoint http://{}", listener.local_addr().unwrap()));
+        let (put, port) = (command.stdin(file.try_clone().unwrap()).spawn().unwrap(), cluster.port);
+        let time = file.metadata().unwrap().modified().unwrap();
+        // It passes all on, and rewrites both ends of the file once a connection has had its start.
+        thread::spawn(move || {
+            for client in listener.incoming() {
+                let (client, node, file) =
+                    (client?, std::net::TcpStream::connect(("127.0.0.1", port))?, file.try_clone()?);
+                let (back, answers) = (client.try_clone()?, node.try_clone()?);
+                thread::spawn(move || std::io::copy(&mut &answers, &mut &back));
+                thread::spawn(move || {
+                    if std::io::copy(&mut (&client).take(1 << 20), &mut &node)? == 1 << 20 {
+                        [0, SIZE - 1].into_iter().try_for_each(|offset| file.write_all_at(&[1], offset))?;
+                        file.set_modified(time)?;
+                    }
+                    std::io::copy(&mut &client, &mut &node).and(node.shutdown(std::net::Shutdown::Both))
+                });
+            }
+            std::io::Result::Ok(())
+        });
+        let ended = put.wait_with_output().unwrap();
+        assert!(String::from_utf8_lossy(&ended.stderr).contains("changed while"), "{line}: {ended:?}");
+    }
+}

@@ -23,11 +23,16 @@ use oncekv_large::{ATTEMPTS_WITHIN, FIRST_LOOK_WITHIN, Large, ReceiveError};
 use oncekv_types::{
     Attributes, Change, Condition, FirstWrite, Item, Key, MAX_IDEMPOTENCY_KEY_BYTES, Outcome, ReceiptOptions,
     VersionId, Write, checksum,
+    timeouts::{LONG_RECEIPT_LASTS, REPEAT_TAKES},
 };
 use s3s::{S3Error, S3Result, s3_error};
 use shared_ids::SharedId;
 use std::{collections::BTreeSet, sync::Arc, time::SystemTime};
 use time::{OffsetDateTime, format_description::well_known::Iso8601};
+
+// Each attempt has a date of its own. So all receipts last long: the last attempt may be sent five minutes after the first, by a
+// clock that is five minutes fast, and be held until its date is five minutes old.
+const _: () = assert!(3 * ATTEMPTS_WITHIN.as_secs() + REPEAT_TAKES.as_secs() <= LONG_RECEIPT_LASTS.as_secs());
 
 /// How the user agents begin whose SDK takes each invocation id from a cryptographic source. Others, such as those for
 /// C++, Java and Rust, use a generator that a fork or a snapshot copies, and then give separate calls one id.
@@ -56,6 +61,12 @@ impl Call<'_> {
         if self.late_since().is_some_and(|signed_at| !is_excused(signed_at)) {
             return Err(crate::signature::age::too_old_to_tell(&self.headers));
         }
+        if self.signed_for_now().is_some_and(|time| time > self.store.gate.time_of_day() + ATTEMPTS_WITHIN) {
+            return Err(s3_error!(
+                RequestTimeTooSkewed,
+                "it is signed over five minutes ahead; is the client's clock fast?"
+            ));
+        }
         match str::from_utf8(key.as_bytes()) {
             Ok(key) if (1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&key.len()) => Ok(Some(key.into())),
             _ => {
@@ -64,10 +75,14 @@ impl Call<'_> {
         }
     }
 
-    /// When it was signed, if that is longer ago than an ordinary receipt covers. A presigned URL may be sent at any time.
+    /// When it was signed, if that is longer ago than a receipt is sure to cover.
     fn late_since(&self) -> Option<SystemTime> {
-        let signed_at = self.signed_at().filter(|_| self.headers.contains_key("authorization"));
-        signed_at.filter(|time| *time < self.store.gate.time_of_day() - ATTEMPTS_WITHIN)
+        self.signed_for_now().filter(|time| *time < self.store.gate.time_of_day() - ATTEMPTS_WITHIN)
+    }
+
+    /// A presigned URL may be sent at any time.
+    fn signed_for_now(&self) -> Option<SystemTime> {
+        self.signed_at().filter(|_| self.headers.contains_key("authorization"))
     }
 
     /// For a call whose repeat can't be told by its body. A client may give one key to several calls, so what this one
@@ -107,12 +122,7 @@ impl Call<'_> {
     pub fn target(&self, key: Key, idempotency_key: Option<String>) -> Target {
         let is_late = idempotency_key.is_some() && self.late_since().is_some();
         let (large, gate) = (self.large().keyed(&key, idempotency_key), self.store.gate.clone());
-        Target { large, gate, key, shared_id: None, chosen_key: None, is_retry: self.is_retry(), is_late }
-    }
-
-    /// Whether its SDK says that it has tried before.
-    fn is_retry(&self) -> bool {
-        self.attempt_number().is_some_and(|number| number > 1)
+        Target { large, gate, key, shared_id: None, chosen_key: None, is_late }
     }
 
     fn attempt_number(&self) -> Option<u32> {
@@ -185,8 +195,6 @@ pub struct Target {
     pub shared_id: Option<Box<SharedId>>,
     /// Its client's `Idempotency-Key`, if its receipt is filed under another.
     pub chosen_key: Option<String>,
-    /// The receipt of a retry lasts long, as its first attempt may still lie in its client's queue.
-    is_retry: bool,
     is_late: bool,
 }
 
@@ -210,7 +218,7 @@ impl Target {
 
     pub async fn write(&self, Try { change, condition, options, round }: Try) -> S3Result<Outcome> {
         let idempotency_key = round.map_or(self.large.idempotency_key(), |round| self.large.key_of_round(round));
-        let options = ReceiptOptions { lasts_long: self.is_retry, is_late: self.is_late, ..options };
+        let options = ReceiptOptions { lasts_long: true, is_late: self.is_late, ..options };
         let has_options =
             idempotency_key.is_some() && options != ReceiptOptions::default() && format4::is_over(&self.gate);
         let write = Write::new(self.key.clone(), change, condition);

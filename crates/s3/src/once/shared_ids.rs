@@ -40,7 +40,7 @@ enum Flag {
     Written,
     /// The call may have been told of success.
     Answered,
-    /// A first attempt that libcurl may send twice came on such a connection. It is named by its very second, and
+    /// A first attempt that libcurl or a proxy may send twice came on such a connection. It is named by its very second, and
     /// by the checksum of its body if that is known.
     Sent { is_reused: bool, body: Option<u64> },
 }
@@ -54,7 +54,7 @@ pub struct SharedId {
     is_retry: bool,
     /// Since 1970, by the client's clock.
     signed: Duration,
-    /// A first attempt that libcurl may send twice.
+    /// A first attempt that libcurl or a proxy may send twice.
     may_be_resent: bool,
     /// The write that has taken its name.
     taker: Option<FirstWrite>,
@@ -93,7 +93,8 @@ impl Call<'_> {
             named.large = named.large.or_in_rounds(of_round);
         }
         let taker = named.large.receipt().await.map_err(failed)?;
-        let may_be_resent = !is_retry && is_from(&self.headers, &["aws-sdk-cpp/"]) && !self.is_streamed(size_bytes);
+        let has_resender = is_from(&self.headers, &["aws-sdk-cpp/"]) || self.is_through_proxy();
+        let may_be_resent = !is_retry && has_resender && !self.is_streamed(size_bytes);
         let signed = self.signed_at().unwrap_or_else(|| self.store.gate.time_of_day());
         let signed = signed.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         let mut own = SharedId { named, name, is_retry, signed, may_be_resent, taker, was_barred: false };
@@ -121,7 +122,7 @@ impl Call<'_> {
     /// If a connection that it had used before breaks with no answer, libcurl, inside the SDK for C++, sends the same bytes
     /// on a new one. So of two first attempts that were signed in one second, with one on each kind of connection, the
     /// later counts as a retry. Forked workers do the same as each other, and so use the same kind.
-    /// A proxy's connection tells nothing of the client's, so there any two count as one call.
+    /// A proxy's connection tells nothing of the client's, and it may resend any SDK's attempt. So there any two count as one call.
     ///
     /// It raises this sending's flag, and looks for another's only if the name `is_taken`. `body` is `None` until that is whole.
     async fn is_resent(&self, own: &SharedId, is_taken: bool, body: Option<u64>) -> S3Result<bool> {

@@ -77,3 +77,12 @@ async fn a_first_attempt_that_queued_in_the_javascript_sdk_is_taken_unless_its_r
         assert_eq!(unsure.send().await.outcome(), "503 SlowDown");
     }
 }
+
+#[tokio::test]
+async fn an_attempt_that_could_outlast_its_receipt_by_a_fast_clock_is_refused() {
+    let server = Server::open().await;
+    let put = |minutes: u32| {
+        server.request("PUT", "/docs/a").call("one").signed_at(server.gate.time_of_day() + minutes * MINUTE)
+    };
+    assert_eq!([put(9).send().await.outcome(), put(4).send().await.outcome()], ["403 RequestTimeTooSkewed", "200"]);
+}

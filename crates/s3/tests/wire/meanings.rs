@@ -209,7 +209,10 @@ async fn rclone_is_told_the_md5_of_a_value_that_came_through_http() {
     use oncekv_service::{Request, Service};
     use oncekv_types::{Change, Key, Value, Write};
     let (server, name) = (Server::open().await, "x-amz-meta-md5chksum");
-    let (value, attributes) = (Value::new("hello".into()), [(name.into(), "from before an edit".into())].into());
+    let (value, attributes) = (
+        Value::new("hello".into()),
+        [name, "x-amz-meta-mtime"].map(|name| (name.into(), "from before an edit".into())).into(),
+    );
     let change = Change::Put { value, attributes, modified_unix_ms: None, guard: None };
     let (key, condition) = (Key::user("docs/a").unwrap(), Default::default());
     let write =
@@ -218,4 +221,5 @@ async fn rclone_is_told_the_md5_of_a_value_that_came_through_http() {
     let ask = |method| server.request(method, "/docs/a").unsigned_header("user-agent", "rclone/v1.60.1").send();
     assert_eq!(ask("HEAD").await.header(name), Some("XUFAKrxLKna5cZ2REBfFkg=="));
     assert_eq!(ask("GET").await.header(name), None);
+    assert_eq!(ask("HEAD").await.header("x-amz-meta-mtime"), None);
 }

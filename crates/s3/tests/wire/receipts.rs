@@ -74,14 +74,14 @@ async fn a_write_names_only_so_many_etags() {
 }
 
 #[tokio::test]
-async fn the_receipt_of_a_retry_outlasts_that_of_a_first_attempt() {
+async fn the_receipt_of_any_attempt_lasts_long() {
     assert!(LONG_RECEIPT_LASTS > 2 * RECEIPT_LASTS + Duration::from_secs(60));
-    for (number, left) in [(1, "first"), (2, "later")] {
+    for number in [1, 2] {
         let server = Server::open().await;
         let put = server.request("PUT", "/docs/a").body("first").call("one");
         assert_eq!(outcome(&put.clone().header("amz-sdk-request", format!("attempt={number}"))).await, "200");
         server.put("/docs/a", "later").await;
         server.store.pass(LONG_RECEIPT_LASTS);
-        assert_eq!((&*outcome(&put).await, &*server.get("/docs/a").await.body), ("200", left));
+        assert_eq!((&*outcome(&put).await, &*server.get("/docs/a").await.body), ("200", "later"));
     }
 }

@@ -139,3 +139,13 @@ async fn libcurl_s_resend_through_a_proxy_is_a_retry_on_any_connection() {
         assert_eq!((&*outcome(&delete).await, &*server.get("/docs/a").await.body), ("504 InternalError", "later"));
     }
 }
+
+#[tokio::test]
+async fn a_proxy_s_own_resend_is_a_retry_whatever_the_sdk() {
+    let server = Server::in_format(super::FORMAT).await;
+    let put = attempt(&server, "PUT", 1).unsigned_header("user-agent", "aws-sdk-java/2.30.0").body("first");
+    let put = put.signed_ago(0).unsigned_header("x-forwarded-for", "192.0.2.1");
+    assert_eq!(outcome(&put).await, "200");
+    server.put("/docs/a", "later").await;
+    assert_eq!((&*outcome(&put).await, &*server.get("/docs/a").await.body), ("504 InternalError", "later"));
+}

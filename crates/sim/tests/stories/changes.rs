@@ -253,6 +253,16 @@ fn a_wait_follows_a_failover() {
 }
 
 #[test]
+fn a_wait_at_a_leader_that_is_cut_off_fails() {
+    tell(Shape::default(), |cluster| {
+        let (reader, [leader, ..]) = (reader_of(cluster, "k"), members(cluster, "k"));
+        let wait = begin_wait(cluster, leader, &reader);
+        cluster.isolate(leader, Cut::Drop);
+        assert_eq!(cluster.wait(wait), Err(Error::Unavailable));
+    });
+}
+
+#[test]
 fn a_wait_follows_a_leader_that_hands_over() {
     tell(Shape { nodes: 4, ..Shape::default() }, |cluster| {
         split(cluster);
