@@ -35,6 +35,8 @@ const AT_ONCE: usize = 4;
 const REST_AFTER_NO_ROOM: Duration = Duration::from_secs(3);
 /// The index's room is looked at again after this much of attributes and tails.
 const STEP_BYTES: usize = 64 << 10;
+/// Or after this many rows, each of which may have a long key and a value.
+const STEP_ROWS: usize = 500;
 
 pub struct CatchUp {
     cx: Cx,
@@ -111,14 +113,13 @@ impl CatchUp {
         };
         let since = since.filter(|_| changes_only.is_some());
         self.learn_routes(leader, self.cx.with(|replicas, _| split::passed_over(replicas, shape, &state))?).await?;
-        let snapshot = moved::Source { leader, id: source, state: &state, lists_changes: changes_only.is_some() };
-        let moved = moved::find(&self.cx, &self.repair, shape, snapshot).await?;
+        let snapshot = moved::Source { leader, id: source, state: &state, since };
+        let shape = moved::hand_on(&self.cx, &self.repair, shape, snapshot).await?;
         let as_of = AsOf { generation: state.range.generation, index: state.applied.index };
         let shape = self.cx.with(|replicas, env| {
             split::commit_before_copy(replicas, env, &state);
             let shape = replicas.begin_copy(env, shape, &state, since)?;
             past_dates::note_copy(env, &state.range.span, deleted);
-            Target { range, shape, as_of }.hand_on(replicas, env, moved)?;
             Served::Ok(shape)
         })?;
         let (target, span) = (Target { range, shape, as_of }, state.range.span.clone());
@@ -227,7 +228,7 @@ impl CatchUp {
     /// Returns the blobs that they lack.
     async fn adopt_items(&self, copy: &Copy, differences: Vec<Difference>) -> Served<Vec<Located>> {
         let mut needed = Vec::new();
-        for step in in_steps(differences) {
+        for step in in_steps(differences, |(_, item)| item.as_ref()) {
             let step = self.those_that_fit(copy, step, takes_room).await?;
             needed.extend(self.cx.with(|replicas, env| copy.target.adopt_items(replicas, env, step))?);
         }
@@ -269,12 +270,10 @@ impl CatchUp {
         if copy.target.range == RangeId::SYSTEM {
             return Ok(changes);
         }
-        while self.cx.env(|env| env.store.room_in_index() == Room::Soon || !env.store.allows_step(changes.len())) {
-            self.cx.tick().await;
-        }
-        let Some(view) = self.cx.env(|env| env.store.index_is_short().then(|| env.store.view().clone())) else {
+        if await_room(&self.cx, changes.len()).await {
             return Ok(changes);
-        };
+        }
+        let view = self.cx.env(|env| env.store.view().clone());
         let mut fitting = Vec::new();
         for change in changes {
             match takes_room(&view, &change)? {
@@ -323,6 +322,15 @@ impl CatchUp {
     }
 }
 
+/// Waits until the index can take so many changes. Returns whether those may also make it grow.
+pub(super) async fn await_room(cx: &Cx, rows: usize) -> bool {
+    while cx.env(|env| env.store.room_in_index() == Room::Soon || env.store.is_behind() || !env.store.allows_step(rows))
+    {
+        cx.tick().await;
+    }
+    cx.env(|env| !env.store.index_is_short())
+}
+
 /// Whether the source can name each row of the kind that the missed entries may have made.
 fn lists_new_only(outline: &Outline, kind: RowKind) -> bool {
     match kind {
@@ -345,15 +353,15 @@ fn takes_room(view: &View, (key, item): &Difference) -> Result<bool> {
 }
 
 /// There is at least one.
-fn in_steps(differences: Vec<Difference>) -> Vec<Vec<Difference>> {
+pub(super) fn in_steps<T>(changes: Vec<T>, item: fn(&T) -> Option<&Item>) -> Vec<Vec<T>> {
     let (mut steps, mut step, mut bytes) = (Vec::new(), Vec::new(), 0);
-    for difference in differences {
-        if bytes >= STEP_BYTES {
+    for change in changes {
+        if bytes >= STEP_BYTES || step.len() == STEP_ROWS {
             steps.push(std::mem::take(&mut step));
             bytes = 0;
         }
-        bytes += difference.1.as_ref().map_or(0, row_bytes);
-        step.push(difference);
+        bytes += item(&change).map_or(0, row_bytes);
+        step.push(change);
     }
     steps.push(step);
     steps

@@ -2,17 +2,26 @@
 //!
 //! A copy would drop such a blob with its old key, and fetch it for the new. But it may be one of only two, and the leader
 //! may lack it, or lose its disk meanwhile. So the copy begins by handing it on. A blob keeps its name when it moves.
+//!
+//! It goes a few rows at a time, as the index has room. A split may have parted the two keys, so the replica keeps its old
+//! span until all have been handed on.
 
-use super::ValueRepair;
+use super::{
+    ValueRepair,
+    catch_up::{await_room, in_steps},
+};
 use crate::{
     cx::Cx,
     records::page,
-    replicas::copies::Moved,
+    replicas::{
+        copies::{Moved, Target},
+        split,
+    },
     task::{Fail, Served},
 };
 use oncekv_storage::View;
-use oncekv_types::{Descriptor, Item, Key, NodeId, Span, Unique, Version};
-use oncekv_wire::{Op, RangeState, Reply};
+use oncekv_types::{AsOf, Descriptor, Item, Key, NodeId, Span, Stamp, Unique, Version};
+use oncekv_wire::{Basis, Op, RangeState, Reply};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 
@@ -21,16 +30,31 @@ const KEYS_PER_STEP: usize = 4096;
 /// A key that has each blob here intact.
 type Holders = FxHashMap<Version, Key>;
 
-/// A leader's snapshot, before a replica in this shape copies it.
+/// A leader's snapshot, before a replica copies it.
 pub(super) struct Source<'a> {
     pub leader: NodeId,
     pub id: Unique,
     pub state: &'a RangeState,
-    pub lists_changes: bool,
+    /// If it lists only what has changed.
+    pub since: Option<Basis>,
 }
 
-pub(super) async fn find(cx: &Cx, repair: &ValueRepair, shape: Unique, source: Source<'_>) -> Served<Vec<Moved>> {
-    let Source { leader, id, state: RangeState { range, stamps, .. }, lists_changes } = source;
+struct Handover<'a> {
+    cx: &'a Cx,
+    repair: &'a ValueRepair,
+    source: Source<'a>,
+    target: Target,
+    holders: Holders,
+    /// Their keys hold blobs that others may yet take.
+    put_off: BTreeMap<Key, Moved>,
+    has_begun: bool,
+    /// From then on each new row takes the place of its holder's.
+    has_lacked_room: bool,
+}
+
+/// Returns the replica's shape. If there was anything to hand on, the replica is no longer whole.
+pub(super) async fn hand_on(cx: &Cx, repair: &ValueRepair, shape: Unique, source: Source<'_>) -> Served<Unique> {
+    let RangeState { range, stamps, applied, .. } = source.state;
     let (own_end, after) = cx.with(|replicas, _| {
         let own = replicas.in_shape(range.id, shape)?;
         // A merge brings in the stamps of another log.
@@ -38,45 +62,167 @@ pub(super) async fn find(cx: &Cx, repair: &ValueRepair, shape: Unique, source: S
         Served::Ok((own.range().span.end.clone(), knows_its_place.then_some(own.stamps().last)))
     })?;
     if stamps.last_move <= after.unwrap_or_default() {
-        return Ok(Vec::new());
+        return Ok(shape);
     }
-    if after.is_none() && range.is_learner(cx.env(|env| env.id)) && has_lacking_blob(cx, repair, leader, range).await? {
+    let rejoins = after.is_none() && range.is_learner(cx.env(|env| env.id));
+    if rejoins && has_lacking_blob(cx, repair, source.leader, range).await? {
         return Err(Fail::Lost);
     }
-    // A split may since have parted the two keys.
-    let mut rest = Span { end: own_end.max(range.span.end.clone()), ..range.span.clone() };
-    let (mut changed, mut holders) = (Vec::new(), Holders::default());
-    while lists_changes && rest.start < range.span.end {
-        let reply =
-            repair.ask(leader, Op::ListItems { source: id, from: rest.start, end: None, after: None }, 0).await?;
-        let Reply::Changes { changes, next } = reply else { return Err(Fail::Lost) };
-        cx.warm(changes.iter().map(|(key, _)| key)).await?;
-        for (key, item) in changes {
-            let own = cx.env(|env| env.store.view().item(&key))?;
-            holders.extend(own.iter().flat_map(|own| own.intact_blobs()).map(|blob| (blob.version, key.clone())));
-            changed.extend(item.map(|item| (key, item)));
-        }
-        rest.start = next.unwrap_or_else(|| range.span.end.clone());
-    }
-    add_holders(cx, rest.clone(), &mut holders).await?;
-    let mut moved = BTreeMap::new();
-    add_moved(changed, &holders, &mut moved);
-    while !holders.is_empty() && !rest.is_empty() {
-        let (op, end) = match rest.start < range.span.end {
-            true => (
-                Op::ListItems { source: id, from: rest.start, end: Some(range.span.end.clone()), after },
-                &range.span.end,
-            ),
-            false => (Op::ListRemains(rest.clone()), &rest.end),
-        };
-        let Reply::Items { mut items, next, unreadable, .. } = repair.ask(leader, op, 0).await? else {
+    let span = Span { end: own_end.max(range.span.end.clone()), ..range.span.clone() };
+    let target = Target { range: range.id, shape, as_of: AsOf { generation: range.generation, index: applied.index } };
+    let (holders, put_off, has_begun, has_lacked_room) = Default::default();
+    let mut handover = Handover { cx, repair, source, target, holders, put_off, has_begun, has_lacked_room };
+    handover.find_holders(&span).await?;
+    handover.go_through(span, after).await?;
+    handover.finish().await?;
+    Ok(handover.target.shape)
+}
+
+impl Handover<'_> {
+    /// A page of the changed keys, and where the next begins.
+    async fn changes(&self, from: Key) -> Served<(Vec<(Key, Option<Item>)>, Key)> {
+        let op = Op::ListItems { source: self.source.id, from, end: None, after: None };
+        let Reply::Changes { changes, next } = self.repair.ask(self.source.leader, op, 0).await? else {
             return Err(Fail::Lost);
         };
-        items.extend(unreadable.into_iter().flatten().map(|(key, item, _)| (key, item)));
-        add_moved(items, &holders, &mut moved);
-        rest.start = next.unwrap_or_else(|| end.clone());
+        Ok((changes, next.unwrap_or_else(|| self.source.state.range.span.end.clone())))
     }
-    Ok(moved.into_values().collect())
+
+    fn lists_changes_at(&self, key: &Key) -> bool {
+        self.source.since.is_some() && *key < self.source.state.range.span.end
+    }
+
+    async fn find_holders(&mut self, span: &Span) -> Served<()> {
+        let mut from = span.start.clone();
+        while self.lists_changes_at(&from) {
+            let changes;
+            (changes, from) = self.changes(from).await?;
+            self.cx.warm(changes.iter().map(|(key, _)| key)).await?;
+            for (key, _) in changes {
+                let own = self.cx.env(|env| env.store.view().item(&key))?;
+                self.holders.extend(own.iter().flat_map(|own| own.intact_blobs()).map(|it| (it.version, key.clone())));
+            }
+        }
+        add_holders(self.cx, span.from(&from), &mut self.holders).await
+    }
+
+    async fn go_through(&mut self, mut rest: Span, after: Option<Stamp>) -> Served<()> {
+        let (source, own_end) = (self.source.id, &self.source.state.range.span.end);
+        while !self.holders.is_empty() && !rest.is_empty() {
+            if self.lists_changes_at(&rest.start) {
+                let changes;
+                (changes, rest.start) = self.changes(rest.start).await?;
+                self.take_page(changes.into_iter().filter_map(|(key, item)| Some((key, item?))).collect()).await?;
+                continue;
+            }
+            let (op, end) = match rest.start < *own_end {
+                true => (Op::ListItems { source, from: rest.start, end: Some(own_end.clone()), after }, own_end),
+                false => (Op::ListRemains(rest.clone()), &rest.end),
+            };
+            let Reply::Items { mut items, next, unreadable, .. } = self.repair.ask(self.source.leader, op, 0).await?
+            else {
+                return Err(Fail::Lost);
+            };
+            items.extend(unreadable.into_iter().flatten().map(|(key, item, _)| (key, item)));
+            self.take_page(items).await?;
+            rest.start = next.unwrap_or_else(|| end.clone());
+        }
+        Ok(())
+    }
+
+    async fn take_page(&mut self, items: Vec<(Key, Item)>) -> Served<()> {
+        let with_holders = |(key, item): (Key, Item)| {
+            let held = item.blobs().filter_map(|blob| Some((self.holders.get(&blob.version)?.clone(), blob.version)));
+            let blobs = Vec::from_iter(held.filter(|(holder, _)| *holder != key));
+            (!blobs.is_empty()).then_some(Moved { key, item, blobs })
+        };
+        let (found, mut ready) = (Vec::from_iter(items.into_iter().filter_map(with_holders)), Vec::new());
+        self.cx.warm(Vec::from_iter(found.iter().map(|moved| &moved.key))).await?;
+        for moved in found {
+            let own = moved.key.client_key();
+            // The copy itself passes blobs between a key's versions, unless that key is to be replaced before it begins.
+            if moved.blobs.iter().all(|(holder, _)| holder.client_key() == own) && !self.put_off.contains_key(&own) {
+                continue;
+            }
+            let had = self.cx.env(|env| env.store.view().item(&moved.key))?.map_or(Vec::new(), |it| it.intact_blobs());
+            let mut lost = had.iter().filter(|blob| moved.item.blobs().all(|kept| kept != **blob));
+            if lost.any(|blob| self.holders.get(&blob.version) == Some(&moved.key)) {
+                self.put_off.insert(moved.key.clone(), moved);
+            } else if moved.blobs.iter().any(|(_, version)| had.iter().all(|blob| blob.version != *version)) {
+                ready.push(moved);
+            }
+        }
+        self.write_all(ready).await
+    }
+
+    /// A key is replaced only after those that take its blobs. Keys that have changed places are replaced together.
+    async fn finish(&mut self) -> Served<()> {
+        let mut takers = FxHashMap::<Key, usize>::default();
+        let holders = self.put_off.values().flat_map(|moved| &moved.blobs);
+        holders.for_each(|(holder, _)| *takers.entry(holder.clone()).or_default() += 1);
+        let mut free = Vec::from_iter(self.put_off.keys().filter(|key| !takers.contains_key(key)).cloned());
+        let mut ordered = Vec::new();
+        while let Some(key) = free.pop() {
+            let Some(moved) = self.put_off.remove(&key) else { continue };
+            for (holder, _) in &moved.blobs {
+                let left = takers.get_mut(holder).expect("it was counted");
+                *left -= 1;
+                free.extend((*left == 0).then(|| holder.clone()));
+            }
+            ordered.push(moved);
+        }
+        self.write_all(ordered).await?;
+        while let Some((_, first)) = self.put_off.pop_first() {
+            let (mut circle, mut next) = (Vec::new(), vec![first]);
+            while let Some(moved) = next.pop() {
+                next.extend(moved.blobs.iter().filter_map(|(holder, _)| self.put_off.remove(holder)));
+                circle.push(moved);
+            }
+            self.write(circle).await?;
+        }
+        Ok(())
+    }
+
+    async fn write_all(&mut self, moved: Vec<Moved>) -> Served<()> {
+        for step in in_steps(moved, |moved| Some(&moved.item)).into_iter().filter(|step| !step.is_empty()) {
+            self.write(step).await?;
+        }
+        Ok(())
+    }
+
+    async fn write(&mut self, step: Vec<Moved>) -> Served<()> {
+        // That brings them into the index's cache, and ends the loop's turn.
+        let holders = Vec::from_iter(step.iter().flat_map(|moved| &moved.blobs).map(|(holder, _)| holder.clone()));
+        let look_up = move |view: &View| view.look_up(holders).map(drop);
+        self.cx.read_index(&self.cx.env(|env| env.store.view().clone()), look_up).await?;
+        self.has_lacked_room |= !await_room(self.cx, 2 * step.len()).await;
+        // Only a copy that compares every key brings back a holder that the leader still has.
+        if self.has_lacked_room && self.source.since.is_some() {
+            return self.begin(None).and(Err(Fail::Lost));
+        }
+        if !std::mem::replace(&mut self.has_begun, true) {
+            self.begin(self.source.since)?;
+        }
+        self.cx.with(|replicas, env| match self.has_lacked_room {
+            true => self.target.hand_over(replicas, env, step),
+            false => self.target.hand_on(replicas, env, step),
+        })
+    }
+
+    /// Has the replica own the keys of both its own span and the snapshot's.
+    fn begin(&mut self, since: Option<Basis>) -> Served<()> {
+        let (shape, mut state) = (self.target.shape, self.source.state.clone());
+        self.target.shape = self.cx.with(|replicas, env| {
+            split::commit_before_copy(replicas, env, &state);
+            let own = replicas.in_shape(state.range.id, shape)?.range();
+            let has_its_keys = replicas.owner(&own.span.start).is_some_and(|owner| owner.range().id == own.id);
+            if has_its_keys && state.range.span.end < own.span.end && own.generation < state.range.generation {
+                state.range = own.clone();
+            }
+            replicas.begin_copy(env, shape, &state, since)
+        })?;
+        Ok(())
+    }
 }
 
 /// A former member may rejoin only the range of a value's old key. Its copy waits while the leader lacks that value under
@@ -86,17 +232,6 @@ async fn has_lacking_blob(cx: &Cx, repair: &ValueRepair, leader: NodeId, range: 
     match cx.ask(leader, Op::ConfirmValues { span, generation: range.generation }).await? {
         Reply::Lacking(names) => Ok(repair.old_keys.has_any(cx, &range.span, names).await?),
         _ => Ok(false),
-    }
-}
-
-fn add_moved(items: Vec<(Key, Item)>, holders: &Holders, moved: &mut BTreeMap<Key, Moved>) {
-    for (key, item) in items {
-        let held = item.blobs().filter_map(|blob| Some((holders.get(&blob.version)?.clone(), blob.version)));
-        let (own, blobs) = (key.client_key(), Vec::from_iter(held.filter(|(holder, _)| *holder != key)));
-        // The copy itself passes blobs between a key's versions, unless that key is to be replaced before it begins.
-        if blobs.iter().any(|(holder, _)| holder.client_key() != own || moved.contains_key(&own)) {
-            moved.insert(key.clone(), Moved { key, item, blobs });
-        }
     }
 }
 

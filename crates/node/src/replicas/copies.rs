@@ -8,10 +8,13 @@ use super::{
 };
 use crate::{env::Env, task::Served};
 use bytes::Bytes;
-use oncekv_storage::{Located, Place, Store};
+use oncekv_storage::{Located, Place, Record, Store};
 use oncekv_types::{AsOf, Item, Key, RangeId, Span, Unique};
 use oncekv_wire::RowKind;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A move gives an item the name of its blob, and often a somewhat longer key.
+const MOVE_GROWS_BYTES: usize = 64;
 
 /// What a key should become: the leader's item, or nothing.
 pub type Difference = (Key, Option<Item>);
@@ -38,9 +41,30 @@ impl Target {
         Ok(&replica.range().span)
     }
 
-    /// Call it as the copy begins, while no other replica has the keys that this one has just given up.
-    pub fn hand_on(&self, replicas: &Replicas, env: &mut Env, moved: Vec<Moved>) -> Served<()> {
-        self.span(replicas)?;
+    /// For an index with no room to grow. It hands on only where the holder's row can go instead.
+    pub fn hand_over(&self, replicas: &Replicas, env: &mut Env, moved: Vec<Moved>) -> Served<()> {
+        let (span, targets) = (self.span(replicas)?, BTreeSet::from_iter(moved.iter().map(|it| it.key.clone())));
+        let (mut holders, mut fitting) = (BTreeSet::new(), Vec::new());
+        for moved in moved {
+            let (holder, new_bytes) = (&moved.blobs[0].0, minicbor::len((&moved.key, &moved.item)));
+            let replaces = |old: Record| {
+                old.intact_blobs().into_iter().all(|blob| moved.item.blobs().any(|kept| kept == blob))
+                    && new_bytes <= minicbor::len((holder, &old.item)) + MOVE_GROWS_BYTES
+            };
+            let are_own = span.contains(holder) && span.contains(&moved.key);
+            if are_own && env.store.view().item(holder)?.is_some_and(replaces) && holders.insert(holder.clone()) {
+                fitting.push(moved);
+            }
+        }
+        self.hand_on(replicas, env, fitting)?;
+        self.adopt_items(replicas, env, holders.difference(&targets).map(|key| (key.clone(), None)).collect()).map(drop)
+    }
+
+    /// Gives each key its item, with the blobs that other keys have for it.
+    pub fn hand_on(&self, replicas: &Replicas, env: &mut Env, mut moved: Vec<Moved>) -> Served<()> {
+        let span = self.span(replicas)?;
+        // A replica that had no keys may know of a wider span than it has been given.
+        moved.retain(|Moved { key, .. }| span.contains(key) || replicas.owner(key).is_none());
         let (store, mut loans) = (env.store.writable(replicas.custody), BTreeMap::new());
         // All are lent first, since two keys may have changed places. A holder keeps its blob, as it may only have been copied.
         for (version, holder) in

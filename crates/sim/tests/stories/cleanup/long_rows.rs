@@ -107,7 +107,18 @@ fn erasures_that_bring_back_long_rows_leave_room_for_checkpoints() {
 
 #[test]
 fn a_follower_that_has_missed_moves_of_long_rows_leaves_room_for_checkpoints() {
-    tell(shape(), |cluster| {
+    miss_moves(shape());
+}
+
+#[test]
+fn a_follower_that_copies_moved_long_rows_leaves_room_for_checkpoints() {
+    let mut shape = shape();
+    shape.settings.retained_log_bytes = 0;
+    miss_moves(shape);
+}
+
+fn miss_moves(shape: Shape) {
+    tell(shape, |cluster| {
         put_long_rows(cluster);
         let stored = fill_disks(cluster);
         cluster.kill(2);
