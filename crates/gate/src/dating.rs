@@ -78,8 +78,9 @@ impl Service for Dated {
             arrival.deadline = deadline.map(|at| self.node.now() + at.saturating_duration_since(Instant::now()));
             (arrival.is_bulk, arrival.has_waited) = (is_bulk, has_waited);
         }
-        let departure =
-            urgency.filter(|_| matches!(request, Request::Write(_) | Request::Batch(_))).map(Urgency::departure);
+        let departure = urgency
+            .filter(|_| matches!(request, Request::Write(_) | Request::Batch(_) | Request::DeleteSpan(_)))
+            .map(Urgency::departure);
         self.node.call_for(arrival, departure, request)
     }
 }

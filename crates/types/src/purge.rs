@@ -1,6 +1,6 @@
 //! Work that goes through a span of keys in steps, and a node's part in a purge.
 
-use crate::{ClusterTime, Key, Permit, Span};
+use crate::{BootId, ClusterTime, Key, Permit, Span, Unique, checksum, format};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +19,13 @@ pub struct DeleteSpan {
     /// No leader proposes it later. The node that takes it from the client sets this.
     #[n(3)]
     pub expiry: Option<ClusterTime>,
+}
+
+impl DeleteSpan {
+    /// What the node that took it calls it, when it tells the leader that its client has left.
+    pub fn attempt(&self) -> Unique {
+        Unique { boot: BootId(checksum(&format::encode(self))), serial: 0 }
+    }
 }
 
 /// One step through a span.

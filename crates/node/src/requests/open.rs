@@ -55,7 +55,7 @@ impl Requests {
         // Read here, as the node may learn of an absence before the task first runs.
         let (taken, is_settled) = cx.env(|env| (env.clock.take(sent_after), env.clock.is_settled()));
         let late = request.if_unanswered();
-        let caller = matches!(request, Request::Write(_) | Request::Batch(_))
+        let caller = matches!(request, Request::Write(_) | Request::Batch(_) | Request::DeleteSpan(_))
             .then(|| Caller::default().with_urgency(deadline, is_bulk).having_waited(has_waited));
         let open = Open { deadline: cx.now() + ANSWER_WITHIN, late, caller: caller.clone() };
         self.state.with(|state| state.open.insert(id, open));
@@ -132,7 +132,11 @@ impl Requests {
     }
 
     async fn serve(self: Arc<Self>, from: NodeId, id: Unique, op: Op) -> Served<()> {
-        let attempt = if let Op::Write { version, .. } = op { Some(version) } else { None };
+        let attempt = match &op {
+            Op::Write { version, .. } => Some(*version),
+            Op::Client(Request::DeleteSpan(delete)) => Some(delete.attempt()),
+            _ => None,
+        };
         let result = match self.services.serve(from, op, attempt.map(|attempt| self.caller_of(attempt))).await {
             Ok(reply) => Ok(reply),
             Err(Fail::Refused(refusal)) => Err(refusal),

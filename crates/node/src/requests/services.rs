@@ -116,6 +116,9 @@ impl Services {
                 };
                 self.forwarder.write_taken(batch.into(), taken, caller.expect("a batch has one")).map_ok(answer).boxed()
             }
+            Request::DeleteSpan(delete) => {
+                spans::forward(&self.cx, &self.router, delete, taken, caller.expect("a delete has one")).boxed()
+            }
             Request::GetWithin { key, room_bytes, range, receipt: None }
                 if key.selector().is_none() && self.router.reads_here(&key) =>
             {
@@ -138,7 +141,7 @@ impl Services {
 
     async fn route_other(&self, request: Request, taken: Taken) -> Served<Response> {
         let (key, who) = match request {
-            Request::Write(_) | Request::Batch(_) => unreachable!("a write finds its own way"),
+            Request::Write(_) | Request::Batch(_) | Request::DeleteSpan(_) => unreachable!("a write finds its own way"),
             Request::Status => return self.coordination.status().await,
             Request::Get { ref key, value: true } | Request::GetWithin { ref key, receipt: None, .. }
                 if key.selector().is_none() && !self.has_replica(key) =>
@@ -172,7 +175,6 @@ impl Services {
                 self.cx.env(|env| scans::coordinator(env, &scan.span))
             }
             Request::List { ref scan, .. } => (scan.span.start.clone(), Who::Reader),
-            Request::DeleteSpan(delete) => return spans::forward(&self.cx, &self.router, delete, taken).await,
             Request::Flush(key) => return Box::pin(self.forwarder.flush(key)).await,
             Request::StartCheck(ref span) | Request::DropBases(ref span) | Request::NoteRules { ref span, .. } => {
                 (span.start.clone(), Who::Leader)
@@ -226,6 +228,10 @@ impl Services {
     /// Serves a call on this node, or refuses it.
     pub(super) async fn serve(&self, from: NodeId, op: Op, caller: Option<Caller>) -> Served<Reply> {
         match op {
+            Op::Client(Request::DeleteSpan(delete)) => {
+                let step = spans::lead(&self.cx, &self.leader, delete, caller.expect("a delete has one"));
+                Ok(Reply::Client(Response::Step(Box::pin(step).await?)))
+            }
             Op::Client(request) => Box::pin(self.serve_client(from, request)).await.map(Reply::Client),
             Op::Write {
                 range, term, version, write, kept, waited_ms, expiry, patience_ms, is_bulk, encoding, ..
@@ -365,9 +371,7 @@ impl Services {
                 self.checks.poll_with_checkup(check, series.unwrap_or(check)).await
             }
             // Boxed, so that a get doesn't carry their state about.
-            Request::DeleteSpan(delete) => {
-                Box::pin(spans::lead(&self.cx, &self.leader, delete)).await.map(Response::Step)
-            }
+            Request::DeleteSpan(_) => unreachable!("it is served with its caller"),
             Request::DropBases(span) => {
                 Box::pin(purge::step(&self.cx, &self.repair, &self.leader, span)).await.map(Response::Step)
             }

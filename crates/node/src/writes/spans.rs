@@ -12,13 +12,16 @@ use crate::{
     reads,
     replicas::{Fate, Replica, Replicas, cost, history, lost_receipts, receipts, repeats},
     routing::{Router, response},
+    scheduler::Caller,
     task::{FIND_WITHIN, Fail, Served},
 };
 use futures_channel::oneshot::Receiver;
 use oncekv_replication::{Command, SpanDeletion};
 use oncekv_service::{Request, Response};
 use oncekv_storage::{Record, Result, Room, RowSize, Settings, View};
-use oncekv_types::{DeleteSpan, Descriptor, Error, Key, Limit, Moment, Position, RangeId, Span, Step, checksum};
+use oncekv_types::{
+    ClusterTime, DeleteSpan, Descriptor, Error, Format, Key, Limit, Moment, Position, RangeId, Span, Step, checksum,
+};
 use oncekv_wire::{Op, Refusal};
 use std::{
     ops::ControlFlow::{self, Break, Continue},
@@ -32,13 +35,29 @@ const STEP_MEMORY_BYTES: u64 = 16 << 20;
 const ROOM_WITHIN: Duration = Duration::from_secs(2);
 
 /// The part of the node that a client gave the request to.
-pub async fn forward(cx: &Cx, router: &Router, delete: DeleteSpan, taken: Taken) -> Served<Response> {
+pub async fn forward(
+    cx: &Cx,
+    router: &Router,
+    mut delete: DeleteSpan,
+    taken: Taken,
+    caller: Caller,
+) -> Served<Response> {
     let (start, deadline) = (delete.span.start.clone(), cx.now() + FIND_WITHIN);
     router.find_leader(&start, deadline).await?;
-    let expiry = || cx.env(|env| env.clock.expiry_of(taken)).ok_or(Error::Unavailable);
-    expiry()?;
-    // The node may be away between two tries.
-    let op = || Ok(Op::Client(Request::DeleteSpan(DeleteSpan { expiry: Some(expiry()?), ..delete.clone() })));
+    let expiry = || {
+        let expiry = cx.env(|env| env.clock.expiry_of(taken)).ok_or(Error::Unavailable)?;
+        if caller.is_gone(cx.now()) { Err(Error::Overloaded(Limit::Leader)) } else { Ok(expiry) }
+    };
+    let latest = expiry()?;
+    let in_cluster_time = |at: Moment| cx.env(|env| env.clock.time().0 + (at - env.now.moment).as_millis() as u64);
+    delete.expiry = Some(caller.deadline.map_or(latest, |at| latest.min(ClusterTime(in_cluster_time(at)))));
+    // The node may be away between two tries, and the client may leave.
+    let op = || {
+        expiry()?;
+        let leader = cx.env(|env| env.routes.find(&start)?.leader.filter(|_| env.formats.active() >= Format::FIFTH));
+        leader.into_iter().for_each(|leader| caller.note_forwarded(leader, delete.attempt()));
+        Ok(Op::Client(Request::DeleteSpan(delete.clone())))
+    };
     match router.call_leader(&start, deadline, op).await {
         Ok((_, reply)) => response(reply),
         Err(sure @ (Fail::Disk(_) | Fail::Refused(Refusal::Failed(Error::TooManyVersions)))) => Err(sure),
@@ -48,13 +67,14 @@ pub async fn forward(cx: &Cx, router: &Router, delete: DeleteSpan, taken: Taken)
 }
 
 /// The leader's part. It may be served twice.
-pub async fn lead(cx: &Cx, leader: &Leader, delete: DeleteSpan) -> Served<Step> {
+pub async fn lead(cx: &Cx, leader: &Leader, delete: DeleteSpan, caller: Caller) -> Served<Step> {
     let id = cx.env(|env| env.unique());
     if let Some(permit) = delete.permit {
         super::permits::begin(cx, &leader.permits, id, permit).await?;
     }
     let bar = |step: &Span| _ = leader.barred.with(|spans| spans.insert(id, step.clone()));
-    let step = take_step(cx, delete, bar, |now| leader.permits.with(|permits| permits.has_lapsed(id, now))).await;
+    let is_unwanted = |now| caller.has_left() || leader.permits.with(|permits| permits.has_lapsed(id, now));
+    let step = take_step(cx, delete, bar, is_unwanted).await;
     leader.barred.with(|spans| spans.remove(&id));
     leader.permits.with(|permits| permits.end(id));
     step
@@ -64,7 +84,7 @@ async fn take_step(
     cx: &Cx,
     delete: DeleteSpan,
     bar: impl Fn(&Span),
-    permit_has_lapsed: impl Fn(Moment) -> bool,
+    is_unwanted: impl Fn(Moment) -> bool,
 ) -> Served<Step> {
     let limits = await_limits(cx, &delete.span.start).await?;
     let is_short = limits.is_short;
@@ -79,7 +99,7 @@ async fn take_step(
     if let Some(error) = cx.env(|env| lost_receipts::refusal(env, &plan.range, &step.start, idempotency_key)) {
         return Err(error.into());
     }
-    if cx.env(|env| has_expired(env, delete.expiry) || permit_has_lapsed(env.now.moment)) {
+    if cx.env(|env| has_expired(env, delete.expiry) || is_unwanted(env.now.moment)) {
         return Err(Error::Unavailable.into());
     }
     if is_short && !cx.env(|env| fits_short_index(env, &plan.deletion)) {

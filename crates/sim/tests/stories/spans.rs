@@ -2,7 +2,7 @@
 
 use crate::{members_of, tell, version};
 use oncekv_service::{Answer, Request, Response};
-use oncekv_sim::{Cluster, Shape, ms, secs};
+use oncekv_sim::{Cluster, Cut, Shape, Urgency, ms, secs};
 use oncekv_storage::disk::Job;
 use oncekv_types::{DeleteSpan, Key, MAX_KEY_BYTES, Scan, Space, Span, Step, Write};
 use oncekv_wire::Message;
@@ -138,4 +138,33 @@ fn listings_split_a_range_only_where_a_key_could_be() {
         let longest = bounds.iter().map(|bound| bound.raw().len()).max();
         assert!(longest <= Some(1 + MAX_KEY_BYTES), "a bound has {longest:?} bytes");
     });
+}
+
+#[test]
+fn no_step_begins_for_a_caller_that_has_left_or_whose_timeout_has_passed() {
+    let leaves = Urgency { leaves_after: Some(ms(300)), ..Urgency::default() };
+    let times_out = Urgency { timeout: Some(ms(300)), ..Urgency::default() };
+    // It waits on the client's node, or on the leader.
+    for (urgency, is_cut_off) in [(leaves, true), (times_out, true), (leaves, false), (times_out, false)] {
+        tell(Shape::default(), |cluster| {
+            cluster.script.orders = Some(Vec::new());
+            store(cluster, &["f/old"]);
+            let [leader, _, follower] = members_of(cluster, &key("f/"));
+            if is_cut_off {
+                cluster.isolate(follower, Cut::Drop);
+                cluster.sleep(ms(2200));
+            } else {
+                cluster.script.drag = Some(Box::new(|_, job| if let Job::Work(_) = job { ms(600) } else { ms(0) }));
+            }
+            let abandoned = cluster.submit_with(follower, delete(Span::prefix(key("f/")), "first"), urgency);
+            cluster.sleep(ms(400));
+            let save = put(cluster, "f/new");
+            version(cluster.call(leader, save));
+            cluster.heal_network();
+            cluster.wait(abandoned).unwrap_err();
+            cluster.script = Default::default();
+            cluster.sleep(secs(3));
+            assert!(!is_absent(cluster, "f/new") && !is_absent(cluster, "f/old"));
+        });
+    }
 }
