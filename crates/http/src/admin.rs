@@ -121,7 +121,7 @@ impl Api {
         use Request::*;
         let request = self.read_json(call, upload).await?;
         match &request {
-            Routes(span) | StartCheck(span) | DropBases(span) if !span.is_empty() => {}
+            Routes(span) | StartCheck(span) | DropBases(span) | PurgeStep { span, .. } if !span.is_empty() => {}
             PollCheck { .. } | Purge { .. } | Replicas { .. } => {}
             Vouch { .. } | TrimRange(_) | AbsorbRange(_) => self.require_format_5()?,
             ForceRange { node, range, .. } if !range.span.is_empty() => {

@@ -5,7 +5,7 @@
 //! simulator share this order.
 
 use oncekv_service::{Request, Response};
-use oncekv_types::{Key, NodeId, PurgeProgress, Span};
+use oncekv_types::{Key, NodeId, PurgeProgress, Space, Span, VersionsLeft, purged_with};
 use std::collections::BTreeSet;
 
 /// It repeats a call for as long as that may help. Its errors are for an operator.
@@ -19,6 +19,7 @@ pub trait Carrier {
     fn spans_of(&self, _prefix: &Key) -> Vec<Span> {
         Vec::new()
     }
+    fn has_format_6(&self) -> bool;
     async fn nodes(&mut self) -> Result<Nodes, String>;
     /// Sends the requests at the same time, and gives their answers in order.
     async fn ask(&mut self, requests: Vec<Request>) -> Vec<Result<Response, String>>;
@@ -53,6 +54,8 @@ pub enum Problem {
 pub struct Outcome {
     /// Deltas that were stored again, whole.
     pub rewritten: u64,
+    /// `None` before format 6, in which they are not counted.
+    pub left: Option<VersionsLeft>,
     /// The names of nodes.
     pub purged: Vec<String>,
     /// With none, no node holds a value that was deleted or overwritten before the purge began.
@@ -84,21 +87,44 @@ pub async fn run(carrier: &mut impl Carrier, id: u64, prefix: Option<Key>) -> Re
 }
 
 async fn drop_bases(carrier: &mut impl Carrier, prefix: Option<Key>, outcome: &mut Outcome) -> Result<(), String> {
-    let (mut left, at_once) = carrier.spans().await?;
-    if let Some(prefix) = prefix {
-        // `rm -r ada` deletes that key too, and leaves its name in a receipt.
-        let folder = prefix.raw().strip_suffix(b"/").map(|name| Key::from_raw(name).with_history());
-        let wanted = Vec::from_iter(carrier.spans_of(&prefix).into_iter().chain(folder).chain([Span::prefix(prefix)]));
-        left = wanted.iter().flat_map(|wanted| left.iter().map(|span| span.intersection(wanted))).collect();
-        left.retain(|span| !span.is_empty());
+    let ((ranges, at_once), has_format_6) = (carrier.spans().await?, carrier.has_format_6());
+    let mut wanted = vec![(Span::all(), true)];
+    // Before format 6 nothing shows which bases have left the prefix.
+    if let Some(prefix) = prefix.filter(|_| has_format_6) {
+        let folder = purged_with(&prefix.name()).map(|name| Key::new(Space::User, name).with_history());
+        let covered = carrier.spans_of(&prefix).into_iter().chain(folder).chain([Span::prefix(prefix)]);
+        wanted = covered.map(|span| (span, true)).chain([(Span::prefix(Key::new(Space::User, "")), false)]).collect();
     }
+    outcome.left = has_format_6.then(VersionsLeft::default);
     carrier.show("storing deltas whole".into());
+    // The covered spans come first, or a base could leave them for a key that the walk over all has passed.
+    for is_covered in [true, false] {
+        let wanted = wanted.iter().filter(|it| it.1 == is_covered);
+        let spans = wanted.flat_map(|(wanted, _)| ranges.iter().map(|span| span.intersection(wanted)));
+        let request =
+            |span| if has_format_6 { Request::PurgeStep { span, is_covered } } else { Request::DropBases(span) };
+        walk(carrier, spans.filter(|span| !span.is_empty()).collect(), at_once, request, outcome).await;
+    }
+    Ok(())
+}
+
+async fn walk(
+    carrier: &mut impl Carrier,
+    mut left: Vec<Span>,
+    at_once: usize,
+    request: impl Fn(Span) -> Request,
+    outcome: &mut Outcome,
+) {
     while !left.is_empty() {
         let spans = left.split_off(left.len().saturating_sub(at_once.max(1)));
-        let answers = carrier.ask(spans.iter().cloned().map(Request::DropBases).collect()).await;
+        let answers = carrier.ask(spans.iter().cloned().map(&request).collect()).await;
         for (span, answer) in spans.into_iter().zip(answers) {
+            if let (Ok(Response::PurgeStep(_, passed)), Some(total)) = (&answer, &mut outcome.left) {
+                total.versions += passed.versions;
+                total.deleted_keys += passed.deleted_keys;
+            }
             match answer {
-                Ok(Response::Step(step)) => {
+                Ok(Response::Step(step) | Response::PurgeStep(step, _)) => {
                     outcome.rewritten += step.keys;
                     left.extend(Some(Span { start: step.next, ..span }).filter(|rest| !rest.is_empty()));
                 }
@@ -107,7 +133,6 @@ async fn drop_bases(carrier: &mut impl Carrier, prefix: Option<Key>, outcome: &m
             }
         }
     }
-    Ok(())
 }
 
 async fn erase(

@@ -171,6 +171,14 @@ pub enum Request {
     /// `Step`. Stores the span's first deltas again, whole, so that they need no earlier value. Clients see no change.
     #[n(51)]
     DropBases(#[n(0)] Span),
+    /// Format 6. `PurgeStep`. The same. Unless the purge covers the span, it is only for bases that other keys may have had.
+    #[n(55)]
+    PurgeStep {
+        #[n(0)]
+        span: Span,
+        #[n(1)]
+        is_covered: bool,
+    },
     /// Format 5. `Step`. Has the span's first range note that its leaders need this change of the rules.
     #[n(100)]
     NoteRules {
@@ -265,6 +273,7 @@ impl Request {
             | Self::ShareTable(..)
             | Self::Table { .. }
             | Self::DropBases(_)
+            | Self::PurgeStep { .. }
             | Self::NoteRules { .. }
             | Self::Purge { .. }
             | Self::Vouch { .. }
@@ -332,6 +341,8 @@ pub enum Response {
     Step(#[n(0)] Step),
     #[n(51)]
     Purge(#[n(0)] PurgeProgress),
+    #[n(52)]
+    PurgeStep(#[n(0)] Step, #[n(1)] oncekv_types::VersionsLeft),
     #[n(70)]
     DirtyBundles(#[n(0)] oncekv_types::DirtyBundles),
     #[n(60)]

@@ -306,6 +306,17 @@ impl Item {
         matches!(self.form, Form::Delta { .. }) || self.tail.is_some()
     }
 
+    /// Whether that earlier value was another key's, from which a batch has moved or copied the item.
+    pub fn has_moved_base(&self) -> bool {
+        self.keeps_earlier() && self.stamped.is_some_and(|stamped| stamped.has_moved_base)
+    }
+
+    /// For an item that has been stamped.
+    pub fn set_has_moved_base(&mut self, has_moved: bool) {
+        let has_moved_base = has_moved && self.keeps_earlier();
+        self.stamped.iter_mut().for_each(|stamped| stamped.has_moved_base = has_moved_base);
+    }
+
     /// What the write of its formed version stored, or the rewrite that has replaced that.
     pub fn blob(&self) -> Blob {
         if let Form::Rewritten { blob, .. } = self.form {

@@ -44,6 +44,17 @@ impl Patches {
         self.0.bytes.len()
     }
 
+    /// The size that it had before its last patch.
+    pub fn earlier_size_bytes(&self) -> usize {
+        let (mut rest, mut last_bytes) = (&*self.0.bytes, 0);
+        while !rest.is_empty() {
+            last_bytes = rest.len();
+            while crate::Edit::take(&mut rest).is_some() {}
+            rest = rest.get(1..).unwrap_or_default();
+        }
+        self.size_bytes() - last_bytes
+    }
+
     /// Its bytes, in pieces that split no patch.
     pub fn runs(&self) -> Vec<&[u8]> {
         let runs = std::iter::successors(Some(self), |patches| patches.0.earlier.as_ref());

@@ -3,6 +3,7 @@
 use crate::{BootId, ClusterTime, Key, Permit, Span, Unique, checksum, format};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 /// Deletes the first keys of a span, at one moment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
@@ -37,6 +38,27 @@ pub struct Step {
     /// Where the next begins. After the last, that is the span's end.
     #[n(1)]
     pub next: Key,
+}
+
+/// The kept versions that a purge has passed. They are not dead, so it leaves them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+pub struct VersionsLeft {
+    /// Without the markers.
+    #[n(0)]
+    pub versions: u64,
+    /// Those that have no value now, and still have a version or a marker.
+    #[n(1)]
+    pub deleted_keys: u64,
+}
+
+/// Batches move no base for this long after a purge has reached a range. So one that takes longer may have missed some.
+pub fn longest_purge(is_of_prefix: bool) -> Duration {
+    Duration::from_hours(if is_of_prefix { 6 } else { 6 * 24 })
+}
+
+/// The key that the purge of a prefix covers too, since `rm -r ada` deletes both `ada/` and `ada`.
+pub fn purged_with(prefix: &str) -> Option<&str> {
+    prefix.strip_suffix('/')
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]

@@ -41,6 +41,9 @@ pub struct Clause {
     /// The key is the target of a copy or a move. So its value is kept even if it is not the last of its period.
     #[cbor(n(8), default, skip_if = "std::ops::Not::not")]
     pub is_transfer: bool,
+    /// Format 6. The item that it takes is [marked](Item::has_moved_base) if it has a base or a tail.
+    #[cbor(n(9), default, skip_if = "std::ops::Not::not")]
+    pub marks_base: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
@@ -80,6 +83,7 @@ impl Clause {
             read_version: None,
             keep: None,
             is_transfer: false,
+            marks_base: false,
         }
     }
 

@@ -11,9 +11,12 @@ use indicatif::ProgressBar;
 use oncekv_client::Method;
 use oncekv_placement::purge::{self, Carrier, Nodes, Outcome, Problem};
 use oncekv_service::{NodeStatus, Request, Response};
-use oncekv_types::{Format, Key, PurgeProgress, Span};
+use oncekv_types::{Format, Key, PurgeProgress, Span, VersionsLeft, longest_purge};
 use serde::Serialize;
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
 /// Enough to sit out an election, or a node's restart.
 const ATTEMPTS: usize = 5;
@@ -29,6 +32,9 @@ pub struct Options {
     /// Succeed though range bounds still have the beginnings of deleted keys' names, and don't move them
     #[arg(long)]
     accept_bounds: bool,
+    /// Succeed though deleted keys with the prefix still have kept versions
+    #[arg(long, requires = "prefix")]
+    accept_versions: bool,
 }
 
 #[derive(Default, Serialize)]
@@ -42,12 +48,15 @@ struct Report {
     problems: Vec<String>,
     /// A range begins with as much of a key's name as tells it from the key before. No live key begins with these.
     bounds_left: BTreeSet<String>,
+    /// `None` before format 6.
+    versions_left: Option<VersionsLeft>,
 }
 
-pub async fn run(Options { prefix, accept_bounds }: Options, cluster: &Cluster) -> Result<()> {
+pub async fn run(Options { prefix, accept_bounds, accept_versions }: Options, cluster: &Cluster) -> Result<()> {
     let key = prefix.as_deref().map(Key::user).transpose()?;
-    let is_fifth =
-        cluster.status().await?.nodes.iter().all(|node| !node.up || node.metrics.formats.active >= Format::FIFTH);
+    let (nodes, began) = (cluster.status().await?.nodes, Instant::now());
+    let has = |format| nodes.iter().all(|node| !node.up || node.metrics.formats.active >= format);
+    let is_fifth = has(Format::FIFTH);
     ensure!(is_fifth || prefix.is_none(), "--prefix needs format 5; run `oncekv finish-upgrade`");
     let bounds =
         Bounds { cluster, prefix: prefix.as_deref().unwrap_or_default(), can_move: is_fifth && !accept_bounds };
@@ -55,6 +64,7 @@ pub async fn run(Options { prefix, accept_bounds }: Options, cluster: &Cluster) 
     let mut carrier = OverHttp {
         cluster,
         prefix: key,
+        has_format_6: has(Format::SIXTH),
         bounds,
         bar,
         accept_bounds,
@@ -63,8 +73,11 @@ pub async fn run(Options { prefix, accept_bounds }: Options, cluster: &Cluster) 
     };
     let outcome = carrier.passes().await;
     carrier.bar.finish_and_clear();
-    let Outcome { rewritten, purged, problems } = outcome.map_err(anyhow::Error::msg)?;
-    let mut report = Report { rewritten, purged, ..Report::default() };
+    let Outcome { rewritten, left, purged, problems } = outcome.map_err(anyhow::Error::msg)?;
+    let mut report = Report { rewritten, purged, versions_left: left, ..Report::default() };
+    if began.elapsed() > longest_purge(prefix.is_some()) {
+        report.problems.push("it took so long that a move may have carried an earlier value past it".into());
+    }
     for problem in problems {
         report.problems.push(match problem {
             Problem::Pieces(reason) => format!("large values may keep their pieces: {reason}"),
@@ -93,10 +106,21 @@ pub async fn run(Options { prefix, accept_bounds }: Options, cluster: &Cluster) 
         refused.map(|note| format!("{note}. Purge again once `oncekv status` is healthy, or give --accept-bounds")),
     );
 
+    let mut versions_note = describe_versions(left);
+    let are_refused = prefix.is_some() && !accept_versions && left.is_some_and(|left| left.deleted_keys > 0);
+    report
+        .problems
+        .extend(versions_note.take_if(|_| are_refused).map(|note| format!("{note}. Or give --accept-versions")));
+
     report.ok = report.problems.is_empty();
     let purged = counted(report.purged.len() as u64, "node");
     let under = prefix.map(|prefix| format!(" under {prefix:?}")).unwrap_or_default();
     let verdict = match report.ok {
+        true if left.is_some() && versions_note.is_some() => {
+            format!(
+                "OK: but for kept versions, deleted and overwritten values{under} are gone from the files of {purged}"
+            )
+        }
         true if note.is_some() => {
             format!("OK: deleted and overwritten values{under} are gone from the files of {purged}")
         }
@@ -104,10 +128,24 @@ pub async fn run(Options { prefix, accept_bounds }: Options, cluster: &Cluster) 
         false => format!("INCOMPLETE: {}", counted(report.problems.len() as u64, "problem")),
     };
     cluster.report(&report, verdict)?;
-    report.problems.iter().chain(&note).filter(|_| !cluster.json).try_for_each(say)?;
+    report.problems.iter().chain(&note).chain(&versions_note).filter(|_| !cluster.json).try_for_each(say)?;
     ensure!(report.unreachable.is_empty(), "could not reach {}", report.unreachable.join(", "));
     ensure!(report.ok, "some of what was deleted may remain");
     Ok(())
+}
+
+fn describe_versions(left: Option<VersionsLeft>) -> Option<String> {
+    let what = match left {
+        None => "any kept versions".into(),
+        Some(VersionsLeft { versions: 0, deleted_keys: 0 }) => return None,
+        Some(VersionsLeft { versions, deleted_keys: 0 }) => counted(versions, "kept version"),
+        Some(VersionsLeft { versions, deleted_keys }) => {
+            format!("{}, and the names of {}", counted(versions, "kept version"), counted(deleted_keys, "deleted key"))
+        }
+    };
+    Some(format!(
+        "Left: {what}. To erase those, run `oncekv rule set PREFIX --for 1s`, wait until they have gone, and purge again"
+    ))
 }
 
 /// Every call of a purge may be repeated. One that is refused for good, as for a lack of rights, is not.
@@ -137,6 +175,7 @@ async fn collect_pieces(cluster: &Cluster, prefix: Option<&Key>, bar: &ProgressB
 struct OverHttp<'a> {
     cluster: &'a Cluster,
     prefix: Option<Key>,
+    has_format_6: bool,
     bounds: Bounds<'a>,
     bar: ProgressBar,
     accept_bounds: bool,
@@ -194,7 +233,11 @@ impl Carrier for OverHttp<'_> {
     }
 
     fn spans_of(&self, prefix: &Key) -> Vec<Span> {
-        oncekv_s3::uploads_under(&prefix.name()).into()
+        oncekv_s3::uploads_under(&prefix.name())
+    }
+
+    fn has_format_6(&self) -> bool {
+        self.has_format_6
     }
 
     async fn nodes(&mut self) -> Result<Nodes, String> {

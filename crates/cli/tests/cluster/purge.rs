@@ -192,6 +192,33 @@ fn the_purge_of_a_folder_erases_the_pieces_and_versions_of_the_key_with_its_name
 }
 
 #[test]
+fn the_purge_of_a_folder_ends_the_uploads_of_the_key_with_its_name() {
+    let cluster = Cluster::start("--nodes 1");
+    let (node, name) = (cluster.node(1), format!("{:x}", rand::random::<u128>()));
+    assert_eq!(node.s3(Node::OPEN, "PUT", "/docs", &[], b"").status, 200);
+    let put_part = node.begin_upload("docs", &name);
+    assert_eq!(put_part(b"part"), 200);
+    cluster.run(&format!("purge --prefix docs/{name}/")).text();
+    assert!(!holds(&cluster.path("data/n1"), name.as_bytes()));
+    assert_eq!(put_part(b"part"), 404);
+}
+
+#[test]
+fn the_purge_of_a_prefix_fails_while_a_deleted_key_there_has_kept_versions() {
+    let cluster = Cluster::start("--nodes 1");
+    cluster.run("rule set users/ --for 30d").text();
+    ["first", "second"].into_iter().for_each(|draft| _ = cluster.node(1).put("users/ada/plan", draft));
+    assert!(cluster.run("purge --prefix users/ada/").text().contains("Left: 1 kept version."));
+    cluster.run("rm -r users/ada").text();
+    let said = String::from_utf8(cluster.run("purge --prefix users/ada/").out).unwrap();
+    assert!(
+        said.starts_with("INCOMPLETE") && said.contains("2 kept versions, and the names of 1 deleted key"),
+        "{said}"
+    );
+    cluster.run("purge --prefix users/ada/ --accept-versions").text();
+}
+
+#[test]
 fn purge_erases_the_pieces_of_a_put_whose_node_was_killed() {
     let mut cluster = Cluster::start("");
     let value = noise(20 << 20);

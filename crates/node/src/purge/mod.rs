@@ -9,14 +9,21 @@ pub use bounds::trim;
 pub use local::Purges;
 
 use crate::{cx::Cx, reads, recovery::ValueRepair, task::Served, upkeep::erase_tombstones, writes::Leader};
-use oncekv_types::{Span, Step};
+use oncekv_types::{Span, Step, VersionsLeft};
 use oncekv_wire::RowKind;
 
-/// The keys that it passes keep nothing of what was deleted or overwritten before it began.
-pub async fn step(cx: &Cx, repair: &ValueRepair, leader: &Leader, span: Span) -> Served<Step> {
+/// The keys that it passes keep nothing of what was deleted or overwritten before it began. Unless the purge covers them,
+/// that holds only for what other keys had.
+pub async fn step(
+    cx: &Cx,
+    repair: &ValueRepair,
+    leader: &Leader,
+    span: Span,
+    is_covered: bool,
+) -> Served<(Step, VersionsLeft)> {
     let part = reads::confirm(cx, &span).await?;
     let mut end = part.end.clone();
-    for kind in RowKind::ALL {
+    for kind in RowKind::ALL.iter().filter(|_| is_covered) {
         let part = Span { start: part.start.clone(), end };
         end = match kind {
             RowKind::Tombstone => erase_tombstones(cx, part, |_| true).await?,
@@ -27,8 +34,8 @@ pub async fn step(cx: &Cx, repair: &ValueRepair, leader: &Leader, span: Span) ->
             RowKind::Receipt => names::drop_names(cx, part).await?,
         };
         if end == span.start {
-            return Ok(Step { keys: 0, next: end });
+            return Ok((Step { keys: 0, next: end }, VersionsLeft::default()));
         }
     }
-    bases::drop_bases(cx, repair, leader, Span { end, ..part }).await
+    bases::drop_bases(cx, repair, leader, Span { end, ..part }, is_covered).await
 }

@@ -148,6 +148,7 @@ impl Applying<'_> {
             None => tombstones::get(view, &clause.key)?.unwrap_or(erased),
         };
         item.begin(&before, replica.stamps.last, time.unix_ms);
+        item.set_has_moved_base(clause.marks_base);
         let (modified_unix_ms, stamped) = (item.modified_unix_ms, item.stamped.expect("it has just begun"));
         let is_shared = matches!(clause.deed, Deed::Share(_));
         Ok(Ok(Aim::Take(Taking { from, version, modified_unix_ms, stamped, is_shared })))
@@ -174,6 +175,8 @@ impl Applying<'_> {
             Aim::Give => keeping.iter().try_for_each(|keeping| self.keep_before_move(key, keeping))?,
             Aim::Discard | Aim::Delete => {
                 let old = self.env.store.writable(self.replicas.custody).replaced_by_entry(key)?;
+                // A move between ranges ends with such a delete.
+                old.iter().for_each(|old| self.env.store.writable(self.replicas.custody).note_passed_on(key, old));
                 match keeping {
                     Some(keeping) => self.replace_keeping(key, old.as_deref(), None, keeping)?,
                     None => old.iter().for_each(|old| self.delete(key, old)),

@@ -144,6 +144,7 @@ impl Applying<'_> {
         let given = GivenDate { unix_ms: kept.modified_unix_ms, is_shared: kept.shares_date() };
         let before = self.take_tombstone(key)?;
         self.begin(&mut item, before, Some(given));
+        item.set_has_moved_base(kept.has_moved_base());
         if let Some(stamped) = &mut item.stamped {
             stamped.origin = kept.tail.is_none().then(|| kept.formed_version());
             // Or a standby would take a client's value for a restored one, and destroy it.

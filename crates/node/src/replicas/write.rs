@@ -148,6 +148,8 @@ impl Applying<'_> {
                 self.replicas.client_bytes += body.map_or(0, |body| u64::from(body.size_bytes));
                 let given = if write.mirror.is_some() { given } else { given.map(GivenDate::of_any_format) };
                 self.date(key, old, &mut item, given)?;
+                let marked = old.map(|old| &old.item).filter(|old| old.has_moved_base());
+                item.set_has_moved_base(marked.is_some_and(|old| old.base_version() == item.base_version()));
                 write.mirror.iter().for_each(|command| mirror::adopt(&mut item, command));
             }
         }

@@ -176,9 +176,10 @@ impl Services {
             }
             Request::List { ref scan, .. } => (scan.span.start.clone(), Who::Reader),
             Request::Flush(key) => return Box::pin(self.forwarder.flush(key)).await,
-            Request::StartCheck(ref span) | Request::DropBases(ref span) | Request::NoteRules { ref span, .. } => {
-                (span.start.clone(), Who::Leader)
-            }
+            Request::StartCheck(ref span)
+            | Request::DropBases(ref span)
+            | Request::PurgeStep { ref span, .. }
+            | Request::NoteRules { ref span, .. } => (span.start.clone(), Who::Leader),
             Request::NextPage { ref cursor, .. } | Request::CloseScan(ref cursor) => {
                 return response(self.router.call_keeper(cursor.node, Op::Client(request), FIND_WITHIN).await?);
             }
@@ -372,8 +373,13 @@ impl Services {
             }
             // Boxed, so that a get doesn't carry their state about.
             Request::DeleteSpan(_) => unreachable!("it is served with its caller"),
-            Request::DropBases(span) => {
-                Box::pin(purge::step(&self.cx, &self.repair, &self.leader, span)).await.map(Response::Step)
+            Request::DropBases(span) => Box::pin(purge::step(&self.cx, &self.repair, &self.leader, span, true))
+                .await
+                .map(|it| Response::Step(it.0)),
+            Request::PurgeStep { span, is_covered } => {
+                let (step, left) =
+                    Box::pin(purge::step(&self.cx, &self.repair, &self.leader, span, is_covered)).await?;
+                Ok(Response::PurgeStep(step, left))
             }
             Request::NoteRules { span, serial } => {
                 Box::pin(rules::note(&self.cx, span, serial)).await.map(Response::Step)

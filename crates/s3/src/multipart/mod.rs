@@ -97,9 +97,14 @@ pub fn object_in_bound(bound: &Key) -> Option<String> {
     Some(upload.rsplit_once('\0').map_or(upload, |(object, _id)| object).into())
 }
 
-/// The keys of the uploads and parts of the objects with this prefix.
-pub fn uploads_under(prefix: &str) -> [Span; 2] {
-    [RECORDS, PARTS].map(|root| sweep::under(root, prefix))
+/// The keys of the uploads and parts of the objects that a purge of this prefix covers.
+pub fn uploads_under(prefix: &str) -> Vec<Span> {
+    purged_names(prefix).flat_map(|name| [RECORDS, PARTS].map(|root| sweep::under(root, &name))).collect()
+}
+
+/// What the names of those uploads begin with.
+fn purged_names(prefix: &str) -> impl Iterator<Item = String> + use<> {
+    [prefix.into()].into_iter().chain(oncekv_types::purged_with(prefix).map(|object| format!("{object}\0")))
 }
 
 /// An id begins with the time.

@@ -124,11 +124,17 @@ impl Store {
 
     /// For the purge of a prefix.
     pub async fn drop_all_under(&self, prefix: &str) -> S3Result {
-        let mut records = self.list_all(under(RECORDS, prefix));
-        while let Some((key, record)) = records.try_next().await? {
-            self.abandon(&Upload::of_record(&key), &record).await?;
+        for name in super::purged_names(prefix) {
+            let mut records = self.list_all(under(RECORDS, &name));
+            while let Some((key, record)) = records.try_next().await? {
+                // Another object's name may go on with a zero byte.
+                if name == prefix || !key.name()[RECORDS.len() + name.len()..].contains('\0') {
+                    self.abandon(&Upload::of_record(&key), &record).await?;
+                }
+            }
+            self.drop_orphans(&name).await?;
         }
-        self.drop_orphans(prefix).await
+        Ok(())
     }
 
     async fn drop_orphans(&self, prefix: &str) -> S3Result {

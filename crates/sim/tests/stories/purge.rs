@@ -1,5 +1,7 @@
 //! Erasing dead values from the files, and deleting spans of keys.
 
+mod shared;
+
 use crate::{
     batches::{applied, batch},
     fill, members, tell, version,
@@ -55,6 +57,10 @@ impl Carrier for Simulated<'_> {
         Ok((vec![Span::all()], 1))
     }
 
+    fn has_format_6(&self) -> bool {
+        self.0.shape.settings.release.newest_format >= oncekv_types::Format::SIXTH
+    }
+
     async fn nodes(&mut self) -> Result<Nodes, String> {
         let up = self.0.nodes().map(|node| format!("n{node}")).collect();
         Ok(Nodes { up, down: Vec::new(), complete: true })
@@ -71,11 +77,11 @@ pub fn purge(cluster: &mut Cluster) {
     purge_under(cluster, None);
 }
 
-fn purge_under(cluster: &mut Cluster, prefix: Option<Key>) {
+fn purge_under(cluster: &mut Cluster, prefix: Option<Key>) -> purge::Outcome {
     let id = cluster.dice.within(0..=u64::MAX);
     let outcome =
         purge::run(&mut Simulated(cluster), id, prefix).now_or_never().expect("the cluster runs while it is asked");
-    assert_eq!(outcome.unwrap().problems, []);
+    outcome.inspect(|outcome| assert_eq!(outcome.problems, [])).unwrap()
 }
 
 fn reboot_all(cluster: &mut Cluster) {

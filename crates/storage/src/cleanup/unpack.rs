@@ -4,14 +4,15 @@
 use super::search::{disk_bytes, tenant};
 use crate::{
     Result,
+    disk::SegmentId,
     index::{Live, View},
-    model::{BLOCK, Located},
+    model::{BLOCK, Extent, Located},
 };
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 /// `live` are all those of one segment. Blobs that are packed together move together, or one would leave a copy of its end
 /// in the next one's block.
-pub fn beside_dead_bytes(mut live: Vec<Live>) -> VecDeque<Live> {
+fn beside_dead_bytes(mut live: Vec<Live>) -> VecDeque<Live> {
     live.sort_unstable_by_key(|(extent, _)| *extent);
     let is_whole = |bytes: u32| bytes.is_multiple_of(BLOCK);
     let packs = live.chunk_by(|(one, _), (next, _)| one.adjoins(next) && !is_whole(next.offset_bytes));
@@ -20,28 +21,57 @@ pub fn beside_dead_bytes(mut live: Vec<Live>) -> VecDeque<Live> {
     packs.filter(has_dead_bytes).flatten().cloned().collect()
 }
 
-/// The next blobs to move, up to about `limit_bytes`. An extent leaves the list only once it is seen to be dead.
-pub fn next_blobs(view: &View, left: &mut VecDeque<Live>, limit_bytes: u64) -> Result<Vec<Located>> {
-    let (mut blobs, mut bytes) = (Vec::new(), 0);
-    for _ in 0..left.len() {
-        let Some((extent, key)) = left.pop_front_if(|_| bytes < limit_bytes) else { break };
-        let Some(blob) = tenant(view, extent, &key)? else { continue };
-        left.push_back((extent, key));
-        if !blob.slot.damaged {
-            bytes += disk_bytes([&blob]);
-            blobs.push(blob);
-        }
+/// One segment's extents that have to move.
+pub struct Unpacking {
+    pub segment: SegmentId,
+    /// `None` until the segment has been listed.
+    unmoved: Option<BTreeSet<Extent>>,
+    /// Each with the key that had it at the last listing.
+    left: VecDeque<Live>,
+}
+
+impl Unpacking {
+    pub fn new(segment: SegmentId) -> Self {
+        Self { segment, unmoved: None, left: VecDeque::new() }
     }
-    Ok(blobs)
+
+    /// A blob that its key no longer has may have passed to another key. So only a listing shows that an extent is gone.
+    pub fn needs_listing(&self) -> bool {
+        self.left.is_empty()
+    }
+
+    pub fn take_listing(&mut self, live: Vec<Live>) {
+        self.left = match &self.unmoved {
+            Some(unmoved) => live.into_iter().filter(|(extent, _)| unmoved.contains(extent)).collect(),
+            None => beside_dead_bytes(live),
+        };
+        self.unmoved = Some(self.left.iter().map(|(extent, _)| *extent).collect());
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.unmoved.as_ref().is_some_and(BTreeSet::is_empty)
+    }
+
+    /// The next blobs to move, up to about `limit_bytes`.
+    pub fn next_blobs(&mut self, view: &View, limit_bytes: u64) -> Result<Vec<Located>> {
+        let (mut blobs, mut bytes) = (Vec::new(), 0);
+        for _ in 0..self.left.len() {
+            let Some((extent, key)) = self.left.pop_front_if(|_| bytes < limit_bytes) else { break };
+            let Some(blob) = tenant(view, extent, &key)? else { continue };
+            self.left.push_back((extent, key));
+            if !blob.slot.damaged {
+                bytes += disk_bytes([&blob]);
+                blobs.push(blob);
+            }
+        }
+        Ok(blobs)
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{
-        disk::{SegmentId, SegmentKind},
-        model::Extent,
-    };
+    use crate::disk::SegmentKind;
     use oncekv_types::Key;
 
     #[test]

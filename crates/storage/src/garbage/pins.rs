@@ -213,12 +213,14 @@ impl Pins {
         self.pins.get_max().map(|&(id, _)| id)
     }
 
-    /// Those that may keep dead bytes of these keys. An extent of any key may, if it shares a block.
+    /// Those that may keep dead bytes of these keys. An extent of any key may, if it shares a block or has passed to another key.
     pub fn keeping(&self, scope: &crate::disk::Scope) -> Vec<PinId> {
-        let is_packed = |dead: &Dead| dead.extent.own_blocks() != Some(dead.extent);
-        let holds_packed = |id| self.held.get(id).is_some_and(|held| held.dead.iter().any(is_packed));
-        let keeping =
-            self.pins.iter().filter(|(id, pin)| pin.spans.iter().any(|span| scope.overlaps(span)) || holds_packed(*id));
+        let is_suspect = |it: Extent| it.own_blocks() != Some(it) || self.shared.has_died_under_several(it);
+        let holds_suspect = |id| self.held.get(id).is_some_and(|held| held.extents().any(is_suspect));
+        let keeping = self
+            .pins
+            .iter()
+            .filter(|(id, pin)| pin.spans.iter().any(|span| scope.overlaps(span)) || holds_suspect(*id));
         keeping.map(|(&id, _)| id).collect()
     }
 

@@ -44,6 +44,11 @@ impl SharedExtents {
         deaths.coming == 0 && deaths.held == u32::from(is_held)
     }
 
+    /// Whether no key has it any more, and several have had it.
+    pub fn has_died_under_several(&self, extent: Extent) -> bool {
+        self.0.get(&extent).is_some_and(|deaths| deaths.coming == 0)
+    }
+
     pub fn is_live(&self, extent: Extent) -> bool {
         self.0.get(&extent).is_some_and(|deaths| deaths.coming > 0)
     }

@@ -15,10 +15,9 @@
 use super::Store;
 use crate::{
     Result,
-    cleanup::unpack,
+    cleanup::unpack::Unpacking,
     disk::{BLOCK_BYTES, DiskError, Done, FileId, Job, JobId, Output, Region, Run, Scope, SegmentId},
     garbage::PinId,
-    index::Live,
     jobs::Task,
     log::seal,
     model::Located,
@@ -51,10 +50,10 @@ enum Stage {
     Begun,
     Unpack,
     /// Finds those of a segment's extents that have to move, and locates the next of them.
-    Locate(Output<Result<(VecDeque<Live>, Vec<Located>)>>),
-    Read(VecDeque<Live>),
-    Write(VecDeque<Live>),
-    Moved(VecDeque<Live>),
+    Locate(Output<Result<(Unpacking, Vec<Located>)>>),
+    Read(Unpacking),
+    Write(Unpacking),
+    Moved(Unpacking),
     Unpin(Option<PinId>),
     Sift(Option<PinId>),
     Sifted(Option<PinId>),
@@ -175,7 +174,7 @@ impl Store {
             Stage::Unpack => self.unpack_next_segment(),
             Stage::Locate(output) => self.read_located(output.take()?),
             Stage::Read(_) | Stage::Write(_) => unreachable!("the end of its job moves it on"),
-            Stage::Moved(left) => self.locate(move || Ok(left)),
+            Stage::Moved(left) => self.locate(left),
             Stage::Unpin(newest) => self.unpin_through(newest),
             Stage::Sift(newest) => {
                 self.cleanup.forget_deleted_keys(self.index.view())?;
@@ -250,9 +249,13 @@ impl Store {
     /// Tries again shortly, unless it has got nowhere for long.
     fn put_off(&mut self, obstacle: &str) {
         self.erasure.resume_at = self.now + PAUSE;
-        if self.now - self.erasure.progress_at > STUCK_AFTER {
+        if self.is_stuck() {
             self.erasure.failure = Some(obstacle.into());
         }
+    }
+
+    fn is_stuck(&self) -> bool {
+        self.now - self.erasure.progress_at > STUCK_AFTER
     }
 
     fn begin_pass(&mut self, stage: Stage) -> Stage {
@@ -265,27 +268,30 @@ impl Store {
     fn unpack_next_segment(&mut self) -> Stage {
         self.erasure.progress_at = self.now;
         let Some(id) = self.erasure.segments.pop_front() else { return Stage::Unpin(self.garbage.newest_pin()) };
-        let segment = self.index.segment(id);
-        self.locate(move || segment.live_extents().map(unpack::beside_dead_bytes))
+        self.locate(Unpacking::new(id))
     }
 
-    fn locate(&mut self, left: impl FnOnce() -> Result<VecDeque<Live>> + Send + 'static) -> Stage {
+    fn locate(&mut self, mut left: Unpacking) -> Stage {
         let (view, limit_bytes) = (self.view().clone(), self.settings.step_bytes / 4);
+        let segment = left.needs_listing().then(|| self.index.segment(left.segment));
         let (job, output) = self.jobs.work(Task::Erase, move || {
-            let mut left = left()?;
-            unpack::next_blobs(&view, &mut left, limit_bytes).map(|blobs| (left, blobs))
+            if let Some(segment) = segment {
+                left.take_listing(segment.live_extents()?);
+            }
+            left.next_blobs(&view, limit_bytes).map(|blobs| (left, blobs))
         });
         self.erasure.job = Some(job);
         Stage::Locate(output)
     }
 
-    fn read_located(&mut self, (left, blobs): (VecDeque<Live>, Vec<Located>)) -> Stage {
+    fn read_located(&mut self, (left, blobs): (Unpacking, Vec<Located>)) -> Stage {
         match self.reads.start(blobs, Source::Disk, Task::Erase, &mut self.jobs).0 {
             Reading::Started(job) => {
                 self.erasure.job = Some(job);
                 Stage::Read(left)
             }
-            Reading::Ready(_) if left.is_empty() => Stage::Unpack,
+            Reading::Ready(_) if left.is_done() => Stage::Unpack,
+            Reading::Ready(_) if left.needs_listing() && !self.is_stuck() => Stage::Moved(left),
             Reading::Ready(_) => {
                 self.put_off("a damaged value has to be repaired first; see `oncekv status`");
                 Stage::Moved(left)
@@ -293,7 +299,7 @@ impl Store {
         }
     }
 
-    fn write_found(&mut self, found: Found, left: VecDeque<Live>) -> Stage {
+    fn write_found(&mut self, found: Found, left: Unpacking) -> Stage {
         let intact = found.into_intact();
         if intact.is_empty() || self.room(self.bytes_for(&intact)) != Room::Now {
             self.put_off("there is no room to move the values that share a block with a dead one");

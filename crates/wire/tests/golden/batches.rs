@@ -32,6 +32,7 @@ pub fn prepare() -> Box<Prepare> {
         deed: Deed::Delete,
         read: Some(UNIQUE),
         is_transfer: false,
+        marks_base: false,
         keep: None,
         read_version: None,
     };

@@ -154,6 +154,7 @@ fn requests() {
         Request::CleanBundles(vec![DIRTY]),
         Request::Batch(crate::batches::batch()),
         Request::DropBases(span()),
+        Request::PurgeStep { span: span(), is_covered: true },
         Request::NoteRules { span: span(), serial: 1 },
         Request::Purge { node, purge: 1, prefix: None },
         Request::Vouch { node, absent: vec![node] },
@@ -238,6 +239,7 @@ fn answers() {
         Response::Table(TableReport { serial: 2, finishing: true, copy: Some(table()), process: None }),
         Response::Step(Step { keys: 1, next: key() }),
         Response::Purge(PurgeProgress::Finished),
+        Response::PurgeStep(Step { keys: 1, next: key() }, oncekv_types::VersionsLeft { versions: 2, deleted_keys: 3 }),
         Response::Batched(oncekv_types::BatchOutcome::GuardFailed),
         Response::DirtyBundles(oncekv_types::DirtyBundles {
             flags: vec![DIRTY],

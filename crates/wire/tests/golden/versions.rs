@@ -24,3 +24,11 @@ fn versions() {
     golden.variants([VersionId::Null, VersionId::Named(UNIQUE)]);
     insta::assert_snapshot!(golden);
 }
+
+#[test]
+fn a_base_that_has_moved() {
+    let mut golden = Golden::default();
+    golden.record(Clause { is_transfer: true, marks_base: true, ..Clause::new(key()) });
+    golden.record(oncekv_types::Stamped { has_moved_base: true, ..Default::default() });
+    insta::assert_snapshot!(golden);
+}

@@ -13,8 +13,8 @@ use futures_util::{StreamExt, stream};
 use oncekv_service::{Request, Response};
 use oncekv_storage::MOST_OWNERS;
 use oncekv_types::{
-    Action, Attributes, Batch, BatchOutcome, Error, Form, Item, Key, MAX_BATCH_BYTES, Misfit, Operation, PIECES, Patch,
-    RangeId, Value, is_derived,
+    Action, Attributes, Batch, BatchOutcome, Error, Form, Format, Item, Key, MAX_BATCH_BYTES, Misfit, Operation,
+    PIECES, Patch, RangeId, Value, is_derived,
 };
 use oncekv_wire::{Clause, Deed, NewValue, Op, Section};
 use std::collections::BTreeSet;
@@ -99,7 +99,7 @@ fn sort<'a>(env: &Env, batch: &'a Batch, rewritten: &BTreeSet<&Key>) -> (Vec<Uni
                 let (from, condition) = (source.key.clone(), source.condition.clone());
                 let (is_move, read) = (matches!(action, Action::Move(_)), Clause::new(from.clone()));
                 let read = Clause { operation: Some(number), is_source: true, condition, ..read };
-                let target = Clause { is_transfer: true, ..target };
+                let target = Clause { is_transfer: true, marks_base: env.formats.active() >= Format::SIXTH, ..target };
                 if !rewritten.contains(&from) && from.selector().is_none() && moves_in_place(env, &from, key) {
                     let (give, take) = match is_move {
                         true => (Deed::Give(source.shared), Deed::Take(from)),

@@ -1,0 +1,130 @@
+//! Purges of values that have passed from one key to another, or that versions share.
+//!
+//! The check of linearizability passes over keys that begin with `front-`.
+
+use super::{MARK, holders, insist, noise, purge_under};
+use crate::{
+    batches::{applied, batch, key},
+    tell, version,
+    versions::erase,
+};
+use oncekv_service::Request;
+use oncekv_sim::{Cluster, Shape, ms, secs};
+use oncekv_types::{
+    Action, Change, Condition, Edit, Error, Keep, Operation, PageSize, Patch, Scan, Source, Span, Version,
+    VersionsLeft, Write,
+};
+
+fn rename(from: &str, to: &str) -> Operation {
+    Operation::new(key(to), Action::Move(Source::new(key(from))))
+}
+
+fn save(cluster: &mut Cluster, name: &str, bytes: &[u8]) -> Version {
+    cluster.sleep(ms(300));
+    version(cluster.call(0, Request::Write(Cluster::write_of(name, Some(bytes.to_vec().into())))))
+}
+
+fn random_bytes(cluster: &mut Cluster, size_bytes: usize) -> Vec<u8> {
+    (0..size_bytes).map(|_| cluster.dice.within(0..=u8::MAX)).collect()
+}
+
+/// Writes over the value's first bytes.
+fn edit(cluster: &mut Cluster, name: &str, before: Version, added: &[u8]) -> Version {
+    let mut edits = Vec::new();
+    Edit { offset: Some(0), removed_bytes: added.len() as u64, added }.write(&mut edits);
+    let change = Change::Patch(Patch::new(edits.into(), Vec::new()).unwrap());
+    version(cluster.call(0, Request::Write(Write::new(key(name), change, Condition::version(before)))))
+}
+
+#[test]
+fn a_dead_value_goes_though_the_others_in_its_block_keep_changing_their_names() {
+    fn keep_renaming(cluster: &mut Cluster, round: usize) {
+        let name = |round, number| format!("front-{round}/{number}");
+        cluster.submit(0, batch((0..20).map(|it| rename(&name(round, it), &name(round + 1, it))).collect()));
+        if round < 300 {
+            cluster.after(ms(4), move |cluster| keep_renaming(cluster, round + 1));
+        }
+    }
+    tell(Shape::default(), |cluster| {
+        let names = (0..20).flat_map(|number| [(format!("front-0/{number}"), false), (format!("dead/{number}"), true)]);
+        let puts = Vec::from_iter(names.map(|(name, is_doomed)| noise(cluster, &name, 1500, is_doomed)));
+        let sent = Vec::from_iter(puts.into_iter().map(|put| cluster.submit(0, put)));
+        sent.into_iter().for_each(|id| _ = version(cluster.wait(id)));
+        (0..20).for_each(|number| _ = cluster.delete(0, &format!("dead/{number}")).unwrap());
+        keep_renaming(cluster, 0);
+        purge_under(cluster, None);
+        assert_eq!(holders(cluster, MARK), [0; 0]);
+        cluster.sleep(secs(3));
+    });
+}
+
+/// A value is written anew if only one of its two keys is excepted from compression, as it is between ranges.
+#[test]
+fn the_purge_of_a_prefix_ends_a_scan_that_keeps_one_of_its_values_under_an_old_name() {
+    for except in [Vec::new(), vec!["front-inbox/".into()]] {
+        let mut shape = Shape::default();
+        shape.settings.compression.except = except;
+        tell(shape, |cluster| {
+            for (name, is_doomed) in [("front-inbox/a", false), ("front-inbox/b", true)] {
+                let put = noise(cluster, name, 200_000, is_doomed);
+                version(cluster.call(0, put));
+            }
+            let scan = Scan { span: Span::prefix(key("front-inbox/")), folders: None, versions: false };
+            insist(cluster, Request::Scan { scan, page: PageSize { entries: 1, values: true, room_bytes: u32::MAX } });
+            applied(cluster.call(0, batch(vec![rename("front-inbox/b", "front-account/b")])));
+            cluster.delete(0, "front-account/b").unwrap();
+            purge_under(cluster, Some(key("front-account/")));
+            assert_eq!(holders(cluster, MARK), [0; 0]);
+        });
+    }
+}
+
+#[test]
+fn the_purge_of_a_prefix_erases_a_draft_that_left_it_as_a_base_and_spares_other_deltas() {
+    tell(Shape::default(), |cluster| {
+        let mut text = random_bytes(cluster, 60_000);
+        save(cluster, "front-account/plan", &[MARK, &text].concat());
+        save(cluster, "front-other", &[b"other", &text[..]].concat());
+        ["front-account/plan", "front-other"].into_iter().for_each(|name| _ = save(cluster, name, &text));
+        applied(cluster.call(0, batch(vec![rename("front-account/plan", "front-public")])));
+        text[100] ^= 1;
+        let saved = save(cluster, "front-public", &text);
+        edit(cluster, "front-public", saved, b"edited");
+        assert_eq!(holders(cluster, MARK).len(), 3);
+        assert_eq!(purge_under(cluster, Some(key("front-account/"))).rewritten, 1);
+        assert_eq!(holders(cluster, MARK), [0; 0]);
+    });
+}
+
+#[test]
+fn a_purge_counts_the_kept_versions_and_rewrites_only_those_that_hold_an_erased_one() {
+    tell(Shape::default(), |cluster| {
+        cluster.keep_versions(&[("", Keep::default())]);
+        let text = random_bytes(cluster, 60_000);
+        let mut versions = vec![save(cluster, "front-plan", &text)];
+        for added in [b"first..", b"second.", MARK, b"fourth.", b"fifth.."] {
+            versions.push(edit(cluster, "front-plan", versions[versions.len() - 1], added));
+        }
+        cluster.delete(0, "front-plan").unwrap();
+        let outcome = purge_under(cluster, None);
+        assert_eq!((outcome.rewritten, outcome.left), (0, Some(VersionsLeft { versions: 6, deleted_keys: 1 })));
+        erase(cluster, "front-plan", versions[3]).unwrap();
+        assert_eq!(purge_under(cluster, None).rewritten, 2);
+        assert_eq!(holders(cluster, MARK), [0; 0]);
+    });
+}
+
+#[test]
+fn a_purge_whose_rewrites_would_fill_the_disks_fails_before_the_first() {
+    let mut shape = Shape::tiny();
+    shape.settings.range_max_bytes = 1 << 30;
+    tell(shape, |cluster| {
+        cluster.keep_versions(&[("", Keep::default())]);
+        let text = random_bytes(cluster, 100_000);
+        let versions =
+            Vec::from_iter((0..60).map(|number| save(cluster, "front-plan", &[&[number], &text[..]].concat())));
+        erase(cluster, "front-plan", versions[0]).unwrap();
+        assert_eq!(cluster.call(0, Request::DropBases(Span::prefix(key("front-")))), Err(Error::NoSpace));
+        version(cluster.put(0, "front-other", 500_000));
+    });
+}
