@@ -5,6 +5,9 @@
 //!
 //! It goes a few rows at a time, as the index has room. A split may have parted the two keys, so the replica keeps its old
 //! span until all have been handed on.
+//!
+//! Invariant: a copy compares every key, unless each key that was written here is among the changes that it lists. Beyond
+//! its snapshot, a leader lists whatever its node has, of any age.
 
 use super::{
     ValueRepair,
@@ -15,7 +18,7 @@ use crate::{
     records::page,
     replicas::{
         copies::{Moved, Target},
-        split,
+        split, tombstones,
     },
     task::{Fail, Served},
 };
@@ -92,6 +95,10 @@ impl Handover<'_> {
         self.source.since.is_some() && *key < self.source.state.range.span.end
     }
 
+    fn is_beyond_snapshot(&self, moved: &Moved) -> bool {
+        !self.source.state.range.span.contains(&moved.key)
+    }
+
     async fn find_holders(&mut self, span: &Span) -> Served<()> {
         let mut from = span.start.clone();
         while self.lists_changes_at(&from) {
@@ -112,29 +119,32 @@ impl Handover<'_> {
             if self.lists_changes_at(&rest.start) {
                 let changes;
                 (changes, rest.start) = self.changes(rest.start).await?;
-                self.take_page(changes.into_iter().filter_map(|(key, item)| Some((key, item?))).collect()).await?;
+                let items = changes.into_iter().filter_map(|(key, item)| Some((key, item?, Some(self.target.as_of))));
+                self.take_page(items.collect()).await?;
                 continue;
             }
             let (op, end) = match rest.start < *own_end {
                 true => (Op::ListItems { source, from: rest.start, end: Some(own_end.clone()), after }, own_end),
                 false => (Op::ListRemains(rest.clone()), &rest.end),
             };
-            let Reply::Items { mut items, next, unreadable, .. } = self.repair.ask(self.source.leader, op, 0).await?
+            let Reply::Items { items, next, as_of, unreadable, .. } =
+                self.repair.ask(self.source.leader, op, 0).await?
             else {
                 return Err(Fail::Lost);
             };
-            items.extend(unreadable.into_iter().flatten().map(|(key, item, _)| (key, item)));
-            self.take_page(items).await?;
+            let as_of = as_of.unwrap_or_else(|| vec![Some(self.target.as_of); items.len()]);
+            let items = items.into_iter().zip(as_of).map(|((key, item), as_of)| (key, item, as_of));
+            self.take_page(items.chain(unreadable.into_iter().flatten()).collect()).await?;
             rest.start = next.unwrap_or_else(|| end.clone());
         }
         Ok(())
     }
 
-    async fn take_page(&mut self, items: Vec<(Key, Item)>) -> Served<()> {
-        let with_holders = |(key, item): (Key, Item)| {
+    async fn take_page(&mut self, items: Vec<(Key, Item, Option<AsOf>)>) -> Served<()> {
+        let with_holders = |(key, item, as_of): (Key, Item, _)| {
             let held = item.blobs().filter_map(|blob| Some((self.holders.get(&blob.version)?.clone(), blob.version)));
             let blobs = Vec::from_iter(held.filter(|(holder, _)| *holder != key));
-            (!blobs.is_empty()).then_some(Moved { key, item, blobs })
+            (!blobs.is_empty()).then_some(Moved { key, item, as_of, blobs })
         };
         let (found, mut ready) = (Vec::from_iter(items.into_iter().filter_map(with_holders)), Vec::new());
         self.cx.warm(Vec::from_iter(found.iter().map(|moved| &moved.key))).await?;
@@ -142,6 +152,9 @@ impl Handover<'_> {
             let own = moved.key.client_key();
             // The copy itself passes blobs between a key's versions, unless that key is to be replaced before it begins.
             if moved.blobs.iter().all(|(holder, _)| holder.client_key() == own) && !self.put_off.contains_key(&own) {
+                continue;
+            }
+            if self.is_beyond_snapshot(&moved) && self.cx.env(|env| is_outdated(env.store.view(), &moved))? {
                 continue;
             }
             let had = self.cx.env(|env| env.store.view().item(&moved.key))?.map_or(Vec::new(), |it| it.intact_blobs());
@@ -196,8 +209,8 @@ impl Handover<'_> {
         let look_up = move |view: &View| view.look_up(holders).map(drop);
         self.cx.read_index(&self.cx.env(|env| env.store.view().clone()), look_up).await?;
         self.has_lacked_room |= !await_room(self.cx, 2 * step.len()).await;
-        // Only a copy that compares every key brings back a holder that the leader still has.
-        if self.has_lacked_room && self.source.since.is_some() {
+        let strays = self.has_lacked_room || step.iter().any(|moved| self.is_beyond_snapshot(moved));
+        if strays && self.source.since.is_some() {
             return self.begin(None).and(Err(Fail::Lost));
         }
         if !std::mem::replace(&mut self.has_begun, true) {
@@ -223,6 +236,13 @@ impl Handover<'_> {
         })?;
         Ok(())
     }
+}
+
+/// Whether this node knows of a later change to the key.
+fn is_outdated(view: &View, Moved { key, item, .. }: &Moved) -> oncekv_storage::Result<bool> {
+    let (stored, deleted) =
+        (view.item(key)?.map(|own| own.item.stamp()), tombstones::get(view, key)?.map(|it| it.stamp));
+    Ok(stored.max(deleted) > Some(item.stamp()))
 }
 
 /// A former member may rejoin only the range of a value's old key. Its copy waits while the leader lacks that value under

@@ -23,6 +23,7 @@ pub type Difference = (Key, Option<Item>);
 pub struct Moved {
     pub key: Key,
     pub item: Item,
+    pub as_of: Option<AsOf>,
     pub blobs: Vec<(Key, oncekv_types::Version)>,
 }
 
@@ -64,7 +65,7 @@ impl Target {
     pub fn hand_on(&self, replicas: &Replicas, env: &mut Env, mut moved: Vec<Moved>) -> Served<()> {
         let span = self.span(replicas)?;
         // A replica that had no keys may know of a wider span than it has been given.
-        moved.retain(|Moved { key, .. }| span.contains(key) || replicas.owner(key).is_none());
+        moved.retain(|Moved { key, .. }| span.contains(key));
         let (store, mut loans) = (env.store.writable(replicas.custody), BTreeMap::new());
         // All are lent first, since two keys may have changed places. A holder keeps its blob, as it may only have been copied.
         for (version, holder) in
@@ -72,9 +73,9 @@ impl Target {
         {
             loans.extend(store.view().item(holder)?.map(|record| (version, store.begin_loan(holder, record, version))));
         }
-        for Moved { key, item, blobs } in moved {
+        for Moved { key, item, as_of, blobs } in moved {
             let old = store.view().item(&key)?;
-            store.put(&key, old.as_ref(), item, Some(self.as_of), Place::default());
+            store.put(&key, old.as_ref(), item, as_of, Place::default());
             for (version, loan) in blobs.iter().filter_map(|(_, version)| loans.get_key_value(version)) {
                 let record = store.view().item(&key)?.expect("it has just been put");
                 store.supply_lent(&key, &record, *version, loan);

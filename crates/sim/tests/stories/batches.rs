@@ -4,6 +4,7 @@ mod borrowing;
 mod copies;
 mod faults;
 mod old_keys;
+mod stale_halves;
 
 use crate::{fill, in_format_4, members, route, spoil, tell, version};
 use oncekv_service::{Answer, Request, Response};
