@@ -7,4 +7,4 @@ And during the first copy the lag was the plan's age: 0.1 s, with an empty targe
 
 **The fix.** The same pass deletes the key. The lag is infinite until the first copy is whole.
 
-**Test.** `a_key_that_is_deleted_between_its_listing_and_its_read_is_deleted_in_that_same_pass`.
+**Test.** `a_key_that_is_deleted_between_its_listing_and_its_read_is_deleted_before_that_pass_counts_for_the_lag`.

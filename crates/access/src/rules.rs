@@ -1,7 +1,7 @@
 //! The cluster's rules for versions and expiry: reading and changing them, for both APIs. Leaders carry them out.
 
 use crate::{Access, AccessError, Grant, REFRESH_INTERVAL, Records, Role, barrier::pass_ranges};
-use oncekv_service::{Request, Response};
+use oncekv_service::{Request, Response, Service};
 use oncekv_types::{
     BucketRules, Change, Condition, Error, Expire, History, Key, MAX_KEY_BYTES, Outcome, PrefixRules, ReceiptOptions,
     Rule, Rules, Space, Span, Write,
@@ -50,7 +50,7 @@ impl Access {
     ) -> Result<(), AccessError> {
         caller.require(Role::Admin)?;
         let now_unix_ms = self.leaders_unix_ms().await?.max(self.now_unix_ms());
-        self.change_rules(caller, prefix, None, |table| {
+        self.change_rules(&*caller.guard(&self.service), prefix, None, |table| {
             let before = Rules::from(table.clone()).rule(&Key::new(Space::User, prefix)).and_then(|rule| rule.expire);
             let since_unix_ms = before.map_or(now_unix_ms, |before| before.since_unix_ms);
             let expire = expire_after_s.map(|after_s| Expire { after_s, since_unix_ms });
@@ -72,7 +72,10 @@ impl Access {
 
     pub async fn remove_rule(&self, caller: &Grant, prefix: &str) -> Result<(), AccessError> {
         caller.require(Role::Admin)?;
-        self.change_rules(caller, prefix, None, |table| table.entry(prefix.into()).or_default().rule = None).await
+        self.change_rules(&*caller.guard(&self.service), prefix, None, |table| {
+            table.entry(prefix.into()).or_default().rule = None
+        })
+        .await
     }
 
     /// The caller's right to the bucket must have been checked. With `None`, the bucket has no rules.
@@ -84,15 +87,17 @@ impl Access {
         edit: impl Fn(&mut Option<BucketRules>),
     ) -> Result<(), AccessError> {
         let prefix = format!("{bucket}/");
-        self.change_rules(caller, &prefix, once, |table| edit(&mut table.entry(prefix.clone()).or_default().bucket))
-            .await?;
+        self.change_rules(&*caller.guard(&self.service), &prefix, once, |table| {
+            edit(&mut table.entry(prefix.clone()).or_default().bucket)
+        })
+        .await?;
         Ok(self.rules.settle().await?)
     }
 
     /// Adds those of a backup. It replaces and removes none.
     pub async fn import_rules(&self, caller: &Grant, saved: &Records<PrefixRules>) -> Result<(), AccessError> {
         caller.require(Role::Admin)?;
-        self.change_rules(caller, "", None, |table| {
+        self.change_rules(&*caller.guard(&self.service), "", None, |table| {
             for (prefix, PrefixRules { rule, bucket }) in saved.clone() {
                 let present = table.entry(prefix).or_default();
                 (present.rule, present.bucket) = (present.rule.or(rule), present.bucket.take().or(bucket));
@@ -105,6 +110,7 @@ impl Access {
     pub async fn swap_rules(
         &self,
         caller: &Grant,
+        through: &dyn Service,
         prefix: &str,
         from: Option<Value>,
         to: Option<Value>,
@@ -120,14 +126,19 @@ impl Access {
                 table.insert(prefix.into(), to.clone().unwrap_or_default());
             }
         };
-        self.change_rules(caller, prefix, None, swap).await?;
+        self.change_rules(through, prefix, None, swap).await?;
         Ok(self.rules.cached(prefix) == to)
+    }
+
+    /// It changes no rule, but fails the write of any change that has read the table.
+    pub async fn rewrite_rules(&self, through: &dyn Service) -> Result<(), Error> {
+        self.rules.change(through, |_| Ok(())).await
     }
 
     /// Returns once the change holds for every write under the prefix that begins later. `once` is an idempotency key.
     async fn change_rules(
         &self,
-        caller: &Grant,
+        through: &dyn Service,
         prefix: &str,
         once: Option<&str>,
         edit: impl Fn(&mut Records<PrefixRules>),
@@ -142,7 +153,7 @@ impl Access {
             fits.then_some(()).ok_or(TOO_MUCH)
         };
         let options = ReceiptOptions { is_tentative: true, ..ReceiptOptions::default() };
-        self.rules.change_once(&*caller.guard(&self.service), once, Some(options), checked).await?;
+        self.rules.change_once(through, once, Some(options), checked).await?;
         let serial = self.rules.serial().await.map_err(|_| Error::OutcomeUnknown)?;
         let _or_writes_wait_for_their_leader_s_copy = timeout(REFRESH_INTERVAL * 3 / 2, self.rules.settle()).await;
         let span = Span::prefix(Key::new(Space::User, prefix));

@@ -74,6 +74,8 @@ pub const RESTORE_ID: &str = "oncekv-restore-id";
 pub const NO_ID: &str = "none";
 /// In place of an id, for a write that no rule had touched. It leaves no marker, and its value is the `null` version. Only a rule keeps the old one.
 pub const UNVERSIONED: &str = "null";
+/// From format 6, before an id: only a rule keeps the value that the write replaces.
+pub const BY_RULE: &str = "by-rule:";
 /// Begins the id of a version that S3 calls `null`.
 pub const NULL_ID: &str = "null:";
 pub const MAX_PARTS: usize = 10_000;
@@ -137,6 +139,9 @@ pub struct Record {
     /// Its put gave that date, as a restore's does. It comes only if it is asked for, and from format 5.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub modified_given: bool,
+    /// A mirror has stored it. It comes with `modified_given`, from release 0.6.0.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub mirrored: bool,
     /// For a kept version: when it was overwritten or deleted, in RFC 3339.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaced: Option<String>,
@@ -238,7 +243,7 @@ pub struct RestoreRegistries {
 }
 
 /// The body of `GET` and `PUT /v1/last-restore`: what was last restored in full into a prefix.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LastRestore {
     /// The backup's id.
     pub backup: String,
@@ -246,6 +251,20 @@ pub struct LastRestore {
     pub checksum: Option<String>,
     /// A checksum of the prefix that those keys have in it.
     pub from: String,
+    /// The ids of the backups whose restores have been begun since.
+    #[serde(default)]
+    pub begun: std::collections::BTreeSet<String>,
+    /// A point of the prefix, from when the last restore began.
+    pub point: Option<String>,
+    /// When the first began. Zero if that is unknown.
+    #[serde(default)]
+    pub first_unix_ms: u64,
+    /// An outdated rule or `recover` may have taken some that the backup has.
+    #[serde(default)]
+    pub may_lack_values: bool,
+    /// A digest of each rule that the cluster has from a backup.
+    #[serde(default)]
+    pub rules: std::collections::BTreeSet<u64>,
 }
 
 /// How many of each the cluster now has, of those in the backup.

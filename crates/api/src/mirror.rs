@@ -3,7 +3,7 @@
 use crate::Span;
 use oncekv_types::MirrorRefusal;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A [`Permission`], as percent-encoded JSON.
 pub const HEADER: &str = "oncekv-mirror";
@@ -60,6 +60,9 @@ pub type Records = BTreeMap<String, BTreeMap<String, serde_json::Value>>;
 pub const BUCKETS: &str = "buckets";
 pub const RULES: &str = "rules";
 
+/// In the note of records: how many of those are conflicts.
+pub const CONFLICTS: &str = "conflicts";
+
 /// The prefix of the keys that a record is about.
 pub fn keys_of_record(registry: &str, name: &str) -> String {
     if registry == BUCKETS { format!("{name}/") } else { name.into() }
@@ -84,6 +87,18 @@ pub struct Plan {
     pub generation: u64,
     /// The target has taken over.
     pub is_promoted: bool,
+    /// A process has run with `--resume` and no `--once`. Whatever starts that again doesn't mean to undo a later promotion.
+    #[serde(default)]
+    pub has_standing_resume: bool,
+}
+
+/// The keys whose values at the target may be the last copies.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Doubt {
+    /// Their digests.
+    pub keys: BTreeSet<u64>,
+    /// So may all from this key on.
+    pub from: Option<String>,
 }
 
 /// A span that one worker at a time copies.
@@ -99,14 +114,31 @@ pub struct Part {
     pub compares_from: Option<String>,
     /// The source may have lost writes that the target has.
     pub doubts_source: bool,
+    /// Which keys those may be. With `None`, any.
+    pub doubt: Option<Doubt>,
     /// After a change of direction: the target's own writes up to here had reached the source, and so may be replaced.
     pub shared: Option<BoundPoint>,
     pub conflicts: u64,
     pub passes: u64,
+    /// So many of the last have keys that are neither copied nor conflicts yet. The points and the lag are from before those.
+    #[serde(default)]
+    pub unsettled_passes: u64,
+    /// It has been compared in format 6. Release 0.5.0 took a key that only the target had expired for copied.
+    #[serde(default)]
+    pub is_rechecked: bool,
     /// By the target's clock. It has all that the source had acknowledged by then.
     pub current_unix_ms: Option<u64>,
     /// The other half of its last split, in case that one's own note was never written.
     pub upper: Option<Box<Part>>,
+}
+
+/// How the last comparison of the sites' kept versions ended.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Swept {
+    /// From before it, if it left no mirrored version that the source lacks.
+    pub source_point: Option<String>,
+    pub conflicts: u64,
+    pub took_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -118,6 +150,8 @@ pub enum Content {
     Worker(String),
     /// A digest of each bucket and rule that has been copied.
     Records(BTreeMap<String, u64>),
+    /// From format 6.
+    Swept(Swept),
 }
 
 impl Content {
@@ -128,6 +162,7 @@ impl Content {
             Self::Part(part) => format!("part/{:016x}/{}", part.generation, part.span.start),
             Self::Worker(id) => format!("worker/{id}"),
             Self::Records(_) => "records".into(),
+            Self::Swept(_) => "swept".into(),
         }
     }
 }
@@ -183,6 +218,12 @@ impl Notes {
             .find_map(|(content, noted)| if let Content::Records(all) = content { Some((all, noted)) } else { None })
     }
 
+    pub fn swept(&self) -> Option<(&Swept, &Noted)> {
+        self.notes
+            .iter()
+            .find_map(|(content, noted)| if let Content::Swept(it) = content { Some((it, noted)) } else { None })
+    }
+
     /// Spans that make up the prefix, each with its note. A split leaves one without for a moment, and `recover` may for good.
     /// After that, a note may also have another span.
     pub fn spans(&self) -> Vec<(Span, Option<(&Part, &Noted)>)> {
@@ -204,10 +245,12 @@ impl Notes {
 
     /// `None` if there is no plan.
     pub fn progress(&self) -> Option<Progress> {
-        self.progress_of(|_| true)
+        let (progress, of_records) = (self.progress_of(|_| true)?, self.records().and_then(|it| it.0.get(CONFLICTS)));
+        let of_versions = self.swept().map_or(0, |(swept, _)| swept.conflicts);
+        Some(Progress { conflicts: progress.conflicts + of_records.unwrap_or(&0) + of_versions, ..progress })
     }
 
-    /// The same, for only some parts.
+    /// The same, for only the values of some parts.
     pub fn progress_of(&self, counts: impl Fn(&Span) -> bool) -> Option<Progress> {
         let mut progress = self.plan().map(|_| Progress::default())?;
         for (span, note) in self.spans().into_iter().filter(|(span, _)| counts(span)) {
@@ -233,7 +276,13 @@ mod tests {
             let span = Span { start: start.into(), end: end.into() };
             Content::Part(Part { span, current_unix_ms: Some(9000), ..Part::default() }.into())
         };
-        let plan = Content::Plan(Plan { prefix: "".into(), source: "".into(), generation: 0, is_promoted: false });
+        let plan = Content::Plan(Plan {
+            prefix: "".into(),
+            source: "".into(),
+            generation: 0,
+            is_promoted: false,
+            has_standing_resume: false,
+        });
         let contents = [("b", "m"), ("d", "f"), ("x", "")].map(part).into_iter().chain([plan]);
         let notes = contents.map(|content| (content, noted.clone())).collect();
         let notes = Notes { cluster: "".into(), now_unix_ms: 10_000, notes, overlapping: Vec::new() };

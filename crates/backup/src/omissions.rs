@@ -8,6 +8,8 @@ use std::{collections::BTreeMap, sync::Mutex};
 pub enum Omission {
     AccessKeys,
     RulesWithoutRight,
+    /// It counts prefixes.
+    Rules,
     Buckets,
     VersionsWithoutRight,
     VersionsBehindValues,
@@ -24,6 +26,7 @@ impl Omission {
         let (noun, reason) = match self {
             Self::AccessKeys => ("access key", "that needs an admin key"),
             Self::RulesWithoutRight => ("rule", "that needs an admin key"),
+            Self::Rules => ("rule", "this cluster has rules or values of its own there"),
             Self::Buckets => ("bucket", "that needs a read-write key with no prefix"),
             Self::VersionsWithoutRight => ("kept version", "that needs an owner's key, and format 5"),
             Self::VersionsBehindValues => ("kept version", "their keys have values that must stay"),

@@ -6,7 +6,7 @@ use crate::{
 };
 use anyhow::{Result, bail};
 use bytes::Bytes;
-use oncekv_api::{NO_ID, UNVERSIONED};
+use oncekv_api::{BY_RULE, NO_ID, UNVERSIONED};
 use oncekv_client::{Attributes, Client, Download, Entry, Error, Record, Scan, Write};
 use oncekv_command::stream::put_reader;
 use oncekv_types::{Format, Version};
@@ -132,11 +132,20 @@ pub struct Put {
     existing: Existing,
     /// The version that it may replace.
     outdated: Option<String>,
+    /// That becomes a kept version, whatever the rules say.
+    keeps_old: bool,
 }
 
 impl Put {
     pub fn new(writer: &Writer, saved: Saved) -> Self {
-        Self { client: writer.client.clone(), format: writer.format, saved, existing: writer.existing, outdated: None }
+        Self {
+            client: writer.client.clone(),
+            format: writer.format,
+            saved,
+            existing: writer.existing,
+            outdated: None,
+            keeps_old: false,
+        }
     }
 
     async fn find_outdated(&mut self) -> Result<(), Error> {
@@ -202,7 +211,7 @@ impl Put {
 
     /// Stores it only if the key has that version, which is then kept, or no value. Gives the new version.
     pub fn succeed(mut self, version: Option<String>, value: Value) -> Result<Result<String, Error>> {
-        (self.outdated, self.existing) = (version, Existing::Keep);
+        (self.outdated, self.existing, self.keeps_old) = (version, Existing::Keep, true);
         match value {
             Value::Whole(bytes) => {
                 let list = self.take_long_list(&bytes);
@@ -253,7 +262,13 @@ impl Put {
     }
 
     fn options(&self, put: Write<String>, list: &[u8]) -> Write<String> {
-        let put = self.saved.lineage.id.iter().fold(restoring(put, &self.saved, list), |put, id| put.restoring_id(id));
+        let put = match (restoring(put, &self.saved, list), &self.saved.lineage.id) {
+            (put, None) => put,
+            (put, Some(id)) if self.keeps_old || id == UNVERSIONED || self.format < Format::SIXTH => {
+                put.restoring_id(id)
+            }
+            (put, Some(id)) => put.restoring_id(&format!("{BY_RULE}{id}")),
+        };
         match &self.outdated {
             Some(version) => put.if_version(version),
             None if self.existing == Existing::Overwrite => put.exactly_once(),

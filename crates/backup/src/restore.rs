@@ -6,13 +6,13 @@ use crate::{
     check::{check, check_storable},
     foreign::Naming,
     history::Restorer,
-    last_restore::Note,
+    last_restore::{Note, now_unix_ms},
     omissions::{Omission, Omissions},
     outlook::{Deferred, Outlooks},
     prune::prune,
     put::{Existing, Marking, Writer, delete},
     replay::UNDER_WAY,
-    rules::{self, Differing},
+    rules,
     source::Settings,
     span::Span,
     threads::{for_each, retrying, run_blocking, wait},
@@ -102,7 +102,20 @@ impl Options {
         ensure!(format != Format::default(), "the cluster's format is unknown; try again once it is healthy");
         let jobs = self.jobs.map_or((status.nodes.len() / REPLICAS).clamp(1, MOST_JOBS), NonZeroUsize::get);
         let deferred = Deferred::default();
-        let (chain, is_standby) = self.open_checked(cluster, format, &deferred).context("nothing was restored")?;
+        let (chain, mut note, is_standby) =
+            self.open_checked(cluster, format, &deferred).context("nothing was restored")?;
+        // It would drop what it doesn't know of an access key, such as its expiry.
+        let has_node_of_format_4 = status.nodes.iter().any(|node| node.metrics.release.newest_format == Format::FOURTH);
+        let saved = chain.last().header.as_ref().and_then(|header| header.registries.as_ref());
+        let saved = saved.filter(|_| self.prefix.is_empty() && self.into.is_none()).cloned();
+        ensure!(
+            !has_node_of_format_4
+                || saved.as_ref().is_none_or(|it| it.access_keys.is_none())
+                || self.access_keys == Some(AccessKeys::Skip),
+            "nothing was restored, as a node runs release 0.4.0; upgrade that, or give `--access-keys skip`"
+        );
+        let began_unix_ms = now_unix_ms();
+        note.iter_mut().try_for_each(|note| note.begin(chain.last())).context("nothing was restored")?;
         let existing = match (self.overwrite, self.keep_existing) {
             (true, _) => Existing::Overwrite,
             _ if !chain.begins_with_full_backup() => Existing::Update,
@@ -112,18 +125,13 @@ impl Options {
         let writer = Writer::new(client, format, existing);
         let job = Job { chain, writer, is_standby, deferred, omissions: Arc::default(), meter: Meter::new() };
         let chain = &job.chain;
-        let registries = chain.last().header.as_ref().and_then(|header| header.registries.clone());
-        let mut registries = registries.filter(|_| self.prefix.is_empty() && self.into.is_none());
-        if let Some(registries) = &mut registries {
-            let differing = match is_standby {
-                true if self.keep_existing => Differing::ReplaceOrKeep,
-                true => Differing::Replace,
-                false => Differing::Keep,
-            };
-            rules::settle(client, registries, differing).context("no value was restored")?;
-        }
-        let registries =
+        let mut registries = saved;
+        let settle =
+            |(registries, note)| rules::restore::settle(client, registries, (note, is_standby), &job.omissions);
+        let rules = registries.as_mut().zip(note.as_mut()).map_or(Ok(0), settle).context("no value was restored")?;
+        let mut registries =
             self.restore_registries(&job, registries.unwrap_or_default()).context("no value was restored")?;
+        registries.rules += rules;
 
         // A key may have no room for its new versions beside those that are to go.
         let mut destroyed =
@@ -132,7 +140,7 @@ impl Options {
         destroyed += self.prune(&job, jobs, &job.omissions)?;
         let is_whole = job.omissions.report(|omission| match omission {
             Omission::VersionsBeneathOthers => true,
-            Omission::VersionsBehindValues => self.keep_existing || self.partial,
+            Omission::VersionsBehindValues | Omission::Rules => self.keep_existing || self.partial,
             _ => self.partial,
         });
         report(cluster, totals, destroyed, registries)?;
@@ -144,9 +152,14 @@ impl Options {
             counted(totals.skipped, "key")
         );
         is_whole?;
-        self.note(client, format, chain)
-            .map_or(Ok(()), |note| note.set(chain.last()))
-            .context("all is restored, but the cluster could not note that; run it again")
+        let Some(mut note) = note else { return Ok(()) };
+        note.finish(chain, began_unix_ms)
+            .context("all is restored, but the cluster could not note that; run it again")?;
+        ensure!(
+            !note.next.may_lack_values || self.partial,
+            "the changes are restored, but a rule or `recover` may have taken earlier values from this cluster; restore the whole chain"
+        );
+        Ok(())
     }
 
     /// That of the keys which are restored, as the backups have them. `None` if there can be none.
@@ -158,27 +171,36 @@ impl Options {
             .map(|it| it.0)
     }
 
-    fn note<'a>(&self, client: &'a Client, format: Format, chain: &Chain) -> Option<Note<'a>> {
+    fn note(&self, client: &Client, format: Format, chain: &Chain) -> Result<Option<Note>> {
         // Format 4 can't tell a restored value from a client's.
-        let from = self.source_prefix(chain).filter(|_| format >= Format::FIFTH)?;
-        Some(Note::new(client, from, &self.target(from)?))
+        let from = self.source_prefix(chain).filter(|_| format >= Format::FIFTH);
+        from.and_then(|from| Some(Note::read(client, from, self.target(from)?))).transpose()
     }
 
     /// Reads the backups through once first, so that a damaged one changes nothing. A pipe can't be read twice.
     /// Also says whether the cluster is a standby for them.
-    fn open_checked(&self, cluster: &Cluster, format: Format, deferred: &Deferred) -> Result<(Chain, bool)> {
+    fn open_checked(
+        &self,
+        cluster: &Cluster,
+        format: Format,
+        deferred: &Deferred,
+    ) -> Result<(Chain, Option<Note>, bool)> {
         let naming = if self.exact_names { Naming::Exact } else { Naming::Unpacked };
         let chain =
             Chain::open(&self.backups, Settings { ca: cluster.ca.as_deref(), naming, takes_empty_archive: true })?;
         if let Some((path, key)) = chain.last().foreign_names().and_then(|names| names.changed.as_ref()) {
             warn(format_args!("Names are taken as `tar -x` takes them, so {path:?} is {key:?}; see --exact-names"));
         }
-        let is_standby =
-            self.note(&cluster.client, format, &chain).map(|note| note.is_continued_by(&chain)).transpose()?;
+        let note = self.note(&cluster.client, format, &chain)?;
+        let is_standby = note.as_ref().is_some_and(|note| note.is_continued_by(&chain));
         ensure!(
-            chain.begins_with_full_backup() || is_standby == Some(true) || self.source_prefix(&chain).is_none(),
+            chain.begins_with_full_backup() || is_standby || self.source_prefix(&chain).is_none(),
             "{} holds only changes, and this cluster's last restore was not of the backup before it; name the backups before it first",
             chain.backups()[0].name
+        );
+        ensure!(
+            chain.begins_with_full_backup() || note.as_ref().is_none_or(|note| note.is_finished_by(&chain)),
+            "this cluster's restore of another backup was begun, and never finished; run that again, and go on from there"
         );
         if let Some(place) = chain.places(&self.prefix).into_iter().find(|&place| chain.lacks_deletes(place)) {
             ensure!(
@@ -197,14 +219,14 @@ impl Options {
                 })
             })?;
         }
-        let is_standby = is_standby == Some(true) && (self.overwrite || !chain.begins_with_full_backup());
-        Ok((chain, is_standby))
+        let is_standby = is_standby && (self.overwrite || !chain.begins_with_full_backup());
+        Ok((chain, note, is_standby))
     }
 
     fn restore_registries(&self, job: &Job, mut registries: Registries) -> Result<RegistriesRestored> {
         registries.access_keys.take_if(|_| self.access_keys == Some(AccessKeys::Skip));
-        let read = |path: &PathBuf| Credentials::read(path).context(path.display().to_string());
-        let old_admin_key = self.old_admin_key.as_ref().map(read).transpose()?.map(|key| key.expose_token());
+        let old_admin_key =
+            self.old_admin_key.as_deref().map(Credentials::read).transpose()?.map(|key| key.expose_token());
         let mut request =
             RestoreRegistries { registries, old_admin_key, add_access_keys: self.access_keys == Some(AccessKeys::Add) };
         let was_asked_for = request.add_access_keys || request.old_admin_key.is_some();

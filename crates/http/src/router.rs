@@ -136,7 +136,7 @@ pub static ROUTES: &[Route] = {
         mirrored("POST", "/v1/mirror/write", WriteStored, "mirror_write").body(mirror::MAX_BYTES),
         mirrored("PUT", "/v1/mirror/fence", Fence, "mirror_notes").with_query(),
         polled("/v1/mirror/records", ListRecords).audited(Some(AuditLevel::All)),
-        mirrored("PUT", "/v1/mirror/records", SwapRecord, OTHER).audited(ALWAYS).body(SWAP_BYTES),
+        mirrored("PUT", "/v1/mirror/records", SwapRecord, OTHER).audited(ALWAYS).with_query().body(SWAP_BYTES),
         admin("GET", "/v1/registries", ExportRegistries).by(Role::ReadOnly),
         admin("PUT", "/v1/registries", RestoreRegistries).by(Role::ReadWrite).body(MAX_VALUE_BYTES),
         polled("/v1/last-restore", LastRestore).audited(Some(AuditLevel::All)).with_query(),

@@ -276,6 +276,7 @@ impl Writer {
                 modified: rfc3339(item.modified_unix_ms),
                 modified_shared: stored.is_some() && item.stamped.is_some_and(|stamped| stamped.shares_date),
                 modified_given: self.modified_given && item.is_restored(),
+                mirrored: self.modified_given && item.mirrored().is_some(),
                 replaced: item.replaced_unix_ms().map(rfc3339),
                 deleted: item.is_marker(),
                 id: crate::versions::lasting_id(&item).filter(|_| is_kept || self.modified_given || stored.is_some()),

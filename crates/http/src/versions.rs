@@ -10,7 +10,7 @@ use crate::{
 };
 use http::{Method, StatusCode};
 use oncekv_access::Role;
-use oncekv_api::{NO_ID, NULL_ID, RESTORE_ID, UNVERSIONED};
+use oncekv_api::{BY_RULE, NO_ID, NULL_ID, RESTORE_ID, UNVERSIONED};
 use oncekv_types::{Change, Item, Keep, Outcome, Version, VersionId, Write};
 
 /// A text that is no version names none that exists, as no write has the default one.
@@ -34,15 +34,13 @@ impl Api {
         if id == UNVERSIONED {
             return Ok(Write { keep: Some(Keep::unversioned().into()), ..write });
         }
+        let (id, every_s) = id.strip_prefix(BY_RULE).map_or((id, None), |id| (id, Some(Keep::ENDLESS_S)));
         let restores = match id.strip_prefix(NULL_ID).unwrap_or(id).parse() {
             Ok(version) if version != Version::default() => Some(version),
             _ if id == NO_ID && call.head.method == Method::DELETE => Some(Version::default()),
             _ => return Err(Failure::bad("bad_header", format!("{RESTORE_ID} is an `id` that a scan gave"))),
         };
-        Ok(Write {
-            keep: Some(Keep { every_s: None, is_suspended: id.starts_with(NULL_ID), restores }.into()),
-            ..write
-        })
+        Ok(Write { keep: Some(Keep { every_s, is_suspended: id.starts_with(NULL_ID), restores }.into()), ..write })
     }
 
     pub(crate) async fn route_version(&self, call: &Call, path: &str, version: &str) -> Result<Reply, Failure> {

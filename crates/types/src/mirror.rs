@@ -61,6 +61,9 @@ pub enum MirrorRefusal {
     /// The blob doesn't give the item's value.
     #[n(3)]
     Damaged,
+    /// Format 6. The target has expired this very value, and would again.
+    #[n(4)]
+    Expired,
 }
 
 impl Item {

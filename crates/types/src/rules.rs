@@ -194,31 +194,6 @@ impl Rules {
 }
 
 impl PrefixRules {
-    /// Whether any value or version may go by them, with no client's delete.
-    pub fn may_delete(&self) -> bool {
-        self.may_delete_before(&Self::default())
-    }
-
-    /// Whether any may go earlier than by the other rules.
-    pub fn may_delete_before(&self, other: &Self) -> bool {
-        let of_rule = |rules: &Self| {
-            let Rule { history, expire } = rules.rule.unwrap_or_default();
-            [history.and_then(|it| it.for_s), expire.map(|it| it.after_s)].map(|seconds| seconds.map(u64::from))
-        };
-        let of_lifecycle =
-            |it: &Lifecycle| [it.expire_days.map(u64::from), it.noncurrent_days.map(u64::from), it.expire_unix_ms];
-        let is_sooner = |own: &[Option<u64>], other: &[Option<u64>]| {
-            own.iter().zip(other).any(|(own, other)| own.unwrap_or(u64::MAX) < other.unwrap_or(u64::MAX))
-        };
-        let is_new = |own: &Lifecycle| {
-            let mut wider = other.lifecycle().filter(|it| own.prefix.starts_with(&it.prefix));
-            wider.all(|it| {
-                is_sooner(&of_lifecycle(own), &of_lifecycle(it)) || own.newer_noncurrent < it.newer_noncurrent
-            })
-        };
-        is_sooner(&of_rule(self), &of_rule(other)) || self.lifecycle().any(is_new)
-    }
-
     /// No time in them is zero, and no date is past the year 9999.
     pub fn is_valid(&self) -> bool {
         let Rule { history, expire } = self.rule.unwrap_or_default();

@@ -1,29 +1,33 @@
 //! Brings some keys at the target up to the source's present state, under one ticket.
 //!
-//! Only a change in the source's feed may take a key back to an earlier date, or delete it, while the source is in doubt.
+//! A value that the source may have lost yields only to one with a later date.
 
 use super::{
     link::Link,
     listing::{self, Forgotten, Listed, Reason},
+    memory::Memory,
+    versions::first_version,
 };
-use crate::{archive::Saved, put::restoring};
+use crate::{
+    archive::{Saved, unix_ms},
+    put::restoring,
+};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::{Stream, StreamExt, stream::FuturesUnordered};
 use oncekv_api::mirror::{MAX_KEYS, Permission, Read, Written};
-use oncekv_client::{Client, Entry, Error};
+use oncekv_client::{Client, Entry, Error, Record};
 use oncekv_command::{
     output::warn,
     stream::{ScannedValue, put_reader},
 };
 use oncekv_types::{Item, Key, MAX_VALUE_BYTES, MirrorRefusal, PIECES, StoredKey};
 use std::{
-    collections::{HashMap, HashSet},
+    collections::HashMap,
     io::Read as _,
     pin::pin,
     sync::{Mutex, MutexGuard, atomic::Ordering::Relaxed},
     time::Duration,
 };
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const BATCH_BYTES: u64 = 2 << 20;
 const BATCHES_AT_ONCE: usize = 16;
@@ -36,60 +40,23 @@ const AFTER_FAILURE: Duration = Duration::from_millis(100);
 #[error("the target has changed since the pass began")]
 pub struct Stale;
 
-/// What a part's worker remembers from pass to pass. Keys and their states are kept as digests.
-#[derive(Default)]
-pub struct Memory {
-    /// What it has written since its last whole pass, and in that.
-    written: [HashSet<u64>; 2],
-    pub conflicts: HashSet<u64>,
-    overtaken: HashSet<String>,
-    /// A write may yet apply.
-    pub needs_fence: bool,
-}
-
-fn digest(key: &str, version: Option<&str>) -> u64 {
-    xxh3_64_with_seed(version.unwrap_or_default().as_bytes(), xxh3_64(key.as_bytes()))
-}
-
-impl Memory {
-    pub fn has_written(&self, key: &str, value: Option<&Listed>) -> bool {
-        let digest = digest(key, value.map(|value| &*value.version));
-        self.written.iter().any(|written| written.contains(&digest))
-    }
-
-    pub fn end_pass(&mut self) {
-        self.written = [HashSet::new(), std::mem::take(&mut self.written[0])];
-    }
-
-    fn note_equal(&mut self, key: &str, version: Option<&str>) {
-        self.written.iter_mut().for_each(|written| _ = written.remove(&digest(key, None)));
-        self.written[0].insert(digest(key, version));
-        self.conflicts.remove(&digest(key, None));
-    }
-
-    fn note_conflict(&mut self, key: &str, why: &str) {
-        if self.conflicts.insert(digest(key, None)) {
-            warn(format_args!("Conflict: the target keeps {key:?}, as {why}; see --overwrite"));
-        }
-    }
-}
-
 struct Wanted {
     key: String,
     reason: Reason,
     /// The size up to which its value is read.
     room_bytes: u64,
     has_base: bool,
+    may_delete: bool,
 }
 
 impl Wanted {
     fn new((key, reason): (String, Reason)) -> Self {
         let (size, has_base) = match &reason {
             Reason::Changed(source) => (source.as_ref().map(|it| it.size), true),
-            Reason::Overtaken | Reason::Written(_) => (None, false),
+            Reason::Overtaken | Reason::Held | Reason::Written(_) => (None, false),
             Reason::Differs { source, .. } => (source.as_ref().map(|it| it.size), false),
         };
-        Self { key, reason, room_bytes: size.map_or(0, room_for), has_base }
+        Self { key, may_delete: matches!(reason, Reason::Held), reason, room_bytes: size.map_or(0, room_for), has_base }
     }
 }
 
@@ -106,9 +73,8 @@ pub struct Copier<'a> {
     pub link: &'a Link,
     pub permission: &'a Permission,
     pub memory: &'a Mutex<Memory>,
-    /// That of this pass, once its changes have been listed.
+    /// That of this pass, or of the last until its changes have been listed.
     pub source_point: &'a str,
-    pub doubts_source: bool,
     pub is_bulk: bool,
 }
 
@@ -146,8 +112,12 @@ impl Copier<'_> {
             .await
     }
 
-    async fn copy_batch(&self, mut left: Vec<Wanted>) -> Result<()> {
+    async fn copy_batch(&self, batch: Vec<Wanted>) -> Result<()> {
         let _job = self.link.jobs.acquire().await?;
+        self.copy_in_rounds(batch).await
+    }
+
+    async fn copy_in_rounds(&self, mut left: Vec<Wanted>) -> Result<()> {
         let mut round = Round::default();
         for _ in 0..ROUNDS {
             if !left.is_empty() && round.failure.take().is_some() {
@@ -164,25 +134,57 @@ impl Copier<'_> {
         if let Some(Wanted { key, .. }) = left.first() {
             bail!("can't copy {key:?}: {}", round.failure.as_deref().unwrap_or("it keeps growing"));
         }
+        self.settle_conflicts(round.conflicts).await?;
         if round.is_stale { Err(Stale.into()) } else { Ok(()) }
     }
 
-    async fn try_batch(&self, batch: Vec<Wanted>, has_bases: bool, round: &mut Round) -> Result<()> {
-        let mut found = self.read(&batch, has_bases).await?;
+    /// Destroying a version at the target brings the one before it back, as if a client had written it. If the source has that
+    /// version too, it is no conflict. The ticket makes sure that the key still has it.
+    async fn settle_conflicts(&self, refused: Vec<Wanted>) -> Result<()> {
+        let present = self.at_target(refused.iter().map(|it| it.key.clone()).collect()).await?;
+        let mut copies = Vec::new();
+        for (wanted, item) in refused.into_iter().zip(present) {
+            let may_retry = self.permission.replaces.as_ref() != Some(&self.permission.seen);
+            let is_like = |item: &Item, record: &Record| {
+                first_version(record) == item.first_version().to_string()
+                    && unix_ms(record).is_ok_and(|unix_ms| unix_ms == item.modified_unix_ms)
+            };
+            if let Some(item) = item.filter(|it| may_retry && !it.is_restored() && it.first_version() != it.version)
+                && self.clients()[0].versions(&wanted.key).await?.iter().any(|record| is_like(&item, record))
+            {
+                copies.push(wanted);
+            } else {
+                self.memory().note_conflict(&wanted.key, "it was written there");
+            }
+        }
+        if copies.is_empty() {
+            return Ok(());
+        }
+        let permission = &Permission { replaces: Some(self.permission.seen.clone()), ..self.permission.clone() };
+        Box::pin(Copier { permission, ..*self }.copy_in_rounds(copies)).await
+    }
+
+    async fn try_batch(&self, mut batch: Vec<Wanted>, has_bases: bool, round: &mut Round) -> Result<()> {
+        self.compare_doubted(&mut batch).await?;
+        let found = self.read(&batch, has_bases).await?;
         let may_lose = |it: &Wanted| {
-            matches!(it.reason, Reason::Overtaken | Reason::Written(Some(_)) | Reason::Differs { target: Some(_), .. })
+            matches!(
+                it.reason,
+                Reason::Overtaken | Reason::Held | Reason::Written(Some(_)) | Reason::Differs { target: Some(_), .. }
+            )
         };
         if batch.iter().any(may_lose) {
             self.check_source().await?;
         }
         let (mut sent, mut body) = (Vec::new(), Vec::new());
         for wanted in batch {
-            let Some(stored) = found.remove(&Key::user(&wanted.key)?) else {
+            let Some(stored) = found.get(&Key::user(&wanted.key)?).cloned() else {
                 round.fail(wanted, "the source can't read it".into());
                 continue;
             };
             match &stored.item {
                 item if !self.is_to_send(&wanted, item.as_ref()) => {}
+                None if !wanted.may_delete => self.memory().hold_delete(&wanted.key)?,
                 Some(item) if item.attributes.contains_key(PIECES) => {
                     let (written, size) = self.copy_pieces(&wanted.key, item.version.to_string()).await?;
                     self.account(wanted, Some((item.version.to_string(), size)), written, round);
@@ -207,6 +209,28 @@ impl Copier<'_> {
         Ok(())
     }
 
+    /// A change at the source says nothing of a value that the source has never seen again. So it is judged as a difference is.
+    async fn compare_doubted(&self, batch: &mut [Wanted]) -> Result<()> {
+        let is_doubted = |it: &&mut Wanted| {
+            matches!(it.reason, Reason::Changed(_) | Reason::Overtaken | Reason::Held) && self.memory().doubts(&it.key)
+        };
+        let doubted = Vec::from_iter(batch.iter_mut().filter(is_doubted));
+        let present = self.at_target(doubted.iter().map(|it| it.key.clone()).collect()).await?;
+        for (wanted, item) in doubted.into_iter().zip(present) {
+            wanted.reason = Reason::Differs { source: None, target: item.as_ref().map(Listed::from) };
+        }
+        Ok(())
+    }
+
+    async fn at_target(&self, keys: Vec<String>) -> Result<Vec<Option<Item>>> {
+        let read = Read { keys: keys.iter().map(|key| (key.clone(), 0)).collect(), has_bases: true };
+        let found = read_stored(self.clients()[1], read).await.context(self.link.target.name)?;
+        let item = |key: String| {
+            Ok(found.get(&Key::user(&key)?).with_context(|| format!("the target can't read {key:?}"))?.item.clone())
+        };
+        keys.into_iter().map(item).collect()
+    }
+
     /// A key that the source can't read is left out.
     async fn read(&self, batch: &[Wanted], has_bases: bool) -> Result<HashMap<Key, StoredKey>> {
         let (mut found, mut keys) = (HashMap::new(), Vec::new());
@@ -218,14 +242,7 @@ impl Copier<'_> {
                 _ => keys.push((name.clone(), *room_bytes as u32)),
             }
         }
-        if !keys.is_empty() {
-            let mut body =
-                self.clients()[0].read_stored(&Read { keys, has_bases }).await.context(self.link.source.name)?;
-            while !body.is_empty() {
-                let stored = StoredKey::take(&mut body).context("a value was damaged on its way from the source")?;
-                found.insert(stored.key.clone(), stored);
-            }
-        }
+        found.extend(read_stored(self.clients()[0], Read { keys, has_bases }).await.context(self.link.source.name)?);
         Ok(found)
     }
 
@@ -245,19 +262,16 @@ impl Copier<'_> {
                 self.memory().overtaken.insert(key.clone());
                 false
             }
-            Reason::Changed(_) | Reason::Overtaken => true,
+            Reason::Changed(_) | Reason::Overtaken | Reason::Held => true,
             // It may be one of the target's own last writes before a switch, which must become the mirror's.
             Reason::Written(Some(target)) if is(target) && self.permission.replaces.is_some() => true,
             Reason::Written(target) | Reason::Differs { target, .. } => match target {
                 _ if target.as_ref().map_or(item.is_none(), is) => {
-                    self.memory().conflicts.remove(&digest(key, None));
+                    self.memory().note_equal(key, target.as_ref().map(|it| &*it.version));
                     false
                 }
-                Some(target) if self.doubts_source && !self.link.overwrites && !follows(target) => {
-                    self.memory().note_conflict(
-                        key,
-                        "the source has no later value, and may have lost this one or never had it",
-                    );
+                Some(target) if !self.link.overwrites && !follows(target) && self.memory().doubts(key) => {
+                    self.memory().note_last_copy(key);
                     false
                 }
                 _ => true,
@@ -279,9 +293,8 @@ impl Copier<'_> {
             Written::Done | Written::Unchanged => {
                 self.memory().note_equal(&wanted.key, value.as_ref().map(|(version, _)| &**version))
             }
-            Written::Refused(MirrorRefusal::Conflict) => {
-                self.memory().note_conflict(&wanted.key, "it was written there")
-            }
+            Written::Refused(MirrorRefusal::Conflict) => round.conflicts.push(wanted),
+            Written::Refused(MirrorRefusal::Expired) => self.memory().note_expired(&wanted.key),
             Written::Refused(MirrorRefusal::Stale) => round.is_stale = true,
             Written::Refused(_) if wanted.has_base => round.again.push(Wanted { has_base: false, ..wanted }),
             Written::Refused(_) => round.fail(wanted, "the target can't decode it".into()),
@@ -322,6 +335,7 @@ impl Copier<'_> {
             Err(Error::Refused { status: 409, code, message }) => match &code[..] {
                 "unchanged" => Written::Unchanged,
                 "conflict" => Written::Refused(MirrorRefusal::Conflict),
+                "expired" => Written::Refused(MirrorRefusal::Expired),
                 "stale" => Written::Refused(MirrorRefusal::Stale),
                 _ => return Err(anyhow!(message)),
             },
@@ -331,10 +345,21 @@ impl Copier<'_> {
     }
 }
 
+async fn read_stored(client: &Client, read: Read) -> Result<HashMap<Key, StoredKey>> {
+    let mut body = if read.keys.is_empty() { Default::default() } else { client.read_stored(&read).await? };
+    let mut found = HashMap::new();
+    while !body.is_empty() {
+        let stored = StoredKey::take(&mut body).context("a value was damaged on its way")?;
+        found.insert(stored.key.clone(), stored);
+    }
+    Ok(found)
+}
+
 /// What is left of a batch after one try at each of its keys.
 #[derive(Default)]
 struct Round {
     again: Vec<Wanted>,
+    conflicts: Vec<Wanted>,
     failure: Option<String>,
     is_stale: bool,
 }

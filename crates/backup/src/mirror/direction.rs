@@ -1,12 +1,30 @@
 //! Begins a mirror, ends it, and turns it round. The target's *plan* names its source.
 
-use super::{link::Site, routes::Routes};
+use super::{link::Site, records, routes::Routes};
 use crate::span::Span;
 use anyhow::{Context, Result, ensure};
 use oncekv_api::mirror::{BoundPoint, Content, Noted, Notes, Part, Plan, Progress};
 
+/// What `--resume` may undo: only a promotion that whoever gave it can have known of.
+pub struct Resume {
+    /// The plan's version when the command began.
+    plan: Option<String>,
+    is_standing: bool,
+}
+
+impl Resume {
+    pub async fn new(target: &Site, runs_once: bool) -> Result<Self> {
+        Ok(Self { plan: target.notes().await?.plan().map(|(_, noted)| noted.version.clone()), is_standing: !runs_once })
+    }
+
+    fn undoes(&self, plan: &Plan, noted: &Noted) -> bool {
+        self.plan.as_ref() == Some(&noted.version) && !(self.is_standing && plan.has_standing_resume)
+    }
+}
+
 /// Gives the plan that is there, or makes one.
-pub async fn join(source: &Site, target: &Site, resumes: bool) -> Result<(Plan, Noted)> {
+pub async fn join(source: &Site, target: &Site, resume: Option<&Resume>) -> Result<(Plan, Noted)> {
+    let mut has_written = false;
     loop {
         // In this order, so that of two opposite mirrors that begin together, one sees the other's plan.
         let (here, there) = (target.notes().await?, source.notes().await?);
@@ -28,6 +46,8 @@ pub async fn join(source: &Site, target: &Site, resumes: bool) -> Result<(Plan, 
             source: there.cluster.clone(),
             generation: last + 1,
             is_promoted: false,
+            has_standing_resume: own.is_some_and(|own| own.has_standing_resume)
+                || resume.is_some_and(|it| it.is_standing),
         };
         match own.zip(noted) {
             Some((own, noted)) if !own.is_promoted => {
@@ -35,12 +55,15 @@ pub async fn join(source: &Site, target: &Site, resumes: bool) -> Result<(Plan, 
                     is_ours,
                     "the target is a mirror of another cluster; check --endpoint, or end that with --promote"
                 );
-                return Ok((own.clone(), noted.clone()));
+                if own.has_standing_resume == plan.has_standing_resume || has_written {
+                    return Ok((own.clone(), noted.clone()));
+                }
+                plan.generation = own.generation;
             }
-            Some((own, _)) if is_ours && own.generation == last => {
+            Some((own, noted)) if is_ours && own.generation == last => {
                 ensure!(
-                    resumes,
-                    "the target has taken over; mirror it back to the source, or after a drill give --resume"
+                    resume.is_some_and(|resume| resume.undoes(own, noted)),
+                    "the target has taken over; mirror it back to the source, or after a drill run it with --once --resume"
                 );
                 plan.generation = last;
             }
@@ -49,7 +72,7 @@ pub async fn join(source: &Site, target: &Site, resumes: bool) -> Result<(Plan, 
             }
             _ => cut_into_parts(source, target, plan.generation).await?,
         }
-        target.note(Content::Plan(plan), noted, None).await?;
+        has_written = target.note(Content::Plan(plan), noted, None).await?.is_some();
     }
 }
 
@@ -66,9 +89,24 @@ async fn turn_round(opposite: &Notes, target: &Site, generation: u64) -> Result<
     for (span, note) in opposite.spans() {
         let was_equal = |old: &&Part| old.span == span && old.compares_from.is_none() && old.conflicts == 0;
         let part = match note.map(|(old, _)| old).filter(was_equal).cloned() {
-            Some(Part { source_point: target_point, target_point: source_point, current_unix_ms, .. }) => {
+            Some(Part {
+                source_point: target_point,
+                target_point: source_point,
+                current_unix_ms,
+                is_rechecked,
+                ..
+            }) => {
                 let shared = target_point.clone().map(|point| BoundPoint { span: span.clone(), point });
-                Part { generation, span, source_point, target_point, shared, current_unix_ms, ..Part::default() }
+                Part {
+                    generation,
+                    span,
+                    source_point,
+                    target_point,
+                    shared,
+                    current_unix_ms,
+                    is_rechecked,
+                    ..Part::default()
+                }
             }
             None => unknown_part(generation, span),
         };
@@ -76,7 +114,7 @@ async fn turn_round(opposite: &Notes, target: &Site, generation: u64) -> Result<
     }
     let here = target.notes().await?;
     if let Some((digests, _)) = opposite.records() {
-        target.note(Content::Records(digests.clone()), here.records().map(|(_, noted)| noted), None).await?;
+        target.note(Content::Records(records::shared(digests)), here.records().map(|(_, noted)| noted), None).await?;
     }
     Ok(())
 }
@@ -92,6 +130,8 @@ pub async fn promote(target: &Site) -> Result<Progress> {
         let notes = target.notes().await?;
         let (plan, noted) = notes.plan().context("this prefix has never been mirrored to the target")?;
         if plan.is_promoted {
+            // This can't apply, but the try fences the rules and the buckets.
+            target.note(Content::Plan(plan.clone()), None, None).await?;
             // A worker takes its ticket before it checks the plan.
             target.fence(&Span::default()).await?;
             return Ok(Notes { now_unix_ms: noted.unix_ms, ..notes.clone() }.progress().expect("it has a plan"));

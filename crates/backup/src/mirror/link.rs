@@ -1,5 +1,6 @@
 //! The two sites, and what all the workers of one process share.
 
+use super::holds::RoundNumbers;
 use crate::span::Span;
 use anyhow::{Context, Result};
 use oncekv_api::{
@@ -8,6 +9,7 @@ use oncekv_api::{
 };
 use oncekv_client::{Client, Error, Method, Scan};
 use oncekv_command::{connect::Cluster, output::warn};
+use oncekv_types::Format;
 use std::{
     sync::{Mutex, atomic::AtomicU64},
     time::Duration,
@@ -68,7 +70,7 @@ impl Site {
     }
 
     async fn write_note(&self, write: WriteNote) -> Result<Option<Noted>> {
-        match self.client.call_json(Method::PUT, &self.notes_path(), Some(&write)).await {
+        match self.client.call_json_repeatable(Method::PUT, &self.notes_path(), Some(&write)).await {
             Err(Error::ConditionFailed { .. }) => Ok(None),
             answer => answer.map(Some).context(self.name),
         }
@@ -82,7 +84,7 @@ impl Site {
                 encode_pairs([("prefix", &self.prefix), ("start", &span.start), ("end", &span.end), ("from", from)]);
             next = self
                 .client
-                .call_json(Method::PUT, &format!("/v1/mirror/fence?{query}"), None::<&()>)
+                .call_json_repeatable(Method::PUT, &format!("/v1/mirror/fence?{query}"), None::<&()>)
                 .await
                 .context(self.name)?;
         }
@@ -104,6 +106,8 @@ pub struct Copied {
 pub struct Link {
     pub source: Site,
     pub target: Site,
+    /// The target's, when this process began.
+    pub format: Format,
     pub plan: Plan,
     pub planned: Noted,
     /// This process's.
@@ -111,13 +115,29 @@ pub struct Link {
     pub overwrites: bool,
     pub jobs: Semaphore,
     pub copied: Copied,
+    /// A digest of them, as they were last read.
+    pub target_rules: AtomicU64,
+    pub rounds: RoundNumbers,
     warned_at: Mutex<Option<Instant>>,
 }
 
 impl Link {
-    pub fn new(source: Site, target: Site, (plan, planned): (Plan, Noted), overwrites: bool, jobs: usize) -> Self {
+    pub fn new(
+        source: Site,
+        target: Site,
+        format: Format,
+        (plan, planned): (Plan, Noted),
+        overwrites: bool,
+        jobs: usize,
+    ) -> Self {
         let (id, jobs) = (format!("{:016x}", rand::random::<u64>()), Semaphore::new(jobs));
-        Self { source, target, plan, planned, id, overwrites, jobs, copied: Copied::default(), warned_at: None.into() }
+        let (copied, target_rules, rounds, warned_at) = Default::default();
+        Self { source, target, format, plan, planned, id, overwrites, jobs, copied, target_rules, rounds, warned_at }
+    }
+
+    /// Whether the target still has the plan that this process works for.
+    pub fn is_planned(&self, notes: &Notes) -> bool {
+        notes.plan().is_some_and(|(_, noted)| noted.version == self.planned.version)
     }
 
     /// An outage fails every pass of every part, so most failures go unsaid.

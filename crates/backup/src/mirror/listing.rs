@@ -5,6 +5,7 @@ use crate::span::Span;
 use anyhow::{Context, Result};
 use oncekv_api::SINCE_NOW;
 use oncekv_client::{Change, Changes, Record, Scan};
+use oncekv_types::Item;
 
 /// One step of a comparison lists this many keys at most, and ends early after this many differences, or bytes of theirs.
 const STEP_KEYS: usize = 100_000;
@@ -26,6 +27,12 @@ impl Listed {
     }
 }
 
+impl From<&Item> for Listed {
+    fn from(item: &Item) -> Self {
+        Self { version: item.version.to_string(), size: item.size_bytes(), modified_unix_ms: item.modified_unix_ms }
+    }
+}
+
 /// `None` once there are no more.
 pub async fn next(site: &Site, changes: &mut Changes) -> Result<Option<(String, Option<Listed>)>> {
     Ok(match changes.next().await.context(site.name)? {
@@ -42,6 +49,8 @@ pub enum Reason {
     Changed(Option<Listed>),
     /// By the time that it was read, it had changed again, and not for a later value.
     Overtaken,
+    /// An earlier pass found it deleted, and has [held](super::holds) that back for long enough.
+    Held,
     /// The target's changes have this, and this worker didn't write it.
     Written(Option<Listed>),
     /// A comparison found these.

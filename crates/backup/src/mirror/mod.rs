@@ -7,20 +7,26 @@
 //! |---|---|
 //! | A change replaces only what was read from the source before it | `pass.rs`, and the target's log |
 //! | No pass ends while a write of an earlier one, or of another worker, may still apply | `pass.rs` |
-//! | What `recover` has taken from the source stays at the target | `copy.rs` |
+//! | What `recover` has taken from the source stays at the target | `copy.rs`, `versions.rs` |
+//! | A note's points and lag pass no key that is neither copied nor a conflict | `memory.rs`, `pass.rs` |
+//! | A moved value has its new name at the target before it loses the old | `holds.rs` |
 //! | Two sites never mirror to each other | `direction.rs` |
 
 mod copy;
 mod direction;
+mod holds;
 mod link;
 mod listing;
+mod memory;
 mod pass;
 mod records;
 mod routes;
+mod versions;
 mod workers;
 
 use crate::threads::may_pass;
 use anyhow::{Context, Result, ensure};
+use direction::Resume;
 use futures_util::FutureExt;
 use link::Site;
 use oncekv_api::mirror::Progress;
@@ -52,7 +58,7 @@ pub struct Options {
     /// Settle conflicts by replacing or deleting the target's values
     #[arg(long)]
     overwrite: bool,
-    /// Go on after --promote, as at the end of a drill
+    /// Go on after --promote, as at the end of a drill. Give it with --once
     #[arg(long)]
     resume: bool,
     /// Copy nothing, and say how far behind the target is. It needs only the target
@@ -81,13 +87,25 @@ impl Options {
             return source.report(progress, format_args!("The target is {}", describe(&progress)));
         }
         let (output, source) = (source, Site::new("the source", source, &self.prefix)?);
+        // It doesn't wait for the target, which might be promoted meanwhile.
+        let resume = if self.resume { Some(unless_interrupted(Resume::new(&target, self.once)).await?) } else { None };
         let mut has_joined = false;
         loop {
             let run = async {
-                let plan = unless_interrupted(direction::join(&source, &target, self.resume && !has_joined)).await?;
+                let plan = unless_interrupted(direction::join(&source, &target, resume.as_ref())).await?;
                 has_joined = true;
-                let link =
-                    link::Link::new(source.clone(), target.clone(), plan, self.overwrite, self.jobs.get().into());
+                let format = unless_interrupted(async { target.client.status().await.context(target.name) })
+                    .await?
+                    .formats()
+                    .active;
+                let link = link::Link::new(
+                    source.clone(),
+                    target.clone(),
+                    format,
+                    plan,
+                    self.overwrite,
+                    self.jobs.get().into(),
+                );
                 workers::Process::new(link, output, self.once).run().await
             };
             match run.await {

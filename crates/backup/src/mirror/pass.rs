@@ -3,20 +3,24 @@
 //! 1. If any earlier write may still apply, it sets a fence.
 //! 2. It scans the target's changes. That shows what others wrote there, and its point is the pass's ticket.
 //! 3. It writes its note, on the condition that nobody has taken the part. So a later taker's fence voids the ticket.
-//! 4. It reads the source, and copies.
+//! 4. It reads the source, and copies. It [holds](holds) the deletes back for a later pass.
 
 use super::{
-    copy::{Copier, Memory, Stale},
+    copy::{Copier, Stale},
+    holds::{self, Hold},
     link::Link,
     listing::{self, Forgotten, Reason},
+    memory::Memory,
 };
 use crate::span::Span;
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, future::ready, stream};
 use oncekv_api::mirror::{BoundPoint, Content, Noted, Part, Permission};
 use oncekv_client::Error;
+use oncekv_types::Format;
 use std::{
-    sync::{Arc, Mutex},
+    collections::VecDeque,
+    sync::{Arc, Mutex, atomic::Ordering::Relaxed},
     time::Duration,
 };
 use tokio::{sync::oneshot, time::Instant};
@@ -37,8 +41,11 @@ struct Taken;
 
 pub struct Worker {
     link: Arc<Link>,
-    /// Its next note.
+    /// As of its last pass.
     part: Part,
+    /// As of the last pass whose keys are all settled, and of each later one.
+    passed: VecDeque<Part>,
+    holds: VecDeque<Hold>,
     noted: Option<Noted>,
     memory: Mutex<Memory>,
 }
@@ -52,12 +59,19 @@ impl Worker {
     pub fn new(link: Arc<Link>, mut part: Part, noted: Option<Noted>) -> Self {
         part.worker = Some(link.id.clone());
         // Only the last worker knew which they are.
-        if part.conflicts > 0 {
+        if part.conflicts > 0 || part.doubt.as_ref().is_some_and(|doubt| !doubt.keys.is_empty()) {
             part.compares_from = Some(part.span.start.clone());
         }
-        let mut memory = Memory::default();
-        memory.needs_fence = true;
-        Self { link, part, noted, memory: memory.into() }
+        if !part.is_rechecked && link.format >= Format::SIXTH {
+            (part.compares_from, part.is_rechecked) = (Some(part.span.start.clone()), true);
+            // After a switch, it is the source that lacks those keys.
+            if part.shared.is_some() {
+                (part.doubts_source, part.doubt) = (true, None);
+            }
+        }
+        let memory = Memory::new(&part);
+        let settled = Part { passes: part.passes.saturating_sub(part.unsettled_passes), ..part.clone() };
+        Self { link, part, passed: [settled].into(), holds: VecDeque::new(), noted, memory: memory.into() }
     }
 
     /// It ends once it has carried out an order, or has lost its part.
@@ -89,7 +103,17 @@ impl Worker {
 
     /// Gives the target's time.
     async fn save(&mut self) -> Result<u64> {
-        let (link, content) = (&self.link, Content::Part(self.part.clone().into()));
+        let Part { source_point, target_point, compares_from, current_unix_ms, passes, .. } = self.passed[0].clone();
+        let part = Part {
+            source_point,
+            target_point,
+            compares_from: compares_from.into_iter().chain(self.part.compares_from.clone()).min(),
+            current_unix_ms,
+            unsettled_passes: self.part.passes - passes,
+            doubt: self.memory().doubt(),
+            ..self.part.clone()
+        };
+        let (link, content) = (&self.link, Content::Part(part.into()));
         let noted = link.target.note(content, self.noted.as_ref(), Some(&link.planned)).await?.ok_or(Taken)?;
         Ok(self.noted.insert(noted).unix_ms)
     }
@@ -100,6 +124,10 @@ impl Worker {
             self.save().await?;
             link.target.fence(&span).await?;
             self.memory().needs_fence = false;
+        }
+        let number = self.part.passes + 1;
+        if self.memory().begin_pass(number, link.target_rules.load(Relaxed)) {
+            self.part.compares_from = Some(span.start.clone());
         }
         let (written, ticket) = self.written_by_others().await?;
         let began_unix_ms = self.save().await?;
@@ -115,15 +143,23 @@ impl Worker {
             // The point is noted before anything is copied, so that every later delete of such a key is heard of.
             self.part.doubts_source = listing::has_keys(&link.target, link.target.scan(&span)).await?;
             self.part.source_point = Some(listing::point_after(&link.source, changes).await?);
+            self.passed = [Part {
+                passes: self.passed[0].passes,
+                current_unix_ms: self.passed[0].current_unix_ms,
+                ..self.part.clone()
+            }]
+            .into();
+            if self.part.doubts_source {
+                self.memory().doubt_all();
+            }
             return Ok(());
         }
-        let memory = &self.memory;
+        let (retries, memory) = (self.memory().retries(), &self.memory);
         let mut copier = Copier {
             link,
             permission,
             memory,
-            source_point: "",
-            doubts_source: self.part.doubts_source,
+            source_point: self.part.source_point.as_deref().unwrap_or_default(),
             is_bulk: false,
         };
         let listed = stream::try_unfold(&mut changes, |changes| async move {
@@ -132,7 +168,10 @@ impl Worker {
         let unsent = listed.try_filter(|(key, value)| {
             ready(
                 value.is_none()
-                    || !memory.lock().expect("nothing panics under this lock").has_written(key, value.as_ref()),
+                    || !memory
+                        .lock()
+                        .expect("nothing panics under this lock")
+                        .has_written(key, value.as_ref().map(|it| &*it.version)),
             )
         });
         copier.copy(unsent.map_ok(|(key, value)| (key, Reason::Changed(value))).boxed()).await?;
@@ -140,7 +179,14 @@ impl Worker {
 
         copier.source_point = &source_point;
         copier.copy_overtaken().await?;
+        copier
+            .copy(stream::iter(Vec::from_iter(retries.into_iter().map(|key| Ok((key, Reason::Written(None)))))))
+            .await?;
         copier.copy(stream::iter(written.into_iter().map(Ok))).await?;
+        while let Some(hold) = holds::next_due(&mut self.holds, &link.rounds) {
+            copier.copy(stream::iter(hold.keys()?).map_ok(|key| (key, Reason::Held)).boxed()).await?;
+            self.holds.pop_front();
+        }
         if let Some(start) = self.part.compares_from.clone() {
             let (differences, next) = listing::differences(link, &Span { start, ..span }).await?;
             Copier { is_bulk: true, ..copier }.copy(stream::iter(differences.into_iter().map(Ok))).await?;
@@ -151,14 +197,28 @@ impl Worker {
     }
 
     fn end_pass(&mut self, source_point: String, target_point: String, began_unix_ms: u64) {
-        self.memory().end_pass();
-        let (conflicts, part) = (self.memory().conflicts.len() as u64, &mut self.part);
+        let (memory, part) = (self.memory.get_mut().expect("nothing panics under this lock"), &mut self.part);
+        memory.end_pass(part.compares_from.as_ref());
+        let conflicts = memory.conflicts.len() as u64;
         (part.source_point, part.target_point) = (Some(source_point), Some(target_point));
         part.passes += 1;
         part.conflicts = part.conflicts.max(conflicts);
         if part.compares_from.is_none() {
             (part.conflicts, part.current_unix_ms) = (conflicts, Some(began_unix_ms));
             part.doubts_source &= conflicts > 0;
+        }
+        self.passed.push_back(part.clone());
+        self.holds.extend(memory.hold.take().map(|hold| hold.close(&self.link.rounds)));
+        let unsettled = self
+            .holds
+            .front()
+            .map(|hold| hold.pass)
+            .into_iter()
+            .chain(memory.first_unsettled())
+            .min()
+            .unwrap_or(u64::MAX);
+        while self.passed.get(1).is_some_and(|next| next.passes < unsettled) {
+            self.passed.pop_front();
         }
     }
 
@@ -170,7 +230,7 @@ impl Worker {
         while written.len() < MOST_WRITTEN
             && let Some((key, value)) = listing::next(target, &mut changes).await?
         {
-            if !self.memory().has_written(&key, value.as_ref()) {
+            if !self.memory().has_written(&key, value.as_ref().map(|it| &*it.version)) {
                 written.push((key, Reason::Written(value)));
             }
         }
@@ -195,8 +255,16 @@ impl Worker {
                 [listing::point_now(&link.source, &span).await?, listing::point_now(&link.target, &span).await?];
             halves.push((span, points.map(Some)));
         }
+        let last = self.part.passes + 1;
         self.pass().await?;
-        let whole = self.part.clone();
+        while self.passed[0].passes < last {
+            tokio::time::sleep(PASSES_EVERY).await;
+            self.pass().await?;
+        }
+        let (current_unix_ms, doubt) = (self.passed[0].current_unix_ms, self.memory().doubt());
+        let compares_from = self.passed.iter().filter_map(|part| part.compares_from.clone()).min();
+        let whole = Part { current_unix_ms, doubt, compares_from, ..self.part.clone() };
+        let passes = self.passed[0].passes;
         let halves = halves.into_iter().map(|(span, [source_point, target_point])| {
             let compares_from =
                 whole.compares_from.clone().map(|from| from.max(span.start.clone())).filter(|from| span.contains(from));
@@ -205,7 +273,7 @@ impl Worker {
         let mut halves = Vec::from_iter(halves);
         halves[0].upper = Some(halves[1].clone().into());
         for half in halves {
-            self.part = half;
+            (self.passed, self.part) = ([Part { passes, ..half.clone() }].into(), half);
             self.release().await?;
             self.noted = None;
         }

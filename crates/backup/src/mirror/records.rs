@@ -1,68 +1,155 @@
-//! Copies the S3 buckets that the prefix's keys may be in, and the rules within it. One that was made or changed at the target is left alone.
+//! Copies the S3 buckets that the prefix's keys may be in, and the [rules](crate::rules) within it. One that was made or changed at the
+//! target is left alone.
 
-use super::{
-    link::{Link, Site},
-    listing,
+use super::link::{Link, Site};
+use crate::{
+    rules::{self, Setting, Table, Verdict},
+    span::Span,
 };
-use crate::span::Span;
 use anyhow::{Context, Result};
-use oncekv_api::mirror::{BUCKETS, Content, Notes, RULES, Records, SwapRecord, keys_of_record};
-use oncekv_client::{Error, Method};
+use oncekv_api::{
+    encode_pairs,
+    mirror::{BUCKETS, CONFLICTS, Content, Notes, RULES, SwapRecord},
+};
+use oncekv_client::{Entry, Error, Method, Record, Scan};
 use oncekv_command::output::warn;
-use oncekv_types::PrefixRules;
-use serde::Deserialize;
-use serde_json::Value;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     convert::Infallible,
+    sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
 
 const PATH: &str = "/v1/mirror/records";
 const COPIES_EVERY: Duration = Duration::from_secs(2);
 
-#[derive(Default)]
-pub struct Copier {
-    warned: HashSet<String>,
-    /// For each prefix whose rule waits: that rule's digest, and when it was first read.
-    waiting: HashMap<String, (Option<u64>, Instant)>,
+type Buckets = BTreeMap<String, Value>;
+
+/// Those of a site's that bear on the prefix.
+#[derive(Clone, Deserialize)]
+pub struct Records {
+    buckets: Buckets,
+    pub rules: Table,
 }
 
-/// Two buckets that differ only in their dates count as one.
-fn digest(record: &Value) -> u64 {
-    let fields = record.as_object().into_iter().flatten().filter(|(name, _)| *name != "created_unix_ms");
-    xxhash_rust::xxh3::xxh3_64(&serde_json::to_vec(&BTreeMap::from_iter(fields)).expect("it has text keys"))
+impl Records {
+    pub async fn read(site: &Site) -> Result<Self> {
+        let mut records: Self = site.client.call_json(Method::GET, PATH, None::<&()>).await.context(site.name)?;
+        let bears = |keys: &str| keys.starts_with(&site.prefix) || site.prefix.starts_with(keys);
+        records.buckets.retain(|name, _| bears(&format!("{name}/")));
+        records.rules.retain(|prefix, _| bears(prefix));
+        Ok(records)
+    }
+
+    /// By the names that they have in the note.
+    fn digests(&self) -> BTreeMap<String, u64> {
+        let of_rules = Setting::all_in(&self.rules).filter_map(|it| Some((id(&it), it.digest(&self.rules)?)));
+        let of_bucket = |(name, it)| (format!("{BUCKETS}/{name}"), digest(&without(it, &["created_unix_ms"])));
+        self.buckets.iter().map(of_bucket).chain(of_rules).collect()
+    }
+
+    /// For a target: the digests of those that its note says were copied.
+    fn copied(&self, notes: &Notes) -> BTreeMap<String, u64> {
+        let Some((noted, _)) = notes.records() else { return BTreeMap::new() };
+        // Release 0.5.0 noted a prefix's whole record.
+        let is_whole = |it: &Setting| {
+            let record = json!(self.rules[&it.prefix]);
+            noted.get(&format!("{RULES}/{}", it.prefix)).is_some_and(|&noted| noted == digest(&without(&record, &[])))
+        };
+        let whole = HashSet::<_>::from_iter(Setting::all_in(&self.rules).filter(is_whole).map(|it| id(&it)));
+        let mut copied = self.digests();
+        copied.retain(|id, it| noted.get(id) == Some(it) || noted.contains_key(&intent(id, *it)) || whole.contains(id));
+        copied
+    }
+
+    pub fn copied_rules(&self, notes: &Notes) -> Table {
+        let (copied, mut table) = (self.copied(notes), Table::new());
+        Setting::all_in(&self.rules)
+            .filter(|it| copied.contains_key(&id(it)))
+            .for_each(|it| it.copy(&self.rules, &mut table));
+        table
+    }
+}
+
+fn without<'a>(record: &'a Value, names: &[&str]) -> BTreeMap<&'a String, &'a Value> {
+    record.as_object().into_iter().flatten().filter(|(name, _)| !names.contains(&name.as_str())).collect()
+}
+
+fn digest(record: &impl Serialize) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&serde_json::to_vec(record).expect("it has text keys"))
+}
+
+fn id(setting: &Setting) -> String {
+    format!("{}/{}", if setting.is_of_bucket { "bucket-rules" } else { "rule" }, setting.prefix)
 }
 
 /// The name under which a record is noted before it is written. Several processes may each have one under way.
 fn intent(id: &str, digest: u64) -> String {
-    format!("next/{digest:x}/{id}")
+    format!("intent/{digest:x}/{id}")
 }
 
-/// The target refuses any that are malformed.
-fn rules(record: Option<&Value>) -> PrefixRules {
-    record.and_then(|record| PrefixRules::deserialize(record).ok()).unwrap_or_default()
+/// The record that such a name is of.
+fn intended(name: &str) -> Option<&str> {
+    Some(name.strip_prefix("intent/")?.split_once('/')?.1)
 }
 
-/// Once the target has the source's record for the prefix. If that has no rule, a shorter prefix's counts, which may be either site's.
-fn may_delete_sooner(prefix: &str, target: &BTreeMap<String, Value>, source: &BTreeMap<String, Value>) -> bool {
-    let under = |own: &BTreeMap<String, Value>, wider: &BTreeMap<String, Value>| {
-        let mut shorter = prefix.char_indices().rev().filter_map(|(at, _)| rules(wider.get(&prefix[..at])).rule);
-        let own = rules(own.get(prefix));
-        PrefixRules { rule: own.rule.or_else(|| shorter.next()), ..own }
-    };
-    [target, source].iter().any(|wider| under(source, wider).may_delete_before(&under(target, target)))
+/// What the opposite mirror may take over of a note: the records that both sites have had.
+pub fn shared(noted: &BTreeMap<String, u64>) -> BTreeMap<String, u64> {
+    noted.clone().into_iter().filter(|(name, _)| name != CONFLICTS && intended(name).is_none()).collect()
 }
 
-async fn registries(site: &Site) -> Result<Records> {
-    site.client.call_json(Method::GET, PATH, None::<&()>).await.context(site.name)
+async fn has_any(site: &Site, scan: Scan, counts: impl Fn(&Record) -> bool) -> Result<bool> {
+    let mut scanner = scan.await.context(site.name)?;
+    while let Some(Entry::Key(record, _)) = scanner.next().await.context(site.name)? {
+        if counts(&record) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// The buckets that the target should have. Each that it has keeps its date.
+async fn wanted_buckets(
+    site: &Site,
+    [source, target]: [&Buckets; 2],
+    copied: &BTreeMap<String, u64>,
+) -> Result<Buckets> {
+    let mut wanted = Buckets::from_iter(source.iter().map(|(name, it)| (name.clone(), json!(without(it, &["mark"])))));
+    for (name, present) in target {
+        let (keys, is_own) = (format!("{name}/"), !copied.contains_key(&format!("{BUCKETS}/{name}")));
+        let stays = match wanted.get_mut(name) {
+            Some(bucket) => {
+                bucket["created_unix_ms"] = present["created_unix_ms"].clone();
+                present.get("has_rules").inspect(|&flag| bucket["has_rules"] = flag.clone());
+                is_own && without(bucket, &["has_rules"]) != without(present, &["has_rules"])
+            }
+            // The source's access key may not show a bucket that is wider than the mirror.
+            None if is_own || !keys.starts_with(&site.prefix) => true,
+            None => has_any(site, site.client.scan(&keys).versions().limit(1), |_| true).await?,
+        };
+        if stays {
+            wanted.insert(name.clone(), present.clone());
+        }
+    }
+    Ok(wanted)
+}
+
+#[derive(Default)]
+pub struct Copier {
+    warned: HashSet<String>,
+    /// For each prefix whose rules wait: a digest of the source's, and when those were first read.
+    waiting: HashMap<String, (u64, Instant)>,
+    /// The target's access key may set no rule.
+    lacks_right: bool,
 }
 
 impl Copier {
     pub async fn keep_copying(&mut self, link: &Link) -> Infallible {
         loop {
             tokio::time::sleep(COPIES_EVERY).await;
-            self.copy(link).await.unwrap_or_else(|error| link.warn_of(&error));
+            self.copy(link).await.map(drop).unwrap_or_else(|error| link.warn_of(&error));
         }
     }
 
@@ -72,116 +159,155 @@ impl Copier {
         }
     }
 
-    /// A rule that deletes would take those too. Only a whole pass since the rule was read shows that there are none, as `recover` may
-    /// have brought it back.
-    async fn may_have_conflicts(&mut self, link: &Link, notes: &Notes, keys: &str, waited: Duration) -> Result<bool> {
-        if link.overwrites || !listing::has_keys(&link.target, link.target.client.scan(keys)).await? {
+    /// Says whether all is copied, or counted as a conflict. If not, it must be called again after a pass.
+    pub async fn copy(&mut self, link: &Link) -> Result<bool> {
+        // The source comes last, so that a record is only ever swapped for a later one. The note follows the target's records, so that it
+        // has the intents of those.
+        let (target, began) = (Records::read(&link.target).await?, Instant::now());
+        let (notes, source) = (link.target.notes().await?, Records::read(&link.source).await?);
+        link.target_rules.store(digest(&target.rules), Relaxed);
+        if !link.is_planned(&notes) {
             return Ok(false);
         }
-        let has_some = |span: &Span| span.contains(keys) || span.start.starts_with(keys);
-        let progress = notes.progress_of(has_some).expect("it has a plan");
-        if progress.conflicts > 0 {
-            self.warn_once(format!(
-                "The rule for {keys:?} waits until the conflicts are settled, as it might delete them"
-            ));
-        }
-        Ok(progress.conflicts > 0 || progress.parts_comparing > 0 || progress.lag_seconds >= waited.as_secs_f64())
-    }
+        let copied = target.copied(&notes);
+        let mut buckets = wanted_buckets(&link.target, [&source.buckets, &target.buckets], &copied).await?;
+        let lacks_right = self.lacks_right;
+        let is_own = |setting: &Setting| {
+            let bucket = setting.prefix.trim_end_matches('/');
+            lacks_right
+                || !setting.prefix.starts_with(&link.plan.prefix)
+                || (setting.digest(&target.rules).is_some() && !copied.contains_key(&id(setting)))
+                || (setting.is_of_bucket && buckets.contains_key(bucket) && !source.buckets.contains_key(bucket))
+        };
+        let (mut waiting, mut is_known) = (HashMap::new(), true);
+        let has_own_data = async |keys: &str| {
+            let rules = digest(&Vec::from_iter(source.rules.iter().filter(|(prefix, _)| keys.starts_with(*prefix))));
+            let since = self.waiting.get(keys).filter(|it| it.0 == rules).map_or_else(Instant::now, |it| it.1);
+            waiting.insert(keys.to_owned(), (rules, since));
+            let answer = has_own_data(link, &notes, keys, began - since).await?;
+            is_known &= answer.is_some();
+            Ok(answer != Some(false))
+        };
+        let verdict = rules::judge(&source.rules, &target.rules, is_own, has_own_data).await?;
+        self.waiting = waiting;
+        let conflicts = is_known.then(|| self.name_differences(link, &verdict, &source));
 
-    pub async fn copy(&mut self, link: &Link) -> Result<()> {
-        let began = Instant::now();
-        // The source comes last, so that a record is only ever swapped for a later one.
-        let (notes, target) = (link.target.notes().await?, registries(&link.target).await?);
-        let source = registries(&link.source).await?;
-        if notes.plan().is_none_or(|(_, noted)| noted.version != link.planned.version) {
-            return Ok(());
-        }
-        let (before, noted) = notes.records().unzip();
-        let (mut before, mut noted) = (before.cloned().unwrap_or_default(), noted.cloned());
-        let (mut copied, prefix) = (before.clone(), &link.plan.prefix);
-        let waited = std::mem::take(&mut self.waiting);
-        // In this order, no bucket is ever without its versioning.
-        for registry in [RULES, BUCKETS] {
-            // And in this one, no key is ever under a rule that it has at neither site.
-            let removed = target[registry].keys().filter(|name| !source[registry].contains_key(*name));
-            for name in source[registry].keys().rev().chain(removed) {
-                let (keys, id) = (keys_of_record(registry, name), format!("{registry}/{name}"));
-                let [from, to] = [&target, &source].map(|site| site[registry].get(name).cloned());
-                let [old, new] = [&from, &to].map(|record| record.as_ref().map(digest));
-                if !keys.starts_with(prefix) && !prefix.starts_with(&keys) {
-                    continue;
-                }
-                if old != new {
-                    if registry == RULES && !keys.starts_with(prefix) {
-                        self.warn_once(format!(
-                            "The sites have different rules for {name:?}, which is wider than the mirror"
-                        ));
-                        continue;
-                    }
-                    let is_own = |registry: &str, name: &str| {
-                        let (id, record) = (format!("{registry}/{name}"), target[registry].get(name).map(digest));
-                        record.is_some_and(|it| copied.get(&id) != Some(&it) && !copied.contains_key(&intent(&id, it)))
-                            && record != source[registry].get(name).map(digest)
-                    };
-                    if is_own(registry, name)
-                        || (registry == RULES
-                            && rules(to.as_ref()).bucket.is_some()
-                            && is_own(BUCKETS, name.trim_end_matches('/')))
-                    {
-                        self.warn_once(format!(
-                            "Conflict: the target keeps {name:?} among its {registry}, as it was set there"
-                        ));
-                        continue;
-                    }
-                    let is_in_use = registry == BUCKETS
-                        && to.is_none()
-                        && listing::has_keys(&link.target, link.target.client.scan(&keys)).await?;
-                    let since = waited.get(&keys).filter(|it| it.0 == new).map_or_else(Instant::now, |it| it.1);
-                    if registry == RULES
-                        && may_delete_sooner(name, &target[RULES], &source[RULES])
-                        && self.may_have_conflicts(link, &notes, &keys, began - since).await?
-                    {
-                        self.waiting.insert(keys.clone(), (new, since));
-                    }
-                    if is_in_use
-                        || self
-                            .waiting
-                            .keys()
-                            .any(|longer| *longer == keys || (registry == RULES && longer.starts_with(&keys)))
-                    {
-                        continue;
-                    }
-                    // Or after a crash the record would seem to have been set at the target.
-                    copied.extend(new.map(|new| (intent(&id, new), new)));
-                    if copied != before {
-                        let content = Content::Records(copied.clone());
-                        let Some(later) = link.target.note(content, noted.as_ref(), Some(&link.planned)).await? else {
-                            return Ok(());
-                        };
-                        (before, noted) = (copied.clone(), Some(later));
-                    }
-                    let swap = SwapRecord { registry: registry.into(), name: name.clone(), from, to };
-                    match link.target.client.call_json::<()>(Method::PUT, PATH, Some(&swap)).await {
-                        Err(Error::ConditionFailed { .. }) => continue,
-                        Err(Error::Refused { status: 403, message, .. }) => {
-                            self.warn_once(format!("Left out {name:?} of the {registry}: {message}"));
-                            continue;
-                        }
-                        swapped => swapped.context(link.target.name)?,
-                    }
-                }
-                let earlier = match new {
-                    Some(digest) => copied.insert(id.clone(), digest),
-                    None => copied.remove(&id),
-                };
-                if earlier != new {
-                    copied.retain(|name, digest| *name != intent(&id, *digest));
-                }
+        let mut rules = verdict.table;
+        rules::tie_to_buckets(&mut rules, &buckets);
+        for (name, bucket) in &mut buckets {
+            if rules.get(&format!("{name}/")).is_some_and(|it| it.bucket.is_some()) && source.buckets.contains_key(name)
+            {
+                bucket["has_rules"] = true.into();
             }
         }
-        if before != copied {
-            link.target.note(Content::Records(copied), noted.as_ref(), Some(&link.planned)).await?;
-        }
-        Ok(())
+        let records = [&source, &target, &Records { buckets, rules }];
+        Ok(self.write(link, &notes, records, conflicts).await? && is_known)
     }
+
+    /// Returns how many are conflicts. What was set at the target is one only if it deletes what the source keeps.
+    fn name_differences(&mut self, link: &Link, verdict: &Verdict, source: &Records) -> u64 {
+        let is_wider = |prefix: &String| !prefix.starts_with(&link.plan.prefix);
+        for Setting { prefix, .. } in &verdict.own {
+            let why = match self.lacks_right {
+                true => "copying those needs an admin key at the target",
+                false if is_wider(prefix) => "that is wider than the mirror",
+                false => "the target keeps what was set there, and the rules of a bucket that stays",
+            };
+            self.warn_once(format!("The sites have different rules for {prefix:?}, as {why}"));
+        }
+        for Setting { prefix, .. } in &verdict.withheld {
+            self.warn_once(format!(
+                "Conflict: the rule for {prefix:?} waits until the conflicts are settled, as it might delete what only the target has or keeps; see --overwrite"
+            ));
+        }
+        // The source's access key may not show the rules that are wider than the mirror.
+        let is_shown = |span: &&String| {
+            link.plan.prefix.is_empty()
+                || (source.rules.keys().chain(verdict.table.keys().filter(|it| !is_wider(it))))
+                    .any(|it| span.starts_with(it))
+        };
+        let endangered = verdict.endangered.as_ref().filter(is_shown).inspect(|prefix| {
+            self.warn_once(format!(
+                "Conflict: the target's rules for {prefix:?} delete what the source keeps; change or remove them"
+            ));
+        });
+        verdict.withheld.len() as u64 + u64::from(endangered.is_some())
+    }
+
+    /// False if it could not finish, as when somebody else has changed a record or the note meanwhile.
+    async fn write(
+        &mut self,
+        link: &Link,
+        notes: &Notes,
+        [source, target, wanted]: [&Records; 3],
+        mut conflicts: Option<u64>,
+    ) -> Result<bool> {
+        let (before, noted) = notes.records().unzip();
+        let (mut before, mut noted) = (before.cloned().unwrap_or_default(), noted.cloned());
+        let (mut note, copied) = (before.clone(), target.copied(notes));
+        let mut save = async |note: &BTreeMap<String, u64>| {
+            if *note != before {
+                noted = link.target.note(Content::Records(note.clone()), noted.as_ref(), Some(&link.planned)).await?;
+                before = note.clone();
+                return anyhow::Ok(noted.is_some());
+            }
+            Ok(true)
+        };
+        let [there, old, mut new] = [source, target, wanted].map(Records::digests);
+        new.retain(|id, it| there.get(id) == Some(it) || copied.contains_key(id) || !old.contains_key(id));
+        // Or after a crash a record would seem to have been set at the target.
+        note.extend(new.iter().filter(|&(id, it)| old.get(id) != Some(it)).map(|(id, &it)| (intent(id, it), it)));
+        if !save(&note).await? {
+            return Ok(false);
+        }
+
+        let names = BTreeSet::from_iter(target.buckets.keys().chain(wanted.buckets.keys()));
+        let of_bucket = |name: &String| {
+            let [from, to] = [target, wanted].map(|records| records.buckets.get(name).cloned());
+            (from != to).then(|| SwapRecord { registry: BUCKETS.into(), name: name.clone(), from, to })
+        };
+        let path = format!("{PATH}?{}", encode_pairs([("prefix", &link.plan.prefix), ("plan", &link.planned.version)]));
+        // In this order, no bucket is ever without its versioning.
+        for swap in
+            rules::swaps(&target.rules, &wanted.rules).into_iter().chain(names.into_iter().filter_map(of_bucket))
+        {
+            match link.target.client.call_json::<()>(Method::PUT, &path, Some(&swap)).await {
+                Err(Error::ConditionFailed { .. }) => return Ok(false),
+                Err(Error::Refused { status: 403, .. }) if swap.registry == RULES && !self.lacks_right => {
+                    self.lacks_right = true;
+                    return Box::pin(self.copy(link)).await;
+                }
+                Err(Error::Refused { status: 403, message, .. }) => {
+                    self.warn_once(format!("Left out {:?} of the {}: {message}", swap.name, swap.registry));
+                    let id = format!("{}/{}", swap.registry, swap.name);
+                    new.remove(&id);
+                    new.extend(copied.get(&id).map(|&digest| (id, digest)));
+                }
+                swapped => swapped.context(link.target.name)?,
+            }
+        }
+
+        // An intent is void once its record has changed, since its swap names the one before.
+        let is_open = |name: &str| intended(name).is_some_and(|id| note.get(id) == new.get(id));
+        let intents = Vec::from_iter(note.clone().into_iter().filter(|(name, _)| is_open(name)));
+        conflicts = conflicts.or(note.get(CONFLICTS).copied()).filter(|&count| count > 0);
+        new.extend(intents.into_iter().chain(conflicts.map(|count| (CONFLICTS.into(), count))));
+        save(&new).await
+    }
+}
+
+/// Whether the target has values or versions under the prefix that no mirror has stored. `None` until a whole pass has begun in the time
+/// for which the source's rule has `waited`, as `recover` may have brought that back.
+async fn has_own_data(link: &Link, notes: &Notes, keys: &str, waited: Duration) -> Result<Option<bool>> {
+    let (site, scan) = (&link.target, link.target.bulk.scan(keys).versions().modified_given());
+    if link.overwrites || !has_any(site, scan.clone().limit(1), |_| true).await? {
+        return Ok(Some(false));
+    }
+    let has_some = |span: &Span| span.contains(keys) || span.start.starts_with(keys);
+    let progress = notes.progress_of(has_some).expect("it has a plan");
+    if progress.conflicts > 0 || progress.parts_comparing > 0 || progress.lag_seconds >= waited.as_secs_f64() {
+        return Ok((progress.conflicts > 0).then_some(true));
+    }
+    let is_own = |record: &Record| record.order.is_some() && !record.deleted && !record.mirrored;
+    Ok(Some(crate::prune::has_kept_any(site.client.scan(keys)).await? && has_any(site, scan, is_own).await?))
 }

@@ -5,13 +5,15 @@
 use super::{
     describe,
     direction::unknown_part,
+    holds::{OpenRounds, Round},
     link::Link,
     pass::{Order, Worker, is_fatal},
     records,
-    routes::Routes,
+    routes::{MOST_PARTS, Routes},
+    versions,
 };
 use anyhow::{Result, ensure};
-use oncekv_api::mirror::{Content, Noted, Notes, Progress};
+use oncekv_api::mirror::{Content, Noted, Notes, Part, Progress};
 use oncekv_command::{
     connect::Cluster,
     output::{bytes, counted, warn},
@@ -32,7 +34,6 @@ const REPORTS_EVERY: Duration = Duration::from_secs(1);
 /// People get fewer lines than programs.
 const TELLS_EVERY: Duration = Duration::from_secs(5);
 const ROUTES_EVERY: Duration = Duration::from_secs(10);
-const MOST_PARTS: usize = 1000;
 
 pub struct Process<'a> {
     link: Arc<Link>,
@@ -45,24 +46,23 @@ pub struct Process<'a> {
     gaps: HashMap<String, Instant>,
     routes: Option<Routes>,
     reported_at: Option<Instant>,
-    /// With `--once`: how many passes each part had had when it was first seen.
-    first_passes: Option<HashMap<String, u64>>,
+    rounds: OpenRounds,
+    /// With `--once`: the one that it waits for.
+    last_round: Option<Round>,
 }
 
 impl<'a> Process<'a> {
     pub fn new(link: Link, output: &'a Cluster, runs_once: bool) -> Self {
-        let (workers, orders, heartbeat, gaps, routes, reported_at) = Default::default();
-        let (link, first_passes) = (Arc::new(link), runs_once.then(HashMap::new));
-        Self { link, output, workers, orders, heartbeat, gaps, routes, reported_at, first_passes }
+        let (workers, orders, heartbeat, gaps, routes, reported_at, rounds) = Default::default();
+        let (link, last_round) = (Arc::new(link), runs_once.then(Round::default));
+        Self { link, output, workers, orders, heartbeat, gaps, routes, reported_at, rounds, last_round }
     }
 
     pub async fn run(mut self) -> Result<()> {
-        let (link, runs_once) = (self.link.clone(), self.first_passes.is_some());
-        let (stop, mut records) = (told_to_stop()?, records::Copier::default());
-        records.copy(&link).await?;
+        let (link, runs_once) = (self.link.clone(), self.last_round.is_some());
+        let stop = told_to_stop()?;
         let result = tokio::select! {
-            result = self.work() => result,
-            never = records.keep_copying(&link) => match never {},
+            result = self.copy_all() => result,
             () = stop => if runs_once { Err(anyhow::anyhow!("interrupted")) } else { Ok(()) },
         };
         self.workers.abort_all();
@@ -70,13 +70,45 @@ impl<'a> Process<'a> {
             let leaving = link.target.delete_note(Content::Worker(link.id.clone()), noted);
             let _or_the_others_wait = tokio::time::timeout(PATIENCE, leaving).await;
         }
-        match result {
-            // A rule may have waited for the comparison.
-            Ok(()) if runs_once => records.copy(&link).await,
-            result => result,
+        result
+    }
+
+    async fn copy_all(&mut self) -> Result<()> {
+        let (link, mut records, runs_once) = (self.link.clone(), records::Copier::default(), self.last_round.is_some());
+        let mut of_versions = None;
+        records.copy(&link).await?;
+        versions::begin(&link).await.unwrap_or_else(|error| link.warn_of(&error));
+        loop {
+            tokio::select! {
+                result = self.work() => result?,
+                never = records.keep_copying(&link) => match never {},
+                never = versions::keep_sweeping(&link), if !runs_once => match never {},
+            }
+            let Some(last_round) = &mut self.last_round else { return Ok(()) };
+            let of_versions = match of_versions {
+                Some(conflicts) => conflicts,
+                None => *of_versions.insert(versions::sweep(&link, |_, _| true).await?),
+            };
+            // A bucket may have waited for that. A rule may have waited for a pass, and may have to again.
+            if records.copy(&link).await? {
+                return self.conclude(of_versions).await;
+            }
+            *last_round = Round::default();
         }
     }
 
+    /// How `--once` ends. Another process may have noted an earlier sweep in place of the one that found these conflicts.
+    async fn conclude(&self, of_versions: u64) -> Result<()> {
+        let notes = self.link.target.notes().await?;
+        let (progress, of_values) = notes.progress().zip(notes.progress_of(|_| true)).ok_or(Replanned)?;
+        self.report(progress)?;
+        let [values, all] = [of_values.conflicts, progress.conflicts.max(of_versions)];
+        ensure!(values == 0, "the target keeps {}; see --overwrite", counted(values, "conflicting value"));
+        ensure!(all == 0, "the target has every value, but {} among its rules and versions", counted(all, "conflict"));
+        Ok(())
+    }
+
+    /// With `--once`, it ends once the target has all values.
     async fn work(&mut self) -> Result<()> {
         loop {
             match self.look().await {
@@ -98,32 +130,27 @@ impl<'a> Process<'a> {
 
     /// Gives how the command ends, if it does.
     async fn look(&mut self) -> Result<Option<Result<()>>> {
-        let link = self.link.clone();
+        let (link, round) = (self.link.clone(), self.link.rounds.begin());
         let notes = link.target.notes().await?;
         match notes.plan() {
-            Some((_, noted)) if noted.version == link.planned.version => {}
-            Some((plan, _)) if plan.is_promoted && self.first_passes.is_none() => {
+            _ if link.is_planned(&notes) => {}
+            Some((plan, _)) if plan.is_promoted && self.last_round.is_none() => {
                 warn("The target has taken over, so the mirror ends");
                 return Ok(Some(Ok(())));
             }
             _ => return Ok(Some(Err(Replanned.into()))),
         }
+        self.rounds.follow(round, &notes, &link.rounds);
         let (progress, is_done) = (notes.progress().expect("it has a plan"), self.is_done(&notes));
         let every = if self.output.json { REPORTS_EVERY } else { TELLS_EVERY };
-        if is_done || self.reported_at.is_none_or(|at| at.elapsed() >= every) {
+        if self.reported_at.is_none_or(|at| at.elapsed() >= every) {
             self.reported_at = Some(Instant::now());
             if let unheard @ Err(_) = self.report(progress) {
                 return Ok(Some(unheard));
             }
         }
         if is_done {
-            let conflicts = || {
-                anyhow::anyhow!(
-                    "the target keeps {}; see --overwrite",
-                    counted(progress.conflicts, "conflicting value")
-                )
-            };
-            return Ok(Some(if progress.conflicts == 0 { Ok(()) } else { Err(conflicts()) }));
+            return Ok(Some(Ok(())));
         }
         // One that is cut off from the source must leave its parts to others.
         ensure!(link.source.client.is_ready().await, "no node of the source is ready");
@@ -136,18 +163,10 @@ impl<'a> Process<'a> {
         Ok(None)
     }
 
-    /// The pass after a part's noted one may have begun before this process did. The next one has not.
     fn is_done(&mut self, notes: &Notes) -> bool {
-        let Some(first_passes) = &mut self.first_passes else { return false };
-        let mut is_done = true;
-        for (span, note) in notes.spans() {
-            is_done &= note.is_some_and(|(part, _)| {
-                let first = first_passes.entry(span.start.clone()).or_insert(part.passes);
-                *first = part.passes.min(*first);
-                part.span == span && part.compares_from.is_none() && part.passes >= *first + 2
-            });
-        }
-        is_done
+        let settled =
+            |part: &Part| part.passes.checked_sub(part.unsettled_passes).filter(|_| part.compares_from.is_none());
+        self.last_round.as_mut().is_some_and(|round| round.is_over(notes, settled))
     }
 
     async fn read_routes(&mut self) -> Result<()> {
@@ -167,7 +186,7 @@ impl<'a> Process<'a> {
                 Content::Worker(id) if is_recent => _ = alive.insert(&**id),
                 Content::Part(part) if part.generation >= self.link.plan.generation => {}
                 Content::Worker(_) | Content::Part(_) => self.link.target.delete_note(content.clone(), noted).await?,
-                Content::Plan(_) | Content::Records(_) => {}
+                Content::Plan(_) | Content::Records(_) | Content::Swept(_) => {}
             }
         }
         Ok(alive)

@@ -27,7 +27,7 @@ fn line(to: &Cluster, options: &str) -> String {
     format!("mirror '' --to {} --json {options}", to.endpoint())
 }
 
-fn mirror(from: &Cluster, to: &Cluster, options: &str) -> Ran {
+pub fn mirror(from: &Cluster, to: &Cluster, options: &str) -> Ran {
     from.run(&line(to, options))
 }
 
@@ -45,22 +45,22 @@ fn assert_equal(one: &Cluster, other: &Cluster) {
     assert!(everything(one) == everything(other));
 }
 
-fn values<const N: usize>(cluster: &Cluster, keys: [&str; N]) -> [String; N] {
+pub fn values<const N: usize>(cluster: &Cluster, keys: [&str; N]) -> [String; N] {
     keys.map(|key| {
         Some(cluster.node(1).get(&kv(key))).filter(|it| it.status == 200).map_or("-".into(), |it| it.text().into())
     })
 }
 
 /// It is killed when dropped.
-struct Running(Child);
+pub struct Running(pub Child);
 
 impl Running {
-    fn start(from: &Cluster, to: &Cluster, log: &str) -> Self {
+    pub fn start(from: &Cluster, to: &Cluster, log: &str) -> Self {
         let [out, err] = [log, "mirror.err"].map(|name| File::create(from.path(name)).unwrap());
         Self(from.command(&line(to, "")).stdout(out).stderr(err).spawn().unwrap())
     }
 
-    fn signal(&self, signal: Signal) {
+    pub fn signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.0), signal).unwrap();
     }
 }
@@ -183,7 +183,7 @@ fn rules_follow_the_source_s_and_a_value_expires_at_the_target_after_a_switch() 
 }
 
 /// Whether each version of each key is the null one, and the first version of those that aren't.
-fn ids(site: &Cluster, query: &str) -> Vec<Option<String>> {
+pub fn ids(site: &Cluster, query: &str) -> Vec<Option<String>> {
     let scan = site.node(1).get(&format!("/v1/scan?modified_given=true&{query}"));
     let records = scan.text().lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
     let id = |record: Value| record["id"].as_str().filter(|id| !id.starts_with(oncekv_api::NULL_ID)).map(String::from);
@@ -389,7 +389,7 @@ fn a_stalled_worker_s_write_does_not_reach_a_target_that_has_taken_over() {
 }
 
 /// Has the next request with these words in its first line wait for `meanwhile`.
-fn before_next(relay: &Relay, words: &'static str, meanwhile: impl FnOnce() -> Verdict + Send + 'static) {
+pub fn before_next(relay: &Relay, words: &'static str, meanwhile: impl FnOnce() -> Verdict + Send + 'static) {
     let first = Mutex::new(Some(meanwhile));
     relay.set(move |line| {
         let meanwhile = first.lock().unwrap().take_if(|_| line.contains(words));
@@ -426,13 +426,13 @@ fn a_key_that_is_deleted_after_a_first_copy_broke_off_is_deleted_at_the_target()
 }
 
 #[test]
-fn a_key_that_is_deleted_between_its_listing_and_its_read_is_deleted_in_that_same_pass() {
+fn a_key_that_is_deleted_between_its_listing_and_its_read_is_deleted_before_that_pass_counts_for_the_lag() {
     let ((relay, source), target) = (Relay::with_cluster(), Cluster::start("--nodes 1"));
     put(&source, "a", "first");
     mirror(&source, &target, "--once").text();
     put(&source, "a", "second");
     let ([from, to], (tell, told)) = ([&source, &target].map(|site| site.node(1)), mpsc::channel());
-    let passes = move || {
+    let noted_as_current = move || {
         ureq::get(format!("http://127.0.0.1:{}/v1/mirror", to.port))
             .config()
             .proxy(None)
@@ -442,7 +442,7 @@ fn a_key_that_is_deleted_between_its_listing_and_its_read_is_deleted_in_that_sam
             .body_mut()
             .read_to_string()
             .unwrap()
-            .split_once("\"passes\":")
+            .split_once("\"current_unix_ms\":")
             .unwrap()
             .1
             .split(',')
@@ -453,9 +453,9 @@ fn a_key_that_is_deleted_between_its_listing_and_its_read_is_deleted_in_that_sam
     let read_in = Mutex::new(None);
     relay.set(move |line| {
         let mut read_in = read_in.lock().unwrap();
-        if line.contains("/mirror/read") && read_in.replace(passes()).is_none() {
+        if line.contains("/mirror/read") && read_in.replace(noted_as_current()).is_none() {
             from.send("DELETE", &kv("a"), &[], b"");
-        } else if line.contains("since=") && read_in.as_ref().is_some_and(|pass| *pass != passes()) {
+        } else if line.contains("since=") && read_in.as_ref().is_some_and(|pass| *pass != noted_as_current()) {
             tell.send(to.get(&kv("a")).status).unwrap();
         }
         Verdict::Pass
@@ -533,7 +533,7 @@ fn a_split_that_has_noted_only_its_lower_half_makes_no_conflicts() {
 }
 
 /// Its first node misses what happens `meanwhile`, and is then the only one left.
-fn lose_writes(cluster: &Cluster, meanwhile: impl FnOnce()) -> Served {
+pub fn lose_writes(cluster: &Cluster, meanwhile: impl FnOnce()) -> Served {
     cluster.run("verify").text();
     cluster.kill(1);
     meanwhile();

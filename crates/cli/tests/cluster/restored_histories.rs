@@ -28,7 +28,7 @@ pub fn at_each(relay: &Relay, words: &'static str, judge: impl Fn(usize) -> Verd
 }
 
 pub fn refusal() -> Verdict {
-    Verdict::Answer(400, json!({ "error": "refused", "message": "by the test" }))
+    Verdict::Answer(400, json!({ "error": "bad_body", "message": "by the test" }))
 }
 
 #[test]

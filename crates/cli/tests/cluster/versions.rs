@@ -285,7 +285,7 @@ fn a_standby_s_rules_follow_its_source_s_wherever_no_client_has_written() {
     follow(&["set a/ --expire 9h", "remove b/"], "2.tar", "--since 1.tar").text();
     assert_eq!(standby.node(1).get("/v1/rules").text(), cluster.node(1).get("/v1/rules").text());
     standby.node(1).put("a/own", "1");
-    follow(&["set a/ --expire 1s"], "3.tar", "--since 2.tar").fails_with(r#"rule for "a/" may delete"#);
+    follow(&["set a/ --expire 1s"], "3.tar", "--since 2.tar").fails_with(r#"Left the rules for "a/""#);
 }
 
 #[test]

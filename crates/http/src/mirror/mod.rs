@@ -8,6 +8,7 @@ use crate::{
     body::{self, Reply},
     conditions,
     failure::Failure,
+    query::Query,
     receive,
 };
 use http::StatusCode;
@@ -39,6 +40,14 @@ impl Api {
     }
 
     pub(crate) async fn swap_record(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
+        let mut query = Query::parse(call.head.uri.query())?;
+        let (prefix, plan) = (query.bound("prefix")?, query.text("plan"));
+        query.finish()?;
+        // A restore has no plan.
+        let through = match plan {
+            Some(plan) => self.while_planned(call, &prefix, plan).await?,
+            None => call.service.clone(),
+        };
         let (body, _reservation) = self.receive(call, upload).await?;
         if body.len() > BUCKET_SWAP_BYTES {
             call.grant.require(Role::Admin)?;
@@ -50,11 +59,18 @@ impl Api {
         call.grant.require_span(Role::Owner, &keys)?;
         call.caller().remark(format!("{registry} {name}"));
         let is_swapped = match &registry[..] {
-            BUCKETS => self.buckets.swap(&call.grant, call.service.clone(), &name, from, to).await?,
-            RULES => self.access.swap_rules(&call.grant, &name, from, to).await?,
+            BUCKETS => self.buckets.swap(&call.grant, through, &name, from, to).await?,
+            RULES => self.access.swap_rules(&call.grant, &*through, &name, from, to).await?,
             _ => return Err(Failure::bad("bad_body", "there is no such registry")),
         };
         if is_swapped { Ok(body::empty(StatusCode::NO_CONTENT)) } else { Err(conditions::failed(None)) }
+    }
+
+    /// Writes both tables again, unchanged. A swap that has read one before then fails, and so checks its plan again.
+    async fn fence_records(&self, call: &Call) -> Result<(), Failure> {
+        let none = serde_json::value::to_raw_value(&Records::new()).expect("it has no keys");
+        self.buckets.import(call.service.clone(), &none).await?;
+        Ok(self.access.rewrite_rules(&*call.service).await?)
     }
 }
 

@@ -7,14 +7,15 @@ use crate::{
     failure::Failure,
     note_names, receive,
 };
+use futures_util::future::BoxFuture;
 use oncekv_api::mirror::{Content, Noted, Notes, Plan, Progress, WriteNote};
 use oncekv_gate::{Batch, Start, Upload};
-use oncekv_service::{Request, Response};
+use oncekv_service::{Answer, Request, Response, Service};
 use oncekv_types::{
     Change, Condition, Error, Format, GivenDate, Item, Key, Limit, MAX_VALUE_BYTES, Outcome, Scan, ScanEntry, Space,
     Span, Value, Write,
 };
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 /// They lie together, so that the metrics find all mirrors.
 const PLANS: &str = "mirror/plan/";
@@ -56,7 +57,41 @@ fn unix_ms(call: &Call) -> u64 {
     call.arrived.duration_since(std::time::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
+/// The store, for a mirror's change of a table. It checks the plan between the table's read and its conditional write.
+struct WhilePlanned {
+    service: Arc<dyn Service>,
+    plan: Key,
+    version: String,
+}
+
+impl Service for WhilePlanned {
+    fn call(&self, request: Request) -> BoxFuture<'static, Answer> {
+        let (service, key, version) = (self.service.clone(), self.plan.clone(), self.version.clone());
+        Box::pin(async move {
+            match service.call(Request::Get { key, value: false }).await? {
+                Response::Found { item, .. } if item.version.to_string() == version => service.call(request).await,
+                _ => Err(Error::Unavailable),
+            }
+        })
+    }
+}
+
 impl Api {
+    /// It fails, now or at a later call, unless the prefix's plan has this version.
+    pub(super) async fn while_planned(
+        &self,
+        call: &Call,
+        prefix: &str,
+        version: String,
+    ) -> Result<Arc<dyn Service>, Failure> {
+        call.grant.require_span(call.route.role, &crate::query::span_of(prefix, "", ""))?;
+        let name = self.name_of(call, prefix).await?;
+        if plan_named(call, &name).await?.is_none_or(|(_, noted)| noted.version != version) {
+            return Err(conditions::failed(None));
+        }
+        Ok(Arc::new(WhilePlanned { service: call.service.clone(), plan: plan_key(&name), version }))
+    }
+
     /// What the keys of the prefix's notes have in its place. A mirror that began before format 6 keeps its old name, which its
     /// plan shows to be its own.
     async fn name_of(&self, call: &Call, prefix: &str) -> Result<String, Failure> {
@@ -160,6 +195,7 @@ impl Api {
         if let Content::Plan(plan) = &content {
             call.caller().remark(if plan.is_promoted { "promote" } else { "begin" }.into());
         }
+        let promotes = matches!(&content, Content::Plan(plan) if plan.is_promoted);
         drop((body, content));
         let replaces =
             replaces.map(|text| text.parse()).transpose().map_err(|error| Failure::bad("bad_body", error))?;
@@ -178,7 +214,12 @@ impl Api {
             if deletes { Change::Delete } else { put },
             replaces.map_or_else(Condition::absent, Condition::version),
         );
-        match call.service.call(Request::Write(write)).await? {
+        let written = call.service.call(Request::Write(write)).await?;
+        // Also if that has failed, since an earlier try may have ended just here.
+        if promotes {
+            self.fence_records(&call).await.map_err(|_| Error::OutcomeUnknown)?;
+        }
+        match written {
             Response::Written(Outcome::Stored { version, .. }) => {
                 Ok(body::json(&Noted { version: version.to_string(), unix_ms }))
             }

@@ -166,6 +166,7 @@ impl Api {
                 // No success, so that its pieces go.
                 Outcome::Unchanged => ("unchanged", "the key has this version already"),
                 Outcome::NotMirrored(MirrorRefusal::Conflict) => ("conflict", "somebody else wrote the key's value"),
+                Outcome::NotMirrored(MirrorRefusal::Expired) => ("expired", "this value has expired here"),
                 Outcome::NotMirrored(_) => ("stale", "the key may have changed since the point"),
                 _ => return Ok(()),
             };

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use oncekv_codec::Encoded;
 use oncekv_replication::{MirrorCommand, Put};
 use oncekv_types::{
-    Base, Form, GivenDate, Item, Keep, Key, MirrorChange, MirrorRefusal, Mirrored, Outcome, RangeId, Value, Version,
-    VersionId,
+    Base, Form, Format, GivenDate, Item, Keep, Key, MirrorChange, MirrorRefusal, Mirrored, Outcome, RangeId, Value,
+    Version, VersionId,
 };
 
 /// What is proposed for a change.
@@ -38,7 +38,13 @@ impl Leader {
             return Ok(Ok(Mirroring { command: MirrorCommand { ticket, stores: None }, put: None, keep: None }));
         };
         if self.has_expired_here(key, &item)? {
-            return Ok(Err(Outcome::Unchanged));
+            // Either keeps the mirror from taking the key for copied.
+            let has_its_own = self.cx.env(|env| env.formats.active()) >= Format::SIXTH;
+            return Ok(Err(Outcome::NotMirrored(if has_its_own {
+                MirrorRefusal::Expired
+            } else {
+                MirrorRefusal::Stale
+            })));
         }
         let source_base = Mirrored::with_base(item.base_version());
         let held = if item.keeps_earlier() { self.held_base(range, key, source_base).await? } else { None };
@@ -112,11 +118,13 @@ impl Leader {
 }
 
 /// The target's rule says how much is kept. It may not be the one that the item was written under, and so doesn't decide its id.
+/// It replaces any version that has that id, as the target's own last writes before a switch do.
 fn keep_with_id_of(item: &Item, rule: Option<Keep>) -> Keep {
-    let every_s = Some(Keep::ENDLESS_S);
-    match item.id() {
-        VersionId::Named(id) => Keep { every_s, is_suspended: false, restores: (id != item.version).then_some(id) },
-        VersionId::Null => rule.filter(|rule| rule.is_suspended).unwrap_or_else(Keep::unversioned),
+    let (is_null, id) = (item.id() == VersionId::Null, item.first_version());
+    match rule {
+        None if is_null && id == item.version => Keep::unversioned(),
+        Some(rule) if is_null && id == item.version && rule.is_suspended => rule,
+        _ => Keep { every_s: Some(Keep::ENDLESS_S), is_suspended: is_null, restores: Some(id) },
     }
 }
 

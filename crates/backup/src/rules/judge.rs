@@ -1,0 +1,143 @@
+//! Works out the table that a target gets.
+//!
+//! Invariant: nothing goes sooner by it than by the target's old table, but for what was copied there. That goes no sooner than at the source.
+
+use super::{
+    Setting, Table,
+    policy::{Policy, bearing_on, spans_that_differ},
+};
+use anyhow::Result;
+use std::collections::{BTreeSet, HashMap};
+
+pub struct Verdict {
+    pub table: Table,
+    /// The differences that stay, since the target chose them.
+    pub own: BTreeSet<Setting>,
+    /// Those that stay, since following the source would delete something.
+    pub withheld: BTreeSet<Setting>,
+    /// A prefix under which the target still deletes values or versions earlier than the source.
+    pub endangered: Option<String>,
+}
+
+/// `is_own` says whether a setting that differs must stay as the target has it. `has_own_data` says whether the target may have
+/// values or versions under a prefix that weren't copied there.
+pub async fn judge(
+    source: &Table,
+    target: &Table,
+    is_own: impl Fn(&Setting) -> bool,
+    mut has_own_data: impl AsyncFnMut(&str) -> Result<bool>,
+) -> Result<Verdict> {
+    let (own, followed): (BTreeSet<_>, _) = Setting::differing(source, target).into_iter().partition(is_own);
+    let (spans, mut table) = (spans_that_differ(source, target), target.clone());
+    followed.iter().for_each(|setting| setting.copy(source, &mut table));
+    let (mut withheld, mut answers, mut is_settled) = (BTreeSet::new(), HashMap::new(), false);
+    while !std::mem::replace(&mut is_settled, true) {
+        for span in &spans {
+            let [new, old] = [&table, target].map(|table| Policy::of(table, span));
+            if !new.is_harsher(&old) {
+                continue;
+            }
+            if !answers.contains_key(span) {
+                answers.insert(span, has_own_data(span).await?);
+            }
+            if answers[span] || new.is_harsher(&Policy::of(source, span)) {
+                let setting = culprit(&table, target, span);
+                setting.copy(target, &mut table);
+                withheld.insert(setting);
+                is_settled = false;
+            }
+        }
+    }
+    let is_endangered = |span: &String| Policy::of(&table, span).deletes_early(&Policy::of(source, span), 0).is_some();
+    Ok(Verdict { endangered: spans.into_iter().find(is_endangered), table, own, withheld })
+}
+
+/// A change without which the span would be as safe as before. If no single one is, any that bears on it.
+fn culprit(new: &Table, old: &Table, span: &str) -> Setting {
+    let [new, old] = [new, old].map(|table| bearing_on(table, span));
+    let is_cure = |setting: &Setting| {
+        let mut without = new.clone();
+        setting.copy(&old, &mut without);
+        !Policy::of(&without, span).is_harsher(&Policy::of(&old, span))
+    };
+    Setting::differing(&new, &old).into_iter().max_by_key(is_cure).expect("the tables treat the span differently")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures_util::FutureExt;
+    use oncekv_types::{BucketRules, Expire, History, Item, Key, Lifecycle, PrefixRules, Rule, Rules, Versioning};
+    use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+    const KEYS: [&str; 5] = ["x", "b/x", "b/in/x", "b/in/cycle/x", "b/cycle/x"];
+    const DAY_S: u32 = 86_400;
+
+    fn table(rng: &mut StdRng) -> Table {
+        fn any<T: Clone>(rng: &mut StdRng, choices: &[T]) -> T {
+            choices.choose(rng).unwrap().clone()
+        }
+        let mut record = |prefix: &str| {
+            let lives = [None, None, Some(DAY_S), Some(9 * DAY_S)];
+            let history = History { every_s: any(rng, &[None, Some(60)]), for_s: any(rng, &lives) };
+            let expire = any(rng, &lives).map(|after_s| Expire { after_s, since_unix_ms: any(rng, &[10, 20]) });
+            let rule = Rule { history: any(rng, &[None, Some(history)]), expire };
+            let lifecycle = Lifecycle {
+                prefix: any(rng, &["", "cycle/", "in/cycle/"]).into(),
+                is_enabled: rng.random(),
+                expire_days: any(rng, &[None, Some(3)]),
+                noncurrent_days: any(rng, &[None, Some(3)]),
+                newer_noncurrent: any(rng, &[None, Some(2)]),
+                ..Lifecycle::default()
+            };
+            let versioning = any(rng, &[None, Some(Versioning::Enabled), Some(Versioning::Suspended)]);
+            let bucket = BucketRules { versioning, lifecycle: vec![lifecycle], ..BucketRules::default() };
+            let bucket = any(rng, &[None, Some(bucket)]).filter(|_| prefix == "b/");
+            (prefix.to_owned(), PrefixRules { rule: any(rng, &[None, Some(rule)]), bucket })
+        };
+        ["", "b/", "b/in/"].map(&mut record).into_iter().filter(|it| it.1 != PrefixRules::default()).collect()
+    }
+
+    /// When each of some values and versions of the key goes.
+    fn ends(table: &Table, key: &str) -> Vec<u64> {
+        let (rules, key) = (Rules::from(table.clone()), Key::user(key).unwrap());
+        let of_values = [5, 15, 1 << 40].map(|modified_unix_ms| {
+            let (version, fingerprint, attributes, form, tail, stamped, versioning) = Default::default();
+            let item = Item { version, fingerprint, modified_unix_ms, attributes, form, tail, stamped, versioning };
+            rules.expiry_unix_ms(&key, &item)
+        });
+        let of_versions = [1, 5].map(|newer| rules.end_of_version_unix_ms(&key, 1 << 40, newer));
+        of_values.into_iter().chain(of_versions).map(|end| end.unwrap_or(u64::MAX)).collect()
+    }
+
+    #[test]
+    fn at_no_step_of_a_copy_does_own_data_go_sooner_than_before_or_other_data_sooner_than_at_both_sites() {
+        for seed in 0..5000 {
+            let rng = &mut StdRng::seed_from_u64(seed);
+            let (source, target) = (table(rng), table(rng));
+            let own = Vec::from_iter(Setting::all_in(&target).filter(|_| rng.random_bool(0.2)));
+            let own_keys = Vec::from_iter(KEYS.into_iter().filter(|_| rng.random_bool(0.15)));
+            let has_own_data = async |prefix: &str| Ok(own_keys.iter().any(|key| key.starts_with(prefix)));
+            let verdict = judge(&source, &target, |it| own.contains(it), has_own_data).now_or_never().unwrap().unwrap();
+            assert!(verdict.table == source || !own.is_empty() || !own_keys.is_empty(), "seed {seed}");
+            assert!(own.iter().all(|setting| setting.of(&verdict.table) == setting.of(&target)), "seed {seed}");
+
+            let mut table = target.clone();
+            for swap in crate::rules::swaps(&target, &verdict.table) {
+                table.remove(&swap.name);
+                table.extend(swap.to.map(|to| (swap.name, serde_json::from_value(to).unwrap())));
+                for key in KEYS {
+                    for (now, before, there) in
+                        itertools::izip!(ends(&table, key), ends(&target, key), ends(&source, key))
+                    {
+                        assert!(now >= before || (now >= there && !own_keys.contains(&key)), "seed {seed}, {key}");
+                    }
+                }
+            }
+            assert_eq!(table, verdict.table, "seed {seed}");
+            let is_early =
+                |key| ends(&table, key).into_iter().zip(ends(&source, key)).any(|(here, there)| here < there);
+            assert_eq!(verdict.endangered.is_some(), KEYS.into_iter().any(is_early), "seed {seed}");
+        }
+    }
+}

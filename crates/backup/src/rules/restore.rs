@@ -1,0 +1,93 @@
+//! Gives a cluster a backup's rules. A standby's follow the source's, and any other cluster gets only those that it lacks.
+
+use super::{Policy, Setting, Table, Verdict, judge, spans_that_differ, swaps, tie_to_buckets};
+use crate::{
+    last_restore::{Note, now_unix_ms},
+    omissions::{Omission, Omissions},
+    prune::was_restored,
+    threads::wait,
+};
+use anyhow::Result;
+use oncekv_api::Registries;
+use oncekv_client::{Client, Entry, Error, Method};
+use oncekv_command::output::warn;
+use std::collections::BTreeSet;
+
+/// Allows for this machine's clock, and for the time until a new rule holds.
+const SLACK_MS: u64 = 120_000;
+
+/// Leaves in `saved` only the rules that are yet to be added. Returns how many of the backup's the cluster has beside those.
+pub fn settle(
+    client: &Client,
+    saved: &mut Registries,
+    (note, is_standby): (&mut Note, bool),
+    omissions: &Omissions,
+) -> Result<u64> {
+    if saved.rules.is_empty() && !is_standby {
+        return Ok(0);
+    }
+    let present: Registries = match wait(client.call_json(Method::GET, "/v1/registries", None::<&()>)) {
+        // Nor may such a key add any.
+        Err(Error::Refused { status: 403, .. }) => return Ok(0),
+        present => present?,
+    };
+    let (source, target, copied) = (&std::mem::take(&mut saved.rules), &present.rules, note.next.rules.clone());
+    let was_copied = |setting: &Setting, table| setting.digest(table).map(|digest| copied.contains(&digest));
+    let is_own = |setting: &Setting| match was_copied(setting, target) {
+        Some(was_copied) => !(was_copied && is_standby),
+        // An earlier restore has added it, and somebody has removed it since.
+        None => is_standby && was_copied(setting, source) == Some(true),
+    };
+    let has_own_data = async |prefix: &str| {
+        let mut scanner = client.scan(prefix).versions().modified_given().read_ahead().await?;
+        while let Some(Entry::Key(record, _)) = scanner.next().await? {
+            if !(record.deleted || (is_standby && was_restored(&record))) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    };
+    let Verdict { mut table, own, withheld, endangered } = wait(judge(source, target, is_own, has_own_data))?;
+    tie_to_buckets(&mut table, &present.buckets);
+
+    let left = own.into_iter().filter(|setting| setting.digest(source).is_some()).chain(withheld);
+    let left = BTreeSet::from_iter(left.map(|setting| setting.prefix));
+    for prefix in &left {
+        warn(format_args!("Left the rules for {prefix:?} as they are here, though the backup's differ"));
+    }
+    omissions.add(Omission::Rules, left.len() as u64);
+    if let Some(prefix) = endangered.filter(|_| is_standby) {
+        warn(format_args!("This cluster's rule for {prefix:?} may delete what the backup keeps"));
+        omissions.add(Omission::Rules, u64::from(left.is_empty()));
+    }
+
+    // Once the rules have changed, nothing else would tell.
+    if is_standby && may_have_taken(target, source, note.next.first_unix_ms) {
+        note.next.may_lack_values = true;
+        note.save()?;
+    }
+    let mut steps = swaps(target, &table);
+    // One request adds any number.
+    if steps.iter().all(|swap| !target.contains_key(&swap.name)) {
+        saved.rules = steps.drain(..).map(|swap| (swap.name.clone(), table[&swap.name].clone())).collect();
+    }
+    for swap in &steps {
+        match wait(client.call_json::<()>(Method::PUT, "/v1/mirror/records", Some(swap))) {
+            Err(Error::Refused { status: 403, .. }) => {
+                omissions.add(Omission::RulesWithoutRight, steps.len() as u64);
+                return Ok(0);
+            }
+            swapped => swapped?,
+        }
+    }
+    let digests = |table| BTreeSet::from_iter(Setting::all_in(table).filter_map(|setting| setting.digest(table)));
+    let (there, here) = (digests(source), digests(&table));
+    note.next.rules = &(&there & &here) | &(&copied & &(&there | &here));
+    Ok(source.keys().filter(|prefix| !left.contains(*prefix) && !saved.rules.contains_key(*prefix)).count() as u64)
+}
+
+/// Whether a standby's rules may by now have deleted something that the source's keep. Its versions are no older than `first_unix_ms`.
+fn may_have_taken(standby: &Table, source: &Table, first_unix_ms: u64) -> bool {
+    let first_loss = |span: String| Policy::of(standby, &span).deletes_early(&Policy::of(source, &span), first_unix_ms);
+    spans_that_differ(standby, source).into_iter().filter_map(first_loss).any(|it| it <= now_unix_ms() + SLACK_MS)
+}

@@ -1,0 +1,132 @@
+//! A standby or a mirror that says that all is well has what its source has, and has destroyed no last copy.
+
+use crate::{
+    backup_changes::{put, remove},
+    harness::{Cluster, until},
+    mirror::{Running, lose_writes, mirror, values},
+    relay::{Relay, Verdict},
+    restored_histories::{at_each, back_up, refusal, sites},
+};
+
+#[test]
+fn a_standby_takes_no_sibling_of_a_backup_whose_restore_has_failed() {
+    let [source, standby] = sites();
+    standby.run(&format!("restore {}", back_up(&source, "1.tar"))).text();
+    put(&source, "a b", "1");
+    put(&standby, "b", "own");
+    let tuesday = back_up(&source, "2.tar --since 1.tar");
+    standby.run(&format!("restore {tuesday}")).fails_with("1 key had a value");
+    remove(&standby, "b");
+    remove(&source, "a");
+    standby.run(&format!("restore {}", back_up(&source, "3.tar --since 1.tar"))).fails_with("never finished");
+    standby.run(&format!("restore {tuesday} {}", back_up(&source, "4.tar --since 2.tar"))).text();
+    assert_eq!(values(&standby, ["a", "b"]), ["-", "1"]);
+}
+
+#[test]
+fn a_standby_whose_rule_was_lengthened_too_late_asks_for_the_whole_chain() {
+    let [source, standby] = sites();
+    source.run("rule set trash/ --expire 30d").text();
+    put(&source, "trash/a", "1");
+    let monday = back_up(&source, "1.tar");
+    standby.run(&format!("restore {monday}")).text();
+    // A source with so short a rule could expire the key before that was lengthened.
+    standby.run("rule set trash/ --expire 1s").text();
+    until("it has expired", || values(&standby, ["trash/a"]) == ["-"]);
+    let tuesday = back_up(&source, "2.tar --since 1.tar");
+    standby.run(&format!("restore {tuesday}")).fails_with("may delete what the backup keeps");
+    standby.run("rule set trash/ --expire 30d").text();
+    for _also_when_run_again in 0..2 {
+        standby.run(&format!("restore {tuesday}")).fails_with("restore the whole chain");
+    }
+    standby.run(&format!("restore {monday} {tuesday}")).text();
+    standby.run(&format!("restore {}", back_up(&source, "3.tar --since 2.tar"))).text();
+    assert_eq!(values(&standby, ["trash/a"]), ["1"]);
+}
+
+#[test]
+fn a_standby_that_has_been_through_recover_asks_for_the_whole_chain() {
+    let ([source], standby) = (sites(), Cluster::start("--set repair.after=1s"));
+    let monday = back_up(&source, "1.tar");
+    standby.run(&format!("restore {monday}")).text();
+    let (_survivor, tuesday) = (lose_writes(&standby, || {}), back_up(&source, "2.tar --since 1.tar"));
+    standby.run(&format!("restore {tuesday}")).fails_with("restore the whole chain");
+    standby.run(&format!("restore {monday} {tuesday}")).text();
+}
+
+#[test]
+fn a_key_that_only_the_target_has_expired_holds_the_lag_up_and_is_copied_again_once_it_can_stay() {
+    let [source, target] = sites();
+    source.run("rule set trash/ --expire 30d").text();
+    put(&source, "trash/a", "1");
+    let _running = Running::start(&source, &target, "mirror.log");
+    until("it has arrived", || values(&target, ["trash/a"]) == ["1"]);
+    // As if the source's longer rule had yet to arrive.
+    target.run("rule set trash/ --expire 1s").text();
+    until("it has expired", || values(&target, ["trash/a"]) == ["-"]);
+    until("the lag shows it", || mirror(&source, &target, "--status").json()["lag_seconds"].as_f64() > Some(3.0));
+    target.run("rule set trash/ --expire 30d").text();
+    mirror(&source, &target, "--once").text();
+    assert_eq!(values(&target, ["trash/a"]), ["1"]);
+}
+
+#[test]
+fn after_recover_neither_an_older_value_nor_a_delete_at_the_source_takes_a_last_copy() {
+    let (source, [target]) = (Cluster::start("--set repair.after=1s"), sites());
+    put(&source, "deleted equal restored", "first");
+    let monday = back_up(&source, "1.tar");
+    let _survivor = lose_writes(&source, || {
+        let second = format!("--endpoint http://127.0.0.1:{}", source.node(2).port);
+        ["deleted", "restored"].iter().for_each(|key| _ = source.pipe(b"lost", &format!("put {key} {second}")).text());
+        mirror(&source, &target, &format!("--once {second}")).text();
+    });
+    mirror(&source, &target, "--once").fails_with("2 conflicting values");
+    source.run(&format!("restore {monday} --prefix restored --overwrite")).text();
+    remove(&source, "deleted equal");
+    let ran = mirror(&source, &target, "--once");
+    assert_eq!(values(&target, ["deleted", "equal", "restored"]), ["lost", "-", "lost"]);
+    ran.fails_with("2 conflicting values");
+}
+
+#[test]
+fn a_moved_value_keeps_its_old_name_at_the_target_until_it_has_the_new() {
+    let ([source], (relay, target)) = (sites(), Relay::with_cluster());
+    // These fill one request with deletes. The large value then travels in a put of its own.
+    (0..300).for_each(|number| put(&source, &format!("old/{number:03}"), "1"));
+    source.node(1).put("old/000", "1".repeat(oncekv_types::MAX_VALUE_BYTES + 1));
+    mirror(&source, &target, "--once").text();
+    source.run("mv -r old published").text();
+    let (node, (tell, told)) = (target.node(1), std::sync::mpsc::channel());
+    at_each(&relay, "PUT /v1/kv/published", move |number| {
+        tell.send(node.send("HEAD", "/v1/kv/old/000", &[], b"").status).unwrap();
+        if number < 3 { refusal() } else { Verdict::Pass }
+    });
+    mirror(&source, &target, "--once").text();
+    assert_eq!(Vec::from_iter(told.try_iter().take(3)), [200; 3]);
+    assert_eq!(source.run("ls").text(), target.run("ls").text());
+}
+
+#[test]
+fn resume_undoes_no_promotion_that_comes_after_it_was_first_given() {
+    let ((relay, source), [target]) = (Relay::with_cluster(), sites());
+    mirror(&source, &target, "--once").text();
+    let start = |options| {
+        let line = format!("mirror '' --to {} --resume --overwrite {options}", target.endpoint());
+        Running(source.command(&line).spawn().unwrap())
+    };
+    let is_mirrored = || mirror(&source, &target, "--status").ok;
+    let stays_promoted = |mut process: Running| {
+        until("it has ended or resumed", || process.0.try_wait().unwrap().is_some() || is_mirrored());
+        assert!(!is_mirrored());
+    };
+    let mut promote = source.command(&format!("mirror '' --to {} --promote", target.endpoint()));
+    crate::mirror::before_next(&relay, "GET /v1/mirror", move || promote.output().map(|_| Verdict::Pass).unwrap());
+    let mut late = start("--once");
+    assert!(!late.0.wait().unwrap().success() && !is_mirrored());
+
+    let first = start("");
+    until("it has resumed", is_mirrored);
+    mirror(&source, &target, "--promote").text();
+    stays_promoted(first);
+    stays_promoted(start(""));
+}

@@ -1,0 +1,176 @@
+//! A rule that a restore or a mirror copies deletes nothing that either site meant to keep.
+
+use crate::{
+    backup_changes::{put, remove},
+    harness::{Cluster, until},
+    http::Node,
+    mirror::{Running, before_next, mirror},
+    relay::{Relay, Verdict},
+    restored_histories::{at_each, back_up, sites},
+    versions::destroy,
+};
+use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
+use serde_json::{Value, json};
+use std::{sync::mpsc, time::Duration};
+
+fn bucket(site: &Cluster, method: &str) -> u16 {
+    site.node(1).s3(Node::OPEN, method, "/docs", &[], b"").status
+}
+
+/// Puts the bucket's versioning if there is a body, and otherwise gets it.
+fn versioning(site: &Cluster, body: Option<&str>) -> String {
+    let (s3, hour) = (Node { port: site.node(1).s3_port() }, Duration::from_secs(3600));
+    let (endpoint, key) = (format!("http://127.0.0.1:{}", s3.port), Credentials::new(Node::OPEN.0, Node::OPEN.1));
+    let bucket = Bucket::new(endpoint.parse().unwrap(), UrlStyle::Path, "docs", "us-east-1").unwrap();
+    let (mut put, mut get) = (bucket.create_bucket(&key), bucket.get_object(Some(&key), ""));
+    [put.query_mut(), get.query_mut()].into_iter().for_each(|query| query.insert("versioning", ""));
+    let (method, url) = if body.is_some() { ("PUT", put.sign(hour)) } else { ("GET", get.sign(hour)) };
+    s3.send(method, &url.as_str()[endpoint.len()..], &[], body.unwrap_or_default().as_bytes()).text().into()
+}
+
+fn make_versioned_bucket(site: &Cluster) {
+    assert_eq!(bucket(site, "PUT"), 200);
+    assert_eq!(
+        versioning(site, Some("<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")),
+        ""
+    );
+}
+
+fn is_versioned(site: &Cluster) -> bool {
+    versioning(site, None).contains("Enabled")
+}
+
+fn rule(site: &Cluster, words: &str) {
+    site.run(&format!("rule {words}")).text();
+}
+
+fn rules(site: &Cluster) -> Value {
+    site.node(1).get("/v1/rules").json()["rules"].take()
+}
+
+#[test]
+fn a_bucket_that_is_there_already_gets_the_versioning_and_the_exemption_that_shield_it() {
+    let [source, restored, mirrored] = sites();
+    make_versioned_bucket(&source);
+    ["set docs/", "set --all --for 1h --expire 1h"].iter().for_each(|words| rule(&source, words));
+    assert_eq!(bucket(&restored, "PUT"), 200);
+    make_versioned_bucket(&mirrored);
+    restored.run(&format!("restore {}", back_up(&source, "1.tar"))).text();
+    mirror(&source, &mirrored, "--once").text();
+    for copy in [restored, mirrored] {
+        assert_eq!((is_versioned(&copy), rules(&copy)), (true, rules(&source)));
+    }
+}
+
+#[test]
+fn a_standby_gets_an_exemption_though_a_client_has_written_there() {
+    let [source, standby] = sites();
+    rule(&source, "set uploads/ --expire 1d");
+    standby.run(&format!("restore {}", back_up(&source, "1.tar"))).text();
+    put(&standby, "uploads/keep/own", "own");
+    rule(&source, "set uploads/keep/");
+    standby.run(&format!("restore {}", back_up(&source, "2.tar --since 1.tar"))).text();
+    assert_eq!(rules(&standby), rules(&source));
+}
+
+#[test]
+fn a_second_restore_undoes_no_change_that_was_made_to_the_rules_since_the_first() {
+    let [old, new] = sites();
+    assert_eq!(bucket(&old, "PUT"), 200);
+    ["set longer/ --expire 1h", "set removed/ --expire 1h"].iter().for_each(|words| rule(&old, words));
+    put(&old, "docs/a longer/a removed/a", "1");
+    let restore = format!("restore {} --overwrite", back_up(&old, "1.tar"));
+    new.run(&restore).text();
+    ["set longer/ --expire 30d", "remove removed/"].iter().for_each(|words| rule(&new, words));
+    make_versioned_bucket(&new);
+    let ran = new.run(&restore);
+    assert_eq!((is_versioned(&new), rules(&new)), (true, json!({ "longer/": { "expire": "30d" } })));
+    ran.fails_with("Left out 2 rules");
+}
+
+#[test]
+fn a_mirrored_rule_takes_no_version_that_was_written_at_the_target() {
+    let [source, target] = sites();
+    rule(&target, "set --all --history");
+    put(&target, "drafts/own", "own");
+    remove(&target, "drafts/own");
+    let before = rules(&target);
+    rule(&source, "set drafts/ --for 1s");
+    let ran = mirror(&source, &target, "--once");
+    assert_eq!(rules(&target), before);
+    ran.fails_with("1 conflict among its rules");
+    mirror(&source, &target, "--once --overwrite").text();
+    assert_ne!(rules(&target), before);
+}
+
+#[test]
+fn a_bucket_stays_at_the_target_with_its_versioning_for_as_long_as_it_has_a_version() {
+    let [source, target] = sites();
+    make_versioned_bucket(&source);
+    mirror(&source, &target, "--once").text();
+    put(&target, "docs/own", "own");
+    remove(&target, "docs/own");
+    assert_eq!(bucket(&source, "DELETE"), 204);
+    mirror(&source, &target, "--once").text();
+    assert!(is_versioned(&target));
+    [1, 0].into_iter().for_each(|place| destroy(&target, "docs/own", place));
+    mirror(&source, &target, "--once").text();
+    assert_eq!(bucket(&target, "LIST"), 404);
+}
+
+#[test]
+fn the_rules_of_a_bucket_that_its_source_has_made_anew_go_with_it() {
+    let [source, target] = sites();
+    for _ in 0..2 {
+        make_versioned_bucket(&source);
+        mirror(&source, &target, "--once").text();
+        assert_eq!(bucket(&source, "DELETE"), 204);
+    }
+    mirror(&source, &target, "--promote").text();
+    assert_eq!(bucket(&target, "DELETE"), 204);
+    assert_eq!(target.node(1).get("/v1/registries").json()["rules"], Value::Null);
+}
+
+#[test]
+fn a_reverse_mirror_leaves_the_rules_that_the_first_one_had_no_right_to_copy() {
+    let ([east], (relay, west)) = (sites(), Relay::with_cluster());
+    rule(&east, "set drafts/ --history");
+    let before = rules(&east);
+    at_each(&relay, "PUT /v1/mirror/records", |_| {
+        Verdict::Answer(403, json!({ "error": "forbidden", "message": "no admin" }))
+    });
+    mirror(&east, &west, "--once").text();
+    relay.set(|_| Verdict::Pass);
+    mirror(&east, &west, "--promote").text();
+    mirror(&west, &east, "--once").text();
+    assert_eq!((rules(&east), rules(&west)), (before, json!({})));
+}
+
+#[test]
+fn a_rule_that_was_held_up_does_not_reach_a_target_that_has_taken_over() {
+    let ([source], (relay, target)) = (sites(), Relay::with_cluster());
+    rule(&source, "set uploads/ --expire 1s");
+    let ((tell, told), (release, released)) = (mpsc::channel(), mpsc::channel());
+    before_next(&relay, "PUT /v1/mirror/records", move || {
+        tell.send(()).unwrap();
+        released.recv().unwrap_or(());
+        Verdict::PauseAfter(1, Box::new(move || tell.send(()).unwrap()))
+    });
+    let running = Running::start(&source, &target, "mirror.log");
+    until("the rule is on its way", || told.try_recv().is_ok());
+    running.signal(rustix::process::Signal::STOP);
+    mirror(&source, &target, "--promote").text();
+    release.send(()).unwrap();
+    until("it is answered", || told.try_recv().is_ok());
+    assert_eq!(rules(&target), json!({}));
+}
+
+#[test]
+fn once_ends_only_when_the_target_has_the_rules() {
+    let ([source], (relay, target)) = (sites(), Relay::with_cluster());
+    rule(&source, "set trash/ --expire 9d");
+    let lost_race = || Verdict::Answer(412, json!({ "error": "condition_failed", "message": "" }));
+    at_each(&relay, "PUT /v1/mirror/records", move |number| if number < 5 { lost_race() } else { Verdict::Pass });
+    mirror(&source, &target, "--once").text();
+    assert_eq!(rules(&target), rules(&source));
+}

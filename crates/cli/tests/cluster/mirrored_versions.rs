@@ -1,0 +1,111 @@
+//! A copy has each version once, under its id, and only for as long as its source has it.
+
+use crate::{
+    backup_changes::{put, remove},
+    harness::{Cluster, until},
+    mirror::{Running, lose_writes, mirror, values},
+    restored_histories::{back_up, sites},
+    versions::{destroy, history},
+};
+
+fn save_each(source: &Cluster, target: &Cluster, keys: &str, texts: &[&str]) {
+    for text in texts {
+        put(source, keys, text);
+        mirror(source, target, "--once").text();
+    }
+}
+
+#[test]
+fn a_value_that_comes_again_after_a_drill_replaces_its_kept_twin() {
+    let [source, target] = sites();
+    put(&source, "null", "1");
+    source.run("rule set --all --history").text();
+    save_each(&source, &target, "named", &["1"]);
+    mirror(&source, &target, "--promote").text();
+    put(&target, "named null", "trial");
+    mirror(&source, &target, "--once --resume --overwrite").text();
+    assert_eq!(history(&target.node(1), ""), ["named=1", "named=trial", "null=1", "null=trial"]);
+    target.run("verify").text();
+}
+
+#[test]
+fn a_null_version_that_was_brought_back_keeps_its_first_version_and_so_its_etag_in_s3() {
+    let [source, target] = sites();
+    put(&source, "a", "1");
+    source.run("rule set --all --history").text();
+    remove(&source, "a");
+    destroy(&source, "a", 0);
+    mirror(&source, &target, "--once").text();
+    let id = |site: &Cluster| site.node(1).get("/v1/scan?modified_given=true").lines()[0]["id"].clone();
+    assert_eq!(id(&target), id(&source));
+}
+
+#[test]
+fn without_a_rule_a_restore_keeps_nothing_of_the_values_that_it_overwrites() {
+    let [cluster] = sites();
+    cluster.run("rule set --all --history").text();
+    put(&cluster, "b", "1");
+    put(&cluster, "a b", "2");
+    cluster.run("rule remove --all").text();
+    back_up(&cluster, "1.tar");
+    destroy(&cluster, "b", 1);
+    put(&cluster, "a b", "secret");
+    cluster.run("restore 1.tar --overwrite").text();
+    assert_eq!(history(&cluster.node(1), ""), ["a=2", "b=2", "b=1"]);
+}
+
+#[test]
+fn a_version_that_is_destroyed_at_the_source_goes_at_the_target() {
+    let [source, target] = sites();
+    source.run("rule set --all --history").text();
+    save_each(&source, &target, "all newest oldest", &["1", "2"]);
+    [("all", 1), ("all", 0), ("newest", 0)].into_iter().for_each(|(key, place)| destroy(&source, key, place));
+    mirror(&source, &target, "--once").text();
+    assert_eq!(history(&target.node(1), ""), ["newest=1", "oldest=2", "oldest=1"]);
+    let _running = Running::start(&source, &target, "mirror.log");
+    destroy(&source, "oldest", 1);
+    until("it has gone", || target.node(1).get("/v1/scan?versions=true").lines().len() == 3);
+}
+
+#[test]
+fn a_key_goes_on_being_mirrored_after_its_newest_version_was_destroyed_at_both_sites() {
+    let [source, target] = sites();
+    source.run("rule set --all --history").text();
+    put(&target, "own", "own");
+    put(&source, "deleted own saved", "good");
+    mirror(&source, &target, "--once --overwrite").text();
+    save_each(&source, &target, "deleted saved", &["bad"]);
+    [&source, &target].iter().for_each(|site| ["deleted", "saved"].iter().for_each(|key| destroy(site, key, 0)));
+    destroy(&target, "own", 0);
+    put(&source, "own saved", "later");
+    remove(&source, "deleted");
+    mirror(&source, &target, "--once").fails_with("1 conflicting value");
+    assert_eq!(values(&target, ["deleted", "own", "saved"]), ["-", "own", "later"]);
+}
+
+#[test]
+fn versions_that_only_the_target_s_rule_has_kept_stay_when_the_source_gets_the_same_rule() {
+    let [source, target] = sites();
+    target.run("rule set --all --history").text();
+    save_each(&source, &target, "a", &["1", "2"]);
+    source.run("rule set --all --history").text();
+    mirror(&source, &target, "--once").fails_with("may have lost or never kept");
+    assert_eq!(history(&target.node(1), ""), ["a=2", "a=1"]);
+    mirror(&source, &target, "--once --overwrite").text();
+    assert_eq!(history(&target.node(1), ""), ["a=2"]);
+}
+
+#[test]
+fn a_version_that_recover_takes_from_the_source_stays_at_the_target() {
+    let (source, [target]) = (Cluster::start("--set repair.after=1s"), sites());
+    source.run("rule set --all --history").text();
+    let _survivor = lose_writes(&source, || {
+        let second = format!("--endpoint http://127.0.0.1:{}", source.node(2).port);
+        source.pipe(b"lost", &format!("put a {second}")).text();
+        mirror(&source, &target, &format!("--once {second}")).text();
+    });
+    mirror(&source, &target, "--once").fails_with("1 conflicting value");
+    put(&source, "a", "later");
+    mirror(&source, &target, "--once").fails_with("may have lost or never kept");
+    assert_eq!(history(&target.node(1), ""), ["a=later", "a=lost"]);
+}
