@@ -178,6 +178,7 @@ impl Core {
                     if !env.hear_pong_time(from, id, time, leapt_to) {
                         return;
                     }
+                    env.clock.hear_uptime(vitals.cluster_uptime_ms);
                     env.peers.on_pong(from, id, vitals);
                     env.peers.on_reached_by_peer(reached.unwrap_or_default());
                     env.peers.hear_absences(&absences.unwrap_or_default());

@@ -3,7 +3,7 @@
 //! Invariant: each later change of a key has a greater stamp than the point has for that key. A lesser stamp is just as
 //! true, and only causes repeats.
 
-use crate::{Key, Span, Stamp, format};
+use crate::{Key, Skips, Span, Stamp, format};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -23,6 +23,8 @@ pub struct RangeStamps {
     /// It has had kept versions. Their erasure leaves no row.
     #[n(4)]
     pub has_kept: Option<bool>,
+    #[cbor(n(5), default, skip_if = "format::is_default")]
+    pub skips: Skips,
 }
 
 impl RangeStamps {
@@ -47,6 +49,10 @@ pub struct Point {
     /// Its reader can do without the deletes that have been forgotten, and so no horizon ends it.
     #[cbor(n(3), default, skip_if = "format::is_default")]
     pub may_miss_deletes: bool,
+    /// If it has been [fitted](Self::fitted), the greatest stamp that it had. The others may no longer be their keys' own.
+    #[n(4)]
+    #[serde(default)]
+    latest: Option<Stamp>,
 }
 
 impl Point {
@@ -54,13 +60,14 @@ impl Point {
     pub const MAX_BYTES: usize = 3600;
 
     /// Nothing has changed since. So a scan since it costs next to nothing, and gives the current point.
-    pub const NOW: Self = Self { eras: 0, first: Stamp(u64::MAX), steps: Vec::new(), may_miss_deletes: false };
+    pub const NOW: Self =
+        Self { eras: 0, first: Stamp(u64::MAX), steps: Vec::new(), may_miss_deletes: false, latest: None };
 
     /// `ranges` are in key order, and make up the span. It may not [fit](Self::fits).
     pub fn exact(ranges: &[RangeStamps]) -> Self {
         let runs = ranges.chunk_by(|one, next| one.stamp() == next.stamp()).skip(1);
         let steps = runs.map(|run| (run[0].span.start.clone(), run[0].stamp())).collect();
-        Self { eras: digest_of_eras(ranges), first: ranges[0].stamp(), steps, may_miss_deletes: false }
+        Self { eras: digest_of_eras(ranges), first: ranges[0].stamp(), steps, may_miss_deletes: false, latest: None }
     }
 
     pub fn fits(&self) -> bool {
@@ -76,13 +83,14 @@ impl Point {
         let mut kept = Vec::from_iter(0..self.steps.len());
         kept.sort_by_key(|&at| Reverse(self.steps[at].1.0.abs_diff(before(at).0)));
         // A step that is kept may get a stamp of another length, and the list's own length takes bytes too.
-        let mut bytes = minicbor::len((u64::MAX, u64::MAX, u16::MAX));
+        let mut bytes = minicbor::len((u64::MAX, u64::MAX, u16::MAX, true, u64::MAX));
         kept.retain(|&at| {
             bytes += minicbor::len((&self.steps[at].0, u64::MAX));
             bytes <= Self::MAX_BYTES
         });
         kept.sort_unstable();
-        let mut fitted = Self { steps: Vec::new(), ..self };
+        let latest = Some(self.steps.iter().map(|&(_, stamp)| stamp).fold(self.first, Stamp::max));
+        let mut fitted = Self { steps: Vec::new(), latest, ..self };
         for (at, (key, stamp)) in self.steps.into_iter().enumerate() {
             if kept.binary_search(&at).is_ok() {
                 fitted.steps.push((key, stamp));
@@ -116,7 +124,19 @@ impl Point {
             let horizon = range.horizon.map(|horizon| if self.may_miss_deletes { Stamp(1) } else { horizon });
             horizon.is_some_and(|horizon| self.within(&range.span).iter().all(|&(_, stamp)| horizon <= stamp))
         };
-        *self == Self::NOW || (self.eras == digest_of_eras(ranges) && ranges.iter().all(has_tombstones))
+        *self == Self::NOW
+            || (self.eras == digest_of_eras(ranges)
+                && ranges.iter().all(has_tombstones)
+                && self.is_in_history_of(ranges))
+    }
+
+    /// Whether they have had all that it has seen. They haven't if their folders were put back to earlier copies.
+    fn is_in_history_of(&self, ranges: &[RangeStamps]) -> bool {
+        let has_had_its_part = |range: &RangeStamps| {
+            let has_had = |stamp| stamp <= range.last && !range.skips.contains(self.latest.unwrap_or(stamp));
+            self.within(&range.span).iter().all(|&(_, stamp)| has_had(stamp))
+        };
+        self.latest <= ranges.iter().map(|range| range.last).max() && ranges.iter().all(has_had_its_part)
     }
 }
 
@@ -137,7 +157,14 @@ mod tests {
     }
 
     fn range(span: Span, last: u64, horizon: u64) -> RangeStamps {
-        RangeStamps { span, last: Stamp(last), horizon: Some(Stamp(horizon)), era: 0, has_kept: None }
+        RangeStamps {
+            span,
+            last: Stamp(last),
+            horizon: Some(Stamp(horizon)),
+            era: 0,
+            has_kept: None,
+            skips: Skips::default(),
+        }
     }
 
     #[test]
@@ -165,6 +192,18 @@ mod tests {
         assert!(point(then.clone()).is_kept_by(&now));
         assert!(!point(RangeStamps { era: 1, ..then.clone() }).is_kept_by(&now));
         assert!(!point(RangeStamps { horizon: None, ..then }).is_kept_by(&now));
+    }
+
+    #[test]
+    fn a_fitted_point_is_lost_to_a_skip_of_its_time_and_not_to_one_that_it_has_seen() {
+        let ranges = |last: u64, skips| {
+            Vec::from_iter((0..1000).map(|at| RangeStamps { skips, ..range(span(at, at + 1), last + at as u64, 0) }))
+        };
+        let (point, skips) =
+            (Point::exact(&ranges(1000, Skips::default())).fitted(), Skips::between(Stamp(1998), Stamp(5500)));
+        assert!(point.is_kept_by(&ranges(5000, Skips::default())));
+        assert!(!point.is_kept_by(&ranges(999, Skips::default())) && !point.is_kept_by(&ranges(5000, skips)));
+        assert!(Point::exact(&ranges(5000, skips)).fitted().is_kept_by(&ranges(5000, skips)));
     }
 
     #[test]

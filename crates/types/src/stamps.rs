@@ -3,7 +3,7 @@
 //! Invariant: a key's next change has a greater stamp than its range has now. The log alone decides that. The cluster's time
 //! only keeps the stamps of different ranges near each other, so a stamp is no date, and doesn't order two ranges.
 
-use crate::{ClusterTime, Past, format::is_default};
+use crate::{ClusterTime, Past, Skips, format::is_default};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -58,6 +58,9 @@ pub struct EntryTime {
     /// Covers all that format 4 has deleted from the range, for as long as that [may not](Stamps::covers_format_4).
     #[n(3)]
     pub format_4: Option<Past>,
+    /// Format 6. When the cluster began to run again after all its nodes were down, if the range may have had no entry since.
+    #[n(4)]
+    pub resumed: Option<ClusterTime>,
 }
 
 /// A range's part. All its replicas have the same at each entry.
@@ -102,6 +105,9 @@ pub struct Stamps {
     /// No change applies whose [ticket](crate::Ticket) is earlier.
     #[cbor(n(12), default, skip_if = "is_default")]
     pub mirror_fence: Stamp,
+    /// Format 6.
+    #[cbor(n(13), default, skip_if = "is_default")]
+    pub skips: Skips,
 }
 
 impl Stamps {
@@ -111,7 +117,11 @@ impl Stamps {
 
     /// Makes `last` the stamp of the entry that is being applied.
     pub fn advance(&mut self, time: &EntryTime) {
-        self.last = Stamp(self.last.0 + 1).max(Stamp::at(time.cluster));
+        let before = self.last;
+        self.last = Stamp(before.0 + 1).max(Stamp::at(time.cluster));
+        if time.resumed.is_some_and(|resumed| before < Stamp::at(resumed)) {
+            self.skips = self.skips.and(Skips::between(before, self.last));
+        }
         if let Some(past) = time.format_4.filter(|_| !self.covers_format_4) {
             self.erase(&Tombstone { stamp: self.last, past, ..Tombstone::default() });
             self.covers_format_4 = true;
@@ -136,6 +146,7 @@ impl Stamps {
             rules: self.rules.max(other.rules),
             has_had_expiries: self.has_had_expiries || other.has_had_expiries,
             mirror_fence: self.mirror_fence.max(other.mirror_fence),
+            skips: self.skips.and(other.skips),
             has_kept: self.has_kept || other.has_kept,
             intents: self.intents + other.intents,
             covers_format_4: self.covers_format_4 && other.covers_format_4,
@@ -149,7 +160,13 @@ mod tests {
     use super::*;
 
     fn at(cluster_ms: u64) -> EntryTime {
-        EntryTime { cluster: ClusterTime(cluster_ms), unix_ms: 0, skips_tombstones: false, format_4: None }
+        EntryTime {
+            cluster: ClusterTime(cluster_ms),
+            unix_ms: 0,
+            skips_tombstones: false,
+            format_4: None,
+            resumed: None,
+        }
     }
 
     #[test]

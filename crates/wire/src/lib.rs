@@ -77,6 +77,9 @@ pub struct Vitals {
     /// What its index could grow by, beyond what it has promised to entries.
     #[n(11)]
     pub row_room_bytes: Option<u64>,
+    /// For how long it knows that some node has always been running.
+    #[n(12)]
+    pub cluster_uptime_ms: Option<u64>,
 }
 
 /// How far a node's disk has got.

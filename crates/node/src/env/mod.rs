@@ -134,6 +134,7 @@ impl Env {
         }
         self.peers.set_time(self.clock.settled_time());
         self.peers.set_time_of_day(now.unix_ms);
+        self.peers.set_cluster_uptime_ms(self.clock.cluster_uptime().as_millis() as u64);
         self.time_of_day.compare(now, &self.peers);
     }
 

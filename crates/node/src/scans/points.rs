@@ -42,7 +42,7 @@ fn stamps_of(replica: &Replica, span: &Span) -> RangeStamps {
     let (range, stamps) = (replica.range(), replica.stamps());
     let horizon = stamps.covers_format_4.then_some(stamps.horizon);
     let (era, has_kept) = (era(range.generation), stamps.has_kept.then_some(true));
-    RangeStamps { span: range.span.intersection(span), last: stamps.last, horizon, era, has_kept }
+    RangeStamps { span: range.span.intersection(span), last: stamps.last, horizon, era, has_kept, skips: stamps.skips }
 }
 
 fn is_behind(range: &RangeStamps, least: Stamp) -> bool {

@@ -38,6 +38,7 @@ mod replaced_disks;
 mod requests;
 mod reshaping;
 mod retirement;
+mod rollbacks;
 mod scans;
 mod silent_deaths;
 mod slow_nodes;

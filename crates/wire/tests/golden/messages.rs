@@ -432,3 +432,15 @@ fn a_put_that_is_encoded_before_it_is_forwarded() {
     golden.record(oncekv_wire::Encoding { fingerprint, form, digest: Some(7) });
     insta::assert_snapshot!(golden);
 }
+
+#[test]
+fn skipped_stamps() {
+    use oncekv_types::{ClusterTime, Stamp, Stamps};
+    let (mut golden, skips) = (Golden::default(), oncekv_types::Skips::between(Stamp(3), Stamp(4)));
+    golden
+        .record(Stamps { skips, ..Stamps::default() })
+        .record(Vitals { cluster_uptime_ms: Some(5), ..Vitals::default() });
+    let (cluster, resumed) = (ClusterTime(2), Some(ClusterTime(1)));
+    golden.record(oncekv_types::EntryTime { cluster, unix_ms: 3, skips_tombstones: false, format_4: None, resumed });
+    insta::assert_snapshot!(golden);
+}

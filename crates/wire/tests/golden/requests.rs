@@ -170,7 +170,14 @@ fn requests() {
 }
 
 fn range_stamps(last: u64) -> oncekv_types::RangeStamps {
-    oncekv_types::RangeStamps { span: span(), last: Stamp(last), horizon: Some(Stamp(1)), era: 2, has_kept: None }
+    oncekv_types::RangeStamps {
+        span: span(),
+        last: Stamp(last),
+        horizon: Some(Stamp(1)),
+        era: 2,
+        has_kept: None,
+        skips: Default::default(),
+    }
 }
 
 fn point() -> Point {

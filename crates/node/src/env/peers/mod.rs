@@ -189,6 +189,10 @@ impl Peers {
         self.own.unix_ms = Some(unix_ms);
     }
 
+    pub(super) fn set_cluster_uptime_ms(&mut self, uptime_ms: u64) {
+        self.own.cluster_uptime_ms = Some(uptime_ms);
+    }
+
     pub fn begin_stop(&mut self) {
         self.own.stopping = true;
     }

@@ -1,0 +1,58 @@
+//! Every node's disk is put back to a copy, and readers keep their points.
+
+use crate::{fill, time_to_write};
+use oncekv_sim::{Cluster, Reader, Shape, secs};
+use oncekv_types::{Error, Key, Space, Span};
+
+fn reader(cluster: &mut Cluster) -> Reader {
+    let mut reader = Reader::new(Span::prefix(Key::new(Space::User, "")));
+    cluster.pass(0, &mut reader).unwrap();
+    reader
+}
+
+fn restart_all(cluster: &mut Cluster, mut meanwhile: impl FnMut(&mut Cluster, usize)) {
+    cluster.nodes().for_each(|node| cluster.cut_power(node));
+    cluster.nodes().for_each(|node| meanwhile(cluster, node));
+    cluster.sleep(secs(1));
+    cluster.nodes().for_each(|node| cluster.start(node));
+    cluster.wait_until_healthy();
+}
+
+/// Acknowledged writes are undone, so the run doesn't end with the usual checks.
+#[test]
+fn a_rollback_ends_the_points_that_saw_what_it_undid_and_no_other() {
+    for (seed, writes_again) in (0..6).zip([true, false].into_iter().cycle()) {
+        let cluster = &mut Cluster::new(seed, Shape::default());
+        cluster.wait_until_healthy();
+        fill(cluster, 0, 0..4, 100);
+        let (mut earlier, mut images) = (reader(cluster), Vec::new());
+        restart_all(cluster, |cluster, node| images.push(cluster.image(node)));
+        fill(cluster, 0, 2..6, 100);
+        let mut undone = reader(cluster);
+        restart_all(cluster, |cluster, node| drop(cluster.swap_disk(node, Some(images[node].clone()))));
+        if writes_again {
+            time_to_write(cluster, 0, "later");
+        }
+        assert_eq!(cluster.pass(0, &mut undone), Err(Error::PointGone), "seed {seed}");
+        assert_eq!(cluster.pass(0, &mut earlier).unwrap().len(), usize::from(writes_again), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_point_outlasts_three_stops_of_all_nodes_and_any_number_of_restarts_in_turn() {
+    crate::tell(Shape::default(), |cluster| {
+        fill(cluster, 0, 0..4, 100);
+        let mut reader = reader(cluster);
+        for _ in 0..3 {
+            restart_all(cluster, |_, _| {});
+            time_to_write(cluster, 0, "later");
+            for node in cluster.nodes() {
+                cluster.kill(node);
+                cluster.start(node);
+                cluster.wait_until_healthy();
+            }
+            time_to_write(cluster, 0, "later");
+        }
+        assert_eq!(cluster.pass(0, &mut reader).unwrap().len(), 1);
+    });
+}

@@ -1,0 +1,54 @@
+//! The stamps that a range passed over while its whole cluster was stopped.
+//!
+//! Its folders may have been put back to copies meanwhile. Stamps follow the time, so the writes that this undid had stamps
+//! that the range has now skipped. A point with such a stamp is from another history.
+
+use crate::Stamp;
+use minicbor::{CborLen, Decode, Encode};
+
+const MOST: usize = 4;
+
+/// Each has the stamps between its two. They are in order and apart, after any that are unused and zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
+#[cbor(transparent)]
+pub struct Skips(#[n(0)] [(Stamp, Stamp); MOST]);
+
+impl Skips {
+    pub fn between(after: Stamp, before: Stamp) -> Self {
+        let mut skips = Self::default();
+        skips.0[MOST - 1] = (after, before);
+        skips
+    }
+
+    pub fn contains(&self, stamp: Stamp) -> bool {
+        self.0.iter().any(|&(after, before)| after < stamp && stamp < before)
+    }
+
+    /// It has all the stamps of both. If they are too many, the oldest become one, which ends the points between those too.
+    pub fn and(self, other: Self) -> Self {
+        let mut all = [self.0, other.0].concat();
+        all.retain(|(after, before)| after < before);
+        all.sort_unstable();
+        all.dedup_by(|next, kept| {
+            let overlaps = next.0 < kept.1;
+            kept.1 = if overlaps { kept.1.max(next.1) } else { kept.1 };
+            overlaps
+        });
+        let mut skips = Self::default();
+        skips.0.iter_mut().rev().zip(all.iter().rev()).for_each(|(place, skip)| *place = *skip);
+        if all.len() > MOST {
+            skips.0[0].0 = all[0].0;
+        }
+        skips
+    }
+}
+
+#[test]
+fn no_skipped_stamp_is_ever_forgotten() {
+    let between = |(after, before)| Skips::between(Stamp(after), Stamp(before));
+    let skips = [(1, 3), (3, 5), (6, 8), (9, 12), (10, 13), (14, 16)]
+        .map(between)
+        .into_iter()
+        .fold(Skips::default(), Skips::and);
+    assert_eq!(Vec::from_iter((0..17).filter(|&stamp| skips.contains(Stamp(stamp)))), [2, 3, 4, 7, 10, 11, 12, 15]);
+}
