@@ -50,6 +50,7 @@ pub enum Written {
     Refused(MirrorRefusal),
     /// Not applied.
     Failed(String),
+    NoSpace,
     /// Perhaps applied, now or later.
     Unknown,
 }

@@ -1,6 +1,6 @@
 //! Brings some keys at the target up to the source's present state, under one ticket.
 //!
-//! A value that the source may have lost yields only to one with a later date.
+//! A value that the source may have lost yields only to one that was written later, and has a later date.
 
 use super::{
     link::Link,
@@ -47,6 +47,8 @@ struct Wanted {
     room_bytes: u64,
     has_base: bool,
     may_delete: bool,
+    /// The source has changed it since any `recover`.
+    is_news: bool,
 }
 
 impl Wanted {
@@ -56,7 +58,14 @@ impl Wanted {
             Reason::Overtaken | Reason::Held | Reason::Written(_) => (None, false),
             Reason::Differs { source, .. } => (source.as_ref().map(|it| it.size), false),
         };
-        Self { key, may_delete: matches!(reason, Reason::Held), reason, room_bytes: size.map_or(0, room_for), has_base }
+        Self {
+            key,
+            may_delete: matches!(reason, Reason::Held),
+            is_news: matches!(reason, Reason::Changed(_) | Reason::Overtaken),
+            reason,
+            room_bytes: size.map_or(0, room_for),
+            has_base,
+        }
     }
 }
 
@@ -212,12 +221,16 @@ impl Copier<'_> {
     /// A change at the source says nothing of a value that the source has never seen again. So it is judged as a difference is.
     async fn compare_doubted(&self, batch: &mut [Wanted]) -> Result<()> {
         let is_doubted = |it: &&mut Wanted| {
-            matches!(it.reason, Reason::Changed(_) | Reason::Overtaken | Reason::Held) && self.memory().doubts(&it.key)
+            !matches!(it.reason, Reason::Written(None) | Reason::Differs { target: None, .. })
+                && self.memory().doubts(&it.key)
         };
         let doubted = Vec::from_iter(batch.iter_mut().filter(is_doubted));
         let present = self.at_target(doubted.iter().map(|it| it.key.clone()).collect()).await?;
         for (wanted, item) in doubted.into_iter().zip(present) {
-            wanted.reason = Reason::Differs { source: None, target: item.as_ref().map(Listed::from) };
+            wanted.reason = match (&wanted.reason, item.as_ref().map(Listed::from)) {
+                (Reason::Written(_), target) => Reason::Written(target),
+                (_, target) => Reason::Differs { source: None, target },
+            };
         }
         Ok(())
     }
@@ -254,9 +267,13 @@ impl Copier<'_> {
         listing::point_after(&self.link.source, changes).await.map(drop)
     }
 
-    fn is_to_send(&self, Wanted { key, reason, .. }: &Wanted, item: Option<&Item>) -> bool {
+    fn is_to_send(&self, Wanted { key, reason, is_news, .. }: &Wanted, item: Option<&Item>) -> bool {
         let is = |listed: &Listed| item.is_some_and(|item| item.version.to_string() == listed.version);
         let follows = |listed: &Listed| item.is_some_and(|item| item.modified_unix_ms > listed.modified_unix_ms);
+        // The target's value may have brought an old date along, and `recover` may have revived the one before it.
+        let outdates = |target: &Listed| {
+            follows(target) && (*is_news || item.is_some_and(|it| it.modified_unix_ms > target.written_unix_ms))
+        };
         match reason {
             Reason::Changed(Some(listed)) if !is(listed) && !follows(listed) => {
                 self.memory().overtaken.insert(key.clone());
@@ -270,7 +287,7 @@ impl Copier<'_> {
                     self.memory().note_equal(key, target.as_ref().map(|it| &*it.version));
                     false
                 }
-                Some(target) if !self.link.overwrites && !follows(target) && self.memory().doubts(key) => {
+                Some(target) if !self.link.overwrites && !outdates(target) && self.memory().doubts(key) => {
                     self.memory().note_last_copy(key);
                     false
                 }
@@ -298,6 +315,8 @@ impl Copier<'_> {
             Written::Refused(MirrorRefusal::Stale) => round.is_stale = true,
             Written::Refused(_) if wanted.has_base => round.again.push(Wanted { has_base: false, ..wanted }),
             Written::Refused(_) => round.fail(wanted, "the target can't decode it".into()),
+            Written::NoSpace if wanted.may_delete && value.is_none() => round.fail(wanted, "the target is full".into()),
+            Written::NoSpace => self.memory().lacks_room = true,
             Written::Failed(why) => round.fail(wanted, why),
             Written::Unknown => {
                 self.memory().needs_fence = true;
@@ -339,6 +358,7 @@ impl Copier<'_> {
                 "stale" => Written::Refused(MirrorRefusal::Stale),
                 _ => return Err(anyhow!(message)),
             },
+            Err(Error::Refused { status: 507, .. }) => Written::NoSpace,
             answer => self.noting_doubt(answer).map(|_| Written::Done)?,
         };
         Ok((written, size))

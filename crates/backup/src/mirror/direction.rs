@@ -67,7 +67,10 @@ pub async fn join(source: &Site, target: &Site, resume: Option<&Resume>) -> Resu
                 );
                 plan.generation = last;
             }
-            _ if opposite.is_some() && (own.is_none() || is_ours) => {
+            // The target's own plan may be of a source that was lost, and that the present one has replaced.
+            _ if opposite.is_some()
+                && (is_ours || there.plan().map(|it| it.1.unix_ms) > noted.map(|it| it.unix_ms)) =>
+            {
                 turn_round(&there, target, plan.generation).await?
             }
             _ => cut_into_parts(source, target, plan.generation).await?,
@@ -128,6 +131,10 @@ pub fn unknown_part(generation: u64, span: Span) -> Part {
 pub async fn promote(target: &Site) -> Result<Progress> {
     loop {
         let notes = target.notes().await?;
+        ensure!(
+            notes.overlapping.is_empty(),
+            "the target has a mirror of a longer or a shorter prefix; promote that one"
+        );
         let (plan, noted) = notes.plan().context("this prefix has never been mirrored to the target")?;
         if plan.is_promoted {
             // This can't apply, but the try fences the rules and the buckets.

@@ -18,18 +18,28 @@ pub struct Listed {
     pub version: String,
     pub size: u64,
     pub modified_unix_ms: u64,
+    /// No earlier than it was written. A scan tells only its date, which a restore or a mirror has given it.
+    pub written_unix_ms: u64,
 }
 
 impl Listed {
     fn of(record: Record) -> Result<(String, Self)> {
         let modified_unix_ms = crate::archive::unix_ms(&record)?;
-        Ok((record.key, Self { version: record.version, size: record.size, modified_unix_ms }))
+        Ok((
+            record.key,
+            Self { version: record.version, size: record.size, modified_unix_ms, written_unix_ms: modified_unix_ms },
+        ))
     }
 }
 
 impl From<&Item> for Listed {
     fn from(item: &Item) -> Self {
-        Self { version: item.version.to_string(), size: item.size_bytes(), modified_unix_ms: item.modified_unix_ms }
+        Self {
+            version: item.version.to_string(),
+            size: item.size_bytes(),
+            modified_unix_ms: item.modified_unix_ms,
+            written_unix_ms: item.stamp().reached_at().0,
+        }
     }
 }
 

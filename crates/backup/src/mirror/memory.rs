@@ -47,6 +47,8 @@ pub struct Memory {
     pass: (u64, u64),
     /// Its deletes.
     pub hold: Option<Hold>,
+    /// The target has had no room for one of its values.
+    pub lacks_room: bool,
     expired: HashMap<String, Expired>,
     /// The rules by which such keys have become conflicts.
     expired_by: HashSet<u64>,
@@ -66,7 +68,7 @@ impl Memory {
 
     /// Says whether the part must be compared, as the rules that have expired some of its keys are gone.
     pub fn begin_pass(&mut self, number: u64, rules: u64) -> bool {
-        (self.pass, self.hold) = ((number, rules), None);
+        (self.pass, self.hold, self.lacks_room) = ((number, rules), None, false);
         self.expired_by.extract_if(|&earlier| earlier != rules).count() > 0
     }
 

@@ -46,6 +46,8 @@ pub struct Worker {
     /// As of the last pass whose keys are all settled, and of each later one.
     passed: VecDeque<Part>,
     holds: VecDeque<Hold>,
+    /// While the target is full, the comparison runs ahead to here, for the deletes that would make room.
+    compared_ahead: Option<String>,
     noted: Option<Noted>,
     memory: Mutex<Memory>,
 }
@@ -71,7 +73,15 @@ impl Worker {
         }
         let memory = Memory::new(&part);
         let settled = Part { passes: part.passes.saturating_sub(part.unsettled_passes), ..part.clone() };
-        Self { link, part, passed: [settled].into(), holds: VecDeque::new(), noted, memory: memory.into() }
+        Self {
+            link,
+            part,
+            passed: [settled].into(),
+            holds: VecDeque::new(),
+            compared_ahead: None,
+            noted,
+            memory: memory.into(),
+        }
     }
 
     /// It ends once it has carried out an order, or has lost its part.
@@ -187,9 +197,20 @@ impl Worker {
             copier.copy(stream::iter(hold.keys()?).map_ok(|key| (key, Reason::Held)).boxed()).await?;
             self.holds.pop_front();
         }
-        if let Some(start) = self.part.compares_from.clone() {
-            let (differences, next) = listing::differences(link, &Span { start, ..span }).await?;
+        let (ahead, mut next) = (self.compared_ahead.take(), None);
+        if let Some(start) = ahead.clone().or(self.part.compares_from.clone()) {
+            let differences;
+            (differences, next) = listing::differences(link, &Span { start, ..span }).await?;
             Copier { is_bulk: true, ..copier }.copy(stream::iter(differences.into_iter().map(Ok))).await?;
+        }
+        if self.memory().lacks_room {
+            // It is done again. But it counts for a round, since only the deletes that wait for that can make room.
+            let hold = self.memory().hold.take();
+            self.holds.extend(hold.map(|hold| hold.close(&link.rounds)));
+            (self.part.passes, self.compared_ahead) = (number, next);
+            anyhow::bail!("the target is full");
+        }
+        if ahead.is_none() {
             self.part.compares_from = next;
         }
         self.end_pass(source_point, ticket, began_unix_ms);

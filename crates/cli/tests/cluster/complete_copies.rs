@@ -130,3 +130,52 @@ fn resume_undoes_no_promotion_that_comes_after_it_was_first_given() {
     stays_promoted(first);
     stays_promoted(start(""));
 }
+
+#[test]
+fn a_prefix_is_not_promoted_while_another_mirror_writes_its_keys() {
+    let [source, target] = sites();
+    ["--once", "--promote"].iter().for_each(|option| _ = mirror(&source, &target, option).text());
+    source.run(&format!("mirror ada/ --once --to {}", target.endpoint())).text();
+    mirror(&source, &target, "--promote").fails_with("promote that one");
+}
+
+#[test]
+fn the_sites_switch_back_after_the_first_was_rebuilt() {
+    let [east, west, rebuilt] = sites();
+    ["--once", "--promote"].iter().for_each(|option| _ = mirror(&east, &west, option).text());
+    put(&west, "a", "1");
+    ["--once", "--promote"].iter().for_each(|option| _ = mirror(&west, &rebuilt, option).text());
+    put(&rebuilt, "a", "2");
+    mirror(&rebuilt, &west, "--once").text();
+    assert_eq!(values(&west, ["a"]), ["2"]);
+}
+
+#[test]
+fn a_mistake_that_recover_revives_does_not_replace_the_restored_value_at_the_target() {
+    let (source, [target]) = (Cluster::start("--set repair.after=1s"), sites());
+    put(&source, "a", "good");
+    back_up(&source, "1.tar");
+    put(&source, "a", "mistake");
+    let _survivor = lose_writes(&source, || {
+        let second = format!("--endpoint http://127.0.0.1:{}", source.node(2).port);
+        until("it is restored", || source.run(&format!("restore 1.tar --overwrite {second}")).ok);
+        mirror(&source, &target, &format!("--once {second}")).text();
+    });
+    mirror(&source, &target, "--once").fails_with("1 conflicting value");
+    assert_eq!(values(&target, ["a"]), ["good"]);
+}
+
+#[test]
+fn a_full_target_gets_the_deletes_that_make_room() {
+    let ([source], target) = (sites(), Cluster::start("--nodes 1 --set storage.capacity=256MiB"));
+    let noise = Vec::from_iter(rand::random_iter::<u8>().take(1 << 20));
+    let fill =
+        |account: &str| (0..130).for_each(|number| _ = source.node(1).put(&format!("{account}/{number}"), &noise));
+    fill("zoe");
+    mirror(&source, &target, "--once").text();
+    source.run("rm -r zoe").text();
+    source.run("purge --prefix zoe/").text();
+    fill("ada");
+    let _running = Running::start(&source, &target, "mirror.log");
+    until("the sites are equal", || source.run("ls").text() == target.run("ls").text());
+}

@@ -174,3 +174,15 @@ fn once_ends_only_when_the_target_has_the_rules() {
     mirror(&source, &target, "--once").text();
     assert_eq!(rules(&target), rules(&source));
 }
+
+#[test]
+fn a_mirror_removes_no_bucket_that_is_wider_than_its_prefix() {
+    let ((relay, source), [target]) = (Relay::with_cluster(), sites());
+    let line = format!("mirror docs/ada/ --once --to {}", target.endpoint());
+    assert_eq!(bucket(&source, "PUT"), 200);
+    source.run(&line).text();
+    // As it answers an access key for just that prefix.
+    at_each(&relay, "GET /v1/mirror/records", |_| Verdict::Answer(200, json!({ "buckets": {}, "rules": {} })));
+    source.run(&line).text();
+    assert_eq!(bucket(&target, "LIST"), 200);
+}

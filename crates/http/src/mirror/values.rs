@@ -64,6 +64,7 @@ fn written(answer: Answer) -> Written {
         Ok(Response::Written(outcome)) if outcome.took_effect() => Written::Done,
         Ok(other) => panic!("a mirror's change was answered with {other:?}"),
         Err(Error::OutcomeUnknown) => Written::Unknown,
+        Err(Error::NoSpace) => Written::NoSpace,
         Err(error) => Written::Failed(error.to_string()),
     }
 }
