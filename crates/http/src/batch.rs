@@ -197,6 +197,9 @@ fn take_operation(rest: &mut &[u8]) -> Result<Operation, Failure> {
         (name, Action::Edit(edits(bytes()?, &condition)?))
     } else if let Some(name) = line.copy.take() {
         let (to, mut source) = from(name)?;
+        if line.version.is_some() && source.condition != Condition::default() {
+            return Err(malformed("`from_match` can't go with `version`, since it would not see a later save"));
+        }
         line.version.take().into_iter().for_each(|version| source.key = source.key.at(versions::id(&version)));
         (to, Action::Copy(source))
     } else if let Some(name) = line.r#move.take() {

@@ -229,6 +229,9 @@ impl Api {
         }
         let version = call.query.text("version");
         call.query.finish()?;
+        if version.is_some() && route.handler == Handler::Delete {
+            receive::check_erasure(&call.head.headers)?;
+        }
         match route.handler {
             _ if let Some(version) = &version => Box::pin(self.route_version(&call, name, version)).await,
             Handler::Get => self.get(&call, kv::key(&call, name, Role::ReadOnly)?).await,

@@ -55,6 +55,18 @@ pub fn check_headers(head: &Parts, route: &Route) -> Result<(), Failure> {
     Ok(())
 }
 
+/// The store judges a condition by the version that is to go, and not by the key's current one. Only a restore means that.
+pub fn check_erasure(headers: &HeaderMap) -> Result<(), Failure> {
+    let has_condition = headers.contains_key(header::IF_MATCH) || headers.contains_key(header::IF_NONE_MATCH);
+    if has_condition && !headers.contains_key(oncekv_api::RESTORE_ID) {
+        return Err(Failure::bad(
+            "bad_header",
+            "a condition can't go with `version`, since it would not see a later save",
+        ));
+    }
+    Ok(())
+}
+
 pub fn text<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a str>, Failure> {
     let decode = |value: &'a HeaderValue| str::from_utf8(value.as_bytes());
     oncekv_gate::header_lines(headers, name)

@@ -126,31 +126,28 @@ threading.Thread(target=loop.run_forever, daemon=True).start()
 wait = asyncio.run_coroutine_threadsafe(read(), loop)
 begun.wait()
 """
-FORK_BESIDE_FIRST_ANSWER = """
-import asyncio, os, signal, sys, time
+# PyO3 imports under a lock, which a process that is forked meanwhile would wait for.
+IMPORTS_OF_FIRST_CALLS = """
+import asyncio, builtins, contextlib, pathlib, sys
 import oncekv
 
-async def main():
-    oncekv.Client(sys.argv[1]).put("plan", b"")
-    get = asyncio.ensure_future(oncekv.AsyncClient(sys.argv[1]).get("plan"))
-    await asyncio.sleep(0)
-    children = []
-    for _ in range(30):
-        if not (child := os.fork()):
-            signal.alarm(60), oncekv.Client(sys.argv[1]).get("plan"), os._exit(0)
-        children.append(child)
-    await get
-    print(sum(os.waitpid(child, 0)[1] for child in children))
+async def main(client, imported=[], real=builtins.__import__):
+    builtins.__import__ = lambda name, *rest: imported.append(name) or real(name, *rest)
+    await client.put("plan", pathlib.Path(oncekv.__file__))
+    await client.get("plan")
+    [record async for record in await client.scan("plan")]
+    with contextlib.suppress(oncekv.ConditionFailed):
+        await client.batch([oncekv.Operation.put("plan", b"", if_absent=True)])
+    print(imported or 0)
 
-asyncio.run(main())
+asyncio.run(main(oncekv.AsyncClient(sys.argv[1])))
 """
 
 
-@pytest.mark.parametrize(("program", "runs"), [(WAITING_EXIT, 1), (FORK_BESIDE_FIRST_ANSWER, 10)], ids=["exit", "fork"])
-def test_calls_end_that_are_under_way_at_an_exit_or_a_fork(own_cluster, program, runs):
-    for _ in range(runs):
-        line = [sys.executable, "-c", program, f"http://localhost:{own_cluster.port}"]
-        assert subprocess.check_output(line, text=True, timeout=300) == "0\n"
+@pytest.mark.parametrize("program", [WAITING_EXIT, IMPORTS_OF_FIRST_CALLS], ids=["exit", "fork"])
+def test_calls_end_that_are_under_way_at_an_exit_or_a_fork(own_cluster, program):
+    line = [sys.executable, "-c", program, f"http://localhost:{own_cluster.port}"]
+    assert subprocess.check_output(line, text=True, timeout=300) == "0\n"
 
 
 def test_a_file_that_is_rewritten_during_its_put_is_never_stored_as_a_mix(client, folder, tmp_path):

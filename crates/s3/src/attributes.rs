@@ -2,7 +2,7 @@
 
 use crate::multipart::MAX_PART_NUMBER;
 use http::{HeaderMap, HeaderName, HeaderValue};
-use oncekv_types::{Attributes, Item, MAX_ATTRIBUTE_BYTES};
+use oncekv_types::{Attributes, EXPIRES, Item, MAX_ATTRIBUTE_BYTES, is_derived};
 use s3s::{
     S3Result,
     dto::{ETag, Timestamp},
@@ -70,6 +70,12 @@ pub fn from_headers(headers: &HeaderMap) -> S3Result<Attributes> {
 
 pub fn from_item(item: &Item) -> S3Result<Attributes> {
     within_limit(item.attributes.clone().into_iter().filter(|(name, _)| describes(name)).collect())
+}
+
+/// What a copy keeps: also those that came through the HTTP API, but no expiry.
+pub fn for_copy(item: &Item) -> S3Result<Attributes> {
+    let stays = |name: &str| !is_derived(name) && !oncekv_large::is_reserved(name) && name != EXPIRES;
+    within_limit(item.attributes.clone().into_iter().filter(|(name, _)| stays(name)).collect())
 }
 
 fn within_limit(attributes: Attributes) -> S3Result<Attributes> {

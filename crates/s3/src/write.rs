@@ -116,7 +116,7 @@ impl Call<'_> {
                 return Err(s3_error!(InvalidRequest, "copying an object to itself must replace its metadata"));
             }
             let mut attributes =
-                if replace { attributes::from_headers(&self.headers)? } else { attributes::from_item(&item)? };
+                if replace { attributes::from_headers(&self.headers)? } else { attributes::for_copy(&item)? };
             let stored = Algorithm::stored(&item.attributes);
             let keeps_digests = item.attributes.contains_key(ETAG) && asked.is_none_or(|asked| Some(asked) == stored);
             let (staged, digests) = match onto_itself && is_large(&item) && keeps_digests {

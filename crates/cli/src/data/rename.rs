@@ -62,18 +62,23 @@ impl Options {
                 self.from
             );
         }
-        let (mut pairs, mut start) = (Vec::new(), from.clone());
+        let (mut pairs, mut done) = (Vec::new(), None::<String>);
         if from != self.from {
             let own = first_keys(client.scan(&self.from).end(&format!("{}\0", self.from))).await;
             let own = own.with_context(|| format!("the key {:?} itself (`mv -r {from}` leaves it out)", self.from))?;
             pairs.extend(own.into_iter().map(|own| (own, to[..to.len() - 1].to_string())));
         }
         loop {
-            let keys = first_keys(client.scan(&from).start(&start)).await?;
-            pairs.extend(keys.iter().map(|key| (key.clone(), format!("{to}{}", &key[from.len()..]))));
+            let keys = first_keys(client.scan(&from).start(done.as_ref().unwrap_or(&from))).await?;
+            // A key that has the last name again is a new one, and must not replace the one that has moved.
+            pairs.extend(
+                keys.iter()
+                    .filter(|&key| Some(key) != done.as_ref())
+                    .map(|key| (key.clone(), format!("{to}{}", &key[from.len()..]))),
+            );
             self.move_all(client, std::mem::take(&mut pairs), moved).await?;
             let Some(last) = keys.get(MAX_BATCH_OPERATIONS - 1) else { return Ok(()) };
-            start.clone_from(last);
+            done = Some(last.clone());
         }
     }
 

@@ -32,6 +32,13 @@ fn bad_requests_are_refused() {
     for header in headers {
         assert_eq!(refusal("PUT", &kv("k"), &[header], b"x"), "400 bad_header", "{}", header.0);
     }
+    let version = etag.trim_matches('"');
+    assert_eq!(
+        refusal("DELETE", &format!("/v1/kv/k?version={version}"), &[("If-Match", &etag)], b""),
+        "400 bad_header"
+    );
+    let copy = serde_json::json!({ "copy": "k", "to": "l", "version": version, "from_match": version });
+    assert_eq!(refusal("POST", "/v1/batch", &[], copy.to_string().as_bytes()), "400 bad_body");
     assert_eq!(refusal("DELETE", "/v1/kv/k?recursive=true", &[], b""), "400 bad_query");
     assert_eq!(refusal("POST", "/v1/delete-prefix?prefix=k", &[], b"end=a"), "400 bad_body");
     assert_eq!(refusal("GET", "/v1/scan?cursor=AAAA", &[], b""), "400 bad_cursor");

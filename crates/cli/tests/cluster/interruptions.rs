@@ -61,3 +61,22 @@ fn a_watch_whose_every_long_scan_breaks_off_still_prints_all_keys_and_deletes() 
         assert_eq!(Vec::from_iter(keys), Vec::from_iter((1..60).map(|number| format!("{number:02}"))));
     }
 }
+
+#[test]
+fn a_key_that_takes_the_last_name_of_a_moved_batch_stays_there() {
+    let (relay, cluster) = Relay::with_cluster();
+    let (node, scans) = (cluster.node(1), AtomicUsize::new(0));
+    let puts = String::from_iter((1..=1001).map(|it| format!("{{\"put\":\"a/{it:04}\",\"size\":5}}\nmoved\n")));
+    assert_eq!(node.send("POST", "/v1/batch", &[], puts.as_bytes()).status, 200);
+    relay.set(move |line| {
+        if line.contains("/v1/scan") && line.contains("1000") && scans.fetch_add(1, Relaxed) == 0 {
+            node.put("a/1000", "new");
+        }
+        Verdict::Pass
+    });
+    cluster.run(&format!("mv -r --force a/ b/ --endpoint {}", relay.url)).text();
+    assert_eq!(
+        ["a/1000", "b/1000", "b/1001"].map(|key| node.get(&kv(key)).text().to_owned()),
+        ["new", "moved", "moved"]
+    );
+}

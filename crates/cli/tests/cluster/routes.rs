@@ -23,8 +23,10 @@ impl Guarded {
     fn start() -> Self {
         let secrets = Cluster::unstarted();
         secrets.run("secrets . localhost").text();
-        let cluster =
-            Cluster::start(&format!("--nodes 1 --set auth.admin_key={}", secrets.path("admin.key").display()));
+        let cluster = Cluster::start(&format!(
+            "--nodes 1 --set limits.idle=10m --set auth.admin_key={}",
+            secrets.path("admin.key").display()
+        ));
         Self { cluster, admin: secrets.read("admin.key").trim().into(), secrets }
     }
 

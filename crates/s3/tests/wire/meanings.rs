@@ -223,3 +223,16 @@ async fn rclone_is_told_the_md5_of_a_value_that_came_through_http() {
     assert_eq!(ask("GET").await.header(name), None);
     assert_eq!(ask("HEAD").await.header("x-amz-meta-mtime"), None);
 }
+
+#[tokio::test]
+async fn a_copy_keeps_the_attributes_that_came_through_http() {
+    use oncekv_service::{Request, Response, Service};
+    use oncekv_types::{Change, Key, Value, Write};
+    let (server, key) = (Server::open().await, |name| Key::user(name).unwrap());
+    let (value, attributes) = (Value::new("text".into()), [("author".into(), "ada".into())].into());
+    let put = Change::Put { value, attributes, modified_unix_ms: None, guard: None };
+    server.store.call(Request::Write(Write::new(key("docs/a"), put, Default::default()))).await.unwrap();
+    assert_eq!(server.request("PUT", "/docs/b").header("x-amz-copy-source", "docs/a").send().await.outcome(), "200");
+    let found = server.store.call(Request::Get { key: key("docs/b"), value: false }).await;
+    assert!(matches!(&found, Ok(Response::Found { item, .. }) if item.attributes.contains_key("author")), "{found:?}");
+}
