@@ -10,4 +10,4 @@
 
 **Cost.** Rules' changes, drains and the restore of registries end with an unknown outcome if their answer is lost.
 
-**Tests.** `a_change_of_a_rule_in_doubt_is_not_repeated`.
+**Tests.** `a_change_of_a_rule_in_doubt_is_not_repeated`, and `no_command_applies_twice_or_denies_a_change_whose_answer_was_lost_or_replaced`.

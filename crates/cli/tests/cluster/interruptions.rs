@@ -66,10 +66,11 @@ fn a_watch_whose_every_long_scan_breaks_off_still_prints_all_keys_and_deletes() 
 fn a_key_that_takes_the_last_name_of_a_moved_batch_stays_there() {
     let (relay, cluster) = Relay::with_cluster();
     let (node, scans) = (cluster.node(1), AtomicUsize::new(0));
-    let puts = String::from_iter((1..=1001).map(|it| format!("{{\"put\":\"a/{it:04}\",\"size\":5}}\nmoved\n")));
+    let puts = String::from_iter((1..=1000).map(|it| format!("{{\"put\":\"a/{it:04}\",\"size\":5}}\nmoved\n")));
     assert_eq!(node.send("POST", "/v1/batch", &[], puts.as_bytes()).status, 200);
+    node.put("a/1001", "moved");
     relay.set(move |line| {
-        if line.contains("/v1/scan") && line.contains("1000") && scans.fetch_add(1, Relaxed) == 0 {
+        if line.contains("/v1/scan") && scans.fetch_add(1, Relaxed) == 1 {
             node.put("a/1000", "new");
         }
         Verdict::Pass
@@ -79,4 +80,50 @@ fn a_key_that_takes_the_last_name_of_a_moved_batch_stays_there() {
         ["a/1000", "b/1000", "b/1001"].map(|key| node.get(&kv(key)).text().to_owned()),
         ["new", "moved", "moved"]
     );
+}
+
+/// All keys with their values, and all rules.
+fn state(node: crate::http::Node) -> String {
+    let scan = node.get("/v1/scan?values=true");
+    format!("{}{}", scan.text().rsplit_once("{\"done\"").unwrap().0, node.get("/v1/rules").text())
+}
+
+#[test]
+fn no_command_applies_twice_or_denies_a_change_whose_answer_was_lost_or_replaced() {
+    let (relay, cluster) = Relay::with_cluster();
+    let node = cluster.node(1);
+    let write_all = move || {
+        ["a", "b", "f/a"].into_iter().for_each(|key| drop(node.put(key, "later")));
+        assert_eq!(node.send("PUT", "/v1/rules/r/", &[], br#"{"expire":"30d"}"#).status, 200);
+        state(node)
+    };
+    let lines = [
+        "put a",
+        "put a --append",
+        "put new --if-absent",
+        "rm a",
+        "rm -r f/",
+        "mv --force a b",
+        "mv -r --force f/ g/",
+        "rule set r/ --expire 1d",
+        "rule remove r/",
+    ];
+    for (line, status) in
+        lines.into_iter().flat_map(|line| [None, Some(403), Some(429), Some(502)].map(|it| (line, it)))
+    {
+        node.send("DELETE", &kv("new"), &[], b"");
+        write_all();
+        let ((tell, later), changes) = (std::sync::mpsc::channel(), AtomicUsize::new(0));
+        relay.set(move |request| match !request.starts_with("GET") && changes.fetch_add(1, Relaxed) == 0 {
+            true => {
+                let tell = tell.clone();
+                Verdict::Replace(status, Box::new(move || tell.send(write_all()).unwrap()))
+            }
+            false => Verdict::Pass,
+        });
+        let ran = cluster.pipe(b"first", &format!("{line} --endpoint {}", relay.url));
+        assert!(ran.ok || ran.err.contains("unknown"), "{line}, after {status:?}: {}", ran.err);
+        let later = later.recv_timeout(std::time::Duration::from_secs(120)).unwrap();
+        assert_eq!(state(node), later, "{line}, after {status:?}");
+    }
 }

@@ -14,6 +14,8 @@ pub enum Verdict {
     CutAfter(u64),
     /// The rest of the answer waits for this to run.
     PauseAfter(u64, Box<dyn FnOnce() + Send>),
+    /// Once the node has answered, this runs. The client then gets a gateway's error with that status, or nothing.
+    Replace(Option<u16>, Box<dyn FnOnce() + Send>),
     /// The node hears nothing.
     Answer(u16, serde_json::Value),
 }
@@ -64,10 +66,15 @@ impl Relay {
 fn pass_on(mut client: TcpStream, port: u16, rule: Rule) -> io::Result<()> {
     let (mut request, mut line) = (BufReader::new(client.try_clone()?), String::new());
     request.read_line(&mut line)?;
+    let mut replacement = None;
     let (most_bytes, pause) = match rule(&line) {
         Verdict::Pass => (u64::MAX, None),
         Verdict::CutAfter(bytes) => (bytes, None),
         Verdict::PauseAfter(bytes, run) => (bytes, Some(run)),
+        Verdict::Replace(status, run) => {
+            replacement = Some((status, run));
+            (0, None)
+        }
         Verdict::Answer(status, body) => {
             let head = format!("HTTP/1.1 {status} \r\nConnection: close\r\nContent-Length: {}", body.to_string().len());
             client.write_all(format!("{head}\r\n\r\n{body}").as_bytes())?;
@@ -79,6 +86,13 @@ fn pass_on(mut client: TcpStream, port: u16, rule: Rule) -> io::Result<()> {
     let mut answer = node.try_clone()?.take(most_bytes);
     thread::spawn(move || (io::copy(&mut request, &mut node), node.shutdown(Shutdown::Both)));
     io::copy(&mut answer, &mut client)?;
+    if let Some((status, run)) = replacement {
+        answer.get_mut().read_exact(&mut [0])?;
+        run();
+        status
+            .iter()
+            .try_for_each(|it| write!(client, "HTTP/1.1 {it} \r\nConnection: close\r\nContent-Length: 0\r\n\r\n"))?;
+    }
     if let Some(run) = pause {
         run();
         io::copy(answer.get_mut(), &mut client)?;
