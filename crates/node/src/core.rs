@@ -62,7 +62,7 @@ impl Core {
         cx.spawn(services.reports.clone().report_forever());
         cx.spawn(cluster::look_for_forgotten_forever(cx.clone(), services.router.clone()));
         cx.spawn(upkeep::survey_forever(cx.clone()));
-        cx.spawn(upkeep::expire_forever(cx.clone(), services.forwarder.clone()));
+        cx.spawn(upkeep::expire_forever(cx.clone(), services.leader.clone()));
         cx.spawn(crate::writes::rules::catch_up_forever(cx.clone(), services.router.clone()));
         cx.spawn(upkeep::expire_tombstones_forever(cx.clone()));
         cx.spawn(crate::writes::batches::resolve::sweep_forever(cx.clone(), services.router.clone()));

@@ -12,17 +12,23 @@ impl Cluster {
     /// Tells the nodes that are up, and has every range note the change. The result tells any other: a node that has been
     /// down or has restarted need then not read them.
     pub fn set_rules(&mut self, rules: &[(&str, PrefixRules)]) -> Request {
-        let serial = self.now.as_micros() as u64;
-        let mut copy = Self::table(rules, serial);
-        let write = Write { key: Key::new(Space::System, RULES), ..Self::write_of(RULES, Some(copy.bytes.clone())) };
-        copy.version = self.eventually("no progress", |cluster| match cluster.call(0, Request::Write(write.clone())) {
-            Ok(Response::Written(Outcome::Stored { version, .. })) => Ok(Some(version)),
-            other => Err(format!("a put of the rules got {other:?}")),
-        });
-        let share = Request::ShareTable(copy.into(), Moment::default());
+        let copy = self.store_rules(0, rules);
+        let (serial, share) = (copy.serial, Request::ShareTable(copy.into(), Moment::default()));
         self.nodes().for_each(|node| _ = self.call(node, share.clone()));
         self.note_rules(serial);
         share
+    }
+
+    /// The first step of a change, without the others.
+    pub fn store_rules(&mut self, via: usize, rules: &[(&str, PrefixRules)]) -> TableCopy {
+        let mut copy = Self::table(rules, self.now.as_micros() as u64);
+        let write = Write { key: Key::new(Space::System, RULES), ..Self::write_of(RULES, Some(copy.bytes.clone())) };
+        copy.version =
+            self.eventually("no progress", |cluster| match cluster.call(via, Request::Write(write.clone())) {
+                Ok(Response::Written(Outcome::Stored { version, .. })) => Ok(Some(version)),
+                other => Err(format!("a put of the rules got {other:?}")),
+            });
+        copy
     }
 
     fn table(rules: &[(&str, PrefixRules)], serial: u64) -> TableCopy {

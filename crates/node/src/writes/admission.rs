@@ -6,6 +6,7 @@ use super::{
     pace::{Pace, awaited},
     permits::Permits,
     preconditions::{Unflushed, has_expired},
+    rules,
 };
 use crate::{
     env::Env,
@@ -20,12 +21,12 @@ use futures_channel::oneshot::{self, Receiver, Sender};
 use oncekv_replication::{Surroundings, WriteCommand};
 use oncekv_storage::Room;
 use oncekv_types::{
-    BLOCK_BYTES, ClusterTime, Condition, Error, Format, KEEP_ALIVES, Key, Limit, Moment, NodeId, RangeId, Space, Term,
-    Value, Version,
+    BLOCK_BYTES, ClusterTime, Condition, Error, Format, KEEP_ALIVES, Key, Limit, Moment, NodeId, RangeId, Rules, Space,
+    Term, Value, Version,
 };
 use oncekv_wire::{Deed, DiskQueue, Message, Party, ShortIndex};
 use rustc_hash::{FxHashMap, FxHashSet};
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// About what a write without blocks of its own costs a disk, in the journal and the index.
 const ENTRY_BYTES: u64 = 2048;
@@ -42,6 +43,8 @@ pub struct Ready {
     pub waiter: Waiter,
     pub expiry: Option<ClusterTime>,
     pub guarded_at: Option<Unflushed>,
+    /// For the delete of a value that has expired: the rules by which it has.
+    pub due_by: Option<Arc<Rules>>,
 }
 
 struct Waiting {
@@ -81,6 +84,8 @@ struct Round {
     waits_for_room: bool,
     /// What holds up the puts of each range that has been looked at.
     ranges: BTreeMap<RangeId, Option<Limit>>,
+    /// The rules in force in each range that has had a value to expire. Finding them takes a walk over its log's end.
+    rules: BTreeMap<RangeId, Option<Arc<Rules>>>,
     /// What holds up a put of each key. In format 4, the key's puts must commit in the order of their dates.
     keys: BTreeMap<Key, Limit>,
     /// The same for each batch, whose last entry must follow its values.
@@ -334,7 +339,7 @@ impl Round {
     }
 
     fn judge(&mut self, replicas: &Replicas, env: &mut Env, write: &Ready) -> Verdict {
-        let Ready { range, command, blob, expiry, guarded_at, .. } = write;
+        let Ready { range, command, blob, expiry, guarded_at, due_by, .. } = write;
         let WriteCommand { key, condition, .. } = &**command;
         if has_expired(env, *expiry) {
             return Verdict::End(Fate::Refused(Error::Unavailable));
@@ -345,6 +350,12 @@ impl Round {
         let unflushed = Unflushed { generation: replica.range().generation, flushes: self.flushes };
         if guarded_at.is_some_and(|before| before != unflushed) {
             return Verdict::End(Fate::Void);
+        }
+        if let Some(due_by) = due_by {
+            let in_force = self.rules.entry(*range).or_insert_with(|| rules::in_force(replica, env));
+            if !in_force.as_ref().is_some_and(|in_force| Arc::ptr_eq(in_force, due_by)) {
+                return Verdict::End(Fate::Void);
+            }
         }
         // Behind a split in the log it would be void, and its value would be written again in the new range.
         if !replica.group().takes_proposals() || replica.is_losing(key, env.now.moment) {

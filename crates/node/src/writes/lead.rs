@@ -29,7 +29,7 @@ use oncekv_replication::{Command, Put, Searched, WriteCommand};
 use oncekv_service::Response;
 use oncekv_types::{
     Blob, Change, ClusterTime, Condition, Error, Form, GivenDate, Guard, Item, Key, Limit, Moment, NodeId, Outcome,
-    RangeId, Term, Value, Version, VersionId, Write,
+    RangeId, Rules, Term, Value, Version, VersionId, Write,
 };
 use oncekv_wire::{DiskQueue, Encoding, Refusal};
 use std::{sync::Arc, time::Duration};
@@ -136,7 +136,7 @@ impl Leader {
             keep,
             ..WriteCommand::deletion(key)
         });
-        let write = Ready { range, term, version, command, blob: None, waiter, expiry, guarded_at: None };
+        let write = Ready { range, term, version, command, blob: None, waiter, expiry, guarded_at: None, due_by: None };
         (write.into(), change, encoding)
     }
 
@@ -274,14 +274,32 @@ impl Leader {
             Put { fingerprint, date: Some(GivenDate::new(item.modified_unix_ms)), attributes: item.attributes, form };
         let condition = Condition::version(item.version);
         let command = Box::new(WriteCommand { put: Some(put), condition, ..WriteCommand::deletion(key.clone()) });
+        self.submit(Ready { blob: Some(blob), ..self.upkeep(range, term, version, command) }.into()).await
+    }
+
+    /// Deletes a value that is due by these rules. It is void unless this leader proposes it in this term, under the same rules.
+    pub async fn expire(
+        &self,
+        (range, term): (RangeId, Term),
+        key: &Key,
+        due: Version,
+        rules: Arc<Rules>,
+    ) -> Served<Outcome> {
+        let command = WriteCommand { condition: Condition::version(due), ..WriteCommand::deletion(key.clone()) };
+        let write = self.upkeep(range, term, self.cx.env(|env| env.unique()), command.into());
+        let _turn = self.turns.share(key).await;
+        self.submit(Ready { due_by: Some(rules), ..write }.into()).await
+    }
+
+    /// A write of the leader's own, which goes after those of clients.
+    fn upkeep(&self, range: RangeId, term: Term, version: Version, command: Box<WriteCommand>) -> Ready {
         let waiter = Waiter {
             caller: Caller::default().with_urgency(None, true),
             tenant: Tenant::default(),
             since: self.cx.now(),
         };
         let expiry = Some(self.cx.env(|env| env.clock.expiry()));
-        self.submit(Ready { range, term, version, command, blob: Some(blob), waiter, expiry, guarded_at: None }.into())
-            .await
+        Ready { range, term, version, command, blob: None, waiter, expiry, guarded_at: None, due_by: None }
     }
 
     async fn submit(&self, write: Box<Ready>) -> Served<Outcome> {

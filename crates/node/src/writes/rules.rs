@@ -2,17 +2,27 @@
 
 use crate::{
     cx::Cx,
-    replicas::Fate,
+    env::Env,
+    replicas::{Fate, Replica},
     routing::{Router, Who, response},
     task::{FIND_WITHIN, Served, survive},
 };
-use oncekv_replication::Command;
+use oncekv_replication::{Command, Proposal};
 use oncekv_service::{Request, Response};
-use oncekv_types::{Key, RULES, Space, Span, Step};
+use oncekv_types::{Key, RULES, Rules, Space, Span, Step};
 use oncekv_wire::Op;
 use std::{sync::Arc, time::Duration};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// The rules by which a leader's next entry may destroy something. `None` while its log has a change that it may not have read.
+///
+/// A client's write may follow an unapplied note, as it began before the change was answered. An expiry would commit after that.
+pub fn in_force(leader: &Replica, env: &Env) -> Option<Arc<Rules>> {
+    let group = leader.group();
+    let is_changing = || group.unapplied(group.last().index).any(|entry| Proposal::notes_rules(entry));
+    (leader.knows_rules(env) && !is_changing()).then(|| env.rules.latest().clone())
+}
 
 /// For the span's first range, which is led here. A split passes the note on, and so does a merge.
 pub async fn note(cx: &Cx, span: Span, serial: u64) -> Served<Step> {

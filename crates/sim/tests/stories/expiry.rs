@@ -2,7 +2,7 @@
 
 use crate::{members, tell, version};
 use oncekv_service::{Request, Response};
-use oncekv_sim::{Cluster, Shape, secs};
+use oncekv_sim::{Cluster, Shape, ms, secs};
 use oncekv_types::{
     BucketRules, Change, EXPIRES, Expire, History, Key, Lifecycle, PrefixRules, Rule, Scan, ScanEntry, Span,
     Versioning, expiry_in,
@@ -242,5 +242,52 @@ fn writes_go_on_when_ranges_have_noted_a_change_that_the_system_range_has_lost()
         cluster.set_rules(&[("front-", expiring(20, 0))]);
         cluster.note_rules(u64::MAX);
         version(cluster.put(0, "a", 100));
+    });
+}
+
+/// Only the range's log tells its leader of the change.
+fn lengthen_rule(cluster: &mut Cluster, via: usize) {
+    let serial = cluster.store_rules(via, &[("front-", expiring(86_400, 0))]).serial;
+    let note = Request::NoteRules { span: Span::prefix(Key::user("front-").unwrap()), serial };
+    cluster.eventually("no note", |cluster| cluster.call(via, note.clone()).map_err(|error| error.to_string()));
+}
+
+#[test]
+fn no_key_expires_by_a_rule_once_a_longer_one_has_been_answered() {
+    let mut shape = Shape::default();
+    shape.settings.step_keys = 2;
+    tell(shape, |cluster| {
+        cluster.set_rules(&[("front-", expiring(3600, 0))]);
+        let keys = Vec::from_iter((0..100).map(|number| Key::user(&format!("front-{number}")).unwrap()));
+        keys.iter().for_each(|key| _ = version(cluster.put(0, &key.name(), 10)));
+        cluster.script.orders = Some(Vec::new());
+        cluster.sleep(secs(10));
+        let leader = members(cluster, "front-")[0];
+        let gone = |cluster: &Cluster| keys.iter().filter_map(|key| cluster.deleted_by(leader, key)).count();
+        cluster.pairs().into_iter().for_each(|(from, to)| cluster.conditions(from, to).delay = ms(30)..ms(40));
+        cluster.set_rules(&[("front-", expiring(1, 0))]);
+        assert!(cluster.run_until(secs(10), |cluster| gone(cluster) > 0));
+        lengthen_rule(cluster, leader);
+        let at_answer = gone(cluster);
+        cluster.sleep(secs(10));
+        assert!(at_answer < keys.len());
+        assert_eq!(gone(cluster), at_answer);
+    });
+}
+
+#[test]
+fn a_deposed_leader_that_wakes_with_a_shorter_rule_expires_nothing() {
+    tell(Shape::default(), |cluster| {
+        cluster.set_rules(&[("front-", expiring(4, 0))]);
+        (0..5).for_each(|number| _ = version(cluster.put(0, &format!("front-{number}"), 10)));
+        cluster.sleep(secs(2));
+        let [leader, other, _] = members(cluster, "front-");
+        cluster.isolate(leader, oncekv_sim::Cut::Hold);
+        cluster.pause(leader, secs(8), false);
+        cluster.after(ms(8200), Cluster::heal_network);
+        cluster.sleep(secs(2));
+        lengthen_rule(cluster, other);
+        cluster.sleep(secs(20));
+        assert_eq!(left(cluster).len(), 5);
     });
 }

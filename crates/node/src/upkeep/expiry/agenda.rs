@@ -3,12 +3,12 @@
 //! A walk over the range finds the soonest, and a look at its changes adds to them. The next walk is due once they have run out.
 
 use super::Basis;
-use crate::{cx::Cx, scheduler::Caller, task::Served, writes::Forwarder};
+use crate::{cx::Cx, task::Served, writes::Leader};
 use futures_util::future::join_all;
 use itertools::Itertools;
 use oncekv_storage::{Record, Result, View};
-use oncekv_types::{Change, Condition, Key, Rules, Space, Stamp, Version, Write};
-use std::{collections::BTreeSet, sync::Arc};
+use oncekv_types::{Key, Rules, Space, Stamp, Version};
+use std::collections::BTreeSet;
 
 /// For each of a step's keys.
 const ROOM_BYTES: usize = 128;
@@ -38,15 +38,15 @@ impl Agenda {
     }
 
     /// Returns whether there is more to do at once.
-    pub async fn step(&mut self, cx: &Cx, forwarder: &Arc<Forwarder>, today_unix_ms: u64) -> Served<bool> {
+    pub async fn step(&mut self, cx: &Cx, leader: &Leader, today_unix_ms: u64) -> Served<bool> {
         if self.pass.is_none() && self.soonest.is_empty() && self.complete_until <= today_unix_ms {
             *self = Self::new(self.basis.clone());
         }
         let step_keys = cx.env(|env| env.settings.step_keys);
-        let mut deleted = self.delete_due(cx, forwarder, today_unix_ms, step_keys).await;
+        let mut deleted = self.delete_due(cx, leader, today_unix_ms, step_keys).await;
         if let Ok(false) = deleted {
             self.read(cx, today_unix_ms, step_keys).await?;
-            deleted = self.delete_due(cx, forwarder, today_unix_ms, step_keys).await;
+            deleted = self.delete_due(cx, leader, today_unix_ms, step_keys).await;
         }
         while self.bytes > step_keys * ROOM_BYTES
             && let Some((due, key, _)) = self.soonest.pop_last()
@@ -84,25 +84,17 @@ impl Agenda {
     }
 
     /// Returns whether more are due. A delete that fails stays on the agenda.
-    async fn delete_due(
-        &mut self,
-        cx: &Cx,
-        forwarder: &Arc<Forwarder>,
-        today_unix_ms: u64,
-        step_keys: usize,
-    ) -> Served<bool> {
+    async fn delete_due(&mut self, cx: &Cx, leader: &Leader, today_unix_ms: u64, step_keys: usize) -> Served<bool> {
         let is_due = |(due, ..): &(u64, Key, Version)| *due <= today_unix_ms;
         let due = Vec::from_iter(self.soonest.iter().take_while(|it| is_due(it)).take(step_keys).cloned());
-        if !due.is_empty() && !self.basis.holds(cx) {
-            return Err(cx.elsewhere(&self.basis.span.start));
+        if due.is_empty() {
+            return Ok(false);
         }
-        let delete = |(_, key, version): &(u64, Key, Version)| {
-            let write = Write::new(key.clone(), Change::Delete, Condition::version(*version));
-            let taken = cx.env(|env| env.clock.take(env.clock.back_at()));
-            forwarder.write_taken(write, taken, Caller::default().with_urgency(None, true))
-        };
+        let rules = self.basis.confirm(cx).ok_or_else(|| cx.elsewhere(&self.basis.span.start))?;
+        let lead = (self.basis.range, self.basis.term);
+        let deletes = due.iter().map(|(_, key, version)| leader.expire(lead, key, *version, rules.clone()));
         let mut result = Ok(());
-        for (entry, outcome) in due.iter().zip(join_all(due.iter().map(delete)).await) {
+        for (entry, outcome) in due.iter().zip(join_all(deletes).await) {
             match crate::task::survive(outcome)? {
                 Some(_deleted_or_written_since) => {
                     self.soonest.remove(entry);

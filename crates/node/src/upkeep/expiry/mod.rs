@@ -9,7 +9,7 @@ use crate::{
     env::Env,
     replicas::Replica,
     task::{Served, survive},
-    writes::Forwarder,
+    writes::{Leader, rules},
 };
 use agenda::Agenda;
 use calendar::Calendar;
@@ -33,21 +33,19 @@ impl Basis {
     fn of(own: &Replica, env: &Env) -> Option<Self> {
         let (group, range) = (own.group(), own.range());
         let leads = group.is_leader() && own.standing().serves() && group.has_working_quorum(&env.peers);
-        (leads && own.knows_rules(env)).then(|| Self {
-            range: range.id,
-            span: range.span.clone(),
-            term: group.term(),
-            rules: env.rules.latest().clone(),
-        })
+        let rules = leads.then(|| rules::in_force(own, env))??;
+        Some(Self { range: range.id, span: range.span.clone(), term: group.term(), rules })
     }
 
-    fn holds(&self, cx: &Cx) -> bool {
-        cx.with(|replicas, env| replicas.get(self.range).and_then(|own| Self::of(own, env))).as_ref() == Some(self)
+    /// The node's present copy of its rules, if it still holds.
+    fn confirm(&self, cx: &Cx) -> Option<Arc<Rules>> {
+        let current = cx.with(|replicas, env| Self::of(replicas.get(self.range)?, env))?;
+        (current == *self).then_some(current.rules)
     }
 }
 
 /// Ranges take steps in turn, so one in which everything is due delays no other.
-pub async fn expire_forever(cx: Cx, forwarder: Arc<Forwarder>) -> Served<()> {
+pub async fn expire_forever(cx: Cx, leader: Arc<Leader>) -> Served<()> {
     let (mut calendar, mut agendas, mut has_more) = (Calendar::default(), BTreeMap::<RangeId, Agenda>::new(), false);
     let mut sweeps = BTreeMap::<RangeId, Sweep>::new();
     loop {
@@ -59,7 +57,7 @@ pub async fn expire_forever(cx: Cx, forwarder: Arc<Forwarder>) -> Served<()> {
         for basis in bases(&cx, |own, rules| own.stamps().has_had_expiries || rules.may_expire_in(&own.range().span)) {
             let kept = earlier.remove(&basis.range).filter(|agenda| agenda.basis == basis);
             let agenda = agendas.entry(basis.range).or_insert(kept.unwrap_or_else(|| Agenda::new(basis)));
-            has_more |= survive(agenda.step(&cx, &forwarder, today_unix_ms).await)? == Some(true);
+            has_more |= survive(agenda.step(&cx, &leader, today_unix_ms).await)? == Some(true);
         }
         let mut earlier = std::mem::take(&mut sweeps);
         for basis in bases(&cx, |own, rules| own.stamps().has_kept && rules.least_life_in(&own.range().span).is_some())

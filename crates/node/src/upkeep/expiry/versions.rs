@@ -40,7 +40,7 @@ impl Sweep {
         // The oldest go first, so that no marker goes before the versions behind it.
         for keys in due.rchunks(step_keys.min(ENTRY_BYTES / longest_bytes)) {
             await_room(cx, &span.start, keys.len()).await?;
-            if !self.basis.holds(cx) {
+            if self.basis.confirm(cx).is_none() {
                 return Ok(false);
             }
             commit(cx, &span.start, Command::EraseKept(keys.into())).await?;

@@ -183,7 +183,20 @@ impl Leader {
         let &Proposer { range, term, expiry, .. } = proposer;
         let queue = |(version, command, blob)| {
             let (command, waiter) = (Box::new(command), Waiter { since: self.cx.now(), ..proposer.waiter.clone() });
-            (version, self.queue(Ready { range, term, version, command, blob, waiter, expiry, guarded_at: None }))
+            (
+                version,
+                self.queue(Ready {
+                    range,
+                    term,
+                    version,
+                    command,
+                    blob,
+                    waiter,
+                    expiry,
+                    guarded_at: None,
+                    due_by: None,
+                }),
+            )
         };
         let mut fates = Vec::with_capacity(entries.len());
         for (version, fate) in Vec::from_iter(entries.into_iter().map(queue)) {
