@@ -61,7 +61,11 @@ impl Chain {
                 later.name
             );
         }
-        Ok(Self(backups))
+        let with_closing = |mut backup: Backup| {
+            let closing = backup.closing.take();
+            std::iter::once(backup).chain(closing.map(|it| *it))
+        };
+        Ok(Self(backups.into_iter().flat_map(with_closing).collect()))
     }
 
     pub fn backups(&self) -> &[Backup] {
@@ -129,7 +133,8 @@ impl Chain {
     /// Hands over the keys that the archive has as deleted, unless a later backup has them again.
     pub fn each_deleted(&self, place: Place, mut each: impl FnMut(String) -> Result<()>) -> Result<()> {
         let (backup, span) = (&self.0[place.backup], self.span(place));
-        if backup.is_full() {
+        // A full backup deletes nothing, not even a key that its closing archive takes back.
+        if backup.follows_no_backup() {
             // Only in parts is the listing in a file of its own, which reading the archive doesn't check.
             return backup.is_in_parts().then(|| backup.lines(place.archive, span.clone())).transpose().map(drop);
         }

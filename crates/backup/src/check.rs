@@ -75,8 +75,14 @@ impl Options {
                 check(&chain, "", |_| Ok(|saved: Saved, size| check_storable(&saved.key.clone(), saved, size)))?;
             let totals: Totals = checked.iter().fold(Totals::default(), |sum, it| sum + it.totals);
             let mut summaries = checked.into_iter().filter_map(|it| Some((it.backup, it.summary?))).into_group_map();
-            let summary = |number| summaries.remove(&number).and_then(|all| all.into_iter().reduce(Summary::and));
-            let backups: Vec<_> = chain.backups().iter().map(|it| &it.name).zip((0..).map(summary)).collect();
+            let mut backups = Vec::<(_, Option<Summary>)>::new();
+            for (number, backup) in chain.backups().iter().enumerate() {
+                let summary = summaries.remove(&number).and_then(|all| all.into_iter().reduce(Summary::and));
+                match (backups.last_mut().filter(|_| backup.is_closing()), summary) {
+                    (Some((_, Some(parts))), Some(closing)) => *parts = Summary { totals: parts.totals, ..closing },
+                    (_, summary) => backups.push((&backup.name, summary)),
+                }
+            }
             let restorable = chain.begins_with_full_backup();
             if json {
                 let backups: Vec<_> =

@@ -1,7 +1,7 @@
 //! `backup`. Whatever its kind, a backup that has not been finished is never taken for one that has.
 
 use crate::{
-    archive::{FORMAT, FORMAT_SINCE_POINTS, Header, Summary},
+    archive::{FORMAT, FORMAT_IN_PARTS, FORMAT_SINCE_POINTS, Header, Summary},
     input::BUFFER_BYTES,
     manifest::{MANIFEST, PLAN},
     parts::{LOOK_EVERY, Worker},
@@ -19,7 +19,7 @@ use bytesize::ByteSize;
 use oncekv_command::{
     connect::Cluster,
     output::{counted, say_aside, warn},
-    transfer::Meter,
+    transfer::{Meter, Totals},
 };
 use std::{
     fs::File,
@@ -59,7 +59,7 @@ pub struct Options {
     /// Parts to save at a time [default: one for each node, up to 16]
     #[arg(long)]
     jobs: Option<NonZeroUsize>,
-    /// The most that a part holds, unless one value is larger
+    /// The most that a part holds, unless one key with its versions is larger
     #[arg(long, default_value = "4GiB", value_name = "SIZE")]
     part_size: ByteSize,
 }
@@ -68,6 +68,16 @@ pub struct Options {
 enum Compression {
     Zstd,
     None,
+}
+
+/// Of a backup in parts.
+#[derive(serde::Serialize)]
+struct Report {
+    #[serde(flatten)]
+    summary: Summary,
+    /// What its closing archive holds.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    meanwhile: Option<Totals>,
 }
 
 impl Options {
@@ -115,6 +125,7 @@ impl Options {
             client: client.clone(),
             header,
             earlier,
+            first_point: None,
             began: SystemTime::now(),
             scans_ended_before,
             meter: Meter::new(),
@@ -173,11 +184,17 @@ impl Options {
     fn write_parts(&self, cluster: &Cluster) -> Result<()> {
         ensure!(!self.overwrite, "--overwrite replaces only a file; delete the old backup, or name another folder");
         let mut job = self.job(cluster)?;
+        job.header.format = FORMAT_IN_PARTS;
         let by_default = || wait(cluster.client.status()).map(|status| status.nodes.len().clamp(1, MOST_JOBS));
         let jobs = self.jobs.map_or_else(by_default, |jobs| Ok(jobs.get()))?;
         let repository = Repository::create(&self.file, cluster.ca.as_deref())?;
         let plan = self.plan(&repository, &job, jobs)?;
         plan.header.check_format()?;
+        // A command that knows no closing archive, or no kept versions, could join it.
+        ensure!(
+            plan.header.format == FORMAT_IN_PARTS,
+            "it holds a backup that an earlier release began; begin another, with this release on every machine"
+        );
         let [planned, given] = [&plan.header, &job.header].map(|it| (&it.prefix, &it.since, &it.since_checksum));
         let is_same = planned == given;
         ensure!(is_same, "it holds a backup that was begun with another prefix or another --since");
@@ -186,7 +203,10 @@ impl Options {
         let manifest = Worker { repository: &repository, plan: &plan, job: &job, jobs }.run()?;
         drop(job);
         let (summary, parts) = (manifest.summary(), counted(manifest.parts.len() as u64, "part"));
-        cluster.report(&summary, format_args!("Saved {summary}, in {parts} to {}", self.file.display()))
+        let meanwhile = manifest.closing.map(|closing| closing.ending.summary.totals);
+        let more = meanwhile.map(|totals| format!(", with what changed meanwhile: {totals}")).unwrap_or_default();
+        let text = format!("Saved {summary}, in {parts} to {}{more}", self.file.display());
+        cluster.report(Report { summary, meanwhile }, format_args!("{text}"))
     }
 
     /// The plan that is there, or a new one.

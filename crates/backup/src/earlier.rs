@@ -5,7 +5,7 @@
 
 use crate::{
     archive::Listed,
-    listing::{self, Line, Lines, Walk, overlay},
+    listing::{self, Line, Lines, Listings, Lookup, Walk, overlay},
     source::Backup,
     span::{self, Span},
     threads::wait,
@@ -24,19 +24,32 @@ pub struct Earlier<'a> {
 }
 
 impl Earlier<'_> {
-    pub fn walk(&self, span: &Span) -> Result<Walk<'_>> {
+    pub fn listings(&self, span: &Span) -> Result<Listings<'_>> {
+        let last = self.backup.closing.as_deref().unwrap_or(self.backup);
+        let keys = match &self.backup.closing {
+            None => self.lines(span)?,
+            Some(closing) if closing.has_any(Listed::Changes) => {
+                overlay(self.lines(span)?, closing.lines(0, span.clone())?)
+            }
+            Some(closing) => closing.lines(0, span.clone())?,
+        };
+        Ok(Listings { keys: Walk::new(keys)?, versions: last.walk_versions(span)? })
+    }
+
+    /// Those before any closing archive.
+    fn lines(&self, span: &Span) -> Result<Lines<'_>> {
         let of_archive = |(archive, part)| match self.backup.listed(archive) {
             Listed::All | Listed::AllButDeletes => self.backup.lines(archive, part),
             Listed::Changes => self.stand_in(archive, &part),
         };
         let lines = self.backup.archives_within(span).into_iter().map(of_archive).flatten_ok().map(Result::flatten);
         if !self.backup.has_any(Listed::Changes) {
-            return Walk::new(lines);
+            return Ok(Box::new(lines));
         }
         // The new archive's own scan would expire while these are made.
         let mut all = listing::Writer::new()?;
         lines.into_iter().try_for_each(|line| all.add(&line?))?;
-        Walk::new(all.into_lines()?)
+        all.into_lines()
     }
 
     /// The keys come first. So one that changes meanwhile is among the changes, or has a version that is gone for good.
@@ -89,6 +102,32 @@ impl Earlier<'_> {
             anyhow::Ok(())
         })?;
         lines.into_lines()
+    }
+}
+
+/// Tells which changes since a point some later archives have already, so that no chain has a value twice.
+pub struct Repeats<'a> {
+    later: &'a Backup,
+    /// Only the listings of archives with changes are read.
+    open: Option<(&'a Span, Lookup<'a>)>,
+}
+
+impl<'a> Repeats<'a> {
+    pub fn new(later: &'a Backup) -> Self {
+        Self { later, open: None }
+    }
+
+    /// Lines must come in order.
+    pub fn has(&mut self, line: &Line) -> Result<bool> {
+        let (_, lookup) = match &mut self.open {
+            Some(open) if open.0.contains(&line.key) => open,
+            other => {
+                let archive = self.later.spans.partition_point(|span| span.start <= line.key) - 1;
+                let span = &self.later.spans[archive];
+                other.insert((span, Lookup::new(self.later.lines(archive, span.clone())?)))
+            }
+        };
+        Ok(lookup.line_of(&line.key)?.is_some_and(|known| known.version == line.version))
     }
 }
 

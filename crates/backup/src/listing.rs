@@ -3,7 +3,7 @@
 //!
 //! Among them are the lines of all kept versions, in the order of their [names](kept_name). Readers take one kind or the other.
 
-use crate::{history::is_among_versions, spool::Spool};
+use crate::{history::is_among_versions, span::Span, spool::Spool};
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use oncekv_api::NULL_ID;
@@ -12,13 +12,14 @@ use serde::{Deserialize, Serialize};
 use std::{
     cmp::Ordering,
     fs::File,
-    io::{BufRead, BufReader, BufWriter, Read, Write},
+    io::{BufRead, BufReader, BufWriter, Read, Seek, SeekFrom, Write},
     iter::Peekable,
 };
 
 /// Enough for the longest key, even if JSON has to escape every byte of it.
 const MAX_LINE_BYTES: u64 = 16 << 10;
 const KEPT_MARK: &str = "\0\u{1}";
+const LINES_PER_FRAME: usize = 4096;
 const DAMAGED: &str = "a backup's list of keys is damaged";
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -56,6 +57,12 @@ impl Line {
 /// These sort as a scan gives the versions: after any keys that go on from theirs with a zero byte.
 pub fn kept_name(key: &str, order: &str) -> String {
     [&key.replace('\0', "\0\0"), KEPT_MARK, order].concat()
+}
+
+/// It has the names of all the kept versions of the span's keys, and maybe some more.
+pub fn kept_names(Span { start, end }: &Span) -> Span {
+    let end = end.split_once('\0').map_or_else(|| end.clone(), |(key, _)| format!("{key}\u{1}"));
+    Span { start: start.replace('\0', "\0\0"), end }
 }
 
 impl From<&Record> for Line {
@@ -101,7 +108,11 @@ pub struct Writer {
 
 impl Writer {
     pub fn new() -> Result<Self> {
-        let mut encoder = zstd::Encoder::new(tempfile::tempfile().context("can't make a temporary file")?, 1)?;
+        Self::to(tempfile::tempfile().context("can't make a temporary file")?)
+    }
+
+    fn to(file: File) -> Result<Self> {
+        let mut encoder = zstd::Encoder::new(file, 1)?;
         encoder.include_checksum(true)?;
         Ok(Self { out: BufWriter::new(encoder), versions: 0 })
     }
@@ -144,6 +155,36 @@ pub fn copy(compressed: impl Read) -> Result<Spool> {
         *latest = line.key;
     }
     copy.finish()
+}
+
+/// A copy of some lines that can be read from any key on. Without it, each of many parts would read one long listing from its start.
+pub struct Index {
+    frames: Spool,
+    /// Each frame's first key, and its offset.
+    starts: Vec<(String, u64)>,
+}
+
+impl Index {
+    pub fn new(lines: Lines) -> Result<Self> {
+        let (mut file, mut starts) = (tempfile::tempfile().context("can't make a temporary file")?, Vec::new());
+        for frame in &lines.chunks(LINES_PER_FRAME) {
+            let (frame, offset): (Vec<_>, _) = (frame.try_collect()?, file.stream_position()?);
+            let mut writer = Writer::to(file.try_clone()?)?;
+            frame.iter().try_for_each(|line| writer.add(line))?;
+            writer.finish()?;
+            starts.push((frame[0].key.clone(), offset));
+        }
+        Ok(Self { frames: Spool::new(file), starts })
+    }
+
+    /// They may begin a little earlier.
+    pub fn lines_from(&self, key: &str) -> Result<Lines<'static>> {
+        let frame = self.starts.partition_point(|(first, _)| **first <= *key).saturating_sub(1);
+        let Some(&(_, offset)) = self.starts.get(frame) else { return Ok(Box::new(std::iter::empty())) };
+        let mut file = self.frames.open()?;
+        file.seek(SeekFrom::Start(offset))?;
+        Ok(Box::new(lines(file)?))
+    }
 }
 
 /// A backup's two kinds of lines.
@@ -213,5 +254,29 @@ impl<'a> Lookup<'a> {
             self.passed.extend(Some(line?).filter(may_come));
         }
         Ok(self.passed.last().filter(|line| line.key == key))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_index_gives_every_line_from_a_key_on_and_under_a_frame_before_it() {
+        let keys = Vec::from_iter((0..2 * LINES_PER_FRAME + 7).map(|number| format!("{number:05}")));
+        let index = Index::new(Box::new(keys.iter().map(|key| Ok(Line::new(key.clone(), None))))).unwrap();
+        for first in [0, LINES_PER_FRAME - 1, LINES_PER_FRAME, keys.len() - 1] {
+            let given = Vec::from_iter(index.lines_from(&keys[first]).unwrap().map(|line| line.unwrap().key));
+            assert!(given == keys[first - first % LINES_PER_FRAME..], "from {first}");
+        }
+    }
+
+    #[test]
+    fn the_names_of_a_spans_versions_lie_within_its_kept_names() {
+        let keys = ["\0", "a", "a\0", "a\0\0", "a\0\u{1}", "a\0b", "a\0b\0", "a\u{1}", "ab"];
+        for (start, end, key) in itertools::iproduct!(keys, keys, keys) {
+            let span = Span { start: start.into(), end: end.into() };
+            assert!(!span.contains(key) || kept_names(&span).contains(&kept_name(key, "f")), "{key:?} in {span:?}");
+        }
     }
 }

@@ -10,19 +10,26 @@ use serde::{Deserialize, Serialize};
 pub const PLAN: &str = "plan.json";
 pub const MANIFEST: &str = "backup.json";
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Manifest {
     pub header: Header,
     pub parts: Vec<Part>,
+    /// The changes from the parts' many points to one later point, for all keys. Without it, a key that moved from a late part to an
+    /// early one would be in neither. From format 4, it is missing only if the parts stand for one point as they are.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub closing: Option<Part>,
 }
 
 impl Manifest {
     pub fn files(&self) -> impl Iterator<Item = String> {
-        self.parts.iter().flat_map(|part| [part.archive(), part.listing()])
+        self.parts.iter().chain(&self.closing).flat_map(|part| [part.archive(), part.listing()])
     }
 
+    /// What the parts hold, and the time of the whole.
     pub fn summary(&self) -> Summary {
-        self.parts.iter().map(|part| part.ending.summary.clone()).reduce(Summary::and).unwrap_or_default()
+        let parts = self.parts.iter().map(|part| part.ending.summary.clone()).reduce(Summary::and).unwrap_or_default();
+        let totals = parts.totals;
+        Summary { totals, ..self.closing.as_ref().map_or(parts, |closing| closing.ending.summary.clone()) }
     }
 }
 

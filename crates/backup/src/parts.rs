@@ -9,6 +9,8 @@
 //! | `work/ID-N.json` | Part N is saved, in that attempt's files |
 //! | `backup.json` | The backup is finished. It names every part, and the plan's other files can go |
 //!
+//! Once all the parts are saved, the [closing archive](Manifest::closing) is claimed and saved as one more.
+//!
 //! Invariant: each JSON file is created once, after all that it names. Claims only spare work: if two machines save
 //! one part, the first to say so counts. A claim can lapse while its holder is at work, so a command deletes others'
 //! half-written files only with its first claim of a part. Or two could undo each other's work for ever.
@@ -22,12 +24,15 @@ use crate::{
     plan::Plan,
     queues::Queues,
     repository::Repository,
-    save::Job,
+    save::{Job, Role, Written, with_buckets},
+    source::Backup,
     space::retrying_scan,
+    span::Span,
     threads::{for_each, in_parallel},
 };
 use anyhow::{Context, Result, bail, ensure};
 use oncekv_api::Registries;
+use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
     io,
@@ -43,6 +48,14 @@ const LAPSE_AFTER: Duration = Duration::from_secs(8);
 pub const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 const REPLACED: &str = "this backup has been deleted meanwhile, or another has taken its place";
+
+/// What the last step of a plan has found.
+#[derive(Serialize, Deserialize)]
+struct Closed {
+    archive: Option<Part>,
+    /// Those at the backup's point.
+    registries: Option<Registries>,
+}
 
 pub struct Worker<'a> {
     pub repository: &'a Repository,
@@ -79,13 +92,18 @@ impl Worker<'_> {
                 break manifest;
             }
             self.check_plan()?;
-            let numbers = 0..self.plan.parts.len();
-            let mut unsaved = numbers.filter(|&it| !files.contains_key(&self.saved_name(it))).peekable();
-            if unsaved.peek().is_none() {
+            let (closing, is_unsaved) =
+                (self.plan.parts.len(), |it: &usize| !files.contains_key(&self.saved_name(*it)));
+            let mut unsaved: Vec<_> = (0..closing).filter(is_unsaved).collect();
+            if !is_unsaved(&closing) {
                 self.finish()?;
                 continue;
             }
+            if unsaved.is_empty() {
+                unsaved.push(closing);
+            }
             let claims: HashMap<_, _> = unsaved
+                .into_iter()
                 .filter_map(|number| Some((number, self.next_claim(number, &files, &mut first_seen)?)))
                 .collect();
             if claims.is_empty() {
@@ -147,7 +165,8 @@ impl Worker<'_> {
 
     /// `claimed` has the parts that we have ever held.
     fn save_all(&self, claims: HashMap<usize, u32>, claimed: &Mutex<HashSet<usize>>) -> Result<()> {
-        let queues = Mutex::new(Queues::new(claims.keys().map(|&number| (number, &self.plan.parts[number].nodes[..]))));
+        let nodes = |number: usize| self.plan.parts.get(number).map_or(&[][..], |part| &part.nodes);
+        let queues = Mutex::new(Queues::new(claims.keys().map(|&number| (number, nodes(number)))));
         let queues = || queues.lock().expect("nothing panics under this lock");
         let work = |(number, node): (usize, &str)| {
             self.claim_and_save(number, claims[&number], node, claimed)?;
@@ -178,7 +197,12 @@ impl Worker<'_> {
             self.repository.delete_unfinished(&start);
         }
         let save = || self.save(number, format!("{start}{:08x}", rand::random::<u32>()), node);
-        let advice = "Begin another backup with a smaller --part-size";
+        let advice = match number < self.plan.parts.len() {
+            true => "Begin another backup with a smaller --part-size",
+            false => {
+                "The parts are saved, and only the changes since are left. Run the command again when less is being overwritten"
+            }
+        };
         match self.holding(&claim, || retrying_scan(self.job, advice, save)) {
             // Whoever has taken over has deleted what we were writing.
             Err(_) if self.repository.has(&self.claim_name(number, generation + 1)).unwrap_or(false) => Ok(()),
@@ -202,8 +226,44 @@ impl Worker<'_> {
     }
 
     fn save(&self, number: usize, name: String, node: &str) -> Result<()> {
-        let (span, archive) = (&self.plan.parts[number].span, format!("{name}.tar"));
-        let (ending, listing) = self.repository.write(&archive, |out| self.job.save_part(span, node, out))?;
+        let Some(planned) = self.plan.parts.get(number) else {
+            return self.repository.create_json(&self.saved_name(number), &self.close(name)?).map(drop);
+        };
+        let (part, _) = self.write(self.job, Role::Part, &planned.span, name, node)?;
+        self.repository.create_json(&self.saved_name(number), &part).map(drop)
+    }
+
+    fn close(&self, name: String) -> Result<Closed> {
+        let registries = self.job.registries()?;
+        if self.plan.is_one_point(&self.job.client, registries.as_ref())? {
+            self.plan.check_cluster(&self.job.client)?;
+            return Ok(Closed { archive: None, registries });
+        }
+        let parts = self.saved_parts()?.context(REPLACED)?;
+        let saved = Manifest { header: self.plan.header.clone(), parts, closing: None };
+        let job = Job {
+            client: self.job.client.clone(),
+            header: self.job.header.clone(),
+            earlier: Some(Backup::in_parts("its parts".into(), self.repository, saved)),
+            first_point: self.plan.point.clone(),
+            meter: self.job.meter.sibling(),
+            ..*self.job
+        };
+        let (archive, registries) = self.write(&job, Role::Closing, &Span::default(), name, "")?;
+        Ok(Closed { archive: Some(archive), registries })
+    }
+
+    fn write(
+        &self,
+        job: &Job,
+        role: Role,
+        span: &Span,
+        name: String,
+        node: &str,
+    ) -> Result<(Part, Option<Registries>)> {
+        let archive = format!("{name}.tar");
+        let Written { ending, listing, registries } =
+            self.repository.write(&archive, |out| job.save_part(role, span, node, out))?;
         let describe = || {
             // Another cluster may have taken the address meanwhile.
             self.plan.check_cluster(&self.job.client)?;
@@ -212,20 +272,29 @@ impl Worker<'_> {
             self.repository.write(&part.listing(), |out| Ok(io::copy(&mut &listing[..], out)?)).map(|_| part)
         };
         let part = describe().inspect_err(|_| drop(self.repository.delete(&archive)))?;
-        self.repository.create_json(&self.saved_name(number), &part).map(drop)
+        Ok((part, registries))
+    }
+
+    /// `None` if the record of one has been deleted.
+    fn saved_parts(&self) -> Result<Option<Vec<Part>>> {
+        let numbers: Vec<_> = (0..self.plan.parts.len()).collect();
+        let parts = for_each(self.jobs, &numbers, |&it| Ok((it, self.repository.read_json(&self.saved_name(it))?)))?;
+        Ok(BTreeMap::from_iter(parts).into_values().collect())
     }
 
     fn finish(&self) -> Result<()> {
-        let numbers: Vec<_> = (0..self.plan.parts.len()).collect();
-        let parts = for_each(self.jobs, &numbers, |&it| Ok((it, self.repository.read_json(&self.saved_name(it))?)))?;
-        // One is missing only if another machine has finished meanwhile.
-        let Some(parts) = BTreeMap::from_iter(parts).into_values().collect() else { return Ok(()) };
-        let with_earlier = |now: Registries| Registries {
-            buckets: self.plan.buckets.clone().into_iter().chain(now.buckets).collect(),
-            ..now
+        let closed = self.repository.read_json(&self.saved_name(self.plan.parts.len()))?;
+        let Some((parts, Closed { archive, registries })) = self.saved_parts()?.zip(closed) else {
+            // Another machine may have finished meanwhile. If not, a part that was saved again would be later than the closing archive.
+            ensure!(
+                self.repository.has(MANIFEST)?,
+                "some of its files have been deleted; delete the rest, and begin again"
+            );
+            return Ok(());
         };
-        let header = Header { registries: self.job.registries()?.map(with_earlier), ..self.plan.header.clone() };
-        let (manifest, files) = (Manifest { header, parts }, self.repository.list("parts")?);
+        let registries = registries.map(|it| with_buckets(it, self.plan.buckets.clone()));
+        let header = Header { registries, ..self.plan.header.clone() };
+        let (manifest, files) = (Manifest { header, parts, closing: archive }, self.repository.list("parts")?);
         if let Some(name) = manifest.files().find(|name| !files.contains_key(name)) {
             bail!("{name} has been deleted since it was saved; delete the rest, and begin again");
         }

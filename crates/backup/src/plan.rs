@@ -6,12 +6,13 @@ use crate::{
     archive::Header,
     earlier::unless_gone,
     save::Job,
-    span::{self, Span},
+    span::Span,
     threads::{for_each, retrying, wait},
 };
 use anyhow::{Result, ensure};
-use oncekv_api::{RouteHint, RouteHints, encode, unescape};
-use oncekv_client::{Change, Client, Entry, MAX_KEY_BYTES, Method};
+use oncekv_api::{Registries, RouteHint, RouteHints, SINCE_NOW, encode, unescape};
+use oncekv_client::{Change, Client, Entry, MAX_KEY_BYTES, Method, Scan};
+use oncekv_types::{Format, PrefixRules};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashSet};
 
@@ -23,6 +24,12 @@ pub struct Plan {
     /// Those at the start. One that is deleted meanwhile may still have objects in an early part.
     #[serde(default)]
     pub buckets: BTreeMap<String, serde_json::Value>,
+    /// Those at the start.
+    #[serde(default)]
+    pub rules: BTreeMap<String, PrefixRules>,
+    /// For all the keys, from before any part was saved. A cluster gives none before format 5.
+    #[serde(default)]
+    pub point: Option<String>,
     /// In key order, with no gaps.
     pub parts: Vec<Planned>,
 }
@@ -44,12 +51,26 @@ impl Plan {
         let kept = BTreeMap::from_iter(kept.into_iter().flatten().map(|span| (span.start.clone(), span)));
         let cut = |range: &Planned| match kept.contains_key(&range.span.start) {
             true => Ok(vec![(range.span.start.clone(), range.nodes.clone())]),
-            false => retrying(|| cut(client, &header.prefix, range, part_bytes)),
+            false => retrying(|| cut(job.scan(&range.span)?, range, part_bytes)),
         };
         let hints = wait(routes(client, &header.prefix))?;
         let starts = for_each(jobs, &around(ranges(hints.routes, &header.prefix)?, &kept), cut)?;
-        let buckets = job.registries()?.unwrap_or_default().buckets;
-        Ok(Self { parts: spans(starts.into_iter().flatten().collect()), header, cluster: hints.cluster, buckets })
+        let Registries { buckets, rules, .. } = job.registries()?.unwrap_or_default();
+        let (parts, point) = (spans(starts.into_iter().flatten().collect()), retrying(|| current_point(job))?);
+        Ok(Self { parts, header, cluster: hints.cluster, buckets, rules, point })
+    }
+
+    /// Once every part is saved: whether they stand for one point, at which these were the rules.
+    pub fn is_one_point(&self, client: &Client, now: Option<&Registries>) -> Result<bool> {
+        if self.parts.len() == 1 && now.is_none_or(|now| now.rules == self.rules) {
+            return Ok(true);
+        }
+        let Some(point) = &self.point else { return Ok(false) };
+        let is_unchanged = wait(async {
+            let mut changes = client.scan(&self.header.prefix).limit(1).since(point).await?;
+            Ok(changes.next().await?.is_none() && changes.point().is_some())
+        });
+        Ok(unless_gone(is_unchanged)? == Some(true))
     }
 
     /// Parts from two clusters would each be sound, and together a backup of neither.
@@ -68,6 +89,17 @@ impl Plan {
         ensure!(is_same, "it holds a backup of another cluster; check --endpoint, or name another folder");
         Ok(())
     }
+}
+
+fn current_point(Job { client, header, .. }: &Job) -> Result<Option<String>> {
+    wait(async {
+        if !client.has_format(Format::FIFTH).await? {
+            return Ok(None);
+        }
+        let mut changes = client.scan(&header.prefix).since(SINCE_NOW).await?;
+        changes.next().await?;
+        Ok(changes.point().map(String::from))
+    })
 }
 
 /// From each start, and its nodes, to the next.
@@ -95,9 +127,10 @@ pub fn ranges(routes: Vec<RouteHint>, prefix: &str) -> Result<Vec<Planned>> {
 
 /// Whether the cluster knows the changes to this part of the earlier backup, and they fit into one.
 fn can_keep(job: &Job, span: &Span, part_bytes: u64) -> Result<bool> {
-    let Some(point) = job.earlier_point(span) else { return Ok(false) };
+    let Some((point, _)) = job.earlier_point(span) else { return Ok(false) };
+    let scan = job.scan(span)?;
     let fits = wait(async {
-        let (mut changes, mut bytes) = (span::scan(span, &job.client, &job.header.prefix).since(point).await?, 0);
+        let (mut changes, mut bytes) = (scan.since(point).await?, 0);
         while let Some(change) = changes.next().await? {
             match change {
                 Change::Stored(record, _) if bytes > 0 && bytes + record.size > part_bytes => return Ok(false),
@@ -120,17 +153,21 @@ fn around(ranges: Vec<Planned>, kept: &BTreeMap<String, Span>) -> Vec<Planned> {
     spans(starts.map(|start| (start.clone(), nodes(start))).collect())
 }
 
-/// A range's own size doesn't count its large objects, so its keys are listed.
-fn cut(client: &Client, prefix: &str, range: &Planned, part_bytes: u64) -> Result<Vec<(String, Vec<String>)>> {
+/// A range's own size doesn't count its large objects, so its keys are listed. A key's versions stay together.
+fn cut(scan: Scan, range: &Planned, part_bytes: u64) -> Result<Vec<(String, Vec<String>)>> {
     wait(async {
-        let (mut starts, mut bytes) = (vec![(range.span.start.clone(), range.nodes.clone())], 0);
-        let mut scanner = span::scan(&range.span, client, prefix).await?;
+        let (mut starts, mut scanner) = (vec![(range.span.start.clone(), range.nodes.clone())], scan.await?);
+        let (mut key, mut key_bytes, mut bytes_before) = (String::new(), 0, 0);
         while let Some(Entry::Key(record, _)) = scanner.next().await? {
-            if bytes > 0 && bytes + record.size > part_bytes {
-                starts.push((record.key, range.nodes.clone()));
-                bytes = 0;
+            // A key's versions come after the keys that go on from it with a zero byte.
+            if record.key > key {
+                (key, bytes_before, key_bytes) = (record.key, bytes_before + key_bytes, 0);
             }
-            bytes += record.size;
+            key_bytes += record.size;
+            if bytes_before > 0 && bytes_before + key_bytes > part_bytes {
+                starts.push((key.clone(), range.nodes.clone()));
+                bytes_before = 0;
+            }
         }
         Ok(starts)
     })

@@ -32,6 +32,7 @@ const PIECES_AT_ONCE: usize = 2;
 /// Listings leave out names that end like this.
 const UNFINISHED: &str = "#0";
 
+#[derive(Clone)]
 pub struct Repository {
     store: Store,
     /// The same, with patience for a slow upload.

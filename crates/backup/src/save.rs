@@ -6,7 +6,7 @@
 
 use crate::{
     archive::{self, Ending, Header, Listed, Saved, Summary, Value},
-    earlier::{Earlier, unless_gone},
+    earlier::{Earlier, Repeats, unless_gone},
     history::is_among_versions,
     listing::{self, Line, Listings},
     source::Backup,
@@ -21,19 +21,23 @@ use oncekv_api::Registries;
 use oncekv_client::{Change, Changes, Client, Entry, Error, MAX_VALUE_BYTES, Method, Record, Scan, Scanner};
 use oncekv_command::{stream::ScannedValue, transfer::Meter};
 use oncekv_types::Cursor;
-use std::{io::Write, time::SystemTime};
+use std::{collections::BTreeMap, io::Write, time::SystemTime};
 use tokio_util::task::AbortOnDropHandle;
 
 const PAGE_KEYS: u64 = 10_000;
 /// Changed values that are neighbours are read in one request, up to this much.
 const RUN_BYTES: u64 = 2 << 20;
 const RUNS_AT_ONCE: usize = 8;
+/// How often a scan is opened, if the rules change each time.
+const MOST_OPENINGS: usize = 100;
 
 /// What is the same for all the archives of a backup.
 pub struct Job {
     pub client: Client,
     pub header: Header,
     pub earlier: Option<Backup>,
+    /// For a closing archive: a point from before all the parts, which are `earlier`.
+    pub first_point: Option<String>,
     /// The time of the archives' own files. Two attempts that find the same keys write the same bytes, up to the summary.
     pub began: SystemTime,
     /// How often the nodes had ended scans for their space by then.
@@ -53,72 +57,94 @@ impl Job {
         self.header.prefix.is_empty().then(read).transpose().context("can't read the buckets and access keys")
     }
 
-    /// As one archive. Each attempt reads the buckets and access keys, so they are of its own time.
+    /// As one archive.
     pub fn save_all(&self, out: &mut dyn Write) -> Result<Summary> {
-        let from = now();
-        let header = Header { registries: self.registries()?, ..self.header.clone() };
-        Ok(self.save(&header, from, &Span::default(), "", out)?.0.summary)
+        Ok(self.save(Role::Whole, &Span::default(), "", out)?.ending.summary)
     }
 
-    /// Reads through the node with that URL, if there is one. Also gives the archive's listing.
-    pub fn save_part(&self, span: &Span, node: &str, out: &mut dyn Write) -> Result<(Ending, Spool)> {
-        self.save(&self.header, now(), span, node, &mut crate::pack::packer(out, self.compresses.into()))
+    /// Reads through the node with that URL, if there is one.
+    pub fn save_part(&self, role: Role, span: &Span, node: &str, out: &mut dyn Write) -> Result<Written> {
+        self.save(role, span, node, &mut crate::pack::packer(out, self.compresses.into()))
     }
 
-    /// That of the earlier backup's archive for just these keys.
-    pub fn earlier_point(&self, span: &Span) -> Option<&str> {
+    /// One for just these keys, up to which the earlier backup has every change. Any archives that come with it have some later ones.
+    pub fn earlier_point(&self, span: &Span) -> Option<(&str, Option<&Backup>)> {
         let earlier = self.earlier.as_ref()?;
+        if let Some(point) = &self.first_point {
+            return Some((point, Some(earlier)));
+        }
         let (archive, _) = earlier.archives_within(span).pop()?;
-        earlier.point(archive).filter(|_| earlier.spans[archive] == *span)
+        Some((earlier.point(archive).filter(|_| earlier.spans[archive] == *span)?, earlier.closing.as_deref()))
     }
 
-    fn save(
-        &self,
-        header: &Header,
-        from: String,
-        span: &Span,
-        node: &str,
-        out: &mut dyn Write,
-    ) -> Result<(Ending, Spool)> {
-        let (archive, listing) = (archive::Writer::new(out, header, self.began)?, listing::Writer::new()?);
-        let mut saver =
-            Saver { client: &self.client, node, archive, listing, meter: self.meter.sibling(), opened: None };
-        let scan = || crate::span::scan(span, &self.client, &self.header.prefix).via(node);
-        let has_versions = wait(self.client.has_format(oncekv_types::Format::FIFTH))?;
-        let (point, listed) =
-            self.add_keys(&mut saver, span, || if has_versions { scan().versions() } else { scan() })?;
-        let to = saver.opened.expect("a scan was opened");
-        saver.archive.finish(saver.listing, Summary { totals: saver.meter.finish(), from, to }, point, listed)
+    /// Of all that a backup holds of the span.
+    pub fn scan(&self, span: &Span) -> Result<Scan> {
+        let scan = crate::span::scan(span, &self.client, &self.header.prefix);
+        Ok(if wait(self.client.has_format(oncekv_types::Format::FIFTH))? { scan.versions() } else { scan })
+    }
+
+    fn save(&self, role: Role, span: &Span, node: &str, out: &mut dyn Write) -> Result<Written> {
+        let (from, scan) = (now(), self.scan(span)?.via(node));
+        let mut saver = Saver {
+            job: self,
+            role,
+            node,
+            archive: archive::Writer::new(out, self.began),
+            listing: listing::Writer::new()?,
+            meter: self.meter.sibling(),
+            opened: None,
+            registries: None,
+        };
+        let (point, listed) = self.add_keys(&mut saver, span, || scan.clone())?;
+        let summary = Summary { totals: saver.meter.finish(), from, to: saver.opened.expect("a scan was opened") };
+        let (ending, listing) = saver.archive.finish(saver.listing, summary, point, listed)?;
+        Ok(Written { ending, listing, registries: saver.registries })
     }
 
     /// Returns the scan's point.
     fn add_keys(&self, saver: &mut Saver, span: &Span, scan: impl Fn() -> Scan) -> Result<(Option<String>, Listed)> {
-        let since = self.earlier_point(span).map(|point| unless_gone(saver.open(with_values(scan()).since(point))));
-        Ok(match (since.transpose()?.flatten(), &self.earlier) {
-            (Some(changes), _) => (saver.add_all(changes)?, Listed::Changes),
-            (None, Some(backup)) => {
-                let earlier =
-                    Earlier { client: &self.client, prefix: &self.header.prefix, backup, lacks_deletes: false.into() };
-                let point = saver
-                    .compare(scan, Listings { keys: earlier.walk(span)?, versions: backup.walk_versions(span)? })?;
-                (point, if earlier.lacks_deletes.get() { Listed::AllButDeletes } else { Listed::All })
-            }
-            (None, None) => {
-                let everything = saver.open(with_values(scan()).changes())?;
-                (saver.add_all(everything)?, Listed::All)
-            }
-        })
+        if let Some((point, later)) = self.earlier_point(span)
+            && let Some(changes) = unless_gone(saver.open(|| with_values(scan()).since(point)))?
+        {
+            return Ok((saver.add_all(changes, later.map(Repeats::new))?, Listed::Changes));
+        }
+        let Some(backup) = &self.earlier else {
+            let everything = saver.open(|| with_values(scan()).changes())?;
+            return Ok((saver.add_all(everything, None)?, Listed::All));
+        };
+        let earlier =
+            Earlier { client: &self.client, prefix: &self.header.prefix, backup, lacks_deletes: false.into() };
+        let point = saver.compare(scan, earlier.listings(span)?)?;
+        Ok((point, if earlier.lacks_deletes.get() { Listed::AllButDeletes } else { Listed::All }))
     }
 }
 
+/// What an archive is to its backup.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Role {
+    Whole,
+    Part,
+    Closing,
+}
+
+/// Of a finished archive.
+pub struct Written {
+    pub ending: Ending,
+    pub listing: Spool,
+    /// Those at its point, unless it is a part.
+    pub registries: Option<Registries>,
+}
+
 struct Saver<'a> {
-    client: &'a Client,
+    job: &'a Job,
+    role: Role,
     node: &'a str,
     archive: archive::Writer<'a>,
     listing: listing::Writer,
     meter: Meter,
     /// Just after the scan began.
     opened: Option<String>,
+    registries: Option<Registries>,
 }
 
 /// Neighbouring keys that have changed.
@@ -144,6 +170,43 @@ async fn collect(scanner: &mut Scanner) -> Result<Entries, Error> {
     Ok(entries)
 }
 
+/// A deleted bucket may still have objects at the backup's point.
+pub fn with_buckets(registries: Registries, earlier: BTreeMap<String, serde_json::Value>) -> Registries {
+    Registries { buckets: earlier.into_iter().chain(registries.buckets).collect(), ..registries }
+}
+
+/// Counts a scan's entries itself. A page may have fewer than its limit, as where a bound with a zero byte parts a key from its versions.
+struct Pages {
+    client: Client,
+    node: String,
+    next: Option<Scan>,
+}
+
+impl Pages {
+    /// It gives fewer only at the scan's end.
+    async fn take(&mut self, count: u64, adapt: fn(Scan) -> Scan) -> Result<Entries, Error> {
+        let mut entries = Entries::new();
+        while let Some(scan) = self.next.take_if(|_| (entries.len() as u64) < count) {
+            let mut page = adapt(scan.via(&self.node).limit(count - entries.len() as u64)).await?;
+            entries.append(&mut collect(&mut page).await?);
+            self.next = page.cursor().map(|cursor| self.client.resume(cursor));
+        }
+        Ok(entries)
+    }
+
+    /// The next entry, with the scanner in which its value may follow.
+    async fn open_next(mut self) -> Result<Option<(Record, Option<Bytes>, Scanner)>, Error> {
+        while let Some(scan) = self.next {
+            let mut page = with_values(scan.via(&self.node).limit(1)).await?;
+            if let Some(Entry::Key(record, value)) = page.next().await? {
+                return Ok(Some((record, value, page)));
+            }
+            self.next = page.cursor().map(|cursor| self.client.resume(cursor));
+        }
+        Ok(None)
+    }
+}
+
 /// Keeps a scan's point in time, however long the destination takes. If that fails, its next page will too.
 async fn keep_open(scan: impl Fn() -> Scan) {
     loop {
@@ -167,14 +230,32 @@ async fn read_batch(mut changes: Changes) -> Result<(Changes, Vec<Change>), Erro
 }
 
 impl Saver<'_> {
-    fn open<T>(&mut self, scan: impl IntoFuture<Output = Result<T, Error>>) -> Result<T> {
-        let scanner = wait(scan)?;
-        self.opened = Some(now());
-        Ok(scanner)
+    /// Also notes the registries. The rules must be those of the scan's point: under earlier or later ones, a restore would expire keys
+    /// that the source keeps.
+    fn open<T, S: IntoFuture<Output = Result<T, Error>>>(&mut self, scan: impl Fn() -> S) -> Result<T> {
+        let read = || if self.role == Role::Part { Ok(None) } else { self.job.registries() };
+        let mut before = read()?;
+        for _ in 0..MOST_OPENINGS {
+            let (scanner, opened, after) = (wait(scan())?, now(), read()?);
+            if before.as_ref().map(|it| &it.rules) == after.as_ref().map(|it| &it.rules) {
+                self.registries = after.map(|after| with_buckets(after, before.unwrap_or_default().buckets));
+                self.opened = Some(opened);
+                return Ok(scanner);
+            }
+            before = after;
+        }
+        anyhow::bail!("the rules for versions and expiry change all the time; try again once they don't")
     }
 
-    /// Lists and adds all that the scan gives. Returns its point.
-    fn add_all(&mut self, changes: Changes) -> Result<Option<String>> {
+    /// Once the scan is open.
+    fn add_header(&mut self) -> Result<()> {
+        let registries = self.registries.clone().filter(|_| self.role == Role::Whole);
+        self.archive.add_header(&Header { registries, ..self.job.header.clone() })
+    }
+
+    /// Lists and adds all that the scan gives, but for `repeats`. Returns its point.
+    fn add_all(&mut self, changes: Changes, mut repeats: Option<Repeats>) -> Result<Option<String>> {
+        self.add_header()?;
         let mut reading = tokio::spawn(read_batch(changes));
         loop {
             let (mut changes, batch) = wait(reading)??;
@@ -183,7 +264,11 @@ impl Saver<'_> {
             }
             let mut stored = Entries::new();
             for change in batch {
-                self.listing.add(&Line::from(&change))?;
+                let line = Line::from(&change);
+                if repeats.as_mut().map_or(Ok(false), |repeats| repeats.has(&line))? {
+                    continue;
+                }
+                self.listing.add(&line)?;
                 match change {
                     Change::Stored(record, value) => stored.push((record, value)),
                     Change::Deleted(_) => self.meter.count_deleted(),
@@ -205,13 +290,14 @@ impl Saver<'_> {
     fn compare(&mut self, scan: impl Fn() -> Scan, mut earlier: Listings) -> Result<Option<String>> {
         // A cursor comes only after a first entry, so that one's value can't be asked for later. It is left out only
         // if it is known not to be needed.
-        let mut first = self.open(scan().limit(1))?;
+        let mut first = self.open(|| scan().limit(1))?;
         let mut entry = wait(first.next())?;
         let is_known = |record: &Record| record.order.is_none() && earlier.keys.is_next(&record.key, &record.version);
         if matches!(&entry, Some(Entry::Key(record, _)) if !is_known(record)) {
-            first = self.open(with_values(scan()).limit(1))?;
+            first = self.open(|| with_values(scan()).limit(1))?;
             entry = wait(first.next())?;
         }
+        self.add_header()?;
         let mut unwritten = Entries::new();
         if let Some(Entry::Key(record, value)) = entry
             && self.list(&record, &mut earlier)?
@@ -224,12 +310,12 @@ impl Saver<'_> {
         wait(collect(&mut first))?;
         let (mut next, mut point) = (first.cursor().map(String::from), first.point().map(String::from));
         let _kept_open = next.clone().map(|cursor| {
-            let client = self.client.clone();
+            let client = self.job.client.clone();
             AbortOnDropHandle::new(tokio::spawn(keep_open(move || client.resume(&cursor))))
         });
         self.add_whole(unwritten)?;
         while let Some(cursor) = next {
-            let mut page = wait(self.client.resume(&cursor).via(self.node).limit(PAGE_KEYS))?;
+            let mut page = wait(self.job.client.resume(&cursor).via(self.node).limit(PAGE_KEYS))?;
             let records = wait(collect(&mut page))?;
             let runs = self.list_page(&records, &mut earlier)?;
             self.add_runs(&cursor, runs)?;
@@ -280,24 +366,18 @@ impl Saver<'_> {
     }
 
     fn add_runs(&mut self, cursor: &str, runs: Vec<Run>) -> Result<()> {
-        let (client, node) = (self.client, self.node);
-        let scan = |run: &Run| {
-            let (client, node, Run { skipped, keys, .. }) = (client.clone(), node.to_owned(), run);
-            let (mut scan, skipped, keys) = (client.resume(cursor).via(&node).start(&run.start), *skipped, *keys);
-            async move {
-                if skipped > 0 {
-                    let mut before = scan.limit(skipped).await?;
-                    collect(&mut before).await?;
-                    scan = client.resume(before.cursor().unwrap_or_default()).via(&node);
-                }
-                with_values(scan.limit(keys)).await
-            }
+        let (client, node) = (&self.job.client, self.node);
+        let pages_of = |run: &Run| {
+            let next = Some(client.resume(cursor).start(&run.start));
+            let (mut pages, skipped) = (Pages { client: client.clone(), node: node.into(), next }, run.skipped);
+            async move { pages.take(skipped, |scan| scan).await.map(|_| pages) }
         };
         let read_ahead = |run: Run| {
-            let scan = (run.bytes <= MAX_VALUE_BYTES as u64).then(|| scan(&run));
+            let pages = (run.bytes <= MAX_VALUE_BYTES as u64).then(|| pages_of(&run));
             let read = async move {
-                let Some(scan) = scan else { return Ok((run, None)) };
-                Ok::<_, Error>((run, Some(collect(&mut scan.await?).await?)))
+                let Some(pages) = pages else { return Ok((run, None)) };
+                let entries = pages.await?.take(run.keys, with_values).await?;
+                Ok::<_, Error>((run, Some(entries)))
             };
             tokio::spawn(read)
         };
@@ -306,8 +386,7 @@ impl Saver<'_> {
             let (run, entries) = read??;
             let moved = || format!("the scan no longer has {:?} where it listed it", run.start);
             let Some(entries) = entries else {
-                let mut scanner = wait(scan(&run))?;
-                let Some(Entry::Key(record, value)) = wait(scanner.next())? else { anyhow::bail!(moved()) };
+                let (record, value, mut scanner) = wait(wait(pages_of(&run))?.open_next())?.with_context(moved)?;
                 ensure!(record.key == run.start, moved());
                 self.add_scanned(record, value, &mut scanner)?;
                 continue;
@@ -338,7 +417,7 @@ impl Saver<'_> {
         let size = record.size;
         let mut saved = Saved::of(record)?;
         if matches!(value, Value::Streamed { .. }) && saved.lineage.order.is_none() {
-            saved.lineage.is_followed = match wait(self.client.versions(&saved.key)) {
+            saved.lineage.is_followed = match wait(self.job.client.versions(&saved.key)) {
                 Err(Error::Refused { status: 400 | 409, .. }) => false,
                 versions => versions?.iter().any(|version| version.order.is_some()),
             };

@@ -4,7 +4,7 @@ use crate::{
     archive::{self, EMPTY_BACKUP_BYTES, EMPTY_TAR_BYTES, Ending, Header, Listed, Reader, Saved, Summary, Value},
     foreign::{self, Naming},
     input::Input,
-    listing::{self, Line, Lines, Walk},
+    listing::{self, Index, Line, Lines, Walk},
     manifest::{self, MANIFEST, Manifest, PLAN},
     members::{Members, is_zero},
     repository::Repository,
@@ -53,6 +53,12 @@ pub struct Backup {
     endings: Vec<Ending>,
     /// Of a backup in one archive. A file's may be read only once it is needed.
     listing: Mutex<Option<Spool>>,
+    /// Of the keys and of the kept versions, once a lone archive's listing has been read from its middle.
+    indexes: [Mutex<Option<Index>>; 2],
+    /// The [closing archive](Manifest::closing) of one in parts. It is read as a backup of changes that has the same header.
+    pub closing: Option<Box<Backup>>,
+    /// If this is a closing archive, the checksum of the parts before it.
+    parts_checksum: Option<String>,
 }
 
 enum Archives {
@@ -90,14 +96,7 @@ impl Backup {
     /// `-` is standard input.
     pub fn open(location: &Path, purpose: Use, settings: Settings) -> Result<Self> {
         let name = if location == "-" { "standard input".into() } else { location.display().to_string() };
-        let mut backup = Self {
-            name,
-            header: None,
-            spans: vec![Span::default()],
-            archives: Archives::Pipe(Box::default()),
-            endings: Vec::new(),
-            listing: Mutex::default(),
-        };
+        let mut backup = Self::unread(name);
         match Repository::is_at(location) {
             true => backup.open_parts(location, settings.ca),
             false => backup.open_archive(location, purpose, settings),
@@ -106,17 +105,42 @@ impl Backup {
         Ok(backup)
     }
 
+    fn unread(name: String) -> Self {
+        Self {
+            name,
+            header: None,
+            spans: vec![Span::default()],
+            archives: Archives::Pipe(Box::default()),
+            endings: Vec::new(),
+            listing: Mutex::default(),
+            indexes: Default::default(),
+            closing: None,
+            parts_checksum: None,
+        }
+    }
+
+    pub fn in_parts(name: String, repository: &Repository, Manifest { header, parts, closing }: Manifest) -> Self {
+        let of = |parts: Vec<manifest::Part>| Self {
+            header: Some(header.clone()),
+            spans: parts.iter().map(|part| part.span.clone()).collect(),
+            endings: parts.iter().map(|part| part.ending.clone()).collect(),
+            archives: Archives::Parts(repository.clone(), parts),
+            ..Self::unread(name.clone())
+        };
+        let parts = of(parts);
+        let closing = closing.map(|it| Box::new(Self { parts_checksum: Some(parts.checksum()), ..of(vec![it]) }));
+        Self { closing, ..parts }
+    }
+
     fn open_parts(&mut self, location: &Path, ca: Option<&Path>) -> Result<()> {
         let repository = Repository::open(location, ca)?;
-        let Some(Manifest { header, parts }) = repository.read_json(MANIFEST)? else {
+        let Some(manifest) = repository.read_json::<Manifest>(MANIFEST)? else {
             ensure!(!repository.has(PLAN)?, "it has no {MANIFEST}; if it is unfinished, run its command again");
             bail!("it holds no backup");
         };
-        header.check_format()?;
-        manifest::check_spans(&parts)?;
-        (self.header, self.spans) = (Some(header), parts.iter().map(|part| part.span.clone()).collect());
-        self.endings = parts.iter().map(|part| part.ending.clone()).collect();
-        self.archives = Archives::Parts(repository, parts);
+        manifest.header.check_format()?;
+        manifest::check_spans(&manifest.parts)?;
+        *self = Self::in_parts(self.name.clone(), &repository, manifest);
         Ok(())
     }
 
@@ -182,7 +206,16 @@ impl Backup {
         matches!(self.archives, Archives::Pipe(_))
     }
 
+    pub fn is_closing(&self) -> bool {
+        self.parts_checksum.is_some()
+    }
+
+    /// Whether it needs no archives before its own.
     pub fn is_full(&self) -> bool {
+        self.follows_no_backup() && !self.is_closing()
+    }
+
+    pub fn follows_no_backup(&self) -> bool {
         self.header.as_ref().is_none_or(|header| header.since.is_none())
     }
 
@@ -197,7 +230,10 @@ impl Backup {
 
     /// Of all that it holds.
     pub fn checksum(&self) -> String {
-        self.endings.iter().fold(String::new(), |sum, ending| archive::chained(&sum, &ending.checksum))
+        let endings = self.endings.iter().chain(self.closing.iter().flat_map(|closing| &closing.endings));
+        endings.fold(self.parts_checksum.clone().unwrap_or_default(), |sum, ending| {
+            archive::chained(&sum, &ending.checksum)
+        })
     }
 
     pub fn has_points(&self) -> bool {
@@ -276,9 +312,24 @@ impl Backup {
         Ok(Box::new(Cursor::new(bytes)))
     }
 
-    fn lines_of_kind(&self, archive: usize, is_kept: bool) -> Result<Lines<'static>> {
-        let lines = listing::lines(self.listing_of(archive).with_context(|| self.name.clone())?)?;
-        Ok(Box::new(lines.filter_ok(move |line| line.is_kept == is_kept)))
+    /// Those whose keys, or names, are within `span`.
+    fn lines_of_kind(&self, archive: usize, is_kept: bool, span: Span) -> Result<Lines<'static>> {
+        let all = || -> Result<Lines<'static>> {
+            let lines = listing::lines(self.listing_of(archive).with_context(|| self.name.clone())?)?;
+            Ok(Box::new(lines.filter_ok(move |line| line.is_kept == is_kept)))
+        };
+        let lines = if self.spans.len() > 1 || span.start.is_empty() {
+            all()?
+        } else {
+            match &mut *self.indexes[usize::from(is_kept)].lock().expect("nothing panics under this lock") {
+                Some(index) => index,
+                none => none.insert(Index::new(all()?)?),
+            }
+            .lines_from(&span.start)?
+        };
+        let start = span.start.clone();
+        let from_start = lines.skip_while(move |line| line.as_ref().is_ok_and(|line| line.key < start));
+        Ok(Box::new(from_start.take_while(move |line| line.as_ref().map_or(true, |line| span.contains(&line.key)))))
     }
 
     pub fn lists_versions(&self) -> bool {
@@ -288,7 +339,8 @@ impl Backup {
     /// Along all the kept versions of the span's keys.
     pub fn walk_versions(&self, span: &Span) -> Result<Walk<'_>> {
         let of_archive = |(archive, part): (usize, Span)| {
-            anyhow::Ok(self.lines_of_kind(archive, true)?.filter_ok(move |line| part.contains(&line.own_key())))
+            let lines = self.lines_of_kind(archive, true, listing::kept_names(&part))?;
+            anyhow::Ok(lines.filter_ok(move |line| part.contains(&line.own_key())))
         };
         let merged = move |neighbours: Vec<_>| {
             let each: Vec<_> = neighbours.into_iter().map(of_archive).try_collect()?;
@@ -305,8 +357,6 @@ impl Backup {
 
     /// The archive's own lines, for the keys within `span`.
     pub fn lines(&self, archive: usize, span: Span) -> Result<Lines<'static>> {
-        let (lines, start) = (self.lines_of_kind(archive, false)?, span.start.clone());
-        let from_start = lines.skip_while(move |line| line.as_ref().is_ok_and(|line| line.key < start));
-        Ok(Box::new(from_start.take_while(move |line| line.as_ref().map_or(true, |line| span.contains(&line.key)))))
+        self.lines_of_kind(archive, false, span)
     }
 }

@@ -7,10 +7,13 @@ use std::{
     process::{Child, ChildStdout, Command, Stdio},
     thread,
 };
+use zstd::zstd_safe::{get_error_name, zstd_sys::ZSTD_ErrorCode};
 
 type Source = Box<dyn Read + Send>;
 
 const BUFFER_BYTES: usize = 128 << 10;
+/// Or a small file could take 2 GiB of memory.
+const LARGE_WINDOW: &str = "it asks for a zstd window of over 128 MiB; pipe it through `zstd -dc --long=31`";
 /// How each kind begins, and the program that undoes it when given `-dc`.
 const PROGRAMS: [(&[u8], &str); 7] = [
     (b"\xfd7zXZ\0", "xz"),
@@ -82,6 +85,7 @@ impl<F: Frame> Read for Frames<F> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         while let Some(frame) = &mut self.0 {
             let count = frame.read(buffer).map_err(|error| match frame.has_input() {
+                true if is_window_too_large(&error) => io::Error::other(LARGE_WINDOW),
                 true => io::Error::other(format!("the archive is damaged: {error}")),
                 false => error,
             })?;
@@ -95,6 +99,12 @@ impl<F: Frame> Read for Frames<F> {
         }
         Ok(0)
     }
+}
+
+/// The library gives only the name of its error's code.
+fn is_window_too_large(error: &io::Error) -> bool {
+    let code = ZSTD_ErrorCode::ZSTD_error_frameParameter_windowTooLarge as usize;
+    error.to_string() == get_error_name(code.wrapping_neg())
 }
 
 /// Says whether anything follows them.

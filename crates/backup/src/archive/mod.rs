@@ -12,7 +12,8 @@
 //! only afterwards, so it is in an empty member that follows, `.oncekv/checksum`.
 //!
 //! Format 1 has only the keys' files, with no versions, and the last one's `count` says how many there are. Format 3 is for a
-//! backup of changes whose listings need not be [whole](Listed::All), which release 0.4.0 would take them for.
+//! backup of changes whose listings need not be [whole](Listed::All), which release 0.4.0 would take them for. Format 4 is for a backup in
+//! parts. Release 0.5.0 would overlook its [closing archive](crate::manifest::Manifest::closing), and 0.4.0 would save parts without versions.
 
 mod paths;
 mod read;
@@ -32,6 +33,7 @@ use std::{fmt, io::Read};
 
 pub const FORMAT: u32 = 2;
 pub const FORMAT_SINCE_POINTS: u32 = 3;
+pub const FORMAT_IN_PARTS: u32 = 4;
 /// What `tar` writes for no files, all zeros.
 pub const EMPTY_TAR_BYTES: u64 = 10_240;
 /// What release 0.1 wrote for no keys, all zeros.
@@ -51,7 +53,7 @@ pub struct Header {
     pub id: String,
     /// The id of the backup before, if this one holds only the changes since.
     pub since: Option<String>,
-    /// In format 3, that of the backup before. One in parts keeps its id if it is made anew from its plan.
+    /// From format 3, that of the backup before. One in parts keeps its id if it is made anew from its plan.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub since_checksum: Option<String>,
     pub prefix: String,
@@ -68,7 +70,7 @@ impl Header {
 
     pub fn check_format(&self) -> Result<()> {
         ensure!(
-            matches!(self.format, FORMAT | FORMAT_SINCE_POINTS),
+            matches!(self.format, FORMAT | FORMAT_SINCE_POINTS | FORMAT_IN_PARTS),
             "it has format {}, which needs a later release of oncekv",
             self.format
         );
@@ -283,7 +285,8 @@ mod tests {
             registries: None,
         };
         let mut archive = Vec::new();
-        let mut writer = Writer::new(&mut archive, &header, SystemTime::UNIX_EPOCH).unwrap();
+        let mut writer = Writer::new(&mut archive, SystemTime::UNIX_EPOCH);
+        writer.add_header(&header).unwrap();
         for (saved, value) in contents {
             writer.add(saved, Value::read(&mut &value[..], value.len() as u64).unwrap()).unwrap();
         }

@@ -50,19 +50,24 @@ pub struct Writer<'a> {
 }
 
 impl<'a> Writer<'a> {
-    pub fn new(out: &'a mut dyn Write, header: &Header, made: SystemTime) -> Result<Self> {
-        let mut writer = Self {
+    pub fn new(out: &'a mut dyn Write, made: SystemTime) -> Self {
+        Self {
             tar: ManuallyDrop::new(Builder::new(Counted { out, bytes: 0 })),
-            id: header.id.clone(),
+            id: String::new(),
             paths: Paths::default(),
             checksum: "".into(),
             made_unix_s: made.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs(),
-        };
+        }
+    }
+
+    /// Before anything else.
+    pub fn add_header(&mut self, header: &Header) -> Result<()> {
+        assert_eq!(self.tar.get_ref().bytes, 0, "the header is the first member");
+        self.id = header.id.clone();
         let header = serde_json::to_vec(header)?;
         ensure!(header.len() <= MAX_HEADER_BYTES, "the buckets' settings are over {} MiB", MAX_HEADER_BYTES >> 20);
-        writer.append(HEADER, &Saved::default(), Value::Whole(header.into()))?;
-        writer.tar.get_mut().flush()?;
-        Ok(writer)
+        self.append(HEADER, &Saved::default(), Value::Whole(header.into()))?;
+        Ok(self.tar.get_mut().flush()?)
     }
 
     /// Keys must come in order.

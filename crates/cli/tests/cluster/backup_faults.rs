@@ -43,7 +43,7 @@ fn succeeds(child: Child) -> bool {
 }
 
 /// Changes one of a folder's JSON files, with its checksum.
-fn rewrite(cluster: &Cluster, name: &str, change: impl FnOnce(&mut Value)) {
+pub fn rewrite(cluster: &Cluster, name: &str, change: impl FnOnce(&mut Value)) {
     let mut contents = serde_json::from_str::<Value>(&cluster.read(name)).unwrap()["contents"].take();
     change(&mut contents);
     let checksum = format!("{:016x}", oncekv_types::checksum(contents.to_string().as_bytes()));
@@ -387,4 +387,14 @@ fn a_backup_whose_scan_is_ended_for_its_space_says_so() {
     overwrite_all();
     let said = String::from_utf8(backup.wait_with_output().unwrap().stderr).unwrap();
     assert!(said.contains("for lack of that space. Back up in parts"), "{said}");
+}
+
+#[test]
+fn a_backup_that_was_packed_with_a_large_window_is_not_called_damaged() {
+    let cluster = Cluster::start("--nodes 1");
+    let mut packer = zstd::Encoder::new(Vec::new(), 1).unwrap();
+    packer.window_log(28).unwrap();
+    std::io::copy(&mut &cluster.run("backup ''").out[..], &mut packer).unwrap();
+    cluster.write("all.zst", packer.finish().unwrap());
+    cluster.run("check-backup all.zst").fails_with("zstd -dc --long=31");
 }

@@ -5,6 +5,7 @@ mod api;
 mod audit;
 mod backup_changes;
 mod backup_faults;
+mod backup_parts;
 mod backups;
 mod bad_input;
 mod batches;
