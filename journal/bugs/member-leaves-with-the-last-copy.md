@@ -13,6 +13,8 @@ Its flaw `GivesUpEarly` went: a stand-in there now gives up whatever the voters 
 
 Three stories had such a node removed in order to test that it still hands the value over. They now damage the other copies after it has left.
 
+**Old data.** A node that release 0.5.0 removed may still have a last copy. So `forget` refuses while any key is unavailable: `no_node_is_forgotten_while_a_range_is_unavailable`, seen to fail.
+
 **What was not done.** A flag for `forget` that accepts the loss. To put or delete the key does that already.
 
 **Cost.** A value that is lost for good keeps a dead member in its range, and a drain of that range waiting, until then.

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use oncekv_types::{self as today, Epoch, Key, RangeId, ReplicaId};
 use serde::Deserialize;
 
+#[expect(clippy::large_enum_variant, reason = "each is converted as soon as it is read")]
 pub enum Row {
     /// It comes first.
     Checkpoint(Checkpoint),

@@ -130,7 +130,13 @@ pub struct Descriptor {
 impl From<Descriptor> for today::Descriptor {
     fn from(Descriptor { id, span, generation, members }: Descriptor) -> Self {
         let members = members.into_iter().map(Into::into).collect();
-        Self { id: today::RangeId(id), span: span.into(), generation: Generation(generation), members }
+        Self {
+            id: today::RangeId(id),
+            span: span.into(),
+            generation: Generation(generation),
+            members,
+            recovered_at: None,
+        }
     }
 }
 

@@ -31,7 +31,7 @@ pub fn condition() -> Condition {
 }
 
 pub fn descriptor() -> Descriptor {
-    Descriptor { id: RangeId(22), span: span(), generation: Generation(23), members: vec![MEMBER] }
+    Descriptor { id: RangeId(22), span: span(), generation: Generation(23), members: vec![MEMBER], recovered_at: None }
 }
 
 pub fn node_info() -> NodeInfo {

@@ -74,6 +74,12 @@ impl Api {
             let message = "only a node that is stopped and has no replicas can be forgotten; drain it, then stop it";
             return Err(Failure::new(StatusCode::CONFLICT, "node_in_use", message));
         }
+        // Such a range's members may be known only from a stale replica, and a former member may have a lost value's last copy.
+        if status.ranges_unavailable + status.unreadable_values() > 0 {
+            let message =
+                "some keys are unavailable, and this node may have their last copy; start it, or see `oncekv status`";
+            return Err(Failure::new(StatusCode::CONFLICT, "node_in_use", message));
+        }
         tracing::info!(node = node.name, "an admin is forgetting a node");
         self.bar_folders(call, &node.name).await?;
         let steps = vec![

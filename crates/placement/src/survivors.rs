@@ -1,4 +1,4 @@
-//! Chooses what to keep of ranges that have lost their majority: the whole copy with the most recent log.
+//! Chooses what to keep of ranges that have lost their majority: the copy with the most recent log.
 
 use oncekv_service::ReplicaState;
 use oncekv_types::{Descriptor, Generation, Key, NodeId, Position, RangeId, Route, RouteTable, Span, Term, checksum};
@@ -29,7 +29,13 @@ pub fn ranges(routes: &[Route], survivors: &[Survivor], fill_gaps: bool) -> Vec<
     let generation = table.iter().map(|route| route.range.generation).max().unwrap_or(Generation(0));
     // Routes don't outlive a restart, so nobody may remember the system range's.
     if table.find(&Key::default()).is_none() {
-        let range = Descriptor { id: RangeId::SYSTEM, span: Span::system(), generation, members: Vec::new() };
+        let range = Descriptor {
+            id: RangeId::SYSTEM,
+            span: Span::system(),
+            generation,
+            members: Vec::new(),
+            recovered_at: None,
+        };
         table.learn(&Route { range, term: Term(0), leader: None });
     }
     let mut ranges: Vec<Descriptor> = table.iter().map(|route| route.range.clone()).collect();
@@ -44,15 +50,17 @@ pub fn ranges(routes: &[Route], survivors: &[Survivor], fill_gaps: bool) -> Vec<
         let earlier = survivors.iter().map(|it| &it.state.range).find(|range| range.span.start == span.start);
         let fresh = RangeId(checksum(&[span.start.raw(), &generation.0.to_le_bytes()].concat()));
         let (id, members) = earlier.map_or((fresh, Vec::new()), |range| (range.id, range.members.clone()));
-        ranges.push(Descriptor { id, span, generation, members });
+        ranges.push(Descriptor { id, span, generation, members, recovered_at: None });
     }
     ranges.sort_by(|a, b| a.span.start.cmp(&b.span.start));
     ranges
 }
 
+/// The best whole copy. `None` if an incomplete one has a later log, and so may have writes that no other has.
 pub fn best<'a>(range: &Descriptor, survivors: &'a [Survivor]) -> Option<&'a Survivor> {
     let copies = survivors.iter().filter(|it| it.state.range.id == range.id && it.state.whole);
-    copies.max_by_key(|it| (it.state.last, it.state.range.generation, !it.stands_in(), it.node))
+    let best = copies.max_by_key(|it| (it.state.last, it.state.range.generation, !it.stands_in(), it.node));
+    best.filter(|best| best_remains(range, survivors).is_none_or(|other| other.state.last <= best.state.last))
 }
 
 /// For a range of which no survivor has a replica: the latest whole copy from before it split off.
@@ -90,7 +98,13 @@ mod tests {
 
     fn range(id: u64, start: &[u8], end: &[u8], generation: u64) -> Descriptor {
         let span = Span { start: Key::from_raw(start), end: Key::from_raw(end) };
-        Descriptor { id: RangeId(id), span, generation: Generation(generation), members: Vec::new() }
+        Descriptor {
+            id: RangeId(id),
+            span,
+            generation: Generation(generation),
+            members: Vec::new(),
+            recovered_at: None,
+        }
     }
 
     fn survivor(node: u64, range: &Descriptor, (term, index): (u64, u64), whole: bool) -> Survivor {
@@ -107,12 +121,12 @@ mod tests {
     }
 
     #[test]
-    fn the_latest_whole_copy_is_kept() {
+    fn the_latest_whole_copy_is_kept_unless_an_incomplete_one_is_later() {
         let all = range(2, b"", b"\xff", 1);
         let survivors =
             [survivor(1, &all, (1, 90), true), survivor(2, &all, (2, 50), true), survivor(3, &all, (3, 99), false)];
-        assert_eq!(best(&all, &survivors).unwrap().node, NodeId(2));
-        assert!(best(&all, &survivors[2..]).is_none());
+        assert_eq!(best(&all, &survivors[..2]).unwrap().node, NodeId(2));
+        assert!(best(&all, &survivors).is_none());
     }
 
     #[test]

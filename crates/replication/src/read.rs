@@ -30,7 +30,8 @@ mod tests {
         let member =
             |n| Member { node: NodeId(n), replica: ReplicaId(n), role: Role::Voter, born: Epoch(1), stand_in: None };
         let members = (1..=3).map(member).collect();
-        let range = Descriptor { id: RangeId(2), span: Span::all(), generation: Generation(3), members };
+        let range =
+            Descriptor { id: RangeId(2), span: Span::all(), generation: Generation(3), members, recovered_at: None };
         let (commit, first) = (Position { term: Term(2), index: LogIndex(9) }, Incarnation::first(Epoch(1)));
         let state = |n, of_leader| {
             let mut incarnations = Incarnations::default();

@@ -52,7 +52,7 @@ pub use nemesis::Nemesis;
 pub use network::{Conditions, Cut};
 pub use readers::Reader;
 pub use script::Script;
-pub use seeds::{Failure, Summary, has_front_ends, logger, run, run_many};
+pub use seeds::{Failure, Summary, has_front_ends, has_recovery, logger, run, run_many};
 pub use shape::Shape;
 pub use torn::run as run_index;
 pub use versions::Listed;

@@ -1,7 +1,7 @@
 //! Runs seeds, prints what they covered, and says how to replay each that failed.
 
 use clap::Parser;
-use oncekv_sim::{has_front_ends, logger, run_many, secs};
+use oncekv_sim::{has_front_ends, has_recovery, logger, run_many, secs};
 use std::{num::NonZero, process::ExitCode, thread, time::Instant};
 
 #[global_allocator]
@@ -19,6 +19,9 @@ struct Options {
     /// Of those, run only the ones that have the HTTP and S3 front ends
     #[arg(long)]
     front_ends: bool,
+    /// Of those, run only the ones that end in a forced recovery
+    #[arg(long)]
+    recoveries: bool,
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<NonZero<usize>>,
@@ -43,7 +46,8 @@ fn main() -> ExitCode {
     let began = Instant::now();
     let summary = run_many(
         (options.first..options.first.saturating_add(options.seeds))
-            .filter(|&seed| !options.front_ends || has_front_ends(seed)),
+            .filter(|&seed| !options.front_ends || has_front_ends(seed))
+            .filter(|&seed| !options.recoveries || has_recovery(seed)),
         threads,
         options.max_failures,
         secs(options.hung_after),

@@ -53,6 +53,11 @@ pub fn has_front_ends(seed: u64) -> bool {
     matches!(draw(&mut Dice::new(seed)).1, 6 | 8)
 }
 
+/// Whether it ends in a forced recovery.
+pub fn has_recovery(seed: u64) -> bool {
+    draw(&mut Dice::new(seed)).1 == 2
+}
+
 /// Returns the run's digest, and what it covered.
 pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
     let outcome = catch_unwind(|| {

@@ -65,6 +65,6 @@ pub use room::Room;
 pub use salvage::Loss;
 pub use settings::Settings;
 pub use store::{Erasing, Finished, Store};
-pub use unlisted::{Remnant, read_remnants};
+pub use unlisted::{Remnant, read_remnants, unlisted_keys};
 
 pub type Result<T> = std::result::Result<T, disk::DiskError>;

@@ -67,6 +67,15 @@ impl Unlisted {
     }
 }
 
+/// The keys that had the kept blobs, each after the name of its row, from that name on. A key may come several times.
+pub fn unlisted_keys<'a>(view: &'a View, from: &[u8]) -> impl Iterator<Item = Result<(Bytes, Key)>> + use<'a> {
+    view.range(Table::Unlisted, from, None).map(|row| {
+        let (name, row) = row?;
+        let ExtentRow { key, .. } = format::decode(&row)?;
+        Ok((name, Key::from_raw(key)))
+    })
+}
+
 /// The bytes of one extent that a key had, or of a stretch that no row accounts for. They are as they were stored, padded
 /// with zeros, and unchecked.
 pub struct Remnant {

@@ -86,6 +86,10 @@ pub struct Descriptor {
     pub generation: Generation,
     #[n(3)]
     pub members: Vec<Member>,
+    /// Format 6. When `recover` gave up the ranges that had these keys in the era before. None of those should have a later stamp.
+    #[n(4)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recovered_at: Option<crate::Stamp>,
 }
 
 impl Descriptor {

@@ -221,6 +221,14 @@ pub enum Op {
         #[n(1)]
         after: LogIndex,
     },
+    /// `Rows`: each is a key of the span whose value the callee has kept, after its index lost the row. Format 6.
+    #[n(22)]
+    ListUnlisted {
+        #[n(0)]
+        span: Span,
+        #[cbor(n(1), with = "format::bytes")]
+        from: Bytes,
+    },
     /// `Rows`: the callee's in the span, whether or not its replica is whole.
     #[n(20)]
     ListRemainingRows {

@@ -95,7 +95,8 @@ fn routes(store: &Embedded, within: &Span) -> Vec<Route> {
     let cuts = store.keys(&Span::all()).into_iter().skip(2).step_by(5);
     let bounds: Vec<Key> = [Key::default()].into_iter().chain(cuts).chain([Key::END]).collect();
     let spans = bounds.windows(2).map(|pair| Span { start: pair[0].clone(), end: pair[1].clone() });
-    let range = |span| Descriptor { id: RangeId(2), span, generation: Generation(1), members: Vec::new() };
+    let range =
+        |span| Descriptor { id: RangeId(2), span, generation: Generation(1), members: Vec::new(), recovered_at: None };
     spans
         .filter(|span| span.overlaps(within))
         .map(|span| Route { range: range(span), term: Term(1), leader: Some(NODE) })

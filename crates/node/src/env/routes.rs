@@ -57,8 +57,13 @@ mod tests {
         let mut routes = Routes::default();
         let learn = |(start, end, generation): (u8, u8, u64)| {
             let span = Span { start: Key::from_raw(&[start]), end: Key::from_raw(&[end]) };
-            let range =
-                Descriptor { id: RangeId(start.into()), span, generation: Generation(generation), members: Vec::new() };
+            let range = Descriptor {
+                id: RangeId(start.into()),
+                span,
+                generation: Generation(generation),
+                members: Vec::new(),
+                recovered_at: None,
+            };
             assert!(routes.learn(&Route { range, term: Term(1), leader: None }));
             routes.recoveries()
         };

@@ -96,7 +96,8 @@ async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Optio
     let has_log =
         cx.with(|replicas, _| replicas.get(lost.id).is_some_and(|it| it.group().last() != Position::default()));
     let sources = Vec::from_iter(others.iter().copied().filter(|&node| !has_log || lost.member(node).is_some()));
-    let mut remains = Remains::default();
+    let mut remains = cx.env(|env| Remains::new(env));
+    survive(super::traces::gather(cx, repair, &lost.span, &others, &mut remains).await)?.ok_or(Error::Unavailable)?;
     while !cx.with(|replicas, _| has_complete_copy(replicas, &lost.span)) {
         // Until then it is not known which of the blobs here are missing.
         while cx.env(|env| env.store.is_mending()) {
@@ -147,7 +148,8 @@ async fn await_stuck(cx: &Cx, range: RangeId) -> Served<()> {
         let replica = replicas.get(range)?;
         let is_led = replica.group().has_able_leader(&env.peers) && replica.stuck_for(env.now.moment) < STUCK_AFTER;
         // An idle log never looks stuck.
-        Some((replica.shape(), is_led && replica.range().has_quorum(|node| env.peers.is_up(node))))
+        let works = is_led && replica.range().has_quorum(|node| env.peers.is_up(node));
+        Some((replica.shape(), works && !replicas::force::is_frozen_in_vain(replicas, env, replica)))
     });
     match survivor {
         Some((_, true)) => Err(Error::Unavailable.into()),

@@ -15,6 +15,7 @@ mod rejoin;
 mod repair;
 mod snapshots;
 pub mod sole;
+mod traces;
 
 pub use catch_up::CatchUp;
 pub use contest::decide_contest;
@@ -25,3 +26,4 @@ pub use preview::replica_states;
 pub use rejoin::{ask_about_leaderless_forever, awaited, awaited_keepers, later_routes, notice_pause, rejoin_forever};
 pub use repair::ValueRepair;
 pub use snapshots::Snapshots;
+pub use traces::list_unlisted;

@@ -4,7 +4,10 @@
 //! of that by a tombstone that is no guess, or by lacking the row in its [`IntactPart`]. A destroyed version leaves no tombstone,
 //! and tombstones expire, so it takes both.
 
-use super::{history, tombstones};
+use super::{
+    merged_histories::{Stopgaps, remove},
+    tombstones,
+};
 use oncekv_placement::rescue::era;
 use oncekv_storage::{Result, Store, View};
 use oncekv_types::{Generation, Item, Key, LogIndex, NodeId, RangeId, Span, Stamp, checksum};
@@ -51,9 +54,30 @@ impl Absences {
 
     /// `view` is of the copy that the others are merged into.
     pub(super) fn has_ended(&self, view: &View, key: &Key, item: &Item) -> Result<bool> {
+        Ok(self.ended_by(view, key, item)?.is_some())
+    }
+
+    /// The first stamp at which a copy is sure that the item had ended.
+    pub(super) fn ended_by(&self, view: &View, key: &Key, item: &Item) -> Result<Option<Stamp>> {
+        let deleted = self.last_delete(view, key)?.filter(|&deleted| deleted > item.stamp());
+        Ok(self.parts_without(key).map(|part| part.stamp).filter(|&stamp| item.stamp() <= stamp).chain(deleted).min())
+    }
+
+    fn last_delete(&self, view: &View, key: &Key) -> Result<Option<Stamp>> {
         let own = tombstones::get(view, key)?.filter(|it| !it.is_guess).map(|it| it.stamp);
-        Ok(own.max(self.deletes.get(key).copied()) > Some(item.stamp())
-            || self.parts_without(key).any(|part| item.stamp() <= part.stamp))
+        Ok(own.max(self.deletes.get(key).copied()))
+    }
+
+    /// Whether a copy is sure that the key had no row, at that stamp or a later one.
+    pub(super) fn is_empty_since(&self, key: &Key, stamp: Stamp) -> bool {
+        self.parts_without(key).any(|part| stamp <= part.stamp)
+    }
+
+    /// For a key whose row that copy has lost. Whether the key is sure to have gone since.
+    pub(super) fn has_gone_since_loss(&self, view: &View, copy: NodeId, key: &Key) -> Result<bool> {
+        let parts = self.pages.get(&copy).and_then(|pages| pages.values().next()).into_iter().flat_map(|it| &it.intact);
+        let Some(lost_at) = parts.map(|part| part.stamp).max() else { return Ok(false) };
+        Ok(self.is_empty_since(key, lost_at) || self.last_delete(view, key)? > Some(lost_at))
     }
 
     /// Whether a copy that has applied this entry of the range's log is sure that the key is gone.
@@ -61,39 +85,15 @@ impl Absences {
         self.parts_without(key).any(|part| part.range == range && entry <= part.as_of.index)
     }
 
-    pub(super) fn drop_ended(&self, store: &mut Store, span: &Span) -> Result<()> {
+    pub(super) fn drop_ended(&self, store: &mut Store, span: &Span, stopgaps: &mut Stopgaps) -> Result<()> {
         let view = store.view().clone();
         for row in view.items(span) {
             let (key, record) = row?;
-            if self.has_ended(&view, &key, &record.item)? {
+            if let Some(ended) = self.ended_by(&view, &key, &record.item)?.filter(|_| !stopgaps.contains(&key)) {
+                stopgaps.add(store, self, (&key, &record.item), ended)?;
                 remove(store, &key)?;
             }
         }
         Ok(())
     }
-}
-
-/// Rows of different times may have one version as current and as kept, or kept twice. This leaves it where it is listed
-/// first. Returns the keys whose histories are later than their values.
-pub(super) fn mend_histories(store: &mut Store, span: &Span) -> Result<BTreeSet<Key>> {
-    let (view, mut outdated, mut last) = (store.view().clone(), BTreeSet::new(), None);
-    let mut seen = BTreeSet::new();
-    for row in history::within(&view, span) {
-        let (hidden, kept) = row?;
-        let key = hidden.client_key();
-        if last.replace(key.clone()).as_ref() != Some(&key) {
-            let current = view.item(&key)?.map(|record| record.item);
-            seen = current.iter().map(Item::first_version).collect();
-            outdated.extend(current.is_some_and(|current| current.stamp() < kept.stamp()).then_some(key));
-        }
-        if !seen.insert(kept.first_version()) {
-            remove(store, &hidden)?;
-        }
-    }
-    Ok(outdated)
-}
-
-/// It reads the record afresh, since removing a key changes those of the keys that shared its blobs.
-fn remove(store: &mut Store, key: &Key) -> Result<()> {
-    store.view().item(key).map(|record| store.delete(key, &record.expect("it has been listed")))
 }

@@ -6,6 +6,8 @@
 //! So a replica that could be one of a majority is first *contested*: it answers for no key, and `recovery/contest.rs`
 //! has it confirm a read. In one history, that read includes the change that the route tells of. If it doesn't, there
 //! are two, and the node stops with all its data.
+//!
+//! A replica that has committed since `recover` gave it up needs no majority for that proof, and may have restarted since.
 
 use super::{
     replica::Replica,
@@ -39,10 +41,17 @@ pub fn is_defensible(replica: &Replica) -> bool {
     votes && replica.standing().takes_entries() && !replica.is_frozen()
 }
 
+/// Whether its range has committed an entry since the recovery that `rival` tells of.
+pub(super) fn has_outlived_recovery(replica: &Replica, rival: &Descriptor) -> bool {
+    era(replica.range().generation) < era(rival.generation)
+        && rival.recovered_at.is_some_and(|at| at < replica.stamps.last)
+}
+
 /// Whether the replica may be dropped now, as `rival` has no place for it. If not, it is contested.
 pub(super) fn yields(replicas: &mut Replicas, range: RangeId, rival: &Descriptor) -> bool {
     let replica = replicas.at(range);
     if !is_defensible(replica) {
+        note_if_outlived(replicas, range, rival);
         return replicas.fork.is_none();
     }
     if replica.rival().is_none() {
@@ -53,13 +62,21 @@ pub(super) fn yields(replicas: &mut Replicas, range: RangeId, rival: &Descriptor
     false
 }
 
+fn note_if_outlived(replicas: &mut Replicas, range: RangeId, rival: &Descriptor) {
+    if replicas.fork.is_none() && has_outlived_recovery(replicas.at(range), rival) {
+        note_fork(replicas, range, "it went on here after `recover` had given it up", Moment::default());
+    }
+}
+
 /// The contested replica has no majority.
 pub fn concede(replicas: &mut Replicas, env: &mut Env, range: RangeId) {
+    let rival = replicas.at(range).rival().expect("it is contested").clone();
+    note_if_outlived(replicas, range, &rival);
     if replicas.fork.is_some() {
         return;
     }
     let replica = replicas.at(range);
-    if replica.rival().is_some_and(|rival| rival.id == range) {
+    if rival.id == range {
         let least_next = ReplicaId(replica.group.replica().0 + 1);
         replicas.remove(env, range, least_next);
     } else {

@@ -1,17 +1,17 @@
 //! Recovery beyond the promises: makes one surviving replica the whole of its range.
 
 use super::{
-    absences, apply,
+    apply,
     count::Count,
-    dirty, intents, other_logs,
+    dirty, intents, merged_histories, other_logs,
     remains::{Remains, precedes},
-    replica::Phase,
+    replica::{Phase, Replica},
     rows, settle, spares,
     table::{NEVER_AGAIN, Replicas},
     watchers::Fate,
 };
 use crate::{env::Env, task::Served};
-use oncekv_placement::rescue::LEAP;
+use oncekv_placement::rescue::{LEAP, era};
 use oncekv_replication::{Command, Proposal};
 use oncekv_service::Setback;
 use oncekv_storage::{Located, Place, Result};
@@ -25,6 +25,16 @@ use rand::RngExt;
 /// Whether a replica here still holds the lost range's first key, from before that range split off.
 pub fn is_in_the_way(replicas: &Replicas, lost: &Descriptor) -> bool {
     replicas.owners_within(&lost.span).any(|other| other.id != lost.id && other.span.start < lost.span.start)
+}
+
+/// Whether the replica is frozen for a merge that a forced recovery of its lower neighbour has forgotten. Nothing else ends that.
+pub fn is_frozen_in_vain(replicas: &Replicas, env: &Env, upper: &Replica) -> bool {
+    let has_forgotten = |lower: &Descriptor| {
+        lower.span.end == upper.range().span.start
+            && era(lower.generation) > 0
+            && !replicas.get(lower.id).is_some_and(|own| matches!(own.merge(), Merge::Absorbing(_)))
+    };
+    upper.is_frozen() && env.routes.iter().any(|route| has_forgotten(&route.range))
 }
 
 pub fn has_complete_copy(replicas: &Replicas, span: &Span) -> bool {
@@ -48,7 +58,7 @@ pub fn refound(
     }
     let is_merged = !has_complete_copy(replicas, &lost.span);
     if is_merged {
-        remains.absences.drop_ended(env.store.writable(replicas.custody), &lost.span)?;
+        remains.absences.drop_ended(env.store.writable(replicas.custody), &lost.span, &mut remains.stopgaps)?;
         remains.adopt_unreadable(replicas, env)?;
     }
     let (mut generation, mut term, mut last_index) = (latest, Term(1), LogIndex(0));
@@ -66,7 +76,11 @@ pub fn refound(
     remains.adopt_receipts(env.store.writable(replicas.custody))?;
     if is_merged {
         // The log here may be behind the other copies.
-        remains.absences.drop_ended(env.store.writable(replicas.custody), &lost.span)?;
+        remains.absences.drop_ended(env.store.writable(replicas.custody), &lost.span, &mut remains.stopgaps)?;
+        let now_unix_ms = env.today_unix_ms();
+        for hidden in remains.stopgaps.settle(env.store.writable(replicas.custody), &remains.absences, now_unix_ms)? {
+            remains.note(hidden, Setback::LostVersion);
+        }
         remains.name_outdated(env.store.view(), &lost.span)?;
     }
     // Those entries may have split or merged it. It still gets the span that the operator was shown.
@@ -87,19 +101,20 @@ pub fn refound(
     let mixes_copies = is_merged || !remains.older.is_empty();
     give_up_missing_values(replicas, env, &lost.span, remains)?;
     if mixes_copies {
-        let outdated = absences::mend_histories(env.store.writable(replicas.custody), &lost.span)?;
-        outdated.into_iter().for_each(|key| remains.note(key, Setback::Older));
+        let setbacks = merged_histories::mend(env.store.writable(replicas.custody), &lost.span)?;
+        setbacks.into_iter().for_each(|(key, setback)| remains.note(key, setback));
     }
+    remains.name_traces(env.store.view())?;
+    let intents = adopt_intents(replicas, env, &lost.span, remains, is_merged)?;
     let members = vec![Member { node: env.id, replica, role: Role::Voter, born: env.store.epoch(), stand_in: None }];
+    let stamps = stamps_after_loss(env, &lost.span, Stamps { intents, ..remains.stamps })?;
+    let recovered_at = (env.formats.active() >= Format::SIXTH).then_some(stamps.last);
     let state = RangeState {
-        range: Descriptor { id, span: lost.span.clone(), generation, members },
+        range: Descriptor { id, span: lost.span.clone(), generation, members, recovered_at },
         // The system range's journal may still hold a commit index of its predecessor's.
         applied: Position { term: term.next(), index: last_index + LEAP },
         merge: Merge::None,
-        stamps: Stamps {
-            intents: adopt_intents(replicas, env, &lost.span, remains, is_merged)?,
-            ..stamps_after_loss(env, remains.stamps)
-        },
+        stamps,
     };
     dirty::take_over(env.store.writable(replicas.custody), &lost.span, state.stamps.last)?;
     tracing::warn!(range = %lost.id, span = ?lost.span, "an operator has forced this node to stand for a lost range");
@@ -108,23 +123,36 @@ pub fn refound(
     Ok(id)
 }
 
-/// Writes until now may be lost, and with them their stamps, dates and tombstones.
-fn stamps_after_loss(env: &Env, known: Stamps) -> Stamps {
+/// Writes until now may be lost, and with them their stamps, dates and tombstones. So may the range's own record, and what
+/// is not `known` of it is not absent. So each field comes from the rows, or is the cautious one.
+fn stamps_after_loss(env: &Env, span: &Span, known: Stamps) -> Result<Stamps> {
     if !known.have_begun() && env.formats.active() < Format::FIFTH {
-        return known;
+        return Ok(known);
     }
-    let (last, now_unix_ms) = (Stamp(known.last.0 + 1).max(Stamp::at(env.clock.time())), env.today_unix_ms());
-    let erased = known.erased.and(Past::of(now_unix_ms, now_unix_ms));
-    Stamps {
+    let (mut last, mut has_kept) = (known.last, known.has_kept);
+    for row in env.store.view().items(span) {
+        let (key, record) = row?;
+        (last, has_kept) = (last.max(record.item.stamp()), has_kept || key.is_kept());
+    }
+    let (last, now_unix_ms) = (Stamp(last.0 + 1).max(Stamp::at(env.clock.time())), env.today_unix_ms());
+    Ok(Stamps {
         last,
         horizon: last,
         mirror_fence: last,
-        erased,
+        last_move: last,
+        erased: known.erased.and(Past::of(now_unix_ms, now_unix_ms)),
         covers_format_4: false,
         has_had_tombstones: true,
+        has_had_expiries: true,
+        has_kept,
+        // With any serial, a leader reads the rules before it takes a write.
+        rules: known.rules.max(env.rules.serial()).max(1),
         latest_brief_ms: known.latest_brief_ms.max(now_unix_ms),
-        ..known
-    }
+        intents: known.intents,
+        skips: known.skips,
+        // A purge that was under way has to be run again anyway, since deleted keys may be back.
+        bases_stay_until: known.bases_stay_until,
+    })
 }
 
 /// Returns how many the span then has. Each will be resolved as its home says, but merged copies may lack others of its batch.

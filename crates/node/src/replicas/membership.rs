@@ -94,7 +94,8 @@ pub fn remove_obsolete(replicas: &mut Replicas, env: &mut Env) -> bool {
     for replica in replicas.iter() {
         let (range, own) = (replica.range(), replica.group.replica());
         let later = superseded(env, range, own);
-        if contest::is_defensible(replica) {
+        if contest::is_defensible(replica) || later.is_some_and(|it| contest::has_outlived_recovery(replica, &it.range))
+        {
             contested.extend(later.map(|later| (range.id, later.range.clone())));
         } else if replica.title() == Title::Superseded || later.is_some_and(|later| later.range.id != range.id) {
             if awaits_absorption(replicas, env, replica) {

@@ -8,7 +8,7 @@ use super::{
 use crate::{env::Env, records};
 use oncekv_replication::Command;
 use oncekv_storage::Result;
-use oncekv_types::{Descriptor, Generation, Position, RangeId, Span};
+use oncekv_types::{Descriptor, Generation, Position, RangeId, Span, era};
 use oncekv_wire::{Merge, Op};
 use std::time::Duration;
 
@@ -93,7 +93,10 @@ pub(super) fn absorb(
         (Span { end: right.span.end.clone(), ..old.span }, old.generation.max(right.generation).next());
     lower.stamps = lower.stamps.and(upper_stamps);
     dirty::take_over(store, &span, lower.stamps.last)?;
-    lower.group.set_range(Descriptor { span, generation, ..old });
+    // It must hold for every key, and the half from the earlier era has lawfully gone on since.
+    let recoveries = old.recovered_at.zip(right.recovered_at).filter(|_| era(old.generation) == era(right.generation));
+    let recovered_at = recoveries.map(|(lower, upper)| lower.max(upper));
+    lower.group.set_range(Descriptor { span, generation, recovered_at, ..old });
     lower.reshape(env.unique(), lower.count() + upper_count);
     lower.set_merge(Merge::None, env.now.moment);
     lower.note_aged(upper_aged_at.max(lower.aged_at()));

@@ -31,6 +31,7 @@ mod leftovers;
 pub mod lost_receipts;
 pub mod membership;
 mod merge;
+mod merged_histories;
 mod meter;
 mod mirror;
 mod missed;

@@ -110,7 +110,13 @@ fn make_first_ranges(replicas: &mut Replicas, env: &mut Env, genesis: &Genesis) 
     let system = Span::system();
     let rest = Span { start: system.end.clone(), end: Key::END };
     for (id, span) in [(RangeId::SYSTEM, system), (RangeId(2), rest)] {
-        let range = Descriptor { id, span, generation: Generation(REPLICAS as u64), members: members.clone() };
+        let range = Descriptor {
+            id,
+            span,
+            generation: Generation(REPLICAS as u64),
+            members: members.clone(),
+            recovered_at: None,
+        };
         env.learn(&Route { range: range.clone(), term: Term(0), leader: None });
         if let Some(&Member { replica, .. }) = range.member(env.id) {
             let state = RangeState {

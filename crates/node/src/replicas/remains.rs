@@ -10,7 +10,15 @@
 //! Invariant: an intact row gives way to an earlier one only if it is *refuted*: a certain receipt shows that its write did
 //! not store it. So every copy's receipts are read before any item. A key that ends up behind any receipt or tombstone is named.
 
-use super::{absences::Absences, history, receipts, rows::NamedRow, table::Replicas, tombstones};
+use super::{
+    absences::Absences,
+    history,
+    merged_histories::{self, Stopgaps},
+    receipts,
+    rows::NamedRow,
+    table::Replicas,
+    tombstones,
+};
 use crate::{
     env::{Env, RECEIPT_BYTES},
     records,
@@ -44,6 +52,11 @@ pub struct Remains {
     /// The latest of each key's tombstones in the other copies that are guesses.
     guessed_deletes: BTreeMap<Key, Stamp>,
     pub absences: Absences,
+    pub(super) stopgaps: Stopgaps,
+    /// The keys whose values a copy still has in its files, though its index has lost their rows.
+    pub unlisted: BTreeSet<(NodeId, Key)>,
+    /// Where no copies are merged: the other survivors' keys that were written after the kept copy's last applied entry.
+    pub later: BTreeMap<Key, Stamp>,
     /// Blobs that are missing here, and that another survivor has.
     pub elsewhere: BTreeSet<Version>,
     /// What each key goes back to, should its blobs be nowhere. Another survivor has that item's.
@@ -64,6 +77,10 @@ enum Pass {
 }
 
 impl Remains {
+    pub fn new(env: &Env) -> Self {
+        Self { stopgaps: Stopgaps::new(env.rules.latest().clone()), ..Self::default() }
+    }
+
     /// Takes those of another copy's intact rows that are missing or older here. Returns the blobs that are needed.
     pub fn adopt(
         &mut self,
@@ -82,8 +99,8 @@ impl Remains {
         let mut needed = Vec::new();
         for (key, item, as_of) in rows {
             self.stamps.last = self.stamps.last.max(item.stamp());
-            self.stamps.has_kept |= key.is_kept();
-            if self.absences.has_ended(store.view(), &key, &item)? {
+            if let Some(ended) = self.absences.ended_by(store.view(), &key, &item)? {
+                needed.extend(self.stopgaps.add(store, &self.absences, (&key, &item), ended)?);
                 continue;
             }
             needed.extend(self.keep_replaced(store, &key, &item)?);
@@ -113,22 +130,17 @@ impl Remains {
         Ok(needed)
     }
 
-    /// One copy's value may be the next after the other's, and have lost the row that kept that. This makes the row again, and
-    /// returns the blobs that it needs. The true one outranks it.
+    /// The copy with the later value may have lost the row that kept the other's. This makes that row again, or a stopgap
+    /// if there were writes in between, and returns the blobs that it needs.
     fn keep_replaced(&mut self, store: &mut Store, key: &Key, other: &Item) -> Result<Vec<Located>> {
-        let Some(own) = store.view().item(key)?.filter(|_| !key.is_hidden()) else { return Ok(Vec::new()) };
-        let kept = history::kept_by(&own.item, other).or_else(|| history::kept_by(other, &own.item));
-        let Some(kept) = kept else { return Ok(Vec::new()) };
-        let (hidden, as_of) = (kept.position(key), Some(AsOf::default()));
-        if store.view().item(&hidden)?.is_some() || self.absences.has_ended(store.view(), &hidden, &kept)? {
-            return Ok(Vec::new());
+        let own = store.view().item(key)?.filter(|own| !key.is_hidden() && own.item.stamp() != other.stamp());
+        let Some(Record { item: own, .. }) = own else { return Ok(Vec::new()) };
+        let (old, new) = if own.stamp() < other.stamp() { (&own, other) } else { (other, &own) };
+        match history::kept_by(old, new) {
+            None => self.stopgaps.add(store, &self.absences, (key, old), new.stamp()),
+            Some(kept) if self.absences.has_ended(store.view(), &kept.position(key), &kept)? => Ok(Vec::new()),
+            Some(kept) => merged_histories::store_kept(store, key, kept),
         }
-        self.stamps.has_kept = true;
-        match kept.version == own.item.version {
-            true => store.share((key, &own), &hidden, None, kept, as_of),
-            false => store.put(&hidden, None, kept, as_of, Place::default()),
-        }
-        Ok(store.view().item(&hidden)?.iter().flat_map(|record| record.locate_missing(&hidden)).collect())
     }
 
     /// Returns whether the copies have to be gone through again.
@@ -329,6 +341,28 @@ impl Remains {
             let (key, deleted) = row?;
             if view.item(&key)?.is_some_and(|record| record.item.stamp() < deleted) {
                 self.note(key, Setback::Older);
+            }
+        }
+        Ok(())
+    }
+
+    /// Names each key of which a survivor has a trace, and that the range lacks or has older. Call it last.
+    pub(super) fn name_traces(&mut self, view: &View) -> Result<()> {
+        let mut lost = BTreeSet::new();
+        for (copy, key) in std::mem::take(&mut self.unlisted) {
+            if view.item(&key)?.is_none() && !self.absences.has_gone_since_loss(view, copy, &key)? {
+                lost.insert(key);
+            }
+        }
+        for key in lost {
+            if !self.setbacks.contains_key(&key) && !self.stopgaps.makes_up_for(view, &key)? {
+                self.note(key, Setback::Removed);
+            }
+        }
+        for (key, stamp) in std::mem::take(&mut self.later) {
+            if stamp > self.stamps.last {
+                let setback = if view.item(&key)?.is_some() { Setback::Older } else { Setback::Removed };
+                self.note(key, setback);
             }
         }
         Ok(())

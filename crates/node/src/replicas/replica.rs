@@ -15,8 +15,8 @@ use oncekv_replication::{Group, Proposal, Surroundings};
 use oncekv_service::Order;
 use oncekv_storage::{Result, Store};
 use oncekv_types::{
-    AsOf, Descriptor, Few, Generation, Key, LogIndex, Moment, NodeId, Position, Role, Route, Span, Stamps, Term,
-    Unique, Version,
+    AsOf, Descriptor, Few, Generation, Key, LogIndex, Moment, NodeId, Position, Role, Route, Span, Stamp, Stamps, Term,
+    Unique, Version, era,
 };
 use oncekv_wire::{Basis, Merge, RangeState, ReadState};
 use std::{fmt, time::Duration};
@@ -157,8 +157,15 @@ impl Replica {
         &self.merge
     }
 
+    /// Not for applying an entry. Release 0.5.0 could recover a range with its flags unset, so here they are all set.
     pub fn stamps(&self) -> Stamps {
-        self.stamps
+        let Stamps { rules, has_had_expiries, last_move, .. } = self.stamps;
+        // Any later release's recovery sets these three.
+        let are_whole = rules > 0 && has_had_expiries && last_move > Stamp(0);
+        if era(self.range().generation) == 0 || are_whole || !self.stamps.have_begun() {
+            return self.stamps;
+        }
+        Stamps { rules: rules.max(1), has_had_expiries: true, has_kept: true, ..self.stamps }
     }
 
     /// Whether its node has every change of the rules that has been answered, and bears on its keys. Only a leader can tell.
@@ -168,7 +175,7 @@ impl Replica {
             self.group.applied().term == self.group.term()
                 || !self.group.unapplied(self.group.last().index).any(|entry| Proposal::notes_rules(entry))
         };
-        self.stamps.rules <= env.rules.serial() && has_applied_all_notes()
+        self.stamps().rules <= env.rules.serial() && has_applied_all_notes()
     }
 
     pub fn count(&self) -> Count {

@@ -84,7 +84,8 @@ pub(super) fn split(
     let born = |node| epochs.iter().find(|(of, _)| *of == node).map_or_else(Epoch::default, |&(_, epoch)| epoch);
     let members = old.members.iter().map(|member| Member { born: born(member.node), ..*member }).collect();
     let generation = old.generation.next();
-    let right = Descriptor { id, span: Span { start: at.clone(), end: old.span.end.clone() }, generation, members };
+    let right =
+        Descriptor { id, span: Span { start: at.clone(), end: old.span.end.clone() }, generation, members, ..old };
     let (lower_start, upper_start) = (old.span.start.clone(), at.clone());
     parent.group.set_range(Descriptor { span: Span { end: at, ..old.span }, generation, ..old });
     let count = parent.count().half();

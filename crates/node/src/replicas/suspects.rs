@@ -84,11 +84,7 @@ impl Replay {
     pub fn note(&self, store: &mut Store, replica: &Replica) -> Result<()> {
         let (range, span) = (replica.range().id, &replica.range().span);
         self.mark_guesses(store, span)?;
-        let (as_of, stamp) = (replica.as_of(), replica.stamps().last);
-        let mut part = match replica.is_complete() && replica.stamps().have_begun() {
-            true => Some(IntactPart { range, span: span.clone(), as_of, stamp, suspects: Suspects::default() }),
-            false => intact_part(store.view(), replica)?,
-        };
+        let mut part = intact_part(store.view(), replica)?;
         if let Some(IntactPart { suspects, .. }) = &mut part {
             let spans = store.loss().item_spans().into_iter().chain(self.misjudged.spans.iter().cloned());
             suspects.spans.extend(spans.filter(|lost| lost.overlaps(span)));
@@ -114,7 +110,15 @@ impl Replay {
 
 /// A copy of a later generation may have changed the replica's bounds, and then its record no longer holds.
 fn intact_part(view: &View, replica: &Replica) -> Result<Option<IntactPart>> {
-    Ok(records::intact_part(view, replica.range().id)?.filter(|part| part.as_of == replica.as_of()))
+    let noted = records::intact_part(view, replica.range().id)?.filter(|part| part.as_of == replica.as_of());
+    Ok(as_a_whole(replica).or(noted))
+}
+
+/// All of it, if it is complete.
+fn as_a_whole(replica: &Replica) -> Option<IntactPart> {
+    let (range, span, stamps) = (replica.range().id, replica.range().span.clone(), replica.stamps());
+    let part = IntactPart { range, span, as_of: replica.as_of(), stamp: stamps.last, suspects: Suspects::default() };
+    (replica.is_complete() && stamps.have_begun()).then_some(part)
 }
 
 pub fn intact_parts(replicas: &Replicas, view: &View, span: &Span) -> Result<Vec<IntactPart>> {

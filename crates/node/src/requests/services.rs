@@ -306,6 +306,7 @@ impl Services {
                 self.snapshots.open(range, replica, least_index, since).await
             }
             Op::ListItems { source, from, end, after } => self.snapshots.list_items(source, from, end, after).await,
+            Op::ListUnlisted { span, from } => recovery::list_unlisted(&self.cx, span, from).await,
             Op::ListUnapplied { range, after } => {
                 Ok(self.cx.with(|replicas, env| other_logs::list(replicas, env, range, after)))
             }

@@ -34,6 +34,7 @@ fn range(number: u64, span: Span, term: u64, nodes: &[usize]) -> RangeReport {
     };
     let range = Descriptor {
         id: RangeId(100 + number),
+        recovered_at: None,
         span,
         generation: Generation(1),
         members: nodes.iter().map(member).collect(),

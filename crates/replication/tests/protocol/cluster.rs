@@ -73,6 +73,7 @@ impl Cluster {
             span: Span::all(),
             generation: Generation(3),
             members: (1..=3).map(member).collect(),
+            recovered_at: None,
         };
         let mut nodes = BTreeMap::<_, Node>::new();
         for id in (1..=4).map(NodeId) {

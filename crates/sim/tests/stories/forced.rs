@@ -223,7 +223,7 @@ fn a_later_route_in_the_same_answer_hides_no_recovery() {
         let [.., low, high] = &old[..] else { unreachable!() };
         let heir = |id, span: Span, leaps| {
             let generation = high.range.generation + leaps * rescue::LEAP;
-            let range = Descriptor { id: RangeId(id), span, generation, members: Vec::new() };
+            let range = Descriptor { id: RangeId(id), span, generation, members: Vec::new(), recovered_at: None };
             Route { range, term: Term(0), leader: None }
         };
         let both = Span { start: low.range.span.start.clone(), end: Key::END };

@@ -66,6 +66,22 @@ fn a_working_pair_that_was_given_up_stops_if_only_one_of_the_two_meets_the_survi
     });
 }
 
+#[test]
+fn a_working_pair_that_was_given_up_keeps_its_data_though_it_restarts_before_it_meets_the_survivor() {
+    tell_unchecked(|cluster| {
+        give_up_a_working_pair(cluster);
+        // The simulator's clocks drift apart by up to 6%.
+        cluster.sleep(secs(10));
+        let written = version(cluster.put(1, "pair", 9000));
+        cluster.sleep(secs(40));
+        [1, 2].into_iter().for_each(|node| cluster.kill(node));
+        cluster.sleep(rescue::WAIT);
+        cluster.heal_network();
+        [1, 2].into_iter().for_each(|node| cluster.start(node));
+        assert_the_pair_has_stopped_with(cluster, written);
+    });
+}
+
 /// A and B commit puts. B goes back with its witness, and elects C while A is paused.
 #[test]
 fn a_replica_whose_commits_its_leader_lacks_stops_with_them() {

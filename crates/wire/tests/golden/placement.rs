@@ -255,3 +255,10 @@ fn a_flapping_node() {
     golden.record(NodeStatus { flapping: Some(true), ..NodeStatus::default() });
     insta::assert_snapshot!(golden);
 }
+
+#[test]
+fn a_recovered_range() {
+    let mut golden = Golden::default();
+    golden.record(oncekv_types::Descriptor { recovered_at: Some(oncekv_types::Stamp(7)), ..descriptor() });
+    insta::assert_snapshot!(golden);
+}

@@ -99,7 +99,7 @@ impl Cluster {
             }
         }
         let members = nodes.iter().map(|&node| self.member(node, Role::Voter)).collect();
-        let range = Descriptor { id, span: span(&keys), generation: Generation(1), members };
+        let range = Descriptor { id, span: span(&keys), generation: Generation(1), members, recovered_at: None };
         self.ranges.insert(id, Range { route: Route { range, term: Term(0), leader: None }, bytes, load: 0.0, keys });
         self.set_leader(id, Some(nodes[0]));
     }

@@ -11,7 +11,7 @@ pub const BUGS: [Bug; 66] = [
         name: "write-under-old-rules",
         edit: (
             "crates/node/src/replicas/replica.rs",
-            "self.stamps.rules <= env.rules.serial() &&",
+            "self.stamps().rules <= env.rules.serial() &&",
             "env.rules.serial() < u64::MAX ||",
         ),
     },

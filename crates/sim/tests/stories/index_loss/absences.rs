@@ -170,3 +170,65 @@ fn a_version_whose_row_is_lost_is_kept_again_from_a_copy_in_which_it_is_current(
         assert_eq!(listed(cluster, key), [first, second]);
     });
 }
+
+#[test]
+fn a_deleted_value_is_kept_from_a_copy_in_which_it_is_current_though_its_marker_is_lost() {
+    with_each_merger(true, |cluster, key, merger| {
+        let saves = save_thrice_and_lose_n2(cluster, key);
+        cluster.delete(0, key).unwrap();
+        assert_eq!(merge_beside_lost_rows(cluster, merger), naming(key, Setback::LostVersion));
+        assert_eq!((listed(cluster, key), cluster.get(0, key)), (saves.into(), Ok(Response::Absent)));
+    });
+}
+
+/// The rows of these of the key's versions, counted from the newest.
+fn kept_rows(cluster: &mut Cluster, key: &str, [newest, oldest]: [usize; 2]) -> LostSpan {
+    let key = Key::user(key).unwrap();
+    let listed = cluster.scan_versions(0, key.with_history()).unwrap();
+    let row = |key: Key| [b"k", key.raw()].concat().into();
+    LostSpan { start: row(listed[newest].1.position(&key)), end: row(listed[oldest].1.position(&key).successor()) }
+}
+
+#[test]
+fn a_value_that_is_current_in_a_copy_that_is_behind_is_kept_below_the_versions_that_are_left() {
+    for later_puts in [0, 3] {
+        with_each_merger(true, |cluster, key, merger| {
+            save_thrice_and_lose_n2(cluster, key);
+            (0..later_puts).for_each(|_| _ = version(cluster.put(0, key, 9000)));
+            if later_puts == 0 {
+                cluster.delete(0, key).unwrap();
+            }
+            cluster.sleep(secs(40));
+            let (before, lost) = (history(cluster, key), kept_rows(cluster, key, [later_puts.max(1); 2]));
+            assert_eq!(lose_and_merge_on(cluster, merger, [lost.clone(), lost, items(16..24)]), [Response::Done]);
+            cluster.wait_until_healthy();
+            assert!(history(cluster, key) == before);
+        });
+    }
+}
+
+#[test]
+fn a_value_of_a_copy_that_is_behind_does_not_stay_above_newer_versions() {
+    with_each_merger(true, |cluster, key, merger| {
+        let [first, second, third] = save_thrice_and_lose_n2(cluster, key);
+        let [fourth, fifth, _] = [(); 3].map(|()| version(cluster.put(0, key, 9000)));
+        cluster.sleep(secs(40));
+        let answers = lose_and_merge_on(cluster, merger, [only_the_item(key), only_the_item(key), items(16..24)]);
+        assert_eq!(listed(cluster, key), [first, second, third, fourth, fifth]);
+        assert_eq!((answers, version(cluster.get(0, key))), (naming(key, Setback::Older).into(), fifth));
+    });
+}
+
+#[test]
+fn a_key_stays_deleted_if_only_its_marker_is_left() {
+    with_each_merger(true, |cluster, key, merger| {
+        save_thrice_and_lose_n2(cluster, key);
+        cluster.delete(0, key).unwrap();
+        cluster.sleep(secs(300));
+        let before = history(cluster, key);
+        lose_and_merge_on(cluster, merger, [only_the_item(key), only_the_item(key), items(16..24)]);
+        cluster.wait_until_healthy();
+        assert_eq!(cluster.get(0, key), Ok(Response::Absent));
+        assert!(history(cluster, key) == before);
+    });
+}

@@ -146,3 +146,26 @@ fn a_frozen_range_can_be_recovered_on_a_member_whose_leader_has_no_majority() {
         cluster.recover_and_accept();
     });
 }
+
+#[test]
+fn a_frozen_range_with_a_majority_is_recovered_once_the_range_that_would_absorb_it_has_been() {
+    tell(Shape::default(), |cluster| {
+        let (merge, _) = split(cluster);
+        let stored = version(cluster.put(0, HIGH, 100));
+        let absorbs = |command: &Command| matches!(command, Command::Absorb { .. });
+        let sent = censor_and_watch(cluster, absorbs, move |_, _, message| carries(message, absorbs));
+        order(cluster, merge, |_| sent.get());
+        for node in cluster.nodes() {
+            cluster.kill(node);
+            cluster.machines[node].media().suspect_rows(crate::index_loss::items(0..1));
+        }
+        cluster.script = Script::default();
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.sleep(secs(15));
+        let rescues = cluster.preview_recovery().unwrap();
+        assert_eq!(rescues.len(), 2, "{rescues:?}");
+        rescues.iter().for_each(|rescue| _ = cluster.call(0, rescue.request()).unwrap());
+        cluster.wait_until_healthy();
+        assert_eq!(version(cluster.get(0, HIGH)), stored);
+    });
+}

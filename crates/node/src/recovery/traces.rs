@@ -1,0 +1,85 @@
+//! Finds the survivors' traces of writes that a forced recovery can't keep, so that it can name their keys.
+
+use super::ValueRepair;
+use crate::{
+    cx::Cx,
+    records::page,
+    replicas::remains::Remains,
+    task::{Fail, Served},
+};
+use bytes::Bytes;
+use oncekv_storage::{View, unlisted_keys};
+use oncekv_types::{Format, NodeId, Span, Stamp};
+use oncekv_wire::{Op, RawRow, Reply};
+
+/// Call it before any row is merged, since that may give up the values whose rows were lost here.
+pub(super) async fn gather(
+    cx: &Cx,
+    repair: &ValueRepair,
+    span: &Span,
+    others: &[NodeId],
+    remains: &mut Remains,
+) -> Served<()> {
+    let (own_id, format) = cx.env(|env| (env.id, env.formats.active()));
+    let complete_up_to = cx.with(|replicas, _| {
+        let owners = replicas.owners_within(span).filter_map(|range| replicas.get(range.id));
+        owners.filter(|own| own.is_complete()).map(|own| own.stamps().last).min()
+    });
+    for &node in others {
+        match complete_up_to {
+            Some(stamp) => note_later_rows(repair, node, span, stamp, remains).await?,
+            None if format >= Format::SIXTH => note_unlisted(repair, node, span, remains).await?,
+            None => {}
+        }
+    }
+    if complete_up_to.is_none() {
+        note_unlisted(repair, own_id, span, remains).await?;
+    }
+    Ok(())
+}
+
+/// A copy that was cut short has rows from beyond its own log.
+async fn note_later_rows(
+    repair: &ValueRepair,
+    node: NodeId,
+    span: &Span,
+    after: Stamp,
+    remains: &mut Remains,
+) -> Served<()> {
+    let mut from = Some(span.start.clone());
+    while let Some(start) = from {
+        let page = repair.ask(node, Op::ListRemains(span.from(&start)), 0).await?;
+        let Reply::Items { items, next, unreadable, .. } = page else { return Err(Fail::Lost) };
+        let all = items.into_iter().chain(unreadable.into_iter().flatten().map(|(key, item, _)| (key, item)));
+        for (key, item) in all.filter(|(_, item)| item.stamp() > after) {
+            let latest = remains.later.entry(key).or_default();
+            *latest = item.stamp().max(*latest);
+        }
+        from = next;
+    }
+    Ok(())
+}
+
+async fn note_unlisted(repair: &ValueRepair, node: NodeId, span: &Span, remains: &mut Remains) -> Served<()> {
+    let mut from = Some(Bytes::new());
+    while let Some(start) = from {
+        let page = repair.ask(node, Op::ListUnlisted { span: span.clone(), from: start }, 0).await?;
+        let Reply::Rows { rows, next } = page else { return Err(Fail::Lost) };
+        for (_, key) in rows {
+            remains.unlisted.insert((node, key.read().map_err(|_| Fail::Lost)?));
+        }
+        from = next;
+    }
+    Ok(())
+}
+
+/// Serves [`Op::ListUnlisted`].
+pub async fn list_unlisted(cx: &Cx, span: Span, from: Bytes) -> Served<Reply> {
+    while cx.env(|env| env.store.is_mending()) {
+        cx.tick().await;
+    }
+    let (view, limit) = cx.env(|env| (env.store.view().clone(), env.settings.step_keys));
+    let (rows, next) = cx.read_index(&view, move |view: &View| page(unlisted_keys(view, &from), limit)).await?;
+    let within = rows.into_iter().filter(|(_, key)| span.contains(key));
+    Ok(Reply::Rows { rows: within.map(|(name, key)| (name, RawRow::of(&key))).collect(), next })
+}

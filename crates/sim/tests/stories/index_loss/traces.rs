@@ -1,0 +1,143 @@
+//! `recover` keeps or names whatever a survivor has a trace of, and assumes nothing of a range whose record is lost.
+
+use super::{items, uncached};
+use crate::{fill, time_to_write, version};
+use oncekv_service::{Request, Response, Setback};
+use oncekv_sim::{Cluster, Load, Shape, secs};
+use oncekv_storage::disk::LostSpan;
+use oncekv_types::{Change, EXPIRES, History, Key, PrefixRules, Rule, expiry_in};
+use oncekv_wire::{Message, Op, Reply};
+use std::ops::Range;
+
+/// `tell` would object to the keys that are lost.
+fn healthy(shape: Shape) -> Cluster {
+    let mut cluster = Cluster::new(0, shape);
+    cluster.wait_until_healthy();
+    cluster
+}
+
+fn recover(cluster: &mut Cluster) -> Vec<(Key, Setback)> {
+    cluster.sleep(secs(15));
+    let mut named = Vec::new();
+    for rescue in cluster.preview_recovery().unwrap() {
+        if let Response::Setbacks(setbacks) = cluster.call(0, rescue.request()).unwrap() {
+            named.extend(setbacks.keys);
+        }
+    }
+    time_to_write(cluster, 0, "other");
+    named
+}
+
+fn removed(keys: Range<usize>) -> Vec<(Key, Setback)> {
+    keys.map(|number| (Key::user(&Load::key(number)).unwrap(), Setback::Removed)).collect()
+}
+
+fn lose_rows(cluster: &mut Cluster, node: usize, span: LostSpan) {
+    cluster.kill(node);
+    cluster.machines[node].media().lose_rows(span);
+    cluster.start(node);
+}
+
+#[test]
+fn a_key_is_named_whose_value_is_still_in_the_files_of_any_survivor() {
+    for nodes in [1, 3] {
+        let cluster = &mut healthy(Shape { nodes, founders: nodes, ..uncached() });
+        fill(cluster, 0, 0..16, 9000);
+        cluster.sleep(secs(40));
+        cluster.nodes().for_each(|node| cluster.kill(node));
+        cluster.nodes().for_each(|node| lose_rows(cluster, node, items(4..8)));
+        assert_eq!(recover(cluster), removed(4..8));
+    }
+}
+
+#[test]
+fn a_damaged_copy_with_the_later_log_is_merged_with_a_complete_one() {
+    let cluster = &mut healthy(uncached());
+    fill(cluster, 0, 0..8, 9000);
+    cluster.sleep(secs(5));
+    cluster.kill(1);
+    time_to_write(cluster, 0, "other");
+    fill(cluster, 0, 8..16, 9000);
+    cluster.delete(0, &Load::key(0)).unwrap();
+    cluster.sleep(secs(40));
+    cluster.destroy(2);
+    lose_rows(cluster, 0, items(4..12));
+    cluster.start(1);
+    assert_eq!(recover(cluster), removed(8..12));
+    let left =
+        Vec::from_iter((0..16).filter(|&number| cluster.get(0, &Load::key(number)).unwrap() != Response::Absent));
+    assert_eq!(left, Vec::from_iter((1..8).chain(12..16)));
+}
+
+#[test]
+fn the_keys_that_only_an_unfinished_copy_has_are_named() {
+    let cluster = &mut healthy(uncached());
+    cluster.script.censor = Some(Box::new(|_, to, message| match message {
+        Message::Group(message) => to == 0 && message.body.is_ordered(),
+        other => matches!(other, Message::Call { op: Op::ListRows { .. }, .. }),
+    }));
+    cluster.kill(0);
+    time_to_write(cluster, 1, "other");
+    cluster.delete(1, "other").unwrap();
+    fill(cluster, 1, 0..4, 9000);
+    cluster.sleep(secs(1));
+    let emptied = if crate::members(cluster, "other")[0] == 1 { 2 } else { 1 };
+    cluster.swap_disk(emptied, None);
+    [0, emptied].into_iter().for_each(|node| cluster.start(node));
+    cluster.sleep(secs(10));
+    cluster.destroy(3 - emptied);
+    cluster.cut_power(0);
+    cluster.start(0);
+    cluster.script.censor = None;
+    let named = recover(cluster);
+    assert!(removed(0..4).iter().all(|key| named.contains(key)), "{named:?}");
+}
+
+fn put_expiring(cluster: &mut Cluster, key: &str) {
+    let mut write = cluster.write(key, Some(3000));
+    if let Change::Put { attributes, .. } = &mut write.change {
+        attributes.insert(EXPIRES.into(), expiry_in(120));
+    }
+    version(cluster.call(0, Request::Write(write)));
+}
+
+#[test]
+fn a_range_that_begins_anew_from_stray_keys_expires_them_and_keeps_versions_after_a_restart() {
+    let cluster = &mut healthy(Shape { nodes: 1, founders: 1, ..uncached() });
+    let rule = Rule { history: Some(History::default()), ..Rule::default() };
+    cluster.set_rules(&[("draft", PrefixRules { rule: Some(rule), ..PrefixRules::default() })]);
+    put_expiring(cluster, "brief");
+    let mut saves = vec![version(cluster.put(0, "draft", 3000))];
+    cluster.sleep(secs(40));
+    // The records of the node's replicas.
+    lose_rows(cluster, 0, LostSpan { start: "nr".into(), end: "ns".into() });
+    recover(cluster);
+    version(cluster.get(0, "brief"));
+    cluster.kill(0);
+    cluster.start(0);
+    cluster.sleep(secs(5));
+    saves.push(version(cluster.put(0, "draft", 3000)));
+    assert_eq!(Vec::from_iter(crate::versions::history(cluster, "draft").into_iter().map(|it| it.0)), saves);
+    cluster.sleep(secs(120));
+    assert_eq!(cluster.get(0, "brief"), Ok(Response::Absent));
+}
+
+/// The other nodes copy the range with the flags that release 0.5.0 left, and one of them then leads.
+#[test]
+fn a_range_that_an_earlier_release_recovered_expires_its_keys() {
+    let cluster = &mut healthy(uncached());
+    put_expiring(cluster, "brief");
+    crate::recover_on_n0_alone(cluster);
+    cluster.script.alter = Some(Box::new(|_, message| {
+        if let Message::Return { result: Ok(Reply::Source { state, .. }), .. } = message {
+            (state.stamps.has_had_expiries, state.stamps.rules, state.stamps.last_move) = Default::default();
+        }
+    }));
+    [1, 2].into_iter().for_each(|node| cluster.take_over(node));
+    cluster.sleep(secs(20));
+    cluster.wait_until_healthy();
+    version(cluster.get(0, "brief"));
+    cluster.kill(0);
+    cluster.sleep(secs(150));
+    assert_eq!(cluster.get(1, "brief"), Ok(Response::Absent));
+}
