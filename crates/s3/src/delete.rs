@@ -5,13 +5,13 @@ use crate::{
     catalog::no_such_bucket,
     conditions::Conditions,
     digests::md5_hex,
-    error::denied,
-    once::{Target, Written},
+    error::{denied, failed},
+    once::{Target, Written, applied},
     versions,
 };
 use futures_util::future::join_all;
 use oncekv_access::Role;
-use oncekv_types::{Change, Key, MAX_KEY_BYTES, VersionId};
+use oncekv_types::{Change, Format, Key, MAX_KEY_BYTES, Outcome, VersionId};
 use s3s::{S3ErrorCode, S3Response, S3Result, dto::*, s3_error};
 
 pub const MAX_BATCH_KEYS: usize = 1000;
@@ -89,26 +89,49 @@ impl Call<'_> {
     ) -> S3Result<Written> {
         let key = self.key(Role::ReadWrite, bucket, name)?;
         let found = self.require_bucket(bucket).await;
-        let (target, change) = match self.asked_version(bucket, version).await? {
-            None => (self.object_target(key, self.idempotency_key()?, conditions, false, None).await?, Change::Delete),
-            Some(id) => (Box::pin(self.version_target(key, id, conditions)).await?, Change::Erase(id)),
+        let change = self.asked_version(bucket, version).await?.map_or(Change::Delete, Change::Erase);
+        let target = match version {
+            None => self.object_target(key, self.idempotency_key()?, conditions, false, None).await?,
+            Some(_) => Box::pin(self.version_target(key, &change, conditions)).await?,
         };
         if let Err(refusal) = found {
             Box::pin(target.settle(refusal)).await?;
         }
         let has_versions = self.versioning(bucket).await?.is_some();
-        let written = target.keeping_no_bucket(self.write_if(&target, change, conditions, None)).await?;
+        let role = if change == Change::Delete { Role::ReadWrite } else { Role::Owner };
+        let written = match self.grant.require(role) {
+            Ok(()) => target.keeping_no_bucket(self.write_if(&target, change, conditions, None)).await,
+            Err(error) => Err(denied(error)),
+        };
+        let written = match written {
+            // To an attempt from before the bucket had versioning, `null` meant a plain delete.
+            Err(refusal) if version.is_some() => {
+                let first = Box::pin(target.applied_despite(&refusal)).await?.filter(|first| first.body.is_none());
+                applied(first.ok_or(refusal)?.outcome)?.unwrap_or_default()
+            }
+            written => written?,
+        };
         Ok(if has_versions { written } else { Written::default() })
     }
 
-    /// One call may name several versions of a key.
-    async fn version_target(&self, key: Key, id: VersionId, conditions: &Conditions) -> S3Result<Target> {
-        self.grant.require(Role::Owner).map_err(denied)?;
-        let once = self.idempotency_key()?.map(|text| md5_hex(format!("{text}\n{}", versions::text(id)).as_bytes()));
-        match id {
-            VersionId::Null => self.object_target(key, once, conditions, false, None).await,
+    /// One call may name several versions of a key, so a receipt's name has the id. It must not depend on the bucket's versioning.
+    async fn version_target(&self, key: Key, change: &Change, conditions: &Conditions) -> S3Result<Target> {
+        let (plain, id) = (self.idempotency_key()?, if let &Change::Erase(id) = change { id } else { VersionId::Null });
+        let once = plain.as_ref().map(|text| md5_hex(format!("{text}\n{}", versions::text(id)).as_bytes()));
+        if id != VersionId::Null {
             // No later write has that id, so a repeat does no harm.
-            VersionId::Named(_) => Ok(self.target(key, once)),
+            return Ok(self.target(key, once));
         }
+        // Before format 6, a node of release 0.5.0 may take an attempt, and it files a plain delete under the plain name.
+        let may_repeat = self.attempt_number() != Some(1) || self.headers.contains_key("idempotency-key");
+        let is_plain = (*change == Change::Delete && self.store.gate.format() < Format::SIXTH)
+            || (may_repeat && self.target(key.clone(), plain.clone()).is_plain_delete().await?);
+        self.object_target(key, if is_plain { plain } else { once }, conditions, false, None).await
+    }
+}
+
+impl Target {
+    async fn is_plain_delete(&self) -> S3Result<bool> {
+        Ok(self.large.first_write().await.map_err(failed)?.is_some_and(|first| first.outcome == Outcome::Deleted))
     }
 }

@@ -43,7 +43,7 @@ impl Call<'_> {
         });
         let found = self.large().find(&key, range, |item| self.range_applies(item)).await;
         let found = self.or_refusal(&key, found.map_err(failed)?, |found| &found.item).await?;
-        let version_id = self.id_of_item(&input.bucket, &found.item).await?;
+        let version_id = self.id_of_item(&key, &found.item).await?;
         check(&conditions, &found.item)?;
         let part = input.part_number.map(|number| (number, part_sizes(&found.item, Some(&found.bytes))));
         let Selection { bytes, content_range, headers } = self.select(&found.item, input.range, part)?;
@@ -66,10 +66,10 @@ impl Call<'_> {
         check(&Conditions::for_read(&self.headers), &item)?;
         let Selection { content_range, mut headers, .. } = self.select(&item, input.range, part)?;
         if let Some(found) = stored.filter(|_| self.rclone_lacks_md5(&item)) {
-            let md5 = self.md5_for_rclone(key, found).await.map_err(failed)?;
+            let md5 = self.md5_for_rclone(key.clone(), found).await.map_err(failed)?;
             headers.insert(rclone::MD5, md5.try_into().expect("base64 is plain text"));
         }
-        let version_id = self.id_of_item(&input.bucket, &item).await?;
+        let version_id = self.id_of_item(&key, &item).await?;
         Ok(S3Response::with_headers(HeadObjectOutput { content_range, version_id, ..Default::default() }, headers))
     }
 
@@ -88,7 +88,7 @@ impl Call<'_> {
             with_checksum!(Checksum { checksum_type, ..Default::default() }, sums)
         };
         let mut response = S3Response::new(GetObjectAttributesOutput {
-            version_id: self.id_of_item(&input.bucket, &item).await?,
+            version_id: self.id_of_item(&key, &item).await?,
             last_modified: attributes::timestamp(item.modified_unix_ms),
             e_tag: asked.contains(&ObjectAttributes::ETAG).then(|| attributes::etag(&item)),
             checksum: with_checksums(&item).filter(|_| asked.contains(&ObjectAttributes::CHECKSUM)).map(described),

@@ -13,7 +13,7 @@ use crate::{
 use oncekv_access::Role;
 use oncekv_gate::{Caller, Download};
 use oncekv_large::{Body, Content, Digest, Large, MAX_PUT_BYTES, Staged, is_large, size_bytes};
-use oncekv_types::{Attributes, Change, Key, Selector, Value};
+use oncekv_types::{Attributes, Change, Key, Selector, Value, VersionId};
 use s3s::{S3Response, S3Result, dto::*, s3_error, stream::ByteStream};
 use std::ops::Range;
 
@@ -41,6 +41,11 @@ pub fn etag(digests: &Attributes) -> Option<ETag> {
 pub fn source_version(from: &Key) -> Option<String> {
     let Selector::Version(id) = from.selector()? else { return None };
     Some(crate::versions::text(id))
+}
+
+/// Whether `null` selects a version depends on the bucket's versioning, and a receipt's name must not.
+pub fn source_in_receipts(from: &Key) -> Key {
+    if from.selector() == Some(Selector::Version(VersionId::Null)) { from.client_key() } else { from.clone() }
 }
 
 pub fn put(value: Value, attributes: Attributes) -> Change {
@@ -85,8 +90,9 @@ impl Call<'_> {
     pub async fn copy_object(&self, input: CopyObjectInput) -> Reply<CopyObjectOutput> {
         let key = self.key(Role::ReadWrite, &input.bucket, &input.key)?;
         let (conditions, from) = (Conditions::for_write(&self.headers)?, self.source_key(&input.copy_source).await?);
-        let is_onto_itself = from == key;
-        let idempotency_key = self.idempotency_key_for(|| format!("{}\n{}", self.asked(), from.name()))?;
+        let named = source_in_receipts(&from);
+        let is_onto_itself = named == key;
+        let idempotency_key = self.idempotency_key_for(|| format!("{}\n{}", self.asked(), named.name()))?;
         let target = self.object_target(key, idempotency_key, &conditions, is_onto_itself, None).await?;
         let (digests, written) = match self.copy(&from, &target, &conditions).await {
             Ok(copied) => copied,

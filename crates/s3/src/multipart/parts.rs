@@ -54,7 +54,8 @@ impl Call<'_> {
         let (upload, record) = self.upload(Role::ReadWrite, &input.bucket, &input.key, &input.upload_id).await?;
         check_number(input.part_number)?;
         let (from, range) = (self.source_key(&input.copy_source).await?, self.header("x-amz-copy-source-range"));
-        let idempotency_key = self.idempotency_key_for(|| format!("{range:?} {}", from.name()))?;
+        let idempotency_key =
+            self.idempotency_key_for(|| format!("{range:?} {}", crate::write::source_in_receipts(&from).name()))?;
         let target = self.target(upload.part(input.part_number), idempotency_key);
         let copy = async {
             let source = self.source(&from).await?;

@@ -125,7 +125,7 @@ impl Call<'_> {
         Target { large, gate, key, shared_id: None, chosen_key: None, is_late }
     }
 
-    fn attempt_number(&self) -> Option<u32> {
+    pub fn attempt_number(&self) -> Option<u32> {
         self.header("amz-sdk-request")?.split(';').find_map(|it| it.trim().strip_prefix("attempt="))?.parse().ok()
     }
 

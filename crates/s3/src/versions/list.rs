@@ -29,25 +29,25 @@ impl Call<'_> {
         let scan = Scan { span, folders, versions };
         let listing = self.store.list_for(&self.caller, scan, limit(input.max_keys, MAX_ENTRIES)?).await?;
 
-        let id = |item: &Item| Some(text(if versions { item.id() } else { VersionId::Null }));
-        let (mut stored, mut markers) = (Vec::new(), Vec::new());
+        // Unlike `null`, this passes to no other version, so the next page can go by it.
+        let lasting_id = |item: &Item| if versions { VersionId::Named(item.first_version()) } else { VersionId::Null };
+        let (mut stored, mut markers, mut with_null) = (Vec::new(), Vec::new(), BTreeSet::new());
         for (key, item) in listing.items().filter(|(key, _)| objects.contains(key)) {
+            let version_id = Some(text(match item.id() == VersionId::Null && with_null.insert(key) {
+                true if *key <= marker => self.shown_id(key, item).await?,
+                true => VersionId::Null,
+                false => lasting_id(item),
+            }));
             let is_latest = Some(begun.insert(key) && (item.is_marker() || item.replaced_unix_ms().is_none()));
             let (key, last_modified) = (Some(naming.encode(naming.plain(key))), timestamp(item.modified_unix_ms));
             match item.is_marker() {
-                true => markers.push(DeleteMarkerEntry {
-                    is_latest,
-                    key,
-                    last_modified,
-                    owner: owner(),
-                    version_id: id(item),
-                }),
+                true => markers.push(DeleteMarkerEntry { is_latest, key, last_modified, owner: owner(), version_id }),
                 false => stored.push(ObjectVersion {
                     is_latest,
                     key,
                     last_modified,
                     owner: owner(),
-                    version_id: id(item),
+                    version_id,
                     e_tag: Some(etag(item)),
                     size: Some(oncekv_large::size_bytes(item) as i64),
                     storage_class: Some(ObjectVersionStorageClass::from_static(ObjectVersionStorageClass::STANDARD)),
@@ -56,7 +56,7 @@ impl Call<'_> {
             }
         }
         let next_version_id_marker = match listing.entries.last().filter(|_| listing.more) {
-            Some(ScanEntry::Item { item, .. }) => id(item),
+            Some(ScanEntry::Item { item, .. }) => Some(text(lasting_id(item))),
             _ => None,
         };
         Ok(listing.answer(ListObjectVersionsOutput {

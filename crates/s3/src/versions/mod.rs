@@ -119,8 +119,20 @@ impl Call<'_> {
     }
 
     /// What a read's answer says.
-    pub async fn id_of_item(&self, bucket: &str, item: &Item) -> S3Result<Option<String>> {
-        Ok(self.versioning(bucket).await?.map(|_| text(item.id())))
+    pub async fn id_of_item(&self, key: &Key, item: &Item) -> S3Result<Option<String>> {
+        if self.versioning(&bucket_of(key)).await?.is_none() {
+            return Ok(None);
+        }
+        Ok(Some(text(Box::pin(self.shown_id(&key.client_key(), item)).await?)))
+    }
+
+    /// Several versions may have been written under no rule. Only the newest of those is `null`.
+    async fn shown_id(&self, key: &Key, item: &Item) -> S3Result<VersionId> {
+        if item.id() != VersionId::Null || item.replaced_unix_ms().is_none() {
+            return Ok(item.id());
+        }
+        let is_null = self.store.head(&key.at(VersionId::Null)).await?.is_some_and(|null| null.version == item.version);
+        Ok(if is_null { VersionId::Null } else { VersionId::Named(item.first_version()) })
     }
 
     /// What the answer says to a write that has stored an object.

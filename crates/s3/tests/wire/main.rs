@@ -14,6 +14,7 @@ mod retries;
 mod shared_ids;
 mod upgrades;
 mod uploads;
+mod version_ids;
 
 use oncekv_types::Format;
 

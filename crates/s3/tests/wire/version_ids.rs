@@ -1,0 +1,59 @@
+//! An id names one version, and a call that has one, or gets one, does the same whatever versioning each attempt finds.
+
+use crate::client::Server;
+
+async fn set_versioning(server: &Server, status: &str) {
+    let body = format!("<VersioningConfiguration><Status>{status}</Status></VersioningConfiguration>");
+    assert_eq!(server.put("/docs?versioning=", &body).await.outcome(), "200");
+}
+
+#[tokio::test]
+async fn values_from_before_and_after_a_rule_are_listed_with_ids_of_their_own() {
+    let server = Server::open().await;
+    let admin = server.access.authenticate(&Default::default()).await.unwrap();
+    server.put("/docs/plan", "first").await;
+    server.access.set_rule(&admin, "docs/", Some(Default::default()), None).await.unwrap();
+    server.put("/docs/plan", "second").await;
+    server.access.remove_rule(&admin, "docs/").await.unwrap();
+    server.put("/docs/plan", "third").await;
+    set_versioning(&server, "Enabled").await;
+
+    let (mut marker, mut values) = (Some(String::new()), Vec::new());
+    while let Some(from) = marker.filter(|_| values.len() < 4) {
+        let page = server.get(&format!("/docs?{from}max-keys=1&versions=")).await;
+        let id = page.element("VersionId").unwrap();
+        let version = server.get(&format!("/docs/plan?versionId={id}")).await;
+        assert_eq!((version.header("x-amz-version-id"), id == "null"), (Some(id), values.is_empty()));
+        values.push(version.body);
+        marker = page.element("NextVersionIdMarker").map(|id| format!("key-marker=plan&version-id-marker={id}&"));
+    }
+    assert_eq!(values, ["third", "first"]);
+    assert_eq!(server.get("/docs?versions=").await.body.matches("<VersionId>null<").count(), 1);
+}
+
+#[tokio::test]
+async fn a_delete_of_the_null_version_applies_once_though_versioning_begins_between_its_attempts() {
+    let server = Server::open().await;
+    server.put("/docs/plan", "first").await;
+    let delete = || server.request("DELETE", "/docs/plan?versionId=null").call("one").send();
+    assert_eq!(delete().await.outcome(), "204");
+    server.put("/docs/plan", "later").await;
+    set_versioning(&server, "Enabled").await;
+    assert_eq!(delete().await.outcome(), "204");
+    assert_eq!(server.get("/docs/plan").await.body, "later");
+}
+
+#[tokio::test]
+async fn a_copy_of_the_null_version_applies_once_though_versioning_begins_between_its_attempts() {
+    let server = Server::open().await;
+    server.put("/docs/plan", "first").await;
+    let copy = || {
+        let copy = server.request("PUT", "/docs/copy").header("x-amz-copy-source", "docs/plan?versionId=null");
+        copy.header("idempotency-key", "one").send()
+    };
+    assert_eq!(copy().await.outcome(), "200");
+    server.put("/docs/copy", "later").await;
+    set_versioning(&server, "Enabled").await;
+    assert_eq!(copy().await.outcome(), "200");
+    assert_eq!(server.get("/docs/copy").await.body, "later");
+}
