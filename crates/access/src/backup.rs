@@ -38,6 +38,17 @@ impl Access {
         Ok(is_sealable.then(|| (keys.len() as u64, sealed::seal(&self.first.secret, plain))))
     }
 
+    /// `None` unless the caller is an admin, and can open them.
+    pub fn sealed_ids(&self, caller: &Grant, sealed: &str, old_admin: Option<&Credentials>) -> Option<Vec<String>> {
+        caller.require(Role::Admin).ok()?;
+        Some(self.unseal(sealed, old_admin).ok()??.into_keys().collect())
+    }
+
+    fn unseal(&self, sealed: &str, old_admin: Option<&Credentials>) -> Result<Option<Records<Record>>, AccessError> {
+        let plain = sealed::open(&old_admin.unwrap_or(&self.first).secret, sealed);
+        plain.map(|it| serde_json::from_slice(&it)).transpose().map_err(|_| MALFORMED)
+    }
+
     /// Says how many of the sealed keys the cluster then has. Unless it must `add` them, it takes none if it is open,
     /// or has ever had keys: it may have revoked these.
     pub async fn import_keys(
@@ -47,9 +58,7 @@ impl Access {
         old_admin: Option<&Credentials>,
         add: bool,
     ) -> Result<u64, AccessError> {
-        let plain = sealed::open(&old_admin.unwrap_or(&self.first).secret, sealed);
-        let keys: Option<Records<Record>> =
-            plain.map(|it| serde_json::from_slice(&it)).transpose().map_err(|_| MALFORMED)?;
+        let keys = self.unseal(sealed, old_admin)?;
         if !add && (self.is_open() || self.keys.has_ever_changed().await?) {
             let present = self.keys.all().await?;
             return Ok(keys.iter().flat_map(Records::keys).filter(|id| present.contains_key(*id)).count() as u64);

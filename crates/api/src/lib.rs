@@ -265,14 +265,20 @@ pub struct LastRestore {
     /// A digest of each rule that the cluster has from a backup.
     #[serde(default)]
     pub rules: std::collections::BTreeSet<u64>,
+    /// The same for the ids of access keys.
+    #[serde(default)]
+    pub access_keys: std::collections::BTreeSet<u64>,
 }
 
 /// How many of each the cluster now has, of those in the backup.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RegistriesRestored {
     pub buckets: u64,
     pub access_keys: u64,
     pub access_keys_left_out: u64,
+    /// Of all those in the backup. Only an admin who can open them is told.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub access_key_ids: Option<Vec<String>>,
     #[serde(default)]
     pub rules: u64,
 }

@@ -127,7 +127,7 @@ pub struct Part {
     /// It has been compared in format 6. Release 0.5.0 took a key that only the target had expired for copied.
     #[serde(default)]
     pub is_rechecked: bool,
-    /// By the target's clock. It has all that the source had acknowledged by then.
+    /// By the target's cluster time. It has all that the source had acknowledged by then.
     pub current_unix_ms: Option<u64>,
     /// The other half of its last split, in case that one's own note was never written.
     pub upper: Option<Box<Part>>,

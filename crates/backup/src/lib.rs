@@ -30,6 +30,7 @@ mod queues;
 mod replay;
 mod repository;
 pub mod restore;
+mod revoked;
 mod rules;
 mod save;
 mod source;

@@ -16,6 +16,7 @@ pub enum Omission {
     /// The cluster has later ones of the same backup, so it has had these too, and has destroyed them.
     VersionsBeneathOthers,
     Destructions,
+    Revocations,
 }
 
 #[derive(Default)]
@@ -31,6 +32,7 @@ impl Omission {
             Self::VersionsWithoutRight => ("kept version", "that needs an owner's key, and format 5"),
             Self::VersionsBehindValues => ("kept version", "their keys have values that must stay"),
             Self::VersionsBeneathOthers => ("kept version", "the cluster has later ones; --into brings them back"),
+            Self::Revocations => ("revocation", "a restore makes none; see `oncekv key revoke`"),
             Self::Destructions => {
                 let versions = counted(count, "version");
                 return format!("Kept {versions} that the backup no longer has, as destroying needs an owner's key");

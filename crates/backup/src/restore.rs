@@ -12,6 +12,7 @@ use crate::{
     prune::prune,
     put::{Existing, Marking, Writer, delete},
     replay::UNDER_WAY,
+    revoked::name_revoked,
     rules,
     source::Settings,
     span::Span,
@@ -19,15 +20,18 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use oncekv_access::Credentials;
-use oncekv_api::{Registries, RegistriesRestored, RestoreRegistries};
+use oncekv_api::{
+    NULL_ID, Registries, RegistriesRestored, RestoreRegistries,
+    mirror::{BUCKETS, Records},
+};
 use oncekv_client::{Client, Entry, Error, Method, Scan};
 use oncekv_command::{
     connect::Cluster,
     output::{counted, warn},
     transfer::{Meter, Totals, Uploads, is_zero},
 };
-use oncekv_types::{Format, Key, PIECES, REPLICAS};
-use std::{num::NonZeroUsize, path::PathBuf, sync::Arc};
+use oncekv_types::{Format, Key, PIECES, REPLICAS, S3_ETAG};
+use std::{collections::HashSet, num::NonZeroUsize, path::PathBuf, sync::Arc};
 
 /// By default one archive is restored for each three nodes at a time, up to this many.
 const MOST_JOBS: usize = 8;
@@ -83,6 +87,8 @@ struct Job {
     writer: Writer,
     is_standby: bool,
     deferred: Deferred,
+    /// The cluster's, from format 6.
+    buckets: HashSet<String>,
     omissions: Arc<Omissions>,
     meter: Meter,
 }
@@ -123,15 +129,31 @@ impl Options {
             _ => Existing::Compare,
         };
         let writer = Writer::new(client, format, existing);
-        let job = Job { chain, writer, is_standby, deferred, omissions: Arc::default(), meter: Meter::new() };
+        let mut job = Job {
+            buckets: HashSet::new(),
+            chain,
+            writer,
+            is_standby,
+            deferred,
+            omissions: Arc::default(),
+            meter: Meter::new(),
+        };
         let chain = &job.chain;
-        let mut registries = saved;
+        let (has_access_keys, mut registries) = (saved.as_ref().map(|it| it.access_keys.is_some()), saved);
         let settle =
             |(registries, note)| rules::restore::settle(client, registries, (note, is_standby), &job.omissions);
         let rules = registries.as_mut().zip(note.as_mut()).map_or(Ok(0), settle).context("no value was restored")?;
         let mut registries =
             self.restore_registries(&job, registries.unwrap_or_default()).context("no value was restored")?;
         registries.rules += rules;
+        let ids = registries.access_key_ids.take().or((has_access_keys == Some(false)).then(Vec::new));
+        if let Some((ids, note)) = ids.zip(note.as_mut()) {
+            job.omissions.add(Omission::Revocations, name_revoked(client, &ids, note, is_standby)?);
+        }
+        if format >= Format::SIXTH {
+            let mut records: Records = wait(client.call_json(Method::GET, "/v1/mirror/records", None::<&()>))?;
+            job.buckets = records.remove(BUCKETS).unwrap_or_default().into_keys().collect();
+        }
 
         // A key may have no room for its new versions beside those that are to go.
         let mut destroyed =
@@ -293,6 +315,11 @@ impl Options {
             }
             // That is only a hint, and nothing has looked ahead in a pipe.
             saved.lineage.is_followed |= job.chain.last().is_pipe() && saved.lineage.id.is_some();
+            // S3 makes such an object's ETag from its first version. Others get none, as a range that has had one counts as keeping versions.
+            let is_object = key.split_once('/').is_some_and(|(bucket, _)| job.buckets.contains(bucket));
+            if is_object && !saved.attributes.contains_key(S3_ETAG) {
+                saved.lineage.id.get_or_insert_with(|| format!("{NULL_ID}{}", saved.version));
+            }
             puts.add(key, saved, value)
         });
         puts.finish(read)

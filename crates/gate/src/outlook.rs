@@ -2,7 +2,7 @@
 
 use crate::Gate;
 use http::{HeaderMap, header};
-use oncekv_types::{Certainty, Error, Format, Outlook, timeouts::OPEN_WITHIN};
+use oncekv_types::{Certainty, ClusterTime, Error, Format, Moment, Outlook, timeouts::OPEN_WITHIN};
 use std::time::{Duration, SystemTime};
 use tokio::{sync::watch, time::timeout};
 
@@ -44,6 +44,11 @@ impl Gate {
         let correction = Duration::from_secs(seconds.unsigned_abs());
         let own = oncekv_runtime::time_of_day();
         if seconds < 0 { own - correction } else { own + correction }
+    }
+
+    /// At this moment of the node's. All nodes have the same, whatever their clocks say.
+    pub fn cluster_time(&self, now: Moment) -> ClusterTime {
+        ClusterTime(self.outlook().cluster_lead_ms + now.0.as_millis() as u64)
     }
 
     /// hyper would date an answer by this node's clock, and SDKs set the time that they sign with by that.

@@ -36,7 +36,7 @@ fn require_all_keys(call: &Call, role: Role) -> Result<(), Failure> {
     Ok(call.grant.require_span(role, &Span::prefix(Key::new(Space::User, "")))?)
 }
 
-fn failure(error: AccessError, so_far: RegistriesRestored) -> Failure {
+fn failure(error: AccessError, so_far: &RegistriesRestored) -> Failure {
     if so_far.access_keys + so_far.rules > 0 { Failure::from(error).after_a_step() } else { error.into() }
 }
 
@@ -79,15 +79,16 @@ impl Api {
         if let Some(SealedKeys { count, sealed }) = access_keys {
             restored.access_keys =
                 self.access.import_keys(&call.grant, &sealed, old_admin.as_ref(), add_access_keys).await?;
+            restored.access_key_ids = self.access.sealed_ids(&call.grant, &sealed, old_admin.as_ref());
             restored.access_keys_left_out = count.saturating_sub(restored.access_keys);
         }
         // Before the buckets, so that none is ever without its versioning.
         if let Some(rules) = rules {
-            self.access.import_rules(&call.grant, &rules).await.map_err(|error| failure(error, restored))?;
+            self.access.import_rules(&call.grant, &rules).await.map_err(|error| failure(error, &restored))?;
             restored.rules = rules.len() as u64;
         }
         if count > 0 {
-            self.buckets.import(call.service.clone(), buckets).await.map_err(|error| failure(error, restored))?;
+            self.buckets.import(call.service.clone(), buckets).await.map_err(|error| failure(error, &restored))?;
         }
         Ok(body::json(&restored))
     }

@@ -9,6 +9,8 @@ pub struct Outlook {
     pub certainty: Certainty,
     /// The time of day by most nodes' clocks, less that by this one's. Zero unless they disagree.
     pub clock_correction_seconds: i64,
+    /// The [cluster's time](crate::ClusterTime), less the node's [own](crate::Moment).
+    pub cluster_lead_ms: u64,
 }
 
 /// How sure a node is of the active format. Its own disk may be from before an upgrade.
@@ -23,6 +25,11 @@ pub enum Certainty {
 
 impl Default for Outlook {
     fn default() -> Self {
-        Self { format: Format::NEWEST, certainty: Certainty::Confirmed, clock_correction_seconds: 0 }
+        Self {
+            format: Format::NEWEST,
+            certainty: Certainty::Confirmed,
+            clock_correction_seconds: 0,
+            cluster_lead_ms: 0,
+        }
     }
 }

@@ -167,7 +167,8 @@ fn a_mistake_that_recover_revives_does_not_replace_the_restored_value_at_the_tar
 
 #[test]
 fn a_full_target_gets_the_deletes_that_make_room() {
-    let ([source], target) = (sites(), Cluster::start("--nodes 1 --set storage.capacity=256MiB"));
+    let [source, target] =
+        [(); 2].map(|()| Cluster::start("--nodes 1 --set storage.capacity=256MiB --set range.max_size=1GiB"));
     let noise = Vec::from_iter(rand::random_iter::<u8>().take(1 << 20));
     let fill =
         |account: &str| (0..130).for_each(|number| _ = source.node(1).put(&format!("{account}/{number}"), &noise));
@@ -178,4 +179,24 @@ fn a_full_target_gets_the_deletes_that_make_room() {
     fill("ada");
     let _running = Running::start(&source, &target, "mirror.log");
     until("the sites are equal", || source.run("ls").text() == target.run("ls").text());
+}
+
+#[test]
+fn a_standby_s_restore_fails_while_it_has_an_access_key_that_its_source_has_revoked() {
+    let secrets = Cluster::unstarted();
+    secrets.run("secrets . localhost").text();
+    let admin = secrets.path("admin.key").display().to_string();
+    let [source, standby] = [(); 2].map(|()| Cluster::start(&format!("--nodes 1 --set auth.admin_key={admin}")));
+    let run = |site: &Cluster, line: &str| site.run(&format!("{line} --token-file {admin}"));
+    let restore = |backup: &str| format!("restore {}", back_up(&source, &format!("{backup} --token-file {admin}")));
+    let keys = ["one", "last"].map(|name| run(&source, &format!("key create {name} --role read-only --json")).json());
+    run(&standby, &restore("1.tar")).text();
+    for (key, backup) in keys.iter().zip(["2.tar --since 1.tar", "3.tar --since 2.tar"]) {
+        let (id, _) = key["token"].as_str().unwrap().split_once('.').unwrap();
+        run(&source, &format!("key revoke {id}")).text();
+        let restore = restore(backup);
+        run(&standby, &restore).fails_with(id);
+        run(&standby, &format!("key revoke {id}")).text();
+        run(&standby, &restore).text();
+    }
 }

@@ -109,3 +109,16 @@ fn a_version_that_recover_takes_from_the_source_stays_at_the_target() {
     mirror(&source, &target, "--once").fails_with("may have lost or never kept");
     assert_eq!(history(&target.node(1), ""), ["a=later", "a=lost"]);
 }
+
+#[test]
+fn a_restored_object_that_was_put_through_http_keeps_its_etag_in_s3() {
+    let [old, new] = sites();
+    let s3 = |site: &Cluster, method, path| site.node(1).s3(crate::http::Node::OPEN, method, path, &[], b"");
+    assert_eq!(s3(&old, "PUT", "/docs").status, 200);
+    for (text, backup) in [("1", "1.tar"), ("2", "2.tar --since 1.tar")] {
+        put(&old, "docs/a", text);
+        new.run(&format!("restore {}", back_up(&old, backup))).text();
+        assert_eq!(s3(&new, "GET", "/docs/a").header("etag"), s3(&old, "GET", "/docs/a").header("etag"));
+    }
+    assert_eq!(history(&new.node(1), ""), ["docs/a=2"]);
+}

@@ -53,10 +53,6 @@ async fn plan_named(call: &Call, name: &str) -> Result<Option<(Plan, Noted)>, Er
     }
 }
 
-fn unix_ms(call: &Call) -> u64 {
-    call.arrived.duration_since(std::time::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
-}
-
 /// The store, for a mirror's change of a table. It checks the plan between the table's read and its conditional write.
 struct WhilePlanned {
     service: Arc<dyn Service>,
@@ -77,6 +73,14 @@ impl Service for WhilePlanned {
 }
 
 impl Api {
+    /// The lag is the difference between two nodes' readings. Release 0.5.0 reads the time of day, in which they may differ.
+    fn time_of_notes(&self, call: &Call) -> u64 {
+        match self.gate.format() >= Format::SIXTH {
+            true => self.gate.cluster_time(self.service.now()).0,
+            false => call.arrived.duration_since(std::time::UNIX_EPOCH).unwrap_or_default().as_millis() as u64,
+        }
+    }
+
     /// It fails, now or at a later call, unless the prefix's plan has this version.
     pub(super) async fn while_planned(
         &self,
@@ -146,7 +150,7 @@ impl Api {
         let notes =
             notes.chain(plan.map(|(plan, noted)| Ok((Content::Plan(plan), noted)))).collect::<Result<_, Error>>()?;
         let cluster = format!("{:032x}", self.service.cluster_id().unwrap_or_default());
-        Ok(Notes { cluster, now_unix_ms: unix_ms(call), notes, overlapping: Vec::new() })
+        Ok(Notes { cluster, now_unix_ms: self.time_of_notes(call), notes, overlapping: Vec::new() })
     }
 
     /// Release 0.5.0 took plans that name no cluster. Those are passed over.
@@ -202,7 +206,7 @@ impl Api {
         if plan.is_some() && plan != plan_named(&call, &name).await?.map(|(_, noted)| noted.version) {
             return Err(conditions::failed(None));
         }
-        let unix_ms = unix_ms(&call);
+        let unix_ms = self.time_of_notes(&call);
         let put = Change::Put {
             value,
             attributes: Default::default(),

@@ -69,3 +69,21 @@ fn a_fence_outlasts_a_merge_and_a_restart_of_every_node() {
         assert_eq!(mirror_delete(cluster, HIGH, after), Outcome::Deleted);
     });
 }
+
+#[test]
+fn the_time_by_which_a_mirror_s_lag_goes_is_the_same_at_a_node_with_a_fast_clock() {
+    tell(Shape::default(), |cluster| {
+        cluster.kill(0);
+        cluster.machines[0].wall_skew_ms = 1800;
+        cluster.start(0);
+        cluster.wait_until_healthy();
+        cluster.start_servers();
+        cluster.sleep(oncekv_sim::secs(1));
+        let [fast, right] = [0, 1].map(|node| {
+            let (_, notes) = cluster.http(node, None, http::Request::get("/v1/mirror"), "");
+            let digits = notes.split_once("\"now_unix_ms\":").expect(&notes).1.split(',').next();
+            digits.unwrap().parse::<u64>().unwrap()
+        });
+        assert!(fast < right + 300, "{fast} came before {right}");
+    });
+}
