@@ -89,11 +89,18 @@ pub struct Limits {
     pub connections: usize,
     /// How long a client may keep us waiting: for a request's headers, for more of its body, or to take more of ours.
     pub idle: Duration,
+    /// A reader that waits for a change scans again this often, or its point could be gone by the end.
+    pub rescan_every: Duration,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { memory_bytes: 128 << 20, connections: 16_384, idle: Duration::from_secs(60) }
+        Self {
+            memory_bytes: 128 << 20,
+            connections: 16_384,
+            idle: Duration::from_secs(60),
+            rescan_every: Duration::from_secs(3600),
+        }
     }
 }
 

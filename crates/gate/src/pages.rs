@@ -143,9 +143,9 @@ fn need(page: &Page, values: bool) -> Need {
 }
 
 /// If the listing ran out of room, the entries that it lacks are taken to be a little larger than those that it has.
-fn listing_need(page: &Page, wanted: u32) -> Need {
+fn listing_need(page: &Page, wanted: u32, room_bytes: u32) -> Need {
     let so_far = need(page, false);
-    if page.cursor.is_none() || so_far.bytes > MOST_LISTING_BYTES / 4 * 3 {
+    if page.cursor.is_none() || so_far.bytes < room_bytes as usize || so_far.bytes > MOST_LISTING_BYTES / 4 * 3 {
         return so_far;
     }
     let entry_bytes = so_far.bytes.div_ceil(page.entries.len().max(1));
@@ -200,26 +200,26 @@ impl Gate {
     }
 
     /// The scan's first entries, without values. It costs less than [`Gate::scan`], since it can't be continued.
-    /// Also says whether it has left some out for their size.
+    /// If it has stopped early, for their size or amid many deleted keys, it also says where the rest begins.
     pub async fn list(
         &self,
         service: &dyn Service,
         caller: &Caller,
         scan: &Scan,
         entries: u32,
-    ) -> Result<(Batch, bool), Error> {
+    ) -> Result<(Batch, Option<Key>), Error> {
         let read = |room_bytes| async move {
             match service.call(Request::List { scan: scan.clone(), entries, room_bytes: Some(room_bytes) }).await? {
-                Response::Page(page) => Ok(page),
+                Response::Page(page) => Ok((page, room_bytes)),
                 other => panic!("a listing was answered with {other:?}"),
             }
         };
-        let (page, reservation) = self
-            .fetch(caller, self.keys_guess(entries, LISTING_SHARE), Duration::ZERO, read, |page| {
-                listing_need(page, entries)
+        let ((page, _), reservation) = self
+            .fetch(caller, self.keys_guess(entries, LISTING_SHARE), Duration::ZERO, read, |(page, room_bytes)| {
+                listing_need(page, entries, *room_bytes)
             })
             .await?;
-        Ok((Batch { entries: page.entries, reservation }, page.cursor.is_some()))
+        Ok((Batch { entries: page.entries, reservation }, page.cursor.map(|cursor| cursor.next)))
     }
 
     /// Fetches the first page, so that an answer begins only if the scan has. It gives at most `limit` entries.

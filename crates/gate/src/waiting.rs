@@ -36,6 +36,7 @@ impl Wait {
                 () = draining.cancelled() => return None,
                 () = self.caller.link.left.cancelled() => return None,
                 woken = self.until_change(span, since) => woken,
+                () = sleep(self.gate.limits.rescan_every.max(TRY_AGAIN)) => Ok(()),
             };
             let noted = before();
             let scanned = match woken {

@@ -124,6 +124,8 @@ fn wait_time(start: &Start, query: &mut Query) -> Result<Option<Duration>, Failu
 
 /// Also gives the span of the whole scan, and its cohort.
 fn start(query: &mut Query, grant: &Grant) -> Result<(Start, Span, Cohort), Failure> {
+    // It may be given again with a cursor, whose scan stays as it was begun.
+    let versions = query.flag("versions")?;
     if let Some(text) = query.text("cursor") {
         if cursor::is_outdated(&text) {
             return Err(oncekv_types::Error::ScanGone.into());
@@ -141,7 +143,6 @@ fn start(query: &mut Query, grant: &Grant) -> Result<(Start, Span, Cohort), Fail
     if folders.as_ref().is_some_and(|folders| (folders.prefix_bytes as usize) < grant.prefix.len()) {
         return Err(bad_query("with a delimiter, `prefix` must begin with the access key's own"));
     }
-    let versions = query.flag("versions")?;
     Ok((
         Start::New(Scan { span: if versions { span.with_histories() } else { span.clone() }, folders, versions }),
         span,

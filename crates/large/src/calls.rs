@@ -96,22 +96,26 @@ impl Store {
         Ok((page.entries, Some(rest).filter(|rest| !rest.is_empty())))
     }
 
-    /// The item that a scan has at its cursor's very key.
-    pub async fn item_at(&self, cursor: Cursor) -> Result<Option<Item>, Error> {
-        let (wanted, mut next) = (cursor.next.clone(), Some(cursor));
-        let page = PageSize { entries: 1, values: false, room_bytes: 0 };
-        while let Some(cursor) = next.filter(|cursor| cursor.next <= wanted) {
+    /// Whether a scan has such an item at its cursor's very key, as the current value or as a kept version.
+    pub async fn has_at(&self, cursor: Cursor, is_wanted: impl Fn(&Item) -> bool) -> Result<bool, Error> {
+        let (at, mut next, mut entries) = (cursor.next.clone(), Some(cursor), 1);
+        let end = at.history().end;
+        while let Some(cursor) = next.filter(|cursor| cursor.next < end) {
+            let page = PageSize { entries, values: false, room_bytes: PageSize::VALUE_BYTES as u32 };
             let page = match self.0.call(Request::NextPage { cursor, page }).await? {
                 Response::Page(page) => page,
                 other => panic!("a scan was answered with {other:?}"),
             };
-            match page.entries.into_iter().next() {
-                Some(ScanEntry::Item { key, item, .. }) if key == wanted => return Ok(Some(item)),
-                Some(_) => break,
-                None => next = page.cursor,
+            if page
+                .entries
+                .iter()
+                .any(|it| matches!(it, ScanEntry::Item { key, item, .. } if *key == at && is_wanted(item)))
+            {
+                return Ok(true);
             }
+            (next, entries) = (page.cursor, (entries * 8).min(PageSize::MAX_ENTRIES));
         }
-        Ok(None)
+        Ok(false)
     }
 
     /// The ranges that this node knows within a span. A scan of one range holds up no writes, as one of several may.

@@ -294,7 +294,7 @@ impl Round<'_> {
     ) -> Result<Option<Suspect>, Error> {
         let keep_alives = self.keep_alives().await?;
         let may_read = |key: &Key, keep_alive: &StoredKeepAlive| {
-            record.keys().any(|holder| keep_alive.cover.contains(holder))
+            (record.may_lack_names() || record.keys().any(|holder| keep_alive.cover.contains(holder)))
                 && !record.earlier_scans.contains(&layout::keep_alive_id(key))
         };
         let covering = || {
@@ -340,11 +340,12 @@ impl Round<'_> {
             let cursors: Vec<_> = record.keys().map(|key| layout::cursor_at(keep_alive, key)).collect::<Option<_>>()?;
             let shows_any = async {
                 for cursor in cursors {
-                    if self.store.item_at(cursor).await?.is_some_and(|item| names(&item, bundle)) {
+                    if self.store.has_at(cursor, |item| names(item, bundle)).await? {
                         return Ok(true);
                     }
                 }
-                Ok(false)
+                // It can't be asked for a name that is forgotten.
+                Ok(record.may_lack_names() && readers.contains(&id))
             };
             match timeout(ASK_SCANS_WITHIN, shows_any).await.ok()? {
                 Ok(shows) => Some((id, shows)),

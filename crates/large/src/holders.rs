@@ -87,7 +87,12 @@ impl Record {
 
     /// Whether its pieces may name a key that no longer has them.
     pub(crate) fn may_have_moved(&self) -> bool {
-        !self.holders.is_empty() || self.keeper == self.object
+        !self.holders.is_empty() || self.may_lack_names()
+    }
+
+    /// Whether a key that it no longer lists may have had its manifest. A reader of any key may then be reading it.
+    pub(crate) fn may_lack_names(&self) -> bool {
+        self.keeper == self.object
     }
 }
 
@@ -173,6 +178,9 @@ impl Store {
         Ok(match holders.first() {
             Some(first) if !self.holds(&record.object, bundle).await? => {
                 Record { object: first.key.clone(), keeper: first.key.clone(), holders, ..record }
+            }
+            _ if record.keys().any(|key| *key != record.object && !listed.contains(key)) => {
+                Record { keeper: record.object.clone(), holders, ..record }
             }
             _ => Record { holders, ..record },
         })

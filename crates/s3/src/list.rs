@@ -1,5 +1,5 @@
-//! Both listings of objects. A page is one scan, so it is one point in time. Its token is only the last name that it
-//! gave, so it works on any node and never expires.
+//! Both listings of objects. A page is one scan, so it is one point in time. Its token is only the place that it
+//! reached, so it works on any node and never expires.
 
 use crate::{
     attributes::{etag, timestamp},
@@ -8,10 +8,12 @@ use crate::{
 };
 use base64::prelude::*;
 use oncekv_access::Role;
-use oncekv_types::{Folders, Key, Scan, Space, Span};
+use oncekv_types::{Folders, Key, MAX_KEY_BYTES, Scan, Space, Span};
 use s3s::{S3Result, dto::*, s3_error};
 
 pub const MAX_ENTRIES: usize = 1000;
+/// An empty page's token has this, and then the key to begin at. Any other is the last name given, which can't have this byte.
+const FROM: u8 = 0xff;
 
 /// All keys share one account.
 pub fn owner() -> Option<Owner> {
@@ -79,7 +81,9 @@ impl Call<'_> {
     pub async fn list_objects(&self, input: ListObjectsInput) -> Reply<ListObjectsOutput> {
         let input = ListObjectsV2Input::from(input);
         let marker = input.start_after.clone().unwrap_or_default();
-        let (listing, naming) = self.page(&input, &marker).await?;
+        let (scan, naming) = self.scan_after(&input, &marker).await?;
+        // A marker can't name a place within a folder, so this page must not be empty.
+        let listing = self.store.list_for(&self.caller, scan, limit(input.max_keys, MAX_ENTRIES)?).await?;
         Ok(listing.answer(ListObjectsOutput {
             name: Some(input.bucket),
             // Amazon leaves this one as it is, and so SDKs don't decode it.
@@ -97,12 +101,21 @@ impl Call<'_> {
     }
 
     pub async fn list_objects_v2(&self, input: ListObjectsV2Input) -> Reply<ListObjectsV2Output> {
-        let marker = match input.continuation_token.as_ref().filter(|token| !token.is_empty()) {
-            Some(token) => (BASE64_URL_SAFE_NO_PAD.decode(token).ok().and_then(|name| String::from_utf8(name).ok()))
-                .ok_or_else(|| s3_error!(InvalidArgument, "the continuation token is not one of ours"))?,
-            None => input.start_after.clone().unwrap_or_default(),
+        let foreign = || s3_error!(InvalidArgument, "the continuation token is not one of ours");
+        let token = input.continuation_token.as_deref().unwrap_or_default();
+        let token = BASE64_URL_SAFE_NO_PAD.decode(token).map_err(|_| foreign())?;
+        let (marker, from) = match &token[..] {
+            [] => (input.start_after.as_deref().unwrap_or_default(), Key::default()),
+            [FROM, key @ ..] if key.len() <= 2 * MAX_KEY_BYTES => ("", Key::from_raw(key)),
+            name => (str::from_utf8(name).map_err(|_| foreign())?, Key::default()),
         };
-        let (listing, naming) = self.page(&input, &marker).await?;
+        let (scan, naming) = self.scan_after(&input, marker).await?;
+        let scan = Scan { span: scan.span.from(&from), ..scan };
+        let listing = self.store.list_briefly(&self.caller, &scan, limit(input.max_keys, MAX_ENTRIES)?).await?;
+        let next_token = match &listing.rest {
+            Some(rest) => Some([&[FROM], rest.raw()].concat()),
+            None => listing.last().map(|key| naming.plain(key).into_bytes()),
+        };
         Ok(listing.answer(ListObjectsV2Output {
             name: Some(input.bucket),
             prefix: Some(naming.encode(input.prefix.unwrap_or_default())),
@@ -115,22 +128,17 @@ impl Call<'_> {
             contents: naming.objects(&listing, owner().filter(|_| input.fetch_owner == Some(true))),
             common_prefixes: naming.folders(&listing),
             is_truncated: Some(listing.more),
-            next_continuation_token: listing.last().map(|key| BASE64_URL_SAFE_NO_PAD.encode(naming.plain(key))),
+            next_continuation_token: next_token.map(|token| BASE64_URL_SAFE_NO_PAD.encode(token)),
             request_charged: None,
         }))
     }
 
-    async fn page(&self, input: &ListObjectsV2Input, marker: &str) -> S3Result<(Listing, Naming)> {
+    async fn scan_after(&self, input: &ListObjectsV2Input, marker: &str) -> S3Result<(Scan, Naming)> {
         let (start, prefix) = (format!("{}/", input.bucket), input.prefix.as_deref().unwrap_or_default());
         let span = self.objects(Role::ReadOnly, &input.bucket, prefix).await?;
         let naming = Naming::new(&start, &input.encoding_type)?;
         let folders = folders(&format!("{start}{prefix}"), &input.delimiter);
         let span = after(&span, folders.as_ref(), &Key::new(Space::User, &format!("{start}{marker}")));
-        Ok((
-            self.store
-                .list_for(&self.caller, Scan { span, folders, versions: false }, limit(input.max_keys, MAX_ENTRIES)?)
-                .await?,
-            naming,
-        ))
+        Ok((Scan { span, folders, versions: false }, naming))
     }
 }

@@ -31,6 +31,8 @@ const SIGNATURE_PARAMETERS: [&str; 7] = [
 
 /// Each of these has one value, as has any header of Amazon's that is not metadata. The gate checks HTTP's others.
 const SINGLE_HEADERS: [&str; 3] = ["amz-sdk-invocation-id", "content-disposition", "expires"];
+/// The SDK for Go sends a line for each item of these.
+const LIST_HEADERS: [&str; 2] = ["x-amz-object-attributes", "x-amz-optional-object-attributes"];
 
 pub fn text<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
     headers.get(name).and_then(|value| str::from_utf8(value.as_bytes()).ok())
@@ -76,6 +78,7 @@ pub fn screen(request: Request<Body>) -> S3Result<Request<Body>> {
     if head.method == Method::POST && content_type.to_ascii_lowercase().contains("multipart/form-data") {
         return Err(s3_error!(NotImplemented, "uploads from HTML forms are not supported; use a presigned PUT"));
     }
+    join_lists(&mut head.headers);
     check_fields(&head.uri, &head.headers)?;
     if !signature::is_v2(&head.uri) {
         check_coverage(&head.headers, &signed_headers(&head.uri, &head.headers)?)?;
@@ -89,6 +92,17 @@ pub fn screen(request: Request<Body>) -> S3Result<Request<Body>> {
         head.headers.entry("x-amz-date").or_insert(time);
     }
     Ok(Request::from_parts(head, body))
+}
+
+/// As a signature joins them.
+fn join_lists(headers: &mut HeaderMap) {
+    for name in LIST_HEADERS {
+        let lines = Vec::from_iter(headers.get_all(name).iter().map(|line| line.as_bytes()));
+        if lines.len() > 1 {
+            let joined = lines.join(&b',').try_into().expect("a header may have commas");
+            headers.insert(name, joined);
+        }
+    }
 }
 
 fn check_fields(uri: &Uri, headers: &HeaderMap) -> S3Result {

@@ -24,6 +24,8 @@ pub struct Store {
 pub struct Listing {
     pub entries: Vec<ScanEntry>,
     pub more: bool,
+    /// Where to go on, if it has found only deleted keys so far.
+    pub rest: Option<Key>,
     share: Option<Share>,
 }
 
@@ -107,15 +109,25 @@ impl Store {
         self.list_for(&Caller::default(), Scan { span, folders, versions: false }, limit).await
     }
 
-    /// A listing that is to be sent to `caller`.
-    pub async fn list_for(&self, caller: &Caller, scan: Scan, limit: usize) -> S3Result<Listing> {
-        if scan.span.is_empty() || limit == 0 {
-            return Ok(Listing { entries: Vec::new(), more: false, share: None });
+    /// A listing that is to be sent to `caller`. It is empty only if there is no more.
+    pub async fn list_for(&self, caller: &Caller, mut scan: Scan, limit: usize) -> S3Result<Listing> {
+        loop {
+            let listing = self.list_briefly(caller, &scan, limit).await?;
+            let Some(rest) = &listing.rest else { return Ok(listing) };
+            scan.span = scan.span.from(rest);
+            caller.renew_time();
         }
-        let (mut batch, is_short) =
-            self.gate.list(&*self.service, caller, &scan, limit as u32 + 1).await.map_err(failed)?;
-        let more = is_short || batch.entries.len() > limit;
+    }
+
+    /// The same, but it does bounded work, and so may have only a [`Listing::rest`].
+    pub async fn list_briefly(&self, caller: &Caller, scan: &Scan, limit: usize) -> S3Result<Listing> {
+        if scan.span.is_empty() || limit == 0 {
+            return Ok(Listing { entries: Vec::new(), more: false, rest: None, share: None });
+        }
+        let (mut batch, rest) = self.gate.list(&*self.service, caller, scan, limit as u32 + 1).await.map_err(failed)?;
+        let more = rest.is_some() || batch.entries.len() > limit;
         batch.entries.truncate(limit);
-        Ok(Listing { share: Some(batch.share()), entries: batch.entries, more })
+        let rest = rest.filter(|_| batch.entries.is_empty());
+        Ok(Listing { share: Some(batch.share()), entries: batch.entries, more, rest })
     }
 }

@@ -106,5 +106,6 @@ fn limits(config: &Config) -> Limits {
         memory_bytes: config.limits.memory.map_or(default.memory_bytes, |size| size.0 as usize),
         connections: config.limits.connections.unwrap_or(default.connections),
         idle: config.limits.idle.unwrap_or(default.idle),
+        rescan_every: config.changes.keep.map_or(default.rescan_every, |keep| keep / 4),
     }
 }

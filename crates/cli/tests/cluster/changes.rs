@@ -220,3 +220,22 @@ fn watch_prints_each_change_across_the_loss_of_a_node_and_goes_on_from_a_point()
         (&json!({ "key": "a/1", "deleted": true }), &json!("a/2"), &json!(2))
     );
 }
+
+#[test]
+fn a_wait_that_outlasts_its_point_ends_with_a_later_one() {
+    let cluster = Cluster::start("--nodes 1 --set changes.keep=4s");
+    let node = cluster.node(1);
+    // A busy node may be late with its second scan, or a busy test with its first.
+    crate::harness::until("a wait ends with a point from after a delete", || {
+        let (_, first) = scan(&node, "prefix=ada/");
+        let waiting = Waiting::begin(&node, &format!("prefix=ada/&since={}", point(&first)), "");
+        node.put("bob/notes", "text");
+        cluster.run("rm bob/notes").text();
+        thread::sleep(Duration::from_secs(2));
+        waiting.0.get_ref().shutdown(std::net::Shutdown::Write).unwrap();
+        let end = waiting.first_line().unwrap();
+        // It forgets the delete now, as time would soon.
+        cluster.run("purge").text();
+        node.get(&format!("/v1/scan?prefix=ada/&since={}", point(&end))).status == 200
+    });
+}

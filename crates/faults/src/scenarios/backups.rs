@@ -14,7 +14,6 @@ use anyhow::{Context, Result, ensure};
 use oncekv_history::{Action, Entry, Scan, Span};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use std::{
-    ops::Range,
     path::{Path, PathBuf},
     process::Command,
     sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
@@ -99,7 +98,10 @@ impl Keeper<'_> {
         output_of(Command::new(self.binary).arg("check-backup").args(&self.chain))?;
         let entries = self.restore(&client, &format!("restored/{turn}/"))?;
         client.record.say(format_args!("backup {turn}, link {}, restored {} keys", self.chain.len(), entries.len()));
-        add_reads(&client, &during, entries, in_parts);
+        client.add(
+            &during,
+            Action::Scan(Scan { span: Span::Prefix(PREFIX.into()), delimiter: None, entries, complete: true }),
+        );
         Ok(true)
     }
 
@@ -120,13 +122,4 @@ impl Keeper<'_> {
         }
         Ok(entries)
     }
-}
-
-/// One archive is one point in time. In parts, each key only has a value that it had meanwhile.
-fn add_reads(client: &Client, during: &Range<u64>, entries: Vec<Entry>, in_parts: bool) {
-    let scan = |prefix: String| {
-        let entries = entries.iter().filter(|entry| entry.name().starts_with(&prefix)).cloned().collect();
-        client.add(during, Action::Scan(Scan { span: Span::Prefix(prefix), delimiter: None, entries, complete: true }));
-    };
-    if in_parts { (0..=KEYS).map(key).for_each(scan) } else { scan(PREFIX.into()) }
 }

@@ -2,9 +2,9 @@
 
 use super::{KEYS, SIZE, world::*};
 use bytes::Bytes;
-use oncekv_large::{Audit, MAX_HOLDERS, Manifest, ShareError, Sharing, collect_now};
-use oncekv_service::Request;
-use oncekv_types::{Change, Condition, Keep, Key, Space, Span, VersionId, Write};
+use oncekv_large::{Audit, Cohort, MAX_HOLDERS, Manifest, ScanKeepAlives, ShareError, Sharing, collect_now};
+use oncekv_service::{Request, Response, Service};
+use oncekv_types::{Change, Condition, Keep, Key, PageSize, Scan, Space, Span, VersionId, Write};
 use std::sync::atomic::Ordering::SeqCst;
 
 fn named(name: &str) -> Key {
@@ -67,6 +67,41 @@ async fn a_reader_of_a_moved_value_ends_its_read_though_that_is_deleted() {
     node.delete(named("other")).await;
     pass(120).await;
     assert!(drain(reader).await.unwrap() == value);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_ends_its_read_though_the_record_has_dropped_the_name_that_it_reads() {
+    for read in ["film", "other"] {
+        let (node, value) = Process::start().with_a_value().await;
+        node.copy("film", "other").await;
+        let found = node.large.find(&named(read), None, |_| true).await.unwrap().unwrap();
+        let reader = node.large.read(&named(read), found, 0..SIZE as u64).await.unwrap();
+        node.delete(named(read)).await;
+        let left = named(if read == "film" { "other" } else { "film" });
+        pass(1).await;
+        collect_now(node.link.clone()).await.unwrap();
+        node.delete(left).await;
+        pass(120).await;
+        assert_eq!(node.internal_keys(), KEYS + 1, "with a reader of {read}");
+        assert!(drain(reader).await.unwrap() == value);
+        pass(30).await;
+        assert_eq!(node.internal_keys(), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_with_versions_keeps_one_that_is_erased_beneath_its_keys_newest() {
+    let (node, _) = Process::start().with_a_value().await;
+    let (entry, keep) = (node.entry().await, Some(Keep::default().into()));
+    node.send(Request::Write(Write { keep, ..Write::new(key(), Change::Delete, Condition::default()) })).await;
+    let scan = Scan { span: Span::prefix(Key::new(Space::User, "")), folders: None, versions: true };
+    let page = PageSize { entries: 1, values: false, room_bytes: 0 };
+    let Ok(Response::Page(page)) = node.link.call(Request::Scan { scan, page }).await else { panic!("it failed") };
+    let scans = ScanKeepAlives::new(node.link.clone());
+    let _in_use = scans.begin(&page.cursor.unwrap(), Cohort(0), Span::all());
+    node.write(key(), Change::Erase(VersionId::Null), Condition::default(), None).await;
+    pass(40).await;
+    assert!(node.large.retain(&[entry]).await.is_ok());
 }
 
 #[tokio::test(start_paused = true)]

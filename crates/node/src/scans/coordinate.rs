@@ -17,8 +17,8 @@ use futures_util::future::try_join_all;
 use lru::LruCache;
 use oncekv_service::Request;
 use oncekv_types::{
-    Cursor, Error, Key, MAX_VALUE_BYTES, Moment, NodeId, Page, PageSize, Point, RangeStamps, Scan, ScanEntry, Span,
-    Unique,
+    Cursor, Error, Format, Key, MAX_VALUE_BYTES, Moment, NodeId, Page, PageSize, Point, RangeStamps, Scan, ScanEntry,
+    Space, Span, Unique,
 };
 use oncekv_wire::{Op, Refusal, Reply};
 use std::{sync::Arc, time::Duration};
@@ -33,6 +33,9 @@ const WEIGHT_BYTES: usize = 100;
 const LISTED_RANGES: [usize; 6] = [1, 2, 8, 64, 1024, usize::MAX];
 /// What a listing is charged if its caller is of a release that states no room.
 const UNSTATED_ROOM_BYTES: u32 = 1 << 20;
+/// A listing of current values stops after so many pages with under [`SPARSE_BYTES`]. Each may have passed thousands of deleted keys.
+const MOST_SPARSE_PAGES: usize = 4;
+const SPARSE_BYTES: u64 = 32 << 10;
 
 struct OpenScan {
     scan: Scan,
@@ -195,6 +198,11 @@ impl Scans {
 
     /// The span's first entries. They need no cursor, so only the ranges that hold them need be of one moment.
     pub async fn list(&self, caller: NodeId, scan: Scan, wanted: u32, room_bytes: Option<u32>) -> Served<Page> {
+        // Only a front end states its room, and one from before format 6 takes an empty page for the last.
+        let may_stop = room_bytes.is_some()
+            && !scan.versions
+            && scan.span.start.is_in(Space::User)
+            && self.cx.env(|env| env.formats.active()) >= Format::SIXTH;
         let mut page = Page::default();
         for ranges in LISTED_RANGES {
             let end = self.cx.env(|env| {
@@ -203,7 +211,7 @@ impl Scans {
             });
             let is_whole = end == scan.span.end;
             let cursor = self.open(Scan { span: Span { end, ..scan.span.clone() }, ..scan.clone() }).await?;
-            let (id, found) = (cursor.scan, self.gather(caller, cursor, wanted, room_bytes).await);
+            let (id, found) = (cursor.scan, self.gather(caller, cursor, wanted, room_bytes, may_stop).await);
             self.close(id);
             page = found?;
             if is_whole || page.cursor.is_some() || page.entries.len() >= wanted as usize {
@@ -213,19 +221,27 @@ impl Scans {
         Ok(page)
     }
 
-    /// It has a cursor only if it ran out of room.
-    async fn gather(&self, caller: NodeId, cursor: Cursor, wanted: u32, room_bytes: Option<u32>) -> Served<Page> {
+    /// It has a cursor only if it ran out of room, or if it `may_stop` and has found little for long.
+    async fn gather(
+        &self,
+        caller: NodeId,
+        cursor: Cursor,
+        wanted: u32,
+        room_bytes: Option<u32>,
+        may_stop: bool,
+    ) -> Served<Page> {
         let mut left_bytes = room_bytes.unwrap_or(u32::MAX);
         let need = Need { line: Line::Pages, caller, bytes: room_bytes.unwrap_or(UNSTATED_ROOM_BYTES).into() };
         let _reservation = self.memory.take(need, false).await?;
-        let (mut entries, mut next) = (Vec::new(), Some(cursor));
+        let (mut entries, mut next, mut sparse_pages) = (Vec::new(), Some(cursor), 0);
         while let Some(cursor) = next.filter(|_| entries.len() < wanted as usize) {
-            if left_bytes == 0 {
+            if left_bytes == 0 || (may_stop && sparse_pages == MOST_SPARSE_PAGES) {
                 return Ok(Page { entries, cursor: Some(cursor), point: None });
             }
             let size = PageSize { entries: wanted - entries.len() as u32, values: false, room_bytes: left_bytes };
             let page = self.first_pages(cursor, size).await?;
             left_bytes = left_bytes.saturating_sub(memory_bytes(&page.entries) as u32);
+            sparse_pages += usize::from(memory_bytes(&page.entries) < SPARSE_BYTES);
             entries.extend(page.entries);
             next = page.cursor;
         }

@@ -19,15 +19,26 @@ impl Call<'_> {
             (Naming::new(&start, &input.encoding_type)?, self.versioning(&input.bucket).await?.is_some());
         let folders = folders(&format!("{start}{prefix}"), &input.delimiter);
         let marker = Key::new(Space::User, &format!("{start}{}", input.key_marker.as_deref().unwrap_or_default()));
-        let (mut span, mut begun) = (after(&objects, folders.as_ref(), &marker), BTreeSet::new());
-        if let Some(from) =
-            self.place_within(&marker, &input).await?.filter(|_| versions && span.start == marker.successor())
-        {
-            begun.extend((from != marker).then_some(&marker));
-            span = objects.from(&from);
-        }
-        let scan = Scan { span, folders, versions };
-        let listing = self.store.list_for(&self.caller, scan, limit(input.max_keys, MAX_ENTRIES)?).await?;
+        let later_keys = after(&objects, folders.as_ref(), &marker);
+        let find_place = async || {
+            S3Result::<_>::Ok(
+                self.place_within(&marker, &input)
+                    .await?
+                    .filter(|_| versions && later_keys.start == marker.successor()),
+            )
+        };
+        let mut place = find_place().await?;
+        let listing = loop {
+            let span = place.as_ref().map_or_else(|| later_keys.clone(), |from| objects.from(from));
+            let scan = Scan { span, folders: folders.clone(), versions };
+            let listing = self.store.list_for(&self.caller, scan, limit(input.max_keys, MAX_ENTRIES)?).await?;
+            // If the marker's version has been deleted meanwhile, an older one may have become current, and so moved before that place.
+            match find_place().await? {
+                now if now == place => break listing,
+                now => place = now,
+            }
+        };
+        let mut begun = BTreeSet::from_iter(place.filter(|from| *from != marker).map(|_| &marker));
 
         // Unlike `null`, this passes to no other version, so the next page can go by it.
         let lasting_id = |item: &Item| if versions { VersionId::Named(item.first_version()) } else { VersionId::Null };

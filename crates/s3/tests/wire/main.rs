@@ -5,6 +5,7 @@ mod client;
 mod clocks;
 mod faults;
 mod guards;
+mod lists;
 mod meanings;
 mod memory;
 mod outlooks;
