@@ -208,6 +208,12 @@ pub struct RouteHints {
     /// The zone at each of the routes' URLs that has one.
     #[serde(default, skip_serializing_if = "std::collections::BTreeMap::is_empty")]
     pub zones: std::collections::BTreeMap<String, String>,
+    /// Drawn at random by the process that answers. Nodes before release 0.6 leave it out, as they do the next.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub process: Option<String>,
+    /// What that node advertises. It comes with routes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub own_url: Option<String>,
 }
 
 pub const MAX_BUCKETS: usize = 10_000;

@@ -84,7 +84,7 @@ impl Builder {
         let pool = Pool::new(tcp, Arc::new(self.tls(secure)?).into());
         let authorization = self.token.as_deref().map(bearer).transpose()?;
         let routes = Mutex::new(Routes::new(endpoints, secure, self.zone));
-        let (cluster, active_format, clock, hot, slow_uploads) = Default::default();
+        let (cluster, follows_routes, active_format, clock, hot, slow_uploads) = Default::default();
         Ok(Client(Arc::new(Transport {
             pool,
             authorization,
@@ -93,6 +93,7 @@ impl Builder {
             is_bulk: self.is_bulk,
             routes,
             cluster,
+            follows_routes,
             active_format,
             clock,
             hot,

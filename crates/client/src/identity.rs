@@ -3,16 +3,22 @@
 //! An address may lead elsewhere, as through a tunnel, or once it has been reused. So each request names the cluster,
 //! and a node of another refuses it. Any other server would ignore that name, so an address is first asked something
 //! harmless, and must answer with the cluster's id.
+//!
+//! A copy of a node's folder has that id too, and may still advertise the original's address. So no route is followed
+//! until a node that gave one has been found at the address that it advertises.
 
 use crate::{
     Client, Error,
+    builder::origin,
     payload::Payload,
     routes::Url,
     setback::Setback,
-    transport::{Call, Transport},
+    transport::{Call, LOOKUP_TIME, Transport, read_whole},
 };
-use http::{HeaderMap, HeaderValue};
+use http::{HeaderMap, HeaderValue, Method};
 use oncekv_api::{CLUSTER, RouteHints};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use tokio::time::timeout;
 
 /// The routes of no keys, since only the cluster's id is wanted.
 pub(crate) const ASK: &str = "/v1/routes?start=0&end=0";
@@ -48,12 +54,33 @@ impl Transport {
     }
 
     /// Takes in routes, unless they are another cluster's.
-    pub fn learn(&self, hints: RouteHints) -> bool {
+    pub async fn learn(&self, mut hints: RouteHints) -> bool {
         let are_ours = hints.cluster.as_ref().zip(self.cluster.get()).is_none_or(|(id, own)| own == id);
         if are_ours {
+            if !self.may_follow(&hints).await {
+                // Their bounds stay, or each request would ask for them again.
+                hints.routes.iter_mut().for_each(|route| (route.leader, route.replicas) = Default::default());
+            }
             self.routes().learn(hints);
         }
         are_ours
+    }
+
+    async fn may_follow(&self, hints: &RouteHints) -> bool {
+        let Some(url) = hints.own_url.as_deref().filter(|_| !self.follows_routes.load(Relaxed)) else { return true };
+        let Some(url) = origin(url).ok().filter(|url| self.routes().may_use(url)) else { return false };
+        let is_endpoint = self.routes().is_endpoint(&url);
+        let is_there =
+            is_endpoint || timeout(LOOKUP_TIME, self.process_at(&url)).await.is_ok_and(|it| it == hints.process);
+        self.follows_routes.fetch_or(is_there, Relaxed);
+        is_there
+    }
+
+    /// It leaves no note of the address, which no request may go to yet.
+    async fn process_at(&self, url: &Url) -> Option<String> {
+        let (request, _) = self.request(&Call::new(Method::GET, ASK.into())).ok()?;
+        let answer = self.pool.send(url, request, &AtomicBool::default()).await.ok()?;
+        serde_json::from_slice::<RouteHints>(read_whole(answer).await.ok()?.body()).ok()?.process
     }
 
     /// Takes note of the cluster that an answer names, and fails if that is another.

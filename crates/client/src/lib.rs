@@ -113,7 +113,7 @@ impl Client {
     pub async fn load_routes(&self, prefix: &str) -> Result<(), Error> {
         let path = format!("/v1/routes?prefix={}", oncekv_api::encode(prefix));
         let hints = self.call_json(Method::GET, &path, None::<&()>).await?;
-        self.0.learn(hints).then_some(()).ok_or(Error::Unavailable("the routes are another cluster's".into()))
+        self.0.learn(hints).await.then_some(()).ok_or(Error::Unavailable("the routes are another cluster's".into()))
     }
 
     /// Any other call of the HTTP API that takes and gives JSON. An empty answer reads as `null`.

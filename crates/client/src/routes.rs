@@ -159,6 +159,10 @@ impl Routes {
         self.nodes.entry(url.clone()).or_default()
     }
 
+    pub fn may_use(&self, url: &Url) -> bool {
+        url.starts_with("https:") == self.secure
+    }
+
     pub fn is_endpoint(&self, url: &Url) -> bool {
         self.endpoints.contains(url)
     }
@@ -255,7 +259,7 @@ impl Routes {
             };
             let followers = hint.replicas.iter().filter(|&url| Some(url) != hint.leader.as_ref());
             let urls = hint.leader.iter().chain(followers).filter_map(|url| origin(url).ok());
-            let replicas: Vec<Url> = urls.filter(|url| url.starts_with("https:") == self.secure).collect();
+            let replicas: Vec<Url> = urls.filter(|url| self.may_use(url)).collect();
             for url in &replicas {
                 self.node(url).is_in_own_zone = near.contains(url);
             }
@@ -282,7 +286,7 @@ mod tests {
         let replicas = ["https://a", "https://b", "https://c"].map(String::from).into();
         let hint = RouteHint { start: start.into(), end: end.map(Into::into), leader: Some(leader.into()), replicas };
         let zones = ["a", "b", "c"].map(|node| (format!("https://{node}"), format!("zone-{node}"))).into();
-        routes.learn(RouteHints { routes: vec![hint], cluster: None, zones });
+        routes.learn(RouteHints { routes: vec![hint], zones, ..RouteHints::default() });
     }
 
     fn writes_go(routes: &mut Routes, keys: [&str; 2]) -> [String; 2] {

@@ -30,7 +30,7 @@ use std::{
 use tokio::time::{sleep, timeout};
 
 pub const ANSWER_TIME: Duration = oncekv_types::timeouts::CLIENT_AWAITS_ANSWER;
-const LOOKUP_TIME: Duration = Duration::from_secs(1);
+pub const LOOKUP_TIME: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 /// An overloaded node refuses at once, so quick retries would only take its time.
 const BUSY_PAUSES: RangeInclusive<Duration> = Duration::from_millis(40)..=Duration::from_millis(500);
@@ -59,6 +59,7 @@ pub(crate) struct Transport {
     pub routes: Mutex<Routes>,
     /// The id of the one cluster that we talk to, once an endpoint has told it.
     pub cluster: OnceLock<HeaderValue>,
+    pub follows_routes: AtomicBool,
     /// The latest that has been seen.
     pub active_format: AtomicU16,
     pub clock: Clock,
@@ -394,7 +395,11 @@ impl Transport {
         tokio::spawn(async move {
             let answer = timeout(LOOKUP_TIME, transport.ask(&url, &lookup.path)).await;
             let hints = answer.map(|answer| serde_json::from_slice(answer.ok()?.body()).ok());
-            match hints.map(|hints| hints.is_some_and(|hints| transport.learn(hints))) {
+            let learnt = match hints {
+                Ok(Some(hints)) => Ok(transport.learn(hints).await),
+                other => other.map(|_| false),
+            };
+            match learnt {
                 Ok(true) => {}
                 // It is only busy, and writes that went round it would still end up there.
                 Err(_) if transport.routes().has_answered_since(&url, began) => {}
@@ -468,7 +473,7 @@ async fn next_chunk(body: &mut Answer) -> Result<Option<Bytes>, String> {
     Ok(frame.transpose().map_err(|error| root_cause(&error))?.map(|frame| frame.into_data().unwrap_or_default()))
 }
 
-async fn read_whole(response: Response<Answer>) -> Result<Response<Bytes>, Setback> {
+pub(crate) async fn read_whole(response: Response<Answer>) -> Result<Response<Bytes>, Setback> {
     let (head, mut body) = response.into_parts();
     let declared_bytes = hyper::body::Body::size_hint(&body).lower();
     let mut bytes = Vec::with_capacity(MAX_VALUE_BYTES.min(declared_bytes as usize));

@@ -7,7 +7,11 @@ use http::{HeaderMap, HeaderName, StatusCode};
 use oncekv_api::{CLUSTER, RouteHint, RouteHints};
 use oncekv_service::{Request, Response};
 use oncekv_types::{Error, Key, NodeId, Route, Space, Span};
-use std::collections::HashMap;
+use std::{
+    collections::HashMap,
+    hash::{BuildHasher, RandomState},
+    sync::LazyLock,
+};
 
 impl Api {
     /// `None` until the node has started.
@@ -41,14 +45,17 @@ impl Api {
     }
 
     async fn hints(&self, call: &Call, span: Span) -> Result<RouteHints, Failure> {
-        let allowed = call.grant.span();
+        static PROCESS: LazyLock<u64> = LazyLock::new(|| RandomState::new().hash_one(()));
+        let (allowed, process) = (call.grant.span(), Some(format!("{:016x}", *PROCESS)));
+        let own = RouteHints { cluster: self.cluster().map(text), process, ..RouteHints::default() };
         if span.is_empty() {
-            return Ok(RouteHints { cluster: self.cluster().map(text), ..RouteHints::default() });
+            return Ok(own);
         }
         let (routes, nodes) = match call.service.call(Request::Routes(span)).await? {
             Response::Routes { routes, nodes } => (routes, nodes),
             other => panic!("a request for routes was answered with {other:?}"),
         };
+        let own_url = nodes.last().map(|own| own.http_url.clone());
         let nodes: HashMap<_, _> = nodes.iter().map(|node| (node.id(), node)).collect();
         let url = |node: NodeId| nodes.get(&node).map(|node| node.http_url.clone());
         let voters = routes.iter().flat_map(|route| route.range.voters()).filter_map(|node| nodes.get(&node));
@@ -63,7 +70,7 @@ impl Api {
                 replicas: route.range.voters().filter_map(url).collect(),
             })
         };
-        Ok(RouteHints { routes: routes.iter().filter_map(hint).collect(), cluster: self.cluster().map(text), zones })
+        Ok(RouteHints { routes: routes.iter().filter_map(hint).collect(), zones, own_url, ..own })
     }
 }
 

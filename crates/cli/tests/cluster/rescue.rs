@@ -19,6 +19,17 @@ fn recover_names_rescue_if_a_survivor_was_written_off() {
 
 #[test]
 fn a_backup_of_a_rescued_folder_has_its_own_keys_though_it_advertises_the_real_node() {
+    check_backups_of_a_copy(|copy| {
+        assert!(copy.run("rescue --config data/n1.toml").text().contains("a cluster of its own"))
+    });
+}
+
+#[test]
+fn a_backup_of_a_plain_copy_has_its_own_keys_though_it_advertises_the_real_node() {
+    check_backups_of_a_copy(|_| {});
+}
+
+fn check_backups_of_a_copy(prepare: impl FnOnce(&Cluster)) {
     let (mut real, mut copy) = (Cluster::start("--nodes 1"), Cluster::unstarted());
     real.pipe(b"old", "put only-in-copy").text();
     real.stop();
@@ -27,7 +38,7 @@ fn a_backup_of_a_rescued_folder_has_its_own_keys_though_it_advertises_the_real_n
     real.run("rm only-in-copy").text();
     real.pipe(b"new", "put only-in-real").text();
 
-    assert!(copy.run("rescue --config data/n1.toml").text().contains("a cluster of its own"));
+    prepare(&copy);
     copy.try_start(&format!("--set http.advertise=127.0.0.1:{}", real.port)).unwrap();
     for target in ["all.tar", "parts/"] {
         copy.run(&format!("backup '' {target}")).text();
