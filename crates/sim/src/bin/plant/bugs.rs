@@ -25,7 +25,7 @@ pub const BUGS: [Bug; 66] = [
     },
     Bug {
         name: "point-outlives-recovery",
-        edit: ("crates/types/src/points.rs", "*self == Self::NOW ||", "ranges.iter().any(|range| range.era > 0) ||"),
+        edit: ("crates/types/src/points.rs", "*self == Self::NOW", "ranges.iter().any(|range| range.era > 0)"),
     },
     Bug {
         name: "point-has-first-stamp-for-merged-range",
