@@ -50,6 +50,17 @@ pub(super) fn fate(
     write: &WriteCommand,
     index: LogIndex,
 ) -> Option<Fate> {
+    let (name, fate) = (write.name_hash()?, known_fate(replicas, env, range, write));
+    if fate.is_none() {
+        let unapplied = &mut replicas.at(range).unapplied;
+        unapplied.names.insert(name);
+        unapplied.entries.push_back((index, name));
+    }
+    fate
+}
+
+/// The same, for one that the leader won't propose.
+pub fn known_fate(replicas: &mut Replicas, env: &Env, range: RangeId, write: &WriteCommand) -> Option<Fate> {
     let (name, text) = write.name_hash().zip(write.name())?;
     let resent = write.brief.as_ref().filter(|_| write.idempotency_key.is_some());
     let first = resent.map(|brief| briefs::first(replicas, range, brief));
@@ -60,11 +71,7 @@ pub(super) fn fate(
         Some(First::Applied(outcome)) => Some(Fate::Written(outcome)),
         _ if has_receipt || replica.unapplied.names.contains(&name) => Some(Fate::Repeat(Box::new(write.clone()))),
         Some(First::Unknown) => Some(Fate::Refused(Error::OutcomeForgotten)),
-        Some(First::NotApplied) | None => {
-            replica.unapplied.names.insert(name);
-            replica.unapplied.entries.push_back((index, name));
-            None
-        }
+        Some(First::NotApplied) | None => None,
     }
 }
 

@@ -11,7 +11,7 @@ use super::{
 use crate::{
     env::Env,
     replicas::{
-        Fate, Replica, Replicas, cost, intents, lost_receipts,
+        Fate, Replica, Replicas, cost, intents, lost_receipts, repeats,
         settle::{self, Admitted},
     },
     scheduler::{self, Bounds, Exit, OVERHEAD_BYTES, Rations, Scheduled, Scheduler, Served, Ticket, Waiter},
@@ -187,13 +187,22 @@ impl Admission {
         }
         let (now, mut round) = (env.now.moment, Round { flushes: self.flushes, ..Round::default() });
         env.store.virtual_queue(now).into_iter().for_each(|queue| self.rations.set_queue(env.id, queue, now));
-        let served = self.scheduler.round(&bounds(env), now, |waiting, is_bulk| match is_bulk {
+        let mut served = self.scheduler.round(&bounds(env), now, |waiting, is_bulk| match is_bulk {
             _ if env.store.is_backlogged(round.admitted_bytes) => Verdict::Stop(Limit::Disk),
             true if self.pace.is_full(round.paced_bytes, now) => Verdict::Stop(Limit::Disk),
             _ if permits.has_lapsed(waiting.write.version, now) => Verdict::End(Fate::Refused(Error::Unavailable)),
             _ => round.take_turn(replicas, env, &mut self.rations, waiting, is_bulk),
         });
         self.wake_at = (!round.held.is_empty()).then(|| now + LOOK_AGAIN_AFTER);
+        // A repeat needs no room, and "not applied" would be wrong for it. The forwarder looks only for a receipt.
+        for Served { write: Waiting { write, .. }, exit, .. } in &mut served {
+            if matches!(exit, Exit::Ended(Fate::Refused(Error::NoSpace)))
+                && write.command.brief.is_some()
+                && let Some(fate) = repeats::known_fate(replicas, env, write.range, &write.command)
+            {
+                *exit = Exit::Ended(fate);
+            }
+        }
         let mut batches = BTreeMap::<RangeId, (Vec<_>, u64)>::new();
         for Waiting { write, fate, paced_bytes, .. } in served.into_iter().filter_map(|served| dismiss(env, served)) {
             let batch = batches.entry(write.range).or_default();

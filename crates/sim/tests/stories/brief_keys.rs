@@ -69,3 +69,18 @@ fn a_resend_whose_first_attempt_is_forgotten_has_an_unknown_outcome_and_does_not
         });
     }
 }
+
+#[test]
+fn a_resend_gets_the_first_answer_on_a_full_cluster() {
+    let mut shape = Shape::tiny();
+    (shape.settings.range_max_bytes, shape.settings.placement.heavy_load_bytes_per_s) = (1 << 30, 1 << 40);
+    tell(shape, |cluster| {
+        let [first, again] = attempts(cluster, "save");
+        let stored = version(cluster.call(0, first));
+        for size_bytes in [50_000, 4000, 4000] {
+            (0..).find(|number| cluster.put(0, &format!("{size_bytes}/{number}"), size_bytes).is_err());
+            cluster.sleep(secs(1));
+        }
+        assert_eq!(version(cluster.call(0, again)), stored);
+    });
+}
