@@ -90,6 +90,9 @@ pub enum Command {
         keys: Vec<Key>,
         #[n(1)]
         up_to: Stamp,
+        /// Format 6. It has all of them, so points of other folders go on.
+        #[n(2)]
+        folder: Option<oncekv_types::FolderDigest>,
     },
     /// Format 5. Erases the range's flags on these bundles, if they still have these stamps.
     #[n(13)]

@@ -55,7 +55,7 @@ fn commands() {
             keep: None,
         })),
         Command::Anonymize(vec![ReceiptName { key: key(), idempotency_key: "i".into() }]),
-        Command::EraseTombstones { keys: vec![key()], up_to: Stamp(7) },
+        Command::EraseTombstones { keys: vec![key()], up_to: Stamp(7), folder: None },
         Command::CleanBundles(vec![(oncekv_types::BundleName([1; 16]), Stamp(2))]),
         Command::Resolve(oncekv_replication::Resolution {
             batch: holder().batch,
@@ -261,5 +261,15 @@ fn the_commands_that_keep_and_erase_versions() {
         ..WriteCommand::deletion(key())
     });
     golden.record(SpanDeletion { step: span(), found: span(), idempotency_key: "once".into(), keep: Some(keep) });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn the_purge_of_a_folder() {
+    let (mut golden, mut stamps) = (Golden::default(), oncekv_types::Stamps::default());
+    let span = oncekv_types::Span::prefix(oncekv_types::Key::user("users/ada/").unwrap());
+    let folder = Some(oncekv_types::FolderDigest::around(&span));
+    stamps.erase_in(folder, &oncekv_types::Tombstone { stamp: Stamp(7), ..Default::default() });
+    golden.record(Command::EraseTombstones { keys: vec![key()], up_to: Stamp(7), folder }).record(stamps);
     insta::assert_snapshot!(golden);
 }

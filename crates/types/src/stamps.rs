@@ -3,7 +3,7 @@
 //! Invariant: a key's next change has a greater stamp than its range has now. The log alone decides that. The cluster's time
 //! only keeps the stamps of different ranges near each other, so a stamp is no date, and doesn't order two ranges.
 
-use crate::{ClusterTime, Past, Skips, format::is_default};
+use crate::{ClusterTime, FolderDigest, Past, PurgedFolders, Skips, Span, format::is_default};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -106,8 +106,11 @@ pub struct Stamps {
     #[cbor(n(12), default, skip_if = "is_default")]
     pub mirror_fence: Stamp,
     /// Format 6.
-    #[cbor(n(13), default, skip_if = "is_default")]
+    #[cbor(n(14), default, skip_if = "is_default")]
     pub skips: Skips,
+    /// It has the lower number, since the derived length is wrong for empty `skips` that another field follows.
+    #[n(13)]
+    pub purged: Option<PurgedFolders>,
 }
 
 impl Stamps {
@@ -130,8 +133,30 @@ impl Stamps {
 
     /// The range goes on without this tombstone.
     pub fn erase(&mut self, tombstone: &Tombstone) {
+        self.erase_in(None, tombstone);
+    }
+
+    /// The same. A purge says which folder its key was in.
+    pub fn erase_in(&mut self, folder: Option<FolderDigest>, tombstone: &Tombstone) {
+        self.purged = self.purged_folders();
+        match folder {
+            Some(folder) => {
+                self.purged.get_or_insert(PurgedFolders::beyond(self.horizon)).note(folder, tombstone.stamp)
+            }
+            None => self.purged.iter_mut().for_each(|purged| purged.horizon = purged.horizon.max(tombstone.stamp)),
+        }
         self.horizon = self.horizon.max(tombstone.stamp);
         self.erased = self.erased.and(tombstone.past);
+    }
+
+    /// As `horizon`, for the keys of a span alone.
+    pub fn horizon_in(&self, span: &Span) -> Stamp {
+        self.purged_folders().map_or(self.horizon, |purged| purged.horizon_in(FolderDigest::around(span)))
+    }
+
+    /// `None` once something else has raised the horizon, as a forced recovery does.
+    fn purged_folders(&self) -> Option<PurgedFolders> {
+        self.purged.filter(|purged| purged.horizon_in(FolderDigest::default()) == self.horizon)
     }
 
     /// For a range that has the keys of both.
@@ -139,6 +164,7 @@ impl Stamps {
         Self {
             last: self.last.max(other.last),
             horizon: self.horizon.max(other.horizon),
+            purged: None,
             erased: self.erased.and(other.erased),
             has_had_tombstones: self.has_had_tombstones || other.has_had_tombstones,
             bases_stay_until: self.bases_stay_until.max(other.bases_stay_until),

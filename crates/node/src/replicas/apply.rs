@@ -83,10 +83,10 @@ pub(super) fn apply(
         }
         Command::Resolve(resolution) => Applying { replicas, env, range, as_of, time }.resolve(resolution)?,
         Command::EraseDecision(holder) => Applying { replicas, env, range, as_of, time }.erase_decision(&holder)?,
-        Command::EraseTombstones { keys, up_to } => {
+        Command::EraseTombstones { keys, up_to, folder } => {
             for key in &keys {
                 let erased = tombstones::take(env.store.writable(custody), key, |it| it.stamp <= up_to)?;
-                erased.iter().for_each(|tombstone| replica.stamps.erase(tombstone));
+                erased.iter().for_each(|tombstone| replica.stamps.erase_in(folder, tombstone));
             }
         }
         Command::EraseKept(keys) => Applying { replicas, env, range, as_of, time }.erase_kept(&keys)?,

@@ -138,6 +138,7 @@ fn stamps_after_loss(env: &Env, span: &Span, known: Stamps) -> Result<Stamps> {
     Ok(Stamps {
         last,
         horizon: last,
+        purged: None,
         mirror_fence: last,
         last_move: last,
         erased: known.erased.and(Past::of(now_unix_ms, now_unix_ms)),

@@ -40,7 +40,7 @@ pub fn stamps_within(replicas: &Replicas, spans: &[Span]) -> Vec<RangeStamps> {
 
 fn stamps_of(replica: &Replica, span: &Span) -> RangeStamps {
     let (range, stamps) = (replica.range(), replica.stamps());
-    let horizon = stamps.covers_format_4.then_some(stamps.horizon);
+    let horizon = stamps.covers_format_4.then(|| stamps.horizon_in(&range.span.intersection(span)));
     let (era, has_kept) = (era(range.generation), stamps.has_kept.then_some(true));
     RangeStamps { span: range.span.intersection(span), last: stamps.last, horizon, era, has_kept, skips: stamps.skips }
 }

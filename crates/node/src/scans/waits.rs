@@ -124,7 +124,7 @@ impl ChangeWaits {
                 let (own, leadership) =
                     own.and_then(|own| Some((own, leadership(own, env)?))).ok_or_else(|| env.elsewhere(&part.start))?;
                 self.relied_on.with(|relied_on| relied_on.insert(leadership, own.range().span.clone()));
-                is_gone |= own.stamps().horizon > stamp;
+                is_gone |= own.stamps().horizon_in(&part) > stamp;
                 suspects.extend((own.stamps().last > stamp).then_some((part, stamp)));
             }
             let view = (!suspects.is_empty()).then(|| env.store.view().clone());

@@ -10,7 +10,7 @@ use crate::{
 };
 use oncekv_replication::Command;
 use oncekv_storage::{Result, View};
-use oncekv_types::{ClusterTime, Key, Span, Stamp, Tombstone};
+use oncekv_types::{ClusterTime, FolderDigest, Format, Key, Span, Stamp, Tombstone};
 use std::time::Duration;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -58,13 +58,23 @@ async fn erase_all(cx: &Cx, mut span: Span, is_due: impl Fn(&Tombstone) -> bool 
 pub async fn erase_some(cx: &Cx, span: Span, is_due: impl Fn(&Tombstone) -> bool + Send + 'static) -> Served<Key> {
     let (start, (view, step_keys)) =
         (span.start.clone(), cx.env(|env| (env.store.view().clone(), env.settings.step_keys)));
+    let around = FolderDigest::around(&span);
     let (due, next) =
         cx.unless_stalled(cx.read_index(&view, move |view| list(view, span, step_keys, is_due))).await??;
     // What follows may wait for a merge, whose replaced tables this would keep.
     drop(view);
     let Some(up_to) = due.iter().map(|(_, stamp)| *stamp).max() else { return Ok(next) };
     await_room(cx, &start, due.len()).await?;
-    let command = Command::EraseTombstones { keys: due.into_iter().map(|(key, _)| key).collect(), up_to };
+    // The purge of `ada/` takes the key `ada` by itself. Any span that has that key lies in a folder above `ada/`.
+    let folder = match &due[..] {
+        [(only, _)] if *only == start => {
+            FolderDigest::around(&Span::prefix(Key::from_raw(&[only.raw(), b"/"].concat())))
+        }
+        _ => around,
+    };
+    let folder =
+        (folder != FolderDigest::default() && cx.env(|env| env.formats.active() >= Format::SIXTH)).then_some(folder);
+    let command = Command::EraseTombstones { keys: due.into_iter().map(|(key, _)| key).collect(), up_to, folder };
     commit(cx, &start, command).await.map(|()| next)
 }
 

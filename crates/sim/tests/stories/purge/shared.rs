@@ -9,7 +9,7 @@ use crate::{
     versions::erase,
 };
 use oncekv_service::Request;
-use oncekv_sim::{Cluster, Shape, ms, secs};
+use oncekv_sim::{Cluster, Reader, Shape, ms, secs};
 use oncekv_types::{
     Action, Change, Condition, Edit, Error, Keep, Operation, PageSize, Patch, Scan, Source, Span, Version,
     VersionsLeft, Write,
@@ -126,5 +126,37 @@ fn a_purge_whose_rewrites_would_fill_the_disks_fails_before_the_first() {
         erase(cluster, "front-plan", versions[0]).unwrap();
         assert_eq!(cluster.call(0, Request::DropBases(Span::prefix(key("front-")))), Err(Error::NoSpace));
         version(cluster.put(0, "front-other", 500_000));
+    });
+}
+
+#[test]
+fn the_purge_of_a_prefix_ends_only_the_points_of_spans_that_reach_into_it() {
+    tell(Shape::default(), |cluster| {
+        let names = ["users/ada", "users/ada/notes/1", "users/ada/photos/1"];
+        names.into_iter().for_each(|name| _ = version(cluster.put(0, name, 100)));
+        let mut readers =
+            ["users/bob/", "users/cy/notes/", "other/", "", "users/", "users/a", "users/ada/", "users/ada/notes/"]
+                .map(|prefix| Reader::new(Span::prefix(key(prefix))));
+        readers.iter_mut().for_each(|reader| _ = cluster.pass(0, reader).unwrap());
+        names.into_iter().for_each(|name| _ = cluster.delete(0, name).unwrap());
+        purge_under(cluster, Some(key("users/ada/")));
+        let go_on = readers.map(|mut reader| cluster.pass(0, &mut reader).is_ok());
+        assert_eq!(go_on, [true, true, true, false, false, false, false, false]);
+    });
+}
+
+/// An open bug: see `journal/bugs/prefix-purge-ends-other-points.md`.
+#[test]
+#[should_panic(expected = "its point has ended")]
+fn a_point_outlasts_the_purges_of_any_number_of_other_folders() {
+    tell(Shape::default(), |cluster| {
+        let mut reader = Reader::new(Span::prefix(key("bob/")));
+        cluster.pass(0, &mut reader).unwrap();
+        for account in 0..5 {
+            version(cluster.put(0, &format!("{account}/note"), 100));
+            cluster.delete(0, &format!("{account}/note")).unwrap();
+            purge_under(cluster, Some(key(&format!("{account}/"))));
+        }
+        assert!(cluster.pass(0, &mut reader).is_ok(), "its point has ended");
     });
 }
