@@ -22,6 +22,7 @@ mod rare;
 mod read_ahead;
 mod seats;
 mod sending;
+mod shares;
 mod sips;
 mod socket;
 mod spool;
@@ -41,6 +42,7 @@ pub use gather::UploadError;
 pub use head::{BadHead, check_head, header_lines};
 pub use listen::NO_SEAT;
 pub use pages::{Batch, Pages, Rest, Share, Start};
+pub use shares::{Allotment, Shares};
 pub use upload::{STALLED, Upload};
 pub use urgency::{Urgency, with_urgency};
 pub use waiting::Wait;
@@ -107,6 +109,7 @@ impl Default for Limits {
 pub struct Gate {
     limits: Limits,
     budget: Arc<Budget>,
+    pub shares: Arc<Shares>,
     spool: Arc<Spool>,
     sending: Sending,
     seats: Seats,
@@ -132,6 +135,7 @@ impl Gate {
         let (most_seats, lobby_size) = (files.saturating_sub(OWN_FILES).max(files / 3), LOBBY.min(files / 4));
         Arc::new(Self {
             limits,
+            shares: Shares::new(limits.connections).into(),
             budget: Budget::new(limits.memory_bytes, draining.clone()),
             spool: Spool::new(spool_folder),
             sending: Sending::default(),
@@ -172,10 +176,11 @@ impl Gate {
 
     /// While the whole node is short of memory, bodies get the least that they can do with.
     pub fn give_way(&self, mut is_short: watch::Receiver<bool>) {
-        let (budget, usual_bytes) = (self.budget.clone(), self.limits.memory_bytes);
+        let (budget, shares, usual_bytes) = (self.budget.clone(), self.shares.clone(), self.limits.memory_bytes);
         is_short.mark_changed();
         tokio::spawn(async move {
             while is_short.changed().await.is_ok() {
+                shares.set_memory_short(*is_short.borrow());
                 budget.resize(if *is_short.borrow() { 0 } else { usual_bytes });
             }
         });

@@ -1,6 +1,6 @@
-//! A reader that waits for a change. It keeps its connection, but no busy seat, no memory for bodies and no scan.
+//! A reader that waits for a change. It keeps its connection and a seat among those who wait, but no busy seat, no memory for bodies and no scan.
 
-use crate::{Caller, Gate, Pages, Start};
+use crate::{Allotment, Caller, Gate, Pages, Start};
 use oncekv_service::{Request, Response, Service};
 use oncekv_types::{Error, Point, Scan, Span};
 use std::{sync::Arc, time::Duration};
@@ -18,6 +18,7 @@ pub struct Wait {
     pub values: bool,
     pub limit: Option<u64>,
     pub until: Instant,
+    pub seat: Allotment,
 }
 
 impl Wait {

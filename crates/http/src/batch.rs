@@ -18,8 +18,9 @@ use oncekv_gate::{Upload, WRITE_BYTES};
 use oncekv_large::ShareError;
 use oncekv_service::{Request, Response};
 use oncekv_types::{
-    Action, BadBatch, Batch, BatchOutcome, Change, Condition, Error, Key, MAX_BATCH_BYTES, MAX_BATCH_OPERATIONS,
-    MAX_VALUE_BYTES, Operation, Outcome, Patch, ReceiptOptions, Source, Value, ValueBuffer, Version, Versions, Write,
+    Action, BadBatch, Batch, BatchOutcome, Change, Condition, Error, Key, MAX_BATCH_ATTRIBUTES, MAX_BATCH_BYTES,
+    MAX_BATCH_OPERATIONS, MAX_VALUE_BYTES, Operation, Outcome, Patch, ReceiptOptions, Source, Value, ValueBuffer,
+    Version, Versions, Write,
 };
 use std::fmt::Display;
 
@@ -34,11 +35,8 @@ impl Api {
         call.grant.require(Role::ReadWrite)?;
         self.needs_format_5("a batch")?;
         let (body, _reservation) = self.receive(call, upload).await?;
-        let batch = match body.len() <= patch::INLINE_BYTES {
-            true => parse(body),
-            false => oncekv_runtime::compute(|| parse(body)).await,
-        };
-        let batch = Batch { idempotency_key: receive::idempotency_key(call)?, ..batch? };
+        let (batch, _share) = self.parse_in_turn(body).await?;
+        let batch = Batch { idempotency_key: receive::idempotency_key(call)?, ..batch };
         batch.operations.iter().try_for_each(|operation| allow(&call.grant, operation))?;
         let deletes = Vec::from_iter(batch.operations.iter().filter(|it| it.action == Action::Delete));
         if deletes.len() >= MANY_DELETES {
@@ -50,6 +48,22 @@ impl Api {
             ShareError::Store(error) => error.into(),
         })?;
         answer(&batch.operations, outcome)
+    }
+
+    /// Only parsing shows how much memory the operations take. One that has to wait for that keeps just its body meanwhile.
+    async fn parse_in_turn(&self, body: Bytes) -> Result<(Batch, oncekv_gate::Allotment), Failure> {
+        let parsed = async |body: Bytes| match body.len() <= patch::INLINE_BYTES {
+            true => parse(body),
+            false => oncekv_runtime::compute(|| parse(body)).await,
+        };
+        let batch = parsed(body.clone()).await?;
+        let bytes = batch.operations.iter().map(Operation::memory_bytes).sum();
+        if let Some(share) = self.gate.shares.try_operations(bytes) {
+            return Ok((batch, share));
+        }
+        drop(batch);
+        let share = self.gate.shares.operations(bytes).await?;
+        Ok((parsed(body).await?, share))
     }
 
     /// Leaves a receipt with the batch's digest under each key that it changes, but for its home, which gets the outcome's. So a
@@ -141,9 +155,14 @@ fn malformed(message: impl Display) -> Failure {
 
 fn parse(body: Bytes) -> Result<Batch, Failure> {
     let (mut operations, mut rest) = (Vec::new(), body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body));
+    let mut attributes = 0;
     while !rest.trim_ascii_start().is_empty() && operations.len() <= MAX_BATCH_OPERATIONS {
         let number = operations.len() + 1;
         operations.push(take_operation(&mut rest).map_err(|failure| failure.within(format!("operation {number}")))?);
+        attributes += operations[number - 1].attributes().map_or(0, |own| own.len());
+        if attributes > MAX_BATCH_ATTRIBUTES {
+            return Err(too_large(format!("a batch's puts may have {MAX_BATCH_ATTRIBUTES} attributes in all")));
+        }
     }
     let batch = Batch { digest: xxhash_rust::xxh3::xxh3_64(&body), ..Batch::new(operations) };
     batch.check().map(|()| batch).map_err(|error| match &error {

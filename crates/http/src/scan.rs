@@ -38,8 +38,10 @@ impl Api {
         let (start, scope) = self.with_points(start, &span, &mut call.query).await?;
         let wait = wait_time(&start, &mut call.query)?.map(|time| {
             let (gate, service, caller) = (self.gate.clone(), call.service.clone(), call.caller().clone());
-            Wait { gate, service, caller, values, limit, until: call.began + time }
+            let until = call.began + time;
+            self.gate.shares.waiting_reader().map(|seat| Wait { gate, service, caller, values, limit, until, seat })
         });
+        let wait = wait.transpose()?;
         call.query.finish()?;
         let content_type = if values { "application/octet-stream" } else { "application/x-ndjson" };
         let is_new = !matches!(start, Start::Resume(_));

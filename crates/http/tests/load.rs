@@ -16,7 +16,7 @@ use tokio::{
     time::timeout,
 };
 
-/// Keeps each write to a user's key waiting, and hands the test what came with it.
+/// Keeps each batch and each write to a user's key waiting, and hands the test what came with it.
 struct Spy {
     node: Arc<Embedded>,
     writes: mpsc::UnboundedSender<(Arrival, Option<Departure>)>,
@@ -28,7 +28,8 @@ impl Service for Spy {
     }
 
     fn call_for(&self, arrival: Arrival, departure: Option<Departure>, request: Request) -> BoxFuture<'static, Answer> {
-        if !matches!(&request, Request::Write(write) if write.key.is_in(Space::User)) {
+        let is_write = matches!(&request, Request::Write(write) if write.key.is_in(Space::User));
+        if !is_write && !matches!(request, Request::Batch(_)) {
             return self.call(request);
         }
         self.writes.send((arrival, departure)).unwrap();
@@ -60,6 +61,14 @@ impl Server {
         };
         let (_, bulk) = access.create_key(&access.look_up(&admin.id).await.unwrap().1, spec).await.unwrap();
         Self { address: common::serve(node, &gate, access).await, writes, admin, bulk }
+    }
+
+    async fn send_batch(&self, body: &str) -> TcpStream {
+        let (mut socket, token) = (TcpStream::connect(self.address).await.unwrap(), self.admin.expose_token());
+        let head = format!("POST /v1/batch HTTP/1.1\r\nhost: localhost\r\nauthorization: Bearer {token}\r\n");
+        let request = format!("{head}connection: close\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+        socket.write_all(request.as_bytes()).await.unwrap();
+        socket
     }
 
     async fn put(&mut self, token: String, headers: &str) -> (TcpStream, Arrival, Departure) {
@@ -94,4 +103,24 @@ async fn the_node_knows_how_long_a_caller_will_wait_and_when_it_leaves() {
     assert!(timeout(Duration::from_millis(300), &mut departure).await.is_err());
     drop(socket);
     timeout(Duration::from_secs(8), departure).await.expect("its leaving went unnoticed");
+}
+
+fn thousand_puts(attributes: usize) -> String {
+    let attributes = serde_json::Map::from_iter((0..attributes).map(|number| (format!("a{number}"), "".into())));
+    let put = |number: usize| serde_json::json!({ "put": number.to_string(), "size": 1, "attributes": attributes });
+    (0..1000).map(|number| format!("{}\nx\n", put(number))).collect()
+}
+
+#[tokio::test]
+async fn batches_are_counted_by_their_operations_however_short_their_bodies() {
+    let (server, body) = (Server::start().await, thousand_puts(0));
+    let answers = (0..40).map(|_| Box::pin(async { common::answer(server.send_batch(&body).await).await }));
+    let (first, _, _still_open) = futures_util::future::select_all(answers).await;
+    assert!(first.starts_with("HTTP/1.1 429") && (1..30).contains(&server.writes.len()), "{first}");
+}
+
+#[tokio::test]
+async fn a_batch_with_too_many_attributes_in_all_is_refused() {
+    let answer = common::answer(Server::start().await.send_batch(&thousand_puts(101)).await).await;
+    assert!(answer.starts_with("HTTP/1.1 413") && answer.contains("100000 attributes"), "{answer}");
 }

@@ -104,7 +104,7 @@ impl Checks {
         });
         let this = self.clone();
         self.cx.spawn(async move {
-            let read = this.read_all(id, pin, view, span, stamps).await;
+            let read = this.read_all(id, pin, view, span, *stamps).await;
             let checkpoint = this.cx.env(|env| {
                 env.store.unpin(pin);
                 env.store.secure_repairs()

@@ -13,7 +13,7 @@ use crate::{
 };
 use futures_channel::oneshot::{self, Receiver, Sender};
 use oncekv_replication::Surroundings;
-use oncekv_types::{Change, Error, Limit, Moment, NodeId, Write};
+use oncekv_types::{Change, Error, Limit, Moment, NodeId, Operation, Write};
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
@@ -44,7 +44,7 @@ pub enum Line {
     /// Scans' values from this node's disk, for its own clients too. Unbounded, the disk's queue would outgrow the time
     /// that a page has, and then every page would be read only to be thrown away.
     ScannedValues,
-    /// Large puts that peers have forwarded.
+    /// Large puts and batches that peers have forwarded.
     Puts,
     /// Values that this node rebuilds in order to edit them, whoever asked.
     Edits,
@@ -200,6 +200,9 @@ impl Memory {
 
 /// To compress a huge value takes as much again for its base, and for the result.
 fn leading_bytes(env: &Env, write: &Write) -> u64 {
+    if let Change::Batch(batch) = &write.change {
+        return batch.body_bytes() + batch.operations.iter().map(Operation::memory_bytes).sum::<usize>() as u64;
+    }
     let Change::Put { value, .. } = &write.change else { return write.change.body_bytes().unwrap_or(0) };
     let takes_buffers = value.size_bytes() > HUGE_BYTES && env.settings.compression.suits(&write.key, value);
     value.size_bytes() * if takes_buffers { 3 } else { 1 }

@@ -116,6 +116,14 @@ impl fmt::Debug for Value {
 /// Named texts stored with a value, such as `content-type`. The store doesn't interpret them.
 pub type Attributes = BTreeMap<String, String>;
 
+/// Roughly what they take in memory.
+pub fn attribute_memory_bytes(attributes: &Attributes) -> usize {
+    // A map allocates room for eleven pairs at a time.
+    const MAP_BYTES: usize = 12 * size_of::<(String, String)>();
+    let text_bytes: usize = attributes.iter().map(|(name, text)| name.len() + text.len()).sum();
+    text_bytes + attributes.len().div_ceil(8) * MAP_BYTES
+}
+
 /// Whether a value may have them. An expiry's text doesn't count, as the value's leader [writes](crate::fix_expiry) that anew.
 pub fn attributes_fit(attributes: &Attributes) -> bool {
     let expiry_bytes = attributes.get(crate::EXPIRES).map_or(0, |text| text.len().min(crate::expiry_in(0).len()));
@@ -336,12 +344,8 @@ impl Item {
         if let Form::Delta { base, .. } = self.form { base.blob.version } else { self.blob().version }
     }
 
-    /// Roughly what its attributes take in memory.
     pub fn attribute_memory_bytes(&self) -> usize {
-        // A map allocates room for eleven pairs at a time.
-        const MAP_BYTES: usize = 12 * size_of::<(String, String)>();
-        let text_bytes: usize = self.attributes.iter().map(|(name, text)| name.len() + text.len()).sum();
-        text_bytes + self.attributes.len().div_ceil(8) * MAP_BYTES
+        attribute_memory_bytes(&self.attributes)
     }
 
     pub fn stored_bytes(&self) -> u64 {

@@ -53,12 +53,19 @@ pub async fn pause(cx: &Cx, began: Moment) -> Option<()> {
     (waited < FIND_WITHIN / 2).then_some(())
 }
 
-/// The intents and decisions that this node has in the span now.
+/// One intent of each batch that this node has in the span now, and each decision.
 pub async fn within(cx: &Cx, span: &Span) -> Served<Vec<(Key, Intent)>> {
-    within_all(cx, std::slice::from_ref(span)).await
+    let mut seen = BTreeSet::new();
+    let is_first = move |it: &Intent| seen.insert((it.holder.batch, matches!(it.aim, intents::Aim::Committed(_))));
+    within_all(cx, std::slice::from_ref(span), is_first).await
 }
 
-pub async fn within_all(cx: &Cx, spans: &[Span]) -> Served<Vec<(Key, Intent)>> {
+/// Those that are wanted. A range may have tens of thousands, and many batches that ask.
+pub async fn within_all(
+    cx: &Cx,
+    spans: &[Span],
+    mut is_wanted: impl FnMut(&Intent) -> bool + Send + 'static,
+) -> Served<Vec<(Key, Intent)>> {
     let spans =
         cx.with(|replicas, _| Vec::from_iter(spans.iter().flat_map(|span| intents::spans_with_any(replicas, span))));
     if spans.is_empty() {
@@ -66,7 +73,8 @@ pub async fn within_all(cx: &Cx, spans: &[Span]) -> Served<Vec<(Key, Intent)>> {
     }
     let view = cx.env(|env| env.store.view().clone());
     let list = move |view: &oncekv_storage::View| {
-        spans.iter().flat_map(|span| intents::within(view, span)).collect::<Result<_, _>>()
+        let rows = spans.iter().flat_map(|span| intents::within(view, span));
+        rows.filter(|row| row.as_ref().map_or(true, |(_, intent)| is_wanted(intent))).collect::<Result<_, _>>()
     };
     Ok(cx.unless_stalled(cx.read_index(&view, list)).await??)
 }

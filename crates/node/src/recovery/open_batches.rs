@@ -22,7 +22,7 @@ pub(super) async fn keys(cx: &Cx, lost: &Span, others: &[NodeId]) -> Served<Vec<
 /// Serves [`Op::OpenBatches`].
 pub async fn list_open_batches(cx: &Cx, lost: Span) -> Served<Reply> {
     let mut keys = Vec::new();
-    for (key, Intent { holder, aim, .. }) in reads::locks::within(cx, &Span::all()).await? {
+    for (key, Intent { holder, aim, .. }) in reads::locks::within_all(cx, &[Span::all()], |_| true).await? {
         match aim {
             Aim::Committed(spans) => {
                 keys.extend(spans.into_iter().filter(|it| it.overlaps(&lost)).flat_map(|it| [it.start, key.clone()]));

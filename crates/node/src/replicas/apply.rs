@@ -111,7 +111,7 @@ pub(super) fn apply(
             let (pin, view) = env.store.writable(custody).pin(span.clone());
             replica.group.announce_commit();
             let stamps = replica.stamps;
-            replicas.notify(Notice::Check(ToCheck { id, span, pin, view, stamps }));
+            replicas.notify(Notice::Check(ToCheck { id, span, pin, view, stamps: stamps.into() }));
         }
         Command::Age { from, .. } => {
             replica.note_aged(env.now.moment);

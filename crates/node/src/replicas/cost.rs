@@ -11,6 +11,7 @@ use oncekv_replication::{BatchCommand, BatchPhase, Command, Resolution, SpanDele
 use oncekv_storage::{Cost, Result, RowSize};
 use oncekv_types::{Form, Key, RangeId};
 use oncekv_wire::{Clause, Deed};
+use std::cell::Cell;
 
 /// What a row takes beyond its key and its contents, until a checkpoint has it.
 const ROW_BYTES: u64 = 120;
@@ -86,18 +87,24 @@ struct Sum<'a> {
     replica: &'a Replica,
     range: RangeId,
     cost: Cost,
+    /// A source is asked for several times in a row.
+    last_looked_up: Cell<Option<(Key, RowSize)>>,
 }
 
 impl<'a> Sum<'a> {
     fn new(env: &'a Env, replica: &'a Replica) -> Self {
-        Self { env, replica, range: replica.range().id, cost: Cost::default() }
+        Self { env, replica, range: replica.range().id, cost: Cost::default(), last_looked_up: Cell::default() }
     }
 
     /// The largest item that the key may have as the entry applies.
     fn look_up(&self, key: &Key) -> Result<RowSize> {
         let Env { store, settings, .. } = self.env;
-        let size = store.replaced_by_entry(key)?.map(|record| RowSize::of(&record.item, &settings.storage));
-        Ok(size.unwrap_or_default().or_larger(store.ledger().coming_item(self.range, key)))
+        let size = match self.last_looked_up.take() {
+            Some((last, size)) if last == *key => size,
+            _ => store.replaced_by_entry(key)?.map(|it| RowSize::of(&it.item, &settings.storage)).unwrap_or_default(),
+        };
+        self.last_looked_up.set(Some((key.clone(), size)));
+        Ok(size.or_larger(store.ledger().coming_item(self.range, key)))
     }
 
     /// The same for its row alone. While there is plenty of room, that is not worth a lookup, which may wait for the disk.

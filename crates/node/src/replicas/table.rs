@@ -70,7 +70,7 @@ pub struct ToCheck {
     pub span: Span,
     pub pin: PinId,
     pub view: View,
-    pub stamps: Stamps,
+    pub stamps: Box<Stamps>,
 }
 
 pub struct Replicas {

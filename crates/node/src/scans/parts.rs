@@ -139,7 +139,7 @@ impl Parts {
 
     /// Those that may change what the part shows. It must have been opened with no `await` in between.
     async fn find_batches(&self, id: Unique, spans: &[Span]) -> Served<BTreeSet<Holder>> {
-        let mut intents = reads::locks::within_all(&self.cx, spans).await.or_else(|fail| {
+        let mut intents = reads::locks::within_all(&self.cx, spans, |_| true).await.or_else(|fail| {
             self.close(id)?;
             Err(fail)
         })?;

@@ -204,7 +204,7 @@ async fn await_limits(cx: &Cx, start: &Key) -> Served<Limits> {
             let (short, storage) = (env.short_index_in(range), env.settings.storage.clone());
             let keys = env.settings.step_keys * if short.is_some() { 1 } else { STEP_KEYS_FACTOR };
             // The rest is for what is written until the step is proposed.
-            let row_bytes = (env.spare_row_bytes(range) / 2).max(env.least_step_bytes());
+            let row_bytes = (env.spare_row_bytes(range) / 2).min(STEP_MEMORY_BYTES).max(env.least_step_bytes());
             let limits = Limits { keys, row_bytes, is_short: short.is_some(), storage };
             Served::Ok(env.allows_step(range, 0).then_some(limits))
         })?;
@@ -230,18 +230,17 @@ async fn await_followers(cx: &Cx, range: RangeId) -> Served<()> {
 
 /// The first step, and the part of it that has keys.
 fn measure(view: &View, mut step: Span, keeps: bool, limits: &Limits) -> Result<(Span, Span)> {
-    let (mut first, mut last, mut row_bytes, mut memory_bytes) = (None, None, 0, 0);
+    let (mut first, mut last, mut row_bytes) = (None, None, 0);
     for (number, row) in
         history::skipping(view, &step).filter(|row| !row.as_ref().is_ok_and(|(key, _)| key.is_staged())).enumerate()
     {
         let (key, record) = row?;
-        if number == limits.keys || row_bytes >= limits.row_bytes || row_bytes + memory_bytes >= STEP_MEMORY_BYTES {
+        if number == limits.keys || row_bytes >= limits.row_bytes {
             step.end = key;
             break;
         }
         if let Some(Record { item, .. }) = record {
             row_bytes += cost::deletion_bytes(&key, keeps.then(|| RowSize::of(&item, &limits.storage)));
-            memory_bytes += if keeps { item.attribute_memory_bytes() as u64 } else { 0 };
             first.get_or_insert_with(|| key.clone());
             last = Some(key);
         }

@@ -63,8 +63,8 @@ pub async fn in_range(cx: &Cx, batch: BatchId, is_committed: bool, key: Key) -> 
     {
         return Err(cx.elsewhere(&key));
     }
-    let mut own = reads::locks::within(cx, &span).await?;
-    own.retain(|(_, intent)| intent.holder.batch == batch && !matches!(intent.aim, Aim::Committed(_)));
+    let is_own = move |intent: &Intent| intent.holder.batch == batch && !matches!(intent.aim, Aim::Committed(_));
+    let own = reads::locks::within_all(cx, std::slice::from_ref(&span), is_own).await?;
     let count = own.len() as u64;
     for resolution in resolutions(batch, is_committed, own, cx.env(|env| entry_bytes(env))) {
         propose(cx, &key, Command::Resolve(resolution)).await?;
