@@ -1,5 +1,7 @@
 # Limits that are no bugs
 
+**Partly superseded:** six of these arguments were wrong, and one was still too wide. See [the corrections](#corrections) at the end.
+
 Fifteen known issues were said to be beyond any system. A list of bugs that can never shrink hides those that can, so we checked each argument. The test: are there two
 histories in which every node that must act has seen the same, and which need different answers? Where there are, the limit is stated once in the manual, with what to do, and
 its expected failure is gone.
@@ -23,3 +25,17 @@ its expected failure is gone.
 | A start with a fast clock costs others one 503 | [That; or the running node was frozen](bugs/fast-clock-at-a-start.md) | Holds. It loses nothing |
 
 So two of the arguments were too wide. Both said that *the node* can't tell, and forgot to ask who else could.
+
+## Corrections
+
+The next round's opening check went through the arguments again, and showed six of them wrong, and the first still too wide, on the real programs. Most had forgotten that a refusal is right in both histories.
+
+| Issue | What the argument missed |
+|---|---|
+| Two old disks, after reboots | In five more cases a peer had heard the disks, and forgot it or was not asked. It holds only if no surviving node has heard either |
+| An old copy of a lone node | The copy can't tell. But the cluster knew of those settings as it grew, and could have refused |
+| Objects dated by a fast clock | The peers can tell one fast clock. It holds for a slow client, or if most clocks are fast |
+| A first attempt that a proxy sends twice | A 504 is right in both. It holds only for a proxy that adds no header |
+| A retry that is signed late and then held | Longer receipts move the line from the network to the client, which can keep to it |
+| A forgotten half and a revoked key | A 503 is right in both |
+| Two that reboot together | Where one node is too few to run `recover`, the nodes that stayed up can tell. It holds for up to four nodes |
