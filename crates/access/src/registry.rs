@@ -103,6 +103,12 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         self.copy.latest()?.records.get(name).cloned()
     }
 
+    /// The names of such records, from the copy.
+    pub(crate) fn cached_names(&self, is_wanted: impl Fn(&T) -> bool) -> Vec<String> {
+        let table = self.copy.latest();
+        table.iter().flat_map(|it| &it.records).filter(|(_, it)| is_wanted(it)).map(|(name, _)| name.clone()).collect()
+    }
+
     /// For a write that the record allows. It fails with [`Error::Revoked`] if the record is gone.
     pub(crate) async fn permit(&self, record: NameHash) -> Result<Permit, Error> {
         let TableCopy { table, serial, ref records, .. } = self.copy.current().await?.raw;
@@ -138,6 +144,19 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         options: Option<ReceiptOptions>,
         edit: impl Fn(&mut Records<T>) -> Result<(), E>,
     ) -> Result<(), E> {
+        self.change_if(through, idempotency_key, options, || async { Ok(true) }, edit).await.map(drop)
+    }
+
+    /// The same, but it returns false in place of a change unless something else `holds`. No other change comes between that
+    /// look and its write.
+    pub(crate) async fn change_if<E: From<Error>, F: Future<Output = Result<bool, Error>>>(
+        &self,
+        through: &dyn Service,
+        idempotency_key: Option<&str>,
+        options: Option<ReceiptOptions>,
+        holds: impl Fn() -> F,
+        edit: impl Fn(&mut Records<T>) -> Result<(), E>,
+    ) -> Result<bool, E> {
         let deadline = Instant::now() + PATIENCE;
         let _turn =
             timeout_at(deadline, self.changing.lock()).await.map_err(|_| Error::Overloaded(Limit::Contention))?;
@@ -146,7 +165,10 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
             let table = self.fresh().await?;
             // Another attempt that is applied after this look changes the table, so the write below can't follow it.
             if self.find_applied(idempotency_key, &mut number).await? {
-                return Ok(());
+                return Ok(true);
+            }
+            if !holds().await? {
+                return Ok(false);
             }
             let mut records = table.records.clone();
             edit(&mut records)?;
@@ -161,9 +183,9 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
                 .map(|it| ReceiptOptions { lasts_long: true, ..it }.into());
             let write = Write { idempotency_key, options, ..self.replacement(&table.raw, &records, vouchers) };
             if is_stored(through, write).await? {
-                // The change stands even if this read fails. The background refresh then picks it up.
-                let _ = self.refresh().await;
-                return Ok(());
+                // Callers read what they have written from the copy.
+                self.refresh().await.map_err(|_| Error::OutcomeUnknown)?;
+                return Ok(true);
             }
             if Instant::now() >= deadline {
                 return Err(Error::Overloaded(Limit::Contention).into());

@@ -7,6 +7,10 @@ use oncekv_types::{
     Rule, Rules, Space, Span, Write,
 };
 use serde_json::value::{RawValue, Value, to_raw_value};
+use std::{
+    collections::BTreeSet,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 use tokio::time::timeout;
 
 /// Every node parses all of them at each change.
@@ -50,7 +54,7 @@ impl Access {
     ) -> Result<(), AccessError> {
         caller.require(Role::Admin)?;
         let now_unix_ms = self.leaders_unix_ms().await?.max(self.now_unix_ms());
-        self.change_rules(&*caller.guard(&self.service), prefix, None, |table| {
+        self.change_rules(&*caller.guard(&self.service), prefix, |table| {
             let before = Rules::from(table.clone()).rule(&Key::new(Space::User, prefix)).and_then(|rule| rule.expire);
             let since_unix_ms = before.map_or(now_unix_ms, |before| before.since_unix_ms);
             let expire = expire_after_s.map(|after_s| Expire { after_s, since_unix_ms });
@@ -72,32 +76,48 @@ impl Access {
 
     pub async fn remove_rule(&self, caller: &Grant, prefix: &str) -> Result<(), AccessError> {
         caller.require(Role::Admin)?;
-        self.change_rules(&*caller.guard(&self.service), prefix, None, |table| {
+        self.change_rules(&*caller.guard(&self.service), prefix, |table| {
             table.entry(prefix.into()).or_default().rule = None
         })
         .await
     }
 
-    /// The caller's right to the bucket must have been checked. With `None`, the bucket has no rules.
-    pub async fn change_bucket_rules(
+    /// By this node's copy, however old that is.
+    pub fn buckets_with_lifecycles(&self) -> BTreeSet<String> {
+        let prefixes =
+            self.rules.cached_names(|rules| rules.bucket.as_ref().is_some_and(|it| !it.lifecycle.is_empty()));
+        prefixes.iter().filter_map(|prefix| Some(prefix.strip_suffix('/')?.into())).collect()
+    }
+
+    /// The caller's right to the bucket must have been checked. With `None`, the bucket has no rules. It returns false in place
+    /// of a change unless something else `holds`, and no other change of any rule comes between that look and its own.
+    pub async fn change_bucket_rules<F: Future<Output = Result<bool, Error>>>(
         &self,
-        caller: &Grant,
+        through: &dyn Service,
         bucket: &str,
         once: Option<&str>,
+        holds: impl Fn() -> F,
         edit: impl Fn(&mut Option<BucketRules>),
-    ) -> Result<(), AccessError> {
-        let prefix = format!("{bucket}/");
-        self.change_rules(&*caller.guard(&self.service), &prefix, once, |table| {
-            edit(&mut table.entry(prefix.clone()).or_default().bucket)
-        })
-        .await?;
-        Ok(self.rules.settle().await?)
+    ) -> Result<bool, AccessError> {
+        let (prefix, had_none) = (format!("{bucket}/"), AtomicBool::new(false));
+        let edit = |table: &mut Records<PrefixRules>| {
+            let rules = &mut table.entry(prefix.clone()).or_default().bucket;
+            had_none.store(rules.is_none(), Relaxed);
+            edit(rules);
+            had_none.fetch_and(rules.is_none(), Relaxed);
+        };
+        let is_written = self.write_rules(through, once, holds, edit).await?;
+        if is_written && !had_none.into_inner() {
+            self.spread_rules(&prefix).await?;
+            self.rules.settle().await?;
+        }
+        Ok(is_written)
     }
 
     /// Adds those of a backup. It replaces and removes none.
     pub async fn import_rules(&self, caller: &Grant, saved: &Records<PrefixRules>) -> Result<(), AccessError> {
         caller.require(Role::Admin)?;
-        self.change_rules(&*caller.guard(&self.service), "", None, |table| {
+        self.change_rules(&*caller.guard(&self.service), "", |table| {
             for (prefix, PrefixRules { rule, bucket }) in saved.clone() {
                 let present = table.entry(prefix).or_default();
                 (present.rule, present.bucket) = (present.rule.or(rule), present.bucket.take().or(bucket));
@@ -126,7 +146,7 @@ impl Access {
                 table.insert(prefix.into(), to.clone().unwrap_or_default());
             }
         };
-        self.change_rules(through, prefix, None, swap).await?;
+        self.change_rules(through, prefix, swap).await?;
         Ok(self.rules.cached(prefix) == to)
     }
 
@@ -135,14 +155,25 @@ impl Access {
         self.rules.change(through, |_| Ok(())).await
     }
 
-    /// Returns once the change holds for every write under the prefix that begins later. `once` is an idempotency key.
+    /// Returns once the change holds for every write under the prefix that begins later.
     async fn change_rules(
         &self,
         through: &dyn Service,
         prefix: &str,
-        once: Option<&str>,
         edit: impl Fn(&mut Records<PrefixRules>),
     ) -> Result<(), AccessError> {
+        self.write_rules(through, None, || async { Ok(true) }, edit).await?;
+        self.spread_rules(prefix).await
+    }
+
+    /// `once` is an idempotency key.
+    async fn write_rules<F: Future<Output = Result<bool, Error>>>(
+        &self,
+        through: &dyn Service,
+        once: Option<&str>,
+        holds: impl Fn() -> F,
+        edit: impl Fn(&mut Records<PrefixRules>),
+    ) -> Result<bool, AccessError> {
         let checked = |table: &mut Records<PrefixRules>| {
             edit(table);
             table.retain(|_, rules| *rules != PrefixRules::default());
@@ -153,7 +184,10 @@ impl Access {
             fits.then_some(()).ok_or(TOO_MUCH)
         };
         let options = ReceiptOptions { is_tentative: true, ..ReceiptOptions::default() };
-        self.rules.change_once(through, once, Some(options), checked).await?;
+        self.rules.change_if(through, once, Some(options), holds, checked).await
+    }
+
+    async fn spread_rules(&self, prefix: &str) -> Result<(), AccessError> {
         let serial = self.rules.serial().await.map_err(|_| Error::OutcomeUnknown)?;
         let _or_writes_wait_for_their_leader_s_copy = timeout(REFRESH_INTERVAL * 3 / 2, self.rules.settle()).await;
         let span = Span::prefix(Key::new(Space::User, prefix));

@@ -47,16 +47,12 @@ impl Call<'_> {
     async fn create_if_absent(&self, name: &str) -> S3Result {
         let once = self.idempotency_key_for(|| format!("create {name}"))?;
         let create = async {
-            let rules = match self.store.buckets.cached(name) {
-                Some(bucket) if !bucket.has_rules => None,
-                _ => self.store.access.bucket_rules(name).await.map_err(failed)?,
-            };
             if self.store.buckets.keep(name).await? {
                 return Err(Code::BucketAlreadyOwnedByYou.into());
             }
-            // The deletion of an earlier bucket of this name was cut short.
-            if let Some(rules) = rules {
-                self.drop_rules(name, rules.created_unix_ms).await.map_err(|_| failed(Error::Unavailable))?;
+            // The deletion of an earlier bucket of this name may have been cut short.
+            if crate::format4::is_over(&self.store.gate) {
+                self.store.drop_stray_rules(name).await.map_err(|_| failed(Error::Unavailable))?;
             }
             self.store.buckets.create(name, once.as_deref()).await
         };
@@ -82,6 +78,9 @@ impl Call<'_> {
         {
             return Err(refusal);
         }
+        if crate::format4::is_over(&self.store.gate) {
+            self.store.drop_stray_rules(name).await.map_err(|_| failed(Error::OutcomeUnknown))?;
+        }
         Ok(S3Response::new(DeleteBucketOutput {}))
     }
 
@@ -94,9 +93,6 @@ impl Call<'_> {
         self.store.buckets.delete(name, once, is_empty).await?;
         // It is still there if another attempt had deleted the one before it.
         if self.store.buckets.cached(name).is_none_or(|now| now.created_unix_ms != bucket.created_unix_ms) {
-            if bucket.has_rules {
-                self.drop_rules(name, bucket.created_unix_ms).await.map_err(|_| failed(Error::OutcomeUnknown))?;
-            }
             self.store.drop_uploads_in(name, bucket).await;
         }
         Ok(())

@@ -8,6 +8,7 @@ mod address;
 mod admit;
 mod api;
 mod attributes;
+mod bucket_rules;
 mod buckets;
 mod call;
 mod catalog;
@@ -84,6 +85,7 @@ impl S3 {
             large_md5s: Arc::default(),
             long_receipts: Arc::default(),
         });
+        tokio::spawn(bucket_rules::keep_sweeping(Arc::downgrade(&store)));
         tokio::spawn(multipart::keep_sweeping(Arc::downgrade(&store), upload_lifetime));
 
         let mut config = S3Config::default();

@@ -70,6 +70,7 @@ pub struct Lifecycle {
     pub has_filter: bool,
     pub is_enabled: bool,
     pub expire_days: Option<u32>,
+    #[serde(default, deserialize_with = "date_up_to_latest")]
     pub expire_unix_ms: Option<u64>,
     pub noncurrent_days: Option<u32>,
     /// So many of a key's newest past versions stay, however old they are.
@@ -96,8 +97,8 @@ impl Rules {
 
     pub fn keep(&self, key: &Key) -> Option<Keep> {
         match (self.matching(key).find_map(|(_, rules)| rules.bucket.as_ref()?.versioning), self.history(key)) {
-            (Some(Versioning::Enabled), _) => Some(Keep::default()),
-            (_, Some(History { every_s, .. })) => Some(Keep { every_s, is_suspended: false, restores: None }),
+            (Some(Versioning::Enabled), _) | (Some(Versioning::Suspended), Some(_)) => Some(Keep::default()),
+            (None, Some(History { every_s, .. })) => Some(Keep { every_s, is_suspended: false, restores: None }),
             (Some(Versioning::Suspended), None) => Some(Keep { every_s: None, is_suspended: true, restores: None }),
             (None, None) => None,
         }
@@ -225,6 +226,12 @@ pub fn fix_expiry(attributes: &mut Attributes, now_unix_ms: u64) {
     }
 }
 
+/// Release 0.5.0 took the first midnight of the year 10000.
+fn date_up_to_latest<'de, D: serde::Deserializer<'de>>(text: D) -> Result<Option<u64>, D::Error> {
+    let mend = |unix_ms| if unix_ms == crate::LATEST_UNIX_MS + 1 { unix_ms - DAY_MS } else { unix_ms };
+    Ok(Option::<u64>::deserialize(text)?.map(mend))
+}
+
 /// S3 rounds this up to a midnight of UTC.
 fn days_after(unix_ms: u64, days: u32) -> u64 {
     (unix_ms + u64::from(days) * DAY_MS).next_multiple_of(DAY_MS)
@@ -263,6 +270,13 @@ mod tests {
         assert_eq!(rules.keep(&Key::new(Space::Internal, "a/")), None);
         let bounds = ["0", "a/", "a/b/c", "a/c"].map(|name| rules.next_bound(&key(name)));
         assert_eq!(bounds, ["a/", "a/b/", "a/b0", "a0"].map(key));
+    }
+
+    #[test]
+    fn no_rule_thins_out_the_versions_of_a_suspended_bucket() {
+        let bucket = Some(BucketRules { versioning: Some(Versioning::Suspended), ..BucketRules::default() });
+        let rules = rules([("off/", PrefixRules { rule: None, bucket }), ("off/drafts/", every(2))]);
+        assert_eq!(rules.keep(&key("off/drafts/a")).unwrap().every_s, None);
     }
 
     #[test]

@@ -116,7 +116,12 @@ impl Catalog {
         if record.as_ref().is_none_or(|record| record.mark.is_none()) {
             return Ok(record);
         }
-        self.registry.refresh().await.map_err(failed)?;
+        self.current(name).await.map_err(failed)
+    }
+
+    /// As of now.
+    pub async fn current(&self, name: &str) -> Result<Option<BucketRecord>, oncekv_types::Error> {
+        self.registry.refresh().await?;
         Ok(self.registry.cached(name))
     }
 
@@ -204,13 +209,13 @@ impl Catalog {
         self.settle().await
     }
 
-    pub async fn note_rules(&self, name: &str) -> S3Result<BucketRecord> {
-        let note = |buckets: &mut Records<BucketRecord>| {
-            buckets.get_mut(name).ok_or_else(no_such_bucket)?.has_rules = true;
-            Ok(())
-        };
-        self.change(None, note).await?;
-        self.cached(name).ok_or_else(no_such_bucket)
+    /// Gives the bucket's date, if it exists.
+    pub async fn note_rules(&self, name: &str) -> S3Result<Option<u64>> {
+        if self.current(name).await.map_err(failed)?.is_some_and(|bucket| !bucket.has_rules) {
+            self.change(None, |buckets| Ok(_ = buckets.entry(name.into()).and_modify(|it| it.has_rules = true)))
+                .await?;
+        }
+        Ok(self.cached(name).map(|bucket| bucket.created_unix_ms))
     }
 
     /// Returns once the changes so far hold on every node.

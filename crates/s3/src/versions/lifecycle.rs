@@ -2,7 +2,7 @@
 
 use crate::call::{Call, Reply};
 use oncekv_access::Role;
-use oncekv_types::{BucketRules, Lifecycle};
+use oncekv_types::{BucketRules, LATEST_UNIX_MS, Lifecycle, MAX_KEY_BYTES};
 use s3s::{S3Response, S3Result, dto::*, s3_error};
 use std::{collections::BTreeSet, time::Duration};
 
@@ -74,6 +74,9 @@ fn checked(rule: LifecycleRule, number: usize) -> S3Result<Lifecycle> {
         (Some(filter), None) => (true, prefix_of(filter)?),
         (None, prefix) => (false, prefix.unwrap_or_default()),
     };
+    if prefix.len() > MAX_KEY_BYTES {
+        return Err(s3_error!(InvalidArgument, "a rule's prefix has at most {MAX_KEY_BYTES} bytes"));
+    }
     let is_enabled = match rule.status.as_str() {
         ExpirationStatus::ENABLED => true,
         ExpirationStatus::DISABLED => false,
@@ -123,8 +126,9 @@ fn positive(number: Option<i32>) -> S3Result<Option<u32>> {
 
 fn midnight_unix_ms(date: Timestamp) -> S3Result<u64> {
     let unix_s = u64::try_from(time::OffsetDateTime::from(date).unix_timestamp()).ok();
-    let unix_ms = unix_s.filter(|unix_s| unix_s % DAY_S == 0).map(|unix_s| 1000 * unix_s);
-    unix_ms.ok_or_else(|| s3_error!(InvalidArgument, "a date must be a midnight of UTC, from 1970 on"))
+    let unix_ms =
+        unix_s.filter(|unix_s| unix_s % DAY_S == 0).map(|unix_s| 1000 * unix_s).filter(|&it| it <= LATEST_UNIX_MS);
+    unix_ms.ok_or_else(|| s3_error!(InvalidArgument, "a date must be a midnight of UTC, from 1970 to 9999"))
 }
 
 fn described(rule: Lifecycle) -> LifecycleRule {

@@ -4,14 +4,14 @@ mod lifecycle;
 mod list;
 
 use crate::{
-    call::{Call, Reply, bucket_of, span},
-    error::{self, denied, failed},
+    call::{Call, Reply, bucket_of},
+    error::{self, failed},
     once::Written,
 };
 use http::HeaderName;
-use oncekv_access::{AccessError, Role};
+use oncekv_access::Role;
 use oncekv_types::{BucketRules, Error, Item, Key, Scan, VersionId, Versioning};
-use s3s::{S3Error, S3ErrorCode, S3Response, S3Result, dto::*, s3_error};
+use s3s::{S3Error, S3Response, S3Result, dto::*, s3_error};
 
 const NULL: &str = "null";
 const DELETE_MARKER: HeaderName = HeaderName::from_static("x-amz-delete-marker");
@@ -64,31 +64,6 @@ impl Call<'_> {
         let set = |rules: &mut BucketRules| rules.versioning = Some(versioning);
         self.change_rules(role, &input.bucket, format!("{versioning:?}"), set).await?;
         Ok(S3Response::new(PutBucketVersioningOutput {}))
-    }
-
-    /// `asked` tells the change from others.
-    async fn change_rules(&self, role: Role, name: &str, asked: String, edit: impl Fn(&mut BucketRules)) -> S3Result {
-        self.grant.require_span(role, &span(name, "")).map_err(denied)?;
-        error::needs_format_5(&self.store.gate)?;
-        let once = self.idempotency_key_for(|| format!("rules {name} {asked}"))?;
-        let change = async {
-            let created_unix_ms = self.store.buckets.note_rules(name).await?.created_unix_ms;
-            let edit = |rules: &mut Option<BucketRules>| {
-                let rules = rules.get_or_insert_default();
-                rules.created_unix_ms = created_unix_ms;
-                edit(rules);
-            };
-            let change = self.store.access.change_bucket_rules(&self.grant, name, once.as_deref(), edit);
-            let (changed, settled) = tokio::join!(change, self.store.buckets.settle());
-            changed.map_err(denied).and(settled)
-        };
-        self.keeping_refusals(name, once.as_deref(), &[S3ErrorCode::NoSuchBucket], Box::pin(change)).await
-    }
-
-    /// Those of the bucket that was made then, which is gone.
-    pub async fn drop_rules(&self, name: &str, created_unix_ms: u64) -> Result<(), AccessError> {
-        let remove = |rules: &mut Option<BucketRules>| drop(rules.take_if(|it| it.created_unix_ms == created_unix_ms));
-        Box::pin(self.store.access.change_bucket_rules(&self.grant, name, None, remove)).await
     }
 
     /// For a bucket that has just been looked for.

@@ -82,3 +82,83 @@ async fn changing_metadata_never_brings_old_bytes_back() {
         assert_eq!((&*touched.outcome(), &*server.get("/docs/a").await.body), ("200", "new"));
     }
 }
+
+fn lifecycle(server: &Server, prefix: &str, date: &str) -> crate::client::Request {
+    let rule = format!("<Status>Enabled</Status><Prefix>{prefix}</Prefix><Expiration><Date>{date}</Date></Expiration>");
+    server
+        .request("PUT", "/docs?lifecycle=")
+        .body(format!("<LifecycleConfiguration><Rule>{rule}</Rule></LifecycleConfiguration>"))
+}
+
+const PAST: &str = "2020-01-01T00:00:00Z";
+
+#[tokio::test]
+async fn a_lifecycle_that_is_set_during_its_bucket_s_deletion_goes_with_it() {
+    let server = Server::open().await;
+    server.store.delay(std::time::Duration::from_millis(10));
+    let before = server.store.calls();
+    let set = async {
+        while server.store.calls() == before {
+            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        }
+        lifecycle(&server, "", PAST).send().await
+    };
+    let (deleted, _) = tokio::join!(server.request("DELETE", "/docs").send(), set);
+    assert_eq!(deleted.outcome(), "204");
+    assert_eq!(server.access.all_rules().await.unwrap(), Default::default());
+}
+
+#[tokio::test]
+async fn a_stored_lifecycle_that_no_bucket_shows_is_dropped_and_its_date_of_the_year_10000_is_read() {
+    let server = Server::open().await;
+    let admin = server.access.authenticate(&Default::default()).await.unwrap();
+    assert_eq!(lifecycle(&server, "", PAST).send().await.outcome(), "200");
+    assert_eq!(server.put("/plain", "").await.outcome(), "200");
+    let rule = serde_json::json!({ "id": "", "prefix": "", "has_filter": false, "is_enabled": true, "expire_unix_ms": oncekv_types::LATEST_UNIX_MS + 1 });
+    let stray = serde_json::json!({ "bucket": { "created_unix_ms": 1, "lifecycle": [rule] } });
+    let table = serde_json::value::to_raw_value(&serde_json::json!({ "gone/": stray, "plain/": stray })).unwrap();
+    server.access.import_rules(&admin, &oncekv_access::parse_rules(&table).unwrap()).await.unwrap();
+    tokio::time::pause();
+    tokio::time::sleep(std::time::Duration::from_secs(90)).await;
+    assert_eq!(Vec::from_iter(server.access.all_rules().await.unwrap().into_keys()), ["docs/"]);
+}
+
+#[tokio::test]
+async fn a_lifecycle_that_no_backup_could_restore_is_refused() {
+    let server = Server::open().await;
+    for (prefix, date) in [("", "9999-12-31T23:00:00-01:00"), (&"x".repeat(1025), PAST)] {
+        assert_eq!(lifecycle(&server, prefix, date).send().await.outcome(), "400 InvalidArgument");
+    }
+}
+
+#[tokio::test]
+async fn a_repeated_change_of_a_lifecycle_gets_its_answer_though_the_bucket_is_gone() {
+    let server = Server::open().await;
+    for request in [
+        lifecycle(&server, "", PAST).call("set"),
+        server.request("DELETE", "/docs"),
+        lifecycle(&server, "", PAST).call("set"),
+    ] {
+        assert!(request.send().await.outcome().starts_with("20"));
+    }
+    assert_eq!(server.access.all_rules().await.unwrap(), Default::default());
+}
+
+#[tokio::test]
+async fn an_outage_during_its_deletion_never_has_an_empty_bucket_called_not_empty() {
+    let delete = async |calls| {
+        let server = Server::open().await;
+        server.store.delay(std::time::Duration::from_millis(30));
+        let last = server.store.calls() + calls;
+        let fail = async {
+            while server.store.calls() < last {
+                tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+            }
+            server.store.fail(Some(Error::Unavailable));
+        };
+        tokio::join!(server.request("DELETE", "/docs").send(), fail).0.outcome()
+    };
+    for calls in 1..7 {
+        assert_ne!(delete(calls).await, "409 BucketNotEmpty", "after {calls} calls");
+    }
+}
