@@ -21,7 +21,7 @@ fn put_until(cluster: &mut Cluster, key: &str, unix_ms: u64) {
     put_expiring(cluster, key, unix_ms.to_string());
 }
 
-fn put_expiring(cluster: &mut Cluster, key: &str, expiry: String) {
+pub fn put_expiring(cluster: &mut Cluster, key: &str, expiry: String) {
     let mut write = cluster.write(key, Some(3000));
     if let Change::Put { attributes, .. } = &mut write.change {
         attributes.insert(EXPIRES.into(), expiry);

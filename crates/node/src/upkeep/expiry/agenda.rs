@@ -3,9 +3,15 @@
 //! A walk over the range finds the soonest, and a look at its changes adds to them. The next walk is due once they have run out.
 
 use super::Basis;
-use crate::{cx::Cx, task::Served, writes::Leader};
+use crate::{
+    cx::Cx,
+    replicas::intents,
+    task::{Served, survive},
+    writes::Leader,
+};
 use futures_util::future::join_all;
 use itertools::Itertools;
+use oncekv_replication::WriteCommand;
 use oncekv_storage::{Record, Result, View};
 use oncekv_types::{Key, Rules, Space, Stamp, Version};
 use std::collections::BTreeSet;
@@ -14,6 +20,8 @@ use std::collections::BTreeSet;
 const ROOM_BYTES: usize = 128;
 /// Times a step's keys.
 const ROWS_FACTOR: usize = 16;
+/// For a key whose delete has failed.
+const RETRY_AFTER_MS: u64 = 5000;
 
 pub struct Agenda {
     pub(super) basis: Basis,
@@ -74,16 +82,13 @@ impl Agenda {
             }
         };
         let Listed { expiring, next } = cx.unless_stalled(cx.read_index(&view, read)).await??;
-        for entry in expiring.into_iter().filter(|(due, ..)| *due < self.complete_until) {
-            let bytes = size_bytes(&entry.1);
-            self.bytes += if self.soonest.insert(entry) { bytes } else { 0 };
-        }
+        expiring.into_iter().for_each(|entry| self.add(entry));
         self.seen = if next.is_none() { Some(began_at) } else { seen };
         self.pass = next.map(|next| (next, began_at));
         Ok(())
     }
 
-    /// Returns whether more are due. A delete that fails stays on the agenda.
+    /// Returns whether all have gone, and more are due. A key that fails is put off, so that it holds up no other.
     async fn delete_due(&mut self, cx: &Cx, leader: &Leader, today_unix_ms: u64, step_keys: usize) -> Served<bool> {
         let is_due = |(due, ..): &(u64, Key, Version)| *due <= today_unix_ms;
         let due = Vec::from_iter(self.soonest.iter().take_while(|it| is_due(it)).take(step_keys).cloned());
@@ -92,19 +97,35 @@ impl Agenda {
         }
         let rules = self.basis.confirm(cx).ok_or_else(|| cx.elsewhere(&self.basis.span.start))?;
         let lead = (self.basis.range, self.basis.term);
-        let deletes = due.iter().map(|(_, key, version)| leader.expire(lead, key, *version, rules.clone()));
-        let mut result = Ok(());
-        for (entry, outcome) in due.iter().zip(join_all(deletes).await) {
-            match crate::task::survive(outcome)? {
-                Some(_deleted_or_written_since) => {
-                    self.soonest.remove(entry);
-                    self.bytes -= size_bytes(&entry.1);
-                }
-                None => result = Err(cx.elsewhere(&entry.1)),
+        let delete = async |(_, key, version): &(u64, Key, Version)| match is_locked(cx, key) {
+            true => Ok(None),
+            false => survive(leader.expire(lead, key, *version, rules.clone()).await),
+        };
+        let mut has_failed = false;
+        for (entry, deleted_or_written_since) in due.iter().zip(join_all(due.iter().map(|entry| delete(entry))).await) {
+            self.soonest.remove(entry);
+            self.bytes -= size_bytes(&entry.1);
+            if deleted_or_written_since?.is_none() {
+                self.add((today_unix_ms + RETRY_AFTER_MS, entry.1.clone(), entry.2));
+                has_failed = true;
             }
         }
-        result.map(|()| self.soonest.first().is_some_and(is_due))
+        Ok(!has_failed && self.soonest.first().is_some_and(is_due))
     }
+
+    /// It leaves to the next walk what is due after that.
+    fn add(&mut self, entry: (u64, Key, Version)) {
+        let bytes = size_bytes(&entry.1);
+        if entry.0 < self.complete_until && self.soonest.insert(entry) {
+            self.bytes += bytes;
+        }
+    }
+}
+
+/// Its delete would wait for seconds, and all of the node's ranges with it.
+fn is_locked(cx: &Cx, key: &Key) -> bool {
+    let deletion = WriteCommand::deletion(key.clone());
+    cx.with(|replicas, env| replicas.owner(key).is_some_and(|own| intents::holds_up(env.store.view(), own, &deletion)))
 }
 
 struct Listed {

@@ -1,10 +1,10 @@
 //! Batches across ranges that are stopped between two steps.
 
 use super::{applied, batch, far_apart, key, put, rename, tell_on_many_ranges};
-use crate::{members, route, time_to_write, version};
+use crate::{expiry::put_expiring, members, route, time_to_write, version};
 use oncekv_service::{Order, Request, Response, Setback};
 use oncekv_sim::{Cluster, ms, secs};
-use oncekv_types::{BatchOutcome, Condition, DeleteSpan, Scan, ScanEntry, Span, Write};
+use oncekv_types::{Action, BatchOutcome, Condition, DeleteSpan, Operation, Scan, ScanEntry, Span, Write, expiry_in};
 use oncekv_wire::{Body, Message, Op, Reply, Ruling};
 use std::{cell::Cell, rc::Rc};
 
@@ -380,5 +380,32 @@ fn a_scan_of_versions_shows_what_a_committed_batch_has_replaced_while_a_range_st
             cluster.script.censor = None;
             cluster.sleep(secs(10));
         }
+    });
+}
+
+#[test]
+fn a_locked_key_that_is_due_keeps_no_other_key_from_expiring() {
+    crate::tell(oncekv_sim::Shape::tiny(), |cluster| {
+        let homes = Vec::from_iter((10..70).map(|number| format!("z{number}")));
+        homes.iter().for_each(|name| _ = version(cluster.put(0, name, 8000)));
+        cluster.sleep(secs(30));
+        cluster.script.orders = Some(Vec::new());
+        cluster.sleep(secs(5));
+        let leader = members(cluster, "front-")[0];
+        let home = homes.iter().find(|name| members(cluster, name)[0] != leader).unwrap();
+        put_expiring(cluster, "front-locked", expiry_in(1));
+        withhold_resolutions(cluster);
+        let operations = vec![Operation::new(key("front-locked"), Action::Check), put(cluster, home, 10)];
+        applied(cluster.call(0, batch(operations)));
+        cluster.sleep(secs(10));
+        put_expiring(cluster, "front-other", expiry_in(1));
+        cluster.sleep(secs(10));
+        let gone = |cluster: &Cluster| {
+            ["front-locked", "front-other"].map(|it| cluster.deleted_by(leader, &key(it)).is_some())
+        };
+        assert_eq!(gone(cluster), [false, true]);
+        cluster.script = Default::default();
+        cluster.sleep(secs(15));
+        assert_eq!(gone(cluster), [true; 2]);
     });
 }
