@@ -337,9 +337,21 @@ impl Coordinator {
             return Vec::new();
         }
         let has_stand_ins = self.formats.active >= Format::FIFTH;
+        let mends_bounds = self.formats.active >= Format::SIXTH;
         let (is_paused, Self { atlas, settings, outlook, agenda, .. }) = (self.holds.marks.is_paused, self);
-        Planner { atlas, settings, outlook, agenda, is_paused, has_stand_ins, now, leader, orders: Vec::new() }
-            .run(changed)
+        Planner {
+            atlas,
+            settings,
+            outlook,
+            agenda,
+            is_paused,
+            has_stand_ins,
+            mends_bounds,
+            now,
+            leader,
+            orders: Vec::new(),
+        }
+        .run(changed)
     }
 }
 

@@ -104,6 +104,11 @@ impl Key {
         Self(ShortBytes::concat(self.raw(), &[0]))
     }
 
+    /// Whether it is the [successor](Self::successor) of a client's key. A range that ended there would have no room for that key's history.
+    pub fn is_successor(&self) -> bool {
+        self.is_in(Space::User) && self.0.ends_with(&[0])
+    }
+
     /// The least key above all that begin with this one.
     pub fn prefix_end(&self) -> Self {
         let Some(last) = self.0.iter().rposition(|&byte| byte != 0xff) else { return Self::END };

@@ -82,11 +82,15 @@ impl Meter {
         self.note_key(key);
     }
 
-    /// A scan may begin at any bytes. Those that are no key must not become a range's bound.
+    /// A scan may begin at any bytes. Those that are no key must not become a range's bound. One that begins after a key counts for that key.
     pub fn note_read(&mut self, start: &Key) {
         self.fresh.reads += 1.0;
         if start.could_be_stored() {
-            self.note_key(start);
+            let zeros = start.raw().iter().skip(1).rev().take_while(|&&byte| byte == 0).count();
+            match zeros {
+                0 => self.note_key(start),
+                _ => self.note_key(&Key::from_raw(&start.raw()[..start.raw().len() - zeros])),
+            }
         }
     }
 

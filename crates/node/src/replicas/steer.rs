@@ -231,8 +231,14 @@ fn take_step(replicas: &mut Replicas, env: &mut Env, range: RangeId, step: Step)
     }
 }
 
+/// Placement merges across such a bound from format 6 on. Until then, a leader of 0.5.0 could split there again.
+pub fn may_be_bound(at: &Key, format: Format) -> bool {
+    !at.is_successor() || format < Format::SIXTH
+}
+
 /// `cuts` rise. Each is a split of its own, but they go into the log together, so writes are made void only once.
-pub fn propose_splits(replicas: &mut Replicas, env: &mut Env, range: RangeId, cuts: Vec<Key>) {
+pub fn propose_splits(replicas: &mut Replicas, env: &mut Env, range: RangeId, mut cuts: Vec<Key>) {
+    cuts.retain(|at| may_be_bound(at, env.formats.active()));
     let Some(replica) = replicas.get(range).filter(|own| range != RangeId::SYSTEM && may_reshape(own, env)) else {
         return;
     };

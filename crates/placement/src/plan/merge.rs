@@ -42,6 +42,16 @@ pub fn force_pairing(atlas: &mut Atlas, now: Moment, bound: &Key) -> Option<()> 
 }
 
 impl Planner<'_> {
+    /// A range that ends just after a key has no room for that key's history, so it merges whatever its size. Returns how many
+    /// such bounds these ranges have.
+    pub(super) fn pair_across_successors(&mut self, ids: &[RangeId]) -> usize {
+        let bounds = ids.iter().map(|&id| &self.range(id).route.range.span).flat_map(|span| [&span.start, &span.end]);
+        let bounds =
+            Vec::from_iter(bounds.filter(|bound| self.mends_bounds && bound.is_successor()).take(LOOK_UPS).cloned());
+        bounds.iter().for_each(|bound| _ = force_pairing(self.atlas, self.now, bound));
+        bounds.len()
+    }
+
     pub(super) fn is_cold(&self, range: &Range) -> bool {
         range.load <= cold_load(self.atlas, self.outlook, self.settings)
     }

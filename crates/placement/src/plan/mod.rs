@@ -63,6 +63,8 @@ pub struct Planner<'a> {
     pub is_paused: bool,
     /// Whether the cluster's format has them.
     pub has_stand_ins: bool,
+    /// Whether the format keeps leaders from splitting just after a key, so that such bounds can be merged away.
+    pub mends_bounds: bool,
     pub now: Moment,
     pub leader: Slot,
     pub orders: Vec<Order>,
@@ -84,8 +86,11 @@ struct Shortlist {
 
 impl Planner<'_> {
     pub fn run(mut self, changed: Vec<RangeId>) -> Vec<Order> {
-        let shortlist = self.shortlist(changed);
-        let found = shortlist.exposed.len()
+        let looked_at = self.due_a_look(changed);
+        let cramped = self.pair_across_successors(&looked_at);
+        let shortlist = self.shortlist(looked_at);
+        let found = cramped
+            + shortlist.exposed.len()
             + shortlist.flawed.len()
             + shortlist.to_split.len()
             + shortlist.to_hand_over.len()
@@ -131,10 +136,10 @@ impl Planner<'_> {
         changed
     }
 
-    fn shortlist(&self, changed: Vec<RangeId>) -> Shortlist {
+    fn shortlist(&self, ids: Vec<RangeId>) -> Shortlist {
         let may_balance = self.may_balance();
         let mut shortlist = Shortlist::default();
-        for id in self.due_a_look(changed) {
+        for id in ids {
             let range = self.range(id);
             if !self.is_cold(range) {
                 shortlist.warm.push(id);

@@ -315,7 +315,7 @@ fn scans_of_all_ranges_succeed_under_a_stream_of_batches() {
 
 #[test]
 fn a_key_takes_a_batch_though_its_range_ends_just_after_it() {
-    tell(Shape::tiny(), |cluster| {
+    tell(crate::versions::with_successors_as_bounds(), |cluster| {
         ["k", "k\0z"].iter().for_each(|name| _ = version(cluster.put(0, name, 40_000)));
         cluster.eventually("no split", |cluster| {
             (route(cluster, &key("k")).range.span.end == key("k\0")).then_some(()).ok_or("none".into())

@@ -136,9 +136,47 @@ fn histories_count_towards_a_split_and_none_is_parted_from_its_key() {
     });
 }
 
+/// Only before format 6 may a range end just after a key.
+pub fn with_successors_as_bounds() -> Shape {
+    let mut shape = Shape::tiny();
+    shape.settings.release.newest_format = oncekv_types::Format::FIFTH;
+    shape
+}
+
+#[test]
+fn listings_that_start_after_a_key_leave_it_room_for_its_history() {
+    tell_keeping_all(with_successors_as_bounds(), |cluster| {
+        for _ in 0..300 {
+            let lists = Vec::from_iter([key("k"), key("k").successor()].iter().cycle().take(20).map(|start| {
+                let scan =
+                    oncekv_types::Scan { span: Span::prefix(key("")).from(start), folders: None, versions: false };
+                cluster.submit(0, Request::List { scan, entries: 1, room_bytes: Some(4096) })
+            }));
+            lists.into_iter().for_each(|list| _ = cluster.wait(list));
+            cluster.sleep(ms(20));
+        }
+        version(cluster.put(0, "k", 10));
+    });
+}
+
+#[test]
+fn an_upgrade_gives_a_key_that_its_range_ends_just_after_room_for_its_history() {
+    tell(with_successors_as_bounds(), |cluster| {
+        ["k", "k\0x"].into_iter().for_each(|name| _ = version(cluster.put(0, name, 100_000)));
+        cluster.sleep(secs(5));
+        assert_eq!(route(cluster, &key("k")).range.span.end, key("k\0"));
+        cluster.nodes().for_each(|node| cluster.upgrade(node));
+        cluster.finish_upgrade();
+        cluster.sleep(secs(60));
+        cluster.keep_versions(&[("", Keep::default())]);
+        version(cluster.put(0, "k", 10));
+        assert_eq!(history(cluster, "k").len(), 2);
+    });
+}
+
 #[test]
 fn a_key_that_its_range_ends_just_after_refuses_a_write_that_could_keep_nothing() {
-    tell(Shape::tiny(), |cluster| {
+    tell(with_successors_as_bounds(), |cluster| {
         ["k", "k\0x"].into_iter().for_each(|name| _ = version(cluster.put(0, name, 100_000)));
         cluster.sleep(secs(5));
         assert_eq!(route(cluster, &key("k")).range.span.end, key("k\0"));

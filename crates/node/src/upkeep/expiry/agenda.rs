@@ -102,7 +102,7 @@ impl Agenda {
             false => survive(leader.expire(lead, key, *version, rules.clone()).await),
         };
         let mut has_failed = false;
-        for (entry, deleted_or_written_since) in due.iter().zip(join_all(due.iter().map(|entry| delete(entry))).await) {
+        for (entry, deleted_or_written_since) in due.iter().zip(join_all(due.iter().map(&delete)).await) {
             self.soonest.remove(entry);
             self.bytes -= size_bytes(&entry.1);
             if deleted_or_written_since?.is_none() {

@@ -1,0 +1,20 @@
+# A listing made an object unwritable
+
+**Found by** the round's opening check of rules and versions, on 0.5.0.
+
+**How it showed.** After many listings with `StartAfter`, an object in a versioned bucket took no put, delete or `rm -r`.
+
+**Cause.** Such a listing scans from the key and a zero byte. The meter took that for a key, and a split by load cut there. The
+key's history sorts after that bound, so `Replacement::plan` refused every write.
+
+**Fix.** The meter counts such a scan for the key itself. From format 6 on, no leader proposes a bound that ends in a zero byte, and
+placement merges across those that exist, whatever the sizes.
+
+The report proposed to allow no zero byte anywhere in a bound. That was not taken: a program whose keys all begin with `app\0` would
+have had all its ranges merged into one, which could never split. So a range can still end between two keys that go on from a third
+with a zero byte, and that third key is then refused under a rule.
+
+**Tests.** The stories `listings_that_start_after_a_key_leave_it_room_for_its_history` and
+`an_upgrade_gives_a_key_that_its_range_ends_just_after_room_for_its_history`. Two stories that need such a bound now run in format 5.
+
+**Cost.** After the upgrade, one range may be moved for each such bound.
