@@ -28,6 +28,9 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Large values](large-values.md) | Pieces and a manifest above the core, and collecting them without a clock. **Partly superseded** by [dirty bundles](dirty-bundles.md) |
 | [The Python client](python-client.md) | A binding to the Rust client, and what forks ask of it |
 | [Rules](rules.md) | How leaders know the rules for versions and expiry, and find what is due |
+| [Copying rules](copied-rules.md) | One judge of whole tables, for restores and mirrors |
+| [Replayed histories](replayed-histories.md) | How a restore writes kept versions without harm to their key's value |
+| [Passes that settle later](unsettled-passes.md) | A mirror's lag waits for expired keys and for held deletes |
 | [Holders](holders.md) | Several keys share a large value's pieces, so that a copy or a move writes none |
 | [Dirty bundles](dirty-bundles.md) | An entry flags the bundle whose pieces it may leave unused, so that collectors walk no others |
 | [Commands and rows](commands-and-rows.md) | One description of a command, and one walk over a key's rows |

@@ -200,3 +200,20 @@ fn a_standby_s_restore_fails_while_it_has_an_access_key_that_its_source_has_revo
         run(&standby, &restore).text();
     }
 }
+
+/// A known issue: only deletes wait for the values of moves.
+#[test]
+#[should_panic(expected = "the moved value has neither name")]
+fn a_moved_value_keeps_a_name_at_the_target_though_its_old_one_is_put_again() {
+    let ([source], (relay, target)) = (sites(), Relay::with_cluster());
+    source.node(1).put("log", "1".repeat(oncekv_types::MAX_VALUE_BYTES + 1));
+    mirror(&source, &target, "--once").text();
+    source.run("mv log rotated").text();
+    put(&source, "log", "next");
+    // These keep the two names out of one request.
+    (0..300).for_each(|number| put(&source, &format!("other/{number}"), "1"));
+    at_each(&relay, "PUT /v1/kv/rotated", |_| refusal());
+    let _running = Running::start(&source, &target, "mirror.log");
+    until("a pass has failed", || source.read("mirror.err").contains("by the test"));
+    assert!(values(&target, ["log", "rotated"]) != ["next", "-"], "the moved value has neither name");
+}

@@ -122,3 +122,17 @@ fn a_restored_object_that_was_put_through_http_keeps_its_etag_in_s3() {
     }
     assert_eq!(history(&new.node(1), ""), ["docs/a=2"]);
 }
+
+/// A known issue: a mirror destroys only the versions that it has stored.
+#[test]
+#[should_panic(expected = "the first site keeps it")]
+fn a_version_that_is_destroyed_after_a_switch_goes_at_the_site_where_it_was_written() {
+    let [east, west] = sites();
+    east.run("rule set --all --history").text();
+    save_each(&east, &west, "a", &["1", "2", "3"]);
+    mirror(&east, &west, "--promote").text();
+    mirror(&west, &east, "--once").text();
+    destroy(&west, "a", 2);
+    mirror(&west, &east, "--once").text();
+    assert_eq!(history(&east.node(1), ""), ["a=3", "a=2"], "the first site keeps it");
+}
