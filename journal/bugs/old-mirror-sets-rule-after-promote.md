@@ -6,7 +6,9 @@
 
 **Cause.** Only values had tickets.
 
-**Fix.** A swap names its plan, which the node checks between its read of the table and its conditional write. `--promote` writes both tables again, and so fails a swap that has passed that check.
+**Fix.** From format 6, a swap names its plan, which the node checks between its read of the table and its conditional write. `--promote` writes both tables again, and so fails a swap that has passed that check.
+
+**A wrong guess.** That release 0.5.0 ignores the query. It refuses it, so at first a new mirror could copy no rule to an old target.
 
 **Cost.** `--promote` needs the target's system range.
 

@@ -13,6 +13,7 @@ use oncekv_api::{
 };
 use oncekv_client::{Entry, Error, Method, Record, Scan};
 use oncekv_command::output::warn;
+use oncekv_types::Format;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::{
@@ -267,6 +268,8 @@ impl Copier {
             (from != to).then(|| SwapRecord { registry: BUCKETS.into(), name: name.clone(), from, to })
         };
         let path = format!("{PATH}?{}", encode_pairs([("prefix", &link.plan.prefix), ("plan", &link.planned.version)]));
+        // Release 0.5.0 refuses that query.
+        let path = if link.format >= Format::SIXTH { path } else { PATH.into() };
         // In this order, no bucket is ever without its versioning.
         for swap in
             rules::swaps(&target.rules, &wanted.rules).into_iter().chain(names.into_iter().filter_map(of_bucket))

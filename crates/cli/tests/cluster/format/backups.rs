@@ -97,6 +97,20 @@ fn a_standby_from_format_4_takes_changes_once_its_chain_has_been_restored_again(
     assert_eq!([standby.run("ls warm/").text(), standby.run("get warm/small").text()], ["warm/small\n", "2"]);
 }
 
+#[test]
+fn a_mirror_copies_rules_to_a_target_of_format_5_in_requests_that_its_release_takes() {
+    use crate::{
+        relay::Relay,
+        restored_histories::{at_each, refusal},
+    };
+    let (source, target) = (Cluster::start("--nodes 1"), start_on_sample(include_bytes!("../../formats/5.tar.gz")));
+    let relay = Relay::to(target.port);
+    at_each(&relay, "/v1/mirror/records?", |_| refusal());
+    source.run("rule set warm/ --history").text();
+    source.run(&format!("mirror warm/ --once --to {}", relay.url)).text();
+    assert_eq!(target.node(1).get("/v1/rules/warm/").status, 200);
+}
+
 fn start_beside(sample: &[u8]) -> Cluster {
     let cluster = Cluster::start("--nodes 1");
     tar::Archive::new(flate2::read::GzDecoder::new(sample)).unpack(cluster.path("")).unwrap();
