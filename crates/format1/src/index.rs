@@ -149,7 +149,7 @@ impl From<Receipt> for oncekv_wire::Receipt {
     fn from(Receipt { body, outcome, aged }: Receipt) -> Self {
         let outcome = match outcome {
             Outcome::Stored { version, modified_unix_ms } => {
-                today::Outcome::Stored { version: version.into(), modified_unix_ms }
+                today::Outcome::Stored { version: version.into(), modified_unix_ms, is_kept: None }
             }
             Outcome::Deleted => today::Outcome::Deleted,
             Outcome::ConditionFailed { current } => {

@@ -89,7 +89,12 @@ impl Large {
     /// The request's own write must go this way. A body that turned out to be a repeat has not been stored.
     pub async fn write(&self, mut write: Write) -> Result<Outcome, Error> {
         assert!(self.attempts.as_ref().is_none_or(|it| it.key == write.key), "it looked for another key's receipts");
-        assert!(write.idempotency_key.is_some() || write.options.is_none(), "{:?} can leave no receipt", write.options);
+        assert!(
+            write.idempotency_key.is_some()
+                || write.options.as_deref().is_none_or(|options| *options == options.without_receipt()),
+            "{:?} can leave no receipt",
+            write.options
+        );
         let digest = self.attempts.as_ref().and_then(|attempts| attempts.digest.get().copied());
         if let Change::Put { guard: Some(guard), .. } = &mut write.change {
             guard.digest = digest;

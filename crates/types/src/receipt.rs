@@ -25,6 +25,16 @@ pub struct ReceiptOptions {
     /// The write may repeat one that is so old that only a long receipt would tell.
     #[cbor(n(4), default, skip_if = "std::ops::Not::not")]
     pub is_late: bool,
+    /// Format 6. A put's outcome says whether it [is kept](Outcome::Stored).
+    #[cbor(n(5), default, skip_if = "std::ops::Not::not")]
+    pub tells_if_kept: bool,
+}
+
+impl ReceiptOptions {
+    /// Those that a write with no idempotency key can have.
+    pub fn without_receipt(&self) -> Self {
+        Self { tells_if_kept: self.tells_if_kept, ..Self::default() }
+    }
 }
 
 /// What a receipt says of the first write under its idempotency key.

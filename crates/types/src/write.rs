@@ -122,6 +122,9 @@ impl Write {
 
     /// The oldest format that has all of it.
     pub fn format(&self) -> Format {
+        if self.options.as_ref().is_some_and(|options| options.tells_if_kept) {
+            return Format::SIXTH;
+        }
         let is_new = self.options.is_some()
             || self.keep.is_some()
             || matches!(self.change, Change::Nothing | Change::Batch(_) | Change::Erase(_) | Change::Mirror(_))
@@ -140,6 +143,10 @@ pub enum Outcome {
         version: Version,
         #[n(1)]
         modified_unix_ms: u64,
+        /// If its [options](ReceiptOptions::tells_if_kept) ask: whether it has an id of its own, under a rule that keeps every version.
+        #[n(2)]
+        #[serde(default)]
+        is_kept: Option<bool>,
     },
     #[n(1)]
     Deleted,

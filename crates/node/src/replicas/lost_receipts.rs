@@ -47,8 +47,11 @@ fn row(start: &Key, is_long: bool) -> Vec<u8> {
 pub fn caveats(env: &Env, span: &Span) -> Result<Vec<(Bytes, Receipt)>> {
     let mut caveats = Vec::new();
     if records::has_lost_receipts(env.store.view())? {
-        let caveat =
-            Receipt::new(Outcome::Stored { version: Version::default(), modified_unix_ms: env.clock.time().0 });
+        let caveat = Receipt::new(Outcome::Stored {
+            version: Version::default(),
+            modified_unix_ms: env.clock.time().0,
+            is_kept: None,
+        });
         if env.peers.tick() < ticks_of(env, 1) {
             caveats.push((row(&span.start, false).into(), caveat.clone()));
         }

@@ -61,7 +61,7 @@ pub(super) fn of_write(
     options: ReceiptOptions,
     outcome: Outcome,
 ) -> Option<Receipt> {
-    let ReceiptOptions { request, answer, is_tentative, lasts_long, is_late: _ } = options;
+    let ReceiptOptions { request, answer, is_tentative, lasts_long, is_late: _, tells_if_kept: _ } = options;
     let decides = match outcome {
         _ if is_tentative => outcome.took_effect(),
         Outcome::Batch(outcome) => outcome.leaves_receipt(),

@@ -516,7 +516,8 @@ mod tests {
     #[test]
     fn a_receipt_holds_back_neither_its_own_entry_nor_another_body() {
         let [first, second] = [1, 2].map(|serial| Unique { boot: BootId(1), serial });
-        let (put, outcome) = (write(Some("body")), Outcome::Stored { version: first, modified_unix_ms: 0 });
+        let (put, outcome) =
+            (write(Some("body")), Outcome::Stored { version: first, modified_unix_ms: 0, is_kept: None });
         for as_of in [None, Some(at(5))] {
             let mut remains = with_receipt(&put, outcome, as_of);
             assert!(!remains.did_nothing(&put, first, at(5)));

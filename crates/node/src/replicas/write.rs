@@ -116,6 +116,8 @@ impl Applying<'_> {
             }
             Decision::Delete => (None, false),
         };
+        let tells_if_kept = write.options.as_ref().is_some_and(|options| options.tells_if_kept);
+        let is_kept = tells_if_kept.then(|| write.keep.as_deref() == Some(&Default::default()));
         let mut keeping = None;
         if let Some(keep) = write.keep.take().filter(|_| !is_same) {
             keeping = self.plan_keeping(
@@ -153,7 +155,7 @@ impl Applying<'_> {
                 write.mirror.iter().for_each(|command| mirror::adopt(&mut item, command));
             }
         }
-        let stored = Outcome::Stored { version: item.version, modified_unix_ms: item.modified_unix_ms };
+        let stored = Outcome::Stored { version: item.version, modified_unix_ms: item.modified_unix_ms, is_kept };
         match &keeping {
             Some(keeping) => self.replace_keeping(key, old, Some((item, certainty.as_of(old), place)), keeping)?,
             None => self.store(key, old, item, certainty.as_of(old), place),

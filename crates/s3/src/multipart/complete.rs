@@ -93,17 +93,17 @@ impl Call<'_> {
         refusal: S3Error,
     ) -> S3Result<(Attributes, Written)> {
         let Some(etag) = etag else { return Err(refusal) };
+        let first = target.applied_despite(&refusal).await?.map(|first| applied(first.outcome)).transpose()?.flatten();
         // The object shows it for longer than a receipt does.
         if let Some(item) = self.store.head(&target.key).await?
             && item.attributes.get(UPLOAD) == Some(&input.upload_id)
             && item.attributes.get(ETAG) == Some(&etag)
             && self.check_claims(input, size_bytes(&item), &item.attributes).is_ok()
         {
-            let id = Some(item.id());
-            return Ok((item.attributes, Written { id, ..Written::default() }));
+            let (id, is_kept) = (Some(item.id()), Some(item.versioning().is_named));
+            return Ok((item.attributes, first.unwrap_or(Written { id, is_kept, ..Written::default() })));
         }
-        let first = target.applied_despite(&refusal).await?.ok_or(refusal)?;
-        Ok((self.as_claimed(etag), applied(first.outcome)?.unwrap_or_default()))
+        Ok((self.as_claimed(etag), first.ok_or(refusal)?))
     }
 
     /// What is known of an object that has been replaced since.

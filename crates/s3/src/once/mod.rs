@@ -21,8 +21,8 @@ use http::StatusCode;
 use oncekv_gate::Gate;
 use oncekv_large::{ATTEMPTS_WITHIN, FIRST_LOOK_WITHIN, Large, ReceiveError};
 use oncekv_types::{
-    Attributes, Change, Condition, FirstWrite, Item, Key, MAX_IDEMPOTENCY_KEY_BYTES, Outcome, ReceiptOptions,
-    VersionId, Write, checksum,
+    Attributes, Change, Condition, FirstWrite, Format, Item, Key, MAX_IDEMPOTENCY_KEY_BYTES, Outcome, ReceiptOptions,
+    Space, VersionId, Write, checksum,
     timeouts::{LONG_RECEIPT_LASTS, REPEAT_TAKES},
 };
 use s3s::{S3Error, S3Result, s3_error};
@@ -218,9 +218,11 @@ impl Target {
 
     pub async fn write(&self, Try { change, condition, options, round }: Try) -> S3Result<Outcome> {
         let idempotency_key = round.map_or(self.large.idempotency_key(), |round| self.large.key_of_round(round));
-        let options = ReceiptOptions { lasts_long: true, is_late: self.is_late, ..options };
-        let has_options =
-            idempotency_key.is_some() && options != ReceiptOptions::default() && format4::is_over(&self.gate);
+        let tells_if_kept =
+            matches!(change, Change::Put { .. }) && self.key.is_in(Space::User) && self.gate.format() >= Format::SIXTH;
+        let options = ReceiptOptions { lasts_long: true, is_late: self.is_late, tells_if_kept, ..options };
+        let options = if idempotency_key.is_some() { options } else { options.without_receipt() };
+        let has_options = options != ReceiptOptions::default() && format4::is_over(&self.gate);
         let write = Write::new(self.key.clone(), change, condition);
         self.large
             .write(Write { idempotency_key, options: has_options.then(|| options.into()), ..write })
@@ -259,16 +261,18 @@ pub struct Written {
     pub id: Option<VersionId>,
     pub modified_unix_ms: u64,
     pub is_marker: bool,
+    /// Unknown before format 6.
+    pub is_kept: Option<bool>,
 }
 
 /// `None` if the condition failed.
 pub fn applied(outcome: Outcome) -> S3Result<Option<Written>> {
     match outcome {
-        Outcome::Stored { version, modified_unix_ms } => {
-            Ok(Some(Written { id: Some(VersionId::Named(version)), modified_unix_ms, is_marker: false }))
+        Outcome::Stored { version, modified_unix_ms, is_kept } => {
+            Ok(Some(Written { id: Some(VersionId::Named(version)), modified_unix_ms, is_marker: false, is_kept }))
         }
         Outcome::Deleted => Ok(Some(Written::default())),
-        Outcome::Marked { id } => Ok(Some(Written { id: Some(id), modified_unix_ms: 0, is_marker: true })),
+        Outcome::Marked { id } => Ok(Some(Written { id: Some(id), is_marker: true, ..Written::default() })),
         Outcome::Erased { was_marker } => Ok(Some(Written { is_marker: was_marker, ..Written::default() })),
         Outcome::ConditionFailed { .. } => Ok(None),
         Outcome::IdempotencyMismatch

@@ -57,7 +57,7 @@ impl Target {
     async fn keep(&self, code: &S3ErrorCode) -> S3Result<FirstWrite> {
         let (request, answer) = (Some(checksum(code.as_str().as_bytes())), Some(code.as_str().into()));
         self.large
-            .settle(ReceiptOptions { request, answer, is_tentative: false, lasts_long: true, is_late: self.is_late })
+            .settle(ReceiptOptions { request, answer, lasts_long: true, is_late: self.is_late, ..Default::default() })
             .await
             .map_err(failed)
     }

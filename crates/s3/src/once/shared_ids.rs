@@ -233,7 +233,8 @@ impl Call<'_> {
         Ok(match (change, self.store.head(key).await?) {
             (Change::Delete | Change::Erase(_), None) => Some(Outcome::Deleted),
             (Change::Put { attributes, .. }, Some(item)) if public(attributes).eq(public(&item.attributes)) => {
-                Some(Outcome::Stored { version: item.version, modified_unix_ms: item.modified_unix_ms })
+                let is_kept = Some(item.versioning().is_named);
+                Some(Outcome::Stored { version: item.version, modified_unix_ms: item.modified_unix_ms, is_kept })
             }
             _ => None,
         })

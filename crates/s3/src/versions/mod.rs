@@ -113,7 +113,9 @@ impl Call<'_> {
     /// What the answer says to a write that has stored an object.
     pub async fn id_of_write(&self, bucket: &str, written: Written) -> S3Result<Option<String>> {
         let versioning = self.versioning(bucket).await.map_err(|_| failed(Error::OutcomeUnknown))?;
-        Ok(written.id.filter(|_| versioning == Some(Versioning::Enabled)).map(text))
+        // Only the leader knows which rules the write met. A bucket with no versioning shows no ids, even under a rule.
+        let is_kept = versioning.is_some_and(|now| written.is_kept.unwrap_or(now == Versioning::Enabled));
+        Ok(written.id.filter(|_| is_kept).map(text))
     }
 
     /// For a read that has found nothing under the key.

@@ -57,3 +57,19 @@ async fn a_copy_of_the_null_version_applies_once_though_versioning_begins_betwee
     assert_eq!(copy().await.outcome(), "200");
     assert_eq!(server.get("/docs/copy").await.body, "later");
 }
+
+#[tokio::test]
+async fn a_retried_put_names_the_version_that_its_first_attempt_did() {
+    let server = Server::open().await;
+    let put = async |call| {
+        let answer = server.request("PUT", "/docs/plan").body(call).call(call).send().await;
+        assert_eq!(answer.outcome(), "200");
+        answer.header("x-amz-version-id").map(String::from)
+    };
+    assert_eq!(put("before").await, None);
+    set_versioning(&server, "Enabled").await;
+    let id = put("during").await;
+    assert_eq!((put("before").await, id.is_some()), (None, true));
+    set_versioning(&server, "Suspended").await;
+    assert_eq!([put("during").await, put("after").await], [id, None]);
+}

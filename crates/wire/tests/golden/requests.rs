@@ -205,7 +205,7 @@ fn a_scan_of_changes() {
 fn answers() {
     let mut golden = Golden::default();
     golden.variants([
-        Outcome::Stored { version: UNIQUE, modified_unix_ms: 1 },
+        Outcome::Stored { version: UNIQUE, modified_unix_ms: 1, is_kept: None },
         Outcome::Deleted,
         Outcome::ConditionFailed { current: Some(UNIQUE) },
         Outcome::IdempotencyMismatch,
@@ -352,6 +352,7 @@ fn calls_in_format_5() {
         is_tentative: true,
         lasts_long: true,
         is_late: true,
+        tells_if_kept: false,
     };
     let if_match = Some(Versions::WithS3Etag(vec!["e".into()]));
     let condition = Condition { if_match, if_none_match: None, unmodified_since_unix_s: Some(2) };
@@ -377,5 +378,13 @@ fn brief_keys() {
 fn a_key_between_two_sites() {
     let mut golden = Golden::default();
     golden.record(oncekv_types::StoredKey { key: key(), item: None, blob: Some(Default::default()) });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn a_put_that_tells_if_it_is_kept() {
+    let mut golden = Golden::default();
+    golden.record(oncekv_types::ReceiptOptions { tells_if_kept: true, ..Default::default() });
+    golden.record(Outcome::Stored { version: UNIQUE, modified_unix_ms: 1, is_kept: Some(true) });
     insta::assert_snapshot!(golden);
 }
