@@ -182,6 +182,13 @@ impl Site {
         let has_run = membership.is_none();
         membership.map(|it| self.folder.enrol(it.charter, formats, tag.rank, it.lineage)).transpose()?;
         self.extend_lineage(&mut node, peers, has_run).inspect_err(|_| disk.close())?;
+        // For a cluster that grew under an earlier release, or while the settings named other nodes.
+        if let Some(Err(error)) = crate::growth_note::GrowthNote::of(&self.config).map(|note| note.update(&self.folder))
+        {
+            tracing::warn!(
+                "{error:#}, so an old copy of this disk could serve by itself; list the other nodes in `join`"
+            );
+        }
         disk.look_after(self.folder.clone());
         tracing::info!(name = self.config.name, capacity_bytes, "the node is running");
         Ok((node, disk))
@@ -204,7 +211,7 @@ impl Site {
                     biased;
                     ousting = peers.ousted() => Err(self.give_way(ousting)),
                     () = self.stop.cancelled() => Err(anyhow!("the node was stopped as it waited for its peers")),
-                    () = founding::await_callers(&self.config, peers) => Ok(()),
+                    () = founding::await_callers(&self.config, &self.folder, peers) => Ok(()),
                 }
             })?;
         }

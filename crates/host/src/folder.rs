@@ -45,6 +45,10 @@ impl ClusterId {
         Self(u128::from(mark) << 64 | u128::from(rand::random::<u64>()))
     }
 
+    pub fn mark(self) -> u64 {
+        (self.0 >> 64) as u64
+    }
+
     /// Whether both were founded from copies of one marked folder.
     pub fn shares_mark_with(self, other: Self) -> bool {
         self.0 >> 64 == other.0 >> 64

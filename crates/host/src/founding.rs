@@ -15,6 +15,7 @@ use crate::{
     Config,
     config::Address,
     folder::{Charter, ClusterId, Folder},
+    growth_note::GrowthNote,
     lineage::Lineage,
     peers::{Card, Peers, Refusal, Standing},
 };
@@ -97,6 +98,9 @@ pub async fn enter(config: &Config, folder: &Folder, peers: &Peers) -> Result<Me
                 found.obstacles.push(format!("{theirs}: it has not called this node; can it reach {own}?"));
             }
         }
+        if let Some(note) = GrowthNote::of(config).filter(|_| !config.founders.is_empty()) {
+            found.obstacles.extend(note.objection(folder.draw_cluster_id()?.mark(), folder));
+        }
         let all_fresh = is_time && found.obstacles.is_empty() && found.fresh.len() == config.founders.len();
         if all_fresh && is_first {
             return found_cluster(folder.draw_cluster_id()?, found.fresh);
@@ -131,8 +135,9 @@ fn found_cluster(id: ClusterId, founders: Vec<Card>) -> Result<Membership> {
 }
 
 /// For a node that knows no peer, and whose disk may be a copy from before its cluster grew. Its settings are not on that
-/// disk. So it goes on alone only if each address in them leads to itself, or to a node that has never run.
-pub async fn await_callers(config: &Config, peers: &Peers) {
+/// disk. So it goes on alone only if each address in them leads to itself, or to a node that has never run, and the
+/// [`GrowthNote`] beside them knows no better.
+pub async fn await_callers(config: &Config, folder: &Folder, peers: &Peers) {
     sleep(GRACE).await;
     let may_be_a_member = async |address| match peers.probe(address).await {
         Some(card) if card.boot == peers.boot || card.formats == Formats::default() => None,
@@ -141,15 +146,22 @@ pub async fn await_callers(config: &Config, peers: &Peers) {
     let mut next_report = Instant::now();
     while peers.callers().is_empty() {
         let awaited = join_all(config.other_seeds().map(may_be_a_member)).await.into_iter().flatten().join(", ");
-        if awaited.is_empty() {
+        let objection =
+            GrowthNote::of(config).zip(folder.charter()).and_then(|(note, it)| note.objection(it.id.mark(), folder));
+        if awaited.is_empty() && objection.is_none() {
             return;
         }
         if Instant::now() >= next_report {
-            tracing::warn!(
-                awaited,
-                "this folder knows no other node, but the settings name some, so it may be an old copy. It serves nothing \
-                 until one of them calls. If this is the cluster's only node, name only its own address, in `founders`"
-            );
+            match objection {
+                Some(why) => {
+                    tracing::warn!("this folder is an old copy, and serves nothing until a member calls: {why}")
+                }
+                None => tracing::warn!(
+                    awaited,
+                    "this folder knows no other node, but the settings name some, so it may be an old copy. It serves nothing \
+                     until one of them calls. If this is the cluster's only node, name only its own address, in `founders`"
+                ),
+            }
             next_report = Instant::now() + REPORT_PAUSE;
         }
         sleep(ROUND_PAUSE).await;

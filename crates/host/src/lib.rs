@@ -11,6 +11,7 @@ pub mod disk;
 mod driver;
 mod folder;
 mod founding;
+mod growth_note;
 mod inbox;
 mod inspect;
 mod lineage;

@@ -79,7 +79,12 @@ impl Lineage {
 
     /// For a sole founder: whether it has run, and has never let another node in.
     pub fn has_never_grown(&self) -> bool {
-        self.ends_alone() && self.growths().iter().all(|&step| step == ROOT)
+        self.ends_alone() && self.times_grown() == 0
+    }
+
+    /// From one node.
+    pub fn times_grown(&self) -> usize {
+        self.growths().iter().filter(|&&step| step != ROOT).count()
     }
 
     fn growths(&self) -> Vec<Step> {

@@ -12,7 +12,7 @@ fn load(text: impl AsRef<[u8]>) -> Result<Config, String> {
     fs::write(&path, text).unwrap();
     let config = Config::load(&path).map_err(|error| format!("{error:#}"))?;
     assert_eq!(config.dir, folder.path().join("data"));
-    Ok(Config { dir: "data".into(), ..config })
+    Ok(Config { dir: "data".into(), source: Default::default(), ..config })
 }
 
 #[track_caller]

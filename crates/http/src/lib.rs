@@ -283,6 +283,7 @@ impl Api {
             ForgetNode => self.forget_node(&call, name).await,
             BeginDrain => self.set_drain(&call, name, true).await,
             EndDrain => self.set_drain(&call, name, false).await,
+            ConfirmRules => self.confirm_rules(&call).await,
             PauseRepair => self.pause_repair(&call).await,
             ResumeRepair => self.resume_repair(&call).await,
             RequireFormat => self.require_format(&call, name).await,

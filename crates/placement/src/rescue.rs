@@ -7,7 +7,7 @@ use crate::{
     survivors::{self, Survivor},
 };
 use oncekv_service::{Answer, ClusterStatus, Health, Request, Response};
-use oncekv_types::{Descriptor, Error, NodeId, Span, Tally};
+use oncekv_types::{Descriptor, Error, NodeId, NodeInfo, Route, Span, Tally};
 use std::{collections::BTreeSet, time::Duration};
 
 /// A node that has been away for this long may have been given up, and takes no silence to mean that it wasn't.
@@ -79,13 +79,12 @@ pub fn is_needed(status: &ClusterStatus) -> bool {
 pub async fn plan<E: From<String>>(
     mut ask: impl AsyncFnMut(Vec<Request>) -> Result<Vec<Answer>, E>,
 ) -> Result<Plan, E> {
-    let (routes, nodes) = match ask(vec![Request::Routes(Span::all())]).await?.pop() {
-        Some(Ok(Response::Routes { routes, nodes })) => (routes, nodes),
-        other => return Err(format!("asked for routes, and got {other:?}").into()),
-    };
+    let (_, nodes) = ask_for_routes(&mut ask).await?;
     // A status can't say who is there: without placement it knows only the nodes that the asked one works with.
     let names = Vec::from_iter(nodes.iter().map(|info| info.name.clone()).collect::<BTreeSet<_>>());
     let (found, unreachable) = survey(&mut ask, &names).await?;
+    // The asked node has just heard the others' routes too.
+    let (routes, _) = ask_for_routes(&mut ask).await?;
     let known: BTreeSet<_> = names.iter().map(|name| NodeId::of(name)).collect();
     let latest = survivors::ranges(&routes, &found, false);
     let partial = latest.iter().flat_map(Descriptor::nodes).any(|node| !known.contains(&node));
@@ -124,6 +123,15 @@ pub async fn plan<E: From<String>>(
         Rescue { node, kept, merged, unapplied, lacks_values, range, survivors: survivors.clone() }
     };
     Ok(Plan { rescues: stuck.into_iter().map(rescue).collect(), unreachable, partial, too_few, written_off })
+}
+
+async fn ask_for_routes<E: From<String>>(
+    ask: &mut impl AsyncFnMut(Vec<Request>) -> Result<Vec<Answer>, E>,
+) -> Result<(Vec<Route>, Vec<NodeInfo>), E> {
+    match ask(vec![Request::Routes(Span::all())]).await?.pop() {
+        Some(Ok(Response::Routes { routes, nodes })) => Ok((routes, nodes)),
+        other => Err(format!("asked for routes, and got {other:?}").into()),
+    }
 }
 
 /// The replicas on these nodes, and the nodes that don't answer.

@@ -73,4 +73,8 @@ pub struct NodeMetrics {
     /// Absent if there are none.
     #[n(23)]
     pub lossy_links: Option<crate::LossyLinks>,
+    /// Set while nothing expires by a rule, since no admin has confirmed the rules after `recover`.
+    #[n(30)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub has_unconfirmed_rules: Option<bool>,
 }

@@ -108,3 +108,8 @@ pub fn former_folder_of(key: &Key) -> Option<(NodeId, FolderId)> {
 pub fn drain_key(name: &str) -> Key {
     Key::new(Space::System, &format!("drain/{name}"))
 }
+
+/// While this key exists, nothing expires by a rule. `recover` makes it, since it may bring back a rule that was removed.
+pub fn unconfirmed_rules_key() -> Key {
+    Key::new(Space::System, "unconfirmed-rules")
+}

@@ -43,6 +43,15 @@ impl Findings {
             let step = "`oncekv verify` names their ranges; unless a node that is down has them, put those keys again";
             findings.add(format!("No intact copy of {} can be reached", counted(values, "value")), Some(step.into()));
         }
+        // A node that has just started has yet to find out.
+        if status.complete
+            && status.nodes.iter().filter(|node| node.up).map(|node| node.metrics.has_unconfirmed_rules).min()
+                == Some(Some(true))
+        {
+            let problem = "Nothing expires by a rule, since `recover` may have undone changes of the rules";
+            let step = "check `oncekv rule show` and the buckets' lifecycles; then `oncekv rule confirm`";
+            findings.add(problem.into(), Some(step.into()));
+        }
         if let ranges @ 1.. = status.ranges_with_lost_outcomes() {
             let problem = format!("Damage has taken outcomes of idempotency keys from {}", counted(ranges, "range"));
             findings.add(problem, Some("wait; such writes are taken again about six minutes after `recover`".into()));

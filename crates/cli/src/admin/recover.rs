@@ -217,6 +217,11 @@ impl Plan {
         );
         if self.steps.iter().any(|step| step.has_access_keys) {
             lines.push("An access key that was revoked may work again. Check `oncekv key list` afterwards.".into());
+            lines.push(
+                "Changes of rules, versioning and lifecycles may be undone. Check them afterwards: nothing expires by them \
+                 until `oncekv rule confirm`."
+                    .into(),
+            );
         }
         if self.steps.iter().any(|step| step.merged) {
             lines.push(

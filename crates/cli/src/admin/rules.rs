@@ -3,7 +3,7 @@
 use crate::{connect::Cluster, output::table};
 use anyhow::{Result, ensure};
 use oncekv_api::RuleList;
-use oncekv_client::{History, Period, Rule};
+use oncekv_client::{History, Method, Period, Rule};
 use serde_json::json;
 
 #[derive(clap::Subcommand)]
@@ -36,6 +36,8 @@ pub enum Command {
         #[command(flatten)]
         keys: Keys,
     },
+    /// Let keys and versions expire by rules and lifecycles again, after `recover`. Check them first
+    Confirm,
 }
 
 #[derive(clap::Args)]
@@ -69,6 +71,10 @@ impl Command {
                 let longest = rules.keys().rfind(|own| prefix.starts_with(*own)).cloned();
                 rules.retain(|own, _| own.starts_with(&prefix) || Some(own) == longest.as_ref());
                 show(cluster, RuleList { rules })
+            }
+            Self::Confirm => {
+                cluster.call(Method::POST, "/v1/confirm-rules").await?;
+                cluster.report(json!({ "confirmed": true }), "Keys and versions expire by the rules")
             }
             Self::Remove { keys } => {
                 let prefix = keys.prefix()?;

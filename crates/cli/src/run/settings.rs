@@ -1,7 +1,7 @@
 //! Where a command gets its node's settings.
 
 use anyhow::{Context, Result};
-use oncekv_host::Config;
+use oncekv_host::{Config, config::Source};
 use std::{env, fmt, path::PathBuf};
 
 const VARIABLE: &str = "ONCEKV_SETTINGS";
@@ -19,7 +19,7 @@ impl Settings {
             return Config::load(path);
         }
         let text = env::var(VARIABLE).with_context(|| format!("give --config FILE, or the settings in {VARIABLE}"))?;
-        Config::parse(&text).context(VARIABLE)
+        Ok(Config { source: Source::Environment, ..Config::parse(&text).context(VARIABLE)? })
     }
 
     /// The command that runs the node.

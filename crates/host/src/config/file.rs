@@ -1,6 +1,6 @@
 //! Settings to and from TOML. An error names the file, the line and the key.
 
-use super::Config;
+use super::{Config, Source};
 use anyhow::{Context, Result, anyhow, bail};
 use std::path::Path;
 use toml::{Table, Value, de::DeTable};
@@ -15,7 +15,7 @@ impl Config {
         for path in files.into_iter().flatten().chain([&mut config.dir]) {
             *path = folder.join(&*path);
         }
-        Ok(config)
+        Ok(Self { source: Source::File(std::path::absolute(path)?), ..config })
     }
 
     /// Checks them too.
@@ -62,7 +62,8 @@ impl Config {
                 section.as_table_mut().context("no such section")?.insert(key.into(), value)
             }
         };
-        root.try_into().map_err(|error| anyhow!("{}", error.message()))
+        let config = root.try_into().map_err(|error| anyhow!("{}", error.message()))?;
+        Ok(Self { source: self.source.clone(), ..config })
     }
 }
 

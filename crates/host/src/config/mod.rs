@@ -59,6 +59,17 @@ pub struct Config {
     pub limits: Limits,
     #[serde(default, skip_serializing_if = "is_default")]
     pub log: Log,
+    #[serde(skip)]
+    pub source: Source,
+}
+
+/// Where settings came from.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub enum Source {
+    #[default]
+    Program,
+    Environment,
+    File(PathBuf),
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -244,6 +255,7 @@ impl Config {
             name: name.into(),
             cluster: cluster.into(),
             dir: dir.into(),
+            source: Source::Program,
             host: None,
             zone: None,
             founders: Vec::new(),

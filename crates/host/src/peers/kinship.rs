@@ -51,7 +51,17 @@ impl Peers {
     /// Call it before the charter is handed out.
     pub(super) async fn prepare_for_joiner(&self) -> Result<(), Refusal> {
         let (is_alone, number) = (self.state.lock().footing.is_alone, rand::random());
-        self.change_lineage(move |own| own.before_a_join(number).filter(|_| is_alone)).await.map(drop)
+        self.change_lineage(move |own| own.before_a_join(number).filter(|_| is_alone)).await?;
+        let Some((note, folder)) = self.growth_note.clone().zip(is_alone.then(|| self.folder.clone())) else {
+            return Ok(());
+        };
+        let noted = async { spawn_blocking(move || note.update(&folder)).await? };
+        noted.await.map_err(|error| {
+            if !std::mem::replace(&mut self.state.lock().has_refused_to_grow, true) {
+                tracing::error!("{error:#}, so no node can join. Replace `founders` with `join` and the new nodes' peer addresses, and restart");
+            }
+            Refusal::NotReady
+        })
     }
 
     /// From a node that has passed [`Self::ensure_one_history`].

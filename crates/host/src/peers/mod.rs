@@ -22,6 +22,7 @@ use crate::{
     Config,
     config::Address,
     folder::{Charter, ClusterId, Folder},
+    growth_note::GrowthNote,
     inbox::Inbox,
     tls::Certificates,
     uptime::Uptime,
@@ -57,6 +58,7 @@ pub struct Peers {
     pub boot: BootId,
     cluster: String,
     founders: Vec<Address>,
+    growth_note: Option<GrowthNote>,
     began: Uptime,
     tls: Option<Arc<Certificates>>,
     names: Names,
@@ -85,6 +87,7 @@ struct State {
     askers: BTreeSet<BootId>,
     /// Processes that were turned away in doubt, and since when, until that has been logged.
     doubted: BTreeMap<BootId, Option<Instant>>,
+    has_refused_to_grow: bool,
     /// All that this process has heard of, stored or not.
     forgotten: ForgottenFolders,
     /// The process that was last let in under each name.
@@ -109,6 +112,7 @@ impl Peers {
             boot: BootId(rand::random_range(1..=u64::MAX)),
             cluster: config.cluster.clone(),
             founders,
+            growth_note: GrowthNote::of(config),
             began,
             tls,
             names: Names::default(),

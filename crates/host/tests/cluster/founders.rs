@@ -24,7 +24,10 @@ struct Grown {
 
 impl Grown {
     async fn new(copy_after_founding: bool) -> Self {
-        let mut plan = Plan::new(1);
+        Self::from(Plan::new(1), copy_after_founding).await
+    }
+
+    async fn from(mut plan: Plan, copy_after_founding: bool) -> Self {
         if copy_after_founding {
             stop_all(&plan.start().await).await;
         }
@@ -96,6 +99,39 @@ async fn an_old_copy_of_a_sole_founder_serves_nothing_alone_if_its_settings_name
     assert_saved(&old).await;
     old.stop().await;
     stop_all(&others).await;
+}
+
+/// A sole founder whose settings are from this file.
+fn with_file(name: &str) -> Plan {
+    let mut plan = Plan::new(1);
+    plan.nodes[0].source = oncekv_host::config::Source::File(plan.root.path().join(name));
+    plan
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_copy_of_a_sole_founder_serves_nothing_alone_beside_the_note_that_its_cluster_has_grown() {
+    for copy_after_founding in [false, true] {
+        let grown = Grown::from(with_file("n1.toml"), copy_after_founding).await;
+        let old = grown.start_on_image().await;
+        sleep(Duration::from_secs(5)).await;
+        assert_stays_out(&old).await;
+        let others = grown.start_others().await;
+        assert_saved(&old).await;
+        old.stop().await;
+        stop_all(&others).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_single_node_that_cannot_write_that_note_lets_nobody_join() {
+    let plan = with_file("no folder/n1.toml");
+    let hosts = plan.start().await;
+    let joiner = start(&Config { join: plan.nodes[0].founders.clone(), ..plan.config("n2") }).await.unwrap();
+    assert_stays_out(&joiner).await;
+    fs::create_dir(plan.root.path().join("no folder")).unwrap();
+    healthy(&hosts[0], 2).await;
+    joiner.stop().await;
+    stop_all(&hosts).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -13,6 +13,8 @@ pub struct RulesCopy {
     serial: u64,
     /// The front ends share their copy again each second, and the node may have read a later one itself.
     shared_serial: u64,
+    /// The system range's latest era in which they are known to need no admin's confirmation.
+    confirmed_era: u64,
 }
 
 impl RulesCopy {
@@ -31,6 +33,14 @@ impl RulesCopy {
     /// Ask [`Replica::knows_rules`](crate::replicas::Replica::knows_rules) before acting on them.
     pub fn latest(&self) -> &Arc<Rules> {
         &self.rules
+    }
+
+    pub fn confirmed_era(&self) -> u64 {
+        self.confirmed_era
+    }
+
+    pub fn confirm(&mut self, era: u64) {
+        self.confirmed_era = era;
     }
 
     pub fn serial(&self) -> u64 {

@@ -1,17 +1,19 @@
 //! Tells `recover` what each replica here would leave, were it kept.
 
 use crate::{
+    cx::Cx,
     env::Env,
     replicas::{
         Replica, Replicas,
         decide::{Decision, decide},
     },
-    task::Served,
+    task::{FIND_WITHIN, Served, survive},
 };
 use oncekv_replication::{Command, Group, Proposal, WriteCommand};
-use oncekv_service::{ReplicaState, Response};
+use oncekv_service::{ReplicaState, Request, Response};
 use oncekv_storage::{Result, View};
-use oncekv_types::{Span, Tally};
+use oncekv_types::{NodeId, Span, Tally};
+use oncekv_wire::{Op, Reply};
 use std::collections::BTreeMap;
 
 /// Those with a leader too, so that no old copy is forced over keys that another range still serves.
@@ -28,6 +30,23 @@ pub fn replica_states(replicas: &Replicas, env: &Env) -> Served<Response> {
         })
     };
     Ok(Response::Replicas(replicas.iter().map(state).collect::<Served<_>>()?))
+}
+
+/// For the node that `recover` asks. One that has started empty would otherwise learn a few more ranges with each preview,
+/// so that no two agree.
+pub async fn fill_gaps_in_routes(cx: &Cx, from: NodeId) -> Served<()> {
+    if cx.env(|env| env.roll.keepers().complete || !env.peers.knows(from)) {
+        return Ok(());
+    }
+    let reply = survive(cx.call(from, Op::Client(Request::Routes(Span::all())), cx.now() + FIND_WITHIN).await)?;
+    if let Some(Reply::Client(Response::Routes { routes, .. })) = reply {
+        for route in routes {
+            if cx.env(|env| env.routes.overlapping(&route.range.span).next().is_none()) {
+                cx.env(|env| env.learn(&route));
+            }
+        }
+    }
+    Ok(())
 }
 
 fn unapplied(group: &Group) -> Vec<Span> {

@@ -16,8 +16,8 @@ use oncekv_replication::{Command, Proposal};
 use oncekv_service::Setback;
 use oncekv_storage::{Located, Place, Result};
 use oncekv_types::{
-    AsOf, BatchOutcome, Blob, Descriptor, Error, Format, Generation, LogIndex, Member, Outcome, Past, Position,
-    RangeId, ReplicaId, Role, Span, Stamp, Stamps, Term,
+    AsOf, BatchOutcome, Blob, Descriptor, Error, Format, Generation, Item, Key, LogIndex, Member, Outcome, Past,
+    Position, RULES, RangeId, ReplicaId, Role, Space, Span, Stamp, Stamps, Term, Value, unconfirmed_rules_key,
 };
 use oncekv_wire::{Merge, RangeState, RowKind};
 use rand::RngExt;
@@ -116,11 +116,26 @@ pub fn refound(
         merge: Merge::None,
         stamps,
     };
+    if id == RangeId::SYSTEM {
+        ask_for_confirmation_of_rules(replicas, env, AsOf { generation, index: state.applied.index })?;
+    }
     dirty::take_over(env.store.writable(replicas.custody), &lost.span, state.stamps.last)?;
     tracing::warn!(range = %lost.id, span = ?lost.span, "an operator has forced this node to stand for a lost range");
     let phase = Phase::AwaitingCheckpoint { number: env.store.request_checkpoint(), forced: true };
     replicas.create(env, replica, state, phase, Count { estimated: true, ..Count::default() });
     Ok(id)
+}
+
+/// See `writes/revived_rules.rs`.
+fn ask_for_confirmation_of_rules(replicas: &Replicas, env: &mut Env, as_of: AsOf) -> Result<()> {
+    let (key, view) = (unconfirmed_rules_key(), env.store.view());
+    if view.item(&Key::new(Space::System, RULES))?.is_some() && view.item(&key)?.is_none() {
+        let (fingerprint, modified_unix_ms) = (Value::new(Default::default()).fingerprint(), env.today_unix_ms());
+        let (version, (attributes, form, tail, stamped, versioning)) = (env.unique(), Default::default());
+        let item = Item { version, fingerprint, modified_unix_ms, attributes, form, tail, stamped, versioning };
+        env.store.writable(replicas.custody).put_empty(&key, item, as_of);
+    }
+    Ok(())
 }
 
 /// Writes until now may be lost, and with them their stamps, dates and tombstones. So may the range's own record, and what

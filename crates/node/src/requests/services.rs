@@ -183,10 +183,13 @@ impl Services {
             Request::NextPage { ref cursor, .. } | Request::CloseScan(ref cursor) => {
                 return response(self.router.call_keeper(cursor.node, Op::Client(request), FIND_WITHIN).await?);
             }
+            Request::Replicas { node } => {
+                recovery::fill_gaps_in_routes(&self.cx, node).await?;
+                return self.at_node(node, request).await;
+            }
             Request::PollCheck { node, .. }
             | Request::Purge { node, .. }
             | Request::Table { node, .. }
-            | Request::Replicas { node }
             | Request::Vouch { node, .. }
             | Request::ForceRange { node, .. } => {
                 return self.at_node(node, request).await;

@@ -16,6 +16,7 @@ mod pace;
 mod permits;
 mod preconditions;
 mod repeats;
+pub mod revived_rules;
 pub mod rules;
 pub mod spans;
 mod turns;

@@ -1,5 +1,6 @@
 //! Has a range note a change of the rules, so that no leader with an older copy proposes a write to it.
 
+use super::revived_rules;
 use crate::{
     cx::Cx,
     env::Env,
@@ -11,9 +12,13 @@ use oncekv_replication::{Command, Proposal};
 use oncekv_service::{Request, Response};
 use oncekv_types::{Key, RULES, Rules, Space, Span, Step};
 use oncekv_wire::Op;
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+static NO_RULES: LazyLock<Arc<Rules>> = LazyLock::new(Arc::default);
 
 /// The rules by which a leader's next entry may destroy something. `None` while its log has a change that it may not have read.
 ///
@@ -21,7 +26,8 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 pub fn in_force(leader: &Replica, env: &Env) -> Option<Arc<Rules>> {
     let group = leader.group();
     let is_changing = || group.unapplied(group.last().index).any(|entry| Proposal::notes_rules(entry));
-    (leader.knows_rules(env) && !is_changing()).then(|| env.rules.latest().clone())
+    let rules = if revived_rules::may_be_unconfirmed(env) { &NO_RULES } else { env.rules.latest() };
+    (leader.knows_rules(env) && !is_changing()).then(|| rules.clone())
 }
 
 /// For the span's first range, which is led here. A split passes the note on, and so does a merge.
@@ -44,6 +50,7 @@ pub async fn catch_up_forever(cx: Cx, router: Arc<Router>) -> Served<()> {
     let key = Key::new(Space::System, RULES);
     loop {
         cx.sleep(LOOK_EVERY).await;
+        revived_rules::look_for_confirmation(&cx, &router).await?;
         let noted = cx.with(|replicas, _| replicas.iter().map(|own| own.stamps().rules).max()).unwrap_or(0);
         let is_behind = || cx.env(|env| env.rules.serial()) < noted;
         if !is_behind() {

@@ -11,6 +11,7 @@ pub fn metrics() -> NodeMetrics {
     let requests = RecentRequests { window_ms: 1, by_latency: vec![2], failed: 3, out_of_space: 4 };
     NodeMetrics {
         names_no_peer: None,
+        has_unconfirmed_rules: None,
         client_bytes_total: None,
         waited_us_total: None,
         has_lost_keys: None,

@@ -5,7 +5,9 @@ use crate::{fill, time_to_write, version};
 use oncekv_service::{Request, Response, Setback};
 use oncekv_sim::{Cluster, Load, Shape, secs};
 use oncekv_storage::disk::LostSpan;
-use oncekv_types::{Change, EXPIRES, History, Key, PrefixRules, Rule, expiry_in};
+use oncekv_types::{
+    Change, Condition, EXPIRES, Expire, History, Key, PrefixRules, Rule, Write, expiry_in, unconfirmed_rules_key,
+};
 use oncekv_wire::{Message, Op, Reply};
 use std::ops::Range;
 
@@ -140,4 +142,37 @@ fn a_range_that_an_earlier_release_recovered_expires_its_keys() {
     cluster.kill(0);
     cluster.sleep(secs(150));
     assert_eq!(cluster.get(1, "brief"), Ok(Response::Absent));
+}
+
+#[test]
+fn a_rule_that_a_recovery_brings_back_expires_nothing_until_it_is_confirmed() {
+    let cluster = &mut healthy(uncached());
+    let rule = Rule { expire: Some(Expire { after_s: 40, since_unix_ms: 0 }), ..Rule::default() };
+    cluster.set_rules(&[("upload", PrefixRules { rule: Some(rule), ..PrefixRules::default() })]);
+    let stored = version(cluster.put(0, "upload", 3000));
+    put_expiring(cluster, "brief");
+    crate::recover_on_n0_alone(cluster);
+    cluster.kill(0);
+    cluster.start(0);
+    [1, 2].into_iter().for_each(|node| cluster.take_over(node));
+    cluster.sleep(secs(150));
+    assert_eq!((version(cluster.get(0, "upload")), cluster.get(0, "brief")), (stored, Ok(Response::Absent)));
+    cluster.eventually("not verified", Cluster::verify);
+
+    let confirm = Write::new(unconfirmed_rules_key(), Change::Delete, Condition::default());
+    cluster.call(0, Request::Write(confirm)).unwrap();
+    cluster.sleep(secs(60));
+    assert_eq!(cluster.get(0, "upload"), Ok(Response::Absent));
+}
+
+#[test]
+fn two_previews_at_an_emptied_node_agree() {
+    let cluster = &mut healthy(Shape { nodes: 4, ..Shape::tiny() });
+    fill(cluster, 0, 0..160, 9000);
+    cluster.sleep(secs(120));
+    let ranges = cluster.routes(3).len();
+    (0..3).for_each(|node| _ = cluster.swap_disk(node, None));
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.sleep(secs(8));
+    assert_eq!([(); 2].map(|()| cluster.preview_recovery_at(0).unwrap().len()), [ranges; 2]);
 }
