@@ -127,6 +127,12 @@ impl Api {
         Ok(body::empty(StatusCode::NO_CONTENT))
     }
 
+    pub(crate) async fn accept_clocks(&self, call: &Call) -> Result<Reply, Failure> {
+        tracing::info!("an admin is accepting the nodes' clocks");
+        call.service.call(Request::AcceptClocks).await?;
+        Ok(body::empty(StatusCode::NO_CONTENT))
+    }
+
     /// Passes on the requests that `verify`, `purge`, `node vouch` and `recover` are made of, in the form that this release gives them.
     pub(crate) async fn maintain(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
         use Request::*;

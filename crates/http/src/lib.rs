@@ -284,6 +284,7 @@ impl Api {
             BeginDrain => self.set_drain(&call, name, true).await,
             EndDrain => self.set_drain(&call, name, false).await,
             ConfirmRules => self.confirm_rules(&call).await,
+            AcceptClocks => self.accept_clocks(&call).await,
             PauseRepair => self.pause_repair(&call).await,
             ResumeRepair => self.resume_repair(&call).await,
             RequireFormat => self.require_format(&call, name).await,

@@ -62,6 +62,7 @@ impl Core {
         cx.spawn(services.reports.clone().report_forever());
         cx.spawn(cluster::look_for_forgotten_forever(cx.clone(), services.router.clone()));
         cx.spawn(upkeep::survey_forever(cx.clone()));
+        cx.spawn(upkeep::compare_clocks_forever(cx.clone()));
         cx.spawn(upkeep::expire_forever(cx.clone(), services.leader.clone()));
         cx.spawn(crate::writes::rules::catch_up_forever(cx.clone(), services.router.clone()));
         cx.spawn(upkeep::expire_tombstones_forever(cx.clone()));
@@ -179,6 +180,7 @@ impl Core {
                         return;
                     }
                     env.clock.hear_uptime(vitals.cluster_uptime_ms);
+                    env.hear_clocks(from, id, &vitals);
                     env.peers.on_pong(from, id, vitals);
                     env.peers.on_reached_by_peer(reached.unwrap_or_default());
                     env.peers.hear_absences(&absences.unwrap_or_default());

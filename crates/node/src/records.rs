@@ -13,7 +13,7 @@ use oncekv_storage::{
 use oncekv_types::{
     ClusterTime, Descriptor, Epoch, ForgottenFolders, NodeId, NodeInfo, RangeId, ReplicaId, Term, format,
 };
-use oncekv_wire::{DeletedDates, IntactPart, Progress, RangeState, Receipt};
+use oncekv_wire::{DeletedDates, IntactPart, Progress, RangeState, Receipt, TrustedTime};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// No range has this id. Its ballot has the cluster's time for a term, so that earlier releases can pass over it.
@@ -25,6 +25,8 @@ const PROGRESS_KEEPER: RangeId = RangeId(u64::MAX);
 /// which nothing reads.
 #[derive(Clone, Copy)]
 enum Tag {
+    /// Under the id 0, from format 6 on: a [`TrustedTime`], and by how many milliseconds most clocks were ahead of it.
+    Calendar = b'y' as isize,
     /// Under the id 0: by how many milliseconds the cluster's time is ahead of this node's time of day.
     Clock = b'c' as isize,
     /// Under the id 0: the latest date of any value that its replicas have had, and that of any deleted value or delete.
@@ -192,6 +194,14 @@ pub fn load_time(store: &Store) -> Result<ClusterTime> {
     let logged = store.groups().get(&TIME_KEEPER).and_then(|log| format::decode::<Ballot>(&log.ballot).ok());
     let saved = store.view().row(NodeTable::State, &Tag::Time.key(0))?;
     Ok(saved.max(logged.map(|ballot| ClusterTime(ballot.term.0))).unwrap_or(ClusterTime(0)))
+}
+
+pub fn load_calendar(view: &View) -> Result<Option<(TrustedTime, u64)>> {
+    view.row(NodeTable::State, &Tag::Calendar.key(0))
+}
+
+pub fn save_calendar(store: &mut Store, saved: (TrustedTime, u64)) {
+    store.put_row(NodeTable::State, &Tag::Calendar.key(0), &saved);
 }
 
 pub fn save_time(store: &mut Store, time: ClusterTime) {

@@ -77,4 +77,8 @@ pub struct NodeMetrics {
     #[n(30)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub has_unconfirmed_rules: Option<bool>,
+    /// How far most clocks have leapt ahead of the time by which things expire.
+    #[n(35)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expiry_lag_seconds: Option<u64>,
 }

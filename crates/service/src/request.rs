@@ -187,6 +187,9 @@ pub enum Request {
         #[n(1)]
         serial: u64,
     },
+    /// `Done`. An admin says that most nodes' clocks are right, so expiry follows their leap. Before format 6 it is sent to no other node.
+    #[n(101)]
+    AcceptClocks,
     /// `Purge`. Has the node erase from its files all that was dead when it first got this `purge`.
     #[n(52)]
     Purge {
@@ -251,6 +254,7 @@ impl Request {
             | Self::Batch(_)
             | Self::DeleteSpan(_)
             | Self::ForceRange { .. }
+            | Self::AcceptClocks
             | Self::RequireFormat(_) => true,
             Self::Get { .. }
             | Self::GetWithin { .. }

@@ -80,6 +80,18 @@ pub struct Vitals {
     /// For how long it knows that some node has always been running.
     #[n(12)]
     pub cluster_uptime_ms: Option<u64>,
+    #[n(13)]
+    pub trusted_time: Option<TrustedTime>,
+}
+
+/// The time of day by which things expire, which has followed no leap of the clocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct TrustedTime {
+    #[n(0)]
+    pub unix_ms: u64,
+    /// For how long running nodes have kept it. Of two, the one that was kept for longer counts.
+    #[n(1)]
+    pub kept_ms: u64,
 }
 
 /// How far a node's disk has got.

@@ -43,6 +43,14 @@ impl Findings {
             let step = "`oncekv verify` names their ranges; unless a node that is down has them, put those keys again";
             findings.add(format!("No intact copy of {} can be reached", counted(values, "value")), Some(step.into()));
         }
+        if let Some(seconds) =
+            status.nodes.iter().filter(|node| node.up).filter_map(|node| node.metrics.expiry_lag_seconds).max()
+        {
+            let problem =
+                format!("Things expire {} late, since the clocks have leapt or all nodes were down", time(seconds));
+            findings
+                .add(problem, Some("check the nodes' clocks; if they are right, `oncekv rule accept-clocks`".into()));
+        }
         // A node that has just started has yet to find out.
         if status.complete
             && status.nodes.iter().filter(|node| node.up).map(|node| node.metrics.has_unconfirmed_rules).min()

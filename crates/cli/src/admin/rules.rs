@@ -38,6 +38,8 @@ pub enum Command {
     },
     /// Let keys and versions expire by rules and lifecycles again, after `recover`. Check them first
     Confirm,
+    /// Let expiry follow a leap of the nodes' clocks, or a long time in which all were down. Check the clocks first
+    AcceptClocks,
 }
 
 #[derive(clap::Args)]
@@ -71,6 +73,10 @@ impl Command {
                 let longest = rules.keys().rfind(|own| prefix.starts_with(*own)).cloned();
                 rules.retain(|own, _| own.starts_with(&prefix) || Some(own) == longest.as_ref());
                 show(cluster, RuleList { rules })
+            }
+            Self::AcceptClocks => {
+                cluster.call(Method::POST, "/v1/accept-clocks").await?;
+                cluster.report(json!({ "accepted": true }), "Keys and versions expire by the nodes' clocks")
             }
             Self::Confirm => {
                 cluster.call(Method::POST, "/v1/confirm-rules").await?;

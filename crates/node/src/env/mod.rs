@@ -1,5 +1,6 @@
 //! What every part of a node stands on. Each field guards its own state.
 
+mod calendar;
 mod callers;
 mod change_waiters;
 mod clock;
@@ -22,6 +23,7 @@ mod waiters;
 mod waits;
 
 use crate::{Effect, Now, Settings, Start, format4::past_dates::PastDates, task::Fail};
+use calendar::Calendar;
 use callers::Callers;
 use change_waiters::ChangeWaiters;
 use clock::Clock;
@@ -31,6 +33,7 @@ use heard_progress::HeardProgress;
 pub use index_room::RECEIPT_BYTES;
 use lasting_routes::LastingRoutes;
 use oncekv_placement::{FormatKeeper, keepers::Quarters};
+use oncekv_replication::Surroundings;
 use oncekv_storage::{Result, Store, disk::Disk};
 use oncekv_types::{
     BootId, ClusterTime, Epoch, Format, Formats, Key, NodeId, ReportingProcess, Route, Unique, Voucher,
@@ -45,7 +48,7 @@ use read_rounds::ReadRounds;
 use roll::Roll;
 use routes::Routes;
 use rules::RulesCopy;
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 pub use store::{Custody, StoreHandle};
 use time_of_day::TimeOfDay;
 use waiters::Waiters;
@@ -56,6 +59,7 @@ pub struct Env {
     pub settings: Settings,
     pub now: Now,
     pub clock: Clock,
+    pub calendar: Calendar,
     pub rng: StdRng,
     pub store: StoreHandle,
     pub peers: Peers,
@@ -90,6 +94,7 @@ impl Env {
         let heard_progress = HeardProgress::load(&store)?;
         let lead_ms = crate::records::load_clock_lead_ms(store.view())?;
         let clock = Clock::new(now, lead_ms, crate::records::load_time(&store)?);
+        let calendar = Calendar::new(crate::records::load_calendar(store.view())?);
         // Clients see versions, so these must not give away the seed, from which the journal's salt comes.
         let last_unique = Unique { boot: BootId(rng.random()), serial: 0 };
         let (routes, waiters, unstored_formats, calls_to_self) = Default::default();
@@ -102,6 +107,7 @@ impl Env {
             settings,
             now,
             clock,
+            calendar,
             rng,
             store,
             peers,
@@ -133,24 +139,37 @@ impl Env {
             self.store.request_checkpoint();
         }
         self.peers.set_time(self.clock.settled_time());
-        self.peers.set_time_of_day(now.unix_ms);
+        self.peers.set_time_of_day(now.unix_ms, self.calendar.trusted(now.moment));
         self.peers.set_cluster_uptime_ms(self.clock.cluster_uptime().as_millis() as u64);
-        self.time_of_day.compare(now, &self.peers);
+        self.time_of_day.advance(now, self.peers.tick());
+    }
+
+    /// Takes the times of day in the answer to the ping `id`.
+    pub fn hear_clocks(&mut self, from: NodeId, id: Unique, vitals: &Vitals) {
+        if self.peers.is_recent(id) {
+            vitals.unix_ms.into_iter().for_each(|unix_ms| self.time_of_day.hear(self.now, from, id.serial, unix_ms));
+            vitals.trusted_time.into_iter().for_each(|time| self.calendar.hear(self.now.moment, time));
+        }
+    }
+
+    /// Call it each second, with the voters of this node's ranges. A node that has none may know no clock but its own.
+    pub fn compare_clocks(&mut self, mut voters: BTreeSet<NodeId>) {
+        let has_ranges = !voters.is_empty();
+        voters.remove(&self.id);
+        let clocks = self.time_of_day.of_most(self.now, self.clock.back_at(), &voters).filter(|_| has_ranges);
+        if self.calendar.compare(self.now.moment, clocks) && self.formats.active() >= Format::SIXTH {
+            self.store.request_checkpoint();
+        }
     }
 
     /// For dating a write.
     pub fn today_unix_ms(&self) -> u64 {
-        self.time_of_day.unix_ms(self.now.unix_ms)
+        self.time_of_day.unix_ms(self.now)
     }
 
     /// For a date from which an expiry counts.
     pub fn late_unix_ms(&self) -> u64 {
-        self.time_of_day.late_unix_ms(self.now.unix_ms)
-    }
-
-    /// Most nodes' clocks have passed this.
-    pub fn past_unix_ms(&self) -> u64 {
-        self.time_of_day.past_unix_ms()
+        self.time_of_day.late_unix_ms(self.now)
     }
 
     /// What a write to the key must keep.
@@ -202,6 +221,9 @@ impl Env {
 
     /// For a checkpoint that is about to start.
     pub fn save_clock(&mut self) {
+        if let Some(saved) = self.calendar.to_save(self.now.moment).filter(|_| self.formats.active() >= Format::SIXTH) {
+            crate::records::save_calendar(&mut self.store.0, saved);
+        }
         crate::records::save_clock_lead_ms(&mut self.store.0, self.clock.lead_ms(self.now.unix_ms));
         if let Some(time) = self.clock.settled_time() {
             crate::records::save_time(&mut self.store.0, time);

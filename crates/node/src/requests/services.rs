@@ -187,6 +187,10 @@ impl Services {
                 recovery::fill_gaps_in_routes(&self.cx, node).await?;
                 return self.at_node(node, request).await;
             }
+            // A node with no replica reads too few clocks.
+            Request::AcceptClocks if self.cx.env(|env| env.formats.active() >= Format::SIXTH) => {
+                (Key::default(), Who::Leader)
+            }
             Request::PollCheck { node, .. }
             | Request::Purge { node, .. }
             | Request::Table { node, .. }
@@ -199,6 +203,7 @@ impl Services {
             | Request::Routes(_)
             | Request::ShareTable(..)
             | Request::Metrics
+            | Request::AcceptClocks
             | Request::RequireFormat(_) => {
                 return Box::pin(self.serve_client(self.cx.env(|env| env.id), request)).await;
             }
@@ -404,6 +409,10 @@ impl Services {
             Request::Replicas { .. } => self.cx.with(|replicas, env| recovery::replica_states(replicas, env)),
             Request::Vouch { absent, .. } => {
                 self.cx.env(|env| env.peers.excuse(&absent));
+                Ok(Response::Done)
+            }
+            Request::AcceptClocks => {
+                self.cx.env(|env| env.calendar.accept()).ok_or(Error::Unavailable)?;
                 Ok(Response::Done)
             }
             Request::RequireFormat(required) => {

@@ -9,7 +9,7 @@ mod survey;
 mod tombstones;
 
 pub use ageing::age_receipts;
-pub use expiry::expire_forever;
+pub use expiry::{compare_clocks_forever, expire_forever};
 pub use orphans::{Orphans, has_orphans};
 pub use survey::survey_forever;
 pub use tombstones::{erase_some as erase_tombstones, expire_tombstones_forever};

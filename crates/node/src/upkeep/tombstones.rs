@@ -10,7 +10,7 @@ use crate::{
 };
 use oncekv_replication::Command;
 use oncekv_storage::{Result, View};
-use oncekv_types::{ClusterTime, FolderDigest, Format, Key, Span, Stamp, Tombstone};
+use oncekv_types::{ClusterTime, FolderDigest, Format, Key, SETTLES_WITHIN_S, Span, Stamp, Tombstone};
 use std::time::Duration;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -27,12 +27,14 @@ pub async fn expire_tombstones_forever(cx: Cx) -> Served<()> {
         for span in led_spans(&cx, |own, env| env.short_index_in(own.range()).is_some()) {
             survive(erase_all(&cx, span, |_| true).await)?;
         }
-        if cx.now() >= walk_at {
+        if let Some(past_unix_ms) = cx.env(|env| env.calendar.past_unix_ms()).filter(|_| cx.now() >= walk_at) {
             walk_at = cx.now() + keep / WALKS_IN_A_LIFE;
-            let (time, today_unix_s) = cx.env(|env| (env.clock.time(), env.today_unix_ms() / 1000));
+            let time = cx.env(|env| env.clock.time());
+            let old_unix_s = (past_unix_ms / 1000).saturating_sub(keep.as_secs().saturating_sub(SETTLES_WITHIN_S));
             let before = Stamp::at(ClusterTime(time.0.saturating_sub((keep + lag).as_millis() as u64)));
-            // One whose dates have yet to pass would cast doubt on those of all the range's new keys.
-            let has_expired = move |it: &Tombstone| it.stamp < before && it.past.read_unix_s < today_unix_s;
+            // The cluster's time follows the fastest clock, so most clocks must agree. And one whose dates have yet to pass
+            // would cast doubt on those of all the range's new keys.
+            let has_expired = move |it: &Tombstone| it.stamp < before && it.past.read_unix_s <= old_unix_s;
             for span in led_spans(&cx, |_, _| true) {
                 survive(erase_all(&cx, span, has_expired).await)?;
             }

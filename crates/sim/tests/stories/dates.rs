@@ -185,7 +185,7 @@ fn a_leader_whose_clock_is_wrong_dates_writes_by_the_others() {
     });
 }
 
-/// Puts the key with a clock that is 50 s fast, which is too little to be overruled. Returns its `Last-Modified`.
+/// Puts the key with a clock that is 50 s fast, before that is overruled. Returns its `Last-Modified`.
 fn put_ahead(cluster: &mut Cluster, leader: usize) -> u64 {
     cluster.machines[leader].wall_skew_ms = 50_000;
     version(cluster.put(leader, "k", 100));
@@ -257,11 +257,14 @@ fn a_copy_of_a_range_brings_the_date_of_a_deleted_value() {
 fn a_clock_that_is_set_back_dates_no_put_before_a_deleted_value() {
     tell_in_both_formats(Shape::default(), |cluster| {
         let [leader, ..] = members(cluster, "k");
+        // One fast clock would soon be overruled.
+        cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 50_000);
         let seen = put_ahead(cluster, leader);
         cluster.delete(leader, "k").unwrap();
         cluster.sleep(secs(20));
         version(cluster.put(leader, "l", 100));
-        cluster.machines[leader].wall_skew_ms = 0;
+        cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 0);
+        cluster.sleep(secs(1));
         let item = put_again(cluster, leader);
         assert!(!item.is_unmodified_since(seen) && item.is_unmodified_since(second(&item)), "{seen} {item:?}");
     });

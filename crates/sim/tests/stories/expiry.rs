@@ -223,6 +223,7 @@ fn a_lifecycle_erases_old_versions_but_the_newest_and_then_a_marker_that_is_left
         cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 2 * DAY_MS);
         cluster.nodes().for_each(|node| cluster.start(node));
         cluster.wait_until_healthy();
+        accept_clocks(cluster);
         cluster.nodes().for_each(|node| _ = cluster.call(node, share.clone()));
         cluster.sleep(secs(10));
         assert_eq!(keys.map(|key| sizes(cluster, &key)), [&[][..], &[0, 104, 103], &[0, 104, 103, 102, 101]]);
@@ -289,5 +290,149 @@ fn a_deposed_leader_that_wakes_with_a_shorter_rule_expires_nothing() {
         lengthen_rule(cluster, other);
         cluster.sleep(secs(20));
         assert_eq!(left(cluster).len(), 5);
+    });
+}
+
+fn set_clocks(cluster: &mut Cluster, skew_ms: i64) {
+    cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = skew_ms);
+}
+
+fn accept_clocks(cluster: &mut Cluster) {
+    let node = cluster.any_node();
+    cluster.eventually("no time", |cluster| cluster.call(node, Request::AcceptClocks).map_err(|it| it.to_string()));
+}
+
+fn restart(cluster: &mut Cluster, nodes: &[usize]) {
+    nodes.iter().for_each(|&node| cluster.kill(node));
+    nodes.iter().for_each(|&node| cluster.start(node));
+    cluster.sleep(secs(10));
+}
+
+#[test]
+fn a_leap_of_all_clocks_expires_nothing_across_restarts_until_an_admin_accepts_it() {
+    for skew_ms in [3_000_000, 365 * DAY_MS] {
+        tell(Shape::default(), |cluster| {
+            put_expiring(cluster, "front-later", expiry_in(1800));
+            put_expiring(cluster, "front-soon", expiry_in(10));
+            cluster.sleep(secs(3));
+            set_clocks(cluster, skew_ms);
+            cluster.sleep(secs(20));
+            assert_eq!(left(cluster), ["later"]);
+            cluster.join();
+            [&[0][..], &[1], &[2], &[0, 1, 2, 3]].iter().for_each(|nodes| restart(cluster, nodes));
+            assert_eq!(left(cluster), ["later"]);
+            assert!(cluster.nodes().any(|node| cluster.metrics(node).expiry_lag_seconds > Some(2900)));
+            accept_clocks(cluster);
+            cluster.sleep(secs(10));
+            assert_eq!(left(cluster), [""; 0]);
+        });
+    }
+}
+
+#[test]
+fn nodes_that_all_start_a_year_later_expire_nothing() {
+    tell(Shape::default(), |cluster| {
+        put_expiring(cluster, "front-later", expiry_in(1800));
+        cluster.sleep(secs(60));
+        cluster.nodes().for_each(|node| cluster.cut_power(node));
+        set_clocks(cluster, 365 * DAY_MS);
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.sleep(secs(30));
+        assert_eq!(left(cluster), ["later"]);
+    });
+}
+
+#[test]
+fn a_key_that_was_put_while_all_clocks_were_slow_lives_for_its_whole_time() {
+    tell(Shape::default(), |cluster| {
+        set_clocks(cluster, -3_000_000);
+        cluster.sleep(secs(5));
+        put_expiring(cluster, "front-a", expiry_in(40));
+        set_clocks(cluster, 0);
+        cluster.sleep(secs(35));
+        assert_eq!(left(cluster), ["a"]);
+        cluster.sleep(secs(20));
+        assert_eq!(left(cluster), [""; 0]);
+    });
+}
+
+#[test]
+fn a_node_that_starts_first_with_a_slow_clock_delays_no_expiry() {
+    tell(Shape::default(), |cluster| {
+        for slow in 0..3 {
+            cluster.nodes().for_each(|node| cluster.kill(node));
+            set_clocks(cluster, 0);
+            cluster.machines[slow].wall_skew_ms = -7_200_000;
+            for node in slow..slow + 3 {
+                cluster.start(node % 3);
+                cluster.sleep(secs(3));
+            }
+            cluster.wait_until_healthy();
+            let range = crate::route(cluster, &Key::user("front-a").unwrap()).range.id;
+            cluster.script.orders = Some(vec![oncekv_service::Order::Lead { range, to: cluster.id(slow) }]);
+            cluster.sleep(secs(5));
+            put_expiring(cluster, "front-a", expiry_in(1));
+            cluster.sleep(secs(15));
+            assert_eq!(left(cluster), [""; 0]);
+            cluster.script.orders = None;
+        }
+    });
+}
+
+#[test]
+fn a_leader_whose_clock_alone_is_fast_dates_no_write_ahead() {
+    tell(Shape::default(), |cluster| {
+        let (before_unix_ms, leader) = (today_unix_ms(cluster), members(cluster, "clock")[0]);
+        cluster.machines[leader].wall_skew_ms = 50_000;
+        cluster.sleep(secs(2));
+        assert!(today_unix_ms(cluster) < before_unix_ms + 5000);
+    });
+}
+
+#[test]
+fn one_fast_clock_erases_no_tombstone_early() {
+    let mut shape = Shape::default();
+    shape.settings.keep_changes = secs(120);
+    tell(shape, |cluster| {
+        version(cluster.put(0, "a", 10));
+        cluster.delete(0, "a").unwrap();
+        let horizon = |cluster: &Cluster| cluster.deleted_by(0, &Key::user("never").unwrap());
+        let before = horizon(cluster);
+        cluster.kill(2);
+        for skew_ms in [3_600_000, 0] {
+            cluster.kill(1);
+            cluster.machines[1].wall_skew_ms = skew_ms;
+            cluster.start(1);
+            cluster.sleep(secs(10));
+        }
+        cluster.start(2);
+        cluster.sleep(secs(40));
+        assert_eq!(horizon(cluster), before);
+    });
+}
+
+#[test]
+fn under_random_faults_and_leaps_of_all_clocks_no_key_goes_early_or_stays_for_good() {
+    tell(Shape::tiny(), |cluster| {
+        let (began, lives_s) = (cluster.now, Vec::from_iter((1..40).map(|number| number * number * 2)));
+        lives_s.iter().for_each(|&life_s| put_expiring(cluster, &format!("front-{life_s}"), expiry_in(life_s)));
+        cluster.sleep(secs(60));
+        for _ in 0..4 {
+            let (delay, skew_ms) = (cluster.dice.spread(secs(1)..secs(30)), cluster.dice.pick(&[-DAY_MS, 0, DAY_MS]));
+            cluster.after(delay, move |cluster| set_clocks(cluster, skew_ms));
+        }
+        oncekv_sim::Nemesis::default().rampage(cluster);
+        cluster.set_load(None);
+        cluster.sleep(secs(30));
+        cluster.end_faults();
+        set_clocks(cluster, 0);
+        cluster.sleep(secs(15));
+        accept_clocks(cluster);
+        cluster.sleep(secs(10));
+        let (before, left, after) = (cluster.now - began, left(cluster), cluster.now - began);
+        for life_s in lives_s {
+            let (is_left, life) = (left.contains(&life_s.to_string()), secs(life_s.into()));
+            assert!(if is_left { before < life + secs(15) } else { after >= life }, "{life_s} at {after:?}");
+        }
     });
 }

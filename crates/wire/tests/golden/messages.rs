@@ -445,3 +445,10 @@ fn skipped_stamps() {
     golden.record(oncekv_types::EntryTime { cluster, unix_ms: 3, skips_tombstones: false, format_4: None, resumed });
     insta::assert_snapshot!(golden);
 }
+
+#[test]
+fn the_time_by_which_things_expire() {
+    let (mut golden, trusted_time) = (Golden::default(), Some(oncekv_wire::TrustedTime { unix_ms: 1, kept_ms: 2 }));
+    golden.record(Vitals { trusted_time, ..Vitals::default() });
+    insta::assert_snapshot!(golden);
+}

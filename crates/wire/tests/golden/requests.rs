@@ -156,6 +156,7 @@ fn requests() {
         Request::DropBases(span()),
         Request::PurgeStep { span: span(), is_covered: true },
         Request::NoteRules { span: span(), serial: 1 },
+        Request::AcceptClocks,
         Request::Purge { node, purge: 1, prefix: None },
         Request::Vouch { node, absent: vec![node] },
         Request::Receipt { key: key(), idempotency_key: "i".into() },

@@ -114,8 +114,15 @@ fn no_number_time_or_date_causes_a_panic_or_stops_a_copy() {
 fn a_body_past_its_route_s_limit_is_refused_unread() {
     let node = Guarded::start();
     let permission = super::mirrors::permission(&node, None);
-    let takes_none =
-        ["/v1/mirror/fence", "/v1/drains/", "/v1/repair/pause", "/v1/repair/resume", "/v1/formats/", "/v1/kv/"];
+    let takes_none = [
+        "/v1/accept-clocks",
+        "/v1/mirror/fence",
+        "/v1/drains/",
+        "/v1/repair/pause",
+        "/v1/repair/resume",
+        "/v1/formats/",
+        "/v1/kv/",
+    ];
     for route in ROUTES.iter().filter(|it| ["PUT", "POST"].contains(&it.method) && !takes_none.contains(&it.path)) {
         let query = if route.path == "/v1/delete-prefix" { "?prefix=z" } else { "" };
         let line = format!("{} {}{query}", route.method, route.path);

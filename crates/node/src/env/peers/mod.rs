@@ -15,7 +15,7 @@ use crate::{Effect, TICK};
 use oncekv_replication::Surroundings;
 use oncekv_service::LossyLinks;
 use oncekv_types::{BootId, ClusterTime, Epoch, NodeId, NodeInfo, Unique};
-use oncekv_wire::{Judgement, Message, ShortIndex, Vitals};
+use oncekv_wire::{Judgement, Message, ShortIndex, TrustedTime, Vitals};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -185,8 +185,8 @@ impl Peers {
         self.time = time;
     }
 
-    pub(super) fn set_time_of_day(&mut self, unix_ms: u64) {
-        self.own.unix_ms = Some(unix_ms);
+    pub(super) fn set_time_of_day(&mut self, unix_ms: u64, trusted: Option<TrustedTime>) {
+        (self.own.unix_ms, self.own.trusted_time) = (Some(unix_ms), trusted);
     }
 
     pub(super) fn set_cluster_uptime_ms(&mut self, uptime_ms: u64) {

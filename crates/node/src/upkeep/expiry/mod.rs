@@ -1,7 +1,6 @@
 //! A leader deletes the values and the kept versions that have expired. No read looks at a clock, so one may be served a little longer.
 
 mod agenda;
-mod calendar;
 mod versions;
 
 use crate::{
@@ -12,7 +11,6 @@ use crate::{
     writes::{Leader, rules},
 };
 use agenda::Agenda;
-use calendar::Calendar;
 use oncekv_types::{RangeId, Rules, Span, Term};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use versions::Sweep;
@@ -44,15 +42,22 @@ impl Basis {
     }
 }
 
+pub async fn compare_clocks_forever(cx: Cx) -> Served<()> {
+    loop {
+        cx.with(|replicas, env| env.compare_clocks(replicas.iter().flat_map(|own| own.range().voters()).collect()));
+        cx.sleep(LOOK_EVERY).await;
+    }
+}
+
 /// Ranges take steps in turn, so one in which everything is due delays no other.
 pub async fn expire_forever(cx: Cx, leader: Arc<Leader>) -> Served<()> {
-    let (mut calendar, mut agendas, mut has_more) = (Calendar::default(), BTreeMap::<RangeId, Agenda>::new(), false);
+    let (mut agendas, mut has_more) = (BTreeMap::<RangeId, Agenda>::new(), false);
     let mut sweeps = BTreeMap::<RangeId, Sweep>::new();
     loop {
         if !std::mem::take(&mut has_more) {
             cx.sleep(LOOK_EVERY).await;
         }
-        let Some(today_unix_ms) = cx.env(|env| calendar.read(env.now.moment, env.past_unix_ms())) else { continue };
+        let Some(today_unix_ms) = cx.env(|env| env.calendar.due_unix_ms()) else { continue };
         let mut earlier = std::mem::take(&mut agendas);
         for basis in bases(&cx, |own, rules| own.stamps().has_had_expiries || rules.may_expire_in(&own.range().span)) {
             let kept = earlier.remove(&basis.range).filter(|agenda| agenda.basis == basis);
