@@ -10,7 +10,7 @@ use crate::{
 };
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header};
 use oncekv_access::Role;
-use oncekv_api::{ATTEMPT, ATTRIBUTES, CONTENT_TYPE, EXPIRES, MODIFIED, MODIFIED_SHARED};
+use oncekv_api::{ATTEMPT, ATTRIBUTES, CONTENT_TYPE, EXPIRES, MODIFIED, MODIFIED_SHARED, RESTORE};
 use oncekv_gate::Upload;
 use oncekv_large::{Large, is_reserved, size_bytes};
 use oncekv_service::{Request, Response};
@@ -24,7 +24,9 @@ impl Api {
         if attributes.contains_key(oncekv_types::EXPIRES) {
             self.needs_format_5("an expiry")?;
         }
-        let modified_unix_ms = given_date(&call.head.headers, self.gate.format())?;
+        let is_new = !call.head.headers.contains_key(RESTORE) && self.gate.format() >= Format::SIXTH;
+        let modified_unix_ms =
+            given_date(&call.head.headers, self.gate.format())?.map(|date| GivenDate { is_new, ..date });
         let large = self.large_for(call, &write);
         let staged = receive::value(&large, &call.head.headers, &write.key, upload).await?;
         let put = |value, attributes, guard| {

@@ -113,7 +113,7 @@ impl Rules {
 
     /// A value's own expiry comes before any rule's.
     pub fn expiry_unix_ms(&self, key: &Key, item: &Item) -> Option<u64> {
-        let date = item.modified_unix_ms;
+        let date = item.written_unix_ms();
         item.expires_unix_ms().or_else(|| {
             let by_rule = self.rule(key).and_then(|rule| rule.expire).filter(|it| it.since_unix_ms <= date);
             let by_rule = by_rule.map(|it| date + 1000 * u64::from(it.after_s));

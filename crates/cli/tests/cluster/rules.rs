@@ -33,6 +33,20 @@ fn keys_expire_by_a_header_or_a_rule_and_others_stay() {
 }
 
 #[test]
+fn a_rule_counts_from_a_put_whatever_date_that_gives_unless_it_restores() {
+    let cluster = Cluster::start("--nodes 1");
+    cluster.run("rule set tmp/ --expire 1s").text();
+    let [past, future] = ["2020-01-01T00:00:00Z", "2999-01-01T00:00:00Z"].map(|date| ("oncekv-modified", date));
+    for (name, headers) in
+        [("restored", &[past, ("oncekv-restore", "true")][..]), ("past", &[past]), ("future", &[future])]
+    {
+        assert_eq!(cluster.node(1).send("PUT", &format!("/v1/kv/tmp/{name}"), headers, b"a").status, 200);
+    }
+    until("two keys have expired", || cluster.run("ls").text() == "tmp/restored\n");
+    cluster.run("verify").text();
+}
+
+#[test]
 fn rules_are_given_back_as_they_were_set_and_come_back_from_a_backup() {
     let (cluster, other) = (Cluster::start(""), Cluster::start("--nodes 1"));
     let rule = json!({ "history": { "every": "10m", "for": "30d" }, "expire": "90d" });
