@@ -68,8 +68,18 @@ impl Round {
 
     /// Nodes that are cut off may all have been forgotten since, and a change then settles without them. That can't happen
     /// while they have some range's majority. Without one they could serve no key anyway.
-    pub fn has_most_of(&self, range: &Descriptor) -> bool {
-        range.has_quorum(|node| self.reports.contains_key(&node))
+    pub async fn has_a_majority(&self, service: &dyn Service) -> Result<bool, Error> {
+        let has_most_of = |range: &Descriptor| range.has_quorum(|node| self.reports.contains_key(&node));
+        if ranges(service, Span::all()).await?.any(|range| has_most_of(&range)) {
+            return Ok(true);
+        }
+        // A node that starts while placement is down knows only its own ranges. Each round asks one other for more.
+        let turn = oncekv_runtime::random::<u32>() as usize % self.reports.len().max(1);
+        let Some(&node) = self.reports.keys().nth(turn) else { return Ok(false) };
+        match timeout_at(Instant::now() + ROUND, service.call(Request::Replicas { node })).await {
+            Ok(Ok(Response::Replicas(replicas))) => Ok(replicas.iter().any(|replica| has_most_of(&replica.range))),
+            _ => Ok(false),
+        }
     }
 
     /// Whether no copy from before this one can be vouched for any more. `members` were read after it.

@@ -299,8 +299,8 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
             Some(copy) => Arc::new(Table::parse(copy.clone()).ok()?),
             None => own?,
         };
-        let has_range = peers::ranges(&*self.service, Span::all()).await.ok()?.any(|range| round.has_most_of(&range));
-        (has_range && round.vouches_for(&table.raw)).then(|| self.copy.renew(table, asked, Source::Peers))
+        (round.vouches_for(&table.raw) && round.has_a_majority(&*self.service).await.ok()?)
+            .then(|| self.copy.renew(table, asked, Source::Peers))
     }
 
     /// Has the vouchers follow the cluster's members. Every node does, at moments that are spread so that few collide.

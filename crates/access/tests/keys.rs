@@ -406,3 +406,33 @@ async fn a_node_that_opens_again_in_a_new_epoch_still_gets_each_lease() {
     sleep(REFRESH_INTERVAL * 20).await;
     assert!(node.1.load(Ordering::SeqCst) >= 10);
 }
+
+/// A node that has just started, has no replica, and has not heard from placement.
+struct WithoutRoutes(Arc<Embedded>);
+
+impl Service for WithoutRoutes {
+    fn call(&self, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
+        let answer = self.0.call(request);
+        Box::pin(async {
+            Ok(match answer.await? {
+                Response::Routes { nodes, .. } => Response::Routes { nodes, routes: Vec::new() },
+                other => other,
+            })
+        })
+    }
+
+    fn now(&self) -> oncekv_types::Moment {
+        self.0.now()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_knows_no_route_gets_the_keys_from_its_peers_while_the_system_range_is_down() {
+    let cluster = Cluster::start().await;
+    let key = cluster.key(Role::ReadWrite, "").await;
+    let late = Arc::new(WithoutRoutes(cluster.store.add_node()));
+    cluster.store.fail(Some(Error::Unavailable));
+    let late = Access::required(late, cluster.first.clone());
+    sleep(REFRESH_INTERVAL * 4).await;
+    assert!(late.authenticate(&bearer(&key)).await.is_ok());
+}
