@@ -96,13 +96,28 @@ pub struct Identity {
     /// The index has them too, but an index can be lost.
     #[cbor(n(10), default, skip_if = "ForgottenFolders::is_empty")]
     pub forgotten: ForgottenFolders,
+    /// From a marked folder's first start until it has a charter. Each boot follows it, so whichever a genesis names is of this folder.
+    #[n(11)]
+    pub founding_epoch: Option<Epoch>,
 }
 
 impl Identity {
     /// Of a folder that has never run.
     pub fn new(cluster: String, name: String, disk: DiskId) -> Self {
         let (charter, offered_bytes, formats, rank, lineage, confirmed, forgotten) = Default::default();
-        Self { cluster, name, disk, charter, offered_bytes, formats, rank, lineage, confirmed, forgotten }
+        Self {
+            cluster,
+            name,
+            disk,
+            charter,
+            offered_bytes,
+            formats,
+            rank,
+            lineage,
+            confirmed,
+            forgotten,
+            founding_epoch: None,
+        }
     }
 
     pub fn ensure_fits(&self, config: &Config) -> Result<()> {
@@ -165,10 +180,14 @@ impl Folder {
             disk::check_writes_in_place(path)?;
             sync_folder(&path.join("..")).with_context(|| format!("cannot sync the folder that holds {shown}"))?;
         }
+        let founding_epoch = found.as_ref().and_then(|identity| identity.founding_epoch);
         let mut identity = found
             .filter(|identity| identity.charter.is_some())
             .unwrap_or_else(|| Identity::new(config.cluster.clone(), config.name.clone(), DiskId(rand::random())));
         identity.ensure_fits(config)?;
+        if identity.charter.is_none() && path.join(FOUNDER_MARK).exists() {
+            identity.founding_epoch = founding_epoch.or_else(|| Some(Epoch(rand::random())));
+        }
         let offer = disk::offered_bytes(path, identity.offered_bytes);
         identity.offered_bytes = offer.with_context(|| format!("cannot read {shown}"))?;
         let (file, has_run) = (identity_file(path), identity.charter.is_some());
@@ -247,7 +266,15 @@ impl Folder {
         self.change(|identity| {
             let formats = identity.formats.merge(formats);
             let confirmed = Some(Rank(u64::MAX));
-            Some(Identity { charter: Some(charter), formats, rank: Some(rank), lineage, confirmed, ..identity.clone() })
+            Some(Identity {
+                charter: Some(charter),
+                formats,
+                rank: Some(rank),
+                lineage,
+                confirmed,
+                founding_epoch: None,
+                ..identity.clone()
+            })
         })?;
         self.unmark()
     }

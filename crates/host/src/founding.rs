@@ -3,8 +3,8 @@
 //! An emptied node looks just like a new one. So it joins if any node that it asks is in a cluster, and a cluster is
 //! founded only when every founder says, in one round, that `oncekv init` has marked its folder and that it has never
 //! run. The founder whose name sorts first then fixes the [`Genesis`], and the others fetch it from there. It names each
-//! founder's boot, so a founder that has restarted since can't take itself for a first-time member, and comes in as an
-//! emptied node does. So it waits until each of them has shown that it can call.
+//! founder's boot, so a founder that has restarted since can't take itself for a first-time member, and comes in as a
+//! rebooted node does. So it waits until each of them has shown that it can call.
 //!
 //! A node also heeds the members that call it, as all the founders may have been emptied, or a sole founder's folder may be
 //! a copy from just after `init`. But another cluster may call too, at an address that has been given to this node.

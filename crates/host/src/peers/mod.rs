@@ -107,9 +107,12 @@ impl Peers {
     pub fn new(config: &Config, tls: Option<Arc<Certificates>>, began: Uptime, folder: Arc<Folder>) -> Arc<Self> {
         let mut founders = config.founders.clone();
         founders.sort();
+        let founding_epoch = folder.identity.founding_epoch.filter(|_| folder.charter().is_none());
+        let boot =
+            founding_epoch.unwrap_or_default().followed_by(oncekv_types::Epoch(rand::random_range(1..=u64::MAX)));
         Arc::new(Self {
             info: config.info(),
-            boot: BootId(rand::random_range(1..=u64::MAX)),
+            boot: BootId(boot.0),
             cluster: config.cluster.clone(),
             founders,
             growth_note: GrowthNote::of(config),

@@ -262,3 +262,23 @@ async fn an_empty_node_is_not_told_of_a_caller_that_has_never_answered() {
     empty.stop().await;
     stop_all(&hosts).await;
 }
+
+/// A file in the place of their index ends them just before they would have stored the charter.
+#[tokio::test(flavor = "multi_thread")]
+async fn two_founders_that_end_as_the_cluster_is_founded_are_not_taken_for_emptied_disks() {
+    let plan = Plan::new(3);
+    let others = futures_util::future::try_join_all(plan.nodes[1..].iter().map(start)).await.unwrap();
+    let obstacles = Vec::from_iter(plan.nodes[1..].iter().map(|config| config.dir.join("index")));
+    obstacles.iter().for_each(|path| fs::write(path, "").unwrap());
+    let first = start(&plan.nodes[0]).await.unwrap();
+    for other in &others {
+        timeout(PATIENCE, other.failed()).await.expect("it goes on");
+    }
+    stop_all(&others).await;
+    first.stop().await;
+    drop((first, others));
+    obstacles.iter().for_each(|path| fs::remove_file(path).unwrap());
+    let hosts = plan.start().await;
+    save(&hosts[0]).await;
+    stop_all(&hosts).await;
+}
