@@ -20,7 +20,7 @@ use oncekv_command::{
     output::warn,
     stream::{ScannedValue, put_reader},
 };
-use oncekv_types::{Item, Key, MAX_VALUE_BYTES, MirrorRefusal, PIECES, StoredKey};
+use oncekv_types::{Format, Item, Key, MAX_VALUE_BYTES, MirrorRefusal, PIECES, StoredKey};
 use std::{
     collections::HashMap,
     io::Read as _,
@@ -193,7 +193,9 @@ impl Copier<'_> {
             };
             match &stored.item {
                 item if !self.is_to_send(&wanted, item.as_ref()) => {}
-                None if !wanted.may_delete => self.memory().hold_delete(&wanted.key)?,
+                None if !wanted.may_delete && self.link.format >= Format::SIXTH => {
+                    self.memory().hold_delete(&wanted.key)?
+                }
                 Some(item) if item.attributes.contains_key(PIECES) => {
                     let (written, size) = self.copy_pieces(&wanted.key, item.version.to_string()).await?;
                     self.account(wanted, Some((item.version.to_string(), size)), written, round);
@@ -315,7 +317,7 @@ impl Copier<'_> {
             Written::Refused(MirrorRefusal::Stale) => round.is_stale = true,
             Written::Refused(_) if wanted.has_base => round.again.push(Wanted { has_base: false, ..wanted }),
             Written::Refused(_) => round.fail(wanted, "the target can't decode it".into()),
-            Written::NoSpace if wanted.may_delete && value.is_none() => round.fail(wanted, "the target is full".into()),
+            Written::NoSpace if value.is_none() => round.fail(wanted, "the target is full".into()),
             Written::NoSpace => self.memory().lacks_room = true,
             Written::Failed(why) => round.fail(wanted, why),
             Written::Unknown => {

@@ -2,6 +2,8 @@
 //!
 //! Invariant: a key is deleted at the target only after a *round* that began once its delete had been read. In a round, every part
 //! begins a pass, and copies all the values of that.
+//!
+//! It begins with format 6. Release 0.5.0 drops a note's count of unsettled passes, so `--once` would not wait for the deletes.
 
 use anyhow::Result;
 use oncekv_api::mirror::{Notes, Part};

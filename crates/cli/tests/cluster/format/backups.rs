@@ -111,6 +111,30 @@ fn a_mirror_copies_rules_to_a_target_of_format_5_in_requests_that_its_release_ta
     assert_eq!(target.node(1).get("/v1/rules/warm/").status, 200);
 }
 
+#[test]
+fn no_pass_of_a_mirror_to_a_target_of_format_5_counts_before_its_deletes_are_made() {
+    use crate::{
+        relay::{Relay, Verdict},
+        restored_histories::at_each,
+    };
+    let ((relay, source), target) = (Relay::with_cluster(), start_on_sample(include_bytes!("../../formats/5.tar.gz")));
+    let line = format!("mirror warm/ --once --to {}", target.endpoint());
+    source.node(1).put("warm/a", "1");
+    source.run(&line).text();
+    source.run("rm warm/a").text();
+    // Release 0.5.0 drops that field, and `--once` would then end too early.
+    let (node, (tell, told)) = (target.node(1), std::sync::mpsc::channel());
+    at_each(&relay, "since=", move |_| {
+        let _the_test_may_have_ended =
+            tell.send(node.get("/v1/mirror?prefix=warm/").text().contains("\"unsettled_passes\":0"));
+        Verdict::Pass
+    });
+    source.run(&line).text();
+    let seen = Vec::from_iter(told.try_iter());
+    assert!(seen.len() > 1 && !seen.contains(&false), "{seen:?}");
+    assert_eq!(target.node(1).get(&kv("warm/a")).status, 404);
+}
+
 fn start_beside(sample: &[u8]) -> Cluster {
     let cluster = Cluster::start("--nodes 1");
     tar::Archive::new(flate2::read::GzDecoder::new(sample)).unpack(cluster.path("")).unwrap();
