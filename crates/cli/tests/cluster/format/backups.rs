@@ -125,8 +125,9 @@ fn no_pass_of_a_mirror_to_a_target_of_format_5_counts_before_its_deletes_are_mad
     // Release 0.5.0 drops that field, and `--once` would then end too early.
     let (node, (tell, told)) = (target.node(1), std::sync::mpsc::channel());
     at_each(&relay, "since=", move |_| {
-        let _the_test_may_have_ended =
-            tell.send(node.get("/v1/mirror?prefix=warm/").text().contains("\"unsettled_passes\":0"));
+        let request = ureq::get(format!("http://127.0.0.1:{}/v1/mirror?prefix=warm/", node.port));
+        let notes = request.config().proxy(None).build().call().unwrap().body_mut().read_to_string().unwrap();
+        let _the_test_may_have_ended = tell.send(notes.contains("\"unsettled_passes\":0"));
         Verdict::Pass
     });
     source.run(&line).text();
