@@ -91,6 +91,14 @@ class Cluster:
         self.down |= set(nodes)
         kill({self.pids.pop(node) for node in nodes} & set(descendants()))
 
+    def reboot(self, *nodes):
+        """Kills the nodes, and removes what they kept in the machine's memory. start() brings them back."""
+        links = [os.path.realpath(fd) for node in nodes for fd in Path(f"/proc/{self.pids[node]}/fd").iterdir()]
+        self.kill(*nodes)
+        for link in links:
+            if link.startswith(("/dev/shm/", "/run/")) and not link.startswith(str(self.dir)) and os.path.isfile(link):
+                os.unlink(link)
+
     def stop(self, node):
         """A clean stop."""
         handle = os.pidfd_open(self.pids[node])
@@ -99,10 +107,34 @@ class Cluster:
         os.close(handle)
         self.kill(node)
 
+    def require_credentials(self):
+        """Restarts the nodes with access keys on and no TLS, and returns the admin token, which call() then sends."""
+        run(self.binary, "secrets", self.dir / "secrets", "localhost")
+        self.token = (self.dir / "secrets/admin.key").read_text().strip()
+        self.kill(*self.nodes)
+        for node in self.nodes:
+            with open(self.dir / f"n{node}.toml", "a") as file:
+                file.write('\n[auth]\nadmin_key = "secrets/admin.key"\n')
+            self.start(node)
+        self.healthy()
+        return self.token
+
+    def metric(self, node, name):
+        text = self.call("GET", "/metrics", node=node).body.decode()
+        return sum(map(float, re.findall(rf"(?m)^oncekv_{name}(?:{{.*}})? (\S+)", text)))
+
     def start(self, node, wrapper=(), binary=None):
         self.pids[node] = self.spawn(
             f"n{node}.log", *wrapper, binary or self.binary, "serve", "--config", self.dir / f"n{node}.toml"
         ).pid
+        self.down.discard(node)
+
+    def pause(self, node):
+        self.down.add(node)
+        os.kill(self.pids[node], signal.SIGSTOP)
+
+    def resume(self, node):
+        os.kill(self.pids[node], signal.SIGCONT)
         self.down.discard(node)
 
     def call(self, method, path, body=None, headers=None, node=None, timeout=ANSWER_S):
@@ -145,10 +177,6 @@ class Cluster:
 
         return wait_for(lambda: f"healthy (it says {self.status().get('health', 'nothing')})", test, seconds)
 
-    def degraded(self):
-        """Waits until a loss is noticed, so that a later `healthy` is news."""
-        wait_for("degraded", lambda: self.status().get("health") == "degraded", 30)
-
     def command(self, *words, **options):
         return run(
             self.binary,
@@ -158,7 +186,3 @@ class Cluster:
             **options,
             env=os.environ | {"ONCEKV_ENDPOINT": f"http://127.0.0.1:{self.port + self.up()[0] - 1}"},
         )
-
-    def verify(self):
-        self.healthy()
-        self.command("verify")

@@ -15,6 +15,15 @@ resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_N
 LIMIT_MIB = 512
 
 
+def crc64_nvme(data):
+    crc = (1 << 64) - 1
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ (0x9A6C9329AC4BC9B5 if crc & 1 else 0)
+    return crc ^ (1 << 64) - 1
+
+
 def head(method, target, headers):
     return (f"{method} {target} HTTP/1.1\r\n" + "".join(f"{k}: {v}\r\n" for k, v in headers.items()) + "\r\n").encode()
 
@@ -66,9 +75,7 @@ async def exchange(reader, writer, request):
 
 
 def crowd(ports, clients, seconds, request, most=10**9):
-    """Each client sends request(client, turn), waits for its answer, and goes on. Returns the statuses, and the slowest
-    answer.
-    """
+    """Each client sends request(client, turn), waits for its answer, and goes on. Returns the statuses, and the slowest answer."""
     statuses, slowest = collections.Counter(), [0]
 
     async def client(number, end):

@@ -2,11 +2,9 @@
 from 1.
 """
 
-import itertools
 import json
 import os
 import random
-import re
 import shutil
 import socket
 import subprocess
@@ -20,9 +18,7 @@ from .harness import parallel, product, require, run, scratch, wait_for
 
 class Fleet(Cluster):
     def __init__(self, founders=3, settings=None, each=None, relays=False, binary=None, name="documents", start=True):
-        """`each` has settings for single nodes. With `relays`, peers reach each other through proxies that cut() can
-        block.
-        """
+        """`each` has settings for single nodes. With `relays`, peers reach each other through proxies that cut() can block."""
         self.binary, self.dir, self.token = binary or product(), scratch(), None
         self.settings = {"cluster": name, "storage.capacity": "256MiB"} | (settings or {})
         self.port, self.pids, self.nodes, self.down = wait_for("free ports", free_port, 10), {}, [], set()
@@ -110,14 +106,6 @@ class Fleet(Cluster):
         while True:
             threading.Thread(target=serve, args=(self.relays[node].accept()[0],), daemon=True).start()
 
-    def cut(self, left, right):
-        self.cuts |= {frozenset(pair) for pair in itertools.product(left, right)}
-        for _ in range(2):  # again, for a link that was being made
-            for pair, link in list(self.links):
-                with suppress(OSError):
-                    pair in self.cuts and link.shutdown(socket.SHUT_RDWR)
-            time.sleep(0.2)
-
     def tool(self, *words, node=None, timeout=300, binary=None):
         """A command that may fail, sent to one node: its status, and what it said."""
         env = {
@@ -139,19 +127,6 @@ class Fleet(Cluster):
         except subprocess.TimeoutExpired as late:
             return None, ((late.stdout or b"") + (late.stderr or b"")).decode(errors="replace").strip()
         return done.returncode, (done.stdout + done.stderr).decode(errors="replace").strip()
-
-    def recover(self, node=None, tries=3):
-        """Steps 2 and 3 of docs/recovery.md. Returns the preview that was carried out, or None if the command refused."""
-        wait_for("a node that answers", lambda: self.call("GET", "/v1/status", node=node).status == 200, 40)
-        for _ in range(tries):
-            _, preview = self.tool("recover", node=node)
-            print(preview)
-            if code := re.search(r"--accept-data-loss (\w+)", preview):
-                status, said = self.tool("recover", "--accept-data-loss", code[1], node=node)
-                print(said)
-                if status == 0:
-                    return preview
-            time.sleep(3)
 
     def routes(self, node=None):
         """Each range of users' keys: its start, its end (None for the last), its nodes and its leader."""

@@ -1,6 +1,6 @@
 # A node that restarted while placement was down refused every stored key
 
-**Found by** the scenario `no-placement`, in a full run of CI. It was in no release: [the fix for a forgotten half](forgotten-half-takes-revoked-key.md) brought it.
+**Found by** the scenario `no-placement`, in a full run of CI. It was in no release: [the fix for a forgotten half](forgotten-half-takes-a-revoked-key.md) brought it.
 
 **How it showed.** Two of six nodes were dead. A third restarted, and answered 503 for three minutes, until the run ended.
 

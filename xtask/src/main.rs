@@ -38,9 +38,10 @@ const UPGRADE: [&str; 2] = [
     "test --workspace --locked --no-fail-fast --features next-format --test upgrade --test stories upgrades",
 ];
 
-/// Each with its commit. Folders of 0.2.0 are raised as those of 0.1.0 are once converted, so its sample is enough.
-const RELEASES: [(&str, &str); 4] = [
+/// Each with its commit.
+const RELEASES: [(&str, &str); 5] = [
     ("0.1.0", "91fa9d1754f6c6062712dd389a196775b9870d5a"),
+    ("0.2.0", "8ca5414ebbd98f25b225c08e638a6550fd9bbf83"),
     ("0.3.0", "071e396900f6e1bb1f73b6f989ab2b679282359b"),
     ("0.4.0", "b31b0fe378b4b1a3528f454b8a1315750d22da65"),
     ("0.5.0", "c074682939bb514a72d0aa7f4e61004c143f9172"),
