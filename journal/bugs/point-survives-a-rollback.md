@@ -6,7 +6,7 @@
 
 **Cause.** A point is a stamp for each span, and stamps follow the time. The first write after the rollback leapt over the undone ones, so the point seemed merely recent.
 
-**Fix.** A range refuses a stamp that it has never had: one above its last, or one that it skipped while the whole cluster was stopped. Pongs say for how long some node has
+**Fix.** A range refuses a stamp that it skipped, or is about to skip, as the whole cluster was stopped. Pongs say for how long some node has
 always been running. A leader whose range has had no entry in that time puts its beginning into the entry, and the range stores the stamps that this entry skips (`types/skips.rs`, format 6).
 A point from before the copy has no skipped stamp, and goes on. So does any exact point after a plain power cut.
 
@@ -20,8 +20,11 @@ A point from before the copy has no skipped stamp, and goes on. So does any exac
 
 **A wrong guess.** At first every stamp of a point was tested against the skips. But a fitted point borrows its neighbours' stamps, so even a new one would have been refused. It now carries its greatest stamp, and only that is tested.
 
+**A fix that failed.** The first also refused any stamp above the range's last. A cluster test then got a 410 with no fault, once. A follower answers reads without waiting for an entry that changes no key,
+such as the one that a scan has had logged for its point. `a_follower_takes_a_point_that_is_ahead_of_it_by_an_entry_which_changes_nothing` shows that.
+
 **Tests.** `rollbacks.rs` in the stories, seen to fail; `a_fitted_point_is_lost_to_a_skip_of_its_time_and_not_to_one_that_it_has_seen`.
 
 **Cost.** Up to 77 bytes in each range's record, and a comparison for each batch of proposals. A stop of all nodes ends fitted points, those of ranges that merge afterwards, and the fourth such stop ends all.
 
-**Not covered.** Copies from before format 6 notice a rollback only until their next write. Nor is it noticed for good if a fast clock had put the undone stamps into the future, or if some node ran throughout and an operator vouched for the old disks. Random runs draw no rollback.
+**Not covered.** Copies from before format 6 notice no rollback. Nor is it noticed if a fast clock had put the undone stamps into the future, or if some node ran throughout and an operator vouched for the old disks. Random runs draw no rollback.

@@ -42,9 +42,7 @@ pub(super) fn entry_time(replica: &Replica, env: &Env) -> Option<EntryTime> {
         unix_ms: if replica.stamps.rules > 0 { env.late_unix_ms() } else { env.today_unix_ms() },
         skips_tombstones: env.short_index_in(replica.range()).is_some(),
         format_4: (!replica.stamps.covers_format_4).then(|| past_dates::of_deleted(env, replica)),
-        resumed: Some(env.clock.resumed()).filter(|&resumed| {
-            replica.stamps.last < oncekv_types::Stamp::at(resumed) && env.formats.active() >= Format::SIXTH
-        }),
+        resumed: env.resumed_after(replica.stamps.last),
     })
 }
 

@@ -129,7 +129,7 @@ impl Parts {
         }
         let spans: Arc<[Span]> = [current].into();
         let (id, stamps) =
-            self.cx.with(|replicas, env| (self.insert(env, spans.clone(), None), stamps_within(replicas, &spans)));
+            self.cx.with(|replicas, env| (self.insert(env, spans.clone(), None), stamps_within(replicas, env, &spans)));
         if self.find_batches(id, &spans).await?.is_empty() {
             return Ok(Some((id, stamps)));
         }
@@ -165,7 +165,7 @@ impl Parts {
             });
             let id = self.insert(env, shared, Some(claims));
             ranges.into_iter().for_each(|range| replicas.holds.hold(range, id, env.now.moment, at_most));
-            let stamps = stamps_within(replicas, &spans);
+            let stamps = stamps_within(replicas, env, &spans);
             Ok((id, spans, stamps))
         })?;
         let batches = self.find_batches(id, &spans).await?;

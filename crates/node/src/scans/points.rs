@@ -13,7 +13,7 @@ use crate::{
 use futures_util::future::join_all;
 use oncekv_placement::rescue::era;
 use oncekv_replication::Command;
-use oncekv_types::{ClusterTime, Moment, Point, RangeStamps, Span, Stamp};
+use oncekv_types::{ClusterTime, Format, Moment, Point, RangeStamps, Skips, Span, Stamp};
 use oncekv_wire::Op;
 use std::{collections::BTreeSet, time::Duration};
 
@@ -28,21 +28,34 @@ pub fn point_lag(settings: &Settings) -> Duration {
     Duration::from_secs(60).min(settings.keep_changes / 16)
 }
 
+impl Env {
+    /// When the cluster began to run again, if all its nodes may have been down since a range gave this stamp.
+    pub fn resumed_after(&self, stamp: Stamp) -> Option<ClusterTime> {
+        Some(self.clock.resumed())
+            .filter(|&resumed| stamp < Stamp::at(resumed) && self.formats.active() >= Format::SIXTH)
+    }
+}
+
 /// In key order, the ranges that make up these spans, which replicas here own.
-pub fn stamps_within(replicas: &Replicas, spans: &[Span]) -> Vec<RangeStamps> {
+pub fn stamps_within(replicas: &Replicas, env: &Env, spans: &[Span]) -> Vec<RangeStamps> {
     let within = |span| {
-        replicas.owners_within(span).map(move |range| stamps_of(replicas.get(range.id).expect("it owns keys"), span))
+        replicas
+            .owners_within(span)
+            .map(move |range| stamps_of(replicas.get(range.id).expect("it owns keys"), env, span))
     };
     let mut ranges = Vec::from_iter(spans.iter().rev().flat_map(within));
     ranges.reverse();
     ranges
 }
 
-fn stamps_of(replica: &Replica, span: &Span) -> RangeStamps {
+fn stamps_of(replica: &Replica, env: &Env, span: &Span) -> RangeStamps {
     let (range, stamps) = (replica.range(), replica.stamps());
     let horizon = stamps.covers_format_4.then(|| stamps.horizon_in(&range.span.intersection(span)));
     let (era, has_kept) = (era(range.generation), stamps.has_kept.then_some(true));
-    RangeStamps { span: range.span.intersection(span), last: stamps.last, horizon, era, has_kept, skips: stamps.skips }
+    // A stamp above the last proves nothing by itself: a read doesn't wait for entries that change no key.
+    let coming = env.resumed_after(stamps.last).map(|resumed| Skips::between(stamps.last, Stamp::at(resumed)));
+    let skips = coming.into_iter().fold(stamps.skips, Skips::and);
+    RangeStamps { span: range.span.intersection(span), last: stamps.last, horizon, era, has_kept, skips }
 }
 
 fn is_behind(range: &RangeStamps, least: Stamp) -> bool {
@@ -57,7 +70,8 @@ fn least_stamp(env: &Env, ranges: &[RangeStamps], is_followed: bool) -> Stamp {
     }
     // Any range's stamp may come to stand for all. A reader that waits must not be woken by a change that it has.
     let needed = |range: &RangeStamps| if is_followed { range.last } else { range.horizon.unwrap_or_default() };
-    ranges.iter().map(needed).fold(recent, Stamp::max)
+    // Its greatest must be none that another range is about to skip.
+    ranges.iter().map(needed).chain(env.resumed_after(recent).map(Stamp::at)).fold(recent, Stamp::max)
 }
 
 /// Has the ranges that are behind log an entry. Returns whether any did, so that a new snapshot would give a better point.
@@ -100,8 +114,9 @@ pub async fn raise_stamps(cx: &Cx, span: Span, least: Stamp) -> Served<()> {
     cx.sleep_exactly(Duration::from_millis(ahead_ms).min(RAISE_WITHIN / 4)).await;
     let fates = cx.with(|replicas, env| {
         let owners = replicas.owners_within(&span).filter_map(|range| replicas.serving(&range.span.start));
-        let behind =
-            Vec::from_iter(owners.filter(|own| own.group().is_leader() && is_behind(&stamps_of(own, &span), least)));
+        let behind = Vec::from_iter(
+            owners.filter(|own| own.group().is_leader() && is_behind(&stamps_of(own, env, &span), least)),
+        );
         // What can't commit would pile up in the log, with an entry for each scan.
         if behind.iter().any(|own| own.is_stuck(env.now.moment) || !own.majority_takes_entries(&env.peers)) {
             return None;

@@ -56,3 +56,18 @@ fn a_point_outlasts_three_stops_of_all_nodes_and_any_number_of_restarts_in_turn(
         assert_eq!(cluster.pass(0, &mut reader).unwrap().len(), 1);
     });
 }
+
+#[test]
+fn a_follower_takes_a_point_that_is_ahead_of_it_by_an_entry_which_changes_nothing() {
+    crate::tell(Shape::default(), |cluster| {
+        fill(cluster, 0, 0..4, 100);
+        cluster.sleep(secs(70));
+        let [leader, follower, _] = crate::members(cluster, "000/");
+        cluster.machines[follower].stalled_until = cluster.now + oncekv_sim::ms(80);
+        let mut reader = Reader::new(Span::prefix(Key::new(Space::User, "000/")));
+        assert_eq!(
+            [leader, follower].map(|node| cluster.pass(node, &mut reader).map(|keys| keys.is_empty())),
+            [Ok(false), Ok(true)]
+        );
+    });
+}
