@@ -78,6 +78,9 @@ class Fleet(Cluster):
         for node in nodes:
             shutil.rmtree(self.folder(node), ignore_errors=True)
 
+    def copy(self, source, target):
+        run("cp", "-a", "--sparse=always", source, target)
+
     def relay(self, node):
         def pump(source, sink, first=b""):
             with suppress(OSError):
