@@ -436,3 +436,32 @@ fn under_random_faults_and_leaps_of_all_clocks_no_key_goes_early_or_stays_for_go
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "it has expired early")]
+fn nodes_that_all_start_with_clocks_half_an_hour_fast_expire_nothing() {
+    tell(Shape::default(), |cluster| {
+        put_expiring(cluster, "front-later", expiry_in(1200));
+        cluster.sleep(secs(60));
+        cluster.nodes().for_each(|node| cluster.kill(node));
+        set_clocks(cluster, 1_800_000);
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.sleep(secs(30));
+        assert_eq!(left(cluster), ["later"], "it has expired early");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the rule has taken it")]
+fn a_rule_spares_what_a_leader_with_a_slightly_fast_clock_wrote_just_before_it() {
+    tell(Shape::default(), |cluster| {
+        let leader = members(cluster, "front-earlier")[0];
+        cluster.machines[leader].wall_skew_ms = 1500;
+        version(cluster.put(0, "front-earlier", 10));
+        set_clocks(cluster, 0);
+        let since = today_unix_ms(cluster);
+        cluster.set_rules(&[("front-", expiring(1, since))]);
+        cluster.sleep(secs(15));
+        assert_eq!(left(cluster), ["earlier"], "the rule has taken it");
+    });
+}

@@ -160,6 +160,16 @@ fn listings_that_start_after_a_key_leave_it_room_for_its_history() {
 }
 
 #[test]
+#[should_panic(expected = "TooManyVersions")]
+fn a_key_has_room_for_its_history_though_others_go_on_from_it_with_a_zero_byte() {
+    tell_keeping_all(Shape::tiny(), |cluster| {
+        ["k\0a", "k\0b"].into_iter().for_each(|name| _ = version(cluster.put(0, name, 100_000)));
+        cluster.sleep(secs(5));
+        version(cluster.put(0, "k", 10));
+    });
+}
+
+#[test]
 fn an_upgrade_gives_a_key_that_its_range_ends_just_after_room_for_its_history() {
     tell(with_successors_as_bounds(), |cluster| {
         ["k", "k\0x"].into_iter().for_each(|name| _ = version(cluster.put(0, name, 100_000)));

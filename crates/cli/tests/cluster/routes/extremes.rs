@@ -116,6 +116,7 @@ fn a_body_past_its_route_s_limit_is_refused_unread() {
     let permission = super::mirrors::permission(&node, None);
     let takes_none = [
         "/v1/accept-clocks",
+        "/v1/confirm-rules",
         "/v1/mirror/fence",
         "/v1/drains/",
         "/v1/repair/pause",
