@@ -7,12 +7,12 @@ With a date from before the rule, it never went.
 
 **Cause.** `Rules::expiry_unix_ms` took a value's date for the time of its write. That is wanted only for a restore.
 
-**Fix.** From format 6 on, a put that gives a date and no `Oncekv-Restore` also stores its entry's time, and rules count from that.
-A backup or a mirror doesn't carry that time, so a copy still goes by the date.
+**Fix.** From format 6 on, a put that gives a date and no `Oncekv-Restore` gets an attribute with its leader's time, and rules count from that.
 
-`Past::read_unix_s` nearly gives the put's time with no new field. It was not used: it is only an upper bound, and would bring
-a value from just before a rule under it.
+The first fix kept that time in a new field of `Stamped`. Backups and mirrors don't carry that, so a copy would have expired the
+value before its source did. `Past::read_unix_s` was not used either: it is only an upper bound.
 
-**Test.** `a_rule_counts_from_a_put_whatever_date_that_gives_unless_it_restores`.
+**Tests.** `a_rule_counts_from_a_put_whatever_date_that_gives_unless_it_restores`, and
+`a_restored_value_still_counts_from_the_put_that_gave_it_another_date`.
 
-**Cost.** About 12 bytes in the row of such a value, and 8 in each item in memory.
+**Cost.** About 50 bytes of such a value's attributes, which clients can see.

@@ -10,23 +10,28 @@ use crate::{
 };
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header};
 use oncekv_access::Role;
-use oncekv_api::{ATTEMPT, ATTRIBUTES, CONTENT_TYPE, EXPIRES, MODIFIED, MODIFIED_SHARED, RESTORE};
+use oncekv_api::{ATTEMPT, ATTRIBUTES, CONTENT_TYPE, EXPIRES, MODIFIED, MODIFIED_SHARED};
 use oncekv_gate::Upload;
 use oncekv_large::{Large, is_reserved, size_bytes};
 use oncekv_service::{Request, Response};
-use oncekv_types::{Attributes, Change, Format, GivenDate, Item, Key, MAX_ATTRIBUTE_BYTES, Outcome, Write};
+use oncekv_types::{
+    Attributes, Change, Format, GivenDate, Item, Key, MAX_ATTRIBUTE_BYTES, Outcome, PUT_AT, Write, put_now_for,
+};
 use std::time::{Duration, SystemTime};
 
 impl Api {
     pub(crate) async fn put(&self, call: &Call, path: &str, upload: Upload) -> Result<Reply, Failure> {
-        let (write, attributes) =
+        let (write, mut attributes) =
             (self.write_with_id(call, path)?, attributes(&call.head.headers, expiry::attribute(call)?)?);
         if attributes.contains_key(oncekv_types::EXPIRES) {
             self.needs_format_5("an expiry")?;
         }
-        let is_new = !call.head.headers.contains_key(RESTORE) && self.gate.format() >= Format::SIXTH;
-        let modified_unix_ms =
-            given_date(&call.head.headers, self.gate.format())?.map(|date| GivenDate { is_new, ..date });
+        let modified_unix_ms = given_date(&call.head.headers, self.gate.format())?;
+        let is_new = !call.head.headers.contains_key(oncekv_api::RESTORE) && self.gate.format() >= Format::SIXTH;
+        if let Some(given) = modified_unix_ms.filter(|_| is_new) {
+            attributes.insert(PUT_AT.into(), put_now_for(given.unix_ms));
+            check_size(&attributes).map_err(|problem| Failure::bad("bad_header", problem))?;
+        }
         let large = self.large_for(call, &write);
         let staged = receive::value(&large, &call.head.headers, &write.key, upload).await?;
         let put = |value, attributes, guard| {
@@ -166,7 +171,7 @@ pub fn checked_attributes(
         return Err(format!("the attribute {name:?} is the store's own"));
     }
     if restoring == Restoring::No {
-        attributes.retain(|name, _| !oncekv_api::is_derived(name) && name != oncekv_types::EXPIRES);
+        attributes.retain(|name, _| !oncekv_api::is_derived(name) && name != oncekv_types::EXPIRES && name != PUT_AT);
         if attributes
             .get(CONTENT_TYPE)
             .is_some_and(|text| text.contains(|it: char| it.is_ascii_control() && it != '\t'))
@@ -175,10 +180,13 @@ pub fn checked_attributes(
         }
     }
     attributes.extend(expiry);
-    if !oncekv_types::attributes_fit(&attributes) {
-        return Err(format!("the content type and attributes may have {MAX_ATTRIBUTE_BYTES} bytes in all"));
-    }
-    Ok(attributes)
+    check_size(&attributes).map(|()| attributes)
+}
+
+fn check_size(attributes: &Attributes) -> Result<(), String> {
+    let fit = oncekv_types::attributes_fit(attributes);
+    fit.then_some(())
+        .ok_or_else(|| format!("the content type and attributes may have {MAX_ATTRIBUTE_BYTES} bytes in all"))
 }
 
 fn describe(status: StatusCode, item: &Item, length: u64) -> Reply {

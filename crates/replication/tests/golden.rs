@@ -273,11 +273,3 @@ fn the_purge_of_a_folder() {
     golden.record(Command::EraseTombstones { keys: vec![key()], up_to: Stamp(7), folder }).record(stamps);
     insta::assert_snapshot!(golden);
 }
-
-#[test]
-fn the_date_of_a_new_value() {
-    let (mut golden, put_unix_ms) = (Golden::default(), std::num::NonZeroU64::new(7));
-    golden.record(GivenDate { is_new: true, ..GivenDate::new(5) });
-    golden.record(oncekv_types::Stamped { put_unix_ms, ..Default::default() });
-    insta::assert_snapshot!(golden);
-}

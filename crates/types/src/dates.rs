@@ -82,35 +82,17 @@ pub struct Stamped {
     /// Format 6. See [`Item::has_moved_base`].
     #[cbor(n(6), default, skip_if = "is_default")]
     pub has_moved_base: bool,
-    /// Format 6. When it was put, if that gave [a new value](GivenDate::is_new) another date.
-    #[n(7)]
-    pub put_unix_ms: Option<NonZeroU64>,
 }
 
 /// The derived one would count an empty past that an origin follows as a null, though it is written in full.
 impl<C> CborLen<C> for Stamped {
     fn cbor_len(&self, context: &mut C) -> usize {
-        let Self { stamp, shares_date, is_date_given, past, origin, mirrored, has_moved_base, put_unix_ms } = self;
-        let later_bytes = [
-            1,
-            1,
-            past.cbor_len(context),
-            origin.cbor_len(context),
-            mirrored.cbor_len(context),
-            1,
-            put_unix_ms.cbor_len(context),
-        ];
-        let last = [
-            *shares_date,
-            *is_date_given,
-            !is_default(past),
-            origin.is_some(),
-            mirrored.is_some(),
-            *has_moved_base,
-            put_unix_ms.is_some(),
-        ]
-        .iter()
-        .rposition(|&is_set| is_set);
+        let Self { stamp, shares_date, is_date_given, past, origin, mirrored, has_moved_base } = self;
+        let later_bytes = [1, 1, past.cbor_len(context), origin.cbor_len(context), mirrored.cbor_len(context), 1];
+        let last =
+            [*shares_date, *is_date_given, !is_default(past), origin.is_some(), mirrored.is_some(), *has_moved_base]
+                .iter()
+                .rposition(|&is_set| is_set);
         (stamp,).cbor_len(context) + last.map_or(0, |last| later_bytes[..=last].iter().sum())
     }
 }
@@ -121,8 +103,6 @@ pub struct GivenDate {
     pub unix_ms: u64,
     /// Format 5. Where it comes from, [an earlier value had it too](Item::shares_date).
     pub is_shared: bool,
-    /// Format 6. The value is not being restored, so its life under a rule begins with the put.
-    pub is_new: bool,
 }
 
 impl GivenDate {
@@ -132,40 +112,34 @@ impl GivenDate {
     }
 
     pub fn new(unix_ms: u64) -> Self {
-        Self { unix_ms, is_shared: false, is_new: false }
+        Self { unix_ms, is_shared: false }
     }
 
     pub fn shared(unix_ms: u64, active: Format) -> Self {
         match active >= Format::FIFTH {
-            true => Self { is_shared: true, ..Self::new(unix_ms) },
+            true => Self { unix_ms, is_shared: true },
             false => Self::new(unix_ms / 1000 * 1000 + SHARED_MS),
         }
     }
 }
 
-/// It is a number, as in format 4, and in an array if it is shared. A new value's is a pair.
+/// It is a number, as in format 4, and in an array if it is shared.
 impl<C> Encode<C> for GivenDate {
     fn encode<W: encode::Write>(&self, to: &mut Encoder<W>, _: &mut C) -> Result<(), encode::Error<W::Error>> {
-        if self.is_new {
-            return to.encode((self.unix_ms, self.is_shared))?.ok();
-        }
         if self.is_shared { to.array(1)? } else { to }.u64(self.unix_ms)?.ok()
     }
 }
 
 impl<C> CborLen<C> for GivenDate {
     fn cbor_len(&self, context: &mut C) -> usize {
-        self.unix_ms.cbor_len(context) + if self.is_new { 2 } else { usize::from(self.is_shared) }
+        usize::from(self.is_shared) + self.unix_ms.cbor_len(context)
     }
 }
 
 impl<C> Decode<'_, C> for GivenDate {
     fn decode(from: &mut Decoder<'_>, _: &mut C) -> Result<Self, decode::Error> {
         match from.datatype()? {
-            Type::Array if from.probe().array()? == Some(2) => {
-                from.decode().map(|(unix_ms, is_shared)| Self { unix_ms, is_shared, is_new: true })
-            }
-            Type::Array => from.decode().map(|[unix_ms]: [u64; 1]| Self::shared(unix_ms, Format::FIFTH)),
+            Type::Array => from.decode().map(|[unix_ms]: [u64; 1]| Self { unix_ms, is_shared: true }),
             _ => from.u64().map(Self::new),
         }
     }
@@ -194,11 +168,6 @@ impl Item {
     /// Whether an earlier value of its key may have had the same `Last-Modified`.
     pub fn shares_date(&self) -> bool {
         self.stamped.map_or(self.modified_unix_ms % 1000 == SHARED_MS, |stamped| stamped.shares_date)
-    }
-
-    /// From when a rule counts its life.
-    pub fn written_unix_ms(&self) -> u64 {
-        self.stamped.and_then(|it| it.put_unix_ms).map_or(self.modified_unix_ms, NonZeroU64::get)
     }
 
     pub fn stamp(&self) -> Stamp {
@@ -255,9 +224,7 @@ impl Item {
         let is_same = before.identity.is_some() && before.identity == self.identity();
         let follows_one = !is_same && before.past != Past::default() && latest_unix_s >= given_unix_ms / 1000;
         let shares_date = given.is_shared || follows_one;
-        let put_unix_ms = NonZeroU64::new(now_unix_ms).filter(|_| given.is_new);
-        self.stamped =
-            Some(Stamped { stamp, past, shares_date, is_date_given: true, put_unix_ms, ..Stamped::default() });
+        self.stamped = Some(Stamped { stamp, past, shares_date, is_date_given: true, ..Stamped::default() });
     }
 }
 

@@ -11,7 +11,11 @@ use std::{collections::BTreeMap, ops::Bound, time::Duration};
 pub const RULES: &str = "rules";
 /// The attribute of a value whose put gave it an expiry.
 pub const EXPIRES: &str = "oncekv-expires-unix-ms";
+/// The attribute of a new value whose put gave it another date: when it was put, and that date. So backups and mirrors carry it.
+pub const PUT_AT: &str = "oncekv-put-unix-ms";
 
+/// Stands for the time of a put until its leader [fixes](fix_expiry) that, and is as long.
+const UNKNOWN_TIME: &str = "000000000000000";
 const DAY_MS: u64 = 86_400_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -218,7 +222,17 @@ pub fn expiry_in(seconds: u32) -> String {
     format!("{seconds:014}s")
 }
 
+/// What [`PUT_AT`] has for a put that gives this date.
+pub fn put_now_for(given_unix_ms: u64) -> String {
+    format!("{UNKNOWN_TIME}/{given_unix_ms}")
+}
+
 pub fn fix_expiry(attributes: &mut Attributes, now_unix_ms: u64) {
+    if let Some(text) = attributes.get_mut(PUT_AT)
+        && let Some(rest) = text.strip_prefix(UNKNOWN_TIME)
+    {
+        *text = format!("{now_unix_ms:015}{rest}");
+    }
     if let Some(text) = attributes.get_mut(EXPIRES)
         && let Some(seconds) = text.strip_suffix('s').and_then(|seconds| seconds.parse::<u32>().ok())
     {
@@ -238,6 +252,14 @@ fn days_after(unix_ms: u64, days: u32) -> u64 {
 }
 
 impl Item {
+    /// From when a rule counts its life. An edit, a copy or a move may keep [`PUT_AT`], but gives it a new date.
+    fn written_unix_ms(&self) -> u64 {
+        let times = self.attributes.get(PUT_AT).and_then(|text| text.split_once('/'));
+        let own = times.filter(|(_, date)| date.parse() == Ok(self.modified_unix_ms));
+        let put_unix_ms = own.and_then(|(put, _)| put.parse().ok()).filter(|&put| put <= crate::LATEST_UNIX_MS);
+        put_unix_ms.unwrap_or(self.modified_unix_ms)
+    }
+
     /// What its put gave it.
     pub fn expires_unix_ms(&self) -> Option<u64> {
         self.attributes.get(EXPIRES)?.parse().ok().filter(|&unix_ms| unix_ms <= crate::LATEST_UNIX_MS)

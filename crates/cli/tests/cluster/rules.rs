@@ -47,6 +47,21 @@ fn a_rule_counts_from_a_put_whatever_date_that_gives_unless_it_restores() {
 }
 
 #[test]
+fn a_restored_value_still_counts_from_the_put_that_gave_it_another_date() {
+    let (cluster, other) = (Cluster::start("--nodes 1"), Cluster::start("--nodes 1"));
+    cluster.run("rule set tmp/ --expire 1h").text();
+    assert_eq!(
+        cluster.node(1).send("PUT", "/v1/kv/tmp/a", &[("oncekv-modified", "2020-01-01T00:00:00Z")], b"a").status,
+        200
+    );
+    cluster.command("backup").args(["", "all.tar"]).status().unwrap();
+    other.run(&format!("restore {}", cluster.path("all.tar").display())).text();
+    assert_eq!(other.run("ls").text(), "tmp/a\n");
+    other.run("rule set tmp/ --expire 1s").text();
+    until("it has expired", || other.run("ls").text().is_empty());
+}
+
+#[test]
 fn rules_are_given_back_as_they_were_set_and_come_back_from_a_backup() {
     let (cluster, other) = (Cluster::start(""), Cluster::start("--nodes 1"));
     let rule = json!({ "history": { "every": "10m", "for": "30d" }, "expire": "90d" });

@@ -141,7 +141,7 @@ impl Applying<'_> {
         let (VersionInfo { is_named, most_older, .. }, first_version) = (kept.versioning(), Some(kept.first_version()));
         let versioning = Some(VersionInfo { is_named, most_older, first_version, ..VersionInfo::default() }.into());
         let mut item = Item { version, versioning, ..kept.clone() };
-        let given = GivenDate { unix_ms: kept.modified_unix_ms, is_shared: kept.shares_date(), is_new: false };
+        let given = GivenDate { unix_ms: kept.modified_unix_ms, is_shared: kept.shares_date() };
         let before = self.take_tombstone(key)?;
         self.begin(&mut item, before, Some(given));
         item.set_has_moved_base(kept.has_moved_base());
@@ -149,7 +149,6 @@ impl Applying<'_> {
             stamped.origin = kept.tail.is_none().then(|| kept.formed_version());
             // Or a standby would take a client's value for a restored one, and destroy it.
             stamped.is_date_given = kept.is_restored();
-            stamped.put_unix_ms = kept.stamped.and_then(|it| it.put_unix_ms);
         }
         Ok(item)
     }

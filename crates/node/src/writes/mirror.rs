@@ -66,7 +66,7 @@ impl Leader {
         if let Form::Compressed { .. } = form {
             self.replace_cached_base(key, id, &blob)?;
         }
-        let date = Some(GivenDate { unix_ms: item.modified_unix_ms, is_shared: item.shares_date(), is_new: false });
+        let date = Some(GivenDate { unix_ms: item.modified_unix_ms, is_shared: item.shares_date() });
         let keep = Some(keep_with_id_of(&item, self.cx.env(|env| env.keep(key))));
         let put = Put { fingerprint, date, attributes: item.attributes, form };
         let command = MirrorCommand { ticket, stores: Some((item.version, mirrored)) };
