@@ -1,6 +1,7 @@
 """A cluster of `oncekv dev`, driven only as users drive it. Nodes count from 1."""
 
 import http.client
+import io
 import json
 import os
 import random
@@ -14,7 +15,7 @@ import time
 from collections import namedtuple
 from contextlib import closing, suppress
 from pathlib import Path
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 from .harness import SLOWDISK, descendants, disks, kill, product, require, run, scratch, wait_for
 
@@ -34,6 +35,20 @@ def free_port():
         for port in (base + kind + i for kind in (0, 1000, 2000) for i in range(12)):
             socket.create_server(("127.0.0.1", port)).close()
         return base
+
+
+def records(reply, values):
+    """A scan's records and its last line, or None if it failed in the open."""
+    stream, found = io.BytesIO(reply.body), []
+    while reply.status == 200 and (line := stream.readline()).endswith(b"\n"):
+        record = json.loads(line)
+        if record.get("done"):
+            counts = len(found), sum("key" in r for r in found)  # subfolders may count or not
+            require(record["count"] in counts and not stream.read(), f"a scan ended badly: {record}")
+            return found, record
+        if values and "size" in record:  # a delete in a scan of changes has none
+            record["value"] = stream.read(record["size"] + 1)[:-1]
+        found.append(record)
 
 
 class Cluster:
@@ -159,6 +174,22 @@ class Cluster:
         again = AGAIN if method in ("GET", "HEAD") else (429, 503)
         attempt = lambda: (reply := self.call(method, path, *args, **options)).status not in again and reply
         return wait_for(f"an answer to {method} {path[:60]}", attempt, 30)
+
+    def page(self, node=None, **query):
+        def attempt():
+            reply = self.ask("GET", "/v1/scan?" + urlencode(query, quote_via=quote), node=node)
+            require(reply.status == 200, f"scan {query}: {reply.status} {reply.body[:80]}")
+            return records(reply, query.get("values"))
+
+        return wait_for(f"a whole scan {query}", attempt, 30)
+
+    def scan(self, node=None, **query):
+        """Every record, following any cursor from node to node."""
+        found, last = self.page(node, **query)
+        while last.get("cursor"):
+            more, last = self.page(cursor=last["cursor"], **{k: query[k] for k in ("limit", "values") if k in query})
+            found += more
+        return found
 
     def status(self):
         reply = self.call("GET", "/v1/status")
