@@ -25,6 +25,6 @@ such as the one that a scan has had logged for its point. `a_follower_takes_a_po
 
 **Tests.** `rollbacks.rs` in the stories, seen to fail; `a_fitted_point_is_lost_to_a_skip_of_its_time_and_not_to_one_that_it_has_seen`.
 
-**Cost.** Up to 77 bytes in each range's record, and a comparison for each batch of proposals. A stop of all nodes ends fitted points, those of ranges that merge afterwards, and the fourth such stop ends all.
+**Cost.** Up to 77 bytes in each range's record, and a comparison for each batch of proposals. The fourth stop of all nodes since a point ends it.
 
 **Not covered.** Copies from before format 6 notice no rollback. Nor is it noticed if a fast clock had put the undone stamps into the future, or if some node ran throughout and an operator vouched for the old disks. Random runs draw no rollback.

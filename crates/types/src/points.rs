@@ -133,10 +133,12 @@ impl Point {
 
     /// Whether they have had all that it has seen. They haven't if their folders were put back to earlier copies.
     fn is_in_history_of(&self, ranges: &[RangeStamps]) -> bool {
-        let has_skipped = |range: &RangeStamps| {
-            self.within(&range.span).iter().any(|&(_, stamp)| range.skips.contains(self.latest.unwrap_or(stamp)))
-        };
-        !ranges.iter().any(has_skipped)
+        let has_skipped =
+            |range: &RangeStamps| self.within(&range.span).iter().any(|&(_, stamp)| range.skips.contains(stamp));
+        match self.latest {
+            Some(latest) => ranges.iter().any(|range| !range.skips.contains(latest)),
+            None => !ranges.iter().any(has_skipped),
+        }
     }
 }
 
@@ -201,7 +203,9 @@ mod tests {
         };
         let (point, skips) =
             (Point::exact(&ranges(1000, Skips::default())).fitted(), Skips::between(Stamp(1998), Stamp(5500)));
-        assert!(point.is_kept_by(&ranges(5000, Skips::default())));
+        let mut after_a_stop = ranges(5000, Skips::default());
+        after_a_stop.iter_mut().for_each(|it| it.skips = Skips::between(Stamp(it.last.0 - 4000), it.last));
+        assert!(point.is_kept_by(&after_a_stop));
         assert!(!point.is_kept_by(&ranges(5000, skips)));
         assert!(Point::exact(&ranges(5000, skips)).fitted().is_kept_by(&ranges(5000, skips)));
     }

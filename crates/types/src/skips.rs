@@ -24,6 +24,13 @@ impl Skips {
         self.0.iter().any(|&(after, before)| after < stamp && stamp < before)
     }
 
+    /// For a merge. Every range skips the stamps of undone writes, and an idle one skips its neighbour's last ones too.
+    pub fn shared_with(self, other: Self) -> Self {
+        let pairs =
+            self.0.iter().flat_map(|own| other.0.map(|other| Self::between(own.0.max(other.0), own.1.min(other.1))));
+        pairs.fold(Self::default(), Self::and)
+    }
+
     /// It has all the stamps of both. If they are too many, the oldest become one, which ends the points between those too.
     pub fn and(self, other: Self) -> Self {
         let mut all = [self.0, other.0].concat();
@@ -51,4 +58,12 @@ fn no_skipped_stamp_is_ever_forgotten() {
         .into_iter()
         .fold(Skips::default(), Skips::and);
     assert_eq!(Vec::from_iter((0..17).filter(|&stamp| skips.contains(Stamp(stamp)))), [2, 3, 4, 7, 10, 11, 12, 15]);
+}
+
+#[test]
+fn a_merge_keeps_only_what_both_ranges_have_skipped() {
+    let stamps =
+        |after, before| crate::Stamps { skips: Skips::between(Stamp(after), Stamp(before)), ..Default::default() };
+    let skips = stamps(1, 7).and(stamps(4, 9)).skips;
+    assert_eq!(Vec::from_iter((0..10).filter(|&stamp| skips.contains(Stamp(stamp)))), [5, 6]);
 }

@@ -172,7 +172,7 @@ impl Stamps {
             rules: self.rules.max(other.rules),
             has_had_expiries: self.has_had_expiries || other.has_had_expiries,
             mirror_fence: self.mirror_fence.max(other.mirror_fence),
-            skips: self.skips.and(other.skips),
+            skips: self.skips.shared_with(other.skips),
             has_kept: self.has_kept || other.has_kept,
             intents: self.intents + other.intents,
             covers_format_4: self.covers_format_4 && other.covers_format_4,
