@@ -10,10 +10,13 @@ use base64::prelude::*;
 use oncekv_access::Role;
 use oncekv_types::{Folders, Key, MAX_KEY_BYTES, Scan, Space, Span};
 use s3s::{S3Result, dto::*, s3_error};
+use std::time::Duration;
 
 pub const MAX_ENTRIES: usize = 1000;
 /// An empty page's token has this, and then the key to begin at. Any other is the last name given, which can't have this byte.
 const FROM: u8 = 0xff;
+/// Some clients, such as pyarrow, take an empty first page for an absent folder. So one is given only when time runs short.
+const EMPTY_PAGE_AFTER: Duration = Duration::from_secs(6);
 
 /// All keys share one account.
 pub fn owner() -> Option<Owner> {
@@ -110,8 +113,14 @@ impl Call<'_> {
             name => (str::from_utf8(name).map_err(|_| foreign())?, Key::default()),
         };
         let (scan, naming) = self.scan_after(&input, marker).await?;
-        let scan = Scan { span: scan.span.from(&from), ..scan };
-        let listing = self.store.list_briefly(&self.caller, &scan, limit(input.max_keys, MAX_ENTRIES)?).await?;
+        let mut scan = Scan { span: scan.span.from(&from), ..scan };
+        let listing = loop {
+            let listing = self.store.list_briefly(&self.caller, &scan, limit(input.max_keys, MAX_ENTRIES)?).await?;
+            match &listing.rest {
+                Some(rest) if self.arrived.elapsed() < EMPTY_PAGE_AFTER => scan.span = scan.span.from(rest),
+                _ => break listing,
+            }
+        };
         let next_token = match &listing.rest {
             Some(rest) => Some([&[FROM], rest.raw()].concat()),
             None => listing.last().map(|key| naming.plain(key).into_bytes()),

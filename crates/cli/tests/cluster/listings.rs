@@ -3,10 +3,10 @@
 use crate::{harness::Cluster, http::Node};
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle, actions::ListObjectsV2};
 use serde_json::json;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 #[test]
-fn a_listing_amid_many_deleted_objects_gives_an_empty_page_and_goes_on() {
+fn a_listing_amid_many_deleted_objects_gives_no_empty_page_while_it_has_time() {
     let cluster = Cluster::start("--nodes 1 --set log.audit=off");
     let node = cluster.node(1);
     assert_eq!(node.s3(Node::OPEN, "PUT", "/docs", &[], b"").status, 200);
@@ -32,10 +32,16 @@ fn a_listing_amid_many_deleted_objects_gives_an_empty_page_and_goes_on() {
         let mut of_version_1 = list.clone();
         of_version_1.query_mut().remove("list-type");
         assert!(get(&of_version_1).contains(wanted));
-        let first = ListObjectsV2::parse_response(&get(&list)).unwrap();
-        assert!(first.contents.is_empty() && first.common_prefixes.is_empty());
-        list.with_continuation_token(first.next_continuation_token.unwrap());
-        assert!(get(&list).contains(wanted));
+        loop {
+            let (began, page) = (Instant::now(), get(&list));
+            if page.contains(wanted) {
+                break;
+            }
+            assert!(began.elapsed() >= Duration::from_secs(6), "{page}");
+            list.with_continuation_token(
+                ListObjectsV2::parse_response(&page).unwrap().next_continuation_token.unwrap(),
+            );
+        }
     }
     assert_eq!(node.s3(Node::OPEN, "DELETE", "/docs", &[], b"").status, 409);
 }

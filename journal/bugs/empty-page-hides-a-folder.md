@@ -1,0 +1,15 @@
+# An empty first page hid a folder from pyarrow
+
+**Found by** the check of the fixes to listings. No release has it.
+
+**How it showed.** A versioned folder had 200,000 deleted objects before its one Parquet file. pyarrow called the folder absent.
+
+**Cause.** So that a listing behind many deleted objects answers at all, `ListObjectsV2` gave an empty, truncated page after about 40,000 of them.
+S3 allows that, and we wrongly guessed that every client goes on. pyarrow's test for a folder reads one page.
+
+**Fix.** The front end goes on while the page is empty, for 6 s of the 10 s within which it must answer. Only then does it give an empty page.
+
+**Test.** `listings::a_listing_amid_many_deleted_objects_gives_no_empty_page_while_it_has_time`. Its forerunner required the early empty page.
+An empty page now takes too many objects for a quick test, so this one reaches it only on a very slow machine.
+
+**Cost.** Such a page takes up to 6 s. Behind more deleted objects than a node passes in that time, pyarrow still misses the folder.
