@@ -150,6 +150,9 @@ impl Worker {
             self.part.compares_from = Some(span.start.clone());
         }
         if forgotten == Forgotten::All {
+            if self.part.passes > 0 {
+                super::versions::end_trust(link).await?;
+            }
             // The point is noted before anything is copied, so that every later delete of such a key is heard of.
             self.part.doubts_source = listing::has_keys(&link.target, link.target.scan(&span)).await?;
             self.part.source_point = Some(listing::point_after(&link.source, changes).await?);

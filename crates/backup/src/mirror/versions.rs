@@ -53,6 +53,15 @@ pub async fn begin(link: &Link) -> Result<()> {
     Ok(())
 }
 
+/// For a part that has found its point gone, before it notes another. A rollback ends only the points that saw what it
+/// undid, so the last sweep's may still be good.
+pub async fn end_trust(link: &Link) -> Result<()> {
+    let notes = link.target.notes().await?;
+    let Some((last, noted)) = notes.swept() else { return Ok(()) };
+    let swept = Content::Swept(Swept { source_point: None, ..last.clone() });
+    link.target.note(swept, Some(noted), Some(&link.planned)).await?.map(drop).context("a sweep has just ended")
+}
+
 /// `is_due` gets the note of the last one, and its age. Returns the number of conflicts.
 pub async fn sweep(link: &Link, is_due: impl Fn(&Swept, u64) -> bool) -> Result<u64> {
     let (notes, began) = (link.target.notes().await?, Instant::now());
@@ -191,12 +200,22 @@ impl Sweep<'_> {
         self.trusted_since.is_some() || self.link.overwrites
     }
 
-    /// Ends the trust unless `recover` has left the source alone until now, and so until after what has been read.
+    /// Ends the trust unless the source has lost nothing until now, and so until after what has been read.
     async fn check_source(&mut self) -> Result<()> {
-        let site = &self.link.source;
-        if let Some(point) = &self.trusted_since
-            && span::is_recovered_since(site.scan(&Span::default()), point).await.context(site.name)?
-        {
+        let (site, Some(own_point)) = (&self.link.source, &self.trusted_since) else { return Ok(()) };
+        let notes = self.link.target.notes().await?;
+        let mut points = vec![(Span::default(), own_point.clone())];
+        points.extend(
+            notes
+                .spans()
+                .into_iter()
+                .filter_map(|(_, note)| Some((note?.0.span.clone(), note?.0.source_point.clone()?))),
+        );
+        let mut has_lost = notes.swept().is_none_or(|(last, _)| last.source_point.is_none());
+        for (span, point) in points {
+            has_lost = has_lost || span::is_recovered_since(site.scan(&span), &point).await.context(site.name)?;
+        }
+        if has_lost {
             (self.trusted_since, self.has_extra) = (None, true);
         }
         Ok(())

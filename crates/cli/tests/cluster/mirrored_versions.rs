@@ -136,3 +136,28 @@ fn a_version_that_is_destroyed_after_a_switch_goes_at_the_site_where_it_was_writ
     mirror(&west, &east, "--once").text();
     assert_eq!(history(&east.node(1), ""), ["a=3", "a=2"], "the first site keeps it");
 }
+
+#[test]
+fn the_versions_that_a_rollback_of_the_source_has_undone_stay_at_the_target() {
+    let [mut source, target] = sites();
+    source.run("rule set --all --history").text();
+    save_each(&source, &target, "a", &["1"]);
+    let [folder, copy] = ["data/n1", "copy"].map(|name| source.path(name));
+    source.stop();
+    assert!(std::process::Command::new("cp").arg("-a").args([&folder, &copy]).status().unwrap().success());
+    source.try_start("").unwrap();
+    let _running = Running::start(&source, &target, "mirror.log");
+    for text in ["2", "3"] {
+        put(&source, "a", text);
+        until("it is copied", || values(&target, ["a"]) == [text]);
+    }
+    // The pass that copies this begins from a point that has seen those.
+    put(&source, "b", "1");
+    until("it is copied", || values(&target, ["b"]) == ["1"]);
+    source.stop();
+    std::fs::remove_file(oncekv_host::witness_path(&folder).unwrap()).unwrap();
+    std::fs::remove_dir_all(&folder).and_then(|()| std::fs::rename(&copy, &folder)).unwrap();
+    source.try_start("").unwrap();
+    mirror(&source, &target, "--once").fails_with("conflict");
+    assert_eq!(history(&target.node(1), ""), ["a=3", "a=2", "a=1", "b=1"]);
+}
