@@ -134,10 +134,6 @@ class Cluster:
         self.healthy()
         return self.token
 
-    def metric(self, node, name):
-        text = self.call("GET", "/metrics", node=node).body.decode()
-        return sum(map(float, re.findall(rf"(?m)^oncekv_{name}(?:{{.*}})? (\S+)", text)))
-
     def start(self, node, wrapper=(), binary=None):
         self.pids[node] = self.spawn(
             f"n{node}.log", *wrapper, binary or self.binary, "serve", "--config", self.dir / f"n{node}.toml"

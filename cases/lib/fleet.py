@@ -2,6 +2,7 @@
 from 1.
 """
 
+import itertools
 import json
 import os
 import random
@@ -108,6 +109,14 @@ class Fleet(Cluster):
 
         while True:
             threading.Thread(target=serve, args=(self.relays[node].accept()[0],), daemon=True).start()
+
+    def cut(self, left, right):
+        self.cuts |= {frozenset(pair) for pair in itertools.product(left, right)}
+        for _ in range(2):  # again, for a link that was being made
+            for pair, link in list(self.links):
+                with suppress(OSError):
+                    pair in self.cuts and link.shutdown(socket.SHUT_RDWR)
+            time.sleep(0.2)
 
     def tool(self, *words, node=None, timeout=300, binary=None):
         """A command that may fail, sent to one node: its status, and what it said."""
