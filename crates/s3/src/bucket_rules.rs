@@ -15,7 +15,7 @@ use oncekv_types::{BucketRules, Error};
 use s3s::{S3ErrorCode, S3Result};
 use std::{collections::BTreeSet, sync::Weak, time::Duration};
 
-/// A restore and a mirror write a bucket's rules just before the bucket, so stray ones go only at their second sweep.
+/// A restore and a mirror write a bucket's rules before the bucket. So a sweep drops no versioning, and nothing at all while more strays appear.
 const SWEEP_EVERY: Duration = Duration::from_secs(30);
 
 impl Call<'_> {
@@ -59,11 +59,18 @@ impl Call<'_> {
 impl Store {
     /// It writes the table even if there are none, unless the bucket has rules.
     pub async fn drop_stray_rules(&self, name: &str) -> Result<(), AccessError> {
-        let are_stray = || async { Ok(self.buckets.current(name).await?.is_none_or(|bucket| !bucket.has_rules)) };
-        Box::pin(self.access.change_bucket_rules(&*self.service, name, None, are_stray, |rules| *rules = None))
-            .await
-            .map(drop)
+        self.change_stray_rules(name, |rules| *rules = None).await
     }
+
+    async fn change_stray_rules(&self, name: &str, edit: fn(&mut Option<BucketRules>)) -> Result<(), AccessError> {
+        let are_stray = || async { Ok(self.buckets.current(name).await?.is_none_or(|bucket| !bucket.has_rules)) };
+        Box::pin(self.access.change_bucket_rules(&*self.service, name, None, are_stray, edit)).await.map(drop)
+    }
+}
+
+fn drop_lifecycle(rules: &mut Option<BucketRules>) {
+    rules.take_if(|rules| rules.versioning.is_none());
+    rules.iter_mut().for_each(|rules| rules.lifecycle.clear());
 }
 
 /// Drops the stray lifecycles of release 0.5.0, and of deletions that were cut short. It runs until the store is dropped.
@@ -74,8 +81,9 @@ pub async fn keep_sweeping(store: Weak<Store>) {
         let Some(store) = store.upgrade() else { return };
         let mut stray = store.access.buckets_with_lifecycles();
         stray.retain(|name| store.buckets.cached(name).is_none_or(|bucket| !bucket.has_rules));
-        for bucket in stray.intersection(&earlier) {
-            let outcome = store.drop_stray_rules(bucket).await;
+        let due = if stray.is_subset(&earlier) { stray.clone() } else { BTreeSet::new() };
+        for bucket in &due {
+            let outcome = store.change_stray_rules(bucket, drop_lifecycle).await;
             tracing::warn!(bucket, ?outcome, "dropping a lifecycle that belongs to no bucket");
         }
         earlier = stray;

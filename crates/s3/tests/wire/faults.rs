@@ -162,3 +162,23 @@ async fn an_outage_during_its_deletion_never_has_an_empty_bucket_called_not_empt
         assert_ne!(delete(calls).await, "409 BucketNotEmpty", "after {calls} calls");
     }
 }
+
+#[tokio::test]
+async fn the_rules_of_a_restore_s_buckets_stay_while_more_come_and_their_versioning_for_good() {
+    let server = Server::open().await;
+    let admin = server.access.authenticate(&Default::default()).await.unwrap();
+    let rule = serde_json::json!({ "id": "", "prefix": "", "has_filter": false, "is_enabled": true, "expire_days": 1 });
+    let versioning = Some(oncekv_types::Versioning::Enabled);
+    let rules =
+        serde_json::json!({ "bucket": { "created_unix_ms": 1, "versioning": versioning, "lifecycle": [rule] } });
+    let first = async || server.access.bucket_rules("b0").await.unwrap().map(|it| (it.versioning, it.lifecycle.len()));
+    tokio::time::pause();
+    for number in 0..8 {
+        let table = serde_json::value::to_raw_value(&serde_json::json!({ format!("b{number}/"): rules })).unwrap();
+        server.access.import_rules(&admin, &oncekv_access::parse_rules(&table).unwrap()).await.unwrap();
+        tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+    }
+    assert_eq!(first().await, Some((versioning, 1)));
+    tokio::time::sleep(std::time::Duration::from_secs(90)).await;
+    assert_eq!(first().await, Some((versioning, 0)));
+}
