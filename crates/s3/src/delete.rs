@@ -104,9 +104,11 @@ impl Call<'_> {
             Err(error) => Err(denied(error)),
         };
         let written = match written {
-            // To an attempt from before the bucket had versioning, `null` meant a plain delete.
+            // With the versioning that another attempt found, `null` may have meant the other kind of delete.
             Err(refusal) if version.is_some() => {
-                let first = Box::pin(target.applied_despite(&refusal)).await?.filter(|first| first.body.is_none());
+                let first = Box::pin(target.applied_despite(&refusal))
+                    .await?
+                    .filter(|first| first.body.is_none_or(|body| body == oncekv_types::ERASURE_BODY));
                 applied(first.ok_or(refusal)?.outcome)?.unwrap_or_default()
             }
             written => written?,

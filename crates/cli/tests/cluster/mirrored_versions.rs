@@ -7,6 +7,8 @@ use crate::{
     restored_histories::{back_up, sites},
     versions::{destroy, history},
 };
+use oncekv_api::mirror::{Content, Notes, Swept, WriteNote};
+use oncekv_client::{Client, Method};
 
 fn save_each(source: &Cluster, target: &Cluster, keys: &str, texts: &[&str]) {
     for text in texts {
@@ -142,6 +144,14 @@ fn the_versions_that_a_rollback_of_the_source_has_undone_stay_at_the_target() {
     let [mut source, target] = sites();
     source.run("rule set --all --history").text();
     save_each(&source, &target, "a", &["1"]);
+    // As if the sweep had been long, so that no other is due.
+    let (runtime, client) =
+        (tokio::runtime::Runtime::new().unwrap(), Client::builder(&target.endpoint()).build().unwrap());
+    let notes: Notes = runtime.block_on(client.call_json(Method::GET, "/v1/mirror", None::<&()>)).unwrap();
+    let (last, noted) = notes.swept().unwrap();
+    let (content, replaces) = (Content::Swept(Swept { took_ms: 60_000, ..last.clone() }), Some(noted.version.clone()));
+    let note = WriteNote { content, replaces, plan: notes.plan().map(|it| it.1.version.clone()), deletes: false };
+    runtime.block_on(client.call_json::<serde_json::Value>(Method::PUT, "/v1/mirror", Some(&note))).unwrap();
     let [folder, copy] = ["data/n1", "copy"].map(|name| source.path(name));
     source.stop();
     assert!(std::process::Command::new("cp").arg("-a").args([&folder, &copy]).status().unwrap().success());

@@ -73,3 +73,14 @@ async fn a_retried_put_names_the_version_that_its_first_attempt_did() {
     set_versioning(&server, "Suspended").await;
     assert_eq!([put("during").await, put("after").await], [id, None]);
 }
+
+#[tokio::test]
+async fn a_repeated_delete_of_the_null_version_gets_its_answer_though_the_bucket_is_gone() {
+    let server = Server::open().await;
+    server.put("/docs/plan", "first").await;
+    set_versioning(&server, "Enabled").await;
+    let delete = || server.request("DELETE", "/docs/plan?versionId=null").header("idempotency-key", "one");
+    for request in [delete(), server.request("DELETE", "/docs"), delete()] {
+        assert_eq!(request.send().await.outcome(), "204");
+    }
+}
