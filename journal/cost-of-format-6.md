@@ -1,0 +1,24 @@
+# What the fixes of 0.6.0 cost in speed
+
+Release 0.5.0 (`c0746829`) against `d76266a8`. Documents are as fast as before. The medians of autosaves and of small puts are lower, but their runs overlap the release's.
+An autosave writes 2% more. Nothing was tuned, and the fixes were not timed one by one.
+
+| Case | Unit | 0.5.0 | `d76266a8` | Change of the median |
+|---|---|---|---|---|
+| `documents` | MB/s | 104.3, 103.2, 103.2 | 102.8, 103.0, 104.4 | None |
+| | Written | 1.026, 1.026, 1.024 | 1.026, 1.025, 1.026 | None |
+| `autosave` | MB/s | 769, 744, 654 | 755, 716, 672 | -4% |
+| | Bytes on disk for a put | 3,022; 2,995; 2,980 | 3,026; 3,060; 3,066 | +2% |
+| `8KiB-memory` | 1,000 puts/s | 45.6, 58.1, 59.6 | 50.8, 53.7, 45.6 | -12% |
+
+Each write now gets an entry in the ledger of room on every replica, and each HTTP request a lookup in the table of routes.
+
+Not timed: S3, whose receipts now last three times as long; batches with a program's own idempotency key; the mirror; and overload.
+
+## Method
+
+The builds took turns on a fresh VM with 32 AMD EPYC cores, the release first, with no warm-up. Each used its own client. The text is that of [the earlier timings](cost-of-the-fixes.md#method).
+
+```sh
+sudo bench/run.py CASE --seconds 8 --disk-gib 2 --text FILE
+```
