@@ -16,7 +16,7 @@ from lib.harness import check, parallel, product, released, require, wait_for
 @check
 def main():
     own_rule = "own-rule" in sys.argv
-    source, target = both = parallel(lambda _: Fleet(1, binary=None if own_rule else released()), range(2))
+    source, target = both = parallel(lambda _: Fleet(1, binary=None if own_rule else released("0.5.0")), range(2))
     for site in both:
         site.binary = product()
         site.stop(1), site.start(1), site.healthy()

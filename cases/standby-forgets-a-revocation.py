@@ -15,7 +15,7 @@ from lib.harness import check, product, released, require
 @check
 def main():
     upgrade, control = "upgrade" in sys.argv, "control" in sys.argv
-    source, standby = Cluster(nodes=1), Cluster(nodes=1, binary=released() if upgrade else None)
+    source, standby = Cluster(nodes=1), Cluster(nodes=1, binary=released("0.5.0") if upgrade else None)
     source.require_credentials(), standby.require_credentials()
     tool = lambda site, *words: Fleet.tool(site, *words, "--token-file", site.dir / "secrets/admin.key")
     restore = lambda *files: tool(standby, "restore", *files, "--old-admin-key", source.dir / "secrets/admin.key")
