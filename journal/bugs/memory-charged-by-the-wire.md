@@ -12,9 +12,9 @@
 | 873 MiB from 512 batches of 50 KB | Each operation takes about 2 KB while it runs | A front end runs 64 MiB of operations at a time, and a leader counts those that peers send it |
 | 556 MiB for 13,800 waiting readers | Each gave up the seat that stands for its buffers, and kept the buffers | There are 10,240 seats for them, and none while memory is short |
 
-**What was rejected.** Attributes as one shared buffer everywhere. That would need no limit, but the type is the Rust client's too, and programs use it as a map.
+**What was rejected.** Attributes as one shared buffer everywhere. That would need no limit, but the type is the Rust client's too, and programs use it as a map. [A later fix](batch-of-many-attributes-stalls-leader.md) took that way after all, and removed the limit.
 
 **Cost.** Crowds of batches and of waiting readers get 429 sooner. A batch that has to wait is parsed twice. A record with many attributes is decoded at each lookup.
 
-**Tests.** In the crate `http`, `batches_are_counted_by_their_operations_however_short_their_bodies` and `a_batch_with_too_many_attributes_in_all_is_refused`. In `storage`,
+**Tests.** In the crate `http`, `batches_are_counted_by_their_operations_however_short_their_bodies`. In `storage`,
 `a_record_with_many_attributes_takes_little_more_memory_than_their_text`. In `gate`, `a_reader_waits_only_if_it_has_a_seat_and_memory_is_not_short`. No test measures the filtering of intents.

@@ -359,7 +359,7 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         let empty = TableCopy { table, serial: 0, version: None, records, bytes, vouchers: None };
         let Response::Found { item, value } = answer else { return Ok(empty) };
         let serial = item.attributes.get(SERIAL).map_or(Ok(0), |text| text.parse());
-        let vouchers = item.attributes.get(VOUCHERS).map(|text| serde_json::from_str(text)).transpose();
+        let vouchers = item.attributes.get(VOUCHERS).map(serde_json::from_str).transpose();
         Ok(TableCopy {
             serial: serial.map_err(|_| Error::Unreadable)?,
             version: Some(item.version),

@@ -1,6 +1,6 @@
 //! The body of `POST /v1/batch`, and its answer.
 
-use oncekv_types::Attributes;
+use crate::Attributes;
 use serde::{Deserialize, Serialize};
 
 /// One operation. It has exactly one of its first six fields. A put's or an edit's bytes follow it, and then a newline.

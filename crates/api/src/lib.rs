@@ -15,8 +15,10 @@ pub use time::{LONGEST_TIME, parse_time};
 
 pub use oncekv_types::{PART_SIZES, is_derived};
 
-use oncekv_types::Attributes;
 use serde::{Deserialize, Serialize};
+
+/// Named texts stored with a value, such as `content-type`.
+pub type Attributes = std::collections::BTreeMap<String, String>;
 
 /// How the names of our own headers begin.
 pub const HEADER_PREFIX: &str = "oncekv-";

@@ -115,7 +115,7 @@ impl From<Put> for today::Put {
         Self {
             fingerprint: fingerprint.into(),
             date: Some(oncekv_types::GivenDate::new(unix_ms)),
-            attributes,
+            attributes: attributes.into_iter().collect(),
             form: oncekv_types::Form::Plain,
         }
     }

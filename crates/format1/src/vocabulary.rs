@@ -62,7 +62,7 @@ impl From<Item> for today::Item {
             version,
             fingerprint,
             modified_unix_ms,
-            attributes,
+            attributes: attributes.into_iter().collect(),
             form: today::Form::Plain,
             tail: None,
             stamped: None,

@@ -18,9 +18,8 @@ use oncekv_gate::{Upload, WRITE_BYTES};
 use oncekv_large::ShareError;
 use oncekv_service::{Request, Response};
 use oncekv_types::{
-    Action, BadBatch, Batch, BatchOutcome, Change, Condition, Error, Key, MAX_BATCH_ATTRIBUTES, MAX_BATCH_BYTES,
-    MAX_BATCH_OPERATIONS, MAX_VALUE_BYTES, Operation, Outcome, Patch, ReceiptOptions, Source, Value, ValueBuffer,
-    Version, Versions, Write,
+    Action, BadBatch, Batch, BatchOutcome, Change, Condition, Error, Key, MAX_BATCH_BYTES, MAX_BATCH_OPERATIONS,
+    MAX_VALUE_BYTES, Operation, Outcome, Patch, ReceiptOptions, Source, Value, ValueBuffer, Version, Versions, Write,
 };
 use std::fmt::Display;
 
@@ -155,14 +154,9 @@ fn malformed(message: impl Display) -> Failure {
 
 fn parse(body: Bytes) -> Result<Batch, Failure> {
     let (mut operations, mut rest) = (Vec::new(), body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body));
-    let mut attributes = 0;
     while !rest.trim_ascii_start().is_empty() && operations.len() <= MAX_BATCH_OPERATIONS {
         let number = operations.len() + 1;
         operations.push(take_operation(&mut rest).map_err(|failure| failure.within(format!("operation {number}")))?);
-        attributes += operations[number - 1].attributes().map_or(0, |own| own.len());
-        if attributes > MAX_BATCH_ATTRIBUTES {
-            return Err(too_large(format!("a batch's puts may have {MAX_BATCH_ATTRIBUTES} attributes in all")));
-        }
     }
     let batch = Batch { digest: xxhash_rust::xxh3::xxh3_64(&body), ..Batch::new(operations) };
     batch.check().map(|()| batch).map_err(|error| match &error {

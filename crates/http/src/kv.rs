@@ -150,7 +150,7 @@ pub fn given_date(headers: &HeaderMap, active: Format) -> Result<Option<GivenDat
 pub fn attributes(headers: &HeaderMap, expiry: Option<(String, String)>) -> Result<Attributes, Failure> {
     let pairs = oncekv_api::decode_pairs(text(headers, ATTRIBUTES)?.unwrap_or_default());
     let content_type = text(headers, CONTENT_TYPE)?.map(|text| (CONTENT_TYPE.into(), text.into()));
-    let mut attributes = Attributes::new();
+    let mut attributes = oncekv_api::Attributes::new();
     for (name, text) in pairs.map_err(|error| Failure::bad("bad_header", error))? {
         if attributes.get(&name).is_some_and(|earlier| *earlier != text) {
             return Err(Failure::bad("bad_header", format!("the attribute {name:?} is given twice")));
@@ -163,7 +163,7 @@ pub fn attributes(headers: &HeaderMap, expiry: Option<(String, String)>) -> Resu
 }
 
 pub fn checked_attributes(
-    mut attributes: Attributes,
+    mut attributes: oncekv_api::Attributes,
     restoring: Restoring,
     expiry: Option<(String, String)>,
 ) -> Result<Attributes, String> {
@@ -180,12 +180,14 @@ pub fn checked_attributes(
         }
     }
     attributes.extend(expiry);
+    let attributes = Attributes::from_iter(attributes);
     check_size(&attributes).map(|()| attributes)
 }
 
 fn check_size(attributes: &Attributes) -> Result<(), String> {
-    let fit = oncekv_types::attributes_fit(attributes);
-    fit.then_some(())
+    attributes
+        .fit()
+        .then_some(())
         .ok_or_else(|| format!("the content type and attributes may have {MAX_ATTRIBUTE_BYTES} bytes in all"))
 }
 

@@ -118,9 +118,3 @@ async fn batches_are_counted_by_their_operations_however_short_their_bodies() {
     let (first, _, _still_open) = futures_util::future::select_all(answers).await;
     assert!(first.starts_with("HTTP/1.1 429") && (1..30).contains(&server.writes.len()), "{first}");
 }
-
-#[tokio::test]
-async fn a_batch_with_too_many_attributes_in_all_is_refused() {
-    let answer = common::answer(Server::start().await.send_batch(&thousand_puts(101)).await).await;
-    assert!(answer.starts_with("HTTP/1.1 413") && answer.contains("100000 attributes"), "{answer}");
-}

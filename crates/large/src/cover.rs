@@ -66,7 +66,7 @@ impl Cover {
     }
 
     pub fn decode(item: &Item, value: &Value) -> Result<Self, Error> {
-        let prefix = item.attributes.get(PREFIX).and_then(|text| Prefix::parse(text));
+        let prefix = item.attributes.get(PREFIX).and_then(Prefix::parse);
         Ok(Self { span: layout::decode(value.bytes())?, prefix })
     }
 

@@ -8,7 +8,10 @@ use s3s::{
     dto::{ETag, Timestamp},
     s3_error,
 };
-use std::time::{Duration, SystemTime};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, SystemTime},
+};
 
 pub const ETAG: &str = oncekv_types::S3_ETAG;
 /// The id of the multipart upload that made the object.
@@ -49,7 +52,7 @@ pub fn describes(name: &str) -> bool {
 }
 
 pub fn from_headers(headers: &HeaderMap) -> S3Result<Attributes> {
-    let mut attributes = Attributes::new();
+    let mut attributes = BTreeMap::<String, String>::new();
     for (name, value) in headers.iter().filter(|(name, _)| describes(name.as_str())) {
         let text = str::from_utf8(value.as_bytes()).map_err(|_| s3_error!(InvalidArgument, "{name} is not UTF-8"))?;
         let text = match name.as_str() {
@@ -65,7 +68,7 @@ pub fn from_headers(headers: &HeaderMap) -> S3Result<Attributes> {
             attributes.entry(name.to_string()).and_modify(|list| *list = format!("{list},{text}")).or_insert(text);
         }
     }
-    within_limit(attributes)
+    within_limit(Attributes::from_iter(attributes))
 }
 
 pub fn from_item(item: &Item) -> S3Result<Attributes> {
@@ -79,7 +82,7 @@ pub fn for_copy(item: &Item) -> S3Result<Attributes> {
 }
 
 fn within_limit(attributes: Attributes) -> S3Result<Attributes> {
-    if attributes.iter().map(|(name, text)| name.len() + text.len()).sum::<usize>() > MAX_DESCRIPTION_BYTES {
+    if attributes.text_bytes() > MAX_DESCRIPTION_BYTES {
         return Err(s3_error!(MetadataTooLarge, "metadata may add up to at most {MAX_DESCRIPTION_BYTES} bytes"));
     }
     Ok(attributes)
@@ -87,9 +90,8 @@ fn within_limit(attributes: Attributes) -> S3Result<Attributes> {
 
 /// Leaves out any that is not a valid header. A restored archive can hold such.
 pub fn to_headers(attributes: &Attributes, wanted: impl Fn(&str) -> bool) -> HeaderMap {
-    let header = |(name, text): (&String, &String)| {
-        HeaderName::try_from(name).ok().zip(HeaderValue::from_bytes(text.as_bytes()).ok())
-    };
+    let header =
+        |(name, text): (&str, &str)| HeaderName::try_from(name).ok().zip(HeaderValue::from_bytes(text.as_bytes()).ok());
     attributes.iter().filter(|(name, _)| wanted(name)).filter_map(header).collect()
 }
 

@@ -100,7 +100,7 @@ macro_rules! with_checksum {
     ($dto:expr, $attributes:expr) => {{
         let mut dto = $dto;
         for (algorithm, field) in $crate::digests::checksum_fields!(dto) {
-            *field = $attributes.get(algorithm.header()).cloned();
+            *field = $attributes.get(algorithm.header()).map(Into::into);
         }
         dto
     }};

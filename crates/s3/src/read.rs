@@ -84,7 +84,7 @@ impl Call<'_> {
         }
         let parts = part_sizes(&item, stored.as_deref()).filter(|_| asked.contains(&ObjectAttributes::OBJECT_PARTS));
         let described = |sums: Attributes| {
-            let checksum_type = sums.get(CHECKSUM_TYPE).cloned().map(Into::into);
+            let checksum_type = sums.get(CHECKSUM_TYPE).map(|it| it.to_owned().into());
             with_checksum!(Checksum { checksum_type, ..Default::default() }, sums)
         };
         let mut response = S3Response::new(GetObjectAttributesOutput {
@@ -208,7 +208,9 @@ fn with_checksums(item: &Item) -> Option<Attributes> {
         let own = oncekv_large::checksum(item)?;
         attributes.insert(Algorithm::Crc64Nvme.header().into(), BASE64_STANDARD.encode(own.to_be_bytes()));
     }
-    attributes.entry(CHECKSUM_TYPE.into()).or_insert(FULL_OBJECT.into());
+    if !attributes.contains_key(CHECKSUM_TYPE) {
+        attributes.insert(CHECKSUM_TYPE.into(), FULL_OBJECT.into());
+    }
     Some(attributes)
 }
 

@@ -34,7 +34,7 @@ impl Source {
 }
 
 pub fn etag(digests: &Attributes) -> Option<ETag> {
-    digests.get(ETAG).cloned().map(ETag::Strong)
+    digests.get(ETAG).map(|it| ETag::Strong(it.into()))
 }
 
 /// The id that a copy named its source by.

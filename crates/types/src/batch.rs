@@ -9,8 +9,6 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 pub const MAX_BATCH_OPERATIONS: usize = 1000;
-/// Of all its puts together. Each takes far more memory than its text.
-pub const MAX_BATCH_ATTRIBUTES: usize = 100_000;
 /// The most that a batch's bodies may add up to, and also the values that it writes.
 pub const MAX_BATCH_BYTES: u64 = 64 << 20;
 /// What a receipt keeps of a batch in place of its body. No value is so long.
@@ -115,14 +113,14 @@ impl Operation {
         Self { key, condition: Condition::default(), action }
     }
 
-    pub fn attributes(&self) -> Option<&crate::Attributes> {
+    fn attributes(&self) -> Option<&Attributes> {
         if let Action::Put { attributes, .. } = &self.action { Some(attributes) } else { None }
     }
 
     /// Roughly what a node holds for it while its batch runs, but for its value: the operation, its clause, its entry and its row.
     pub fn memory_bytes(&self) -> usize {
         let key_bytes: usize = self.keys().map(|key| key.raw().len()).sum();
-        4 * (size_of::<Self>() + 512 + key_bytes + self.attributes().map_or(0, crate::attribute_memory_bytes))
+        4 * (size_of::<Self>() + 512 + key_bytes + self.attributes().map_or(0, Attributes::size_bytes))
     }
 
     /// Its own, and then its source's.

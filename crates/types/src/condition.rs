@@ -74,7 +74,7 @@ impl Item {
     /// Without its quotes. A value that did not come through S3 gets one made from its version. The dash tells clients that
     /// this is no MD5, and they take what follows for the count of parts.
     pub fn s3_etag(&self) -> String {
-        let is_plain = |etag: &&String| etag.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-');
-        self.attributes.get(S3_ETAG).filter(is_plain).cloned().unwrap_or_else(|| format!("{}-1", self.first_version()))
+        let is_plain = |etag: &&str| etag.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-');
+        self.attributes.get(S3_ETAG).filter(is_plain).map_or_else(|| format!("{}-1", self.first_version()), Into::into)
     }
 }

@@ -233,7 +233,7 @@ impl Item {
     /// For a patch that leaves the value with this size.
     pub fn extension(&self, patch: Bytes, size_bytes: u32, unix_ms: u64) -> Extension {
         let checksum = self.checksum_with(&patch);
-        let dropped = self.attributes.keys().filter(|name| is_derived(name)).cloned().collect();
+        let dropped = self.attributes.keys().filter(|name| is_derived(name)).map(Into::into).collect();
         Extension { patch, fingerprint: Fingerprint { size_bytes, checksum }, unix_ms, dropped }
     }
 
@@ -252,7 +252,9 @@ impl Item {
         let patches = Patches::after(self.tail.as_ref().map(|tail| &tail.patches), &extension.patch);
         let tail = Tail { version: self.formed_version(), fingerprint: self.formed_fingerprint(), patches };
         let mut attributes = self.attributes.clone();
-        attributes.retain(|name, _| !extension.dropped.contains(name));
+        if !extension.dropped.is_empty() {
+            attributes.retain(|name, _| !extension.dropped.iter().any(|dropped| dropped == name));
+        }
         Self {
             version,
             fingerprint: extension.fingerprint,

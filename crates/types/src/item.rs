@@ -1,15 +1,12 @@
 //! Values, and what is known about them.
 
-use crate::{Stamped, Tail, Version, format};
+use crate::{Attributes, Stamped, Tail, Version, format};
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, fmt};
+use std::fmt;
 
 pub const MAX_VALUE_BYTES: usize = 16 << 20;
-
-/// The most that one item's attribute names and texts may add up to.
-pub const MAX_ATTRIBUTE_BYTES: usize = 8 << 10;
 
 /// CRC-64/NVME.
 pub fn checksum(bytes: &[u8]) -> u64 {
@@ -111,23 +108,6 @@ impl fmt::Debug for Value {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "<{} bytes, {:x}>", self.fingerprint.size_bytes, self.fingerprint.checksum)
     }
-}
-
-/// Named texts stored with a value, such as `content-type`. The store doesn't interpret them.
-pub type Attributes = BTreeMap<String, String>;
-
-/// Roughly what they take in memory.
-pub fn attribute_memory_bytes(attributes: &Attributes) -> usize {
-    // A map allocates room for eleven pairs at a time.
-    const MAP_BYTES: usize = 12 * size_of::<(String, String)>();
-    let text_bytes: usize = attributes.iter().map(|(name, text)| name.len() + text.len()).sum();
-    text_bytes + attributes.len().div_ceil(8) * MAP_BYTES
-}
-
-/// Whether a value may have them. An expiry's text doesn't count, as the value's leader [writes](crate::fix_expiry) that anew.
-pub fn attributes_fit(attributes: &Attributes) -> bool {
-    let expiry_bytes = attributes.get(crate::EXPIRES).map_or(0, |text| text.len().min(crate::expiry_in(0).len()));
-    attributes.iter().map(|(name, text)| name.len() + text.len()).sum::<usize>() - expiry_bytes <= MAX_ATTRIBUTE_BYTES
 }
 
 /// What every replica knows about a key's current value.
@@ -292,7 +272,7 @@ impl Item {
         fingerprints.iter().all(|it| it.size_bytes as usize <= MAX_VALUE_BYTES)
             && self.tail_bytes() <= crate::MAX_TAIL_BYTES
             && self.modified_unix_ms <= crate::LATEST_UNIX_MS
-            && attributes_fit(&self.attributes)
+            && self.attributes.fit()
     }
 
     /// That of the value which the form and the blobs give. Unless it has a tail or has been moved, that is the item's own.
@@ -342,10 +322,6 @@ impl Item {
     /// The blob that the key's next delta would start from: a delta's base, or else its own.
     pub fn base_version(&self) -> Version {
         if let Form::Delta { base, .. } = self.form { base.blob.version } else { self.blob().version }
-    }
-
-    pub fn attribute_memory_bytes(&self) -> usize {
-        attribute_memory_bytes(&self.attributes)
     }
 
     pub fn stored_bytes(&self) -> u64 {

@@ -4,6 +4,7 @@
 //! The numbers on fields and variants are what is stored and sent: see [`format`].
 
 mod arrival;
+mod attributes;
 mod batch;
 mod brief;
 mod buffer;
@@ -45,6 +46,7 @@ mod versions;
 mod write;
 
 pub use arrival::*;
+pub use attributes::*;
 pub use batch::*;
 pub use brief::*;
 pub use buffer::*;

@@ -228,15 +228,15 @@ pub fn put_now_for(given_unix_ms: u64) -> String {
 }
 
 pub fn fix_expiry(attributes: &mut Attributes, now_unix_ms: u64) {
-    if let Some(text) = attributes.get_mut(PUT_AT)
+    if let Some(text) = attributes.get(PUT_AT)
         && let Some(rest) = text.strip_prefix(UNKNOWN_TIME)
     {
-        *text = format!("{now_unix_ms:015}{rest}");
+        attributes.insert(PUT_AT.into(), format!("{now_unix_ms:015}{rest}"));
     }
-    if let Some(text) = attributes.get_mut(EXPIRES)
+    if let Some(text) = attributes.get(EXPIRES)
         && let Some(seconds) = text.strip_suffix('s').and_then(|seconds| seconds.parse::<u32>().ok())
     {
-        *text = (now_unix_ms + 1000 * u64::from(seconds)).to_string();
+        attributes.insert(EXPIRES.into(), (now_unix_ms + 1000 * u64::from(seconds)).to_string());
     }
 }
 

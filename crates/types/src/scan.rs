@@ -92,7 +92,7 @@ impl ScanEntry {
             Self::Folder(key) | Self::Deleted(key) => key.raw().len(),
             Self::Item { key, item, value } => {
                 let value_bytes = item.tail_bytes() + value.as_ref().map_or(0, |value| value.bytes().len());
-                key.raw().len() + item.attribute_memory_bytes() + value_bytes
+                key.raw().len() + item.attributes.size_bytes() + value_bytes
             }
         };
         (size_of::<Self>() + own_bytes) as u64

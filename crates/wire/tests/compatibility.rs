@@ -126,7 +126,7 @@ fn fields_of_a_later_release_are_skipped_at_any_depth() {
     };
     let expected = Unique { boot: BootId(7), serial: 8 };
     assert_eq!((id, item.version, item.modified_unix_ms), (expected, expected, 9));
-    assert_eq!((item.fingerprint.checksum, &*item.attributes["name"]), (11, "text"));
+    assert_eq!((item.fingerprint.checksum, &item.attributes["name"]), (11, "text"));
 }
 
 #[test]

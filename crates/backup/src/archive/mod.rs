@@ -26,8 +26,9 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use itertools::Itertools;
 use oncekv_api::{PART_SIZES, Registries, encode, encode_pairs};
+use oncekv_client::Attributes;
 use oncekv_command::transfer::{Totals, is_zero};
-use oncekv_types::{Attributes, Format, GivenDate, MAX_VALUE_BYTES, checksum};
+use oncekv_types::{Format, GivenDate, MAX_VALUE_BYTES, checksum};
 use serde::{Deserialize, Serialize};
 use std::{fmt, io::Read};
 
@@ -208,7 +209,7 @@ impl Saved {
 
     /// Whether a node takes that many.
     pub fn attributes_fit(&self) -> bool {
-        oncekv_types::attributes_fit(&self.attributes)
+        oncekv_types::Attributes::from_iter(self.attributes.clone()).fit()
     }
 
     /// The date as release 0.4.0 reads it, and as the checksum covers it. A shared one's true time has a field of its own.

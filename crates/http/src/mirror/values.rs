@@ -53,7 +53,7 @@ impl Tickets {
 
 /// It is held to the limits of a put.
 fn check_item(item: &Item, blob: &Value) -> Result<(), Failure> {
-    let fits = item.is_within_limits(blob) && !item.attributes.keys().any(|name| is_reserved(name));
+    let fits = item.is_within_limits(blob) && !item.attributes.keys().any(is_reserved);
     if fits { Ok(()) } else { Err(bad_body("no value has this size, date, edits or attributes")) }
 }
 
@@ -128,7 +128,7 @@ impl Api {
             let blob = blob.unwrap_or_default();
             item.iter().try_for_each(|item| check_item(item, &blob))?;
             value_bytes += item.as_ref().map_or(0, Item::size_bytes) as usize;
-            own_bytes += WRITE_BYTES + item.as_ref().map_or(0, Item::attribute_memory_bytes);
+            own_bytes += WRITE_BYTES + item.as_ref().map_or(0, |item| item.attributes.size_bytes());
             writes.push(tickets.write(key, |ticket| MirrorChange { item, blob, guard: None, ticket })?);
             check_size(writes.len(), value_bytes)?;
         }

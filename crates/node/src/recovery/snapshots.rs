@@ -257,7 +257,7 @@ pub(super) fn page_of_items<V>(
         if taken.len() >= limit || bytes >= PAGE_BYTES {
             return Ok((taken, Some(key)));
         }
-        bytes += item_of(&value).map_or(0, |item| item.attribute_memory_bytes() + item.tail_bytes());
+        bytes += item_of(&value).map_or(0, |item| item.attributes.size_bytes() + item.tail_bytes());
         taken.push((key, value));
     }
     Ok((taken, None))

@@ -62,8 +62,8 @@ impl Call<'_> {
             version_id: self.id_of_write(&input.bucket, written).await?,
             bucket: Some(input.bucket),
             key: Some(input.key),
-            e_tag: attributes.get(ETAG).cloned().map(ETag::Strong),
-            checksum_type: attributes.get(CHECKSUM_TYPE).cloned().map(Into::into),
+            e_tag: attributes.get(ETAG).map(|it| ETag::Strong(it.into())),
+            checksum_type: attributes.get(CHECKSUM_TYPE).map(|it| it.to_owned().into()),
             ..Default::default()
         };
         Ok(S3Response::new(with_checksum!(output, attributes)))
@@ -127,7 +127,7 @@ impl Call<'_> {
         }
         for (algorithm, sum) in self.claimed_checksums() {
             // Clients give a composite checksum with or without its count of parts.
-            let agrees = |own: &String| own == sum || own.split_once('-').is_some_and(|(own, _)| own == sum);
+            let agrees = |own: &str| own == sum || own.split_once('-').is_some_and(|(own, _)| own == sum);
             if !object.get(algorithm.header()).is_some_and(agrees) {
                 return Err(s3_error!(BadDigest, "the object does not match {}", algorithm.header()));
             }
@@ -151,7 +151,7 @@ impl Call<'_> {
         if size_bytes > MAX_LARGE_BYTES {
             return Err(too_large(MAX_LARGE_BYTES));
         }
-        let kind = record.attributes.get(CHECKSUM_TYPE).map(String::as_str);
+        let kind = record.attributes.get(CHECKSUM_TYPE);
         let algorithm = algorithm_of(&record)?.or(self.claimed_checksums().next().map(|(algorithm, _)| algorithm));
         let checksum = match algorithm {
             Some(algorithm) if kind == Some(COMPOSITE) => Some((algorithm, composite_checksum(algorithm, &parts))),
@@ -160,7 +160,7 @@ impl Call<'_> {
         };
 
         let mut attributes = attributes::from_item(&record)?;
-        let etag = composite_etag(parts.iter().map(|(_, part)| part.attributes[ETAG].as_str()));
+        let etag = composite_etag(parts.iter().map(|(_, part)| &part.attributes[ETAG]));
         attributes.insert(ETAG.into(), etag.expect("we wrote these"));
         attributes.insert(UPLOAD.into(), input.upload_id.clone());
         attributes.extend(attributes::list_sizes(&sizes).map(|text| (PART_SIZES.into(), text)));
@@ -227,7 +227,7 @@ impl Call<'_> {
             let (key, part) =
                 from_there.try_next().await?.filter(|(key, _)| *key == wanted).ok_or_else(invalid_part)?;
             let sums_agree = checksum_fields!(claim)
-                .all(|(algorithm, sum)| sum.is_none() || sum.as_ref() == part.attributes.get(algorithm.header()));
+                .all(|(algorithm, sum)| sum.is_none() || sum.as_deref() == part.attributes.get(algorithm.header()));
             if !sums_agree || claim.e_tag != Some(attributes::etag(&part)) {
                 return Err(invalid_part());
             }

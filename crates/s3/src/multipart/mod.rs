@@ -134,7 +134,7 @@ fn part_bytes(part: &Item) -> u64 {
 }
 
 fn algorithm_of(record: &Item) -> S3Result<Option<Algorithm>> {
-    record.attributes.get(ALGORITHM).map(|name| Algorithm::named(name)).transpose()
+    record.attributes.get(ALGORITHM).map(Algorithm::named).transpose()
 }
 
 impl Call<'_> {

@@ -135,7 +135,7 @@ impl Call<'_> {
             Part::Run(run) => {
                 attributes.insert(RUN.into(), run.keep().to_string());
                 // So that a receipt tells this part from another.
-                (Value::new(attributes[ETAG].clone().into()), None)
+                (Value::new(attributes[ETAG].to_owned().into()), None)
             }
         };
         let outcome = target.write(Try { options, ..Try::new(put(value, attributes), Condition::default()) }).await?;

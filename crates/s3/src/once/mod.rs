@@ -174,7 +174,7 @@ impl Call<'_> {
 /// The options of a write that asks for more than its body says: its conditions, or a copy with these digests. They are
 /// what a copy is answered with.
 pub fn options(digests: Option<&Attributes>) -> ReceiptOptions {
-    let answer = digests.map(oncekv_api::encode_pairs);
+    let answer = digests.map(|it| oncekv_api::encode_pairs(it.iter()));
     ReceiptOptions {
         request: Some(checksum(answer.as_deref().unwrap_or_default().as_bytes())),
         answer,

@@ -226,7 +226,7 @@ impl Call<'_> {
 
     async fn if_so_already(&self, key: &Key, change: &Change) -> S3Result<Option<Outcome>> {
         // The ETag is among them.
-        fn public(attributes: &Attributes) -> impl Iterator<Item = (&String, &String)> {
+        fn public(attributes: &Attributes) -> impl Iterator<Item = (&str, &str)> {
             attributes.iter().filter(|(name, _)| !is_reserved(name))
         }
         let key = if let Change::Erase(id) = change { &key.at(*id) } else { key };

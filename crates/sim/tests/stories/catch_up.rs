@@ -331,7 +331,7 @@ fn a_page_of_items_ends_by_their_size_too() {
         let seen = largest.clone();
         cluster.script.alter = Some(Box::new(move |_, message| {
             if let Message::Return { result: Ok(Reply::Items { items, .. }), .. } = message {
-                seen.set(seen.get().max(items.iter().map(|(_, item)| item.attribute_memory_bytes()).sum()));
+                seen.set(seen.get().max(items.iter().map(|(_, item)| item.attributes.size_bytes()).sum()));
             }
         }));
         cluster.swap_disk(follower, None);

@@ -40,9 +40,7 @@ impl View {
         });
         let items = self.layers().map(|layer| -> Keys {
             let changes = layer.range(span.clone());
-            Box::new(changes.filter_map(move |(key, row)| {
-                row?.record().map(|it| (it.item.stamp() > after).then_some(key)).transpose()
-            }))
+            Box::new(changes.filter_map(move |(key, record)| (record?.item.stamp() > after).then_some(Ok(key))))
         });
         items.chain(tombstones).chain(stored).collect()
     }

@@ -5,12 +5,13 @@
 //!
 //! A clone sees the changes that had been made by then, and the layer keeps replaced ones while there is any clone. So a snapshot copies nothing.
 
-use super::row::Row;
+use crate::model::Record;
 use indexmap::{IndexMap, map::Entry};
 use oncekv_types::{Key, Span};
 use parking_lot::{Mutex, RwLock};
 use std::{
     collections::BTreeMap,
+    ops::Deref,
     sync::{Arc, Weak},
 };
 
@@ -18,10 +19,10 @@ use std::{
 const STEP_KEYS: usize = 32;
 
 /// `None` if the key has been deleted.
-pub type Change<V = Row> = Option<V>;
+pub type Change<V = Arc<Record>> = Option<V>;
 
 #[derive(Clone)]
-pub struct Layer<V = Row> {
+pub struct Layer<V = Arc<Record>> {
     shared: Arc<Shared<V>>,
     /// How many of the changes it sees.
     changes: usize,
@@ -56,13 +57,13 @@ impl<V> Written<V> {
     }
 }
 
-impl<V: Clone> Default for Layer<V> {
+impl<V: Clone + Deref> Default for Layer<V> {
     fn default() -> Self {
         Self::with_capacity(0)
     }
 }
 
-impl<V: Clone> Layer<V> {
+impl<V: Clone + Deref> Layer<V> {
     /// Moves its changes to `frozen`, which may still have those of a commit that failed.
     pub fn freeze(&mut self, frozen: &mut Option<Self>) {
         let ended = std::mem::replace(self, Self::with_capacity(self.keys()));
@@ -156,11 +157,11 @@ impl<V: Clone> Layer<V> {
     }
 
     /// In key order, for a layer that is no snapshot and doesn't grow meanwhile.
-    pub fn for_each(&self, mut visit: impl FnMut(&Key, Option<&V>)) {
+    pub fn for_each(&self, mut visit: impl FnMut(&Key, Option<&V::Target>)) {
         let written = self.shared.written.read();
         let mut latest = Vec::from_iter(&written.latest);
         latest.sort_unstable_by_key(|&(key, _)| key);
-        latest.into_iter().for_each(|(key, numbered)| visit(key, numbered.change.as_ref()));
+        latest.into_iter().for_each(|(key, numbered)| visit(key, numbered.change.as_deref()));
     }
 }
 
@@ -173,7 +174,7 @@ impl Layer {
 /// A layer, for as long as something else keeps it.
 #[derive(Clone, Default)]
 pub struct WeakLayer {
-    shared: Weak<Shared<Row>>,
+    shared: Weak<Shared<Arc<Record>>>,
     changes: usize,
 }
 
@@ -186,7 +187,7 @@ impl WeakLayer {
 #[cfg(test)]
 pub(super) mod tests {
     use super::*;
-    use crate::model::{Record, Slot};
+    use crate::model::Slot;
     use oncekv_types::{Item, Space};
     use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -211,7 +212,7 @@ pub(super) mod tests {
         let key = |rng: &mut StdRng| Key::new(Space::User, &rng.random_range(0..400).to_string());
         let mut snapshots = Vec::new();
         for step in 0..2000 {
-            let (written, change) = (key(&mut rng), rng.random_ratio(4, 5).then(|| Row::new(record(step))));
+            let (written, change) = (key(&mut rng), rng.random_ratio(4, 5).then(|| Arc::new(record(step))));
             assert_eq!(layer.insert(&written, change.clone()), model.insert(written, change).is_none());
             if step % 50 == 0 {
                 snapshots.push((layer.clone(), model.clone()));

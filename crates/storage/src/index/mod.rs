@@ -8,7 +8,6 @@ mod gaps;
 mod layer;
 mod receipts;
 mod recent;
-mod row;
 mod view;
 
 use crate::{
@@ -27,7 +26,6 @@ pub use layer::Change;
 use layer::{Layer, WeakLayer};
 use minicbor::Encode;
 use oncekv_types::{Key, Span, format::encode_onto};
-use row::Row;
 use std::sync::Arc;
 pub use view::{LookedUp, View};
 use view::{Rows, tagged};
@@ -85,16 +83,10 @@ impl Frozen {
         let mut changes = Unsorted::default();
         self.rows.iter().for_each(|(key, row)| changes.push(key, row.as_deref()));
         if let Some(layer) = &self.items {
-            layer.for_each(|key, row| match row {
-                Some(Row::Decoded(record)) => {
-                    changes.encode(Table::Items, key.raw(), Some(rows::RecordRow::from(&**record)))
-                }
-                Some(Row::Encoded(bytes)) => changes.push(&tagged(Table::Items, key.raw()), Some(bytes)),
-                None => changes.encode(Table::Items, key.raw(), None::<()>),
-            });
+            layer.for_each(|key, record| changes.encode(Table::Items, key.raw(), record.map(rows::RecordRow::from)));
         }
         if let Some(layer) = &self.receipts {
-            layer.for_each(|key, row| changes.push(&tagged(Table::Receipts, key.raw()), row.map(|row| &**row)));
+            layer.for_each(|key, row| changes.push(&tagged(Table::Receipts, key.raw()), row));
         }
         for (number, row) in self.segments.iter().flat_map(|rows| &**rows).sorted_by_key(|(number, _)| *number) {
             changes.encode(Table::Segments, &number.to_be_bytes(), row.as_ref());
@@ -183,20 +175,17 @@ impl Index {
     }
 
     /// As [`View::item`].
-    pub fn item(&self, key: &Key) -> Result<Option<Arc<Record>>> {
-        match self.in_memory(key) {
-            Some(row) => row.map(Row::record).transpose(),
-            None => Ok(self.view.item_in_tables(key)?.map(Arc::new)),
-        }
+    pub fn item(&self, key: &Key) -> Result<Change> {
+        self.in_memory(key).map_or_else(|| Ok(self.view.item_in_tables(key)?.map(Arc::new)), Ok)
     }
 
     /// The same, unless it would wait for the disk. The record stays in memory for a while.
-    pub fn peek(&mut self, key: &Key) -> Option<Result<Option<Arc<Record>>>> {
-        let found = self.in_memory(key).map(Ok).or_else(|| {
-            let found = self.view.item_in_cached_tables(key)?.map(|record| record.map(Row::new));
-            Some(found.inspect(|row| self.recent.extend([(key.clone(), row.clone())])))
-        });
-        Some(found?.and_then(|row| row.map(Row::record).transpose()))
+    pub fn peek(&mut self, key: &Key) -> Option<Result<Change>> {
+        if let Some(record) = self.in_memory(key) {
+            return Some(Ok(record));
+        }
+        let found = self.view.item_in_cached_tables(key)?.map(|record| record.map(Arc::new));
+        Some(found.inspect(|record| self.recent.extend([(key.clone(), record.clone())])))
     }
 
     /// Keeps them in memory for a while. It refuses if a checkpoint has ended since, as it can no longer tell which have changed.
@@ -252,12 +241,14 @@ impl Index {
 
     /// `None` deletes it.
     pub fn set_item(&mut self, key: &Key, record: Option<Record>) {
+        let patches = record.as_ref().and_then(|record| record.item.tail.as_ref()).map(|tail| &tail.patches);
+        let (all_bytes, own_bytes) = patches.map_or((0, 0), |patches| (patches.size_bytes(), patches.own_bytes()));
+        let record_bytes = key.raw().len() + record.as_ref().map_or(0, Record::memory_bytes);
         self.recent.remove(key);
         record.iter().for_each(|_| self.view.item_gaps.note_row(key));
-        let row = record.map(Row::new);
-        let is_first = self.view.fresh_items.insert(key, row.clone());
-        let row_bytes = key.raw().len() + row.map_or(0, |row| row.memory_bytes(is_first));
-        self.fresh_bytes += CHANGE_OVERHEAD_BYTES + row_bytes as u64;
+        let is_first = self.view.fresh_items.insert(key, record.map(Arc::new));
+        self.fresh_bytes +=
+            CHANGE_OVERHEAD_BYTES + (record_bytes + if is_first { all_bytes } else { own_bytes }) as u64;
     }
 
     /// For any table but the items'.

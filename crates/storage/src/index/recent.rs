@@ -18,7 +18,8 @@ pub struct Recent {
 }
 
 pub fn memory_bytes(key: &Key, record: &Change) -> u64 {
-    let bytes = key.raw().len() + record.as_ref().map_or(0, |row| row.memory_bytes(true));
+    let patch_bytes = record.iter().filter_map(|it| it.item.tail.as_ref()).map(|tail| tail.patches.size_bytes());
+    let bytes = key.raw().len() + record.as_ref().map_or(0, |it| it.memory_bytes()) + patch_bytes.sum::<usize>();
     OVERHEAD_BYTES + bytes as u64
 }
 

@@ -4,7 +4,6 @@ use super::{
     gaps::Walked,
     layer::{Change, Layer, WeakLayer},
     receipts, recent,
-    row::Row,
 };
 use crate::{
     Result,
@@ -58,15 +57,15 @@ impl LookedUp {
 }
 
 /// An item's record, as the tables or a layer have it.
-enum Found {
-    Stored(Bytes),
-    Changed(Row),
+enum Row {
+    Encoded(Bytes),
+    Decoded(Arc<Record>),
 }
 
 impl View {
     pub fn item(&self, key: &Key) -> Result<Option<Record>> {
         match self.layers().find_map(|layer| layer.get(key)).or_else(|| self.cached_items.upgrade()?.get(key)) {
-            Some(change) => change.map(|row| row.record().map(Arc::unwrap_or_clone)).transpose(),
+            Some(change) => Ok(change.as_deref().cloned()),
             None => self.item_in_tables(key),
         }
     }
@@ -86,7 +85,7 @@ impl View {
     pub fn look_up(&self, keys: Vec<Key>) -> Result<LookedUp> {
         let found = self.tables.get_all(&Vec::from_iter(keys.iter().map(|key| tagged(Table::Items, key.raw()))))?;
         let decode =
-            |(key, row): (Key, Option<Bytes>)| Ok((key, row.as_deref().map(rows::record).transpose()?.map(Row::new)));
+            |(key, row): (Key, Option<Bytes>)| Ok((key, row.as_deref().map(rows::record).transpose()?.map(Arc::new)));
         let records = keys.into_iter().zip(found).map(decode).collect::<Result<_>>()?;
         Ok(LookedUp { commits: self.commits, records })
     }
@@ -103,8 +102,8 @@ impl View {
 
     pub fn items<'a>(&'a self, span: &Span) -> impl Iterator<Item = Result<(Key, Record)>> + use<'a> {
         self.item_rows(span).map(|row| match row? {
-            (key, Found::Stored(row)) => Ok((key, rows::record(&row)?)),
-            (key, Found::Changed(row)) => Ok((key, Arc::unwrap_or_clone(row.record()?))),
+            (key, Row::Encoded(row)) => Ok((key, rows::record(&row)?)),
+            (key, Row::Decoded(record)) => Ok((key, Record::clone(&record))),
         })
     }
 
@@ -122,16 +121,16 @@ impl View {
         self.owner_gaps.walk(span, get, range).map_ok(|(name, ())| name)
     }
 
-    fn item_rows<'a>(&'a self, span: &Span) -> impl Iterator<Item = Result<(Key, Found)>> + use<'a> {
-        let get = |key: &Key| Ok(self.item(key)?.map(|record| Found::Changed(Row::Decoded(record.into()))));
+    fn item_rows<'a>(&'a self, span: &Span) -> impl Iterator<Item = Result<(Key, Row)>> + use<'a> {
+        let get = |key: &Key| Ok(self.item(key)?.map(|record| Row::Decoded(record.into())));
         self.item_gaps.walk(span.clone(), get, |part| self.all_item_rows(&part))
     }
 
-    fn all_item_rows<'a>(&'a self, span: &Span) -> Box<dyn Iterator<Item = Result<(Key, Found)>> + 'a> {
+    fn all_item_rows<'a>(&'a self, span: &Span) -> Box<dyn Iterator<Item = Result<(Key, Row)>> + 'a> {
         let stored = self.range(Table::Items, span.start.raw(), Some(span.end.raw()));
-        let stored = Box::new(stored.map_ok(|(key, row)| (Key::from_raw(&key), Found::Stored(row))));
+        let stored = Box::new(stored.map_ok(|(key, row)| (Key::from_raw(&key), Row::Encoded(row))));
         self.layers().rfold(stored, |older, layer| {
-            Box::new(overlay(layer.range(span.clone()).map(|(key, change)| (key, change.map(Found::Changed))), older))
+            Box::new(overlay(layer.range(span.clone()).map(|(key, change)| (key, change.map(Row::Decoded))), older))
         })
     }
 

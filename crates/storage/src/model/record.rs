@@ -51,8 +51,8 @@ impl RowSize {
         blobs: impl Iterator<Item = Fingerprint>,
         settings: &Settings,
     ) -> Self {
-        let text_bytes: usize = attributes.iter().map(|(name, text)| name.len() + text.len() + 2).sum();
-        let mut size = Self { row_bytes: (size_of::<Record>() + text_bytes + tail_bytes) as u64, disk_bytes: 0 };
+        let row_bytes = (size_of::<Record>() + attributes.size_bytes() + tail_bytes) as u64;
+        let mut size = Self { row_bytes, disk_bytes: 0 };
         for blob in blobs {
             match settings.bytes_on_disk(blob) {
                 0 => size.row_bytes += u64::from(blob.size_bytes),
@@ -138,7 +138,7 @@ impl Record {
         let tail_bytes = if self.item.tail.is_some() { TAIL_BYTES } else { 0 };
         size_of::<Self>()
             + tail_bytes
-            + self.item.attribute_memory_bytes()
+            + self.item.attributes.size_bytes()
             + self.slots().map(inline_bytes).sum::<usize>()
     }
 
