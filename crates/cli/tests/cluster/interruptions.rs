@@ -1,5 +1,7 @@
 //! What a command says and does after it has been stopped halfway.
 
+mod lost_answers;
+
 use crate::{
     harness::Cluster,
     http::kv,
