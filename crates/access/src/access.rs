@@ -11,7 +11,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::{SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 pub const MAX_ACCESS_KEYS: usize = 1000;
@@ -189,11 +189,16 @@ impl Access {
             return Ok((self.first.secret.clone(), Grant::everything(id)));
         }
         let Record { info, secret } = self.keys.get(id).await?.ok_or(AccessError::BadCredentials)?;
-        if info.expires_unix_ms.is_some_and(|ms| ms <= self.now_unix_ms()) {
+        let left_ms = info.expires_unix_ms.map(|ms| ms.saturating_sub(self.now_unix_ms()));
+        let time_left = left_ms.map_or(Duration::MAX, Duration::from_millis);
+        if time_left.is_zero() {
             return Err(AccessError::BadCredentials);
         }
         let holder = Some(Holder { key: NameHash::of(id), keys: self.keys.clone() });
-        Ok((secret, Grant { key_id: id.into(), role: info.role, prefix: info.prefix, is_bulk: info.bulk, holder }))
+        Ok((
+            secret,
+            Grant { key_id: id.into(), role: info.role, prefix: info.prefix, is_bulk: info.bulk, time_left, holder },
+        ))
     }
 
     /// The only time that the secret is given out.

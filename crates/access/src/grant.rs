@@ -7,7 +7,7 @@ use crate::{
 use oncekv_service::Service;
 use oncekv_types::{Error, Key, Space, Span};
 use serde::{Deserialize, Serialize};
-use std::{fmt, str::FromStr, sync::Arc};
+use std::{fmt, str::FromStr, sync::Arc, time::Duration};
 
 /// Each role may do all that those before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -49,13 +49,22 @@ pub struct Grant {
     pub prefix: String,
     /// Its requests get only what others leave.
     pub is_bulk: bool,
+    /// How long the key had to live when the request came.
+    pub time_left: Duration,
     /// `None` if it can't be revoked.
     pub(crate) holder: Option<Holder>,
 }
 
 impl Grant {
     pub(crate) fn everything(key_id: &str) -> Self {
-        Self { key_id: key_id.into(), role: Role::Admin, prefix: String::new(), is_bulk: false, holder: None }
+        Self {
+            key_id: key_id.into(),
+            role: Role::Admin,
+            prefix: String::new(),
+            is_bulk: false,
+            time_left: Duration::MAX,
+            holder: None,
+        }
     }
 
     /// What a request must make its calls through. They fail with [`Error::Revoked`] once the key is.

@@ -38,7 +38,7 @@ impl Api {
         let (start, scope) = self.with_points(start, &span, &mut call.query).await?;
         let wait = wait_time(&start, &mut call.query)?.map(|time| {
             let (gate, service, caller) = (self.gate.clone(), call.service.clone(), call.caller().clone());
-            let until = call.began + time;
+            let until = call.began + time.min(call.grant.time_left);
             self.gate.shares.waiting_reader().map(|seat| Wait { gate, service, caller, values, limit, until, seat })
         });
         let wait = wait.transpose()?;

@@ -176,6 +176,23 @@ fn an_access_key_sees_only_its_prefix_s_changes_and_none_once_it_is_revoked() {
     assert_eq!(reader.first_line(), None);
 }
 
+#[test]
+fn a_wait_ends_when_its_access_key_expires() {
+    let secrets = Cluster::unstarted();
+    secrets.run("secrets . localhost").text();
+    let admin = secrets.path("admin.key").display().to_string();
+    let cluster = Cluster::start(&format!("--nodes 1 --set auth.admin_key={admin}"));
+    let run = |line: &str| cluster.pipe(b"value", &format!("{line} --json --token-file {admin}")).json();
+    let (node, bearer) =
+        (cluster.node(1), format!("Bearer {}", run("key create --expires 15s")["token"].as_str().unwrap()));
+    let reader = Waiting::begin(&node, "since=now", &format!("Authorization: {bearer}\r\n"));
+    crate::harness::until("the key has expired", || {
+        node.send("GET", "/v1/scan", &[("Authorization", &bearer)], b"").status == 401
+    });
+    run("put secret");
+    assert_eq!(reader.first_line().unwrap()["count"], 0);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_client_waits_for_changes_and_gets_their_values_of_any_size() {
     let cluster = Cluster::start("");
