@@ -13,6 +13,7 @@ write. That holds for a keyed copy as well.
 
 **Cost.** Such a put or copy that is under way at `finish-upgrade` must be sent again, which SDKs do. A delete or copy of the SDK for C++ makes one more read.
 
-**What stays open.** Nodes learn of the format at slightly different moments. Two attempts that overlap within that time can still have two names.
+**What stayed open.** Nodes learn of the format at slightly different moments. Two attempts that overlapped within that time could still have two names.
+That took format 3, in which no node runs since 0.5.0. A call has one name in formats 4, 5 and 6.
 
 **Tests.** `a_resend_after_an_upgrade_meets_the_attempt_before_it` and the next one in `crates/s3/tests/wire/outlooks.rs`.
