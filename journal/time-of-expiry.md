@@ -17,9 +17,9 @@ before this one, so a key lives for its whole duration however the clocks leap. 
 and later ones go late by the leap. An admin's acceptance counts as kept for far longer, so it spreads as any other time does, and
 needs no record in the system range.
 
-**What it believes.** It makes up a lag of up to 30 s, at an eighth of the time that passes, since monotonic clocks drift. After all
-nodes were down, it believes a gap of up to an hour, or each short outage would need an admin. So clocks that leap by less than an
-hour during such an outage still expire keys early. The witness could measure the gap where a machine has not rebooted. That is not built.
+**What it believes.** It makes up a lag of up to 1 s, at an eighth of the time that passes, since monotonic clocks drift. While all
+nodes are down, it goes by their machines' uptime. At first it made up 30 s, and believed a gap of up to an hour so that short outages
+would need no admin. Both [expired keys early](bugs/short-leaps-expire-keys.md).
 
-**Cost.** About 20 bytes in a pong, and a checkpoint every ten minutes on an idle node. After an outage of all nodes of over 50
-minutes, or a step of most clocks by over 30 s, things may expire late until `oncekv rule accept-clocks`.
+**Cost.** About 20 bytes in a pong, and a checkpoint every ten minutes on an idle node that has anything to expire. After a reboot of all
+machines, or a step of most clocks, things expire late until `oncekv rule accept-clocks`.

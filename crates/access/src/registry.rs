@@ -235,6 +235,11 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         }
     }
 
+    /// No change has had a greater one, even if `recover` has undone it.
+    pub(crate) async fn serial_in_this_era(&self) -> Result<u64, Error> {
+        Ok(self.in_this_era().await.map_err(|_| Error::Unavailable)?.raw.serial)
+    }
+
     /// Names the last change, as of now.
     pub(crate) async fn serial(&self) -> Result<u64, Error> {
         Ok(self.fresh().await?.raw.serial)

@@ -3,12 +3,13 @@
 use crate::{Access, AccessError, Grant, REFRESH_INTERVAL, Records, Role, barrier::pass_ranges};
 use oncekv_service::{Request, Response, Service};
 use oncekv_types::{
-    BucketRules, Change, Condition, Error, Expire, History, Key, MAX_KEY_BYTES, Outcome, PrefixRules, ReceiptOptions,
-    Rule, Rules, Space, Span, Write,
+    BucketRules, Change, Condition, Error, Expire, Format, History, Key, MAX_KEY_BYTES, Outcome, PrefixRules,
+    ReceiptOptions, Rule, Rules, Space, Span, Write,
 };
 use serde_json::value::{RawValue, Value, to_raw_value};
 use std::{
     collections::BTreeSet,
+    num::NonZeroU64,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 use tokio::time::timeout;
@@ -23,14 +24,18 @@ pub fn parse_rules(text: &RawValue) -> Result<Records<PrefixRules>, AccessError>
     if text.get().len() > MAX_TABLE_BYTES {
         return Err(TOO_MUCH);
     }
-    let rules = serde_json::from_str::<Records<PrefixRules>>(text.get()).ok();
+    let rules = serde_json::from_str(text.get()).ok().map(portable);
     rules.filter(|rules| rules.values().all(PrefixRules::is_valid)).ok_or(AccessError::Invalid("a rule is malformed"))
+}
+
+fn portable(table: Records<PrefixRules>) -> Records<PrefixRules> {
+    table.into_iter().map(|(prefix, rules)| (prefix, rules.portable())).collect()
 }
 
 impl Access {
     /// `None` if there are none.
     pub async fn export_rules(&self) -> Result<Option<Box<RawValue>>, Error> {
-        let rules = self.all_rules().await?;
+        let rules = portable(self.all_rules().await?);
         Ok((!rules.is_empty()).then(|| to_raw_value(&rules).expect("records have text keys")))
     }
 
@@ -51,13 +56,17 @@ impl Access {
         prefix: &str,
         history: Option<History>,
         expire_after_s: Option<u32>,
+        active: Format,
     ) -> Result<(), AccessError> {
         caller.require(Role::Admin)?;
         let now_unix_ms = self.leaders_unix_ms().await?.max(self.now_unix_ms());
+        // No rule has had such a serial, unless its own call was under way too.
+        let serial = NonZeroU64::new(self.rules.serial_in_this_era().await? + 1).filter(|_| active >= Format::SIXTH);
         self.change_rules(&*caller.guard(&self.service), prefix, |table| {
             let before = Rules::from(table.clone()).rule(&Key::new(Space::User, prefix)).and_then(|rule| rule.expire);
-            let since_unix_ms = before.map_or(now_unix_ms, |before| before.since_unix_ms);
-            let expire = expire_after_s.map(|after_s| Expire { after_s, since_unix_ms });
+            let (since_unix_ms, since_serial) =
+                before.map_or((now_unix_ms, serial), |it| (it.since_unix_ms, it.since_serial));
+            let expire = expire_after_s.map(|after_s| Expire { after_s, since_unix_ms, since_serial });
             table.entry(prefix.into()).or_default().rule = Some(Rule { history, expire });
         })
         .await
@@ -83,19 +92,20 @@ impl Access {
     }
 
     /// By this node's copy, however old that is.
-    pub fn buckets_with_lifecycles(&self) -> BTreeSet<String> {
-        let prefixes =
-            self.rules.cached_names(|rules| rules.bucket.as_ref().is_some_and(|it| !it.lifecycle.is_empty()));
+    pub fn buckets_with(&self, is_wanted: fn(&BucketRules) -> bool) -> BTreeSet<String> {
+        let prefixes = self.rules.cached_names(|rules| rules.bucket.as_ref().is_some_and(is_wanted));
         prefixes.iter().filter_map(|prefix| Some(prefix.strip_suffix('/')?.into())).collect()
     }
 
     /// The caller's right to the bucket must have been checked. With `None`, the bucket has no rules. It returns false in place
     /// of a change unless something else `holds`, and no other change of any rule comes between that look and its own.
+    /// Leaders always have the change on return, and front ends too if it `is_shown` to clients.
     pub async fn change_bucket_rules<F: Future<Output = Result<bool, Error>>>(
         &self,
         through: &dyn Service,
         bucket: &str,
         once: Option<&str>,
+        is_shown: bool,
         holds: impl Fn() -> F,
         edit: impl Fn(&mut Option<BucketRules>),
     ) -> Result<bool, AccessError> {
@@ -106,12 +116,17 @@ impl Access {
             edit(rules);
             had_none.fetch_and(rules.is_none(), Relaxed);
         };
-        let is_written = self.write_rules(through, once, holds, edit).await?;
-        if is_written && !had_none.into_inner() {
+        if !self.write_rules(through, once, holds, edit).await? {
+            return Ok(false);
+        }
+        // If it had none, another call may have dropped them, and not yet have told the leaders.
+        if had_none.into_inner() || !is_shown {
+            self.note_rules(&prefix, self.rules.serial().await.map_err(|_| Error::OutcomeUnknown)?).await?;
+        } else {
             self.spread_rules(&prefix).await?;
             self.rules.settle().await?;
         }
-        Ok(is_written)
+        Ok(true)
     }
 
     /// Adds those of a backup. It replaces and removes none.
@@ -142,12 +157,13 @@ impl Access {
         };
         let (from, to) = (parse(from)?, parse(to)?);
         let swap = |table: &mut Records<PrefixRules>| {
-            if table.get(prefix) == from.as_ref() {
-                table.insert(prefix.into(), to.clone().unwrap_or_default());
+            if table.get(prefix).cloned().map(PrefixRules::portable) == from {
+                let present = table.entry(prefix.into()).or_default();
+                *present = to.clone().unwrap_or_default().in_place_of(present);
             }
         };
         self.change_rules(through, prefix, swap).await?;
-        Ok(self.rules.cached(prefix) == to)
+        Ok(self.rules.cached(prefix).map(PrefixRules::portable) == to)
     }
 
     /// It changes no rule, but fails the write of any change that has read the table.
@@ -190,6 +206,10 @@ impl Access {
     async fn spread_rules(&self, prefix: &str) -> Result<(), AccessError> {
         let serial = self.rules.serial().await.map_err(|_| Error::OutcomeUnknown)?;
         let _or_writes_wait_for_their_leader_s_copy = timeout(REFRESH_INTERVAL * 3 / 2, self.rules.settle()).await;
+        self.note_rules(prefix, serial).await
+    }
+
+    async fn note_rules(&self, prefix: &str, serial: u64) -> Result<(), AccessError> {
         let span = Span::prefix(Key::new(Space::User, prefix));
         Ok(pass_ranges(&*self.service, span, |span| Request::NoteRules { span, serial }).await?)
     }

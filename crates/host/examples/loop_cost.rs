@@ -62,6 +62,7 @@ impl Cluster {
             fs::create_dir_all(&path)?;
             let disk = RealDisk::open(&path, DiskId(rand::random()), 32 << 20)?;
             let start = Start {
+                machine_time: None,
                 forgotten: Default::default(),
                 boot,
                 known: founders.iter().map(|(info, _)| info.clone()).collect(),

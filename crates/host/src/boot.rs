@@ -177,7 +177,14 @@ impl Site {
         settings.founders = charter.map(|charter| charter.genesis.founders.iter().map(|(info, _)| info.id()).collect());
         let known = membership.as_ref().map(|membership| membership.known.clone()).unwrap_or_default();
         let genesis = membership.as_ref().map(|membership| membership.charter.genesis.clone());
-        let start = Start { boot: peers.boot, known, genesis, formats, forgotten: self.folder.forgotten() };
+        let start = Start {
+            machine_time: self.began.machine_time(),
+            boot: peers.boot,
+            known,
+            genesis,
+            formats,
+            forgotten: self.folder.forgotten(),
+        };
         let mut node = Node::open(settings, disk.clone(), start, self.began.now()).inspect_err(|_| disk.close())?;
         let has_run = membership.is_none();
         membership.map(|it| self.folder.enrol(it.charter, formats, tag.rank, it.lineage)).transpose()?;

@@ -1,8 +1,8 @@
 //! The node's monotonic clock. Unlike `Instant`, it goes on while the machine is suspended, so the node sees that as
 //! the pause that it is.
 
-use oncekv_node::Now;
-use oncekv_types::Moment;
+use oncekv_node::{MachineTime, Now};
+use oncekv_types::{Moment, hash_bytes};
 use rustix::time::{ClockId, clock_gettime};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -23,6 +23,12 @@ pub fn booted_at_unix_ms() -> i64 {
 impl Uptime {
     pub fn start() -> Self {
         Self { started_after_boot: since_boot() }
+    }
+
+    /// At its start.
+    pub fn machine_time(self) -> Option<MachineTime> {
+        let boot = hash_bytes(0, &std::fs::read("/proc/sys/kernel/random/boot_id").ok()?);
+        Some(MachineTime { boot, uptime_ms: self.started_after_boot.as_millis() as u64 })
     }
 
     pub fn elapsed(self) -> Duration {

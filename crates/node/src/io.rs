@@ -24,8 +24,30 @@ pub struct Genesis {
     pub founders: Vec<(NodeInfo, BootId)>,
 }
 
+/// A reading of a machine's monotonic clock, which outlives a process.
+#[derive(Clone, Copy, Debug, Encode, Decode, CborLen)]
+pub struct MachineTime {
+    /// Names the machine's boot.
+    #[n(0)]
+    pub boot: u64,
+    #[n(1)]
+    pub uptime_ms: u64,
+}
+
+impl MachineTime {
+    pub(crate) fn after(self, time: Duration) -> Self {
+        Self { uptime_ms: self.uptime_ms + time.as_millis() as u64, ..self }
+    }
+
+    pub(crate) fn ms_since(self, earlier: Self) -> Option<u64> {
+        self.uptime_ms.checked_sub(earlier.uptime_ms).filter(|_| self.boot == earlier.boot)
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Start {
+    /// At the run's moment zero, if the machine tells.
+    pub machine_time: Option<MachineTime>,
     /// Random, and not zero. It also seeds the node's own randomness.
     pub boot: BootId,
     /// Any members that the node has heard of.

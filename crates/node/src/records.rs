@@ -1,5 +1,6 @@
 //! What a node stores beside its keys. Ballots go into the log; the rest becomes durable with a checkpoint.
 
+use crate::env::SavedCalendar;
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_placement::keepers::Quarters;
@@ -13,7 +14,7 @@ use oncekv_storage::{
 use oncekv_types::{
     ClusterTime, Descriptor, Epoch, ForgottenFolders, NodeId, NodeInfo, RangeId, ReplicaId, Term, format,
 };
-use oncekv_wire::{DeletedDates, IntactPart, Progress, RangeState, Receipt, TrustedTime};
+use oncekv_wire::{DeletedDates, IntactPart, Progress, RangeState, Receipt};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// No range has this id. Its ballot has the cluster's time for a term, so that earlier releases can pass over it.
@@ -25,7 +26,7 @@ const PROGRESS_KEEPER: RangeId = RangeId(u64::MAX);
 /// which nothing reads.
 #[derive(Clone, Copy)]
 enum Tag {
-    /// Under the id 0, from format 6 on: a [`TrustedTime`], and by how many milliseconds most clocks were ahead of it.
+    /// Under the id 0, from format 6 on: a [`SavedCalendar`].
     Calendar = b'y' as isize,
     /// Under the id 0: by how many milliseconds the cluster's time is ahead of this node's time of day.
     Clock = b'c' as isize,
@@ -196,11 +197,11 @@ pub fn load_time(store: &Store) -> Result<ClusterTime> {
     Ok(saved.max(logged.map(|ballot| ClusterTime(ballot.term.0))).unwrap_or(ClusterTime(0)))
 }
 
-pub fn load_calendar(view: &View) -> Result<Option<(TrustedTime, u64)>> {
+pub fn load_calendar(view: &View) -> Result<Option<SavedCalendar>> {
     view.row(NodeTable::State, &Tag::Calendar.key(0))
 }
 
-pub fn save_calendar(store: &mut Store, saved: (TrustedTime, u64)) {
+pub fn save_calendar(store: &mut Store, saved: SavedCalendar) {
     store.put_row(NodeTable::State, &Tag::Calendar.key(0), &saved);
 }
 

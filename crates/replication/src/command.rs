@@ -272,7 +272,7 @@ impl WriteCommand {
     }
 
     /// For its leader, as that proposes it.
-    pub fn follow_rules(&mut self, rule: impl Fn(&Key) -> Option<Keep>) {
+    pub fn follow_rules(&mut self, mut rule: impl FnMut(&Key) -> Option<Keep>) {
         match &mut self.batch {
             Some(batch) => batch.clauses.iter_mut().for_each(|clause| clause.keep = rule(&clause.key)),
             None if self.changes_nothing || self.erases.is_some() || self.key.is_kept() => {}

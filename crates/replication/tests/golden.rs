@@ -75,8 +75,14 @@ fn commands() {
 
 #[test]
 fn an_entry_that_is_dated_as_it_applies() {
-    let time =
-        EntryTime { cluster: ClusterTime(1), unix_ms: 2, skips_tombstones: false, format_4: None, resumed: None };
+    let time = EntryTime {
+        cluster: ClusterTime(1),
+        unix_ms: 2,
+        skips_tombstones: false,
+        format_4: None,
+        resumed: None,
+        rules: None,
+    };
     let first = EntryTime {
         skips_tombstones: true,
         format_4: Some(Past { dated_unix_s: 3, read_unix_s: 4, ahead_unix_s: None }),

@@ -90,7 +90,13 @@ impl Call<'_> {
             let scan = Scan { span: objects.clone(), folders: None, versions: self.versioning(name).await?.is_some() };
             Ok(self.store.list_for(&Caller::default(), scan, 1).await?.entries.is_empty())
         };
-        self.store.buckets.delete(name, once, is_empty).await?;
+        let pause = async { self.store.align_lifecycle(name).await.map_err(|_| failed(Error::Unavailable)) };
+        if let Err(refusal) = self.store.buckets.delete(name, once, is_empty, pause).await {
+            if !is_passing(&refusal) && self.store.paused_buckets().contains(name) {
+                let _or_a_sweep_resumes_it = self.store.align_lifecycle(name).await;
+            }
+            return Err(refusal);
+        }
         // It is still there if another attempt had deleted the one before it.
         if self.store.buckets.cached(name).is_none_or(|now| now.created_unix_ms != bucket.created_unix_ms) {
             self.store.drop_uploads_in(name, bucket).await;

@@ -8,7 +8,7 @@ use crate::{
     process::Process,
     secs,
 };
-use oncekv_node::{Event, Node, Now, Settings, Start};
+use oncekv_node::{Event, MachineTime, Node, Now, Settings, Start};
 use oncekv_storage::disk::{Disk, DiskError, Job};
 use oncekv_types::{BootId, FolderId, FolderTag, Formats, Moment, NodeId};
 use std::{ops::Range, sync::Arc, time::Duration};
@@ -47,6 +47,8 @@ pub struct Machine {
     pub(crate) id: NodeId,
     pub(crate) disk: Arc<SimDisk>,
     pub(crate) powered: bool,
+    /// When its power was last cut.
+    booted_at: Duration,
     pub(crate) process: Option<Process>,
 }
 
@@ -131,6 +133,7 @@ impl Cluster {
             displaced: false,
             changed_at: Duration::ZERO,
             powered: true,
+            booted_at: Duration::ZERO,
             process: None,
             settings,
         });
@@ -199,10 +202,14 @@ impl Cluster {
         machine.disk.set_fuse(fuse);
         let now = machine.clocks(self.now, Duration::ZERO);
         let forgotten = machine.media().forgotten.clone();
+        let machine_time = Some(MachineTime {
+            boot: oncekv_types::hash_bytes(node as u64, &machine.booted_at.as_nanos().to_le_bytes()),
+            uptime_ms: (self.now - machine.booted_at).as_millis() as u64,
+        });
         let opened = Node::open(
             machine.settings.clone(),
             machine.disk.clone(),
-            Start { boot, known, genesis, formats, forgotten },
+            Start { machine_time, boot, known, genesis, formats, forgotten },
             now,
         );
         machine.disk.set_fuse(None);
@@ -303,6 +310,7 @@ impl Cluster {
         self.kill(node);
         self.machines[node].media().lose_power(&mut self.dice);
         self.machines[node].disk.drop_witness();
+        self.machines[node].booted_at = self.now;
     }
 
     /// It is gone for good, with its disk.

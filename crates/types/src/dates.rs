@@ -82,17 +82,35 @@ pub struct Stamped {
     /// Format 6. See [`Item::has_moved_base`].
     #[cbor(n(6), default, skip_if = "is_default")]
     pub has_moved_base: bool,
+    /// Format 6. The greatest [serial](crate::Expire::since_serial) of an expiry that its leader knew of for its key.
+    #[n(7)]
+    pub rules: Option<NonZeroU64>,
 }
 
 /// The derived one would count an empty past that an origin follows as a null, though it is written in full.
 impl<C> CborLen<C> for Stamped {
     fn cbor_len(&self, context: &mut C) -> usize {
-        let Self { stamp, shares_date, is_date_given, past, origin, mirrored, has_moved_base } = self;
-        let later_bytes = [1, 1, past.cbor_len(context), origin.cbor_len(context), mirrored.cbor_len(context), 1];
-        let last =
-            [*shares_date, *is_date_given, !is_default(past), origin.is_some(), mirrored.is_some(), *has_moved_base]
-                .iter()
-                .rposition(|&is_set| is_set);
+        let Self { stamp, shares_date, is_date_given, past, origin, mirrored, has_moved_base, rules } = self;
+        let later_bytes = [
+            1,
+            1,
+            past.cbor_len(context),
+            origin.cbor_len(context),
+            mirrored.cbor_len(context),
+            1,
+            rules.cbor_len(context),
+        ];
+        let last = [
+            *shares_date,
+            *is_date_given,
+            !is_default(past),
+            origin.is_some(),
+            mirrored.is_some(),
+            *has_moved_base,
+            rules.is_some(),
+        ]
+        .iter()
+        .rposition(|&is_set| is_set);
         (stamp,).cbor_len(context) + last.map_or(0, |last| later_bytes[..=last].iter().sum())
     }
 }
@@ -172,6 +190,11 @@ impl Item {
 
     pub fn stamp(&self) -> Stamp {
         self.stamped.unwrap_or_default().stamp
+    }
+
+    /// For an item that has been stamped.
+    pub fn set_rules(&mut self, serial: Option<NonZeroU64>) {
+        self.stamped.iter_mut().for_each(|stamped| stamped.rules = serial);
     }
 
     pub fn mirrored(&self) -> Option<crate::Mirrored> {

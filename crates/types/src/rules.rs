@@ -5,7 +5,7 @@
 
 use crate::{Attributes, Item, Keep, Key, Space, Span};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, ops::Bound, time::Duration};
+use std::{collections::BTreeMap, num::NonZeroU64, ops::Bound, time::Duration};
 
 /// The name of the table that has a [`PrefixRules`] for each prefix.
 pub const RULES: &str = "rules";
@@ -44,8 +44,20 @@ pub struct History {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Expire {
     pub after_s: u32,
-    /// Values with earlier dates stay.
+    /// Values with earlier dates stay, as far as no serial tells.
     pub since_unix_ms: u64,
+    /// Format 6, if the rule was set in this cluster. Values from before it have a lesser [`Stamped::rules`](crate::Stamped::rules).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub since_serial: Option<NonZeroU64>,
+}
+
+impl Expire {
+    /// A value that came with its date may be the copy of one from before the rule.
+    fn holds_for(&self, item: &Item) -> bool {
+        let stamped = item.stamped.unwrap_or_default();
+        let goes_by_date = self.since_serial.is_none() || stamped.is_date_given;
+        self.since_serial <= stamped.rules && (!goes_by_date || self.since_unix_ms <= item.written_unix_ms())
+    }
 }
 
 /// What was set through S3.
@@ -55,6 +67,9 @@ pub struct BucketRules {
     pub created_unix_ms: u64,
     pub versioning: Option<Versioning>,
     pub lifecycle: Vec<Lifecycle>,
+    /// Format 6. The bucket is being deleted, so its lifecycle is not in force.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_paused: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,11 +134,16 @@ impl Rules {
     pub fn expiry_unix_ms(&self, key: &Key, item: &Item) -> Option<u64> {
         let date = item.written_unix_ms();
         item.expires_unix_ms().or_else(|| {
-            let by_rule = self.rule(key).and_then(|rule| rule.expire).filter(|it| it.since_unix_ms <= date);
+            let by_rule = self.rule(key).and_then(|rule| rule.expire).filter(|it| it.holds_for(item));
             let by_rule = by_rule.map(|it| date + 1000 * u64::from(it.after_s));
             let by_lifecycle = |it: &Lifecycle| it.expire_days.map(|days| days_after(date, days)).or(it.expire_unix_ms);
             self.lifecycle(key).filter_map(by_lifecycle).chain(by_rule).min()
         })
+    }
+
+    /// What a value that is written now gets for its [`Stamped::rules`](crate::Stamped::rules).
+    pub fn serial_for(&self, key: &Key) -> Option<NonZeroU64> {
+        self.matching(key).filter_map(|(_, rules)| rules.rule?.expire?.since_serial).max()
     }
 
     /// False if no rule gives any value of the span an expiry.
@@ -211,8 +231,28 @@ impl PrefixRules {
             && self.bucket.iter().flat_map(|bucket| &bucket.lifecycle).all(is_valid)
     }
 
+    /// Without what has no meaning in another cluster, or in a backup.
+    pub fn portable(mut self) -> Self {
+        self.bucket.iter_mut().for_each(|bucket| bucket.is_paused = false);
+        self.expire_mut().into_iter().for_each(|expire| expire.since_serial = None);
+        self
+    }
+
+    /// For [portable](Self::portable) ones that replace `present`. An expiry that began here keeps its serial.
+    pub fn in_place_of(mut self, present: &Self) -> Self {
+        if let Some((new, old)) = self.expire_mut().zip(present.rule.and_then(|rule| rule.expire)) {
+            new.since_serial = old.since_serial.filter(|_| old.since_unix_ms == new.since_unix_ms);
+        }
+        self
+    }
+
+    fn expire_mut(&mut self) -> Option<&mut Expire> {
+        self.rule.as_mut()?.expire.as_mut()
+    }
+
     fn lifecycle(&self) -> impl Iterator<Item = &Lifecycle> {
-        self.bucket.iter().flat_map(|bucket| &bucket.lifecycle).filter(|it| it.is_enabled)
+        let in_force = self.bucket.iter().filter(|bucket| !bucket.is_paused);
+        in_force.flat_map(|bucket| &bucket.lifecycle).filter(|it| it.is_enabled)
     }
 }
 

@@ -61,6 +61,9 @@ pub struct EntryTime {
     /// Format 6. When the cluster began to run again after all its nodes were down, if the range may have had no entry since.
     #[n(4)]
     pub resumed: Option<ClusterTime>,
+    /// Format 6. The [`Stamped::rules`](crate::Stamped::rules) of the values that it writes.
+    #[n(5)]
+    pub rules: Option<std::num::NonZeroU64>,
 }
 
 /// A range's part. All its replicas have the same at each entry.
@@ -192,6 +195,7 @@ mod tests {
             skips_tombstones: false,
             format_4: None,
             resumed: None,
+            rules: None,
         }
     }
 

@@ -126,6 +126,7 @@ mod tests {
         let disk = RealDisk::open(folder.path(), DiskId(rand::random()), 1 << 20).unwrap();
         let info = NodeInfo { name: "n1".into(), ..NodeInfo::default() };
         let start = Start {
+            machine_time: None,
             forgotten: Default::default(),
             boot: BootId(1),
             known: Vec::new(),

@@ -88,7 +88,10 @@ impl Metrics {
                 unreadable_values: Some(unreadable).filter(|&count| count > 0),
                 ranges_with_lost_outcomes: Some(with_caveat).filter(|&count| count > 0),
                 names_no_peer: env.settings.names_no_peer.then_some(true),
-                expiry_lag_seconds: env.calendar.lag_seconds(),
+                expiry_lag_seconds: env
+                    .calendar
+                    .lag_seconds()
+                    .filter(|_| replicas.iter().any(|own| crate::writes::rules::has_deadlines(own, env))),
                 has_unconfirmed_rules: crate::writes::revived_rules::may_be_unconfirmed(env).then_some(true),
                 apart_from: env.peers.apart_from(),
                 clock_error_seconds: Some(env.clock_error_seconds()).filter(|&seconds| seconds != 0),

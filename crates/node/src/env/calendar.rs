@@ -3,26 +3,38 @@
 //! Invariant: it is never ahead of most clocks, and follows no leap of theirs until an admin accepts that.
 //!
 //! Each node keeps it going by its monotonic clock, and takes over any peer's that has been kept for longer. So a node that has
-//! been down or paused learns of a leap from those that saw it.
+//! been down or paused learns of a leap from those that saw it. While all nodes are down, only a machine's uptime keeps it going.
 
 use super::time_of_day::DATING_SLACK_MS;
+use crate::MachineTime;
+use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::Moment;
 use oncekv_wire::TrustedTime;
 use std::{ops::RangeInclusive, time::Duration};
 
 /// No two clocks have the same pace. So it makes up a lag of up to this, at this fraction of the time that passes.
-const MOST_DRIFT_MS: u64 = 30_000;
+/// [`DATING_SLACK_MS`] covers a leap that is so small.
+const MOST_DRIFT_MS: u64 = 1000;
 const DRIFT_DIVISOR: u64 = 8;
-/// No clock can be checked while all nodes are down. They are believed for this long.
-const LONGEST_GAP_MS: u64 = 3_600_000;
-/// An idle node makes no checkpoint by itself, and the time since its last would pass for a gap.
+/// Clocks that are no further apart agree, and with no greater lag things still go within a minute of their time.
+const NEAR_MS: u64 = 30_000;
+/// An idle node makes no checkpoint by itself, and a power cut of all loses the time since its last.
 const SAVE_EVERY: Duration = Duration::from_secs(600);
 /// An accepted time counts as kept for this much longer, so that all nodes take it over.
 const ACCEPTED_MS: u64 = 1 << 40;
 
+/// What a checkpoint has of it.
+#[derive(Clone, Copy, Encode, Decode, CborLen)]
+pub struct SavedCalendar {
+    #[n(0)]
+    time: TrustedTime,
+    #[n(2)]
+    at: Option<MachineTime>,
+}
+
 pub struct Calendar {
-    /// What the last run left. It counts only if no peer has a later one.
-    saved: Option<TrustedTime>,
+    /// At this run's first moment.
+    began: Option<MachineTime>,
     /// `None` until most clocks have agreed, or a peer has told of it.
     kept: Option<(Moment, TrustedTime)>,
     /// What most clocks showed at the last comparison, if they could be read.
@@ -30,26 +42,23 @@ pub struct Calendar {
     compared_at: Moment,
     /// How far it was behind them, at the last comparison that could tell.
     lag_ms: u64,
-    /// When it last asked to be saved, and its lag then.
-    last_save: (Moment, u64),
+    /// When it last asked to be saved, and what it showed then.
+    last_save: Option<(Moment, u64)>,
 }
 
 impl Calendar {
-    pub(super) fn new(saved: Option<(TrustedTime, u64)>) -> Self {
-        let (saved, lag_ms) = saved.unzip();
-        Self {
-            saved,
-            kept: None,
-            clocks: None,
-            compared_at: Moment::default(),
-            lag_ms: lag_ms.unwrap_or(0),
-            last_save: (Moment::default(), lag_ms.unwrap_or(0)),
-        }
+    pub(super) fn new(saved: Option<SavedCalendar>, began: Option<MachineTime>) -> Self {
+        let kept = saved.map(|SavedCalendar { time, at }| {
+            let gap_ms = began.zip(at).and_then(|(began, at)| began.ms_since(at)).unwrap_or(0);
+            (Moment::default(), TrustedTime { unix_ms: time.unix_ms + gap_ms, ..time })
+        });
+        let last_save = kept.map(|(at, time)| (at, time.unix_ms));
+        Self { began, kept, clocks: None, compared_at: Moment::default(), lag_ms: 0, last_save }
     }
 
     /// For [`Self::new`].
-    pub(super) fn to_save(&self, now: Moment) -> Option<(TrustedTime, u64)> {
-        Some((self.trusted(now)?, self.lag_ms))
+    pub(super) fn to_save(&self, now: Moment) -> Option<SavedCalendar> {
+        Some(SavedCalendar { time: self.trusted(now)?, at: self.began.map(|began| began.after(now.0)) })
     }
 
     /// What it tells peers. It was not kept during a pause, which the monotonic clock may have counted wrongly.
@@ -63,47 +72,45 @@ impl Calendar {
     }
 
     pub(super) fn hear(&mut self, now: Moment, theirs: TrustedTime) {
-        if self.trusted(now).or(self.saved).is_none_or(|own| own.kept_ms < theirs.kept_ms) {
+        if self.trusted(now).is_none_or(|own| own.kept_ms < theirs.kept_ms) {
             self.kept = Some((now, theirs));
         }
     }
 
-    /// Call it each second. Returns whether it should be saved.
-    pub(super) fn compare(&mut self, now: Moment, clocks: Option<RangeInclusive<u64>>) -> bool {
+    /// Call it each second.
+    pub(super) fn compare(&mut self, now: Moment, clocks: Option<RangeInclusive<u64>>) {
         let passed_ms = (now - std::mem::replace(&mut self.compared_at, now)).as_millis() as u64;
         (self.kept, self.clocks) = (self.trusted(now).map(|time| (now, time)), clocks);
-        let Some((least, most)) = self.clocks.clone().map(RangeInclusive::into_inner) else { return false };
-        let Some(mut time) = self.trusted(now).or_else(|| Some(self.resume(self.agreed_unix_ms()?))) else {
-            return false;
-        };
+        let Some((least, most)) = self.clocks.clone().map(RangeInclusive::into_inner) else { return };
+        let first = || Some(TrustedTime { unix_ms: self.agreed_unix_ms()?, kept_ms: 0 });
+        let Some(mut time) = self.trusted(now).or_else(first) else { return };
         let lag_ms = least.saturating_sub(time.unix_ms);
         if lag_ms <= MOST_DRIFT_MS {
             time.unix_ms = most.min(time.unix_ms + lag_ms.min(passed_ms / DRIFT_DIVISOR));
-        } else if self.lag_ms <= MOST_DRIFT_MS {
+        } else if self.lag_ms <= NEAR_MS && lag_ms > NEAR_MS {
             let seconds = lag_ms / 1000;
             tracing::warn!(
                 seconds,
-                "most clocks have leapt ahead, so things expire that much later, until `oncekv rule accept-clocks`"
+                "most clocks have leapt ahead, or all machines were off, so things expire that much later, until `oncekv rule accept-clocks`"
             );
         }
         (self.kept, self.lag_ms) = (Some((now, time)), lag_ms);
-        let is_due = now - self.last_save.0 >= SAVE_EVERY || self.last_save.1.abs_diff(lag_ms) > DATING_SLACK_MS;
+    }
+
+    /// Call it after a comparison, and save it if it says so.
+    pub(super) fn take_need_to_save(&mut self) -> bool {
+        let Some((now, time)) = self.kept else { return false };
+        let is_due = self.last_save.is_none_or(|(at, unix_ms)| {
+            now - at >= SAVE_EVERY || time.unix_ms.abs_diff(unix_ms + (now - at).as_millis() as u64) > MOST_DRIFT_MS
+        });
         if is_due {
-            self.last_save = (now, lag_ms);
+            self.last_save = Some((now, time.unix_ms));
         }
         is_due
     }
 
-    /// For the first nodes to start. A leap that was doubted before they stopped stays so.
-    fn resume(&self, today_unix_ms: u64) -> TrustedTime {
-        let unix_ms = today_unix_ms.saturating_sub(self.lag_ms);
-        let saved = self.saved.unwrap_or(TrustedTime { unix_ms, kept_ms: 0 });
-        let is_credible = (saved.unix_ms..=saved.unix_ms + LONGEST_GAP_MS).contains(&unix_ms);
-        if is_credible { TrustedTime { unix_ms, ..saved } } else { saved }
-    }
-
     fn agreed_unix_ms(&self) -> Option<u64> {
-        self.clocks.as_ref().filter(|it| it.end().saturating_sub(*it.start()) <= MOST_DRIFT_MS).map(|it| *it.start())
+        self.clocks.as_ref().filter(|it| it.end().saturating_sub(*it.start()) <= NEAR_MS).map(|it| *it.start())
     }
 
     /// An admin says that the clocks are right. `None` unless most of them agree.
@@ -115,7 +122,7 @@ impl Calendar {
 
     /// How far the clocks have leapt, unless an admin has accepted that.
     pub fn lag_seconds(&self) -> Option<u64> {
-        (self.clocks.is_some() && self.lag_ms > MOST_DRIFT_MS).then_some(self.lag_ms / 1000)
+        (self.clocks.is_some() && self.lag_ms > NEAR_MS).then_some(self.lag_ms / 1000)
     }
 
     /// By most clocks, whatever was dated so is past.

@@ -24,6 +24,7 @@ mod waits;
 
 use crate::{Effect, Now, Settings, Start, format4::past_dates::PastDates, task::Fail};
 use calendar::Calendar;
+pub use calendar::SavedCalendar;
 use callers::Callers;
 use change_waiters::ChangeWaiters;
 use clock::Clock;
@@ -94,7 +95,7 @@ impl Env {
         let heard_progress = HeardProgress::load(&store)?;
         let lead_ms = crate::records::load_clock_lead_ms(store.view())?;
         let clock = Clock::new(now, lead_ms, crate::records::load_time(&store)?);
-        let calendar = Calendar::new(crate::records::load_calendar(store.view())?);
+        let calendar = Calendar::new(crate::records::load_calendar(store.view())?, start.machine_time);
         // Clients see versions, so these must not give away the seed, from which the journal's salt comes.
         let last_unique = Unique { boot: BootId(rng.random()), serial: 0 };
         let (routes, waiters, unstored_formats, calls_to_self) = Default::default();
@@ -153,11 +154,12 @@ impl Env {
     }
 
     /// Call it each second, with the voters of this node's ranges. A node that has none may know no clock but its own.
-    pub fn compare_clocks(&mut self, mut voters: BTreeSet<NodeId>) {
+    pub fn compare_clocks(&mut self, mut voters: BTreeSet<NodeId>, has_deadlines: bool) {
         let has_ranges = !voters.is_empty();
         voters.remove(&self.id);
         let clocks = self.time_of_day.of_most(self.now, self.clock.back_at(), &voters).filter(|_| has_ranges);
-        if self.calendar.compare(self.now.moment, clocks) && self.formats.active() >= Format::SIXTH {
+        self.calendar.compare(self.now.moment, clocks);
+        if has_deadlines && self.formats.active() >= Format::SIXTH && self.calendar.take_need_to_save() {
             self.store.request_checkpoint();
         }
     }

@@ -148,6 +148,7 @@ impl Applying<'_> {
             None => tombstones::get(view, &clause.key)?.unwrap_or(erased),
         };
         item.begin(&before, replica.stamps.last, time.unix_ms);
+        item.set_rules(time.rules);
         item.set_has_moved_base(clause.marks_base);
         let (modified_unix_ms, stamped) = (item.modified_unix_ms, item.stamped.expect("it has just begun"));
         let is_shared = matches!(clause.deed, Deed::Share(_));

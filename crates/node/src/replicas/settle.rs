@@ -43,6 +43,7 @@ pub(super) fn entry_time(replica: &Replica, env: &Env) -> Option<EntryTime> {
         skips_tombstones: env.short_index_in(replica.range()).is_some(),
         format_4: (!replica.stamps.covers_format_4).then(|| past_dates::of_deleted(env, replica)),
         resumed: env.resumed_after(replica.stamps.last),
+        rules: None,
     })
 }
 
@@ -61,7 +62,13 @@ pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, mu
             continue;
         }
         let replica = replicas.at(range);
-        command.follow_rules(|key| env.keep(key));
+        let mut rules = None;
+        command.follow_rules(|key| {
+            rules = rules.max(env.rules.latest().serial_for(key));
+            env.keep(key)
+        });
+        // A rule has a serial only once format 6 is active.
+        let time = time.map(|time| EntryTime { rules, ..time });
         replica.coming_locks.note(&command, last + (offered.len() as u64 + 1));
         command.put.iter_mut().for_each(|put| fix_expiry(&mut put.attributes, env.late_unix_ms()));
         // A resend has needed it only for that.

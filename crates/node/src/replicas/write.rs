@@ -234,13 +234,14 @@ impl Applying<'_> {
 
     /// `before` is what the key's last value has left, if that is known.
     pub fn begin(&mut self, item: &mut Item, before: Option<Tombstone>, given: Option<GivenDate>) {
-        let unix_ms = self.time.expect("only format 5 stamps items").unix_ms;
+        let EntryTime { unix_ms, rules, .. } = self.time.expect("only format 5 stamps items");
         let Stamps { last: stamp, erased, .. } = self.replicas.at(self.range).stamps;
         let before = before.unwrap_or(Tombstone { past: erased, ..Tombstone::default() });
         match given {
             Some(given) => item.begin_as_given(&before, stamp, unix_ms, given),
             None => item.begin(&before, stamp, unix_ms),
         }
+        item.set_rules(rules);
     }
 
     fn flag_bundle(&mut self, key: &Key, old: Option<&Record>, new: Option<&Item>) {

@@ -391,7 +391,7 @@ impl Services {
                 Ok(Response::PurgeStep(step, left))
             }
             Request::NoteRules { span, serial } => {
-                Box::pin(rules::note(&self.cx, span, serial)).await.map(Response::Step)
+                Box::pin(rules::note(&self.cx, &self.router, span, serial)).await.map(Response::Step)
             }
             Request::TrimRange(bound) => Box::pin(purge::trim(&self.cx, bound)).await.map(Response::Bound),
             Request::AbsorbRange(bound) => self.coordination.absorb(&bound),

@@ -31,7 +31,9 @@ pub fn in_force(leader: &Replica, env: &Env) -> Option<Arc<Rules>> {
 }
 
 /// For the span's first range, which is led here. A split passes the note on, and so does a merge.
-pub async fn note(cx: &Cx, span: Span, serial: u64) -> Served<Step> {
+pub async fn note(cx: &Cx, router: &Router, span: Span, serial: u64) -> Served<Step> {
+    // Or the range's writes would wait for this node's next look.
+    catch_up(cx, router, serial, LOOK_EVERY).await?;
     loop {
         let own = cx.with(|replicas, _| replicas.serving(&span.start).map(|own| (own.range().clone(), own.stamps())));
         let (range, stamps) = own.ok_or_else(|| cx.elsewhere(&span.start))?;
@@ -47,21 +49,32 @@ pub async fn note(cx: &Cx, span: Span, serial: u64) -> Served<Step> {
 
 /// Reads the rules whenever a range has noted a later change than this node has. If `recover` has undone that, no copy ever would.
 pub async fn catch_up_forever(cx: Cx, router: Arc<Router>) -> Served<()> {
-    let key = Key::new(Space::System, RULES);
     loop {
         cx.sleep(LOOK_EVERY).await;
         revived_rules::look_for_confirmation(&cx, &router).await?;
         let noted = cx.with(|replicas, _| replicas.iter().map(|own| own.stamps().rules).max()).unwrap_or(0);
-        let is_behind = || cx.env(|env| env.rules.serial()) < noted;
-        if !is_behind() {
-            continue;
-        }
+        catch_up(&cx, &router, noted, FIND_WITHIN).await?;
+    }
+}
+
+/// Tries to read the rules, unless this node has that change.
+async fn catch_up(cx: &Cx, router: &Router, noted: u64, within: Duration) -> Served<()> {
+    let is_behind = || cx.env(|env| env.rules.serial()) < noted;
+    if is_behind() {
+        let key = Key::new(Space::System, RULES);
         let get = Op::Client(Request::Get { key: key.clone(), value: true });
-        let answer = router.call(&key, Who::Reader, cx.now() + FIND_WITHIN, get).await;
+        let answer = router.call(&key, Who::Reader, cx.now() + within, get).await;
         match survive(answer.and_then(|(_, reply)| response(reply)))?.filter(|_| is_behind()) {
             Some(Response::Found { value: Some(table), .. }) => cx.env(|env| env.rules.replace(noted, table.bytes())),
             Some(Response::Absent) => cx.env(|env| env.rules.replace(noted, b"{}")),
             _ => {}
         }
     }
+    Ok(())
+}
+
+/// False if none of the replica's values and kept versions can expire.
+pub fn has_deadlines(own: &Replica, env: &Env) -> bool {
+    let (rules, span) = (env.rules.latest(), &own.range().span);
+    own.stamps().has_had_expiries || rules.may_expire_in(span) || rules.least_life_in(span).is_some()
 }

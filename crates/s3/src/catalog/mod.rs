@@ -44,6 +44,10 @@ impl BucketRecord {
         self.created_unix_ms <= LATEST_UNIX_MS && cors::check(&self.cors).is_ok()
     }
 
+    pub fn is_being_deleted(&self) -> bool {
+        self.mark.is_some()
+    }
+
     fn unmarked(self) -> Self {
         Self { mark: None, ..self }
     }
@@ -172,7 +176,14 @@ impl Catalog {
         self.registry.has_applied(once).await.map_err(failed)
     }
 
-    pub async fn delete<F>(&self, name: &str, once: Option<&str>, is_empty: impl Fn() -> F) -> S3Result
+    /// `prepare` is the last step before the removal.
+    pub async fn delete<F>(
+        &self,
+        name: &str,
+        once: Option<&str>,
+        is_empty: impl Fn() -> F,
+        prepare: impl Future<Output = S3Result>,
+    ) -> S3Result
     where
         F: Future<Output = S3Result<bool>>,
     {
@@ -189,6 +200,7 @@ impl Catalog {
             self.keep(name).await?;
             return Err(not_empty());
         }
+        prepare.await?;
         self.change(once, |buckets| match buckets.remove(name) {
             Some(record) if record.mark != Some(mark) => Err(not_empty()),
             _ => Ok(()),

@@ -1,7 +1,9 @@
 //! Outages, retries and races.
 
 use crate::client::Server;
-use oncekv_types::{Error, Key, Space, Span};
+use oncekv_service::{Request, Service};
+use oncekv_types::{Change, Condition, Error, Key, Space, Span, Value, Write};
+use std::time::Duration;
 use tokio::task::JoinSet;
 
 #[tokio::test]
@@ -36,7 +38,7 @@ async fn a_failure_says_whether_the_write_may_have_been_applied() {
 async fn calls_that_are_each_in_time_do_not_add_up_to_a_late_answer() {
     let server = Server::open().await;
     server.put("/docs/a", "first").await;
-    server.store.delay(std::time::Duration::from_secs(6));
+    server.store.delay(Duration::from_secs(6));
     let reads_then_writes = server.request("PUT", "/docs/b").header("x-amz-copy-source", "docs/a");
     assert_eq!(reads_then_writes.send().await.outcome(), "504 InternalError");
 }
@@ -95,17 +97,56 @@ const PAST: &str = "2020-01-01T00:00:00Z";
 #[tokio::test]
 async fn a_lifecycle_that_is_set_during_its_bucket_s_deletion_goes_with_it() {
     let server = Server::open().await;
-    server.store.delay(std::time::Duration::from_millis(10));
+    server.store.delay(Duration::from_millis(10));
     let before = server.store.calls();
     let set = async {
         while server.store.calls() == before {
-            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+            tokio::time::sleep(Duration::from_millis(1)).await;
         }
         lifecycle(&server, "", PAST).send().await
     };
     let (deleted, _) = tokio::join!(server.request("DELETE", "/docs").send(), set);
     assert_eq!(deleted.outcome(), "204");
     assert_eq!(server.access.all_rules().await.unwrap(), Default::default());
+}
+
+/// Deletes the bucket, whose lifecycle expires everything. All calls fail from when it `is_time`.
+async fn cut_a_deletion_short(server: &Server, is_time: impl AsyncFn() -> bool) {
+    assert_eq!(lifecycle(server, "", PAST).send().await.outcome(), "200");
+    server.store.delay(Duration::from_millis(20));
+    let cut = async {
+        while !is_time().await {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        server.store.fail(Some(Error::Unavailable));
+        std::future::pending::<()>().await
+    };
+    tokio::select! { () = cut => {}, _ = server.request("DELETE", "/docs").send() => {} }
+    server.store.fail(None);
+}
+
+async fn outlives(server: &Server, time: Duration) -> bool {
+    let (key, value) = (Key::new(Space::User, "docs/a"), Value::new("text".into()));
+    let put = Change::Put { value, attributes: Default::default(), modified_unix_ms: None, guard: None };
+    server.store.call(Request::Write(Write::new(key.clone(), put, Condition::default()))).await.unwrap();
+    tokio::time::pause();
+    tokio::time::sleep(time).await;
+    !server.store.keys(&Span::only(&key)).is_empty()
+}
+
+#[tokio::test]
+async fn a_lifecycle_ends_with_its_bucket_though_the_deletion_fails_just_then() {
+    let server = Server::open().await;
+    cut_a_deletion_short(&server, async || server.s3.buckets().export().await.unwrap().get() == "{}").await;
+    assert!(outlives(&server, Duration::from_secs(10)).await);
+}
+
+#[tokio::test]
+async fn a_lifecycle_resumes_if_its_bucket_s_deletion_fails() {
+    let server = Server::open().await;
+    cut_a_deletion_short(&server, async || !server.access.buckets_with(|it| it.is_paused).is_empty()).await;
+    assert!(!server.access.export_rules().await.unwrap().unwrap().get().contains("paused"));
+    assert!(!outlives(&server, Duration::from_secs(70)).await);
 }
 
 #[tokio::test]
@@ -119,7 +160,7 @@ async fn a_stored_lifecycle_that_no_bucket_shows_is_dropped_and_its_date_of_the_
     let table = serde_json::value::to_raw_value(&serde_json::json!({ "gone/": stray, "plain/": stray })).unwrap();
     server.access.import_rules(&admin, &oncekv_access::parse_rules(&table).unwrap()).await.unwrap();
     tokio::time::pause();
-    tokio::time::sleep(std::time::Duration::from_secs(90)).await;
+    tokio::time::sleep(Duration::from_secs(90)).await;
     assert_eq!(Vec::from_iter(server.access.all_rules().await.unwrap().into_keys()), ["docs/"]);
 }
 
@@ -148,11 +189,11 @@ async fn a_repeated_change_of_a_lifecycle_gets_its_answer_though_the_bucket_is_g
 async fn an_outage_during_its_deletion_never_has_an_empty_bucket_called_not_empty() {
     let delete = async |calls| {
         let server = Server::open().await;
-        server.store.delay(std::time::Duration::from_millis(30));
+        server.store.delay(Duration::from_millis(30));
         let last = server.store.calls() + calls;
         let fail = async {
             while server.store.calls() < last {
-                tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+                tokio::time::sleep(Duration::from_millis(1)).await;
             }
             server.store.fail(Some(Error::Unavailable));
         };
@@ -176,9 +217,9 @@ async fn the_rules_of_a_restore_s_buckets_stay_while_more_come_and_their_version
     for number in 0..8 {
         let table = serde_json::value::to_raw_value(&serde_json::json!({ format!("b{number}/"): rules })).unwrap();
         server.access.import_rules(&admin, &oncekv_access::parse_rules(&table).unwrap()).await.unwrap();
-        tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+        tokio::time::sleep(Duration::from_secs(10)).await;
     }
     assert_eq!(first().await, Some((versioning, 1)));
-    tokio::time::sleep(std::time::Duration::from_secs(90)).await;
+    tokio::time::sleep(Duration::from_secs(90)).await;
     assert_eq!(first().await, Some((versioning, 0)));
 }

@@ -54,6 +54,12 @@ pub(super) async fn await_format_5(client: &Client) -> bool {
     !client.is_calm()
 }
 
+/// The same, until every node has it.
+pub(super) async fn await_newest_format(client: &Client) -> bool {
+    while client.goes_on(ms(100)..secs(1)).await && !client.ask(|cluster| cluster.is_upgraded()).await {}
+    !client.is_calm()
+}
+
 /// Sends a write until it has its answer, and at times twice at once.
 pub(super) async fn once(client: &Client, head: Builder, body: Bytes) -> Answer {
     let exchange = Exchange::http(head.header("idempotency-key", client.serial().to_string()), body);

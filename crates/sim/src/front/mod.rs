@@ -5,12 +5,13 @@
 //! | `runtime.rs` | A Tokio runtime that moves only with its node's clock |
 //! | `server.rs` | One process's front ends, and their calls to its node |
 //! | `client.rs` | Clients, as `async` functions |
-//! | `large.rs`, `access.rs`, `objects.rs`, `retries.rs`, `rules.rs` | What clients do, and what each may expect |
+//! | The others | What clients do, and what each may expect |
 
 mod access;
 mod client;
 mod copies;
 mod large;
+mod lifecycles;
 mod objects;
 mod retries;
 mod rules;
@@ -18,7 +19,7 @@ mod runtime;
 mod s3;
 mod server;
 
-use crate::{Cluster, Nemesis, ms, secs};
+use crate::{Cluster, Load, Nemesis, ms, secs};
 use client::Clients;
 use oncekv_service::{Request, Response};
 use oncekv_types::{Change, Condition, Format, Key, Release, Scan, Space, Span, Write};
@@ -68,6 +69,21 @@ impl Cluster {
         }
         Nemesis::default().rampage(self);
         self.set_load(None);
+        self.await_clients();
+        self.eventually("no progress", Self::delete_abandoned_uploads);
+    }
+
+    /// For stories: a client deletes buckets that have lifecycles, and uses their names again, while `faults` runs.
+    pub fn remake_buckets_beside(&mut self, faults: impl FnOnce(&mut Self)) {
+        self.start_servers();
+        self.spawn_client(lifecycles::remake_buckets);
+        self.set_load(Some(Load { gap: secs(1)..secs(2), ..Load::default() }));
+        faults(self);
+        self.set_load(None);
+        self.await_clients();
+    }
+
+    fn await_clients(&mut self) {
         self.calm_clients();
         let deadline = self.now + secs(900);
         while self.has_clients() {
@@ -76,7 +92,6 @@ impl Cluster {
         }
         self.stop_servers();
         self.wait_for_all_calls();
-        self.eventually("no progress", Self::delete_abandoned_uploads);
     }
 
     /// Their parts would stay for a day, and the status counts their bytes.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures_util::future::{join, join_all};
 use oncekv_history::{Action, Body, Condition, Outcome, Seen, Write};
 
-async fn create_bucket(client: &Client, bucket: &str) -> Option<()> {
+pub(super) async fn create_bucket(client: &Client, bucket: &str) -> Option<()> {
     let answer = Call::new("PUT", bucket).keyed(client).insist(client).await?;
     assert!(answer.status == 200, "wrong answer: the creation of {bucket} got {answer:?}");
     Some(())

@@ -38,7 +38,10 @@ fn left(cluster: &mut Cluster) -> Vec<String> {
 }
 
 fn expiring(after_s: u32, since_unix_ms: u64) -> PrefixRules {
-    PrefixRules { rule: Some(Rule { history: None, expire: Some(Expire { after_s, since_unix_ms }) }), bucket: None }
+    PrefixRules {
+        rule: Some(Rule { history: None, expire: Some(Expire { after_s, since_unix_ms, since_serial: None }) }),
+        bucket: None,
+    }
 }
 
 #[test]
@@ -155,6 +158,11 @@ fn a_lifecycle_expires_objects_of_any_date_but_only_by_its_enabled_rules() {
 }
 
 #[test]
+fn a_bucket_that_is_made_again_at_once_meets_no_old_lifecycle() {
+    tell(Shape::default(), |cluster| cluster.remake_buckets_beside(|cluster| cluster.sleep(secs(60))));
+}
+
+#[test]
 fn the_first_write_after_a_restart_waits_until_its_leader_has_read_the_rules() {
     tell(Shape::default(), |cluster| {
         let rule = Some(Rule { history: Some(History { every_s: None, for_s: Some(10) }), expire: None });
@@ -202,7 +210,7 @@ fn a_lifecycle_erases_old_versions_but_the_newest_and_then_a_marker_that_is_left
             ..Lifecycle::default()
         };
         let (lifecycle, versioning) = (vec![rule("all", None), rule("but", Some(2))], Some(Versioning::Enabled));
-        let bucket = Some(BucketRules { lifecycle, versioning, created_unix_ms: 0 });
+        let bucket = Some(BucketRules { lifecycle, versioning, ..BucketRules::default() });
         let share = cluster.set_rules(&[("front-b/", PrefixRules { rule: None, bucket })]);
         let keys = ["all", "but", "none"].map(|name| format!("front-b/{name}"));
         for key in &keys {
@@ -438,30 +446,72 @@ fn under_random_faults_and_leaps_of_all_clocks_no_key_goes_early_or_stays_for_go
 }
 
 #[test]
-#[should_panic(expected = "it has expired early")]
 fn nodes_that_all_start_with_clocks_half_an_hour_fast_expire_nothing() {
+    for stop in [Cluster::kill, Cluster::cut_power] {
+        tell(Shape::default(), |cluster| {
+            put_expiring(cluster, "front-later", expiry_in(1200));
+            cluster.sleep(secs(60));
+            cluster.nodes().for_each(|node| stop(cluster, node));
+            set_clocks(cluster, 1_800_000);
+            cluster.nodes().for_each(|node| cluster.start(node));
+            cluster.sleep(secs(30));
+            assert_eq!(left(cluster), ["later"], "it has expired early");
+            assert!(cluster.metrics(0).expiry_lag_seconds >= Some(1790));
+        });
+    }
+}
+
+#[test]
+fn an_outage_of_all_processes_delays_no_expiry_however_long_it_is() {
     tell(Shape::default(), |cluster| {
-        put_expiring(cluster, "front-later", expiry_in(1200));
+        put_expiring(cluster, "front-due", expiry_in(7000));
+        put_expiring(cluster, "front-later", expiry_in(7400));
         cluster.sleep(secs(60));
         cluster.nodes().for_each(|node| cluster.kill(node));
-        set_clocks(cluster, 1_800_000);
+        cluster.sleep(secs(7200));
         cluster.nodes().for_each(|node| cluster.start(node));
         cluster.sleep(secs(30));
-        assert_eq!(left(cluster), ["later"], "it has expired early");
+        assert_eq!((left(cluster), cluster.metrics(0).expiry_lag_seconds), (vec!["later".into()], None));
     });
 }
 
 #[test]
-#[should_panic(expected = "the rule has taken it")]
-fn a_rule_spares_what_a_leader_with_a_slightly_fast_clock_wrote_just_before_it() {
+fn leaps_of_a_few_seconds_expire_nothing_early() {
     tell(Shape::default(), |cluster| {
-        let leader = members(cluster, "front-earlier")[0];
-        cluster.machines[leader].wall_skew_ms = 1500;
-        version(cluster.put(0, "front-earlier", 10));
-        set_clocks(cluster, 0);
-        let since = today_unix_ms(cluster);
-        cluster.set_rules(&[("front-", expiring(1, since))]);
-        cluster.sleep(secs(15));
-        assert_eq!(left(cluster), ["earlier"], "the rule has taken it");
+        put_expiring(cluster, "front-a", expiry_in(200));
+        for leaps in 1..=4 {
+            set_clocks(cluster, 5000 * leaps);
+            cluster.sleep(secs(48));
+        }
+        assert_eq!(left(cluster), ["a"]);
+        cluster.sleep(secs(25));
+        assert_eq!(left(cluster), [""; 0]);
     });
+}
+
+#[test]
+fn a_rule_spares_what_a_leader_with_a_slightly_fast_clock_wrote_just_before_it() {
+    for (before_ms, after_ms) in [(1500, 0), (0, -1900), (DAY_MS, 0)] {
+        tell(Shape::default(), |cluster| {
+            cluster.start_servers();
+            cluster.sleep(secs(5));
+            set_clocks(cluster, before_ms);
+            cluster.sleep(secs(2));
+            version(cluster.put(0, "front-earlier", 10));
+            version(cluster.put(0, "front-moving", 10));
+            set_clocks(cluster, 0);
+            cluster.sleep(ms(500));
+            assert_eq!(cluster.http(0, None, http::Request::put("/v1/rules/front-"), r#"{"expire":"1s"}"#).0, 200);
+            set_clocks(cluster, after_ms);
+            version(cluster.put(0, "front-later", 10));
+            let batch = r#"{"move":"front-moving","to":"front-moved"}"#;
+            assert_eq!(cluster.http(0, None, http::Request::post("/v1/batch"), batch).0, 200);
+            set_clocks(cluster, before_ms);
+            cluster.sleep(secs(3));
+            accept_clocks(cluster);
+            cluster.sleep(secs(15));
+            assert_eq!(left(cluster), ["earlier"]);
+            cluster.stop_servers();
+        });
+    }
 }

@@ -442,7 +442,12 @@ fn skipped_stamps() {
         .record(Stamps { skips, ..Stamps::default() })
         .record(Vitals { cluster_uptime_ms: Some(5), ..Vitals::default() });
     let (cluster, resumed) = (ClusterTime(2), Some(ClusterTime(1)));
-    golden.record(oncekv_types::EntryTime { cluster, unix_ms: 3, skips_tombstones: false, format_4: None, resumed });
+    let time =
+        oncekv_types::EntryTime { cluster, unix_ms: 3, skips_tombstones: false, format_4: None, resumed, rules: None };
+    golden.record(time);
+    let rules = std::num::NonZeroU64::new(1 << 50);
+    golden.record(oncekv_types::EntryTime { resumed: None, rules, ..time });
+    golden.record(oncekv_types::Stamped { rules, ..Default::default() });
     insta::assert_snapshot!(golden);
 }
 

@@ -44,7 +44,10 @@ impl Basis {
 
 pub async fn compare_clocks_forever(cx: Cx) -> Served<()> {
     loop {
-        cx.with(|replicas, env| env.compare_clocks(replicas.iter().flat_map(|own| own.range().voters()).collect()));
+        cx.with(|replicas, env| {
+            let has_deadlines = replicas.iter().any(|own| rules::has_deadlines(own, env));
+            env.compare_clocks(replicas.iter().flat_map(|own| own.range().voters()).collect(), has_deadlines);
+        });
         cx.sleep(LOOK_EVERY).await;
     }
 }
