@@ -270,12 +270,15 @@ pub struct LastRestore {
     /// An outdated rule or `recover` may have taken some that the backup has.
     #[serde(default)]
     pub may_lack_values: bool,
-    /// A digest of each rule that the cluster has from a backup.
+    /// A digest of each rule that the cluster has from a backup. `None` if release 0.5.0 wrote the note.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rules: Option<std::collections::BTreeSet<u64>>,
+    /// Of those that a restore was about to write.
     #[serde(default)]
-    pub rules: std::collections::BTreeSet<u64>,
-    /// The same for the ids of access keys.
-    #[serde(default)]
-    pub access_keys: std::collections::BTreeSet<u64>,
+    pub intended_rules: std::collections::BTreeSet<u64>,
+    /// As `rules`, for the ids of access keys.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub access_keys: Option<std::collections::BTreeSet<u64>>,
 }
 
 /// How many of each the cluster now has, of those in the backup.

@@ -136,8 +136,14 @@ pub struct Part {
 /// How the last comparison of the sites' kept versions ended.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Swept {
-    /// From before it, if it left no mirrored version that the source lacks.
+    /// From before it. The source then had every mirrored version, but for those that the next two fields cover.
     pub source_point: Option<String>,
+    /// A digest of each that the source may have lost, or never kept.
+    #[serde(default)]
+    pub doubted: BTreeSet<u64>,
+    /// For a digest of each prefix under a rule that was set at the target: whether that kept more than the source's.
+    #[serde(default)]
+    pub own_rules: BTreeMap<u64, bool>,
     pub conflicts: u64,
     pub took_ms: u64,
 }

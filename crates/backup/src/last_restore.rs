@@ -26,7 +26,8 @@ impl Note {
         let from = format!("{:016x}", oncekv_types::checksum(from.as_bytes()));
         let note = Self { client: client.clone(), into, from, next: LastRestore::default() };
         let last = unless_absent(wait(client.call_json(Method::GET, &note.path(), None::<&()>)))?;
-        Ok(Self { next: last.unwrap_or_default(), ..note })
+        let first = LastRestore { rules: Some([].into()), access_keys: Some([].into()), ..LastRestore::default() };
+        Ok(Self { next: last.unwrap_or(first), ..note })
     }
 
     fn path(&self) -> String {
@@ -65,6 +66,11 @@ impl Note {
         self.save()
     }
 
+    /// Once the intended ones have been written. If one is absent later on, somebody has removed it.
+    pub fn confirm_rules(&mut self) {
+        self.next.rules.get_or_insert_default().append(&mut self.next.intended_rules);
+    }
+
     /// Once all of the chain is restored.
     pub fn finish(&mut self, chain: &Chain, began_unix_ms: u64) -> Result<()> {
         let (backup, next) = (chain.last(), &mut self.next);
@@ -79,7 +85,8 @@ impl Note {
     }
 
     pub fn save(&self) -> Result<()> {
-        if self.next.backup.is_empty() {
+        let LastRestore { backup, rules, intended_rules, access_keys, .. } = &self.next;
+        if backup.is_empty() && rules.iter().chain(access_keys).chain([intended_rules]).all(|it| it.is_empty()) {
             return Ok(());
         }
         unless_absent::<()>(wait(self.client.call_json_repeatable(Method::PUT, &self.path(), Some(&self.next))))

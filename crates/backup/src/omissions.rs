@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, sync::Mutex};
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Omission {
     AccessKeys,
+    AccessKeysBesideOthers,
     RulesWithoutRight,
     /// It counts prefixes.
     Rules,
@@ -26,6 +27,9 @@ impl Omission {
     fn describe(self, count: u64) -> String {
         let (noun, reason) = match self {
             Self::AccessKeys => ("access key", "that needs an admin key"),
+            Self::AccessKeysBesideOthers => {
+                ("access key", "this cluster has had stored keys, or takes none; see --access-keys")
+            }
             Self::RulesWithoutRight => ("rule", "that needs an admin key"),
             Self::Rules => ("rule", "this cluster has rules or values of its own there"),
             Self::Buckets => ("bucket", "that needs a read-write key with no prefix"),

@@ -41,23 +41,29 @@ struct Found {
 }
 
 impl Found {
-    /// A value that no rule had touched when it was saved is restored with no id.
     fn has_as_value(&self, saved: &Saved) -> bool {
-        let is_null = saved.lineage.id.as_ref().is_none_or(|id| id == UNVERSIONED || id.starts_with(NULL_ID));
-        let has_its_date = |value| archive::unix_ms(value).is_ok_and(|it| it == saved.modified_unix_ms);
-        self.value.as_ref().is_some_and(|value| {
-            value.id == saved.lineage.id
-                || (is_null && !saved.lineage.is_marker && value.modified_given && has_its_date(value))
-        })
+        self.value.as_ref().is_some_and(|value| value.id == saved.lineage.id || is_copy_of_null(value, saved))
     }
 
     fn has(&self, saved: &Saved) -> bool {
-        self.kept_ids.contains(&saved.lineage.id) || self.has_as_value(saved)
+        self.kept_ids.contains(&saved.lineage.id)
+            || self.has_as_value(saved)
+            || (is_null(saved) && self.kept.iter().any(|kept| is_copy_of_null(kept, saved)))
     }
 
     fn mark(&self) -> Option<&Record> {
         self.kept.iter().find(|record| record.id.as_deref() == Some(UNDER_WAY))
     }
+}
+
+fn is_null(saved: &Saved) -> bool {
+    saved.lineage.id.as_ref().is_none_or(|id| id == UNVERSIONED || id.starts_with(NULL_ID))
+}
+
+/// A value that no rule had touched when it was saved is restored with no id.
+fn is_copy_of_null(record: &Record, saved: &Saved) -> bool {
+    let has_its_date = || archive::unix_ms(record).is_ok_and(|it| it == saved.modified_unix_ms);
+    is_null(saved) && !saved.lineage.is_marker && record.modified_given && has_its_date()
 }
 
 impl Replay<'_> {

@@ -85,6 +85,7 @@ enum AccessKeys {
 struct Job {
     chain: Chain,
     writer: Writer,
+    /// The cluster is a standby, and the options let the restore delete what earlier ones have stored.
     is_standby: bool,
     deferred: Deferred,
     /// The cluster's, from format 6.
@@ -140,15 +141,18 @@ impl Options {
         };
         let chain = &job.chain;
         let (has_access_keys, mut registries) = (saved.as_ref().map(|it| it.access_keys.is_some()), saved);
-        let settle =
-            |(registries, note)| rules::restore::settle(client, registries, (note, is_standby), &job.omissions);
+        let is_continued = note.as_ref().is_some_and(|note| note.is_continued_by(chain));
+        let standing = rules::restore::Standing { is_standby: is_continued, may_delete_restored: is_standby };
+        let settle = |(registries, note)| rules::restore::settle(client, registries, note, standing, &job.omissions);
         let rules = registries.as_mut().zip(note.as_mut()).map_or(Ok(0), settle).context("no value was restored")?;
         let mut registries =
             self.restore_registries(&job, registries.unwrap_or_default()).context("no value was restored")?;
+        note.iter_mut().filter(|_| registries.rules > 0).for_each(Note::confirm_rules);
         registries.rules += rules;
+        job.omissions.add(Omission::AccessKeysBesideOthers, registries.access_keys_left_out);
         let ids = registries.access_key_ids.take().or((has_access_keys == Some(false)).then(Vec::new));
         if let Some((ids, note)) = ids.zip(note.as_mut()) {
-            job.omissions.add(Omission::Revocations, name_revoked(client, &ids, note, is_standby)?);
+            job.omissions.add(Omission::Revocations, name_revoked(client, &ids, note, chain)?);
         }
         if format >= Format::SIXTH {
             let mut records: Records = wait(client.call_json(Method::GET, "/v1/mirror/records", None::<&()>))?;
@@ -161,7 +165,6 @@ impl Options {
         let totals = self.restore_values(&job, jobs)?;
         destroyed += self.prune(&job, jobs, &job.omissions)?;
         let is_whole = job.omissions.report(|omission| match omission {
-            Omission::VersionsBeneathOthers => true,
             Omission::VersionsBehindValues | Omission::Rules => self.keep_existing || self.partial,
             _ => self.partial,
         });
@@ -200,7 +203,7 @@ impl Options {
     }
 
     /// Reads the backups through once first, so that a damaged one changes nothing. A pipe can't be read twice.
-    /// Also says whether the cluster is a standby for them.
+    /// Also says whether the cluster is [updated as a standby](Job::is_standby).
     fn open_checked(
         &self,
         cluster: &Cluster,
@@ -410,10 +413,6 @@ fn report(cluster: &Cluster, totals: Totals, destroyed: u64, registries: Registr
         destroyed: u64,
         #[serde(flatten)]
         registries: RegistriesRestored,
-    }
-    if registries.access_keys_left_out > 0 {
-        let keys = counted(registries.access_keys_left_out, "access key");
-        warn(format_args!("Left out {keys}, as this cluster has had keys of its own or takes none; see --access-keys"));
     }
     let counts = [(registries.buckets, "bucket"), (registries.access_keys, "access key"), (registries.rules, "rule")];
     let mut more: String =

@@ -1,6 +1,6 @@
 //! Finds the access keys that a standby has from its source, and that have been revoked there since.
 
-use crate::{last_restore::Note, threads::wait};
+use crate::{chain::Chain, last_restore::Note, threads::wait};
 use anyhow::Result;
 use oncekv_access::KeyInfo;
 use oncekv_client::{Client, Error, Method};
@@ -13,20 +13,35 @@ struct Listed {
     keys: Vec<KeyInfo>,
 }
 
-/// `saved` has the ids of the backup's. Returns how many it has named.
-pub fn name_revoked(client: &Client, saved: &[String], note: &mut Note, is_standby: bool) -> Result<u64> {
-    let mut saved = BTreeSet::from_iter(saved.iter().map(|id| checksum(id.as_bytes())));
-    let (gone, before) = (&note.next.access_keys - &saved, saved.len());
-    if is_standby && !gone.is_empty() {
-        let Listed { keys } = match wait(client.call_json(Method::GET, "/v1/keys", None::<&()>)) {
-            Err(Error::Refused { status: 403, .. }) => return Ok(gone.len() as u64),
-            listed => listed?,
-        };
-        for KeyInfo { id, name, .. } in keys.into_iter().filter(|key| gone.contains(&checksum(key.id.as_bytes()))) {
-            warn(format_args!("The access key {id} ({name:?}) has been revoked at the source, and still works here"));
-            saved.insert(checksum(id.as_bytes()));
-        }
+/// `saved` has the ids of those in the chain's last backup. Returns how many it has named.
+pub fn name_revoked(client: &Client, saved: &[String], note: &mut Note, chain: &Chain) -> Result<u64> {
+    let digest = |id: &String| checksum(id.as_bytes());
+    let mut saved = BTreeSet::from_iter(saved.iter().map(digest));
+    let gone = note.next.access_keys.as_ref().map(|copied| copied - &saved);
+    let mut keys = match &gone {
+        Some(gone) if gone.is_empty() => Vec::new(),
+        _ => match wait(client.call_json::<Listed>(Method::GET, "/v1/keys", None::<&()>)) {
+            Err(Error::Refused { status: 403, .. }) => return Ok(gone.map_or(0, |gone| gone.len() as u64)),
+            listed => listed?.keys,
+        },
+    };
+    // Any other chain may be older than the one that brought a key.
+    let knows_until_unix_ms = chain.last().unix_ms().filter(|_| !note.is_continued_by(chain)).unwrap_or(u64::MAX);
+    keys.retain(|KeyInfo { id, created_unix_ms, .. }| {
+        gone.as_ref().map_or(!saved.contains(&digest(id)), |gone| gone.contains(&digest(id)))
+            && created_unix_ms.is_some_and(|created| created < knows_until_unix_ms)
+    });
+    let unless = if gone.is_some() { "" } else { ", unless it was made here," };
+    for KeyInfo { id, name, .. } in &keys {
+        warn(format_args!(
+            "The access key {id} ({name:?}){unless} has been revoked at the source, and still works here"
+        ));
     }
-    note.next.access_keys = saved;
-    Ok((note.next.access_keys.len() - before) as u64)
+    // With no record of where they came from, they count as the cluster's own once the restore has been accepted.
+    saved.extend(keys.iter().filter(|_| gone.is_some()).map(|key| digest(&key.id)));
+    note.next.access_keys = Some(saved);
+    if gone.is_some() || keys.is_empty() {
+        note.save()?;
+    }
+    Ok(keys.len() as u64)
 }

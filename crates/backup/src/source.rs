@@ -236,6 +236,12 @@ impl Backup {
         })
     }
 
+    /// No later than its point. A pipe's is not known beforehand.
+    pub fn unix_ms(&self) -> Option<u64> {
+        let from = humantime::parse_rfc3339(self.endings.iter().map(|ending| &ending.summary.from).min()?).ok()?;
+        Some(from.duration_since(std::time::UNIX_EPOCH).ok()?.as_millis() as u64)
+    }
+
     pub fn has_points(&self) -> bool {
         self.endings.iter().any(|ending| ending.point.is_some())
     }

@@ -41,6 +41,10 @@ impl Site {
         crate::span::scan(span, &self.client, &self.prefix)
     }
 
+    pub async fn format(&self) -> Result<Format> {
+        Ok(self.client.status().await.context(self.name)?.formats().active)
+    }
+
     fn notes_path(&self) -> String {
         format!("/v1/mirror?prefix={}", encode(&self.prefix))
     }
@@ -106,7 +110,7 @@ pub struct Copied {
 pub struct Link {
     pub source: Site,
     pub target: Site,
-    /// The target's, when this process began.
+    /// The target's. The process begins again when that rises.
     pub format: Format,
     pub plan: Plan,
     pub planned: Noted,

@@ -12,6 +12,7 @@
 //! | A moved value has its new name at the target before it loses the old | `holds.rs` |
 //! | Two sites never mirror to each other | `direction.rs` |
 
+mod claims;
 mod copy;
 mod direction;
 mod holds;
@@ -94,10 +95,7 @@ impl Options {
             let run = async {
                 let plan = unless_interrupted(direction::join(&source, &target, resume.as_ref())).await?;
                 has_joined = true;
-                let format = unless_interrupted(async { target.client.status().await.context(target.name) })
-                    .await?
-                    .formats()
-                    .active;
+                let format = unless_interrupted(target.format()).await?;
                 let link = link::Link::new(
                     source.clone(),
                     target.clone(),
@@ -109,7 +107,9 @@ impl Options {
                 workers::Process::new(link, output, self.once).run().await
             };
             match run.await {
-                Err(error) if error.is::<workers::Replanned>() => warn(format_args!("Beginning again: {error}")),
+                Err(error) if error.is::<workers::Replanned>() || error.is::<workers::Upgraded>() => {
+                    warn(format_args!("Beginning again: {error}"))
+                }
                 // Somebody waits for `--once`, and should hear at once of a site that is down, or mistyped.
                 Err(error) if may_pass(&error) && (has_joined || !self.once) => {
                     warn(format_args!("Trying again: {error:#}"));

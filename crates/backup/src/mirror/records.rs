@@ -1,9 +1,13 @@
 //! Copies the S3 buckets that the prefix's keys may be in, and the [rules](crate::rules) within it. One that was made or changed at the
 //! target is left alone.
 
-use super::link::{Link, Site};
+use super::{
+    claims::{Claim, Claims},
+    link::{Link, Site},
+    versions,
+};
 use crate::{
-    rules::{self, Setting, Table, Verdict},
+    rules::{self, Origins, Setting, Table, Verdict},
     span::Span,
 };
 use anyhow::{Context, Result};
@@ -65,12 +69,21 @@ impl Records {
         copied
     }
 
-    pub fn copied_rules(&self, notes: &Notes) -> Table {
-        let (copied, mut table) = (self.copied(notes), Table::new());
-        Setting::all_in(&self.rules)
-            .filter(|it| copied.contains_key(&id(it)))
-            .for_each(|it| it.copy(&self.rules, &mut table));
-        table
+    pub fn copied_settings(&self, notes: &Notes) -> BTreeSet<Setting> {
+        let copied = self.copied(notes);
+        Setting::all_in(&self.rules).filter(|it| copied.contains_key(&id(it))).collect()
+    }
+
+    /// A target's, with notes that know of each one that was copied, and of no later one in its place.
+    pub async fn read_with_notes(site: &Site) -> Result<(Self, Notes)> {
+        let version = |notes: &Notes| notes.records().map(|(_, noted)| noted.version.clone());
+        let mut before = version(&site.notes().await?);
+        loop {
+            let (records, notes) = (Self::read(site).await?, site.notes().await?);
+            if std::mem::replace(&mut before, version(&notes)) == before {
+                return Ok((records, notes));
+            }
+        }
     }
 }
 
@@ -162,10 +175,10 @@ impl Copier {
 
     /// Says whether all is copied, or counted as a conflict. If not, it must be called again after a pass.
     pub async fn copy(&mut self, link: &Link) -> Result<bool> {
-        // The source comes last, so that a record is only ever swapped for a later one. The note follows the target's records, so that it
-        // has the intents of those.
-        let (target, began) = (Records::read(&link.target).await?, Instant::now());
-        let (notes, source) = (link.target.notes().await?, Records::read(&link.source).await?);
+        // The source comes last, so that a record is only ever swapped for a later one.
+        let began = Instant::now();
+        let ((target, notes), source) =
+            (Records::read_with_notes(&link.target).await?, Records::read(&link.source).await?);
         link.target_rules.store(digest(&target.rules), Relaxed);
         if !link.is_planned(&notes) {
             return Ok(false);
@@ -173,11 +186,14 @@ impl Copier {
         let copied = target.copied(&notes);
         let mut buckets = wanted_buckets(&link.target, [&source.buckets, &target.buckets], &copied).await?;
         let lacks_right = self.lacks_right;
-        let is_own = |setting: &Setting| {
+        let (origins, claims) = (
+            Origins { copied: target.copied_settings(&notes), adopts: link.overwrites },
+            Claims::new(&notes, &source, &target),
+        );
+        let must_stay = |setting: &Setting| {
             let bucket = setting.prefix.trim_end_matches('/');
             lacks_right
                 || !setting.prefix.starts_with(&link.plan.prefix)
-                || (setting.digest(&target.rules).is_some() && !copied.contains_key(&id(setting)))
                 || (setting.is_of_bucket && buckets.contains_key(bucket) && !source.buckets.contains_key(bucket))
         };
         let (mut waiting, mut is_known) = (HashMap::new(), true);
@@ -185,11 +201,11 @@ impl Copier {
             let rules = digest(&Vec::from_iter(source.rules.iter().filter(|(prefix, _)| keys.starts_with(*prefix))));
             let since = self.waiting.get(keys).filter(|it| it.0 == rules).map_or_else(Instant::now, |it| it.1);
             waiting.insert(keys.to_owned(), (rules, since));
-            let answer = has_own_data(link, &notes, keys, began - since).await?;
+            let answer = has_own_data(link, &notes, &claims, keys, began - since).await?;
             is_known &= answer.is_some();
             Ok(answer != Some(false))
         };
-        let verdict = rules::judge(&source.rules, &target.rules, is_own, has_own_data).await?;
+        let verdict = rules::judge(&source.rules, &target.rules, origins, must_stay, has_own_data).await?;
         self.waiting = waiting;
         let conflicts = is_known.then(|| self.name_differences(link, &verdict, &source));
 
@@ -202,19 +218,23 @@ impl Copier {
             }
         }
         let records = [&source, &target, &Records { buckets, rules }];
-        Ok(self.write(link, &notes, records, conflicts).await? && is_known)
+        Ok(self.write(link, &notes, records, &verdict.copied, conflicts).await? && is_known)
     }
 
     /// Returns how many are conflicts. What was set at the target is one only if it deletes what the source keeps.
     fn name_differences(&mut self, link: &Link, verdict: &Verdict, source: &Records) -> u64 {
         let is_wider = |prefix: &String| !prefix.starts_with(&link.plan.prefix);
-        for Setting { prefix, .. } in &verdict.own {
-            let why = match self.lacks_right {
-                true => "copying those needs an admin key at the target",
-                false if is_wider(prefix) => "that is wider than the mirror",
-                false => "the target keeps what was set there, and the rules of a bucket that stays",
+        let lacks_right = self.lacks_right;
+        let is_unwritten = |it: &Setting| {
+            lacks_right && !is_wider(&it.prefix) && (verdict.copied.contains(it) || it.digest(&verdict.table).is_none())
+        };
+        for setting @ Setting { prefix, .. } in &verdict.own {
+            let (start, why) = match is_unwritten(setting) {
+                true => ("Conflict: the", "copying those needs an admin key at the target"),
+                false if is_wider(prefix) => ("The", "that is wider than the mirror"),
+                false => ("The", "the target keeps what was set there, and the rules of a bucket that stays"),
             };
-            self.warn_once(format!("The sites have different rules for {prefix:?}, as {why}"));
+            self.warn_once(format!("{start} sites have different rules for {prefix:?}, as {why}"));
         }
         for Setting { prefix, .. } in &verdict.withheld {
             self.warn_once(format!(
@@ -227,12 +247,13 @@ impl Copier {
                 || (source.rules.keys().chain(verdict.table.keys().filter(|it| !is_wider(it))))
                     .any(|it| span.starts_with(it))
         };
-        let endangered = verdict.endangered.as_ref().filter(is_shown).inspect(|prefix| {
+        let endangered = verdict.endangered.iter().find(is_shown).inspect(|prefix| {
             self.warn_once(format!(
                 "Conflict: the target's rules for {prefix:?} delete what the source keeps; change or remove them"
             ));
         });
-        verdict.withheld.len() as u64 + u64::from(endangered.is_some())
+        let unwritten = verdict.own.iter().filter(|setting| is_unwritten(setting)).count();
+        (verdict.withheld.len() + unwritten) as u64 + u64::from(endangered.is_some())
     }
 
     /// False if it could not finish, as when somebody else has changed a record or the note meanwhile.
@@ -241,6 +262,7 @@ impl Copier {
         link: &Link,
         notes: &Notes,
         [source, target, wanted]: [&Records; 3],
+        copied_settings: &BTreeSet<Setting>,
         mut conflicts: Option<u64>,
     ) -> Result<bool> {
         let (before, noted) = notes.records().unzip();
@@ -255,7 +277,12 @@ impl Copier {
             Ok(true)
         };
         let [there, old, mut new] = [source, target, wanted].map(Records::digests);
-        new.retain(|id, it| there.get(id) == Some(it) || copied.contains_key(id) || !old.contains_key(id));
+        let of_settings = HashSet::<_>::from_iter(copied_settings.iter().map(id));
+        // Nothing is lost by taking an equal bucket for the source's, as only an empty one is removed.
+        new.retain(|id, it| match id.starts_with(BUCKETS) {
+            true => there.get(id) == Some(it) || copied.contains_key(id) || !old.contains_key(id),
+            false => of_settings.contains(id),
+        });
         // Or after a crash a record would seem to have been set at the target.
         note.extend(new.iter().filter(|&(id, it)| old.get(id) != Some(it)).map(|(id, &it)| (intent(id, it), it)));
         if !save(&note).await? {
@@ -299,9 +326,15 @@ impl Copier {
     }
 }
 
-/// Whether the target has values or versions under the prefix that no mirror has stored. `None` until a whole pass has begun in the time
-/// for which the source's rule has `waited`, as `recover` may have brought that back.
-async fn has_own_data(link: &Link, notes: &Notes, keys: &str, waited: Duration) -> Result<Option<bool>> {
+/// Whether the target has values or versions under the prefix that aren't the source's. `None` until a whole pass has begun in the time
+/// for which the source's rule has `waited`, as `recover` may have brought that back, and until a sweep has found what that has lost.
+async fn has_own_data(
+    link: &Link,
+    notes: &Notes,
+    claims: &Claims,
+    keys: &str,
+    waited: Duration,
+) -> Result<Option<bool>> {
     let (site, scan) = (&link.target, link.target.bulk.scan(keys).versions().modified_given());
     if link.overwrites || !has_any(site, scan.clone().limit(1), |_| true).await? {
         return Ok(Some(false));
@@ -311,6 +344,13 @@ async fn has_own_data(link: &Link, notes: &Notes, keys: &str, waited: Duration) 
     if progress.conflicts > 0 || progress.parts_comparing > 0 || progress.lag_seconds >= waited.as_secs_f64() {
         return Ok((progress.conflicts > 0).then_some(true));
     }
-    let is_own = |record: &Record| record.order.is_some() && !record.deleted && !record.mirrored;
-    Ok(Some(crate::prune::has_kept_any(site.client.scan(keys)).await? && has_any(site, scan, is_own).await?))
+    if !crate::prune::has_kept_any(site.client.scan(keys)).await? {
+        return Ok(Some(false));
+    }
+    if versions::is_wanted(link, notes) {
+        return Ok(None);
+    }
+    let doubts_all = claims.last.source_point.is_none() && !claims.last.doubted.is_empty();
+    let is_source_s = |it: &Record| it.mirrored && !claims.was_doubted(it) && claims.of_key(&it.key) == Claim::Source;
+    has_any(site, scan, |it| it.order.is_some() && !it.deleted && (doubts_all || !is_source_s(it))).await.map(Some)
 }

@@ -1,9 +1,10 @@
 //! Destroys the mirrored versions at the target that the source has destroyed. No scan of changes tells of those, so a *sweep* compares all.
 //!
-//! Invariant: a version that the source lacks goes only if the last sweep left no such version, and `recover` has not run at the source
-//! since. Otherwise the source may have lost it or never kept it, and it is a conflict.
+//! Invariant: a version that the source lacks goes only if it is [the source's](super::claims), and `recover` has not run there since the
+//! last sweep. Otherwise it is a conflict, unless a rule of the target's own keeps it.
 
 use super::{
+    claims::{self, Claim, Claims},
     link::{Link, Site},
     listing,
     records::Records,
@@ -14,20 +15,20 @@ use crate::{
     history::is_among_versions,
     listing::kept_name,
     prune::{destroy, has_kept_any},
-    rules::{Policy, Table},
+    rules::Policy,
     span::{self, Span},
 };
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use oncekv_api::{
     NULL_ID,
-    mirror::{Content, Swept},
+    mirror::{Content, Notes, Swept},
 };
 use oncekv_client::{Entry, Record, Scanner};
 use oncekv_command::output::warn;
 use oncekv_types::Format;
 use std::{
-    collections::HashSet,
+    collections::{BTreeSet, HashSet},
     convert::Infallible,
     time::{Duration, Instant},
 };
@@ -36,6 +37,14 @@ const LOOKS_EVERY: Duration = Duration::from_secs(5);
 /// A sweep is followed by a rest that is this many times as long.
 const REST_FACTOR: u64 = 20;
 const ERASURES_AT_ONCE: usize = 256;
+/// In a note. With more, the next sweep doubts all.
+const MOST_DOUBTED: usize = 4096;
+
+/// Whether the source may have lost versions that no sweep has looked for.
+pub fn is_wanted(link: &Link, notes: &Notes) -> bool {
+    let is_outdated = |last: &Swept| last.source_point.is_none() && last.doubted.len() <= MOST_DOUBTED;
+    link.format >= Format::SIXTH && notes.swept().is_none_or(|(last, _)| is_outdated(last))
+}
 
 pub async fn keep_sweeping(link: &Link) -> Infallible {
     loop {
@@ -65,30 +74,31 @@ pub async fn end_trust(link: &Link) -> Result<()> {
 /// `is_due` gets the note of the last one, and its age. Returns the number of conflicts.
 pub async fn sweep(link: &Link, is_due: impl Fn(&Swept, u64) -> bool) -> Result<u64> {
     let (notes, began) = (link.target.notes().await?, Instant::now());
-    let (last, noted) = notes.swept().unzip();
-    let last = last.cloned().unwrap_or_default();
-    if link.format < Format::SIXTH || noted.is_some_and(|it| !is_due(&last, notes.now_unix_ms.abs_diff(it.unix_ms))) {
-        return Ok(last.conflicts);
+    let rests = notes.swept().is_some_and(|(last, noted)| !is_due(last, notes.now_unix_ms.abs_diff(noted.unix_ms)));
+    if link.format < Format::SIXTH || rests {
+        return Ok(notes.swept().map_or(0, |(last, _)| last.conflicts));
     }
-    let (point, records) =
-        (listing::point_now(&link.source, &Span::default()).await?, Records::read(&link.target).await?);
-    let mut sweep = Sweep {
-        link,
-        copied_rules: records.copied_rules(&notes),
-        rules: records.rules,
-        trusted_since: last.source_point,
-        doomed: Vec::new(),
-        conflicts: 0,
-        has_extra: false,
-    };
+    let point = listing::point_now(&link.source, &Span::default()).await?;
+    let (records, notes) = Records::read_with_notes(&link.target).await?;
+    let claims = Claims::new(&notes, &Records::read(&link.source).await?, &records);
+    let (trusted_since, (doomed, doubted, conflicts)) = (claims.last.source_point.clone(), Default::default());
+    let mut sweep = Sweep { link, claims, trusted_since, doomed, doubted, conflicts };
     sweep.check_source().await?;
-    let may_keep_last_copies = !sweep.is_trusted() && !sweep.rules.is_empty();
+    let was_trusted = sweep.is_trusted();
+    let may_keep_last_copies = !was_trusted && !sweep.claims.rules.is_empty();
     if may_keep_last_copies || has_kept_any(link.target.scan(&Span::default())).await? {
         sweep.compare().await?;
     }
-    let (source_point, conflicts) = ((!sweep.has_extra).then_some(point), sweep.conflicts);
-    let swept = Swept { source_point, conflicts, took_ms: began.elapsed().as_millis() as u64 };
-    link.target.note(Content::Swept(swept), noted, Some(&link.planned)).await?;
+    let knows_all_doubted = sweep.is_trusted() == was_trusted && sweep.doubted.len() <= MOST_DOUBTED;
+    let Sweep { claims, doubted, conflicts, .. } = sweep;
+    let swept = Swept {
+        source_point: knows_all_doubted.then_some(point),
+        doubted,
+        own_rules: claims.own_rules(),
+        conflicts,
+        took_ms: began.elapsed().as_millis() as u64,
+    };
+    link.target.note(Content::Swept(swept), notes.swept().map(|(_, noted)| noted), Some(&link.planned)).await?;
     Ok(conflicts)
 }
 
@@ -141,15 +151,12 @@ pub fn first_version(record: &Record) -> &str {
 
 struct Sweep<'a> {
     link: &'a Link,
-    /// The target's, and those of them that it has from the source.
-    rules: Table,
-    copied_rules: Table,
-    /// A point at which the source had every mirrored version.
+    claims: Claims,
+    /// That of the last sweep, if the source has lost nothing since.
     trusted_since: Option<String>,
     doomed: Vec<Record>,
+    doubted: BTreeSet<u64>,
     conflicts: u64,
-    /// The target keeps a mirrored version that the source lacks, or may come to.
-    has_extra: bool,
 }
 
 impl Sweep<'_> {
@@ -176,24 +183,39 @@ impl Sweep<'_> {
         if !source.is_empty() && !target.iter().any(is_extra) {
             return;
         }
-        let [policy, copied] = [&self.rules, &self.copied_rules].map(|table| Policy::of(table, &target[0].key));
+        let (policy, claim) = (Policy::of(&self.claims.rules, &target[0].key), self.claims.of_key(&target[0].key));
+        if claim == Claim::Target {
+            return;
+        }
         // Under `every`, each site may keep another value of the same period.
         let period = |record: &Record| unix_ms(record).ok()?.checked_div(1000 * u64::from(policy.keep()?.every_s?));
         let periods = HashSet::<_>::from_iter(source.iter().filter(|it| !it.deleted).filter_map(period));
         let (extra, others): (Vec<_>, Vec<_>) =
             target.into_iter().partition(|it| is_extra(it) && period(it).is_none_or(|it| !periods.contains(&it)));
+        let is_doubted = |it: &Record| {
+            !self.link.overwrites && (!self.is_trusted() || claim == Claim::Doubted || self.claims.was_doubted(it))
+        };
+        let (doubted, extra): (Vec<_>, Vec<_>) = extra.into_iter().partition(is_doubted);
         let (mut extra, value): (Vec<_>, Vec<_>) = extra.into_iter().partition(|record| record.order.is_some());
-        // It may be a last copy, which the key's next value would make into a kept version.
-        self.has_extra |= !value.is_empty() && policy.keep().is_some() && !self.is_trusted();
-        if copied.keeps_fewer_versions(&policy) {
-            self.has_extra |= !extra.is_empty();
-            return;
-        }
+        // A value may be a last copy, which the key's next one would make into a kept version.
+        doubted.iter().filter(|it| it.order.is_some() || policy.keep().is_some()).for_each(|it| self.doubt(it));
         // Each site makes its own markers, so they go only with the whole key.
-        if source.is_empty() && value.is_empty() && others.iter().all(|record| record.deleted) {
+        if source.is_empty() && value.is_empty() && doubted.is_empty() && others.iter().all(|record| record.deleted) {
             extra.extend(others);
         }
         self.doomed.extend(extra);
+    }
+
+    fn doubt(&mut self, record @ Record { key, version, .. }: &Record) {
+        if self.doubted.len() <= MOST_DOUBTED {
+            self.doubted.insert(claims::digest(record));
+        }
+        if self.conflicts == 0 && record.order.is_some() {
+            warn(format_args!(
+                "Conflict: the target keeps versions that the source may have lost or never kept, such as {version} of {key:?}; see --overwrite"
+            ));
+        }
+        self.conflicts += u64::from(record.order.is_some());
     }
 
     fn is_trusted(&self) -> bool {
@@ -216,7 +238,7 @@ impl Sweep<'_> {
             has_lost = has_lost || span::is_recovered_since(site.scan(&span), &point).await.context(site.name)?;
         }
         if has_lost {
-            (self.trusted_since, self.has_extra) = (None, true);
+            self.trusted_since = None;
         }
         Ok(())
     }
@@ -225,14 +247,7 @@ impl Sweep<'_> {
         self.check_source().await?;
         let (link, doomed) = (self.link, std::mem::take(&mut self.doomed));
         if !self.is_trusted() {
-            for Record { key, version, .. } in doomed.iter().filter(|record| !record.deleted) {
-                if self.conflicts == 0 {
-                    warn(format_args!(
-                        "Conflict: the target keeps versions that the source may have lost or never kept, such as {version} of {key:?}; see --overwrite"
-                    ));
-                }
-                (self.conflicts, self.has_extra) = (self.conflicts + 1, true);
-            }
+            doomed.iter().filter(|record| !record.deleted).for_each(|record| self.doubt(record));
             return Ok(());
         }
         for records in doomed.chunks(ERASURES_AT_ONCE) {

@@ -19,6 +19,7 @@ use oncekv_command::{
     output::{bytes, counted, warn},
     told_to_stop,
 };
+use oncekv_types::Format;
 use rand::seq::SliceRandom;
 use std::{
     collections::{HashMap, HashSet},
@@ -33,6 +34,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const REPORTS_EVERY: Duration = Duration::from_secs(1);
 /// People get fewer lines than programs.
 const TELLS_EVERY: Duration = Duration::from_secs(5);
+const FORMAT_EVERY: Duration = Duration::from_secs(2);
 const ROUTES_EVERY: Duration = Duration::from_secs(10);
 
 pub struct Process<'a> {
@@ -63,6 +65,7 @@ impl<'a> Process<'a> {
         let stop = told_to_stop()?;
         let result = tokio::select! {
             result = self.copy_all() => result,
+            () = until_upgraded(&link), if link.format < Format::SIXTH => Err(Upgraded.into()),
             () = stop => if runs_once { Err(anyhow::anyhow!("interrupted")) } else { Ok(()) },
         };
         self.workers.abort_all();
@@ -86,8 +89,8 @@ impl<'a> Process<'a> {
             }
             let Some(last_round) = &mut self.last_round else { return Ok(()) };
             let of_versions = match of_versions {
-                Some(conflicts) => conflicts,
-                None => *of_versions.insert(versions::sweep(&link, |_, _| true).await?),
+                Some(conflicts) if !versions::is_wanted(&link, &link.target.notes().await?) => conflicts,
+                _ => *of_versions.insert(versions::sweep(&link, |_, _| true).await?),
             };
             // A bucket may have waited for that. A rule may have waited for a pass, and may have to again.
             if records.copy(&link).await? {
@@ -251,6 +254,19 @@ impl<'a> Process<'a> {
         self.output.report(json, text)
     }
 }
+
+async fn until_upgraded(link: &Link) {
+    loop {
+        tokio::time::sleep(FORMAT_EVERY).await;
+        if link.target.format().await.is_ok_and(|format| format > link.format) {
+            return;
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the target has a new format")]
+pub struct Upgraded;
 
 /// As after a `recover` at the target, which may lose it.
 #[derive(Debug, thiserror::Error)]

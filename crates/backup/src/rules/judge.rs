@@ -15,18 +15,31 @@ pub struct Verdict {
     pub own: BTreeSet<Setting>,
     /// Those that stay, since following the source would delete something.
     pub withheld: BTreeSet<Setting>,
-    /// A prefix under which the target still deletes values or versions earlier than the source.
-    pub endangered: Option<String>,
+    /// The prefixes under which the target still deletes values or versions earlier than the source.
+    pub endangered: Vec<String>,
+    /// The settings of `table` that the target has from the source, and that follow its later changes.
+    pub copied: BTreeSet<Setting>,
 }
 
-/// `is_own` says whether a setting that differs must stay as the target has it. `has_own_data` says whether the target may have
-/// values or versions under a prefix that weren't copied there.
+/// What a target has noted of where its settings came from.
+pub struct Origins {
+    /// Any other was set there, and stays.
+    pub copied: BTreeSet<Setting>,
+    /// Those that equal the source's count as copied too.
+    pub adopts: bool,
+}
+
+/// `must_stay` names more settings that stay as the target has them, or absent. `has_own_data` says whether the target may have
+/// values or versions under a prefix that the source's rules have no say in.
 pub async fn judge(
     source: &Table,
     target: &Table,
-    is_own: impl Fn(&Setting) -> bool,
+    Origins { mut copied, adopts }: Origins,
+    must_stay: impl Fn(&Setting) -> bool,
     mut has_own_data: impl AsyncFnMut(&str) -> Result<bool>,
 ) -> Result<Verdict> {
+    copied.extend(Setting::all_in(target).filter(|setting| adopts && setting.of(source) == setting.of(target)));
+    let is_own = |setting: &Setting| must_stay(setting) || (setting.of(target).is_some() && !copied.contains(setting));
     let (own, followed): (BTreeSet<_>, _) = Setting::differing(source, target).into_iter().partition(is_own);
     let (spans, mut table) = (spans_that_differ(source, target), target.clone());
     followed.iter().for_each(|setting| setting.copy(source, &mut table));
@@ -49,7 +62,8 @@ pub async fn judge(
         }
     }
     let is_endangered = |span: &String| Policy::of(&table, span).deletes_early(&Policy::of(source, span), 0).is_some();
-    Ok(Verdict { endangered: spans.into_iter().find(is_endangered), table, own, withheld })
+    let copied = Setting::all_in(&table).filter(|it| copied.contains(it) || it.of(target).is_none()).collect();
+    Ok(Verdict { endangered: spans.into_iter().filter(is_endangered).collect(), table, own, withheld, copied })
 }
 
 /// A change without which the span would be as safe as before. If no single one is, any that bears on it.
@@ -122,7 +136,10 @@ mod tests {
             let own = Vec::from_iter(Setting::all_in(&target).filter(|_| rng.random_bool(0.2)));
             let own_keys = Vec::from_iter(KEYS.into_iter().filter(|_| rng.random_bool(0.15)));
             let has_own_data = async |prefix: &str| Ok(own_keys.iter().any(|key| key.starts_with(prefix)));
-            let verdict = judge(&source, &target, |it| own.contains(it), has_own_data).now_or_never().unwrap().unwrap();
+            let copied = Setting::all_in(&target).filter(|it| !own.contains(it)).collect();
+            let verdict = judge(&source, &target, Origins { copied, adopts: false }, |_| false, has_own_data);
+            let verdict = verdict.now_or_never().unwrap().unwrap();
+            assert!(own.iter().all(|setting| !verdict.copied.contains(setting)), "seed {seed}");
             assert!(verdict.table == source || !own.is_empty() || !own_keys.is_empty(), "seed {seed}");
             assert!(own.iter().all(|setting| setting.of(&verdict.table) == setting.of(&target)), "seed {seed}");
 
@@ -141,7 +158,7 @@ mod tests {
             assert_eq!(table, verdict.table, "seed {seed}");
             let is_early =
                 |key| ends(&table, key).into_iter().zip(ends(&source, key)).any(|(here, there)| here < there);
-            assert_eq!(verdict.endangered.is_some(), KEYS.into_iter().any(is_early), "seed {seed}");
+            assert_eq!(!verdict.endangered.is_empty(), KEYS.into_iter().any(is_early), "seed {seed}");
         }
     }
 }

@@ -6,8 +6,8 @@ mod judge;
 mod policy;
 pub mod restore;
 
-pub use judge::{Verdict, judge};
-pub use policy::{Policy, spans_that_differ};
+pub use judge::{Origins, Verdict, judge};
+pub use policy::{Policy, prefixes_of, spans_that_differ};
 
 use oncekv_api::mirror::{RULES, SwapRecord};
 use oncekv_types::{BucketRules, PrefixRules};

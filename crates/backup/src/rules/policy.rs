@@ -9,7 +9,7 @@ fn lifecycle(record: &PrefixRules) -> impl Iterator<Item = &Lifecycle> {
 }
 
 /// The shortest first.
-pub(super) fn prefixes_of(key: &str) -> impl DoubleEndedIterator<Item = &str> {
+pub fn prefixes_of(key: &str) -> impl DoubleEndedIterator<Item = &str> {
     key.char_indices().map(|(at, _)| &key[..at]).chain([key])
 }
 

@@ -1,6 +1,6 @@
 //! Gives a cluster a backup's rules. A standby's follow the source's, and any other cluster gets only those that it lacks.
 
-use super::{Policy, Setting, Table, Verdict, judge, spans_that_differ, swaps, tie_to_buckets};
+use super::{Origins, Policy, Setting, Table, Verdict, judge, spans_that_differ, swaps, tie_to_buckets};
 use crate::{
     last_restore::{Note, now_unix_ms},
     omissions::{Omission, Omissions},
@@ -16,14 +16,23 @@ use std::collections::BTreeSet;
 /// Allows for this machine's clock, and for the time until a new rule holds.
 const SLACK_MS: u64 = 120_000;
 
+#[derive(Clone, Copy)]
+pub struct Standing {
+    /// The chain has the backup that was restored last, or follows it.
+    pub is_standby: bool,
+    pub may_delete_restored: bool,
+}
+
 /// Leaves in `saved` only the rules that are yet to be added. Returns how many of the backup's the cluster has beside those.
 pub fn settle(
     client: &Client,
     saved: &mut Registries,
-    (note, is_standby): (&mut Note, bool),
+    note: &mut Note,
+    Standing { is_standby, may_delete_restored }: Standing,
     omissions: &Omissions,
 ) -> Result<u64> {
-    if saved.rules.is_empty() && !is_standby {
+    let (noted, intended) = (note.next.rules.clone().unwrap_or_default(), note.next.intended_rules.clone());
+    if saved.rules.is_empty() && !is_standby && noted.is_empty() && intended.is_empty() {
         return Ok(0);
     }
     let present: Registries = match wait(client.call_json(Method::GET, "/v1/registries", None::<&()>)) {
@@ -31,41 +40,53 @@ pub fn settle(
         Err(Error::Refused { status: 403, .. }) => return Ok(0),
         present => present?,
     };
-    let (source, target, copied) = (&std::mem::take(&mut saved.rules), &present.rules, note.next.rules.clone());
-    let was_copied = |setting: &Setting, table| setting.digest(table).map(|digest| copied.contains(&digest));
-    let is_own = |setting: &Setting| match was_copied(setting, target) {
-        Some(was_copied) => !(was_copied && is_standby),
+    let (source, target) = (&std::mem::take(&mut saved.rules), &present.rules);
+    let is_copied = |it: &Setting| it.digest(target).is_some_and(|it| noted.contains(&it) || intended.contains(&it));
+    let origins = Origins {
+        copied: Setting::all_in(target).filter(is_copied).collect(),
+        adopts: is_standby && note.next.rules.is_none(),
+    };
+    let must_stay = |setting: &Setting| match setting.digest(target) {
+        // It may have come from another cluster's backup, or from a later one.
+        Some(_) => !is_standby,
         // An earlier restore has added it, and somebody has removed it since.
-        None => is_standby && was_copied(setting, source) == Some(true),
+        None => is_standby && setting.digest(source).is_some_and(|digest| noted.contains(&digest)),
     };
     let has_own_data = async |prefix: &str| {
         let mut scanner = client.scan(prefix).versions().modified_given().read_ahead().await?;
         while let Some(Entry::Key(record, _)) = scanner.next().await? {
-            if !(record.deleted || (is_standby && was_restored(&record))) {
+            if !(record.deleted || (may_delete_restored && was_restored(&record))) {
                 return Ok(true);
             }
         }
         Ok(false)
     };
-    let Verdict { mut table, own, withheld, endangered } = wait(judge(source, target, is_own, has_own_data))?;
+    let Verdict { mut table, own, withheld, endangered, copied } =
+        wait(judge(source, target, origins, must_stay, has_own_data))?;
     tie_to_buckets(&mut table, &present.buckets);
 
+    let outdated = &own & &copied;
     let left = own.into_iter().filter(|setting| setting.digest(source).is_some()).chain(withheld);
     let left = BTreeSet::from_iter(left.map(|setting| setting.prefix));
     for prefix in &left {
         warn(format_args!("Left the rules for {prefix:?} as they are here, though the backup's differ"));
     }
     omissions.add(Omission::Rules, left.len() as u64);
-    if let Some(prefix) = endangered.filter(|_| is_standby) {
+    // Elsewhere, a rule that was set in the cluster is meant for whatever comes there.
+    let counts = |span: &&String| is_standby || outdated.iter().any(|setting| span.starts_with(&setting.prefix));
+    if let Some(prefix) = endangered.iter().find(counts) {
         warn(format_args!("This cluster's rule for {prefix:?} may delete what the backup keeps"));
         omissions.add(Omission::Rules, u64::from(left.is_empty()));
     }
 
     // Once the rules have changed, nothing else would tell.
-    if is_standby && may_have_taken(target, source, note.next.first_unix_ms) {
-        note.next.may_lack_values = true;
-        note.save()?;
-    }
+    note.next.may_lack_values |= is_standby && may_have_taken(target, source, note.next.first_unix_ms);
+    let digests = |table| BTreeSet::from_iter(Setting::all_in(table).filter_map(|setting| setting.digest(table)));
+    let (copied, here) = (BTreeSet::from_iter(copied.iter().filter_map(|it| it.digest(&table))), digests(target));
+    let removed = &noted & &digests(source);
+    note.next.rules = Some(&removed | &(&here & &(&copied | &(&noted | &intended))));
+    note.next.intended_rules = &copied - &here;
+    note.save()?;
     let mut steps = swaps(target, &table);
     // One request adds any number.
     if steps.iter().all(|swap| !target.contains_key(&swap.name)) {
@@ -80,9 +101,10 @@ pub fn settle(
             swapped => swapped?,
         }
     }
-    let digests = |table| BTreeSet::from_iter(Setting::all_in(table).filter_map(|setting| setting.digest(table)));
-    let (there, here) = (digests(source), digests(&table));
-    note.next.rules = &(&there & &here) | &(&copied & &(&there | &here));
+    note.next.rules = Some(&removed | &(&copied & &here));
+    if saved.rules.is_empty() {
+        note.confirm_rules();
+    }
     Ok(source.keys().filter(|prefix| !left.contains(*prefix) && !saved.rules.contains_key(*prefix)).count() as u64)
 }
 

@@ -317,7 +317,8 @@ fn buckets_and_access_keys_come_back_and_no_secret_can_be_read() {
     assert_eq!((cat.text(), cat.header("etag")), ("meow", &etag[..]));
 
     new.run(&format!("key revoke {} --token-file {new_admin}", key.0)).text();
-    assert_eq!(restore(&with_old).json()["access_keys_left_out"], 1);
+    restore(&with_old).fails_with("Left out 1 access key");
+    assert_eq!(restore(&format!("{with_old} --partial")).json()["access_keys_left_out"], 1);
     assert_eq!(new.node(1).s3(key, "GET", "/photos/cat", &[], b"").status, 403);
     assert_eq!(restore(&format!("{with_old} --access-keys add")).json()["access_keys_left_out"], 0);
     assert_eq!(new.node(1).s3(key, "GET", "/photos/cat", &[], b"").status, 200);

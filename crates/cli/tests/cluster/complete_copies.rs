@@ -189,15 +189,28 @@ fn a_standby_s_restore_fails_while_it_has_an_access_key_that_its_source_has_revo
     let [source, standby] = [(); 2].map(|()| Cluster::start(&format!("--nodes 1 --set auth.admin_key={admin}")));
     let run = |site: &Cluster, line: &str| site.run(&format!("{line} --token-file {admin}"));
     let restore = |backup: &str| format!("restore {}", back_up(&source, &format!("{backup} --token-file {admin}")));
-    let keys = ["one", "last"].map(|name| run(&source, &format!("key create {name} --role read-only --json")).json());
-    run(&standby, &restore("1.tar")).text();
-    for (key, backup) in keys.iter().zip(["2.tar --since 1.tar", "3.tar --since 2.tar"]) {
-        let (id, _) = key["token"].as_str().unwrap().split_once('.').unwrap();
+    let create = |name| run(&source, &format!("key create {name} --role read-only --json")).json();
+    let (keys, mut chain) = (["changes", "chain", "full", "old-note", "last"].map(create), restore("0.tar"));
+    run(&standby, &chain).text();
+    for (day, key) in (1..).zip(keys) {
+        let ((id, _), name) = (key["token"].as_str().unwrap().split_once('.').unwrap(), &key["key"]["name"]);
         run(&source, &format!("key revoke {id}")).text();
-        let restore = restore(backup);
-        run(&standby, &restore).fails_with(id);
+        let since = if name == "full" { String::new() } else { format!("--since {}.tar", day - 1) };
+        let alone = restore(&format!("{day}.tar {since}"));
+        chain += alone.trim_start_matches("restore");
+        if name == "old-note" {
+            let bearer = format!("Bearer {}", secrets.read("admin.key").trim());
+            let send = |method, body: &[u8]| {
+                standby.node(1).send(method, "/v1/last-restore", &[("Authorization", &bearer)], body)
+            };
+            let note = send("GET", b"").json();
+            let of_release_5 = serde_json::json!({ "backup": note["backup"], "from": note["from"] });
+            assert_eq!(send("PUT", of_release_5.to_string().as_bytes()).status, 204);
+        }
+        run(&standby, if name == "chain" { &chain } else { &alone }).fails_with(id);
+        run(&standby, &alone).fails_with(id);
         run(&standby, &format!("key revoke {id}")).text();
-        run(&standby, &restore).text();
+        run(&standby, &alone).text();
     }
 }
 

@@ -5,8 +5,9 @@ use crate::{
     harness::{Cluster, until},
     http::Node,
     mirror::{Running, before_next, mirror},
+    mirrored_versions::save_each,
     relay::{Relay, Verdict},
-    restored_histories::{at_each, back_up, sites},
+    restored_histories::{at_each, back_up, refusal, sites},
     versions::destroy,
 };
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
@@ -139,7 +140,7 @@ fn a_reverse_mirror_leaves_the_rules_that_the_first_one_had_no_right_to_copy() {
     at_each(&relay, "PUT /v1/mirror/records", |_| {
         Verdict::Answer(403, json!({ "error": "forbidden", "message": "no admin" }))
     });
-    mirror(&east, &west, "--once").text();
+    mirror(&east, &west, "--once").fails_with("needs an admin key");
     relay.set(|_| Verdict::Pass);
     mirror(&east, &west, "--promote").text();
     mirror(&west, &east, "--once").text();
@@ -185,4 +186,65 @@ fn a_mirror_removes_no_bucket_that_is_wider_than_its_prefix() {
     at_each(&relay, "GET /v1/mirror/records", |_| Verdict::Answer(200, json!({ "buckets": {}, "rules": {} })));
     source.run(&line).text();
     assert_eq!(bucket(&target, "LIST"), 200);
+}
+
+#[test]
+fn a_whole_chain_removes_a_standby_s_copy_of_a_removed_rule_and_a_new_full_backup_fails_for_it() {
+    let [source, daily, weekly] = sites();
+    rule(&source, "set docs/ --expire 1d");
+    let monday = back_up(&source, "1.tar");
+    [&daily, &weekly].iter().for_each(|standby| _ = standby.run(&format!("restore {monday}")).text());
+    rule(&source, "remove docs/");
+    daily.run(&format!("restore {monday} {}", back_up(&source, "2.tar --since 1.tar"))).text();
+    assert_eq!(rules(&daily), json!({}));
+    weekly.run(&format!("restore {} --overwrite", back_up(&source, "3.tar"))).fails_with("may delete what the backup");
+}
+
+#[test]
+fn a_rule_that_was_set_at_a_standby_stays_though_its_source_once_had_the_same() {
+    let [source, standby] = sites();
+    [&source, &standby].iter().for_each(|site| rule(site, "set docs/ --history"));
+    standby.run(&format!("restore {}", back_up(&source, "1.tar"))).text();
+    rule(&source, "set docs/ --for 1s");
+    standby.run(&format!("restore {}", back_up(&source, "2.tar --since 1.tar"))).fails_with("Left out 1 rule");
+    assert_eq!(rules(&standby), json!({ "docs/": { "history": {} } }));
+}
+
+#[test]
+fn the_rules_of_restores_that_failed_at_first_go_on_following_the_source() {
+    let ([source], (relay, standby)) = (sites(), Relay::with_cluster());
+    let backups = ["1.tar", "2.tar --since 1.tar", "3.tar --since 2.tar"];
+    for (days, backup) in (1..).zip(backups) {
+        rule(&source, &format!("set docs/ --for {days}d"));
+        rule(&source, &format!("set new/{days} --history"));
+        put(&source, "a", backup);
+        let restore = format!("restore {}", back_up(&source, backup));
+        for words in [if days == 1 { "PUT /v1/registries" } else { "PUT /v1/mirror/records" }, "PUT /v1/kv/"] {
+            at_each(&relay, words, |_| refusal());
+            standby.run(&restore).fails_with("by the test");
+        }
+        relay.set(|_| Verdict::Pass);
+        standby.run(&restore).text();
+    }
+    assert_eq!(rules(&standby), rules(&source));
+}
+
+#[test]
+fn a_rule_that_was_set_at_a_target_stays_though_its_source_once_had_the_same() {
+    let [source, target] = sites();
+    [&source, &target].iter().for_each(|site| rule(site, "set docs/ --history"));
+    mirror(&source, &target, "--once").text();
+    rule(&source, "set docs/ --for 1s");
+    mirror(&source, &target, "--once").text();
+    assert_eq!(rules(&target), json!({ "docs/": { "history": {} } }));
+}
+
+#[test]
+fn a_mirrored_rule_takes_no_version_that_a_wider_rule_of_the_target_s_own_keeps() {
+    let [source, target] = sites();
+    rule(&target, "set --all --history");
+    save_each(&source, &target, "docs/a", &["1", "2"]);
+    rule(&source, "set docs/ --for 1s");
+    mirror(&source, &target, "--once").fails_with("1 conflict among its rules");
+    assert_eq!(rules(&target), json!({ "": { "history": {} } }));
 }

@@ -10,7 +10,7 @@ use crate::{
 use oncekv_api::mirror::{Content, Notes, Swept, WriteNote};
 use oncekv_client::{Client, Method};
 
-fn save_each(source: &Cluster, target: &Cluster, keys: &str, texts: &[&str]) {
+pub fn save_each(source: &Cluster, target: &Cluster, keys: &str, texts: &[&str]) {
     for text in texts {
         put(source, keys, text);
         mirror(source, target, "--once").text();
@@ -110,6 +110,8 @@ fn a_version_that_recover_takes_from_the_source_stays_at_the_target() {
     put(&source, "a", "later");
     mirror(&source, &target, "--once").fails_with("may have lost or never kept");
     assert_eq!(history(&target.node(1), ""), ["a=later", "a=lost"]);
+    source.run("rule set --all --for 1s").text();
+    mirror(&source, &target, "--once").fails_with("waits until the conflicts are settled");
 }
 
 #[test]
@@ -170,4 +172,17 @@ fn the_versions_that_a_rollback_of_the_source_has_undone_stay_at_the_target() {
     source.try_start("").unwrap();
     mirror(&source, &target, "--once").fails_with("conflict");
     assert_eq!(history(&target.node(1), ""), ["a=3", "a=2", "a=1", "b=1"]);
+}
+
+#[test]
+fn a_destroyed_version_goes_at_a_target_that_keeps_others_by_its_own_rule_or_as_conflicts() {
+    let [source, target] = sites();
+    ["own", "doubted"].iter().for_each(|prefix| _ = target.run(&format!("rule set {prefix} --history")).text());
+    source.run("rule set shared --history").text();
+    save_each(&source, &target, "doubted own shared", &["1", "2"]);
+    source.run("rule set doubted --history").text();
+    mirror(&source, &target, "--once").fails_with("1 conflict among");
+    destroy(&source, "shared", 1);
+    mirror(&source, &target, "--once").fails_with("1 conflict among");
+    assert_eq!(history(&target.node(1), ""), ["doubted=2", "doubted=1", "own=2", "own=1", "shared=2"]);
 }

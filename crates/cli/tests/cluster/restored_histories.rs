@@ -119,7 +119,8 @@ fn no_version_is_restored_on_top_of_a_later_one() {
     back_up(&cluster, "2.tar --since 1.tar");
     [("a", 1), ("b", 2)].into_iter().for_each(|(key, place)| destroy(&cluster, key, place));
     remove(&cluster, "a b");
-    cluster.run("restore 1.tar 2.tar").text();
+    cluster.run("restore 1.tar 2.tar").fails_with("the cluster has later ones");
+    cluster.run("restore 1.tar 2.tar --partial").text();
     assert_eq!(history(&cluster.node(1), ""), ["a=2", "a=-", "b=3", "b=-", "b=2"]);
 }
 

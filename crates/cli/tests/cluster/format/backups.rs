@@ -4,7 +4,10 @@
 //! `a_chain_of_this_release_restores` with `ONCEKV_SAVE_BACKUP=FILE`.
 
 use super::{fifth::history, new_archive, start_on_sample};
-use crate::{harness::Cluster, http::kv};
+use crate::{
+    harness::{Cluster, until},
+    http::kv,
+};
 use std::{env, fs};
 
 const KEYS: [&str; 5] = ["a", "a/b", "dir/", "photos/cat", "é"];
@@ -125,15 +128,34 @@ fn no_pass_of_a_mirror_to_a_target_of_format_5_counts_before_its_deletes_are_mad
     // Release 0.5.0 drops that field, and `--once` would then end too early.
     let (node, (tell, told)) = (target.node(1), std::sync::mpsc::channel());
     at_each(&relay, "since=", move |_| {
-        let request = ureq::get(format!("http://127.0.0.1:{}/v1/mirror?prefix=warm/", node.port));
-        let notes = request.config().proxy(None).build().call().unwrap().body_mut().read_to_string().unwrap();
-        let _the_test_may_have_ended = tell.send(notes.contains("\"unsettled_passes\":0"));
+        let _the_test_may_have_ended = tell.send(notes(node.port).contains("\"unsettled_passes\":0"));
         Verdict::Pass
     });
     source.run(&line).text();
     let seen = Vec::from_iter(told.try_iter());
     assert!(seen.len() > 1 && !seen.contains(&false), "{seen:?}");
     assert_eq!(target.node(1).get(&kv("warm/a")).status, 404);
+}
+
+#[test]
+fn a_mirror_that_began_in_format_5_destroys_versions_once_the_upgrade_is_finished() {
+    let (source, target) = (Cluster::start("--nodes 1"), start_on_sample(include_bytes!("../../formats/5.tar.gz")));
+    source.run("rule set warm/ --history").text();
+    let mut command = source.command(&format!("mirror warm/ --to {}", target.endpoint()));
+    let _running = crate::mirror::Running(command.spawn().unwrap());
+    for value in [b"1", b"2"] {
+        source.node(1).put("warm/a", value);
+        until("it is copied", || target.node(1).get(&kv("warm/a")).body == value);
+    }
+    target.run("finish-upgrade").text();
+    until("it has compared the versions", || notes(target.node(1).port).contains("swept"));
+    crate::versions::destroy(&source, "warm/a", 1);
+    until("it has gone", || target.node(1).get("/v1/scan?prefix=warm/&versions=true").lines().len() == 2);
+}
+
+fn notes(port: u16) -> String {
+    let request = ureq::get(format!("http://127.0.0.1:{port}/v1/mirror?prefix=warm/"));
+    request.config().proxy(None).build().call().unwrap().body_mut().read_to_string().unwrap()
 }
 
 fn start_beside(sample: &[u8]) -> Cluster {

@@ -1,0 +1,77 @@
+//! Tells why the source may lack a version that the target keeps.
+//!
+//! Invariant: a version counts as the source's only if the target has kept it by no rule but the source's, and the source can't have lost it.
+
+use super::{records::Records, versions::first_version};
+use crate::rules::{Policy, Table, prefixes_of, spans_that_differ};
+use oncekv_api::mirror::{Notes, Swept};
+use oncekv_client::Record;
+use std::collections::BTreeMap;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// Which site decides when a mirrored version goes.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Claim {
+    Source,
+    /// A rule that was set there keeps it.
+    Target,
+    /// The source may have lost it, or never kept it.
+    Doubted,
+}
+
+pub fn digest(record: &Record) -> u64 {
+    xxh3_64_with_seed(record.key.as_bytes(), xxh3_64(first_version(record).as_bytes()))
+}
+
+pub struct Claims {
+    /// The target's.
+    pub rules: Table,
+    /// Those of them that it has from the source.
+    copied: Table,
+    /// With its own too, where the source has the same.
+    shared: Table,
+    pub last: Swept,
+}
+
+impl Claims {
+    pub fn new(notes: &Notes, source: &Records, target: &Records) -> Self {
+        let (mut copied, mut shared, settings) = (Table::new(), Table::new(), target.copied_settings(notes));
+        for setting in crate::rules::Setting::all_in(&target.rules) {
+            if settings.contains(&setting) {
+                setting.copy(&target.rules, &mut copied);
+            }
+            if settings.contains(&setting) || setting.digest(&source.rules) == setting.digest(&target.rules) {
+                setting.copy(&target.rules, &mut shared);
+            }
+        }
+        let last = notes.swept().map(|(last, _)| last.clone()).unwrap_or_default();
+        Self { rules: target.rules.clone(), copied, shared, last }
+    }
+
+    fn keeps_more_than(&self, other: &Table, key: &str) -> bool {
+        Policy::of(other, key).keeps_fewer_versions(&Policy::of(&self.rules, key))
+    }
+
+    /// For [`Swept::own_rules`].
+    pub fn own_rules(&self) -> BTreeMap<u64, bool> {
+        let spans = spans_that_differ(&self.copied, &self.rules);
+        spans.iter().map(|span| (xxh3_64(span.as_bytes()), self.keeps_more_than(&self.shared, span))).collect()
+    }
+
+    /// As far as the rules tell, for all of the key's.
+    pub fn of_key(&self, key: &str) -> Claim {
+        let noted = || prefixes_of(key).rev().find_map(|it| self.last.own_rules.get(&xxh3_64(it.as_bytes())).copied());
+        if self.keeps_more_than(&self.shared, key) {
+            Claim::Target
+        // A rule that the last sweep didn't see may have come before the source's.
+        } else if noted().unwrap_or_else(|| self.keeps_more_than(&self.copied, key)) {
+            Claim::Doubted
+        } else {
+            Claim::Source
+        }
+    }
+
+    pub fn was_doubted(&self, record: &Record) -> bool {
+        self.last.doubted.contains(&digest(record))
+    }
+}
