@@ -16,6 +16,8 @@ pub enum Changes {
     Move,
     /// Replica 2 begins suspended and replica 3 as a learner, which then replaces it
     Repair,
+    /// The same, but replica 3 only joins the voters, and replica 2 then gets its vote back
+    Join,
     /// Replica 0 begins alone, and gains replica 1. A fork acts only after that, as it would lose the only copy before
     Grow,
 }
@@ -41,6 +43,8 @@ const SWAPPING: Members = members(0b1111, 0b0111, 0b1011);
 const LEARNING_BESIDE_SUSPENDED: Members = members(0b1111, 0b0011, 0b0011);
 const PROMOTING: Members = members(0b1111, 0b0011, 0b1011);
 const RETIRED: Members = members(0b1111, 0b1011, 0b1011);
+const RETURNING: Members = members(0b1111, 0b1011, 0b1111);
+const FOUR: Members = members(0b1111, 0b1111, 0b1111);
 const MOVED: Members = members(0b1011, 0b1011, 0b1011);
 const ALONE: Members = members(0b0001, 0b0001, 0b0001);
 const TEACHING: Members = members(0b0011, 0b0001, 0b0001);
@@ -56,6 +60,7 @@ impl Changes {
             Self::Restore => &[SUSPENDED, RESTORING, THREE, SUSPENDING, SUSPENDED],
             Self::Move => &[THREE, LEARNING, SWAPPING, RETIRED, MOVED],
             Self::Repair => &[LEARNING_BESIDE_SUSPENDED, PROMOTING, RETIRED, MOVED],
+            Self::Join => &[LEARNING_BESIDE_SUSPENDED, PROMOTING, RETIRED, RETURNING, FOUR],
             Self::Grow => &[ALONE, TEACHING, PAIRING, TWO],
         }
     }

@@ -38,6 +38,11 @@ fn a_predecessor_does_no_harm_while_a_member_is_replaced() {
 }
 
 #[test]
+fn a_predecessor_does_no_harm_when_a_learner_joins_the_voters_and_nobody_leaves() {
+    holds("--changes join --elections 0 --writes 0 --replica 2", &[FENCED, WITHOUT_NON_VOTER, LAST_CHANGE]);
+}
+
+#[test]
 fn a_predecessor_does_no_harm_when_a_replica_parks() {
     holds("--parkings 1 --replica 1 --writes 0 --elections 0", &[FENCED, BY_TRUSTEE]);
     holds("--parkings 1 --forks 0", &[BY_TRUSTEE]);

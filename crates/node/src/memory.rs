@@ -83,8 +83,13 @@ impl Line {
     }
 
     /// A page passes three lines, within the time that its caller gives it.
-    fn patience(self) -> Duration {
-        Duration::from_secs(if matches!(self, Self::Pages | Self::Listings) { 1 } else { 2 })
+    fn patience(self, has_begun: bool) -> Duration {
+        Duration::from_secs(match self {
+            Self::Pages | Self::Listings => 1,
+            // It is next, but new scans that came just before it may have the whole share.
+            Self::ScannedValues if has_begun => 4,
+            _ => 2,
+        })
     }
 
     fn refusal(self) -> Error {
@@ -226,7 +231,7 @@ impl Drop for Reservation<'_> {
 
 struct Waiting {
     need: Need,
-    since: Moment,
+    until: Moment,
     turn: Sender<()>,
 }
 
@@ -290,8 +295,8 @@ impl Ledger {
 
     /// The receiver is cancelled if the wait grows too long.
     fn join(&mut self, need: Need, has_begun: bool, now: Moment) -> Receiver<()> {
-        let (turn, receiver) = oneshot::channel();
-        self.lines[need.line as usize].queues[usize::from(!has_begun)].push_back(Waiting { need, since: now, turn });
+        let ((turn, receiver), until) = (oneshot::channel(), now + need.line.patience(has_begun));
+        self.lines[need.line as usize].queues[usize::from(!has_begun)].push_back(Waiting { need, until, turn });
         receiver
     }
 
@@ -325,7 +330,7 @@ impl Ledger {
 
     fn on_tick(&mut self, now: Moment, mut is_up: impl FnMut(NodeId) -> bool) {
         for queue in self.lines.iter_mut().flat_map(|share| &mut share.queues) {
-            queue.retain(|waiting| now - waiting.since < waiting.need.line.patience());
+            queue.retain(|waiting| now < waiting.until);
         }
         for (&peer, backlog) in &mut self.unsent.0 {
             backlog.is_stuck = !is_up(peer) && now - backlog.moved_at >= SILENCE;
@@ -351,7 +356,7 @@ mod tests {
         ledger.lines[page.line as usize].resize(page.bytes, 0);
         ledger.serve();
         assert_eq!([begun.try_recv(), new.try_recv()], [Ok(Some(())), Ok(None)]);
-        ledger.on_tick(now + page.line.patience(), |_| true);
+        ledger.on_tick(now + page.line.patience(false), |_| true);
         assert!(new.try_recv().is_err());
     }
 

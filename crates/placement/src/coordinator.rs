@@ -303,6 +303,9 @@ impl Coordinator {
         }
         node.contact = Some(Contact { boot: report.boot, epoch: report.epoch, serial: report.serial, synced });
         (node.heard, node.metrics, node.backlog) = (now, report.metrics, report.backlog);
+        node.range_max_bytes = report.range_max_bytes;
+        node.stalled_since = node.metrics.disk.stalled.then(|| node.stalled_since.unwrap_or(now));
+        node.apart_since = node.metrics.apart_from.is_some().then(|| node.apart_since.unwrap_or(now));
         if !node.recovered {
             // Of a node that is in no range, no leader has said anything that a restart could have outdated.
             let is_blank = self.informed && node.holds.count + node.shedding.count == 0;

@@ -68,6 +68,12 @@ pub struct Node {
     pub contact: Option<Contact>,
     pub metrics: NodeMetrics,
     pub backlog: Option<Backlog>,
+    /// The size above which it splits a range that it leads.
+    pub range_max_bytes: Option<u64>,
+    /// Since when all its reports have said that its disk is stalled.
+    pub stalled_since: Option<Moment>,
+    /// Likewise, that it can't reach some node which others can.
+    pub apart_since: Option<Moment>,
     /// Whether it has looked whole since it last started or was down. Its counts trail every move and split, so the
     /// latest alone would often say no.
     pub recovered: bool,

@@ -128,6 +128,7 @@ impl Reporter {
             unled: self.unled.clone(),
             backlog: Some(self.backlog),
             silences: self.silences.clone(),
+            range_max_bytes: None,
         }
     }
 

@@ -119,12 +119,22 @@ impl Group {
         } else if range.is_stand_in(learner) && !self.has_seat_for_stand_in(around) {
             None
         } else if only_adds || self.keeps_up(learner, around) {
-            self.swap(Some(learner), replaces, around)
+            // While a suspension leaves it short of voters, no other voter can be spared. So the learner only joins them.
+            let is_short = range.voters().count() < REPLICAS && range.suspended().next().is_some();
+            let is_needed = |node| is_short && range.voters().any(|voter| voter == node);
+            self.swap(Some(learner), replaces.filter(|&node| !is_needed(node)), around)
         } else {
             // A dead voter is suspended at once, so that a voter that reboots meanwhile need not wait for it. It stays a member,
             // since the copy may never end, and it may come back.
             self.swap(None, Some(replaces.filter(|&node| is_gone(node) && !is_idle(node))?), around)
         }
+    }
+
+    /// Gives the learner a vote, and takes none away. Placement then finds a member too many.
+    pub fn promote_learner(&self, around: &impl Surroundings) -> Option<Step> {
+        let learner =
+            self.range().nodes().find(|&node| self.range().is_learner(node) && self.keeps_up(node, around))?;
+        self.swap(Some(learner), None, around)
     }
 
     /// Enters a joint configuration, provided that the new half can work.

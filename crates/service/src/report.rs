@@ -167,6 +167,9 @@ pub struct Report {
     /// The peers that it pings in vain, each with the seconds for which it has done so.
     #[cbor(n(12), skip_if = "Vec::is_empty", decode_with = "format::strict")]
     pub silences: Vec<(NodeId, u64)>,
+    /// The size above which it splits a range that it leads. `None` from release 0.5.0.
+    #[n(13)]
+    pub range_max_bytes: Option<u64>,
 }
 
 /// What one node knows of the catch-ups and copies that are under way.

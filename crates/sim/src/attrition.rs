@@ -147,7 +147,7 @@ impl Cluster {
         }
     }
 
-    fn call_off_drains(&mut self) {
+    pub(crate) fn call_off_drains(&mut self) {
         self.eventually("still draining", |cluster| {
             let via = cluster.any_node();
             let status = cluster.status(via).ok_or("placement can't be reached")?;

@@ -20,6 +20,9 @@ thread_local! {
     pub(crate) static NOW: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
+/// A kind of run.
+const LASTING_FAULT: u32 = 14;
+
 type Timer = fn(&mut Writer) -> fmt::Result;
 
 /// Prints the faults and the nodes' logs with the simulated time.
@@ -58,6 +61,11 @@ pub fn has_recovery(seed: u64) -> bool {
     draw(&mut Dice::new(seed)).1 == 2
 }
 
+/// Whether it has a fault that never ends.
+pub fn has_lasting_fault(seed: u64) -> bool {
+    draw(&mut Dice::new(seed)).1 == LASTING_FAULT
+}
+
 /// Returns the run's digest, and what it covered.
 pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
     let outcome = catch_unwind(|| {
@@ -92,6 +100,12 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
         if kind == 15 {
             shape.suit_attrition();
         }
+        if kind == LASTING_FAULT {
+            shape.suit_lasting_faults(dice.chance(50));
+        }
+        if kind >= 12 && dice.chance(40) {
+            shape.sizes = Vec::from_iter((0..shape.nodes).map(|_| dice.pick(&[1, 1, 4, 32])));
+        }
         shape.finds_namesakes = seed.is_multiple_of(2);
         tracing::info!("{shape:?}");
         let mut cluster = Cluster::new(seed, shape);
@@ -109,10 +123,15 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
             5 => cluster.suffer_successions(),
             _ if has_front_ends(seed) => cluster.rampage_with_front_ends(),
             7 => cluster.suffer_hidden_damage(),
+            LASTING_FAULT => cluster.suffer_a_lasting_fault(),
             15 => cluster.suffer_attrition(),
             _ => Nemesis::default().rampage(&mut cluster),
         }
         cluster.finish();
+        if !cluster.shape.sizes.is_empty() {
+            cluster.coverage.hit("run: unequal disks");
+            cluster.wait_until_quiet();
+        }
         cluster.coverage.add("simulated seconds", cluster.now.as_secs());
         (cluster.digest(), cluster.coverage)
     });

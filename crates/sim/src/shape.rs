@@ -19,6 +19,8 @@ pub struct Shape {
     pub finds_namesakes: bool,
     /// Every node's, but for its name.
     pub settings: Settings,
+    /// For the first nodes, how many times larger their disks and their limits for a range are than those.
+    pub sizes: Vec<u64>,
     pub conditions: Conditions,
     pub disk_time: Range<Duration>,
     /// The longest that a process takes to notice an event.
@@ -41,6 +43,7 @@ impl Default for Shape {
             zones: 0,
             finds_namesakes: false,
             settings,
+            sizes: Vec::new(),
             conditions: Conditions::default(),
             disk_time: us(200)..ms(4),
             scheduling_time: us(100),
@@ -130,6 +133,7 @@ impl Shape {
             zones: 0,
             finds_namesakes: false,
             settings,
+            sizes: Vec::new(),
             conditions: Conditions { delay: us(50)..dice.pick(&[us(400), ms(4), ms(25)]), ..Conditions::default() },
             disk_time: us(100)..dice.pick(&[ms(1), ms(12), ms(50)]),
             scheduling_time: dice.pick(&[us(50), ms(2)]),
@@ -144,6 +148,9 @@ impl Shape {
         let zone = node.checked_rem(self.zones).map_or(String::new(), |zone| format!("z{zone}"));
         let info =
             NodeInfo { zone, peer_address: format!("{name}:1"), host: name.clone(), name, ..NodeInfo::default() };
-        Settings { info, ..self.settings.clone() }
+        let (mut settings, size) = (Settings { info, ..self.settings.clone() }, self.sizes.get(node).unwrap_or(&1));
+        settings.storage.capacity_bytes *= size;
+        settings.range_max_bytes *= size;
+        settings
     }
 }

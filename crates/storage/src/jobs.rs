@@ -158,13 +158,17 @@ impl Jobs {
         JobId(self.started)
     }
 
+    pub fn oldest(&self) -> Option<JobId> {
+        self.running.keys().next().copied()
+    }
+
     pub fn is_running(&self, job: JobId) -> bool {
         self.running.contains_key(&job)
     }
 
     /// Whether this job and all before it have ended.
     pub fn have_ended_through(&self, job: JobId) -> bool {
-        self.running.keys().next().is_none_or(|&oldest| oldest > job)
+        self.oldest().is_none_or(|oldest| oldest > job)
     }
 
     pub fn any(&self, wanted: impl Fn(Task) -> bool) -> bool {

@@ -145,7 +145,7 @@ impl Reports {
                 reporter.set_unled(unled.map(|replica| replica.range().clone()).collect());
                 reporter.set_silences(env.peers.silences());
                 reporter.set_backlog(replicas.backlog(&env.peers, metrics.disk.missing_values));
-                write(reporter, metrics)
+                Report { range_max_bytes: Some(env.settings.range_max_bytes), ..write(reporter, metrics) }
             })
         })
     }

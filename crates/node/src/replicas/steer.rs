@@ -22,7 +22,7 @@ const FUTILE_AFTER: Duration = Duration::from_millis(4500);
 const FUTILE_ASIDE_TICKS: u64 = 50;
 /// A large entry gets as much longer as it takes at this pace.
 const SLOW_LINK_BYTES_PER_S: u64 = 256 << 10;
-/// A copy to a node that has been silent for this long is given up. It may be a repair, and it keeps others waiting.
+/// A copy to a node that has been silent or stalled for this long is given up. It may be a repair, and it keeps others waiting.
 const LEARNER_PATIENCE: Duration = Duration::from_secs(20);
 /// Long enough for a leader with a damaged entry to ask the others for their logs, and for one of them to be elected.
 const DAMAGED_ASIDE_TICKS: u64 = 50;
@@ -49,7 +49,7 @@ pub(super) fn steer(replicas: &mut Replicas, env: &mut Env, range: RangeId) {
         peers.is_given_up(node)
             || peers.is_silent_for(node, env.settings.repair_after)
             // One that has been forgotten is not pinged, and so is never silent.
-            || (replica.range().is_learner(node) && (peers.is_silent_for(node, LEARNER_PATIENCE) || !peers.knows(node)))
+            || (replica.range().is_learner(node) && (peers.is_absent_for(node, LEARNER_PATIENCE) || !peers.knows(node)))
     };
     let step = match replica.merge() {
         _ if env.peers.own().stopping => Some(Step::HandOver),
@@ -57,7 +57,11 @@ pub(super) fn steer(replicas: &mut Replicas, env: &mut Env, range: RangeId) {
         // The same command would pile up behind the one that doesn't commit.
         Merge::Absorbing(_) if replica.is_stuck(now) => None,
         Merge::Absorbing(right) => merge::next_command(replicas, env, generation, right).map(Step::Propose),
-        Merge::None => replica.group.next_step(peers, is_absent, is_gone),
+        Merge::None => match replica.group.next_step(peers, is_absent, is_gone) {
+            // Once the learner votes, it can take over.
+            Some(Step::HandOver) if is_best_linked(replica, env) => replica.group.promote_learner(peers),
+            step => step,
+        },
         Merge::Frozen(_) => None,
     };
     step.into_iter().for_each(|step| take_step(replicas, env, range, step));
@@ -114,6 +118,12 @@ fn unstick(replica: &mut Replica, env: &Env) -> bool {
     if peers.own().stalled && replica.range().has_quorum(|node| peers.is_able(node)) {
         // Its entries can't commit, and each one that it sends puts off the others' election.
         replica.group.resign();
+        return true;
+    }
+    let keeps_a_voter = replica.range().voters().any(|node| node != env.id && peers.is_up(node));
+    if peers.broken_links(env.id) > 0 && keeps_a_voter && !replica.range().has_quorum(|node| peers.is_up(node)) {
+        // Of four voters, the two that it can't reach need the third, which supports nobody while it hears a leader.
+        replica.group.stand_aside(peers, FUTILE_ASIDE_TICKS);
         return true;
     }
     if replica.is_stuck(now) {
@@ -206,6 +216,12 @@ pub fn park(replicas: &mut Replicas, env: &Env, is_time: bool) -> bool {
 /// The member that would best take over from this node. One with more broken links would only hand back.
 pub fn successor(replica: &Replica, env: &Env) -> Option<NodeId> {
     successor_among(replica, env, |node| env.peers.own().stopping || is_as_reachable(env, node))
+}
+
+/// Whether every other voter has more broken links than this node, outside a joint configuration.
+fn is_best_linked(replica: &Replica, env: &Env) -> bool {
+    let range = replica.range();
+    !range.is_joint() && range.voters().all(|node| node == env.id || !is_as_reachable(env, node))
 }
 
 fn is_as_reachable(env: &Env, node: NodeId) -> bool {

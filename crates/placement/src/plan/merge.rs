@@ -56,12 +56,16 @@ impl Planner<'_> {
         range.load <= cold_load(self.atlas, self.outlook, self.settings)
     }
 
-    fn merged_max_bytes(&self) -> u64 {
-        let most = self.settings.range_max_bytes / 4;
+    /// The least member counts. It may come to lead the range and split it by its own limit, or have it split for its share.
+    fn merged_max_bytes(&self, range: &Range) -> u64 {
+        let limits = range.footprint.homes.iter().filter_map(|&slot| self.node(slot).range_max_bytes);
+        let most = limits.fold(self.settings.range_max_bytes, u64::min) / 4;
         if !self.outlook.has_choice() {
             return most;
         }
-        let node_bytes = self.atlas.nodes.total.bytes * REPLICAS as u64 / self.outlook.nodes as u64;
+        let mean_bytes = self.atlas.nodes.total.bytes * REPLICAS as u64 / self.outlook.nodes as u64;
+        let shares = range.footprint.homes.iter().map(|&slot| self.node(slot).fair_bytes as u64);
+        let node_bytes = shares.filter(|&bytes| bytes > 0).fold(mean_bytes, u64::min);
         (node_bytes / PARTS_OF_A_NODE).max(self.settings.trifle_bytes() * 4).min(most)
     }
 
@@ -70,7 +74,7 @@ impl Planner<'_> {
     }
 
     fn is_small_and_cold(&self, range: &Range) -> bool {
-        range.tally.stored_bytes <= self.merged_max_bytes()
+        range.tally.stored_bytes <= self.merged_max_bytes(range)
             && range.id() != RangeId::SYSTEM
             && self.is_cold(range)
             && self.now - range.warm >= self.settings.merge_after / if range.tally.keys == 0 { EMPTY_HASTE } else { 1 }
@@ -78,7 +82,8 @@ impl Planner<'_> {
 
     fn fit_together(&self, left: &Range, right: &Range) -> bool {
         let is_forced = left.pairing(self.now).is_some_and(|pairing| pairing.is_forced && pairing.right == right.id());
-        let are_small = left.tally.stored_bytes + right.tally.stored_bytes <= self.merged_max_bytes()
+        let are_small = left.tally.stored_bytes + right.tally.stored_bytes
+            <= self.merged_max_bytes(left).min(self.merged_max_bytes(right))
             && left.tally.keys + right.tally.keys <= self.settings.range_max_keys / 4
             && [left, right].iter().all(|range| self.is_small_and_cold(range));
         left.route.range.span.end == right.route.range.span.start

@@ -9,6 +9,7 @@ mod merge;
 mod peers;
 mod precedence;
 mod repair;
+mod seats;
 mod split;
 mod stand_ins;
 mod target;

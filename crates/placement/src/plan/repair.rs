@@ -4,6 +4,7 @@
 
 use super::{
     Planner,
+    seats::Condition,
     target::{Haste, zone_clashes},
 };
 use crate::{
@@ -50,8 +51,8 @@ impl Planner<'_> {
             let excess = |&slot: &Slot| self.node(slot).excess_bytes() as i64;
             homes.iter().copied().filter(|&slot| twins(slot) > 1).max_by_key(excess)
         };
-        // The leader must miss the node too. If only we do, the fault may be ours.
-        let dead = find(&|node| lags(node) && node.is_dead(self.now, self.settings));
+        let dead = find(&|node| self.condition(range, node) == Condition::GivenUp);
+        let cramped = find(&|node| self.condition(range, node) == Condition::Cramped);
         let draining = find(&|node| node.draining);
 
         let (descriptor, mut fill) = (&range.route.range, None);
@@ -62,7 +63,10 @@ impl Planner<'_> {
             (Kind::Short, None)
         } else if homes.len() > REPLICAS {
             let suspended = find(&|node| descriptor.suspended().any(|it| it == node.id));
-            let worst = dead.or(suspended).or(draining).or(find(&lags)).or(sharing(|node| node.host));
+            // Left with two that it can't reach, it would only lose its vote.
+            let cut_off = find(&|node| homes.iter().filter(|&&other| node.is_apart_from(self.node(other))).count() > 1);
+            let useless = dead.or(suspended).or(cramped).or(cut_off);
+            let worst = useless.or(draining).or(find(&lags)).or(sharing(|node| node.host));
             (Kind::Surplus, worst.or(sharing(|node| node.zone)).or(homes.last().copied()))
         } else if dead.is_some() || (homes.len() < REPLICAS && self.has_spare_host(homes) && !self.is_paused) {
             (Kind::Short, dead)
@@ -70,7 +74,7 @@ impl Planner<'_> {
             (Kind::SharedHost, Some(slot))
         } else if let Some(slot) = find(&|node| self.is_outpaced(range, node)) {
             (Kind::Outpaced, Some(slot))
-        } else if let Some(slot) = draining.or_else(|| find(&|node| self.lacks_room_to_catch_up(range, node))) {
+        } else if let Some(slot) = draining.or(cramped) {
             (Kind::Draining, Some(slot))
         } else if self.zones_of(homes) < self.outlook.zones.min(homes.len()) && range.pairing(self.now).is_none() {
             (Kind::SharedZone, sharing(|node| node.zone))
@@ -85,12 +89,6 @@ impl Planner<'_> {
             || !remove.is_some_and(is_full_voter)
             || homes.iter().all(|&slot| Some(slot) == remove || !self.is_ailing(range, slot));
         can_spare.then_some(Flaw { sound, kind, remove, fill })
-    }
-
-    /// Such a replica stores no write, so its range would stop if another node died.
-    fn lacks_room_to_catch_up(&self, range: &Range, node: &Node) -> bool {
-        let is_stuck = node.metrics.disk.full && node.metrics.replicas_recovering > 0;
-        is_stuck && node.is_up(self.now, self.settings) && range.is_known_to_lag(node.id, self.now)
     }
 
     /// Whether a slow node can't keep up with the range. A slow leader hands over first, so that it sends no copy.

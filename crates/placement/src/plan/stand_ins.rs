@@ -8,6 +8,7 @@
 use super::{
     Planner,
     repair::{NO_ROOM_LASTS, VAIN_SEARCHES},
+    seats::{Condition, Seat},
     target::Haste,
 };
 use crate::{
@@ -17,42 +18,7 @@ use crate::{
 use oncekv_service::Order;
 use oncekv_types::{NodeId, REPLICAS, RangeId, Role, StandIn};
 
-/// A member of one range.
-#[derive(Clone, Copy)]
-struct Seat<'a> {
-    slot: Slot,
-    node: &'a Node,
-    role: Role,
-    stand_in: Option<StandIn>,
-    lags: bool,
-    /// The leader must miss the node too. If only placement does, the fault may be its own.
-    is_dead: bool,
-}
-
-impl Seat<'_> {
-    fn votes(&self) -> bool {
-        self.role.votes() && !self.is_dead
-    }
-
-    fn is_full_voter(&self) -> bool {
-        self.votes() && self.stand_in.is_none()
-    }
-
-    fn is_being_filled(&self) -> bool {
-        self.votes() && self.stand_in == Some(StandIn::Fetching) && !self.node.draining && !self.node.metrics.disk.full
-    }
-}
-
 impl Planner<'_> {
-    fn seats<'a>(&'a self, range: &'a Range) -> impl Iterator<Item = Seat<'a>> {
-        range.route.range.members.iter().map(|member| {
-            let slot = self.atlas.nodes.find(member.node).expect("each member is counted on its node");
-            let (node, lags) = (self.node(slot), range.lagging.contains(&member.node));
-            let is_dead = lags && node.is_dead(self.now, self.settings);
-            Seat { slot, node, role: member.role, stand_in: member.stand_in, lags, is_dead }
-        })
-    }
-
     /// The member in whose place the range needs another voter.
     pub(super) fn vacancy(&self, range: &Range) -> Option<Slot> {
         if !self.has_stand_ins || (range.lagging.is_empty() && !range.route.range.has_stand_in()) {
@@ -65,10 +31,9 @@ impl Planner<'_> {
     }
 
     /// A node that has stopped cleanly is meant to come back, and a lost zone's stand-ins would crowd the other zones.
-    fn is_missed(&self, &Seat { node, role, is_dead, .. }: &Seat) -> bool {
+    fn is_missed(&self, &Seat { node, role, condition, .. }: &Seat) -> bool {
         let is_expected = node.is_held || node.metrics.front_ends.leaving == Some(true);
-        let is_absent = !node.is_up(self.now, self.settings) || node.metrics.disk.stalled;
-        is_dead || (role == Role::Suspended && is_absent && !is_expected)
+        condition == Condition::GivenUp || (condition == Condition::Absent && role == Role::Suspended && !is_expected)
     }
 
     /// Whether it is a stand-in on a node that can't keep the values.
@@ -110,7 +75,7 @@ impl Planner<'_> {
     /// A member's repair is due, or a second failure has left one copy within reach.
     fn is_fill_due(&self, range: &Range) -> bool {
         let count = |counts: fn(&Seat) -> bool| self.seats(range).filter(counts).count();
-        let kept = count(|seat| (seat.stand_in.is_none() && !seat.is_dead) || seat.is_being_filled());
+        let kept = count(|seat| (seat.stand_in.is_none() && !seat.is_hopeless()) || seat.is_being_filled());
         let within_reach = count(|seat| seat.is_full_voter() || seat.is_being_filled());
         kept < REPLICAS || (within_reach < 2 && !self.is_paused)
     }
@@ -140,11 +105,12 @@ impl Planner<'_> {
         spare.min_by_key(|seat| seat.stand_in).filter(|_| copies >= 2).map(|seat| seat.slot)
     }
 
-    /// A stand-in that is still copying the keys, though the absent member is back.
+    /// A learner whose copy would never end, and so keep its range from any other change. Or a stand-in that is still copying
+    /// the keys, though the absent member is back.
     pub(super) fn needless_learner(&self, range: &Range) -> Option<NodeId> {
-        let descriptor = &range.route.range;
-        let learner = descriptor.stand_ins().find(|member| descriptor.is_learner(member.node))?;
-        let is_back = self.seats(range).filter(Seat::is_full_voter).count() >= REPLICAS;
-        (is_back && range.can_hand_over()).then_some(learner.node)
+        let slot = range.footprint.learner.filter(|_| range.can_hand_over())?;
+        let learner = self.seats(range).find(|seat| seat.slot == slot)?;
+        let is_back = || self.seats(range).filter(Seat::is_full_voter).count() >= REPLICAS;
+        (learner.is_hopeless() || (learner.stand_in.is_some() && is_back())).then_some(learner.node.id)
     }
 }

@@ -218,3 +218,23 @@ fn a_founder_that_died_before_it_was_registered_is_listed_throughout_its_drain()
         });
     }
 }
+
+#[test]
+fn ranges_are_not_merged_beyond_the_limit_of_any_member() {
+    tell(Shape::tiny(), |cluster| {
+        fill(cluster, 0, 0..48, 9000);
+        cluster.sleep(secs(60));
+        let ids = |cluster: &mut Cluster| Vec::from_iter(cluster.routes(0).iter().map(|route| route.range.id));
+        let before = ids(cluster);
+        (0..2).for_each(|node| cluster.machines[node].settings.range_max_bytes = 1 << 30);
+        // The node with the low limit restarts last, so that placement runs on another.
+        for node in cluster.nodes() {
+            cluster.kill(node);
+            cluster.sleep(secs(3));
+            cluster.start(node);
+            cluster.sleep(secs(3));
+        }
+        cluster.sleep(secs(60));
+        assert_eq!(ids(cluster), before);
+    });
+}

@@ -1,5 +1,7 @@
 //! A replica that has only the keys votes in the place of a suspended one.
 
+mod lasting_faults;
+
 use crate::{fill, in_format_4, members, route, spoil, tell, time_to_write, version};
 use oncekv_service::{Health, Order, Request, Response, Setback};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};

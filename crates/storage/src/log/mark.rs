@@ -5,11 +5,13 @@
 //! copy of the journal too. One that is torn or missing says nothing, so the file's two blocks take turns.
 //!
 //! It is written beside the batches. Only those who have no peer to remind them of a lost batch wait for it.
+//!
+//! A stall shows in the log's batches, but an idle node has none. So a mark is also written as a *probe*, when some other job is overdue.
 
 use super::{Log, Lsn};
 use crate::{
     Result,
-    disk::{BLOCK_BYTES, Disk, DiskError, FileId, Job, Region, Run},
+    disk::{BLOCK_BYTES, Disk, DiskError, FileId, Job, JobId, Region, Run},
     jobs::{Jobs, Task},
     model::Batch,
 };
@@ -35,6 +37,9 @@ pub struct Mark {
     running: Option<Lsn>,
     marked: Lsn,
     awaited: Lsn,
+    /// The oldest job and the last synced record, and since when they have been that with no mark written.
+    standstill: Option<((JobId, Lsn), Moment)>,
+    probing_since: Option<Moment>,
 }
 
 impl Mark {
@@ -63,8 +68,22 @@ impl Mark {
         }
     }
 
+    /// Call each tick. A long job alone proves nothing, since it may only have much to do.
+    pub fn probe_if_due(&mut self, now: Moment, log: &Log, jobs: &Jobs, patience: Duration) {
+        let state = jobs.oldest().map(|job| (job, log.synced())).filter(|_| self.has_file);
+        match self.standstill.filter(|&(earlier, _)| Some(earlier) == state) {
+            Some((_, since)) if now - since > patience => _ = self.probing_since.get_or_insert(now),
+            Some(_) => {}
+            None => (self.standstill, self.probing_since) = (state.map(|state| (state, now)), None),
+        }
+    }
+
+    pub fn probing_since(&self) -> Option<Moment> {
+        self.probing_since
+    }
+
     pub fn flush(&mut self, now: Moment, log: &Log, jobs: &mut Jobs) {
-        if self.awaited <= self.marked(log) || self.running.is_some() {
+        if (self.awaited <= self.marked(log) && self.probing_since.is_none()) || self.running.is_some() {
             return;
         }
         (self.batch, self.next_at, self.running) = (log.journal().synced().batch, now + EVERY, Some(log.synced()));
@@ -77,5 +96,6 @@ impl Mark {
     pub fn on_written(&mut self) {
         self.marked = self.running.take().expect("one was started");
         self.written += 1;
+        (self.standstill, self.probing_since) = (None, None);
     }
 }

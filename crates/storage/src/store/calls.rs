@@ -82,7 +82,8 @@ impl Store {
     }
 
     pub fn is_stalled(&self) -> bool {
-        let mut waits = self.log.waiting_since().into_iter().chain(self.cleanup.blocked_since());
+        let mut waits =
+            [self.log.waiting_since(), self.cleanup.blocked_since(), self.mark.probing_since()].into_iter().flatten();
         waits.any(|since| self.now - since > self.settings.stall_after) || self.takes_only_ballots()
     }
 

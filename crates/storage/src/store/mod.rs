@@ -106,6 +106,7 @@ impl Store {
         self.keep_index_in_its_room();
         let checkpointed = self.checkpoints.last().replay_from.batch;
         self.mark.tick(now, &self.log, checkpointed);
+        self.mark.probe_if_due(now, &self.log, &self.jobs, self.settings.stall_after);
         if !self.index_awaits_merge() {
             self.unlisted.tick(&mut self.index)?;
         }

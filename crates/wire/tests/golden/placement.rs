@@ -134,6 +134,7 @@ pub fn report() -> Box<Report> {
         boot: BootId(1),
         backlog: None,
         silences: Vec::new(),
+        range_max_bytes: None,
         epoch: Epoch(2),
         serial: 3,
         base: Some((UNIQUE, 4)),
@@ -198,6 +199,7 @@ fn a_report_with_a_backlog() {
     let mut golden = Golden::default();
     golden.record(Report { backlog: Some(Backlog { missed_bytes: 1, copied_bytes: 2 }), ..*report() });
     golden.record(Report { silences: vec![(NodeId(1), 2)], ..*report() });
+    golden.record(Report { range_max_bytes: Some(1), ..*report() });
     insta::assert_snapshot!(golden);
 }
 
