@@ -229,6 +229,9 @@ pub struct Registries {
     /// From format 5, those for versions and expiry, by their prefixes.
     #[serde(default, skip_serializing_if = "std::collections::BTreeMap::is_empty")]
     pub rules: std::collections::BTreeMap<String, oncekv_types::PrefixRules>,
+    /// `recover` may have brought old ones back, and no admin has confirmed them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_unconfirmed_rules: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -276,6 +279,12 @@ pub struct LastRestore {
     /// Of those that a restore was about to write.
     #[serde(default)]
     pub intended_rules: std::collections::BTreeSet<u64>,
+    /// Of each that deleted values or versions in time when the last restore ended, wherever it was set.
+    #[serde(default)]
+    pub deleting_rules: std::collections::BTreeSet<u64>,
+    /// Only in an answer: the lengths of the prefixes whose notes were written in format 6.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub prefix_lengths: Vec<usize>,
     /// As `rules`, for the ids of access keys.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub access_keys: Option<std::collections::BTreeSet<u64>>,

@@ -60,6 +60,8 @@ pub type Records = BTreeMap<String, BTreeMap<String, serde_json::Value>>;
 
 pub const BUCKETS: &str = "buckets";
 pub const RULES: &str = "rules";
+/// An empty registry, which is there while the rules are [unconfirmed](crate::Registries::has_unconfirmed_rules).
+pub const UNCONFIRMED: &str = "unconfirmed";
 
 /// In the note of records: how many of those are conflicts.
 pub const CONFLICTS: &str = "conflicts";

@@ -2,7 +2,9 @@
 //!
 //! Invariant: unless the note says otherwise, no restore has written anything since, and the cluster has lost nothing of that backup.
 
-use crate::{archive::Header, chain::Chain, source::Backup, span::is_recovered_since, threads::wait};
+use crate::{
+    archive::Header, chain::Chain, rules::prefixes_of, source::Backup, span::is_recovered_since, threads::wait,
+};
 use anyhow::Result;
 use oncekv_api::{LastRestore, SINCE_NOW, encode};
 use oncekv_client::{Client, Error, Method};
@@ -12,6 +14,7 @@ pub struct Note {
     client: Client,
     into: String,
     from: String,
+    prefix_lengths: Vec<usize>,
     /// What it will say when it is next saved. It names no backup if there has been none.
     pub next: LastRestore,
 }
@@ -24,14 +27,9 @@ impl Note {
     /// For the keys that have the prefix `from` in a backup, and `into` in the cluster.
     pub fn read(client: &Client, from: &str, into: String) -> Result<Self> {
         let from = format!("{:016x}", oncekv_types::checksum(from.as_bytes()));
-        let note = Self { client: client.clone(), into, from, next: LastRestore::default() };
-        let last = unless_absent(wait(client.call_json(Method::GET, &note.path(), None::<&()>)))?;
         let first = LastRestore { rules: Some([].into()), access_keys: Some([].into()), ..LastRestore::default() };
-        Ok(Self { next: last.unwrap_or(first), ..note })
-    }
-
-    fn path(&self) -> String {
-        format!("/v1/last-restore?prefix={}", encode(&self.into))
+        let mut next = wait(get(client, &into))?.unwrap_or(first);
+        Ok(Self { client: client.clone(), into, from, prefix_lengths: std::mem::take(&mut next.prefix_lengths), next })
     }
 
     /// Whether the cluster is a standby for the chain. One that has been restored already, or in part, may be again.
@@ -66,9 +64,9 @@ impl Note {
         self.save()
     }
 
-    /// Once the intended ones have been written. If one is absent later on, somebody has removed it.
-    pub fn confirm_rules(&mut self) {
-        self.next.rules.get_or_insert_default().append(&mut self.next.intended_rules);
+    pub fn other_restores(&self) -> OtherRestores {
+        let (client, lengths) = (self.client.clone(), self.prefix_lengths.clone());
+        OtherRestores { client, lengths, known: self.into.clone(), has_note: false }
     }
 
     /// Once all of the chain is restored.
@@ -89,9 +87,46 @@ impl Note {
         if backup.is_empty() && rules.iter().chain(access_keys).chain([intended_rules]).all(|it| it.is_empty()) {
             return Ok(());
         }
-        unless_absent::<()>(wait(self.client.call_json_repeatable(Method::PUT, &self.path(), Some(&self.next))))
+        unless_absent::<()>(wait(self.client.call_json_repeatable(Method::PUT, &path(&self.into), Some(&self.next))))
             .map(drop)
     }
+}
+
+/// Finds the keys that lie under a longer prefix with a note of its own.
+#[derive(Clone)]
+pub struct OtherRestores {
+    client: Client,
+    lengths: Vec<usize>,
+    /// The last prefix that was asked for. None between the restore's own and this one has a note.
+    known: String,
+    has_note: bool,
+}
+
+impl OtherRestores {
+    /// It asks least if the keys come in order.
+    pub async fn have(&mut self, key: &str) -> Result<bool> {
+        if self.has_note && key.starts_with(&self.known) {
+            return Ok(true);
+        }
+        // The length of an older note's prefix is unknown, but most are folders.
+        for prefix in prefixes_of(key).filter(|it| it.ends_with('/') || self.lengths.contains(&it.len())) {
+            if !self.known.starts_with(prefix) {
+                (self.has_note, self.known) = (get(&self.client, prefix).await?.is_some(), prefix.into());
+                if self.has_note {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+}
+
+fn path(prefix: &str) -> String {
+    format!("/v1/last-restore?prefix={}", encode(prefix))
+}
+
+async fn get(client: &Client, prefix: &str) -> Result<Option<LastRestore>> {
+    unless_absent(client.call_json(Method::GET, &path(prefix), None::<&()>).await)
 }
 
 /// An access key has no note for more keys than it may write.

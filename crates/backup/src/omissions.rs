@@ -11,6 +11,8 @@ pub enum Omission {
     RulesWithoutRight,
     /// It counts prefixes.
     Rules,
+    UnconfirmedRules,
+    OvertakenRules,
     Buckets,
     VersionsWithoutRight,
     VersionsBehindValues,
@@ -32,6 +34,8 @@ impl Omission {
             }
             Self::RulesWithoutRight => ("rule", "that needs an admin key"),
             Self::Rules => ("rule", "this cluster has rules or values of its own there"),
+            Self::UnconfirmedRules => ("rule", "the backup was made between `recover` and `rule confirm`"),
+            Self::OvertakenRules => ("rule", "somebody has changed a rule or made a bucket meanwhile; run it again"),
             Self::Buckets => ("bucket", "that needs a read-write key with no prefix"),
             Self::VersionsWithoutRight => ("kept version", "that needs an owner's key, and format 5"),
             Self::VersionsBehindValues => ("kept version", "their keys have values that must stay"),
@@ -51,6 +55,10 @@ impl Omissions {
         if count > 0 {
             *self.0.lock().expect("nothing panics under this lock").entry(omission).or_default() += count;
         }
+    }
+
+    pub fn has(&self, omission: Omission) -> bool {
+        self.0.lock().expect("nothing panics under this lock").contains_key(&omission)
     }
 
     pub fn report(&self, is_accepted: impl Fn(Omission) -> bool) -> Result<()> {

@@ -1,11 +1,12 @@
 //! Destroys the kept versions of a standby that its source no longer has.
 //!
 //! A backup doesn't say what was destroyed, and a standby's own rules may keep more than the source's. So this goes by the last
-//! backup's listing. It spares whatever a client wrote.
+//! backup's listing. It spares whatever a client wrote, and the keys that only a restore into a longer prefix has brought.
 
 use crate::{
     chain::{Chain, Place, listing},
     history::is_among_versions,
+    last_restore::OtherRestores,
     listing::{Line, Lookup},
     omissions::{Omission, Omissions},
     put::Writer,
@@ -14,16 +15,17 @@ use crate::{
 };
 use anyhow::Result;
 use itertools::Itertools;
-use oncekv_api::{NO_ID, SINCE_NOW};
+use oncekv_api::{NO_ID, NULL_ID, SINCE_NOW};
 use oncekv_client::{Client, Entry, Error, Record, Scan};
 use oncekv_command::transfer::Uploads;
+use oncekv_types::PUT_AT;
 use std::collections::HashMap;
 
 /// For an archive of the last backup. `source_key` gives a scanned key's name there. Returns how many versions it destroyed.
 pub fn prune(
     (writer, omissions): (&Writer, &Omissions),
     (chain, place): (&Chain, Place),
-    scan: Scan,
+    (scan, mut others): (Scan, OtherRestores),
     source_key: impl Fn(&str) -> String,
     mut erasures: Uploads,
 ) -> Result<u64> {
@@ -33,12 +35,15 @@ pub fn prune(
     let mut keys = Lookup::new(listing(chain.backups(), chain.span(place)));
     let mut versions = chain.last().walk_versions(chain.span(place))?;
     let lacks_unchanged = chain.lists_only_changes(place) && !chain.begins_with_full_backup();
-    let mut scanner = wait(scan.versions().modified_given().read_ahead())?;
-    let (mut key, mut unmatched) = (None, HashMap::new());
+    let mut scanner = wait(scan.versions().modified_given().attributes().read_ahead())?;
+    let (mut key, mut unmatched, mut is_listed) = (None, HashMap::new(), false);
     // The keys whose current values were restored, and whose kept versions may still come.
     let mut with_value = Vec::<String>::new();
     while let Some(Entry::Key(record, _)) = wait(scanner.next())? {
-        if !was_restored(&record) || record.id.as_deref() == Some(UNDER_WAY) {
+        // A lesser access key has given them no ids, and only counts them.
+        let may_be_restored =
+            was_restored(&record) || (record.modified_given && !writer.may_write_versions(&record.key)?);
+        if !may_be_restored || record.id.as_deref() == Some(UNDER_WAY) {
             continue;
         }
         with_value.retain(|key| is_among_versions(&record.key, key));
@@ -50,13 +55,15 @@ pub fn prune(
             let name = source_key(key.insert(record.key.clone()));
             unmatched = versions.kept_of(&name)?.iter().counts_by(|line| line.lasting_id().to_owned());
             // It may be the backup's current value, which a client has replaced here.
-            let has_value = keys.line_of(&name)?.map_or(lacks_unchanged, |line| line.version.is_some());
-            if has_value && !with_value.contains(&record.key) {
+            let has_value = keys.line_of(&name)?.map(|line| line.version.is_some());
+            is_listed = has_value.is_some() || !unmatched.is_empty();
+            if has_value.unwrap_or(lacks_unchanged) && !with_value.contains(&record.key) {
                 continue;
             }
         }
         match unmatched.get_mut(Line::from(&record).lasting_id()) {
             Some(count @ 1..) => *count -= 1,
+            _ if !is_listed && wait(others.have(&record.key))? => {}
             _ if writer.may_write_versions(&record.key)? => {
                 wait(erasures.start(record.key.clone(), 0, destroy(writer.client.clone(), record)))?
             }
@@ -74,9 +81,14 @@ pub async fn has_kept_any(scan: Scan) -> Result<bool, Error> {
     }
 }
 
-/// A marker has no date to give, but only a restore gives it an id that is not its version.
+/// For a record with its attributes. A client may give a date too, but no id. A restore gives one to all but a null version, and to that
+/// too if it [looks like a client's](PUT_AT).
 pub fn was_restored(record: &Record) -> bool {
-    record.modified_given || (record.deleted && record.id.as_ref().is_some_and(|id| !id.ends_with(&record.version)))
+    let is_new = record.attributes.as_ref().is_some_and(|attributes| attributes.contains_key(PUT_AT));
+    match &record.id {
+        Some(id) if !id.ends_with(&record.version) => record.modified_given || record.deleted,
+        id => record.modified_given && !is_new && id.as_ref().is_none_or(|id| id.starts_with(NULL_ID)),
+    }
 }
 
 /// No older value comes back.

@@ -18,7 +18,10 @@ use oncekv_api::{NO_ID, NULL_ID, UNVERSIONED};
 use oncekv_client::{Error, Record};
 use oncekv_command::transfer::Totals;
 use oncekv_types::MAX_VERSIONS;
-use std::collections::HashSet;
+use std::{
+    collections::{HashMap, HashSet},
+    io::Read,
+};
 
 /// The id of a marker that a key has while a replay is under way. After an interruption, it tells the old version that was
 /// left as the key's value from one that an earlier backup has restored. No write has this version.
@@ -38,32 +41,25 @@ struct Found {
     /// The newest first.
     kept: Vec<Record>,
     kept_ids: HashSet<Option<String>>,
+    /// A value that no rule had touched when it was saved is restored with no id. This has its version here, by that in the backup.
+    copies: HashMap<String, String>,
 }
 
 impl Found {
     fn has_as_value(&self, saved: &Saved) -> bool {
-        self.value.as_ref().is_some_and(|value| value.id == saved.lineage.id || is_copy_of_null(value, saved))
+        let copy = self.copies.get(&saved.version);
+        self.value.as_ref().is_some_and(|value| value.id == saved.lineage.id || copy == Some(&value.version))
     }
 
     fn has(&self, saved: &Saved) -> bool {
         self.kept_ids.contains(&saved.lineage.id)
             || self.has_as_value(saved)
-            || (is_null(saved) && self.kept.iter().any(|kept| is_copy_of_null(kept, saved)))
+            || self.copies.contains_key(&saved.version)
     }
 
     fn mark(&self) -> Option<&Record> {
         self.kept.iter().find(|record| record.id.as_deref() == Some(UNDER_WAY))
     }
-}
-
-fn is_null(saved: &Saved) -> bool {
-    saved.lineage.id.as_ref().is_none_or(|id| id == UNVERSIONED || id.starts_with(NULL_ID))
-}
-
-/// A value that no rule had touched when it was saved is restored with no id.
-fn is_copy_of_null(record: &Record, saved: &Saved) -> bool {
-    let has_its_date = || archive::unix_ms(record).is_ok_and(|it| it == saved.modified_unix_ms);
-    is_null(saved) && !saved.lineage.is_marker && record.modified_given && has_its_date()
 }
 
 impl Replay<'_> {
@@ -115,7 +111,44 @@ impl Replay<'_> {
     fn find(&self) -> Result<Found> {
         let mut all = wait(self.writer.client.versions(&self.history.key))?.into_iter().peekable();
         let (value, kept) = (all.next_if(|record| record.order.is_none()), Vec::from_iter(all));
-        Ok(Found { value, kept_ids: kept.iter().map(|record| record.id.clone()).collect(), kept })
+        let mut copies = HashMap::new();
+        for (saved, held) in &self.history.versions {
+            if saved.lineage.is_marker
+                || saved.lineage.id.as_ref().is_some_and(|id| id != UNVERSIONED && !id.starts_with(NULL_ID))
+            {
+                continue;
+            }
+            let id = with_id(saved).lineage.id;
+            for record in value.iter().chain(&kept).filter(|it| it.modified_given && it.size == held.size()) {
+                if archive::unix_ms(record)? == saved.modified_unix_ms
+                    && (record.id == id || self.history.read(held, |value| self.has_bytes(record, value))?)
+                {
+                    copies.insert(saved.version.clone(), record.version.clone());
+                    break;
+                }
+            }
+        }
+        Ok(Found { value, kept_ids: kept.iter().map(|record| record.id.clone()).collect(), kept, copies })
+    }
+
+    /// For one of the same size.
+    fn has_bytes(&self, record: &Record, value: Value) -> Result<bool> {
+        let Some(mut found) = wait(self.writer.client.download_version(&record.key, &record.version))? else {
+            return Ok(false);
+        };
+        let source: &mut dyn Read = match value {
+            Value::Whole(ref bytes) => &mut &bytes[..],
+            Value::Streamed { source, .. } => source,
+        };
+        let mut saved = Vec::new();
+        while let Some(bytes) = wait(found.next_bytes())? {
+            saved.resize(bytes.len(), 0);
+            source.read_exact(&mut saved)?;
+            if bytes != saved {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// For a value that a restore has stored, or for one that a client has.

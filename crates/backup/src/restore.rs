@@ -6,7 +6,7 @@ use crate::{
     check::{check, check_storable},
     foreign::Naming,
     history::Restorer,
-    last_restore::{Note, now_unix_ms},
+    last_restore::{Note, OtherRestores, now_unix_ms},
     omissions::{Omission, Omissions},
     outlook::{Deferred, Outlooks},
     prune::prune,
@@ -30,7 +30,7 @@ use oncekv_command::{
     output::{counted, warn},
     transfer::{Meter, Totals, Uploads, is_zero},
 };
-use oncekv_types::{Format, Key, PIECES, REPLICAS, S3_ETAG};
+use oncekv_types::{Format, Key, PIECES, PUT_AT, REPLICAS, S3_ETAG};
 use std::{collections::HashSet, num::NonZeroUsize, path::PathBuf, sync::Arc};
 
 /// By default one archive is restored for each three nodes at a time, up to this many.
@@ -87,6 +87,7 @@ struct Job {
     writer: Writer,
     /// The cluster is a standby, and the options let the restore delete what earlier ones have stored.
     is_standby: bool,
+    others: Option<OtherRestores>,
     deferred: Deferred,
     /// The cluster's, from format 6.
     buckets: HashSet<String>,
@@ -135,6 +136,7 @@ impl Options {
             chain,
             writer,
             is_standby,
+            others: note.as_ref().map(Note::other_restores),
             deferred,
             omissions: Arc::default(),
             meter: Meter::new(),
@@ -147,7 +149,9 @@ impl Options {
         let rules = registries.as_mut().zip(note.as_mut()).map_or(Ok(0), settle).context("no value was restored")?;
         let mut registries =
             self.restore_registries(&job, registries.unwrap_or_default()).context("no value was restored")?;
-        note.iter_mut().filter(|_| registries.rules > 0).for_each(Note::confirm_rules);
+        if let Some(note) = note.as_mut().filter(|_| has_access_keys.is_some()) {
+            rules::restore::confirm(client, note, &job.omissions).context("no value was restored")?;
+        }
         registries.rules += rules;
         job.omissions.add(Omission::AccessKeysBesideOthers, registries.access_keys_left_out);
         let ids = registries.access_key_ids.take().or((has_access_keys == Some(false)).then(Vec::new));
@@ -249,6 +253,7 @@ impl Options {
     }
 
     fn restore_registries(&self, job: &Job, mut registries: Registries) -> Result<RegistriesRestored> {
+        registries.has_unconfirmed_rules = false;
         registries.access_keys.take_if(|_| self.access_keys == Some(AccessKeys::Skip));
         let old_admin_key =
             self.old_admin_key.as_deref().map(Credentials::read).transpose()?.map(|key| key.expose_token());
@@ -320,7 +325,9 @@ impl Options {
             saved.lineage.is_followed |= job.chain.last().is_pipe() && saved.lineage.id.is_some();
             // S3 makes such an object's ETag from its first version. Others get none, as a range that has had one counts as keeping versions.
             let is_object = key.split_once('/').is_some_and(|(bucket, _)| job.buckets.contains(bucket));
-            if is_object && !saved.attributes.contains_key(S3_ETAG) {
+            // Or the value would pass for one that a client has put here.
+            let needs_mark = saved.attributes.contains_key(PUT_AT) && job.writer.format >= Format::SIXTH;
+            if needs_mark || (is_object && !saved.attributes.contains_key(S3_ETAG)) {
                 saved.lineage.id.get_or_insert_with(|| format!("{NULL_ID}{}", saved.version));
             }
             puts.add(key, saved, value)
@@ -367,7 +374,14 @@ impl Options {
             let Some((scan, source_key)) = self.scan_target(&job.writer.client, chain, chain.span(place)) else {
                 return Ok(0);
             };
-            prune((&job.writer, omissions), (chain, place), scan, source_key, Uploads::new(job.meter.sibling()))
+            let others = job.others.clone().expect("a standby has a note");
+            prune(
+                (&job.writer, omissions),
+                (chain, place),
+                (scan, others),
+                source_key,
+                Uploads::new(job.meter.sibling()),
+            )
         };
         Ok(for_each(jobs, &places, |&place| retrying(|| prune(place)))?.into_iter().sum())
     }

@@ -10,10 +10,15 @@ use http::StatusCode;
 use oncekv_api::LastRestore;
 use oncekv_gate::Upload;
 use oncekv_service::{Request, Response};
-use oncekv_types::{Change, Condition, Format, Key, Space, Value, Write};
+use oncekv_types::{Change, Condition, Error, Format, Key, Space, Value, Write};
 
 fn note_key(name: &str) -> Key {
     Key::new(Space::Internal, &format!("restored/{name}"))
+}
+
+/// A note's key doesn't show its prefix. These tell which of a key's prefixes may have one.
+fn length_key(length: &str) -> Key {
+    Key::new(Space::Internal, &format!("restored-length/{length}"))
 }
 
 impl Api {
@@ -25,19 +30,28 @@ impl Api {
             if let Response::Found { value: Some(note), .. } =
                 call.service.call(Request::Get { key: note_key(&name), value: true }).await?
             {
-                return Ok(body::text("application/json", note.bytes().clone()));
+                let mut note: LastRestore = serde_json::from_slice(note.bytes()).map_err(|_| Error::Unreadable)?;
+                self.each_note(&call, length_key(""), |_, _, text| {
+                    note.prefix_lengths.push(serde_json::from_slice(text.bytes()).map_err(|_| Error::Unreadable)?);
+                    Ok(())
+                })
+                .await?;
+                return Ok(body::json(&note));
             }
         }
         Err(Failure::new(StatusCode::NOT_FOUND, "not_found", "no backup has been restored into this prefix"))
     }
 
     pub(crate) async fn note_restore(&self, mut call: Call, upload: Upload) -> Result<Reply, Failure> {
-        let name = if self.gate.is_active(Format::SIXTH)? { name } else { old_name };
-        let key = note_key(&name(&call.only_prefix()?));
+        let (prefix, is_sixth) = (call.only_prefix()?, self.gate.is_active(Format::SIXTH)?);
         let note: LastRestore = self.read_json(&call, upload).await?;
-        let value = Value::new(serde_json::to_vec(&note).expect("it is plain text").into());
-        let put = Change::Put { value, attributes: Default::default(), modified_unix_ms: None, guard: None };
-        call.service.call(Request::Write(Write::new(key, put, Condition::default()))).await?;
+        let key = note_key(&if is_sixth { name(&prefix) } else { old_name(&prefix) });
+        let length = is_sixth.then(|| prefix.len().to_string()).map(|text| (length_key(&text), text));
+        for (key, text) in length.into_iter().chain([(key, serde_json::to_string(&note).expect("it is plain text"))]) {
+            let value = Value::new(text.into());
+            let put = Change::Put { value, attributes: Default::default(), modified_unix_ms: None, guard: None };
+            call.service.call(Request::Write(Write::new(key, put, Condition::default()))).await?;
+        }
         Ok(body::empty(StatusCode::NO_CONTENT))
     }
 }

@@ -8,7 +8,8 @@ use crate::{
 use oncekv_access::{AccessError, Credentials, Role, parse_rules};
 use oncekv_api::{RegistriesRestored, SealedKeys};
 use oncekv_gate::Upload;
-use oncekv_types::{Key, Space, Span};
+use oncekv_service::{Request, Response};
+use oncekv_types::{Key, Space, Span, unconfirmed_rules_key};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
@@ -19,6 +20,8 @@ struct Registries<Text> {
     access_keys: Option<SealedKeys>,
     #[serde(skip_serializing_if = "Option::is_none")]
     rules: Option<Text>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_unconfirmed_rules: bool,
 }
 
 /// The same for [`oncekv_api::RestoreRegistries`].
@@ -41,15 +44,20 @@ fn failure(error: AccessError, so_far: &RegistriesRestored) -> Failure {
 }
 
 impl Api {
+    /// Also says whether they wait for an admin's confirmation. Either that or `recover` may come while they are read.
+    pub(crate) async fn export_rules(&self, call: &Call) -> Result<(Option<Box<RawValue>>, bool), Failure> {
+        let mark = || call.service.call(Request::Get { key: unconfirmed_rules_key(), value: false });
+        let (before, rules) = (mark().await?, self.access.export_rules().await?);
+        Ok((rules, before != Response::Absent || mark().await? != Response::Absent))
+    }
+
     pub(crate) async fn export_registries(&self, call: &Call) -> Result<Reply, Failure> {
         require_all_keys(call, Role::ReadOnly)?;
         let export = async || {
             let access_keys = self.access.export_keys().await?.map(|(count, sealed)| SealedKeys { count, sealed });
-            Ok(Registries {
-                buckets: self.buckets.export().await?,
-                access_keys,
-                rules: self.access.export_rules().await?,
-            })
+            let buckets = self.buckets.export().await?;
+            let (rules, has_unconfirmed_rules) = self.export_rules(call).await?;
+            Ok(Registries { buckets, access_keys, rules, has_unconfirmed_rules })
         };
         self.counted_json(call, export).await
     }
@@ -60,7 +68,7 @@ impl Api {
         let (bytes, _reservation) = self.receive(call, upload).await?;
         // The parser's message could quote the token.
         let RestoreRegistries {
-            registries: Registries { buckets, access_keys, rules },
+            registries: Registries { buckets, access_keys, rules, .. },
             old_admin_key,
             add_access_keys,
         } = serde_json::from_slice(&bytes).map_err(|_| Failure::bad("bad_body", "this is no request to restore"))?;

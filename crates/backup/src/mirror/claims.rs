@@ -28,7 +28,7 @@ pub struct Claims {
     pub rules: Table,
     /// Those of them that it has from the source.
     copied: Table,
-    /// With its own too, where the source has the same.
+    /// With the source's in place of its own.
     shared: Table,
     pub last: Swept,
 }
@@ -37,12 +37,11 @@ impl Claims {
     pub fn new(notes: &Notes, source: &Records, target: &Records) -> Self {
         let (mut copied, mut shared, settings) = (Table::new(), Table::new(), target.copied_settings(notes));
         for setting in crate::rules::Setting::all_in(&target.rules) {
-            if settings.contains(&setting) {
+            let is_copied = settings.contains(&setting);
+            if is_copied {
                 setting.copy(&target.rules, &mut copied);
             }
-            if settings.contains(&setting) || setting.digest(&source.rules) == setting.digest(&target.rules) {
-                setting.copy(&target.rules, &mut shared);
-            }
+            setting.copy(if is_copied { &target.rules } else { &source.rules }, &mut shared);
         }
         let last = notes.swept().map(|(last, _)| last.clone()).unwrap_or_default();
         Self { rules: target.rules.clone(), copied, shared, last }

@@ -37,6 +37,7 @@ type Buckets = BTreeMap<String, Value>;
 pub struct Records {
     buckets: Buckets,
     pub rules: Table,
+    unconfirmed: Option<serde::de::IgnoredAny>,
 }
 
 impl Records {
@@ -198,6 +199,9 @@ impl Copier {
         };
         let (mut waiting, mut is_known) = (HashMap::new(), true);
         let has_own_data = async |keys: &str| {
+            if source.unconfirmed.is_some() {
+                return Ok(true);
+            }
             let rules = digest(&Vec::from_iter(source.rules.iter().filter(|(prefix, _)| keys.starts_with(*prefix))));
             let since = self.waiting.get(keys).filter(|it| it.0 == rules).map_or_else(Instant::now, |it| it.1);
             waiting.insert(keys.to_owned(), (rules, since));
@@ -217,7 +221,7 @@ impl Copier {
                 bucket["has_rules"] = true.into();
             }
         }
-        let records = [&source, &target, &Records { buckets, rules }];
+        let records = [&source, &target, &Records { buckets, rules, unconfirmed: None }];
         Ok(self.write(link, &notes, records, &verdict.copied, conflicts).await? && is_known)
     }
 
@@ -237,11 +241,15 @@ impl Copier {
             self.warn_once(format!("{start} sites have different rules for {prefix:?}, as {why}"));
         }
         for Setting { prefix, .. } in &verdict.withheld {
-            self.warn_once(format!(
-                "Conflict: the rule for {prefix:?} waits until the conflicts are settled, as it might delete what only the target has or keeps; see --overwrite"
-            ));
+            let why = match source.unconfirmed {
+                Some(_) => "for `oncekv rule confirm` at the source",
+                None => {
+                    "until the conflicts are settled, as it might delete what only the target has or keeps; see --overwrite"
+                }
+            };
+            self.warn_once(format!("Conflict: the rule for {prefix:?} waits {why}"));
         }
-        // The source's access key may not show the rules that are wider than the mirror.
+        // Release 0.5.0 shows an access key no rule that is wider than its prefix.
         let is_shown = |span: &&String| {
             link.plan.prefix.is_empty()
                 || (source.rules.keys().chain(verdict.table.keys().filter(|it| !is_wider(it))))

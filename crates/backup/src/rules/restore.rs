@@ -11,6 +11,7 @@ use anyhow::Result;
 use oncekv_api::Registries;
 use oncekv_client::{Client, Entry, Error, Method};
 use oncekv_command::output::warn;
+use oncekv_types::{Rules, Span};
 use std::collections::BTreeSet;
 
 /// Allows for this machine's clock, and for the time until a new rule holds.
@@ -35,11 +36,7 @@ pub fn settle(
     if saved.rules.is_empty() && !is_standby && noted.is_empty() && intended.is_empty() {
         return Ok(0);
     }
-    let present: Registries = match wait(client.call_json(Method::GET, "/v1/registries", None::<&()>)) {
-        // Nor may such a key add any.
-        Err(Error::Refused { status: 403, .. }) => return Ok(0),
-        present => present?,
-    };
+    let Some(present) = read(client)? else { return Ok(0) };
     let (source, target) = (&std::mem::take(&mut saved.rules), &present.rules);
     let is_copied = |it: &Setting| it.digest(target).is_some_and(|it| noted.contains(&it) || intended.contains(&it));
     let origins = Origins {
@@ -52,10 +49,15 @@ pub fn settle(
         // An earlier restore has added it, and somebody has removed it since.
         None => is_standby && setting.digest(source).is_some_and(|digest| noted.contains(&digest)),
     };
+    let mut others = note.other_restores();
     let has_own_data = async |prefix: &str| {
-        let mut scanner = client.scan(prefix).versions().modified_given().read_ahead().await?;
+        if saved.has_unconfirmed_rules {
+            return Ok(true);
+        }
+        let mut scanner = client.scan(prefix).versions().modified_given().attributes().read_ahead().await?;
         while let Some(Entry::Key(record, _)) = scanner.next().await? {
-            if !(record.deleted || (may_delete_restored && was_restored(&record))) {
+            let is_copy = may_delete_restored && was_restored(&record) && !others.have(&record.key).await?;
+            if !(record.deleted || is_copy) {
                 return Ok(true);
             }
         }
@@ -71,7 +73,8 @@ pub fn settle(
     for prefix in &left {
         warn(format_args!("Left the rules for {prefix:?} as they are here, though the backup's differ"));
     }
-    omissions.add(Omission::Rules, left.len() as u64);
+    omissions
+        .add(if saved.has_unconfirmed_rules { Omission::UnconfirmedRules } else { Omission::Rules }, left.len() as u64);
     // Elsewhere, a rule that was set in the cluster is meant for whatever comes there.
     let counts = |span: &&String| is_standby || outdated.iter().any(|setting| span.starts_with(&setting.prefix));
     if let Some(prefix) = endangered.iter().find(counts) {
@@ -81,9 +84,12 @@ pub fn settle(
 
     // Once the rules have changed, nothing else would tell.
     note.next.may_lack_values |= is_standby && may_have_taken(target, source, note.next.first_unix_ms);
-    let digests = |table| BTreeSet::from_iter(Setting::all_in(table).filter_map(|setting| setting.digest(table)));
     let (copied, here) = (BTreeSet::from_iter(copied.iter().filter_map(|it| it.digest(&table))), digests(target));
-    let removed = &noted & &digests(source);
+    let there = digests(source);
+    // Somebody has changed it here too, so what it did is no longer known.
+    note.next.may_lack_values |= is_standby && !note.next.deleting_rules.is_subset(&(&here | &there));
+    note.next.deleting_rules = deleting(target);
+    let removed = &noted & &there;
     note.next.rules = Some(&removed | &(&here & &(&copied | &(&noted | &intended))));
     note.next.intended_rules = &copied - &here;
     note.save()?;
@@ -102,10 +108,40 @@ pub fn settle(
         }
     }
     note.next.rules = Some(&removed | &(&copied & &here));
-    if saved.rules.is_empty() {
-        note.confirm_rules();
-    }
     Ok(source.keys().filter(|prefix| !left.contains(*prefix) && !saved.rules.contains_key(*prefix)).count() as u64)
+}
+
+/// Once the buckets are there. A client that made one of them meanwhile has dropped its rules, which the next restore must add again.
+pub fn confirm(client: &Client, note: &mut Note, omissions: &Omissions) -> Result<()> {
+    let Some(Registries { rules, .. }) = read(client)? else { return Ok(()) };
+    let (next, here) = (&mut note.next, digests(&rules));
+    next.rules.iter_mut().for_each(|noted| noted.extend(&next.intended_rules & &here));
+    next.intended_rules = &next.intended_rules - &here;
+    if !omissions.has(Omission::RulesWithoutRight) {
+        omissions.add(Omission::OvertakenRules, next.intended_rules.len() as u64);
+    }
+    next.deleting_rules = deleting(&rules);
+    note.save()
+}
+
+/// `None` if the access key may not. Nor may it add any then.
+fn read(client: &Client) -> Result<Option<Registries>> {
+    match wait(client.call_json(Method::GET, "/v1/registries", None::<&()>)) {
+        Err(Error::Refused { status: 403, .. }) => Ok(None),
+        present => Ok(Some(present?)),
+    }
+}
+
+fn digests(table: &Table) -> BTreeSet<u64> {
+    Setting::all_in(table).filter_map(|setting| setting.digest(table)).collect()
+}
+
+fn deleting(table: &Table) -> BTreeSet<u64> {
+    let deletes = |setting: &Setting| {
+        let alone = Rules::from(Table::from_iter(setting.of(table).map(|half| (setting.prefix.clone(), half))));
+        alone.may_expire_in(&Span::all()) || alone.least_life_in(&Span::all()).is_some()
+    };
+    Setting::all_in(table).filter(deletes).filter_map(|setting| setting.digest(table)).collect()
 }
 
 /// Whether a standby's rules may by now have deleted something that the source's keep. Its versions are no older than `first_unix_ms`.

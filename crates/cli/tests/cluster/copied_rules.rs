@@ -248,3 +248,42 @@ fn a_mirrored_rule_takes_no_version_that_a_wider_rule_of_the_target_s_own_keeps(
     mirror(&source, &target, "--once").fails_with("1 conflict among its rules");
     assert_eq!(rules(&target), json!({ "": { "history": {} } }));
 }
+
+#[test]
+fn a_standby_asks_for_the_whole_chain_though_its_rule_was_lengthened_by_hand_too() {
+    let [source, standby] = sites();
+    rule(&source, "set trash/ --expire 1s");
+    standby.run(&format!("restore {}", back_up(&source, "1.tar"))).text();
+    [&source, &standby].iter().for_each(|site| rule(site, "set trash/ --expire 30d"));
+    standby.run(&format!("restore {}", back_up(&source, "2.tar --since 1.tar"))).fails_with("restore the whole chain");
+}
+
+#[test]
+fn a_restore_fails_if_a_client_makes_its_bucket_between_the_rules_and_the_buckets() {
+    let ([source], (relay, standby)) = (sites(), Relay::with_cluster());
+    rule(&source, "set other/ --for 1d");
+    standby.run(&format!("restore {}", back_up(&source, "1.tar"))).text();
+    rule(&source, "set other/ --for 2d");
+    make_versioned_bucket(&source);
+    let (node, restore) = (standby.node(1), format!("restore {}", back_up(&source, "2.tar --since 1.tar")));
+    before_next(&relay, "PUT /v1/registries", move || {
+        node.s3(Node::OPEN, "PUT", "/docs", &[], b"");
+        Verdict::Pass
+    });
+    standby.run(&restore).fails_with("run it again");
+    standby.run(&restore).text();
+    assert!(is_versioned(&standby));
+}
+
+#[test]
+fn an_expiry_that_recover_may_have_revived_is_copied_only_once_it_is_confirmed() {
+    let (source, [target, restored]) = (Cluster::start("--set repair.after=1s"), sites());
+    rule(&source, "set trash/ --expire 1d");
+    let _survivor = crate::mirror::lose_writes(&source, || {});
+    mirror(&source, &target, "--once --overwrite").fails_with("rule confirm");
+    restored.run(&format!("restore {}", back_up(&source, "1.tar"))).fails_with("rule confirm");
+    assert_eq!([rules(&target), rules(&restored)], [json!({}), json!({})]);
+    rule(&source, "confirm");
+    mirror(&source, &target, "--once").text();
+    assert_eq!(rules(&target), rules(&source));
+}

@@ -110,6 +110,7 @@ fn a_version_that_recover_takes_from_the_source_stays_at_the_target() {
     put(&source, "a", "later");
     mirror(&source, &target, "--once").fails_with("may have lost or never kept");
     assert_eq!(history(&target.node(1), ""), ["a=later", "a=lost"]);
+    source.run("rule confirm").text();
     source.run("rule set --all --for 1s").text();
     mirror(&source, &target, "--once").fails_with("waits until the conflicts are settled");
 }
@@ -185,4 +186,31 @@ fn a_destroyed_version_goes_at_a_target_that_keeps_others_by_its_own_rule_or_as_
     destroy(&source, "shared", 1);
     mirror(&source, &target, "--once").fails_with("1 conflict among");
     assert_eq!(history(&target.node(1), ""), ["doubted=2", "doubted=1", "own=2", "own=1", "shared=2"]);
+}
+
+#[test]
+fn the_target_s_own_rule_keeps_its_versions_beneath_a_wider_one_from_the_source() {
+    let [source, target] = sites();
+    ["--all --history", "docs/ --for 1h"].iter().for_each(|words| _ = source.run(&format!("rule set {words}")).text());
+    target.run("rule set docs/ --for 7d").text();
+    save_each(&source, &target, "docs/a", &["1", "2"]);
+    destroy(&source, "docs/a", 1);
+    mirror(&source, &target, "--once").text();
+    assert_eq!(history(&target.node(1), ""), ["docs/a=2", "docs/a=1"]);
+}
+
+#[test]
+fn the_target_s_own_rule_keeps_its_versions_though_it_is_wider_than_the_mirror_s_access_key() {
+    let (secrets, [source]) = (Cluster::unstarted(), sites());
+    secrets.run("secrets . localhost").text();
+    let admin = secrets.path("admin.key").display().to_string();
+    let target = Cluster::start(&format!("--nodes 1 --set auth.admin_key={admin}"));
+    let run = |line: &str| target.run(&format!("{line} --json --token-file {admin}")).json();
+    run("rule set --all --history");
+    source.write("ada.key", run("key create ada --role owner --prefix ada/")["token"].as_str().unwrap());
+    for text in ["1", "2"] {
+        put(&source, "ada/a", text);
+        source.run(&format!("mirror ada/ --once --to {} --to-token-file ada.key", target.endpoint())).text();
+    }
+    assert_eq!(run("versions ada/a")["versions"].as_array().unwrap().len(), 2);
 }

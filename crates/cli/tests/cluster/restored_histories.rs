@@ -188,3 +188,41 @@ fn a_standby_gets_a_key_whose_old_value_goes_just_before_it_is_replaced() {
     standby.run(&format!("restore {changes} --keep-existing")).text();
     assert_eq!(standby.run("get a").text(), "2");
 }
+
+fn put_dated(site: &Cluster, key: &str, values: &[&str]) {
+    for value in values {
+        let answer =
+            site.node(1).send("PUT", &kv(key), &[("oncekv-modified", "2020-01-01T00:00:00Z")], value.as_bytes());
+        assert!(answer.status < 300);
+    }
+}
+
+#[test]
+fn a_standby_destroys_no_version_that_a_client_has_dated_or_another_restore_has_brought() {
+    let [source, standby] = sites();
+    put_dated(&source, "docs/a", &["1"]);
+    standby.run(&format!("restore {}", back_up(&source, "0.tar"))).text();
+    put_dated(&standby, "own", &["null"]);
+    source.run("rule set --all --history").text();
+    put_dated(&source, "docs/a", &["2"]);
+    standby.run(&format!("restore {}", back_up(&source, "1.tar --since 0.tar"))).text();
+    put_dated(&standby, "own", &["1", "2"]);
+    standby.run(&format!("restore {} --prefix docs/ --into old", back_up(&source, "full.tar"))).text();
+    destroy(&source, "docs/a", 1);
+    standby.run(&format!("restore {}", back_up(&source, "2.tar --since 1.tar"))).text();
+    assert_eq!(history(&standby.node(1), ""), ["docs/a=2", "olda=2", "olda=1", "own=2", "own=1", "own=null"]);
+    ["old", "own"].iter().for_each(|prefix| _ = source.run(&format!("rule set {prefix} --for 1s")).text());
+    standby.run(&format!("restore {}", back_up(&source, "3.tar --since 2.tar"))).fails_with("Left out 2 rules");
+}
+
+#[test]
+fn another_value_of_the_same_date_is_not_taken_for_a_kept_version() {
+    let [source, standby] = sites();
+    put_dated(&source, "a", &["1"]);
+    standby.run(&format!("restore {}", back_up(&source, "1.tar"))).text();
+    put_dated(&source, "a", &["2"]);
+    source.run("rule set --all --history").text();
+    put_dated(&source, "a", &["3"]);
+    standby.run(&format!("restore {}", back_up(&source, "2.tar --since 1.tar"))).text();
+    assert_eq!(history(&standby.node(1), ""), ["a=3", "a=2"]);
+}

@@ -13,7 +13,7 @@ use crate::{
 };
 use http::StatusCode;
 use oncekv_access::Role;
-use oncekv_api::mirror::{BUCKETS, RULES, Records, SwapRecord, keys_of_record};
+use oncekv_api::mirror::{BUCKETS, RULES, Records, SwapRecord, UNCONFIRMED, keys_of_record};
 use oncekv_gate::Upload;
 use oncekv_service::{Request, Response};
 use oncekv_types::{Key, Space, Span};
@@ -23,16 +23,23 @@ const SHORT_SWAP_BYTES: usize = 4 << 10;
 const BUCKET_SWAP_BYTES: usize = 1 << 20;
 
 impl Api {
-    /// Those of which the caller may read all keys.
+    /// Those of which the caller may read all keys, and what wider rules say of its keys.
     pub(crate) async fn list_records(&self, call: &Call) -> Result<Reply, Failure> {
         let list = async || {
-            let mut all = Records::new();
-            for (registry, text) in
-                [(BUCKETS, Some(self.buckets.export().await?)), (RULES, self.access.export_rules().await?)]
-            {
+            let (buckets, own) = (self.buckets.export().await?, &call.grant.prefix);
+            let (rules, are_unconfirmed) = self.export_rules(call).await?;
+            let mut all = Records::from_iter(are_unconfirmed.then(|| (UNCONFIRMED.into(), Default::default())));
+            for (registry, text) in [(BUCKETS, Some(buckets)), (RULES, rules)] {
                 let records = all.entry(registry.into()).or_default();
                 text.inspect(|text| *records = serde_json::from_str(text.get()).expect("records have names"));
-                records.retain(|name, _| keys_of_record(registry, name).starts_with(&call.grant.prefix));
+                records.retain(|name, record| {
+                    let bears = |keys: String| keys.starts_with(own) || (registry == RULES && own.starts_with(&keys));
+                    if let Some(serde_json::Value::Array(lifecycle)) = record.pointer_mut("/bucket/lifecycle") {
+                        lifecycle
+                            .retain(|rule| bears(format!("{name}{}", rule["prefix"].as_str().unwrap_or_default())));
+                    }
+                    bears(keys_of_record(registry, name))
+                });
             }
             Ok(all)
         };

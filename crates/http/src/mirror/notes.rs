@@ -165,7 +165,7 @@ impl Api {
         .await
     }
 
-    async fn each_note(
+    pub(crate) async fn each_note(
         &self,
         call: &Call,
         under: Key,
