@@ -17,7 +17,7 @@ use crate::{
     excerpts,
     memory::{Line, Memory, Need, Reservation},
     recovery::ValueRepair,
-    replicas::{Replicas, history, lost_receipts, receipts, settle},
+    replicas::{Replicas, lost_receipts, receipts, settle},
     routing::Router,
     task::Served,
 };
@@ -133,11 +133,17 @@ pub async fn get(
     })
 }
 
+/// The newest kept version that matches, as of now, and the stamp that its range has now.
+pub async fn find_kept(cx: &Cx, key: &Key, selector: Selector) -> Served<(Option<(Key, Record)>, oncekv_types::Stamp)> {
+    let finder = cx.with(|replicas, _| replicas.finder(key)).ok_or_else(|| cx.elsewhere(key))?;
+    let (view, key, up_to) = (cx.env(|env| env.store.view().clone()), key.clone(), finder.up_to);
+    let search = cx.read_index(&view, move |view: &View| finder.select(view, &key, selector));
+    Ok((cx.unless_stalled(search).await??, up_to))
+}
+
 /// For a read that has just been confirmed. If it finds the version, `key` becomes that one's hidden key.
 async fn select_kept(cx: &Cx, key: &mut Key, selector: Selector) -> Served<Option<Record>> {
-    let (view, own) = (cx.env(|env| env.store.view().clone()), key.clone());
-    let search = cx.read_index(&view, move |view: &View| history::select(view, &own, selector));
-    let Some((hidden, found)) = cx.unless_stalled(search).await?? else { return Ok(None) };
+    let (Some((hidden, found)), _) = find_kept(cx, key, selector).await? else { return Ok(None) };
     // Its blobs must be located just now.
     let record = cx.env(|env| env.store.view().item(&hidden))?.filter(|record| record.item == found.item);
     let record = record.ok_or_else(|| cx.elsewhere(key))?;

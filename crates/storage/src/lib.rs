@@ -54,7 +54,7 @@ pub use budget::Duty;
 pub use cleanup::squeeze::Claim;
 pub use format::NodeTable;
 pub use garbage::PinId;
-pub use index::{Glimpse, LookedUp, View};
+pub use index::{Glimpse, LookedUp, View, note_rows_visited, rows_visited};
 pub use inspect::{Inspection, view_of};
 pub use items::{Loan, Next};
 pub use ledger::{Cost, Ledger};

@@ -114,6 +114,17 @@ impl Attributes {
         Self { pairs: (len > 0).then(|| bytes.into()), len, text_bytes }
     }
 
+    /// As [`Decoder::skip`], but several times quicker if there are many.
+    pub(crate) fn skip(decoder: &mut Decoder) -> Result<(), decode::Error> {
+        let mut head = decoder.clone();
+        let (len, mut rest) = (head.map()?, &head.input()[head.position()..]);
+        match len.and_then(|len| (0..len.saturating_mul(2)).try_for_each(|_| take_text(&mut rest).map(drop))) {
+            Some(()) => decoder.set_position(head.input().len() - rest.len()),
+            None => decoder.skip()?,
+        }
+        Ok(())
+    }
+
     /// `None` unless the bytes begin with so many pairs, just as [`Self::from_sorted`] writes them.
     fn from_encoded(bytes: &[u8], len: u32) -> Option<Self> {
         let is_utf8 = |text: &&[u8]| text.is_ascii() || str::from_utf8(text).is_ok();

@@ -258,11 +258,13 @@ pub struct Blob {
 impl Item {
     /// The stamp of an encoded item, for a small part of what decoding it would cost.
     pub fn decode_stamp(decoder: &mut minicbor::Decoder) -> Result<crate::Stamp, minicbor::decode::Error> {
+        const ATTRIBUTES_FIELD: u64 = 3;
         const STAMPED_FIELD: u64 = 6;
         if decoder.array()? <= Some(STAMPED_FIELD) {
             return Ok(crate::Stamp(0));
         }
-        (0..STAMPED_FIELD).try_for_each(|_| decoder.skip())?;
+        (0..STAMPED_FIELD)
+            .try_for_each(|field| if field == ATTRIBUTES_FIELD { Attributes::skip(decoder) } else { decoder.skip() })?;
         Ok(decoder.decode::<Option<Stamped>>()?.unwrap_or_default().stamp)
     }
 

@@ -67,7 +67,7 @@ impl Keep {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode, CborLen)]
 #[cbor(flat)]
 pub enum VersionId {
     /// As in S3, the newest that was written under no rule, or under a suspended one.
@@ -195,6 +195,12 @@ impl Key {
     /// The keys of its kept versions.
     pub fn history(&self) -> Span {
         Span { start: self.hidden(KEPT_MARK, &[]), end: self.hidden(KEPT_MARK + 1, &[]) }
+    }
+
+    /// For a kept version's key: the part of its history from this [order](Item::order) on.
+    pub fn versions_from(&self, order: u128) -> Span {
+        let key = self.client_key();
+        key.history().from(&key.hidden(KEPT_MARK, &digits(order, KEPT_DIGITS)))
     }
 
     /// Whether it is the start of a key's [history](Self::history).

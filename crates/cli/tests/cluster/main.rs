@@ -25,6 +25,7 @@ mod harness;
 mod headers;
 mod http;
 mod interruptions;
+mod limit_pairs;
 mod listings;
 mod local_files;
 mod memory;

@@ -45,6 +45,18 @@ impl Env {
         range.voters().map(|node| self.row_share_at(node)).fold(self.store.spare_row_bytes(), u64::min)
     }
 
+    /// Whether a batch that holds so much of the node's index can end. Its own sections would otherwise wait for each other.
+    pub fn may_hold_at(&self, node: NodeId, row_bytes: u64) -> bool {
+        let room_bytes = match node == self.id {
+            true => Some(self.store.row_prospects()[0]),
+            // It has probably been promised what this node has.
+            false => self.peers.vitals(node).filter(|it| !it.stalled).and_then(|vitals| {
+                Some(vitals.row_room_bytes? + self.store.row_prospects()[0] - self.store.row_prospects()[1])
+            }),
+        };
+        room_bytes.is_none_or(|bytes| row_bytes <= bytes / LEADERS)
+    }
+
     pub fn has_plenty_of_room(&self, range: &Descriptor) -> bool {
         self.spare_row_bytes(range) >= PLENTY_BYTES
     }

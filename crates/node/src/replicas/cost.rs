@@ -7,10 +7,10 @@ use crate::{
     env::{Env, RECEIPT_BYTES},
     records::page,
 };
-use oncekv_replication::{BatchCommand, BatchPhase, Command, Resolution, SpanDeletion, WriteCommand};
+use oncekv_replication::{BatchPhase, Command, Resolution, SpanDeletion, WriteCommand};
 use oncekv_storage::{Cost, Result, RowSize};
 use oncekv_types::{Form, Key, RangeId};
-use oncekv_wire::{Clause, Deed};
+use oncekv_wire::{Clause, Deed, Holder, NewValue, Section};
 use std::cell::Cell;
 
 /// What a row takes beyond its key and its contents, until a checkpoint has it.
@@ -61,6 +61,18 @@ pub fn of(env: &Env, replica: &Replica, command: &Command) -> Result<Cost> {
 pub fn of_write(env: &Env, replica: &Replica, write: &WriteCommand) -> Result<Cost> {
     let mut sum = Sum::new(env, replica);
     sum.write(write).map(|()| sum.cost)
+}
+
+/// What one section of a batch holds until the batch ends. It knows the sizes of sources only in a range that this node has.
+pub fn section_bytes(env: &Env, replica: Option<&Replica>, holder: &Holder, section: &Section) -> Result<u64> {
+    let Section { clauses, values } = section;
+    let staged_and_taken = |new: &NewValue| {
+        let size = RowSize::new(&new.attributes, 0, [new.value.fingerprint()].into_iter(), &env.settings.storage);
+        2 * item_bytes(&clauses[new.clause].key, size)
+    };
+    let mut sum = replica.filter(|own| !env.has_plenty_of_room(own.range())).map(|own| Sum::new(env, own));
+    sum.iter_mut().try_for_each(|sum| sum.batch(holder, &BatchPhase::Prepare { waits: false }, clauses))?;
+    Ok(sum.map_or(0, |sum| sum.cost.row_bytes) + values.iter().map(staged_and_taken).sum::<u64>())
 }
 
 /// With the version that it keeps, if any, and its marker.
@@ -136,7 +148,7 @@ impl<'a> Sum<'a> {
     fn write(&mut self, write: &WriteCommand) -> Result<()> {
         let key = &write.key;
         write.idempotency_key.iter().for_each(|text| self.row(key.raw().len() + text.len() + RECEIPT_BYTES));
-        write.batch.iter().try_for_each(|batch| self.batch(batch))?;
+        write.batch.iter().try_for_each(|batch| self.batch(&batch.holder, &batch.phase, &batch.clauses))?;
         let keeps = !key.is_hidden() && (write.keep.is_some() || self.keeps(key));
         if let Some(put) = &write.put {
             let base = if let Form::Delta { base, .. } = put.form { Some(base.blob.fingerprint) } else { None };
@@ -156,7 +168,7 @@ impl<'a> Sum<'a> {
         Ok(())
     }
 
-    fn batch(&mut self, BatchCommand { holder, phase, clauses }: &BatchCommand) -> Result<()> {
+    fn batch(&mut self, holder: &Holder, phase: &BatchPhase, clauses: &[Clause]) -> Result<()> {
         self.cost.prepares = matches!(phase, BatchPhase::Prepare { .. }).then_some(holder.batch);
         let intent_bytes = holder.home.raw().len() + SHORT.row_bytes as usize;
         // A staged value's intent, or the decision.

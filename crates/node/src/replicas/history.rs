@@ -25,20 +25,15 @@ pub fn within<'a>(view: &'a View, span: &Span) -> impl Iterator<Item = Result<(K
 /// The key's current value, and then its kept versions.
 pub fn versions<'a>(view: &'a View, key: &Key) -> impl Iterator<Item = Result<(Key, Record)>> + use<'a> {
     let current = view.item(key).transpose().map(|record| Ok((key.clone(), record?)));
-    current.into_iter().chain([key.history()].into_iter().flat_map(|history| view.items(&history)))
+    current.into_iter().chain(kept(view, key))
 }
 
-/// It may take 10 ms, so it is not for the loop.
-pub fn select(view: &View, key: &Key, selector: Selector) -> Result<Option<(Key, Record)>> {
-    first_match(versions(view, key), selector)
+/// The newest first.
+pub fn kept<'a>(view: &'a View, key: &Key) -> impl Iterator<Item = Result<(Key, Record)>> + use<'a> {
+    [key.history()].into_iter().flat_map(|history| view.items(&history))
 }
 
-/// The same walk, for a leader whose range has this stamp in the view.
-pub fn search(view: &View, key: &Key, id: VersionId, up_to: Stamp) -> Result<Searched> {
-    Ok(Searched { up_to, found: first_match(view.items(&key.history()), Selector::Version(id))?.map(|(key, _)| key) })
-}
-
-/// As [`select`], but it looks only at what the search could not see.
+/// The newest version with this id. It looks only at what its leader's search has found, or could not see.
 pub fn select_after(view: &View, key: &Key, id: VersionId, searched: &Searched) -> Result<Option<(Key, Record)>> {
     let was_seen = |(key, record): &(Key, Record)| key.is_kept() && record.item.stamp() <= searched.up_to;
     let newer = versions(view, key).take_while(|row| !row.as_ref().is_ok_and(was_seen));
@@ -47,7 +42,7 @@ pub fn select_after(view: &View, key: &Key, id: VersionId, searched: &Searched) 
     first_match(newer.chain(older.take(if id == VersionId::Null { usize::MAX } else { 1 })), Selector::Version(id))
 }
 
-fn first_match(
+pub(super) fn first_match(
     mut rows: impl Iterator<Item = Result<(Key, Record)>>,
     selector: Selector,
 ) -> Result<Option<(Key, Record)>> {

@@ -16,8 +16,8 @@ use crate::{
     memory::Memory,
     reads,
     recovery::ValueRepair,
+    replicas::briefs,
     replicas::{Fate, Replicas},
-    replicas::{briefs, history},
     routing::Router,
     scheduler::{Caller, Tenant, WAIT_AT_MOST, Waiter},
     task::{Fail, Served, Shared},
@@ -29,7 +29,7 @@ use oncekv_replication::{Command, Put, Searched, WriteCommand};
 use oncekv_service::Response;
 use oncekv_types::{
     Blob, Change, ClusterTime, Condition, Error, Form, GivenDate, Guard, Item, Key, Limit, Moment, NodeId, Outcome,
-    RangeId, Rules, Term, Value, Version, VersionId, Write,
+    RangeId, Rules, Selector, Term, Value, Version, VersionId, Write,
 };
 use oncekv_wire::{DiskQueue, Encoding, Refusal};
 use std::{sync::Arc, time::Duration};
@@ -209,10 +209,8 @@ impl Leader {
     }
 
     async fn search(&self, key: &Key, id: VersionId) -> Served<Searched> {
-        let own = self.cx.with(|replicas, env| Some((replicas.serving(key)?.stamps().last, env.store.view().clone())));
-        let ((up_to, view), key) = (own.ok_or_else(|| self.cx.elsewhere(key))?, key.clone());
-        let search = self.cx.read_index(&view, move |view| history::search(view, &key, id, up_to));
-        Ok(self.cx.unless_stalled(search).await??)
+        let (found, up_to) = reads::find_kept(&self.cx, key, Selector::Version(id)).await?;
+        Ok(Searched { up_to, found: found.map(|(hidden, _)| hidden) })
     }
 
     fn spawn_rounds(self: &Arc<Self>, key: Key) {

@@ -1,6 +1,7 @@
 //! Kept versions.
 
 mod copies;
+mod long_histories;
 
 use crate::{
     batches::{applied, batch, key, rename, saved_bytes},

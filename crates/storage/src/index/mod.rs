@@ -3,6 +3,7 @@
 //! It has no recovery log of its own. What a crash takes from memory, the journal replays.
 
 mod changed;
+mod effort;
 mod extents;
 mod gaps;
 mod layer;
@@ -19,6 +20,7 @@ use crate::{
     model::{Extent, Record},
 };
 use bytes::{Bytes, BytesMut};
+pub use effort::{note_rows_visited, rows_visited};
 use extents::ExtentChanges;
 pub use extents::{Live, SegmentView};
 use itertools::Itertools;
@@ -281,6 +283,7 @@ impl Index {
     /// As [`Index::remove`], but it leaves a tombstone only if there is an older row to hide.
     pub fn take_back(&mut self, table: Table, key: &[u8]) {
         self.changes += 1;
+        note_rows_visited(1);
         self.view.fresh.remove(&tagged(table, key));
         if self.view.get(table, key, |_| Ok(())) != Ok(None) {
             self.remove(table, key);
@@ -332,6 +335,7 @@ impl Index {
 
     fn change(&mut self, table: Table, key: &[u8], row: Option<Bytes>) {
         self.changes += 1;
+        note_rows_visited(1);
         self.fresh_bytes += CHANGE_OVERHEAD_BYTES + (1 + key.len() + row.as_ref().map_or(0, Bytes::len)) as u64;
         if matches!(table, Table::Owners) && row.is_some() {
             self.view.owner_gaps.note_row(&Key::from_raw(key));

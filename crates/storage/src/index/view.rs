@@ -3,7 +3,7 @@
 use super::{
     gaps::Walked,
     layer::{Change, Layer, WeakLayer},
-    receipts, recent,
+    note_rows_visited, receipts, recent,
 };
 use crate::{
     Result,
@@ -64,6 +64,7 @@ enum Row {
 
 impl View {
     pub fn item(&self, key: &Key) -> Result<Option<Record>> {
+        note_rows_visited(1);
         match self.layers().find_map(|layer| layer.get(key)).or_else(|| self.cached_items.upgrade()?.get(key)) {
             Some(change) => Ok(change.as_deref().cloned()),
             None => self.item_in_tables(key),
@@ -184,6 +185,7 @@ impl View {
         if matches!(table, Table::Receipts) && self.receipts.as_ref().is_some_and(|filter| filter.lacks(key)) {
             return Ok(None);
         }
+        note_rows_visited(1);
         let tagged = tagged(table, key);
         let receipt = matches!(table, Table::Receipts).then(|| Key::from_raw(key));
         let receipt = receipt.and_then(|key| self.receipt_layers().find_map(|layer| layer.get(&key)));
@@ -209,7 +211,8 @@ impl View {
         let merged = (start < end).then(|| {
             let bounds = ShortBytes::from(&start[..])..ShortBytes::from(&end[..]);
             let within = |changes: &'a Rows| changes.range(bounds.clone()).map(|(key, row)| (key.into(), row.clone()));
-            overlay(within(&self.fresh), overlay(within(&self.frozen), self.tables.range(&start, &end)))
+            let stored = self.tables.range(&start, &end).inspect(|_| note_rows_visited(1));
+            overlay(within(&self.fresh), overlay(within(&self.frozen), stored))
         });
         let rows: Box<dyn Iterator<Item = _>> = Box::new(merged.into_iter().flatten().map_ok(|(mut key, value)| {
             bytes::Buf::advance(&mut key, 1);
@@ -240,7 +243,7 @@ fn overlay<K: Ord, V>(
     older: impl Iterator<Item = Result<(K, V)>>,
 ) -> impl Iterator<Item = Result<(K, V)>> {
     let order = |old: &Result<(K, V)>, new: &(K, _)| old.as_ref().map_or(Ordering::Less, |old| old.0.cmp(&new.0));
-    older.merge_join_by(changes, order).filter_map(|pair| match pair {
+    older.merge_join_by(changes.inspect(|_| note_rows_visited(1)), order).filter_map(|pair| match pair {
         EitherOrBoth::Left(old) => Some(old),
         EitherOrBoth::Right((key, new)) | EitherOrBoth::Both(_, (key, new)) => new.map(|value| Ok((key, value))),
     })

@@ -4,7 +4,7 @@ use super::entry_bytes;
 use crate::{
     env::Env,
     memory::{Line, Need, Reservation},
-    replicas::batches::objection,
+    replicas::{batches::objection, cost},
     routing::{Who, response},
     task::{FIND_WITHIN, Fail, Served},
     writes::{Leader, editor::has_digests},
@@ -16,8 +16,8 @@ use oncekv_types::{
     Action, Attributes, Batch, BatchOutcome, Error, Form, Format, Item, Key, MAX_BATCH_BYTES, Misfit, Operation,
     PIECES, Patch, RangeId, Value, is_derived,
 };
-use oncekv_wire::{Clause, Deed, NewValue, Op, Section};
-use std::collections::BTreeSet;
+use oncekv_wire::{Clause, Deed, Holder, NewValue, Op, Section};
+use std::collections::{BTreeMap, BTreeSet};
 
 const READS_AT_ONCE: usize = 64;
 /// An item that is borrowed goes into its clause. Long ones would make many sections, each of which waits for checkpoints.
@@ -217,6 +217,23 @@ impl Leader {
             units.extend(made?);
         }
         Ok((self.cx.env(|env| divide(env, units)), reservation))
+    }
+
+    /// Each entry is judged as it is proposed. But a batch of many would be refused only after most had waited for seconds.
+    pub(super) fn check_room(&self, holder: &Holder, sections: &[Section]) -> Served<()> {
+        self.cx.with(|replicas, env| {
+            let mut needs = BTreeMap::<_, u64>::new();
+            for section in sections.iter().filter(|_| sections.len() > 1 || !sections[0].values.is_empty()) {
+                let key = &section.clauses[0].key;
+                let bytes = cost::section_bytes(env, replicas.serving(key), holder, section)?;
+                let voters = env.routes.find(key).into_iter().flat_map(|route| route.range.voters());
+                voters.for_each(|node| *needs.entry(node).or_default() += bytes);
+            }
+            let only_removes = |it: &Section| it.values.is_empty() && it.clauses.iter().all(|it| !it.is_transfer);
+            let fits =
+                sections.iter().all(only_removes) || needs.iter().all(|(&node, &bytes)| env.may_hold_at(node, bytes));
+            if fits { Ok(()) } else { Err(Error::NoSpace.into()) }
+        })
     }
 
     async fn sources_with_bases<'a>(&self, batch: &'a Batch) -> Served<BTreeSet<&'a Key>> {

@@ -164,3 +164,25 @@ fn moves_that_keep_versions_take_no_more_than_an_empty_disk_holds() {
         assert_an_empty_disk_holds_it_all(cluster, &answers);
     });
 }
+
+#[test]
+fn a_batch_of_many_entries_that_can_never_fit_is_refused_at_once() {
+    tell(shape(), |cluster| {
+        put_long_rows(cluster);
+        let stored = fill_disks(cluster);
+        (stored - 40..stored).for_each(|number| _ = cluster.delete(0, &Load::key(number)).unwrap());
+        cluster.sleep(secs(10));
+        let (began, copies) = (
+            cluster.now,
+            (0..ROWS).map(|number| {
+                Operation::new(
+                    key(&format!("{:x<500}", name("b", number))),
+                    Action::Copy(Source::new(key(&name("a", number)))),
+                )
+            }),
+        );
+        assert_eq!(cluster.call(0, batch(copies.collect())), Err(Error::NoSpace));
+        assert!(cluster.now - began < secs(1) / 10, "it took {:?}", cluster.now - began);
+        assert_deletes_make_room(cluster, stored);
+    });
+}

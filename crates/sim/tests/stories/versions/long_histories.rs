@@ -1,0 +1,49 @@
+//! Finding a version by its id among many.
+
+use super::{erase, tell_keeping_all};
+use crate::{batches::key, version};
+use oncekv_service::{Request, Response};
+use oncekv_sim::{Cluster, Shape};
+use oncekv_types::{Change, Condition, Version, VersionId, Write};
+
+const NAME: &str = "front-plan";
+
+fn save(cluster: &mut Cluster, count: usize) -> Vec<Version> {
+    (0..count).map(|_| version(cluster.put(0, NAME, 10))).collect()
+}
+
+fn get(id: Version) -> Request {
+    Request::Get { key: key(NAME).at(VersionId::Named(id)), value: true }
+}
+
+#[test]
+fn the_oldest_versions_are_read_and_destroyed_without_a_walk_for_each() {
+    tell_keeping_all(Shape::default(), |cluster| {
+        let (versions, before) = (save(cluster, 1000), oncekv_storage::rows_visited());
+        for &id in &versions[..200] {
+            assert_eq!(version(cluster.call(0, get(id))), id);
+            erase(cluster, NAME, id).unwrap();
+            assert_eq!(cluster.call(0, get(id)), Ok(Response::Absent));
+        }
+        let rows = (oncekv_storage::rows_visited() - before) / 600;
+        assert!(rows < 200, "each request has read {rows} rows");
+        let later = save(cluster, 100);
+        [later[0], versions[999], versions[200]]
+            .into_iter()
+            .for_each(|id| assert_eq!(version(cluster.call(0, get(id))), id));
+    });
+}
+
+#[test]
+fn a_version_is_found_all_the_while_that_the_newer_ones_are_destroyed() {
+    tell_keeping_all(Shape::default(), |cluster| {
+        let (versions, mut gets) = (save(cluster, 100), Vec::new());
+        for (number, &id) in versions[1..].iter().rev().enumerate() {
+            gets.push(cluster.submit(number % 3, get(versions[0])));
+            let erasure = Write::new(key(NAME), Change::Erase(VersionId::Named(id)), Condition::default());
+            cluster.submit(0, Request::Write(erasure));
+            cluster.sleep(oncekv_sim::us(200));
+        }
+        assert!(gets.into_iter().all(|id| matches!(cluster.wait(id), Ok(Response::Found { .. }))));
+    });
+}
