@@ -81,6 +81,7 @@ impl From<Command> for today::Command {
                 erases: None,
                 keep: None,
                 searched: None,
+                lender: None,
             })),
             Command::Barrier => Self::Barrier,
             Command::Split { generation, at, right, epochs } => Self::Split {

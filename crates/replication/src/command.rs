@@ -185,6 +185,9 @@ pub struct WriteCommand {
     /// Format 5. For the version that it erases, or whose id it takes.
     #[n(13)]
     pub searched: Option<Box<Searched>>,
+    /// Format 6. Its put stores a kept version anew, as a delta on a base that this other version of the key has.
+    #[n(14)]
+    pub lender: Option<Box<Key>>,
 }
 
 /// What a leader has found in a key's history, so that applying its entry need not walk that.
@@ -263,6 +266,7 @@ impl WriteCommand {
             erases: None,
             keep: None,
             searched: None,
+            lender: None,
         }
     }
 

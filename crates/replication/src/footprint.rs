@@ -172,7 +172,7 @@ impl WriteCommand {
             deletes: None,
             histories: self.erases.as_ref().map(|_| HistoryChange::Any).or(self.keep.as_deref().map(HistoryChange::of)),
             blob: self.put.as_ref().map(|put| (key, put)),
-            bases: bases.map_or_else(Few::default, |bases| (key, bases).into()),
+            bases: bases.map_or_else(Few::default, |bases| (self.lender.as_deref().unwrap_or(key), bases).into()),
             receipt,
             sweeps_receipts: false,
             reshapes: None,

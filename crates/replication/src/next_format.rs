@@ -69,5 +69,6 @@ fn plain_delete(key: Key) -> WriteCommand {
         batch: None,
         mirror: None,
         searched: None,
+        lender: None,
     }
 }

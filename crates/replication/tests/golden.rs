@@ -33,6 +33,7 @@ fn commands() {
             erases: None,
             keep: None,
             searched: None,
+            lender: None,
         }))
     };
     golden.variants([
@@ -170,6 +171,7 @@ fn edits() {
         erases: None,
         keep: None,
         searched: None,
+        lender: None,
     });
     golden.variants([
         Effect::Nothing,
@@ -200,6 +202,7 @@ fn a_write_with_a_digest() {
         erases: None,
         keep: None,
         searched: None,
+        lender: None,
     });
     insta::assert_snapshot!(golden);
 }
@@ -267,6 +270,13 @@ fn the_commands_that_keep_and_erase_versions() {
         ..WriteCommand::deletion(key())
     });
     golden.record(SpanDeletion { step: span(), found: span(), idempotency_key: "once".into(), keep: Some(keep) });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn a_rewrite_on_the_base_of_another_version() {
+    let mut golden = Golden::default();
+    golden.record(WriteCommand { lender: Some(key().into()), ..WriteCommand::deletion(key()) });
     insta::assert_snapshot!(golden);
 }
 

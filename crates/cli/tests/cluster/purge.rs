@@ -219,6 +219,19 @@ fn the_purge_of_a_prefix_fails_while_a_deleted_key_there_has_kept_versions() {
 }
 
 #[test]
+fn a_purge_goes_by_the_room_that_the_disk_has_and_not_by_its_limit() {
+    let mut cluster = Cluster::start("--nodes 1");
+    cluster.run("rule set plan --history").text();
+    let text = noise(100_000);
+    let etags = [1, 2, 3].map(|number| cluster.node(1).put("plan", [&[number], &text[..]].concat()));
+    let first = format!("{}?version={}", kv("plan"), etags[0].trim_matches('"'));
+    assert_eq!(cluster.node(1).send("DELETE", &first, &[], b"").status, 204);
+    cluster.stop();
+    cluster.try_start("--set storage.capacity=1000TiB --set compression.deltas=false").unwrap();
+    assert_eq!(cluster.run("purge --json").json()["rewritten"], 2);
+}
+
+#[test]
 fn purge_erases_the_pieces_of_a_put_whose_node_was_killed() {
     let mut cluster = Cluster::start("");
     let value = noise(20 << 20);

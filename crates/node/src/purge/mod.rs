@@ -4,6 +4,7 @@ mod bases;
 mod bounds;
 mod local;
 mod names;
+mod rebase;
 
 pub use bounds::trim;
 pub use local::Purges;

@@ -368,6 +368,7 @@ mod tests {
                 erases: None,
                 keep: None,
                 searched: None,
+                lender: None,
             })),
         };
         let entry = |(index, name)| {

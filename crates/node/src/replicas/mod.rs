@@ -39,6 +39,7 @@ mod missed;
 pub mod open;
 pub mod other_logs;
 pub mod presence;
+mod rebase;
 pub mod receipts;
 pub mod receive;
 mod recent;

@@ -488,6 +488,7 @@ mod tests {
             erases: None,
             keep: None,
             searched: None,
+            lender: None,
         }
     }
 

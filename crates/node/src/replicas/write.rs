@@ -54,6 +54,7 @@ impl Applying<'_> {
         );
         let certainty = Certainty::of(store, &write, self.as_of);
         let fate = match write.batch.take() {
+            None if write.lender.is_some() => self.rebase(version, &write, &certainty, place)?,
             None => match write.erases.take() {
                 Some(id) => Fate::Written(self.erase(
                     &write.key,
@@ -163,7 +164,7 @@ impl Applying<'_> {
         Ok(Fate::Written(stored))
     }
 
-    fn refuse(&mut self, place: Place, fate: Fate) -> Fate {
+    pub fn refuse(&mut self, place: Place, fate: Fate) -> Fate {
         self.env.store.writable(self.replicas.custody).discard(place);
         fate
     }

@@ -29,7 +29,7 @@ use oncekv_replication::{Command, Put, Searched, WriteCommand};
 use oncekv_service::Response;
 use oncekv_types::{
     Blob, Change, ClusterTime, Condition, Error, Form, GivenDate, Guard, Item, Key, Limit, Moment, NodeId, Outcome,
-    RangeId, Rules, Selector, Term, Value, Version, VersionId, Write,
+    RangeId, Rules, Selector, Term, Version, VersionId, Write,
 };
 use oncekv_wire::{DiskQueue, Encoding, Refusal};
 use std::{sync::Arc, time::Duration};
@@ -256,22 +256,23 @@ impl Leader {
         Ok(self.turns.end_round(key))
     }
 
-    /// Gives the key's value a new blob that needs no base, unless its version has changed.
-    pub async fn rewrite(&self, key: &Key, item: Item, value: Value) -> Served<Outcome> {
-        let fingerprint = value.fingerprint();
-        let Encoded { blob, form } = match self.cx.env(|env| env.settings.compression.suits(key, &value)) {
-            true => self.cx.compute(move || oncekv_codec::compress(&value)).await,
-            false => Encoded { blob: value, form: Form::Plain },
-        };
+    /// Stores a value anew, unless the key's version has changed. The item has the value's own fingerprint, and no tail.
+    /// A delta has the base of the `lender`, another version.
+    pub async fn rewrite(&self, key: &Key, item: Item, encoded: Encoded, lender: Option<Key>) -> Served<Outcome> {
         let led = self.cx.with(|replicas, _| replicas.owner(key).map(|it| (it.range().id, it.group().term())));
         let (range, term) = led.ok_or_else(|| self.cx.elsewhere(key))?;
-        let version = self.cx.env(|env| env.unique());
-        let form =
-            Form::Rewritten { blob: Blob { version, fingerprint: blob.fingerprint() }, compressed: !form.is_plain() };
-        let put =
-            Put { fingerprint, date: Some(GivenDate::new(item.modified_unix_ms)), attributes: item.attributes, form };
-        let condition = Condition::version(item.version);
-        let command = Box::new(WriteCommand { put: Some(put), condition, ..WriteCommand::deletion(key.clone()) });
+        let (version, Encoded { blob, mut form }) = (self.cx.env(|env| env.unique()), encoded);
+        if lender.is_none() {
+            let blob = Blob { version, fingerprint: blob.fingerprint() };
+            form = Form::Rewritten { blob, compressed: !form.is_plain() };
+        }
+        let (date, attributes) = (Some(GivenDate::new(item.modified_unix_ms)), item.attributes);
+        let command = Box::new(WriteCommand {
+            put: Some(Put { fingerprint: item.fingerprint, date, attributes, form }),
+            condition: Condition::version(item.version),
+            lender: lender.map(Box::new),
+            ..WriteCommand::deletion(key.clone())
+        });
         self.submit(Ready { blob: Some(blob), ..self.upkeep(range, term, version, command) }.into()).await
     }
 

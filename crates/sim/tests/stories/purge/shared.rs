@@ -6,12 +6,12 @@ use super::{MARK, holders, insist, noise, purge_under};
 use crate::{
     batches::{applied, batch, key},
     tell, version,
-    versions::erase,
+    versions::{erase, history},
 };
 use oncekv_service::Request;
 use oncekv_sim::{Cluster, Reader, Shape, ms, secs};
 use oncekv_types::{
-    Action, Change, Condition, Edit, Error, Keep, Operation, PageSize, Patch, Scan, Source, Span, Version,
+    Action, Change, Condition, Edit, Error, Format, Keep, Operation, PageSize, Patch, Scan, Source, Span, Version,
     VersionsLeft, Write,
 };
 
@@ -114,18 +114,59 @@ fn a_purge_counts_the_kept_versions_and_rewrites_only_those_that_hold_an_erased_
     });
 }
 
-#[test]
-fn a_purge_whose_rewrites_would_fill_the_disks_fails_before_the_first() {
+/// Sixty drafts that would not fit if each were whole. The first, which is their base, has the mark, and has been destroyed.
+fn tell_of_a_long_history(format: Format, story: impl Fn(&mut Cluster, &[Version])) {
     let mut shape = Shape::tiny();
-    shape.settings.range_max_bytes = 1 << 30;
+    (shape.settings.range_max_bytes, shape.settings.release.newest_format) = (1 << 30, format);
     tell(shape, |cluster| {
         cluster.keep_versions(&[("", Keep::default())]);
         let text = random_bytes(cluster, 100_000);
-        let versions =
-            Vec::from_iter((0..60).map(|number| save(cluster, "front-plan", &[&[number], &text[..]].concat())));
-        erase(cluster, "front-plan", versions[0]).unwrap();
-        assert_eq!(cluster.call(0, Request::DropBases(Span::prefix(key("front-")))), Err(Error::NoSpace));
+        let first = save(cluster, "front-plan", &[MARK, &text].concat());
+        let mut versions = Vec::from_iter((0..56).map(|it| save(cluster, "front-plan", &[&[it], &text[..]].concat())));
+        (0..4).for_each(|it| versions.push(edit(cluster, "front-plan", versions[versions.len() - 1], &[it; 9])));
+        erase(cluster, "front-plan", first).unwrap();
+        story(cluster, &versions);
         version(cluster.put(0, "front-other", 500_000));
+    });
+}
+
+#[test]
+fn a_purge_in_format_5_whose_rewrites_would_fill_the_disks_fails_before_the_first() {
+    tell_of_a_long_history(Format::FIFTH, |cluster, _| {
+        assert_eq!(cluster.call(0, Request::DropBases(Span::prefix(key("front-")))), Err(Error::NoSpace));
+    });
+}
+
+#[test]
+fn a_purge_stores_only_one_version_whole_though_the_base_of_all_has_been_destroyed() {
+    tell_of_a_long_history(Format::SIXTH, |cluster, versions| {
+        let before = history(cluster, "front-plan");
+        assert_eq!(purge_under(cluster, None).rewritten, 60);
+        assert_eq!(holders(cluster, MARK), [0; 0]);
+        cluster.cut_power(1);
+        cluster.swap_disk(2, None);
+        [1, 2].into_iter().for_each(|node| cluster.start(node));
+        cluster.eventually("not verified", Cluster::verify);
+        assert!(history(cluster, "front-plan") == before);
+        assert!(cluster.nodes().all(|node| cluster.machines[node].media().used_bytes() < 1 << 20));
+        erase(cluster, "front-plan", versions[0]).unwrap();
+        assert_eq!(purge_under(cluster, None).rewritten, 0);
+    });
+}
+
+#[test]
+fn a_version_that_a_purge_has_made_a_base_can_be_destroyed_and_purged_in_turn() {
+    tell_of_a_long_history(Format::SIXTH, |cluster, versions| {
+        let values = |cluster: &mut Cluster| Vec::from_iter(history(cluster, "front-plan").into_iter().map(|it| it.1));
+        let before = values(cluster);
+        let newest = edit(cluster, "front-plan", versions[59], MARK);
+        cluster.submit(0, Request::DropBases(Span::prefix(key("front-"))));
+        let delay = cluster.dice.spread(ms(10)..ms(300));
+        cluster.sleep(delay);
+        erase(cluster, "front-plan", newest).unwrap();
+        purge_under(cluster, None);
+        assert_eq!(holders(cluster, MARK), [0; 0]);
+        assert!(values(cluster) == before);
     });
 }
 
