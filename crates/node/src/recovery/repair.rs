@@ -29,6 +29,8 @@ const PATIENCE: Duration = Duration::from_secs(15);
 /// The pace that is first allowed for. Several copies may share one link.
 const LEAST_BYTES_PER_S: u64 = 256 << 10;
 const MOST_DOUBLINGS: u32 = 8;
+/// After each chunk that was fetched only to see that it can be.
+const REST_WITHOUT_ROOM: Duration = Duration::from_secs(1);
 
 pub struct ValueRepair {
     cx: Cx,
@@ -229,9 +231,12 @@ impl ValueRepair {
                     {
                         unfound += values.iter().filter(|value| value.is_none()).count() as u64;
                     }
-                    has_repaired |= self.store(chunk, values).await? == Stored::All && found_any;
                     if !found_any {
                         self.cx.tick().await;
+                    } else if self.cx.env(|env| env.store.has_room_for_repairs()) {
+                        has_repaired |= self.store(chunk, values).await? == Stored::All;
+                    } else {
+                        self.cx.sleep(REST_WITHOUT_ROOM).await;
                     }
                 }
             }
@@ -350,8 +355,9 @@ fn next_to_repair(replicas: &Replicas, env: &Env, from: &mut Key) -> Served<Opti
         return Ok(Some(wanted));
     };
     *from = owner.range().span.end.clone();
-    // A catch-up or a fill fetches its own values, and with no room there is nowhere to put any.
-    if owner.is_complete() && !owner.group().is_standing_in() && env.store.has_room_for_repairs() {
+    // A catch-up or a fill fetches its own values. With no room only a leader asks, so that it knows what is unreadable.
+    let asks = env.store.has_room_for_repairs() || owner.group().is_leader();
+    if owner.is_complete() && !owner.group().is_standing_in() && asks {
         for key in keys.iter().filter(|key| owner.range().span.contains(key)) {
             wanted.extend(env.store.view().item(key)?.iter().flat_map(|record| record.locate_missing(key)));
             *from = key.successor();

@@ -52,6 +52,26 @@ fn the_status_is_unavailable_while_a_value_has_no_intact_copy() {
 }
 
 #[test]
+fn the_status_counts_a_value_with_no_intact_copy_though_the_file_systems_are_full() {
+    tell(uncached(), |cluster| {
+        version(cluster.put(0, "k", 9000));
+        cluster.sleep(secs(1));
+        for machine in &mut cluster.machines {
+            let used_bytes = machine.media().used_bytes();
+            machine.media().room_bytes = used_bytes;
+            machine.may_fail = true;
+        }
+        assert!((0..400).any(|number| cluster.put(0, &Load::key(number), 500_000).is_err()));
+        crate::spoil_on_all_members(cluster, "k");
+        cluster.sleep(secs(3));
+        let status = cluster.status(0).unwrap();
+        assert_eq!((status.health, status.unreadable_values()), (oncekv_service::Health::Unavailable, 1));
+        cluster.end_faults();
+        crate::time_to_write(cluster, 2, "k");
+    });
+}
+
+#[test]
 fn the_scrub_finds_and_repairs_damage_that_nobody_reads() {
     tell(uncached(), |cluster| {
         fill(cluster, 0, 0..30, 300_000);
