@@ -23,8 +23,11 @@ pub struct RangeStamps {
     /// It has had kept versions. Their erasure leaves no row.
     #[n(4)]
     pub has_kept: Option<bool>,
-    /// With those that its next entry is sure to skip.
+    /// Any stamp up to this may be the end of a skip that `skips` doesn't show.
     #[cbor(n(5), default, skip_if = "format::is_default")]
+    pub hidden_skip_end: Stamp,
+    /// With those that its next entry is sure to skip.
+    #[cbor(n(6), default, skip_if = "format::is_default")]
     pub skips: Skips,
 }
 
@@ -32,6 +35,11 @@ impl RangeStamps {
     /// Its part of a point. Zero is behind every horizon.
     fn stamp(&self) -> Stamp {
         self.horizon.map_or(Stamp(0), |_| self.last)
+    }
+
+    /// Of the skips that it has stored.
+    fn skip_ends(&self) -> impl Iterator<Item = Stamp> {
+        self.skips.ends().filter(|&end| end <= self.last)
     }
 }
 
@@ -54,6 +62,10 @@ pub struct Point {
     #[n(4)]
     #[serde(default)]
     latest: Option<Stamp>,
+    /// The latest end of any of its ranges' [`Skips`].
+    #[n(5)]
+    #[serde(default)]
+    skip_end: Option<Stamp>,
 }
 
 impl Point {
@@ -61,14 +73,21 @@ impl Point {
     pub const MAX_BYTES: usize = 3600;
 
     /// Nothing has changed since. So a scan since it costs next to nothing, and gives the current point.
-    pub const NOW: Self =
-        Self { eras: 0, first: Stamp(u64::MAX), steps: Vec::new(), may_miss_deletes: false, latest: None };
+    pub const NOW: Self = Self {
+        eras: 0,
+        first: Stamp(u64::MAX),
+        steps: Vec::new(),
+        may_miss_deletes: false,
+        latest: None,
+        skip_end: None,
+    };
 
     /// `ranges` are in key order, and make up the span. It may not [fit](Self::fits).
     pub fn exact(ranges: &[RangeStamps]) -> Self {
         let runs = ranges.chunk_by(|one, next| one.stamp() == next.stamp()).skip(1);
         let steps = runs.map(|run| (run[0].span.start.clone(), run[0].stamp())).collect();
-        Self { eras: digest_of_eras(ranges), first: ranges[0].stamp(), steps, may_miss_deletes: false, latest: None }
+        let skip_end = ranges.iter().flat_map(RangeStamps::skip_ends).max();
+        Self { eras: digest_of_eras(ranges), first: ranges[0].stamp(), steps, skip_end, ..Self::default() }
     }
 
     pub fn fits(&self) -> bool {
@@ -133,12 +152,15 @@ impl Point {
 
     /// Whether they have had all that it has seen. They haven't if their folders were put back to earlier copies.
     fn is_in_history_of(&self, ranges: &[RangeStamps]) -> bool {
+        let rules_out = |range: &RangeStamps, stamp| range.skips.rules_out(stamp, self.skip_end);
         let has_skipped =
-            |range: &RangeStamps| self.within(&range.span).iter().any(|&(_, stamp)| range.skips.contains(stamp));
-        match self.latest {
-            Some(latest) => ranges.iter().any(|range| !range.skips.contains(latest)),
+            |range: &RangeStamps| self.within(&range.span).iter().any(|&(_, stamp)| rules_out(range, stamp));
+        let has_own_stamps = match self.latest {
+            Some(latest) => ranges.iter().any(|range| !rules_out(range, latest)),
             None => !ranges.iter().any(has_skipped),
-        }
+        };
+        let has_had = |end| ranges.iter().any(|it| end <= it.hidden_skip_end || it.skip_ends().any(|own| own == end));
+        has_own_stamps && self.skip_end.is_none_or(has_had)
     }
 }
 
@@ -165,6 +187,7 @@ mod tests {
             horizon: Some(Stamp(horizon)),
             era: 0,
             has_kept: None,
+            hidden_skip_end: Stamp(0),
             skips: Skips::default(),
         }
     }

@@ -2,6 +2,9 @@
 //!
 //! Its folders may have been put back to copies meanwhile. Stamps follow the time, so the writes that this undid had stamps
 //! that the range has now skipped. A point with such a stamp is from another history.
+//!
+//! A fast clock may have dated them beyond the skip. So a point also names the end of the last skip that it has seen. In its own
+//! history that is the end of a skip too, and the point has no stamp beyond the start of any later one.
 
 use crate::Stamp;
 use minicbor::{CborLen, Decode, Encode};
@@ -24,11 +27,24 @@ impl Skips {
         self.0.iter().any(|&(after, before)| after < stamp && stamp < before)
     }
 
+    /// Whether a point with this stamp is from another history. `seen` is the last end of a skip that it knows.
+    pub fn rules_out(&self, stamp: Stamp, seen: Option<Stamp>) -> bool {
+        let is_unseen = |&(after, before): &(Stamp, Stamp)| after < stamp && seen.is_some_and(|seen| seen < before);
+        self.contains(stamp) || self.0.iter().any(is_unseen)
+    }
+
+    pub fn ends(&self) -> impl Iterator<Item = Stamp> + use<> {
+        self.0.into_iter().filter(|(after, before)| after < before).map(|(_, before)| before)
+    }
+
     /// For a merge. Every range skips the stamps of undone writes, and an idle one skips its neighbour's last ones too.
-    pub fn shared_with(self, other: Self) -> Self {
-        let pairs =
-            self.0.iter().flat_map(|own| other.0.map(|other| Self::between(own.0.max(other.0), own.1.min(other.1))));
-        pairs.fold(Self::default(), Self::and)
+    ///
+    /// Each comes with its range's last stamp. It has had none beyond that, but a frozen range stores no skip for those.
+    pub fn shared_by(ranges: [(Self, Stamp); 2]) -> Self {
+        let [lower, upper] = ranges.map(|(skips, last)| [&skips.0[..], &[(last, Stamp(u64::MAX))]].concat());
+        let pairs = lower.iter().flat_map(|own| upper.iter().map(|other| (own.0.max(other.0), own.1.min(other.1))));
+        let ended = pairs.filter(|&(_, before)| before < Stamp(u64::MAX));
+        ended.map(|(after, before)| Self::between(after, before)).fold(Self::default(), Self::and)
     }
 
     /// It has all the stamps of both. If they are too many, the oldest become one, which ends the points between those too.
@@ -62,8 +78,18 @@ fn no_skipped_stamp_is_ever_forgotten() {
 
 #[test]
 fn a_merge_keeps_only_what_both_ranges_have_skipped() {
-    let stamps =
-        |after, before| crate::Stamps { skips: Skips::between(Stamp(after), Stamp(before)), ..Default::default() };
+    let stamps = |after, before| crate::Stamps {
+        last: Stamp(10),
+        skips: Skips::between(Stamp(after), Stamp(before)),
+        ..Default::default()
+    };
     let skips = stamps(1, 7).and(stamps(4, 9)).skips;
     assert_eq!(Vec::from_iter((0..10).filter(|&stamp| skips.contains(Stamp(stamp)))), [5, 6]);
+}
+
+#[test]
+fn a_merge_keeps_a_skip_through_which_the_other_range_was_frozen() {
+    let lower = crate::Stamps { last: Stamp(8), skips: Skips::between(Stamp(1), Stamp(7)), ..Default::default() };
+    let skips = lower.and(crate::Stamps { last: Stamp(3), ..Default::default() }).skips;
+    assert_eq!(Vec::from_iter((0..10).filter(|&stamp| skips.contains(Stamp(stamp)))), [4, 5, 6]);
 }

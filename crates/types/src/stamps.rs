@@ -108,8 +108,11 @@ pub struct Stamps {
     /// No change applies whose [ticket](crate::Ticket) is earlier.
     #[cbor(n(12), default, skip_if = "is_default")]
     pub mirror_fence: Stamp,
+    /// Format 6. The latest end of a skip that a merge has dropped.
+    #[cbor(n(20), default, skip_if = "is_default")]
+    pub dropped_skip_end: Stamp,
     /// Format 6.
-    #[cbor(n(14), default, skip_if = "is_default")]
+    #[cbor(n(21), default, skip_if = "is_default")]
     pub skips: Skips,
     /// It has the lower number, since the derived length is wrong for empty `skips` that another field follows.
     #[n(13)]
@@ -164,6 +167,8 @@ impl Stamps {
 
     /// For a range that has the keys of both.
     pub fn and(self, other: Self) -> Self {
+        let skips = Skips::shared_by([(self.skips, self.last), (other.skips, other.last)]);
+        let dropped = self.skips.ends().chain(other.skips.ends()).filter(|&end| skips.ends().all(|kept| kept != end));
         Self {
             last: self.last.max(other.last),
             horizon: self.horizon.max(other.horizon),
@@ -175,7 +180,8 @@ impl Stamps {
             rules: self.rules.max(other.rules),
             has_had_expiries: self.has_had_expiries || other.has_had_expiries,
             mirror_fence: self.mirror_fence.max(other.mirror_fence),
-            skips: self.skips.shared_with(other.skips),
+            skips,
+            dropped_skip_end: dropped.fold(self.dropped_skip_end.max(other.dropped_skip_end), Stamp::max),
             has_kept: self.has_kept || other.has_kept,
             intents: self.intents + other.intents,
             covers_format_4: self.covers_format_4 && other.covers_format_4,

@@ -166,6 +166,7 @@ fn stamps_after_loss(env: &Env, span: &Span, known: Stamps) -> Result<Stamps> {
         latest_brief_ms: known.latest_brief_ms.max(now_unix_ms),
         intents: known.intents,
         skips: known.skips,
+        dropped_skip_end: known.dropped_skip_end,
         // A purge that was under way has to be run again anyway, since deleted keys may be back.
         bases_stay_until: known.bases_stay_until,
     })

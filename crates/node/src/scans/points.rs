@@ -13,7 +13,7 @@ use crate::{
 use futures_util::future::join_all;
 use oncekv_placement::rescue::era;
 use oncekv_replication::Command;
-use oncekv_types::{ClusterTime, Format, Moment, Point, RangeStamps, Skips, Span, Stamp};
+use oncekv_types::{ClusterTime, Format, Moment, Point, RangeStamps, Skips, Span, Stamp, timeouts::LONGEST_PAUSE};
 use oncekv_wire::Op;
 use std::{collections::BTreeSet, time::Duration};
 
@@ -55,7 +55,19 @@ fn stamps_of(replica: &Replica, env: &Env, span: &Span) -> RangeStamps {
     // A stamp above the last proves nothing by itself: a read doesn't wait for entries that change no key.
     let coming = env.resumed_after(stamps.last).map(|resumed| Skips::between(stamps.last, Stamp::at(resumed)));
     let skips = coming.into_iter().fold(stamps.skips, Skips::and);
-    RangeStamps { span: range.span.intersection(span), last: stamps.last, horizon, era, has_kept, skips }
+    // Its leader may have applied the entry that ends that skip. No node is far behind the time of an entry that it has.
+    let may_have_ended = coming.is_some() && replica.group().applied() < replica.group().last();
+    let latest = Stamp::at(ClusterTime(env.clock.time().0 + LONGEST_PAUSE.as_millis() as u64));
+    let hidden_skip_end = if may_have_ended { latest } else { stamps.dropped_skip_end };
+    RangeStamps {
+        span: range.span.intersection(span),
+        last: stamps.last,
+        horizon,
+        era,
+        has_kept,
+        hidden_skip_end,
+        skips,
+    }
 }
 
 fn is_behind(range: &RangeStamps, least: Stamp) -> bool {

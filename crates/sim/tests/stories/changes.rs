@@ -145,6 +145,7 @@ fn a_forced_recovery_ends_every_point_even_one_whose_stamps_are_ahead() {
             horizon: Some(Stamp(1)),
             era: 0,
             has_kept: None,
+            hidden_skip_end: Stamp(0),
             skips: Default::default(),
         }]));
         assert!(matches!(cluster.call(0, ahead.wait()), Ok(Response::Done)));

@@ -39,6 +39,37 @@ fn a_rollback_ends_the_points_that_saw_what_it_undid_and_no_other() {
 }
 
 #[test]
+fn a_rollback_ends_a_point_that_a_fast_clock_had_dated_beyond_it() {
+    for (seed, (waits, stops_again)) in (0..).zip([(false, false), (true, false), (true, true)]) {
+        let cluster = &mut Cluster::new(seed, Shape::default());
+        cluster.wait_until_healthy();
+        fill(cluster, 0, 0..4, 100);
+        let (mut earlier, mut images) = (reader(cluster), Vec::new());
+        restart_all(cluster, |cluster, node| {
+            images.push(cluster.image(node));
+            cluster.machines[node].wall_skew_ms = 100_000;
+        });
+        fill(cluster, 0, 2..6, 100);
+        let mut undone = reader(cluster);
+        restart_all(cluster, |cluster, node| {
+            cluster.swap_disk(node, Some(images[node].clone()));
+            cluster.machines[node].wall_skew_ms = 0;
+        });
+        time_to_write(cluster, 0, "later");
+        if waits {
+            cluster.sleep(secs(150));
+            time_to_write(cluster, 0, "later");
+        }
+        if stops_again {
+            restart_all(cluster, |_, _| {});
+            time_to_write(cluster, 0, "later");
+        }
+        assert_eq!(cluster.pass(0, &mut undone), Err(Error::PointGone), "seed {seed}");
+        assert_eq!(cluster.pass(0, &mut earlier).unwrap().len(), 1, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_point_outlasts_three_stops_of_all_nodes_and_any_number_of_restarts_in_turn() {
     crate::tell(Shape::default(), |cluster| {
         fill(cluster, 0, 0..4, 100);

@@ -1,0 +1,19 @@
+# A fast clock hid a rollback from readers of changes
+
+**Found by** reading [the fix for rollbacks](point-survives-a-rollback.md), and shown in the simulator.
+
+**How it showed.** The nodes start from their copies with clocks 100 s fast, take writes, and are put back with right clocks. A reader's point from in between got no 410.
+It kept the undone writes, and missed all new ones for 100 s.
+
+**Cause.** The undone stamps lay beyond the skip.
+
+**Fix.** A point names the last end of a skip that it has seen. It is refused if none of its ranges has had that end, or if it has a stamp beyond the start of a later skip.
+A merge drops ends, so a range keeps the latest that it has dropped, and takes any up to that for its own.
+
+**Rejected.** To refuse a stamp that is ahead of the cluster's time. A nightly backup comes back when the time has passed it.
+
+**Test.** `a_rollback_ends_a_point_that_a_fast_clock_had_dated_beyond_it`, seen to fail.
+
+**Cost.** Ten bytes in a point, and in a merged range's record.
+
+**Not covered.** A reader that stays away until the time has passed its point, all nodes have stopped once more, and its ranges have then merged.
