@@ -39,3 +39,15 @@ The next round's opening check went through the arguments again, and showed six 
 | A retry that is signed late and then held | Longer receipts move the line from the network to the client, which can keep to it |
 | A forgotten half and a revoked key | A 503 is right in both |
 | Two that reboot together | Where one node is too few to run `recover`, the nodes that stayed up can tell. It holds for up to four nodes |
+
+## A node that had long been silent
+
+Two nodes that reboot together [wait for every node](bugs/proof-at-a-stranger-comes-too-late.md), but for one that both disks know as long silent, and that nobody who answers has heard since. Call it x.
+
+| History | The right answer |
+|---|---|
+| x died a week ago. n1 and n2 reboot together | Serve. Only reboots have happened, and the range has its majority |
+| x is silent, and the disks of n1 and n2 are copied. All other nodes lose touch with those two. x returns to them alone, hears them acknowledge a put, and falls silent again. Both start on their copies | Refuse |
+
+Every node that is up has the same disk in both. A refusal is safe in both, so this is a choice. It would have two reboots stop a range whenever any node of the cluster is dead, which is within
+the fault model. The second history is beyond it, and with x left out it loses the put under any rule.

@@ -93,7 +93,9 @@ impl Api {
             // Placement takes a node for up a moment after it has stopped, and would move replicas to it without this mark.
             (drain_key(&node.name), Change::Delete),
         ];
-        self.change_all(call, steps).await.map_err(Failure::after_a_step)
+        let reply = self.change_all(call, steps).await.map_err(Failure::after_a_step)?;
+        let spread = call.service.call(Request::SpreadForget(oncekv_types::NodeId::of(&node.name))).await;
+        spread.map(|_| reply).map_err(|error| Failure::from(error).after_a_step())
     }
 
     /// Adds the node's folder to the [`ForgottenFolders`], and any that have had its name before.

@@ -58,6 +58,7 @@ impl Core {
         let orphans = Arc::new(Orphans::new(cx.clone(), services.repair.clone()));
         cx.spawn(recovery::ask_about_leaderless_forever(cx.clone()));
         cx.spawn(recovery::rejoin_forever(cx.clone(), long_from));
+        cx.spawn(recovery::judges::hear_all_nodes(cx.clone()));
         cx.spawn(recovery::sole::ask_all_nodes_forever(cx.clone()));
         cx.spawn(services.reports.clone().report_forever());
         cx.spawn(cluster::look_for_forgotten_forever(cx.clone(), services.router.clone()));
@@ -173,9 +174,7 @@ impl Core {
             }),
             Message::Pong { id, vitals, time, leapt_to, reached, absences, judgement } => {
                 self.cx.with(|replicas, env| {
-                    if let Some(judgement) = judgement {
-                        replicas.on_judgement(env, from, id, judgement);
-                    }
+                    replicas.on_judgement(env, from, id, judgement);
                     if !env.hear_pong_time(from, id, time, leapt_to) {
                         return;
                     }
@@ -335,6 +334,7 @@ impl Core {
             if env.store.wants_checkpoint() {
                 env.save_clock();
                 env.save_heard_progress();
+                env.save_contacts();
                 replicas.start_checkpoint(env);
             }
             effects.extend(env.store.flush(env.now.moment)?.into_iter().map(|(id, job)| Effect::Disk { id, job }));

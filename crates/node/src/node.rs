@@ -136,10 +136,11 @@ impl Node {
     }
 
     /// Other nodes, of which replicas here have to hear from some, since all their members were away for long.
-    /// A sole voter in doubt has to hear from all.
+    /// Voters in doubt that make a majority have to hear from all.
     pub fn awaited_keepers(&self) -> Vec<oncekv_types::NodeId> {
         self.core.cx().with(|replicas, env| {
-            [crate::recovery::awaited_keepers(replicas, env), crate::recovery::sole::awaited(replicas, env)].concat()
+            use crate::recovery::{awaited_keepers, judges, sole};
+            [awaited_keepers(replicas, env), sole::awaited(replicas, env), judges::awaited(replicas, env)].concat()
         })
     }
 

@@ -41,6 +41,8 @@ enum Tag {
     Time = b'n' as isize,
     /// By node: a [`SavedPeer`].
     Peer = b'p' as isize,
+    /// Under the id 0, from format 6 on: each peer's [`Contact`].
+    Contacts = b'q' as isize,
     /// By range: a [`SavedReplica`].
     Replica = b'r' as isize,
     /// By range: the least id that a new replica here may have, so that a late message can't revive a removed one.
@@ -269,6 +271,27 @@ pub fn save_passed_over(store: &mut Store, range: &Descriptor) {
 
 pub fn remove_passed_over(store: &mut Store, range: RangeId) {
     store.delete_row(NodeTable::State, &Tag::PassedOver.key(range.0));
+}
+
+/// What this node last knew of a peer.
+#[derive(Clone, Copy, Debug, Default, Encode, Decode, CborLen)]
+pub struct Contact {
+    #[n(0)]
+    pub heard: Option<ClusterTime>,
+    /// Its process, when this node last took part in its ranges.
+    #[n(1)]
+    pub boot: Option<oncekv_types::BootId>,
+    /// The middle of a long silence that has not ended here. The cluster's time is not exact enough to go by its start.
+    #[n(2)]
+    pub silent_at: Option<ClusterTime>,
+}
+
+pub fn load_contacts(view: &View) -> Result<BTreeMap<NodeId, Contact>> {
+    Ok(view.row(NodeTable::State, &Tag::Contacts.key(0))?.unwrap_or_default())
+}
+
+pub fn save_contacts(store: &mut Store, contacts: &BTreeMap<NodeId, Contact>) {
+    store.put_row(NodeTable::State, &Tag::Contacts.key(0), contacts);
 }
 
 pub fn load_quarters(view: &View) -> Result<Quarters> {

@@ -82,4 +82,8 @@ pub trait Surroundings {
     fn may_yet_prove_old(&self, _: NodeId) -> bool {
         false
     }
+    /// Whether any node of the cluster may have yet to.
+    fn awaits_judges(&self) -> bool {
+        false
+    }
 }

@@ -99,11 +99,24 @@ impl Trust {
         self.has_gap
     }
 
-    /// Until each voter's node has judged this disk, it counts as having one. Or of two old disks, the first to be
-    /// found out would take a floor from the other, and close its gap before that had opened.
-    pub fn may_have_gap(&self, around: &impl Surroundings) -> bool {
+    /// Whether it would still lack something, should its disk turn out to be old.
+    pub fn rests_on_its_disk(&self, raft: &Consensus) -> bool {
+        self.is_in_doubt() || raft.last() < self.floor
+    }
+
+    /// Until every node has judged this disk, it counts as having one. Any of them may be the only one that has heard
+    /// two old disks since they were copied.
+    pub fn may_have_gap(&self, raft: &Consensus, around: &impl Surroundings) -> bool {
         let mut members = self.doubted_range().into_iter().flat_map(|range| &range.members);
-        self.has_gap || members.any(|member| member.role.votes() && around.may_yet_prove_old(member.node))
+        self.has_gap
+            || (self.rests_on_its_disk(raft) && around.awaits_judges())
+            || members.any(|member| member.role.votes() && around.may_yet_prove_old(member.node))
+    }
+
+    /// Whether it needs no more answers from its members, but can't go on while it may have a gap.
+    pub fn needs_judges(&self, raft: &Consensus, around: &impl Surroundings) -> bool {
+        let is_answered = |it: &Inquiry| it.awaited().iter().all(|member| around.is_excused(member.node));
+        around.awaits_judges() && self.rests_on_its_disk(raft) && self.inquiry().is_some_and(is_answered)
     }
 
     pub fn open_gap(&mut self) {
@@ -201,7 +214,7 @@ impl Trust {
     /// Asks those that have not replied, or ends the inquiry. Returns the new floor, if that has set one.
     pub fn inquire(&mut self, raft: &mut Consensus, around: &impl Surroundings) -> Option<Position> {
         let is_answered = |inquiry: &Inquiry| {
-            let may_lack_commits = self.may_have_gap(around) && inquiry.has_majority_of_gaps();
+            let may_lack_commits = self.may_have_gap(raft, around) && inquiry.has_majority_of_gaps();
             inquiry.awaited().is_empty() && !may_lack_commits && !self.awaits_all_nodes()
         };
         let mut skipped_terms = 0;
@@ -219,7 +232,7 @@ impl Trust {
             }
             // Its floor doesn't sink, as the voter that showed it may be the one that is excused.
             State::InDoubt(inquiry)
-                if !self.may_have_gap(around)
+                if !self.may_have_gap(raft, around)
                     && !self.has_had_successor
                     && !self.awaits_all_nodes()
                     && inquiry.is_excused(around)

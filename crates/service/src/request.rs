@@ -146,6 +146,9 @@ pub enum Request {
         #[n(1)]
         absent: Vec<NodeId>,
     },
+    /// Format 6. `Done`, once every node that is up has stored that this one is forgotten. The system range must say so already.
+    #[n(140)]
+    SpreadForget(#[n(0)] NodeId),
     /// `Table`. Replaces this node's copy of the table, which it keeps in memory only. It may judge permits by that copy
     /// until this moment of [`Service::now`]. It is never sent to another node.
     #[n(30)]
@@ -281,6 +284,7 @@ impl Request {
             | Self::NoteRules { .. }
             | Self::Purge { .. }
             | Self::Vouch { .. }
+            | Self::SpreadForget(_)
             | Self::DirtyBundles(_)
             | Self::CleanBundles(_)
             | Self::Receipt { .. }

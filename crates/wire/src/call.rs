@@ -221,6 +221,9 @@ pub enum Op {
         #[n(1)]
         after: LogIndex,
     },
+    /// `Contacts`. Format 6.
+    #[n(140)]
+    Contacts,
     /// `Rows`: each is a key of the span whose value the callee has kept, after its index lost the row. Format 6.
     #[n(22)]
     ListUnlisted {
@@ -419,6 +422,15 @@ pub enum Reply {
     Routes(#[n(0)] Vec<Route>),
     #[n(10)]
     Report(#[n(0)] Box<Report>),
+    #[n(140)]
+    Contacts {
+        /// When the callee last heard each of its peers.
+        #[n(0)]
+        heard: BTreeMap<oncekv_types::NodeId, oncekv_types::ClusterTime>,
+        /// Its process, unless that has had a long pause.
+        #[n(1)]
+        unpaused_boot: Option<BootId>,
+    },
     #[n(70)]
     Verdict(#[n(0)] Verdict),
     /// `Applied` says that the keys are locked.

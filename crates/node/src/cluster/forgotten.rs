@@ -9,10 +9,12 @@ use crate::{
     routing::{Router, Who, response},
     task::{FIND_WITHIN, Served, survive},
 };
+use futures_util::future::try_join_all;
 use oncekv_placement::{keepers::Quarters, rescue::era};
+use oncekv_replication::Surroundings;
 use oncekv_service::{Request, Response};
 use oncekv_types::{
-    Key, NodeId, NodeInfo, Space, Span, Version, forgotten_folders_key, forgotten_key,
+    Error, ForgottenFolders, Format, Key, NodeId, NodeInfo, Space, Span, Version, forgotten_folders_key, forgotten_key,
     format::{self, Encoded},
     node_key,
 };
@@ -20,6 +22,8 @@ use oncekv_wire::Op;
 use std::{sync::Arc, time::Duration};
 
 const EVERY: Duration = Duration::from_secs(3);
+/// A node that takes longer counts as one that was down.
+const STORE_WITHIN: Duration = Duration::from_secs(4);
 
 /// Placement keeps the [`Quarters`] under this key.
 pub(super) fn quarters_key() -> Key {
@@ -53,6 +57,44 @@ pub async fn look_for_forgotten_forever(cx: Cx, router: Arc<Router>) -> Served<(
             });
         }
     }
+}
+
+/// After a power cut, the system range waits for the nodes that its members count. So it can't be left to tell them.
+pub async fn spread_forget(cx: &Cx, forgotten: NodeId) -> Served<Response> {
+    let mut nodes = cx.env(|env| Vec::from_iter(env.peers.iter().map(|(node, _)| node).chain([env.id])));
+    nodes.retain(|&node| node != forgotten && cx.env(|env| env.formats.active()) >= Format::SIXTH);
+    let deadline = cx.now() + STORE_WITHIN;
+    let tell = |node| async move {
+        let op = Op::Client(Request::SpreadForget(forgotten));
+        while survive(cx.call(node, op.clone(), deadline).await)?.is_none()
+            && cx.now() < deadline
+            && cx.env(|env| env.peers.is_up(node))
+        {
+            cx.tick().await;
+        }
+        Served::Ok(())
+    };
+    try_join_all(nodes.into_iter().map(tell)).await?;
+    Ok(Response::Done)
+}
+
+/// Each node's part.
+pub async fn store_forget(cx: &Cx, router: &Router, node: NodeId) -> Served<Response> {
+    let folders: ForgottenFolders = read(cx, router, forgotten_folders_key()).await?.unzip().1.unwrap_or_default();
+    let deadline = cx.now() + STORE_WITHIN;
+    let checkpoint = cx.env(|env| {
+        env.add_forgotten(&folders);
+        env.peers.forget(node);
+        env.save_peers();
+        (!env.peers.is_up(node)).then(|| env.store.request_checkpoint()).ok_or(Error::Unavailable)
+    })?;
+    while cx.env(|env| env.store.checkpointed() < checkpoint || !env.folders.has_stored(&folders)) {
+        if cx.now() >= deadline {
+            return Err(Error::Unavailable.into());
+        }
+        cx.tick().await;
+    }
+    Ok(Response::Done)
 }
 
 /// The peers that are down, and have no replicas.

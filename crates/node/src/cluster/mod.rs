@@ -8,7 +8,7 @@ mod report;
 mod retirement;
 
 pub use coordinate::Coordination;
-pub use forgotten::look_for_forgotten_forever;
+pub use forgotten::{look_for_forgotten_forever, spread_forget, store_forget};
 pub use metrics::Metrics;
 pub use report::Reports;
 pub use retirement::store_forgotten;

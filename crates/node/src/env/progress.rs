@@ -15,7 +15,7 @@
 use crate::records::{self, SettledEpoch};
 use oncekv_storage::{Result, Store};
 use oncekv_types::{ClusterTime, Epoch, Format, Lsn, NodeId};
-use oncekv_wire::{Judgement, Progress};
+use oncekv_wire::Progress;
 use std::collections::BTreeSet;
 
 /// A replica that is first made here after more reboots than this gets a needless gap.
@@ -28,6 +28,8 @@ pub struct OwnProgress {
     question: Option<Progress>,
     /// The peers that have answered it.
     judges: BTreeSet<NodeId>,
+    /// Every node of the cluster has, or was excused.
+    has_heard_all: bool,
     /// The greatest of the folder's earlier epochs, by this disk or those peers.
     earlier_number: Option<u64>,
     /// With the checkpoint that makes it durable.
@@ -94,9 +96,22 @@ impl OwnProgress {
         self.question.is_some() && !self.judges.contains(&node)
     }
 
-    pub fn on_answer(&mut self, from: NodeId, judgement: Judgement) {
+    pub(super) fn is_settled(&self) -> bool {
+        self.settled.is_some()
+    }
+
+    pub fn awaits_any(&self) -> bool {
+        self.question.is_some() && !self.has_heard_all
+    }
+
+    pub fn note_all_heard(&mut self) {
+        self.has_heard_all = true;
+    }
+
+    /// `number` is the greatest that the peer knows among the folder's other epochs.
+    pub fn on_answer(&mut self, from: NodeId, number: Option<u64>) {
         self.judges.insert(from);
-        self.earlier_number = self.earlier_number.max(judgement.number);
+        self.earlier_number = self.earlier_number.max(number);
         self.reached.take_if(|reached| is_outnumbered(reached.number, self.earlier_number));
     }
 

@@ -4,6 +4,7 @@ mod catch_up;
 mod contest;
 mod fill;
 mod force;
+pub mod judges;
 mod kin;
 mod log_claims;
 mod moved;

@@ -6,12 +6,15 @@
 //! - The node was away for less than [`LONG_ABSENCE`], which is less than `recover` waits.
 //! - Every other member has answered, so the one that an operator would have kept has too. In case there was none to
 //!   keep, so have enough of the nodes which any of them knows that `recover` would have told one (`env/roll.rs`).
+//! - The same, but for members that had long been silent before, if a node answers that has run all the while. `recover`
+//!   could not have given that one up, and so would have told it.
 //! - A member answers whose own replica is not silent.
 //!
 //! A node that an operator has excused counts as having answered.
 //!
 //! Later it asks the same about any range that has no leader. See `journal/given-up-nodes.md`.
 
+use super::judges::is_still_silent;
 use crate::{
     Now,
     cx::Cx,
@@ -46,6 +49,7 @@ const SAMPLED_PEERS: usize = 4;
 pub fn notice_pause(replicas: &mut Replicas, env: &mut Env, now: Now) {
     if now.moment - env.now.moment >= LONG_ABSENCE || env.clock.take_first_leap() >= WAIT - LONG_ABSENCE {
         replicas.unconfirm_all();
+        env.roll.contacts.note_long_pause();
     }
 }
 
@@ -106,7 +110,10 @@ async fn run_round(cx: &Cx, round: Round) -> Served<bool> {
         }
     }
     cx.env(|env| env.roll.set_introduced(named));
-    let answers = &Answers { answered, informants, introduced };
+    let misses_member = cx.with(|replicas, env| awaited(replicas, env).iter().any(|it| is_still_silent(env, it.node)));
+    let asked = answered.intersection(&informants).filter(|_| misses_member);
+    let one_has_stayed = try_join_all(asked.map(|&node| has_stayed(cx, node))).await?.contains(&true);
+    let answers = &Answers { answered, informants, introduced, one_has_stayed };
     let settle = |range| async move {
         let was_away_briefly =
             matches!(round, Round::First { long_from } if cx.env(|env| env.clock.rising_time()) < long_from);
@@ -127,18 +134,27 @@ struct Answers {
     informants: BTreeSet<NodeId>,
     /// The fellow members whose peers this node has met.
     introduced: BTreeSet<NodeId>,
+    /// One of the informants has run since before this node's absence.
+    one_has_stayed: bool,
+}
+
+async fn has_stayed(cx: &Cx, node: NodeId) -> Served<bool> {
+    let reply = survive(cx.call(node, Op::Contacts, cx.now() + FIND_WITHIN).await)?;
+    let Some(Reply::Contacts { unpaused_boot: Some(boot), .. }) = reply else { return Ok(false) };
+    Ok(cx.env(|env| env.roll.contacts.has_run_beside(node, boot)))
 }
 
 /// Those that have answered know of no range that has taken its place.
 async fn still_exists(cx: &Cx, range: RangeId, answers: &Answers) -> Served<bool> {
-    let Answers { answered, informants, introduced } = answers;
+    let Answers { answered, informants, introduced, one_has_stayed } = answers;
     let Some(mut others) = cx.with(|replicas, env| replicas.get(range).map(|own| other_members(own, env))) else {
         return Ok(false);
     };
     let was_asked = |node| informants.contains(&node) || others.iter().any(|member| member.node == node);
     let has_heard_all = |env: &mut Env| {
         let is_excused = |node| env.peers.is_excused(node);
-        others.iter().all(|member| introduced.contains(&member.node) || is_excused(member.node))
+        let is_spared = |node| is_excused(node) || (*one_has_stayed && is_still_silent(env, node));
+        others.iter().all(|member| introduced.contains(&member.node) || is_spared(member.node))
             && env.roll.is_heard(&env.peers, |node| (was_asked(node) && answered.contains(&node)) || is_excused(node))
     };
     if cx.env(has_heard_all) {
@@ -188,9 +204,11 @@ pub fn awaited(replicas: &Replicas, env: &Env) -> Vec<Member> {
     members.filter(|member| !env.peers.is_up(member.node)).collect()
 }
 
-/// Whether a silent replica here has all its fellow members up, or excused.
+/// Whether a silent replica here has all its fellow members up, excused or long silent.
 fn needs_strangers(replicas: &Replicas, env: &Env) -> bool {
-    let is_there = |member: &Member| env.peers.is_up(member.node) || env.peers.is_excused(member.node);
+    let is_there = |&Member { node, .. }: &Member| {
+        env.peers.is_up(node) || env.peers.is_excused(node) || is_still_silent(env, node)
+    };
     replicas.unconfirmed().any(|replica| other_members(replica, env).iter().all(is_there))
 }
 

@@ -14,7 +14,15 @@ const COMPLAIN_FIRST_AT_TICK: u64 = 30;
 
 impl Replicas {
     /// What a peer has heard of this disk, in answer to `ping`.
-    pub fn on_judgement(&mut self, env: &mut Env, from: NodeId, ping: Unique, judgement: Judgement) {
+    pub fn on_judgement(&mut self, env: &mut Env, from: NodeId, ping: Unique, judgement: Option<Judgement>) {
+        let answers_question = ping.boot == env.peers.boot() && env.peers.progress.awaits(from);
+        let Some(judgement) = judgement else {
+            // Release 0.4.0 remembers nothing, and passes over the question.
+            if answers_question {
+                env.peers.progress.on_answer(from, None);
+            }
+            return;
+        };
         let Judgement { epoch, later_batch, has_later_epoch, .. } = judgement;
         if epoch == env.store.epoch() {
             if has_later_epoch || later_batch > Some(env.store.synced_batch()) {
@@ -22,10 +30,10 @@ impl Replicas {
             }
             return;
         }
-        if ping.boot != env.peers.boot() || !env.peers.progress.awaits(from) {
+        if !answers_question {
             return;
         }
-        env.peers.progress.on_answer(from, judgement);
+        env.peers.progress.on_answer(from, judgement.number);
         if later_batch.is_none() && !has_later_epoch {
             return;
         }
@@ -35,7 +43,7 @@ impl Replicas {
             env.store.writable(self.custody).note_lost_batches();
             env.peers.progress.note_loss(env.store.writable(self.custody));
         }
-        self.iter_mut().for_each(|replica| replica.group.open_gap_if_in_doubt());
+        self.iter_mut().for_each(|replica| replica.group.note_old_disk());
     }
 }
 
@@ -43,6 +51,9 @@ pub(super) fn tick(replicas: &Replicas, env: &mut Env) {
     env.tick_progress(|| replicas.iter().len() > 0 && !replicas.iter().any(|replica| replica.group.is_in_doubt()));
     if env.store.has_lost_batches() && !replicas.iter().any(|replica| replica.group.has_gap()) {
         env.store.writable(replicas.custody).forget_lost_batches();
+    }
+    if env.peers.tick().is_multiple_of(10) {
+        env.update_contacts(replicas.unconfirmed().next().is_none());
     }
     if env.peers.tick() % COMPLAIN_EVERY_TICKS != COMPLAIN_FIRST_AT_TICK {
         return;

@@ -187,6 +187,7 @@ impl Services {
                 recovery::fill_gaps_in_routes(&self.cx, node).await?;
                 return self.at_node(node, request).await;
             }
+            Request::SpreadForget(node) => return crate::cluster::spread_forget(&self.cx, node).await,
             // A node with no replica reads too few clocks.
             Request::AcceptClocks if self.cx.env(|env| env.formats.active() >= Format::SIXTH) => {
                 (Key::default(), Who::Leader)
@@ -314,6 +315,7 @@ impl Services {
                 self.snapshots.open(range, replica, least_index, since).await
             }
             Op::ListItems { source, from, end, after } => self.snapshots.list_items(source, from, end, after).await,
+            Op::Contacts => Ok(self.cx.env(|env| env.roll.contacts.describe(&env.peers))),
             Op::ListUnlisted { span, from } => recovery::list_unlisted(&self.cx, span, from).await,
             Op::ListUnapplied { range, after } => {
                 Ok(self.cx.with(|replicas, env| other_logs::list(replicas, env, range, after)))
@@ -407,6 +409,7 @@ impl Services {
                 Ok(Response::Done)
             }
             Request::Replicas { .. } => self.cx.with(|replicas, env| recovery::replica_states(replicas, env)),
+            Request::SpreadForget(node) => crate::cluster::store_forget(&self.cx, &self.router, node).await,
             Request::Vouch { absent, .. } => {
                 self.cx.env(|env| env.peers.excuse(&absent));
                 Ok(Response::Done)

@@ -309,7 +309,7 @@ impl Group {
             commit,
             changing: self.raft.changing_voters(),
             asker_was: self.fence.previous(asker),
-            has_gap: self.trust.may_have_gap(around),
+            has_gap: self.trust.may_have_gap(&self.raft, around),
         }
     }
 

@@ -186,9 +186,14 @@ impl Group {
         self.trust.has_gap()
     }
 
-    /// For when its disk turns out to be old. One that is out of doubt has a floor already.
-    pub fn open_gap_if_in_doubt(&mut self) {
-        if self.is_in_doubt() {
+    /// Whether it waits for nodes beyond its range to say if they have heard this disk further on.
+    pub fn needs_judges(&self, around: &impl Surroundings) -> bool {
+        self.trust.needs_judges(&self.raft, around)
+    }
+
+    /// For when its disk turns out to be old. One that has reached its floor has made up for that.
+    pub fn note_old_disk(&mut self) {
+        if self.trust.rests_on_its_disk(&self.raft) {
             self.trust.open_gap();
         }
     }

@@ -4,7 +4,7 @@ use crate::{fill, forced::restart, members, tell, time_to_write, version};
 use oncekv_placement::rescue;
 use oncekv_service::{Request, Response};
 use oncekv_sim::{Cluster, Cut, Shape, ms, secs};
-use oncekv_types::{Error, Key, Route, Version};
+use oncekv_types::{Error, Key, Route, Space, Version, Write, repair_paused_key};
 use std::time::Duration;
 
 /// Puts `k`, and waits until all members have it.
@@ -255,8 +255,9 @@ fn one_survivor_of_five_is_too_few_though_new_nodes_have_joined() {
     });
 }
 
+/// It is too few to have run `recover`. But if it ran to the end, it might know the others' disks to be old.
 #[test]
-fn a_cold_start_waits_for_no_single_stranger_of_five() {
+fn a_cold_start_waits_for_a_single_stranger_of_five_only_if_that_had_not_long_been_silent() {
     for is_repaired in [false, true] {
         tell(Shape { nodes: 5, ..Shape::tiny() }, |cluster| {
             spread_keys(cluster);
@@ -270,7 +271,35 @@ fn a_cold_start_waits_for_no_single_stranger_of_five() {
             cluster.nodes().for_each(|node| cluster.cut_power(node));
             cluster.sleep(rescue::WAIT);
             cluster.nodes().filter(|&node| node != dead).for_each(|node| cluster.start(node));
+            if !is_repaired {
+                assert_eq!(cluster.get(members[0], "k"), Err(Error::Unavailable));
+                cluster.vouch(&[dead]);
+            }
             assert_eq!(version(cluster.get(members[0], "k")), written);
+        });
+    }
+}
+
+#[test]
+fn two_that_reboot_together_wait_for_a_long_stopped_third_only_if_no_other_node_has_stayed() {
+    for others_stay in [true, false] {
+        tell(Shape { nodes: 5, ..Shape::tiny() }, |cluster| {
+            spread_keys(cluster);
+            let pause = Write { key: repair_paused_key(), ..cluster.write("", Some(8)) };
+            cluster.call(0, Request::Write(pause)).unwrap();
+            let [a, b, third] = members(cluster, "k");
+            let written = version(cluster.put(a, "k", 9000));
+            cluster.stop(third);
+            cluster.sleep(secs(70));
+            assert!(crate::route(cluster, &Key::new(Space::User, "k")).range.member(cluster.id(third)).is_some());
+            let reboots = |node: &usize| [a, b].contains(node) || (!others_stay && *node != third);
+            cluster.nodes().filter(reboots).for_each(|node| cluster.cut_power(node));
+            cluster.nodes().filter(reboots).for_each(|node| cluster.start(node));
+            cluster.sleep(secs(8));
+            match others_stay {
+                true => assert_eq!(version(cluster.get(a, "k")), written),
+                false => assert_eq!(cluster.get(a, "k"), Err(Error::Unavailable)),
+            }
         });
     }
 }
@@ -327,6 +356,21 @@ fn a_quick_reboot_of_all_waits_for_a_dead_keeper_until_an_empty_node_has_its_nam
             assert_eq!(version(cluster.get(members[0], "k")), written);
         });
     }
+}
+
+#[test]
+fn a_power_cut_just_after_a_forget_leaves_nobody_waiting_for_that_node() {
+    tell(Shape { nodes: 4, ..Shape::tiny() }, |cluster| {
+        let written = version(cluster.put(0, "k", 9000));
+        cluster.kill(3);
+        cluster.sleep(secs(30));
+        cluster.eventually("not forgotten", Cluster::forget_the_dead);
+        assert!(cluster.machines[3].forgotten);
+        cluster.call(0, Request::SpreadForget(cluster.id(3))).unwrap();
+        (0..3).for_each(|node| cluster.cut_power(node));
+        (0..3).for_each(|node| cluster.start(node));
+        assert_eq!(version(cluster.get(0, "k")), written);
+    });
 }
 
 #[test]

@@ -128,6 +128,7 @@ fn calls() {
         Op::Secure(vec![(key(), UNIQUE)]),
         Op::LaterRoutes(vec![(key(), generation)]),
         Op::Describe,
+        Op::Contacts,
         Op::ListRemains(span()),
         Op::ListUnlisted { span: span(), from: "a".into() },
         Op::ListUnapplied { range, after: LogIndex(generation.0) },
@@ -214,6 +215,10 @@ fn replies() {
         Reply::Verdict(Verdict::Void),
         Reply::Prepared(oncekv_types::BatchOutcome::GuardFailed),
         Reply::Conflict,
+        Reply::Contacts {
+            heard: [(oncekv_types::NodeId(1), oncekv_types::ClusterTime(2))].into(),
+            unpaused_boot: Some(BootId(3)),
+        },
         Reply::Lacking([UNIQUE].into()),
         Reply::Ruling(oncekv_wire::Ruling::Open),
         Reply::Keys(vec![key()]),

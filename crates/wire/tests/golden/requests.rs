@@ -159,6 +159,7 @@ fn requests() {
         Request::AcceptClocks,
         Request::Purge { node, purge: 1, prefix: None },
         Request::Vouch { node, absent: vec![node] },
+        Request::SpreadForget(node),
         Request::Receipt { key: key(), idempotency_key: "i".into() },
         Request::ScanChanges {
             scan: Scan { span: span(), folders: None, versions: false },
@@ -177,12 +178,22 @@ fn range_stamps(last: u64) -> oncekv_types::RangeStamps {
         horizon: Some(Stamp(1)),
         era: 2,
         has_kept: None,
+        hidden_skip_end: Stamp(0),
         skips: Default::default(),
     }
 }
 
 fn point() -> Point {
     Point::exact(&[3, 4].map(range_stamps))
+}
+
+#[test]
+fn a_point_after_a_skip() {
+    let mut golden = Golden::default();
+    let range = RangeStamps { skips: Skips::between(Stamp(3), Stamp(4)), hidden_skip_end: Stamp(5), ..range_stamps(6) };
+    golden.record(range.clone()).record(Point::exact(&[range]));
+    golden.record(Stamps { dropped_skip_end: Stamp(5), ..Stamps::default() });
+    insta::assert_snapshot!(golden);
 }
 
 #[test]

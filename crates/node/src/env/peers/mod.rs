@@ -143,6 +143,10 @@ impl Surroundings for Peers {
     fn may_yet_prove_old(&self, node: NodeId) -> bool {
         node != self.me && self.progress.awaits(node) && !self.is_excused(node)
     }
+
+    fn awaits_judges(&self) -> bool {
+        self.progress.awaits_any()
+    }
 }
 
 impl Peers {
@@ -274,6 +278,11 @@ impl Peers {
     pub fn is_missed_for(&self, node: NodeId, time: Duration) -> bool {
         let is_sought = |peer: &Peer| (peer.calls_until..peer.watched_until).contains(&self.tick);
         self.is_silent_for(node, time) && self.all.get(&node).is_some_and(is_sought)
+    }
+
+    /// Whether it has pinged this node lately.
+    pub(super) fn is_calling(&self, node: NodeId) -> bool {
+        self.all.get(&node).is_some_and(|peer| self.tick < peer.calls_until)
     }
 
     /// Those that it misses, each with the time for which it has.
@@ -422,7 +431,7 @@ impl Peers {
     }
 
     /// Its silence is not passed on, or the nodes would keep each other pinging a dead one for ever.
-    fn probe(&mut self, node: NodeId) {
+    pub(super) fn probe(&mut self, node: NodeId) {
         let Some(peer) = self.all.get_mut(&node) else { return };
         if std::mem::replace(&mut peer.watched_until, self.tick + WATCH_TICKS) <= self.tick {
             (peer.answered, peer.able_at, peer.has_been_able) = (self.tick, self.tick as i64, false);

@@ -1,7 +1,8 @@
-//! Two old disks make no majority, whatever has happened since they were copied, if the third node has heard them since.
+//! Two old disks make no majority, whatever has happened since they were copied, if any node has heard them since.
 
 use crate::{members, tell, time_to_write, version};
-use oncekv_sim::{Cluster, Media, Shape, secs};
+use oncekv_service::Request;
+use oncekv_sim::{Cluster, Media, Shape, ms, secs};
 use oncekv_types::Error;
 
 fn reboot(cluster: &mut Cluster, node: usize) {
@@ -93,5 +94,63 @@ fn a_peer_that_loses_power_before_its_next_checkpoint_proves_copies_old() {
         cluster.sleep(secs(2));
         cluster.cut_power(2);
         expect_refusal(cluster, copies, 2, true);
+    });
+}
+
+/// n0 and n1 commit a put that only the stranger hears of, and reboot onto copies. The stranger is then down.
+fn expect_wait_for(cluster: &mut Cluster, copies: [(usize, Media); 2], stranger: usize) {
+    time_to_write(cluster, 0, "k");
+    let written = version(cluster.put(stranger, "k", 500));
+    for _ in 0..6 {
+        cluster.submit(stranger, Request::Replicas { node: cluster.id(0) });
+        cluster.submit(stranger, Request::Replicas { node: cluster.id(1) });
+        cluster.sleep(ms(500));
+    }
+    stop(cluster, stranger);
+    let [real, _] = copies.map(|(node, copy)| cluster.swap_disk(node, Some(copy)));
+    (0..2).for_each(|node| cluster.cut_power(node));
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.sleep(secs(8));
+    assert_eq!(cluster.get(2, "k"), Err(Error::Unavailable));
+    cluster.start(stranger);
+    cluster.sleep(secs(8));
+    assert_eq!(cluster.get(2, "k"), Err(Error::Unavailable));
+    cluster.swap_disk(0, Some(real));
+    cluster.end_faults();
+    cluster.wait_until_healthy();
+    assert_eq!(version(cluster.get(2, "k")), written);
+}
+
+fn join_with_no_replica(cluster: &mut Cluster) -> usize {
+    let stranger = cluster.join();
+    cluster.set_draining(stranger, true);
+    cluster.sleep(secs(5));
+    assert_eq!(cluster.metrics(stranger).replicas, 0);
+    stranger
+}
+
+#[test]
+fn two_copies_wait_for_the_only_node_that_has_heard_them_since() {
+    tell(Shape::default(), |cluster| {
+        let stranger = join_with_no_replica(cluster);
+        stop(cluster, 2);
+        let copies = copy_n0_and_n1(cluster);
+        expect_wait_for(cluster, copies, stranger);
+    });
+}
+
+#[test]
+fn two_copies_wait_for_a_node_that_they_know_as_long_silent_if_the_third_has_heard_it_since() {
+    tell(Shape::default(), |cluster| {
+        let stranger = join_with_no_replica(cluster);
+        cluster.kill(stranger);
+        cluster.sleep(secs(70));
+        (0..2).for_each(|node| cluster.kill(node));
+        let copies = copy_n0_and_n1(cluster);
+        cluster.start(stranger);
+        cluster.sleep(secs(4));
+        stop(cluster, 2);
+        (0..2).for_each(|node| cluster.start(node));
+        expect_wait_for(cluster, copies, stranger);
     });
 }
