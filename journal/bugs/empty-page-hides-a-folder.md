@@ -12,4 +12,7 @@ S3 allows that, and we wrongly guessed that every client goes on. pyarrow's test
 **Test.** `listings::a_listing_amid_many_deleted_objects_gives_no_empty_page_while_it_has_time`. Its forerunner required the early empty page.
 An empty page now takes too many objects for a quick test, so this one reaches it only on a very slow machine.
 
-**Cost.** Such a page takes up to 6 s. Behind more deleted objects than a node passes in that time, pyarrow still misses the folder.
+**Cost.** Such a page takes up to 6 s.
+
+**A second fix.** Behind more deleted objects than a node passes in that time, pyarrow still missed the folder. Its question is a first page of one key, from the SDK for C++, and that now gets 503 in place of an empty page.
+`a_listing_that_runs_out_of_time_goes_on_by_its_token_and_tells_pyarrow_nothing_false` was seen to fail. It delays the store, and so reaches an empty page's token too.

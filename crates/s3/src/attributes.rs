@@ -1,6 +1,6 @@
 //! What is stored beside an object's bytes. A header is kept under its own lower-case name, as the HTTP API keeps it.
 
-use crate::multipart::MAX_PART_NUMBER;
+use crate::{multipart::MAX_PART_NUMBER, rclone};
 use http::{HeaderMap, HeaderName, HeaderValue};
 use oncekv_types::{Attributes, EXPIRES, Item, MAX_ATTRIBUTE_BYTES, is_derived};
 use s3s::{
@@ -77,7 +77,9 @@ pub fn from_item(item: &Item) -> S3Result<Attributes> {
 
 /// What a copy keeps: also those that came through the HTTP API, but no expiry.
 pub fn for_copy(item: &Item) -> S3Result<Attributes> {
-    let stays = |name: &str| !is_derived(name) && !oncekv_large::is_reserved(name) && name != EXPIRES;
+    let stays = |name: &str| {
+        !is_derived(name) && !oncekv_large::is_reserved(name) && name != EXPIRES && !rclone::may_be_outdated(item, name)
+    };
     within_limit(item.attributes.clone().into_iter().filter(|(name, _)| stays(name)).collect())
 }
 

@@ -13,6 +13,7 @@ use futures_util::future::join_all;
 use oncekv_access::Role;
 use oncekv_types::{Change, Format, Key, MAX_KEY_BYTES, Outcome, VersionId};
 use s3s::{S3ErrorCode, S3Response, S3Result, dto::*, s3_error};
+use std::collections::BTreeMap;
 
 pub const MAX_BATCH_KEYS: usize = 1000;
 
@@ -36,6 +37,11 @@ impl Call<'_> {
         };
         if objects.len() > MAX_BATCH_KEYS {
             return Err(s3_error!(MalformedXML, "a batch may name at most {MAX_BATCH_KEYS} objects"));
+        }
+        // Entries that name the same thing share a receipt, and so an outcome.
+        let mut etags = BTreeMap::new();
+        if objects.iter().any(|it| *etags.entry((&it.key, &it.version_id)).or_insert(&it.e_tag) != &it.e_tag) {
+            return Err(s3_error!(InvalidRequest, "a batch may not name one object twice with different ETags"));
         }
         self.refuse_if_unwatched()?;
         self.caller.remark_deletes(objects.iter().map(|it| &it.key[..it.key.floor_char_boundary(MAX_KEY_BYTES)]));

@@ -5,14 +5,17 @@
 
 use crate::{
     call::{agent_words, is_from},
+    early_id::EarlyId,
+    error::failed,
     screen,
 };
 use bytes::Bytes;
-use futures_util::{StreamExt, future::BoxFuture, stream};
+use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream};
 use http::{HeaderValue, Method, Request, Response, header};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
-use s3s::Body;
+use oncekv_types::{Error, Version};
+use s3s::{Body, header::X_AMZ_VERSION_ID};
 use std::{io, time::Duration};
 use tokio::time::{sleep, timeout};
 
@@ -47,14 +50,16 @@ impl Lengthy {
         })
     }
 
-    pub async fn begin_in_time(self, mut answer: BoxFuture<'static, Response<Body>>) -> Response<Body> {
-        if let Ok(response) = timeout(self.begin_after, &mut answer).await {
-            return response;
-        }
+    pub async fn begin_in_time(self, mut answer: BoxFuture<'static, Response<Body>>, id: EarlyId) -> Response<Body> {
+        let id = tokio::select! {
+            biased;
+            response = &mut answer => return response,
+            id = sleep(self.begin_after).then(|()| id.get()) => id,
+        };
         let rest = stream::unfold(Some(answer), move |answer| async move {
             let mut answer = answer?;
             Some(match timeout(SPACE_EVERY, &mut answer).await {
-                Ok(response) => (self.ending(response), None),
+                Ok(response) => (self.ending(response, id), None),
                 Err(_) => (vec![Ok(" ".into())], Some(answer)),
             })
         });
@@ -68,10 +73,17 @@ impl Lengthy {
         });
         let mut response = Response::new(Body::http_body_unsync(StreamBody::new(frames)));
         response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static("application/xml"));
+        response.headers_mut().extend(id.map(|id| (X_AMZ_VERSION_ID, header_of(id))));
         response
     }
 
-    fn ending(self, response: Response<Body>) -> Vec<io::Result<Bytes>> {
+    /// `id` is the one that the headers have named.
+    fn ending(self, mut response: Response<Body>, id: Option<Version>) -> Vec<io::Result<Bytes>> {
+        let is_other = |id| response.headers().get(X_AMZ_VERSION_ID) != Some(&header_of(id));
+        // Another attempt has won, or versioning has been suspended. A repeat gets the right one.
+        if response.status().is_success() && id.is_some_and(is_other) {
+            response = failed(Error::OutcomeUnknown).to_http_response().expect("an error is written to memory");
+        }
         let xml = response.body().bytes().unwrap_or_default();
         let xml = xml.slice_ref(xml.strip_prefix(DECLARATION.as_bytes()).unwrap_or(&xml));
         if response.status().is_success() || self.reads_errors {
@@ -81,4 +93,8 @@ impl Lengthy {
         let unclosed = "<Error><Code>InternalError</Code><Cause>";
         vec![Ok(unclosed.into()), Ok(xml), Err(io::Error::other("the copy has failed"))]
     }
+}
+
+fn header_of(id: Version) -> HeaderValue {
+    id.to_string().try_into().expect("it is ASCII")
 }

@@ -17,6 +17,7 @@ mod conditions;
 mod cors;
 mod delete;
 mod digests;
+mod early_id;
 mod error;
 mod format4;
 mod lengthy;
@@ -128,9 +129,12 @@ impl S3 {
     }
 
     /// A handler for [`Gate::listen`].
-    pub async fn handle(self: Arc<Self>, request: Request<oncekv_gate::Upload>) -> Response<Body> {
+    pub async fn handle(self: Arc<Self>, mut request: Request<oncekv_gate::Upload>) -> Response<Body> {
         match lengthy::Lengthy::of(&request).filter(|_| request.body().is_end_stream()) {
-            Some(lengthy) => lengthy.begin_in_time(Box::pin(self.respond(request))).await,
+            Some(lengthy) => {
+                let id = request.extensions_mut().get_or_insert_default::<early_id::EarlyId>().clone();
+                lengthy.begin_in_time(Box::pin(self.respond(request)), id).await
+            }
             None => self.respond(request).await,
         }
     }

@@ -3,7 +3,7 @@
 
 use crate::{
     attributes::{etag, timestamp},
-    call::{Call, Reply},
+    call::{Call, Reply, is_from},
     store::Listing,
 };
 use base64::prelude::*;
@@ -114,10 +114,16 @@ impl Call<'_> {
         };
         let (scan, naming) = self.scan_after(&input, marker).await?;
         let mut scan = Scan { span: scan.span.from(&from), ..scan };
+        let asks_if_folder_exists = input.max_keys == Some(1)
+            && input.continuation_token.is_none()
+            && is_from(&self.headers, &["aws-sdk-cpp/"]);
         let listing = loop {
             let listing = self.store.list_briefly(&self.caller, &scan, limit(input.max_keys, MAX_ENTRIES)?).await?;
             match &listing.rest {
                 Some(rest) if self.arrived.elapsed() < EMPTY_PAGE_AFTER => scan.span = scan.span.from(rest),
+                Some(_) if asks_if_folder_exists => {
+                    return Err(s3_error!(ServiceUnavailable, "too many deleted objects come first; list the folder"));
+                }
                 _ => break listing,
             }
         };

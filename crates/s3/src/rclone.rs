@@ -64,22 +64,20 @@ impl LargeMd5s {
     }
 }
 
-impl Call<'_> {
-    fn is_rclone_without_etag(&self, item: &Item) -> bool {
-        !item.attributes.contains_key(ETAG) && is_from(&self.headers, &["rclone/"])
-    }
+/// Whether the attribute may be what rclone noted of the item's bytes before an edit.
+pub fn may_be_outdated(item: &Item, name: &str) -> bool {
+    !item.attributes.contains_key(ETAG) && [MD5, MODIFIED].contains(&name)
+}
 
-    /// A large value can't be edited, so one that its put gave is believed.
+impl Call<'_> {
     pub fn rclone_lacks_md5(&self, item: &Item) -> bool {
-        self.is_rclone_without_etag(item) && !(is_large(item) && item.attributes.contains_key(MD5))
+        !item.attributes.contains_key(ETAG) && is_from(&self.headers, &["rclone/"])
     }
 
     /// Removes what rclone may have stored about earlier bytes.
     pub fn hide_from_rclone(&self, item: &Item, headers: &mut HeaderMap) {
-        if self.is_rclone_without_etag(item) {
-            headers.remove(MODIFIED);
-        }
         if self.rclone_lacks_md5(item) {
+            headers.remove(MODIFIED);
             headers.remove(MD5);
         }
     }

@@ -89,11 +89,13 @@ impl Call<'_> {
 
     pub async fn copy_object(&self, input: CopyObjectInput) -> Reply<CopyObjectOutput> {
         let key = self.key(Role::ReadWrite, &input.bucket, &input.key)?;
+        let held = self.hold_answer(&input.bucket).await;
         let (conditions, from) = (Conditions::for_write(&self.headers)?, self.source_key(&input.copy_source).await?);
         let named = source_in_receipts(&from);
         let is_onto_itself = named == key;
         let idempotency_key = self.idempotency_key_for(|| format!("{}\n{}", self.asked(), named.name()))?;
         let target = self.object_target(key, idempotency_key, &conditions, is_onto_itself, None).await?;
+        Box::pin(self.choose_id(&target, held)).await?;
         let (digests, written) = match self.copy(&from, &target, &conditions).await {
             Ok(copied) => copied,
             Err(refusal) => self.first_copy(&target, refusal).await?,
@@ -102,7 +104,7 @@ impl Call<'_> {
         let result = with_checksum!(CopyObjectResult { e_tag, last_modified, ..Default::default() }, digests);
         Ok(S3Response::new(CopyObjectOutput {
             copy_object_result: Some(result),
-            version_id: self.id_of_write(&input.bucket, written).await?,
+            version_id: Box::pin(self.id_of_copy(&target.key, written)).await?,
             copy_source_version_id: source_version(&from),
             ..Default::default()
         }))

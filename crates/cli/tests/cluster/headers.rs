@@ -154,7 +154,8 @@ fn rclone_is_told_the_md5_of_a_large_value_that_came_through_http() {
     let cluster = Cluster::start("--nodes 1");
     let (node, key) = (cluster.node(1), crate::http::Node::OPEN);
     assert_eq!(node.s3(key, "PUT", "/docs", &[], b"").status, 200);
-    node.put("docs/video", vec![0; 17 << 20]);
+    let of_earlier_bytes = [("Oncekv-Attributes", "x-amz-meta-md5chksum=old")];
+    assert_eq!(node.send("PUT", "/v1/kv/docs/video", &of_earlier_bytes, &vec![0; 17 << 20]).status, 200);
     let head = || node.s3(key, "HEAD", "/docs/video", &[("user-agent", "rclone/v1.60.1")], b"");
     crate::harness::until("it has been read", || head().status == 200);
     assert_eq!(head().header("x-amz-meta-md5chksum"), "49kbYVCWuCZbWMXQ761CVA==");

@@ -118,7 +118,8 @@ impl Applying<'_> {
             Decision::Delete => (None, false),
         };
         let tells_if_kept = write.options.as_ref().is_some_and(|options| options.tells_if_kept);
-        let is_kept = tells_if_kept.then(|| write.keep.as_deref() == Some(&Default::default()));
+        let is_kept =
+            tells_if_kept.then(|| write.keep.as_ref().is_some_and(|it| it.every_s.is_none() && !it.is_suspended));
         let mut keeping = None;
         if let Some(keep) = write.keep.take().filter(|_| !is_same) {
             keeping = self.plan_keeping(

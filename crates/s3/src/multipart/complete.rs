@@ -195,6 +195,8 @@ impl Call<'_> {
         }
         match self.write_tentatively(target, change, conditions.for_store(), None).await? {
             Outcome::ConditionFailed { current } => Err(conditions.refusal(current.is_some())),
+            // An abort has barred it.
+            Outcome::IdempotencyMismatch => Err(no_such_upload()),
             outcome => applied(outcome).map(Option::unwrap_or_default),
         }
     }

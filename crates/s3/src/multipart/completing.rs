@@ -10,13 +10,18 @@
 //! most one of them applies.
 
 use super::{COMPLETING, COMPLETION, Upload, bundle_of, no_such_upload};
-use crate::{call::Call, error::failed, once::Target, write::put};
-use oncekv_types::{Attributes, Condition, Item, Outcome, Value, Write};
+use crate::{attributes::UPLOAD, call::Call, error::failed, once::Target, write::put};
+use oncekv_types::{Attributes, Condition, Item, Outcome, ReceiptOptions, Value, Write};
 use s3s::{S3Result, s3_error};
 
 /// `None` for the mark of release 0.3.0, which doesn't count, and so stays.
 fn count(record: &Item) -> Option<u64> {
     record.attributes.get(COMPLETING).map_or(Some(0), |count| count.parse().ok())
+}
+
+/// The name and the ETag of the completions that are counted.
+fn counted(record: &Item) -> Option<(&str, &str)> {
+    record.attributes.get(COMPLETION).filter(|_| count(record) != Some(0))?.split_once(' ')
 }
 
 impl Call<'_> {
@@ -26,8 +31,7 @@ impl Call<'_> {
         loop {
             let mut record = self.store.head(&upload.record()).await?.ok_or_else(no_such_upload)?;
             let is_first = count(&record) == Some(0);
-            let counted = record.attributes.get(COMPLETION).filter(|_| !is_first).and_then(|it| it.split_once(' '));
-            let (name, counted_etag) = counted.unwrap_or((own, etag));
+            let (name, counted_etag) = counted(&record).unwrap_or((own, etag));
             let target = self.target_of_rounds(upload.object(), Some(name.into()), false);
             if is_first {
                 // Its receipt is in the same range as a completion's, and expires no later.
@@ -49,6 +53,16 @@ impl Call<'_> {
                 return Ok(target);
             }
         }
+    }
+
+    /// Takes the name under which the counted completions would write. False if one of them has done so already.
+    pub(super) async fn bar_completions(&self, upload: &Upload, record: &Item) -> S3Result<bool> {
+        let Some((name, _)) = counted(record) else { return Ok(true) };
+        let options = ReceiptOptions { lasts_long: true, ..ReceiptOptions::default() };
+        let first = self.target(upload.object(), Some(name.into())).large.settle(options).await.map_err(failed)?;
+        // The object shows it for longer than a receipt does.
+        let object = self.store.head(&upload.object()).await?;
+        Ok(!first.outcome.took_effect() && object.is_none_or(|it| it.attributes.get(UPLOAD) != Some(upload.id())))
     }
 
     /// For a completion that was counted, and then refused.

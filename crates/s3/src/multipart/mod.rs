@@ -21,12 +21,13 @@ use crate::{
     call::{Call, Reply, bucket_of},
     catalog::BucketRecord,
     digests::{Algorithm, CHECKSUM_TYPE, COMPOSITE, FULL_OBJECT},
-    once::Try,
+    format4,
+    once::{Target, Try},
     write::put,
 };
 use oncekv_access::Role;
 use oncekv_large::{BundleId, Run};
-use oncekv_types::{Change, Condition, Item, Key, Space, Span, Value};
+use oncekv_types::{Change, Condition, Item, Key, Outcome, Space, Span, Value};
 use s3s::{S3Error, S3Response, S3Result, dto::*, s3_error};
 use std::time::Duration;
 
@@ -180,14 +181,28 @@ impl Call<'_> {
     pub async fn abort_multipart_upload(&self, input: AbortMultipartUploadInput) -> Reply<AbortMultipartUploadOutput> {
         let upload = Upload::new(&self.object(Role::ReadWrite, &input.bucket, &input.key).await?, &input.upload_id)?;
         let target = self.target(upload.record(), self.idempotency_key()?);
-        match self.record(&upload).await {
-            Ok(record) => {
-                target.write(Try::new(Change::Delete, Condition::default())).await?;
-                self.store.clear_away(&upload, &record).await;
-            }
-            Err(refusal) => _ = target.applied_despite(&refusal).await?.ok_or(refusal)?,
+        if let Err(refusal) = self.abort(&upload, &target).await {
+            target.applied_despite(&refusal).await?.ok_or(refusal)?;
         }
         Ok(S3Response::new(AbortMultipartUploadOutput::default()))
+    }
+
+    async fn abort(&self, upload: &Upload, target: &Target) -> S3Result {
+        loop {
+            let (record, mut delete) = (self.record(upload).await?, Try::new(Change::Delete, Condition::default()));
+            if format4::is_over(&self.store.gate) {
+                if !self.bar_completions(upload, &record).await? {
+                    self.store.drop_upload(upload).await?;
+                    return Err(no_such_upload());
+                }
+                // A completion that begins meanwhile changes the record.
+                (delete.condition, delete.options.is_tentative) = (Condition::version(record.version), true);
+            }
+            if !matches!(target.write(delete).await?, Outcome::ConditionFailed { .. }) {
+                self.store.clear_away(upload, &record).await;
+                return Ok(());
+            }
+        }
     }
 
     /// An upload that is under way, and its record.

@@ -21,8 +21,8 @@ use http::StatusCode;
 use oncekv_gate::Gate;
 use oncekv_large::{ATTEMPTS_WITHIN, FIRST_LOOK_WITHIN, Large, ReceiveError};
 use oncekv_types::{
-    Attributes, Change, Condition, FirstWrite, Format, Item, Key, MAX_IDEMPOTENCY_KEY_BYTES, Outcome, ReceiptOptions,
-    Space, VersionId, Write, checksum,
+    Attributes, Change, Condition, FirstWrite, Format, Item, Keep, Key, MAX_IDEMPOTENCY_KEY_BYTES, Outcome,
+    ReceiptOptions, Space, VersionId, Write, checksum,
     timeouts::{LONG_RECEIPT_LASTS, REPEAT_TAKES},
 };
 use s3s::{S3Error, S3Result, s3_error};
@@ -216,7 +216,7 @@ impl Target {
         self.write(Try::new(change, condition)).await.map(drop)
     }
 
-    pub async fn write(&self, Try { change, condition, options, round }: Try) -> S3Result<Outcome> {
+    pub async fn write(&self, Try { change, condition, options, round, keep }: Try) -> S3Result<Outcome> {
         let idempotency_key = round.map_or(self.large.idempotency_key(), |round| self.large.key_of_round(round));
         let tells_if_kept =
             matches!(change, Change::Put { .. }) && self.key.is_in(Space::User) && self.gate.format() >= Format::SIXTH;
@@ -225,7 +225,7 @@ impl Target {
         let has_options = options != ReceiptOptions::default() && format4::is_over(&self.gate);
         let write = Write::new(self.key.clone(), change, condition);
         self.large
-            .write(Write { idempotency_key, options: has_options.then(|| options.into()), ..write })
+            .write(Write { idempotency_key, options: has_options.then(|| options.into()), keep, ..write })
             .await
             .map_err(failed)
     }
@@ -247,11 +247,13 @@ pub struct Try {
     pub options: ReceiptOptions,
     /// Only for [format 4](format4).
     pub round: Option<usize>,
+    /// Without it, the leader goes by the rules.
+    pub keep: Option<Box<Keep>>,
 }
 
 impl Try {
     pub fn new(change: Change, condition: Condition) -> Self {
-        Self { change, condition, options: ReceiptOptions::default(), round: None }
+        Self { change, condition, options: ReceiptOptions::default(), round: None, keep: None }
     }
 }
 

@@ -32,3 +32,31 @@ async fn the_attributes_that_are_asked_for_may_have_a_line_each() {
     let answer = signed.header(name, "ETag").unsigned_header(name, "ObjectSize").send_as_it_is().await;
     assert!(answer.element("ObjectSize") == Some("5") && answer.element("ETag").is_some(), "{answer:?}");
 }
+
+#[tokio::test]
+async fn a_listing_that_runs_out_of_time_goes_on_by_its_token_and_tells_pyarrow_nothing_false() {
+    use oncekv_service::{Request, Service};
+    use oncekv_types::{Action, Batch, Key, Operation};
+    let server = Server::open().await;
+    server
+        .put("/docs?versioning=", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+        .await;
+    for batch in 0..41 {
+        let delete =
+            |number| Operation::new(Key::user(&format!("docs/logs/{batch}-{number}")).unwrap(), Action::Delete);
+        server.store.call(Request::Batch(Batch::new((0..1000).map(delete).collect()).into())).await.unwrap();
+    }
+    server.put("/docs/logs/today", "text").await;
+
+    server.store.delay(Duration::from_secs(6));
+    let list = server.request("GET", "/docs?delimiter=%2F&list-type=2&max-keys=1&prefix=logs%2F");
+    let from = |agent| list.clone().unsigned_header("user-agent", agent).send();
+    let (pyarrow, other) = tokio::join!(from("aws-sdk-cpp/1.11"), from("Botocore/1"));
+    assert_eq!((other.element("KeyCount"), other.element("IsTruncated")), (Some("0"), Some("true")), "{}", other.body);
+    assert_eq!(pyarrow.outcome(), "503 ServiceUnavailable");
+
+    server.store.delay(Duration::ZERO);
+    let token = other.element("NextContinuationToken").unwrap();
+    let next = server.get(&format!("/docs?continuation-token={token}&list-type=2&prefix=logs%2F")).await;
+    assert_eq!(next.element("Key"), Some("logs/today"));
+}

@@ -236,3 +236,34 @@ async fn a_copy_keeps_the_attributes_that_came_through_http() {
     let found = server.store.call(Request::Get { key: key("docs/b"), value: false }).await;
     assert!(matches!(&found, Ok(Response::Found { item, .. }) if item.attributes.contains_key("author")), "{found:?}");
 }
+
+#[tokio::test]
+async fn a_copy_of_an_edited_value_drops_what_rclone_noted_of_its_earlier_bytes() {
+    use oncekv_service::{Request, Service};
+    use oncekv_types::{Change, Key, Value, Write};
+    let (server, names) = (Server::open().await, ["x-amz-meta-mtime", "x-amz-meta-md5chksum"]);
+    let (value, attributes) = (Value::new("edited".into()), names.map(|name| (name.into(), "old".into())).into());
+    let put = Change::Put { value, attributes, modified_unix_ms: None, guard: None };
+    server
+        .store
+        .call(Request::Write(Write::new(Key::user("docs/edited").unwrap(), put, Default::default())))
+        .await
+        .unwrap();
+    server.request("PUT", "/docs/uploaded").header(names[0], "old").header(names[1], "old").send().await;
+    for (source, kept) in [("docs/edited", None), ("docs/uploaded", Some("old"))] {
+        server.request("PUT", "/docs/copy").header("x-amz-copy-source", source).send().await;
+        let copy = server.get("/docs/copy").await;
+        assert_eq!(names.map(|name| copy.header(name)), [kept; 2], "from {source}");
+    }
+}
+
+#[tokio::test]
+async fn a_batch_of_deletes_judges_no_entry_by_the_etag_of_another() {
+    let server = Server::open().await;
+    let etag = server.put("/docs/a", "text").await.header("etag").unwrap().to_owned();
+    let entries = ["\"other\"", &etag].map(|etag| format!("<Object><Key>a</Key><ETag>{etag}</ETag></Object>")).concat();
+    let answer =
+        server.request("POST", "/docs?delete=").call("one").body(format!("<Delete>{entries}</Delete>")).send().await;
+    assert_eq!(answer.outcome(), "400 InvalidRequest", "{}", answer.body);
+    assert_eq!(server.get("/docs/a").await.body, "text");
+}

@@ -397,3 +397,43 @@ async fn a_part_that_has_lost_a_piece_must_be_sent_again() {
     assert_eq!(complete.send().await.outcome(), "200");
     assert!(server.get("/docs/a").await.body == bodies.concat());
 }
+
+#[tokio::test]
+async fn a_copy_whose_answer_begins_early_names_its_version_and_so_does_its_repeat() {
+    let server = Server::open().await;
+    server
+        .put("/docs?versioning=", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+        .await;
+    server.put("/docs/a", &"1".repeat(17 << 20)).await;
+    let copy = server.request("PUT", "/docs/b").header("x-amz-copy-source", "docs/a").header("idempotency-key", "one");
+    let mut ids = Vec::new();
+    for delay_ms in [400, 400, 0] {
+        server.store.delay(Duration::from_millis(delay_ms));
+        let answer = copy.clone().unsigned_header("user-agent", "aws-sdk-cpp/1.11").send().await;
+        assert!(answer.element("ETag").is_some(), "{}", answer.body);
+        assert!(!ids.is_empty() || answer.header("transfer-encoding").is_some());
+        ids.push(answer.header("x-amz-version-id").map(String::from));
+    }
+    let versions = server.get("/docs?prefix=b&versions=").await;
+    assert_eq!(versions.body.matches("<Version>").count(), 1);
+    assert!(ids.iter().all(|id| id.as_deref() == versions.element("VersionId")), "{ids:?} and {}", versions.body);
+}
+
+#[tokio::test]
+async fn an_abort_and_a_completion_never_both_succeed() {
+    let race = async |steps: u32| {
+        let (server, step) = (Server::open().await, Duration::from_millis(50));
+        let (target, parts) = begin(&server).await;
+        server.store.delay(step);
+        let abort = async {
+            sleep(step * steps / 2).await;
+            server.request("DELETE", &target).call("abort").send().await
+        };
+        let (completion, abort) = tokio::join!(server.request("POST", &target).body(parts).send(), abort);
+        let outcomes = [completion, abort, server.get("/docs/a").await].map(|answer| answer.outcome());
+        let is_right = outcomes == ["200", "404 NoSuchUpload", "200"]
+            || (outcomes[0] != "200" && outcomes[1..] == ["204", "404 NoSuchKey"]);
+        assert!(is_right, "after {steps} steps: {outcomes:?}");
+    };
+    join_all((0..20).map(race)).await;
+}

@@ -1,0 +1,24 @@
+# A slow copy named no version
+
+**Found by** the round's opening check of versions and S3.
+
+**How it showed.** In a versioned bucket, a copy that took 12 s had no `x-amz-version-id`.
+
+**Cause.** Such an answer sends its headers before the write, and the node that takes a write names its version.
+
+**Fix.** From format 6, a copy into a versioned bucket draws its id first, and gives it to the write as a restore does. A repeat looks up the id of the attempt that applied.
+If the headers turn out to have named another id, the body ends with an error, and the client's next attempt gets the right one.
+
+| Rejected | Why |
+|---|---|
+| Derive the id from the idempotency key | A write with a given id replaces the version that has it. A program that used its key again a day later would destroy the first copy |
+| Send `100 Continue` until the copy ends | hyper can't, and proxies don't pass it on |
+| Draw an id only once the answer has begun | The write may be under way by then, as in a failover |
+
+**What failed.** The first try named no id even for a quick copy. A write's outcome said "kept" only if its `Keep` was the default one.
+
+**Left.** The SDK for C++ gets its headers after 2 s. If the node has not cached the bucket, and can't read its record by then, they have no id.
+
+**Cost.** Two more reads for each copy into a versioned bucket, and a walk over that key's versions. Not timed.
+
+**Test.** `a_copy_whose_answer_begins_early_names_its_version_and_so_does_its_repeat`, seen to fail.
