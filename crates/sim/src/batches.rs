@@ -144,7 +144,7 @@ impl Record {
             Ok(Response::Batched(BatchOutcome::GuardFailed)) if !batch.guards.is_empty() => {
                 history::BatchOutcome::Refused
             }
-            Ok(Response::Batched(BatchOutcome::IdempotencyMismatch | BatchOutcome::TooLarge { .. }))
+            Ok(Response::Batched(BatchOutcome::IdempotencyMismatch))
             | Err(
                 Error::Overloaded(_) | Error::Unavailable | Error::NoSpace | Error::Unreadable | Error::TooManyVersions,
             ) => history::BatchOutcome::Refused,

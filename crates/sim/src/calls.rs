@@ -145,8 +145,11 @@ impl Cluster {
         let call =
             self.calls.open.remove(&id.0).unwrap_or_else(|| panic!("contract: request {} was answered twice", id.0));
         self.check_deadline(id.0, &call);
-        let answer = answer.unwrap_or(Err(Error::OutcomeUnknown));
+        let (has_come, answer) = (answer.is_some(), answer.unwrap_or(Err(Error::OutcomeUnknown)));
         let Some(answer) = self.answer_front_end(id, answer) else { return };
+        if has_come {
+            self.record.causes.check(&call.request, &answer);
+        }
         self.coverage.add_answer(&call.request, &answer);
         self.record.add(&call, &answer, self.now);
         self.versions.ledger.on_answer(&call.request, &answer, call.sent, self.now);

@@ -7,6 +7,7 @@ mod absence;
 mod attrition;
 mod batches;
 mod calls;
+mod causes;
 mod checks;
 mod clients;
 mod cluster;

@@ -1,6 +1,6 @@
 //! Writes down every answer about a user's key, in the form that [`oncekv_history`] checks.
 
-use crate::{calls::Call, front::is_front_key, stamps::Sightings};
+use crate::{calls::Call, causes::Causes, front::is_front_key, stamps::Sightings};
 use oncekv_history::{self as history, Action, Body, Entry, Link, Operation, Seen};
 use oncekv_service::{Answer, Request, Response};
 use oncekv_types::{
@@ -24,6 +24,7 @@ pub(crate) struct Record {
     pub transferred: BTreeMap<Unique, Body>,
     sums: Sums,
     pub sightings: Sightings,
+    pub causes: Causes,
     /// Each step of deleting a span is recorded as a delete of every key in it that is ever written.
     span_deletions: Vec<(Span, Operation)>,
 }

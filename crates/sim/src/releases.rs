@@ -1,6 +1,6 @@
 //! The host's part in upgrades: it keeps the cluster's formats on each disk, and refuses a release that lacks them.
 
-use crate::{Cluster, cluster::Life};
+use crate::{Cluster, cluster::Life, ms};
 use oncekv_node::Event;
 use oncekv_service::Request;
 use oncekv_types::{Format, Formats, Outlook, Release};
@@ -22,6 +22,27 @@ impl Cluster {
             cluster.call(node, Request::RequireFormat(Format::NEWEST)).map_err(|error| error.to_string())?;
             cluster.is_upgraded().then_some(()).ok_or("some node is in an older format".into())
         });
+    }
+
+    /// Has a cluster of an earlier release upgraded at some time during the faults.
+    pub(crate) fn draw_upgrade(&mut self) {
+        if self.shape.settings.release != Release::this() {
+            let delay = self.dice.within(ms(500)..self.shape.fault_time);
+            self.after(delay, Self::upgrade_amid_faults);
+        }
+    }
+
+    /// Restarts every node with this release, and then asks for its format until all have that.
+    fn upgrade_amid_faults(&mut self) {
+        if self.shape.settings.release != Release::this() {
+            self.nodes().for_each(|node| self.upgrade(node));
+        }
+        if self.is_upgraded() {
+            return self.coverage.hit("upgrade: ended amid faults");
+        }
+        let node = self.any_node();
+        self.submit(node, Request::RequireFormat(Format::NEWEST));
+        self.after(ms(500), Self::upgrade_amid_faults);
     }
 
     /// What the node tells its front ends.

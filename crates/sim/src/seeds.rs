@@ -66,6 +66,11 @@ pub fn has_lasting_fault(seed: u64) -> bool {
     draw(&mut Dice::new(seed)).1 == LASTING_FAULT
 }
 
+/// Every fourth thousand runs as a cluster does whose upgrade is not finished.
+fn is_in_format_5(seed: u64) -> bool {
+    seed / 1000 % 4 == 3
+}
+
 /// Returns the run's digest, and what it covered.
 pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
     let outcome = catch_unwind(|| {
@@ -97,6 +102,9 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
             shape.settings.scan_life = Shape::default().settings.scan_life;
             shape.settings.storage.capacity_bytes = 8 << 20;
         }
+        if is_in_format_5(seed) {
+            shape.settings.release.newest_format = oncekv_types::Format::FIFTH;
+        }
         if kind == 15 {
             shape.suit_attrition();
         }
@@ -125,7 +133,12 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
             7 => cluster.suffer_hidden_damage(),
             LASTING_FAULT => cluster.suffer_a_lasting_fault(),
             15 => cluster.suffer_attrition(),
-            _ => Nemesis::default().rampage(&mut cluster),
+            _ => {
+                if kind.is_multiple_of(2) {
+                    cluster.draw_upgrade();
+                }
+                Nemesis::default().rampage(&mut cluster);
+            }
         }
         cluster.finish();
         if !cluster.shape.sizes.is_empty() {

@@ -44,6 +44,14 @@ fn three_hundred_seeds_pass_and_reach_every_mechanism() {
 }
 
 #[test]
+fn sixty_seeds_pass_in_format_5_or_across_its_upgrade() {
+    let summary = run_many(3000..3060, 4, 3, secs(300));
+    let failures: Vec<_> = summary.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(summary.coverage.runs("upgrade: ended amid faults") >= 8, "{}", summary.coverage);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 1000..1010 {
         let elsewhere = std::thread::spawn(move || run(seed));

@@ -22,7 +22,7 @@ mod server;
 use crate::{Cluster, Load, Nemesis, ms, secs};
 use client::Clients;
 use oncekv_service::{Request, Response};
-use oncekv_types::{Change, Condition, Format, Key, Release, Scan, Space, Span, Write};
+use oncekv_types::{Change, Condition, Key, Scan, Space, Span, Write};
 use server::Servers;
 
 /// Begins the names of the keys that go through front ends. The load's own record leaves those out.
@@ -63,10 +63,7 @@ impl Cluster {
         if retries {
             self.spawn_client(retries::repeat_calls);
         }
-        if self.shape.settings.release != Release::this() {
-            let delay = self.dice.within(ms(500)..self.shape.fault_time);
-            self.after(delay, Self::upgrade_amid_faults);
-        }
+        self.draw_upgrade();
         Nemesis::default().rampage(self);
         self.set_load(None);
         self.await_clients();
@@ -104,18 +101,5 @@ impl Cluster {
             let delete = Request::Write(Write::new(entry.key().clone(), Change::Delete, Condition::default()));
             self.call(node, delete).map(drop).map_err(|error| format!("a part's delete got {error:?}"))
         })
-    }
-
-    /// Restarts every node with this release, and then asks for its format until all have that.
-    fn upgrade_amid_faults(&mut self) {
-        if self.shape.settings.release != Release::this() {
-            self.nodes().for_each(|node| self.upgrade(node));
-        }
-        if self.is_upgraded() {
-            return self.coverage.hit("front ends: an upgrade ended beside them");
-        }
-        let node = self.any_node();
-        self.submit(node, Request::RequireFormat(Format::NEWEST));
-        self.after(ms(500), Self::upgrade_amid_faults);
     }
 }

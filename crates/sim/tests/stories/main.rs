@@ -76,9 +76,13 @@ fn in_format_4(mut shape: Shape) -> Shape {
     shape
 }
 
-/// For a promise that format 4 keeps in another way.
+/// For a promise that an earlier format keeps in another way.
 fn tell_in_both_formats(shape: Shape, story: impl Fn(&mut Cluster)) {
-    tell(in_format_4(shape.clone()), &story);
+    for format in [oncekv_types::Format::FOURTH, oncekv_types::Format::FIFTH] {
+        let mut shape = shape.clone();
+        shape.settings.release.newest_format = format;
+        tell(shape, &story);
+    }
     tell(shape, story);
 }
 
