@@ -32,10 +32,11 @@ impl Record {
             changed += u64::from(!self.may_have_held(key, found.as_ref(), read.sent_us, reads, false));
             left.insert(key.clone(), found.clone());
         }
-        // Scans and batches span lost and other keys. They were checked before the recovery.
+        // A scan or a batch that spans lost and other keys was checked before the recovery.
         self.operations.retain(|operation| match &operation.action {
             Action::Write(Write { key, .. }) | Action::Get { key, .. } => !left.contains_key(key),
-            Action::Scan(_) | Action::Batch(_) => false,
+            Action::Batch(batch) => batch.parts.iter().all(|part| !left.contains_key(&part.key)),
+            Action::Scan(_) => false,
         });
         self.scans.clear();
         for (key, Seen { version, size_bytes, checksum, .. }) in

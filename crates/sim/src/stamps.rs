@@ -11,6 +11,8 @@ use std::{
 /// The first answer that had an item.
 struct Sighting {
     item: Item,
+    /// A batch's value may be seen with its intent's stamp, and with its last.
+    other_stamp: Option<Stamp>,
     sent: Duration,
     answered: Duration,
 }
@@ -57,15 +59,15 @@ impl Sightings {
             return;
         }
         match self.of_keys.entry(key.clone()).or_default().entry(item.version) {
-            Entry::Vacant(first) => _ = first.insert(Sighting { item: item.clone(), sent, answered }),
-            Entry::Occupied(first) => {
-                let [first, mut now] =
-                    [&first.get().item, item].map(|item| (item.stamped.unwrap_or_default(), item.modified_unix_ms));
-                now.0.stamp = if self.batched.contains(key) || crate::front::is_batched(key) {
-                    first.0.stamp
-                } else {
-                    now.0.stamp
-                };
+            Entry::Vacant(first) => {
+                _ = first.insert(Sighting { item: item.clone(), other_stamp: None, sent, answered })
+            }
+            Entry::Occupied(mut sighting) => {
+                let [mut first, now] =
+                    [&sighting.get().item, item].map(|item| (item.stamped.unwrap_or_default(), item.modified_unix_ms));
+                if first.0.stamp != now.0.stamp && (self.batched.contains(key) || crate::front::is_batched(key)) {
+                    first.0.stamp = *sighting.get_mut().other_stamp.get_or_insert(now.0.stamp);
+                }
                 assert!(first == now, "wrong stamp: {key:?} had {first:?}, and has {item:?}");
             }
         }
