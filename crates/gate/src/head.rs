@@ -82,6 +82,15 @@ pub fn header_lines<'a>(headers: &'a HeaderMap, name: &str) -> impl Iterator<Ite
     headers.keys().find(|key| key.as_str() == name).into_iter().flat_map(|key| headers.get_all(key))
 }
 
+/// Neither our clients nor the SDK for C++ send any of these. nginx adds only the last, unless it is told to.
+pub fn is_through_proxy(headers: &HeaderMap) -> bool {
+    headers.iter().any(|(name, value)| match name.as_str() {
+        "forwarded" | "via" | "x-forwarded-for" | "x-forwarded-proto" | "x-real-ip" => true,
+        "connection" => value == "close",
+        _ => false,
+    })
+}
+
 /// A slip in typing, or a header of a later release, must not be taken for honoured.
 fn is_unknown(name: &str) -> bool {
     name.starts_with(HEADER_PREFIX) && !REQUEST_HEADERS.contains(&name)

@@ -39,7 +39,7 @@ pub use connection::{Caller, Note};
 pub use deadline::in_time;
 pub use download::{Download, sandbox};
 pub use gather::UploadError;
-pub use head::{BadHead, check_head, header_lines};
+pub use head::{BadHead, check_head, header_lines, is_through_proxy};
 pub use listen::NO_SEAT;
 pub use pages::{Batch, Pages, Rest, Share, Start};
 pub use shares::{Allotment, Shares};

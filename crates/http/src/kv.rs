@@ -11,11 +11,11 @@ use crate::{
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header};
 use oncekv_access::Role;
 use oncekv_api::{ATTEMPT, ATTRIBUTES, CONTENT_TYPE, EXPIRES, MODIFIED, MODIFIED_SHARED};
-use oncekv_gate::Upload;
+use oncekv_gate::{Upload, is_through_proxy};
 use oncekv_large::{Large, is_reserved, size_bytes};
 use oncekv_service::{Request, Response};
 use oncekv_types::{
-    Attributes, Change, Format, GivenDate, Item, Key, MAX_ATTRIBUTE_BYTES, Outcome, PUT_AT, Write, put_now_for,
+    Attributes, Brief, Change, Format, GivenDate, Item, Key, MAX_ATTRIBUTE_BYTES, Outcome, PUT_AT, Write, put_now_for,
 };
 use std::time::{Duration, SystemTime};
 
@@ -121,6 +121,8 @@ pub fn deletion(call: &Call, path: &str) -> Result<Write, Failure> {
     let idempotency_key = idempotency_key(call)?;
     let bad_attempt = |form| Failure::bad("bad_header", format!("{ATTEMPT} is {form}"));
     let brief = text(headers, ATTEMPT)?.map(str::parse).transpose().map_err(bad_attempt)?;
+    // A proxy may send a first attempt twice, and nothing in the second says that it may have been forgotten.
+    let brief = brief.filter(|brief: &Brief| brief.is_again || !is_through_proxy(headers));
     Ok(Write {
         key,
         change: Change::Delete,

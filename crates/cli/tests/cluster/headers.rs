@@ -160,3 +160,16 @@ fn rclone_is_told_the_md5_of_a_large_value_that_came_through_http() {
     crate::harness::until("it has been read", || head().status == 200);
     assert_eq!(head().header("x-amz-meta-md5chksum"), "49kbYVCWuCZbWMXQ761CVA==");
 }
+
+#[test]
+fn a_first_attempt_that_a_proxy_repeats_after_a_restart_applies_once() {
+    let mut cluster = Cluster::start("--nodes 1");
+    let headers = [("Idempotency-Key", "save"), ("Oncekv-Attempt", "first 1"), ("Connection", "close")];
+    let save =
+        |cluster: &Cluster| cluster.node(1).send("PUT", "/v1/kv/k", &headers, b"earlier").header("etag").to_owned();
+    let first = save(&cluster);
+    cluster.node(1).put("k", "later");
+    cluster.stop();
+    cluster.try_start("--nodes 1").unwrap();
+    assert_eq!((save(&cluster), cluster.node(1).get("/v1/kv/k").text()), (first, "later"));
+}

@@ -49,13 +49,16 @@ pub(super) enum First {
     Unknown,
 }
 
-pub(super) fn first(replicas: &mut Replicas, range: RangeId, brief: &BriefKey) -> First {
+/// A proxy may have repeated one that is no resend. Its time must then match too, since every write is looked up, and hashes may collide.
+pub(super) fn first(replicas: &mut Replicas, range: RangeId, brief: &BriefKey, is_resend: bool) -> First {
     let replica = replicas.at(range);
     let unseen_through_ms = replica.watchers.unseen_briefs_ms.unwrap_or(replica.stamps.latest_brief_ms);
     match replicas.briefs.applied.get(brief.hash) {
-        Some((outcome, _)) => First::Applied(outcome),
-        None if brief.unix_ms > replicas.briefs.forgotten_through_ms.max(unseen_through_ms) => First::NotApplied,
-        None => First::Unknown,
+        Some((outcome, unix_ms)) if is_resend || unix_ms == brief.unix_ms => First::Applied(outcome),
+        _ if !is_resend || brief.unix_ms > replicas.briefs.forgotten_through_ms.max(unseen_through_ms) => {
+            First::NotApplied
+        }
+        _ => First::Unknown,
     }
 }
 

@@ -62,8 +62,8 @@ pub(super) fn fate(
 /// The same, for one that the leader won't propose.
 pub fn known_fate(replicas: &mut Replicas, env: &Env, range: RangeId, write: &WriteCommand) -> Option<Fate> {
     let (name, text) = write.name_hash().zip(write.name())?;
-    let resent = write.brief.as_ref().filter(|_| write.idempotency_key.is_some());
-    let first = resent.map(|brief| briefs::first(replicas, range, brief));
+    let is_resend = write.idempotency_key.is_some();
+    let first = write.brief.as_ref().map(|brief| briefs::first(replicas, range, brief, is_resend));
     let replica = replicas.at(range);
     replica.unapplied.update(&replica.group);
     let has_receipt = receipts::find(env.store.view(), &replica.range().span.start, &write.key, text) != Ok(None);

@@ -35,7 +35,7 @@ impl Call<'_> {
         self.attempt_number() == Some(1)
             && ["aws-sdk-js/", "md/nodejs"].iter().all(|word| is_from(&self.headers, &[word]))
             && !self.headers.contains_key("idempotency-key")
-            && !self.is_through_proxy()
+            && !oncekv_gate::is_through_proxy(&self.headers)
             && self.store.long_receipts.since(&self.store.gate).is_some_and(covers)
     }
 }

@@ -93,7 +93,7 @@ impl Call<'_> {
             named.large = named.large.or_in_rounds(of_round);
         }
         let taker = named.large.receipt().await.map_err(failed)?;
-        let has_resender = is_from(&self.headers, &["aws-sdk-cpp/"]) || self.is_through_proxy();
+        let has_resender = is_from(&self.headers, &["aws-sdk-cpp/"]) || oncekv_gate::is_through_proxy(&self.headers);
         let may_be_resent = !is_retry && has_resender && !self.is_streamed(size_bytes);
         let signed = self.signed_at().unwrap_or_else(|| self.store.gate.time_of_day());
         let signed = signed.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
@@ -130,7 +130,7 @@ impl Call<'_> {
         let flag = |is_reused| self.flag(own, Flag::Sent { is_reused, body }, own.signed.as_secs());
         let was_sent =
             async |is_reused| flag(is_reused).large.first_write().await.map(|it| it.is_some()).map_err(failed);
-        if is_taken && self.is_through_proxy() && was_sent(is_reused).await? {
+        if is_taken && oncekv_gate::is_through_proxy(&self.headers) && was_sent(is_reused).await? {
             return Ok(true);
         }
         match flag(is_reused).leave_receipt().await {
@@ -149,12 +149,6 @@ impl Call<'_> {
         let Some(body) = body.filter(|_| own.may_be_resent && is_other) else { return Ok(None) };
         let is_retry = self.is_resent(own, true, Some(body.checksum)).await?;
         Ok((is_retry != own.is_retry).then(|| SharedId { is_retry, was_barred: false, ..own.clone() }))
-    }
-
-    /// The SDK for C++ sends none of these itself. nginx adds only the last, unless it is told to.
-    pub(super) fn is_through_proxy(&self) -> bool {
-        let added = ["forwarded", "via", "x-forwarded-for", "x-forwarded-proto", "x-real-ip"];
-        added.iter().any(|name| self.headers.contains_key(*name)) || self.header("connection") == Some("close")
     }
 
     pub async fn write_with_shared_id(&self, own: &SharedId, write: Try) -> S3Result<Outcome> {

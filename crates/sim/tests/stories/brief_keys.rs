@@ -84,3 +84,14 @@ fn a_resend_gets_the_first_answer_on_a_full_cluster() {
         assert_eq!(version(cluster.call(0, again)), stored);
     });
 }
+
+#[test]
+fn a_first_attempt_that_a_proxy_sends_twice_applies_once() {
+    tell(Shape::default(), |cluster| {
+        let ([leader, other, _], [first, _]) = (members(cluster, "k"), attempts(cluster, "save"));
+        let stored = version(cluster.call(leader, first.clone()));
+        cluster.cut_power(leader);
+        let later = version(cluster.put(other, "k", 100));
+        assert_eq!([cluster.call(other, first), cluster.get(other, "k")].map(version), [stored, later]);
+    });
+}
