@@ -4,6 +4,7 @@
 //! backup's listing. It spares whatever a client wrote, and the keys that only a restore into a longer prefix has brought.
 
 use crate::{
+    archive::unix_ms,
     chain::{Chain, Place, listing},
     history::is_among_versions,
     last_restore::OtherRestores,
@@ -11,12 +12,13 @@ use crate::{
     omissions::{Omission, Omissions},
     put::Writer,
     replay::UNDER_WAY,
+    rules::{Policy, Table},
     threads::wait,
 };
 use anyhow::Result;
 use itertools::Itertools;
 use oncekv_api::{NO_ID, NULL_ID, SINCE_NOW};
-use oncekv_client::{Client, Entry, Error, Record, Scan};
+use oncekv_client::{Client, Entry, Error, Method, Record, Scan};
 use oncekv_command::transfer::Uploads;
 use oncekv_types::PUT_AT;
 use std::collections::HashMap;
@@ -37,9 +39,20 @@ pub fn prune(
     let lacks_unchanged = chain.lists_only_changes(place) && !chain.begins_with_full_backup();
     let mut scanner = wait(scan.versions().modified_given().attributes().read_ahead())?;
     let (mut key, mut unmatched, mut is_listed) = (None, HashMap::new(), false);
+    // The last record's key, and that record if it is a marker from here, with whether it is its key's newest version.
+    let (mut previous, mut own_marker) = (None, None::<(Record, bool)>);
+    let rules = &wait(writer.client.call_json::<Present>(Method::GET, "/v1/mirror/records", None::<&()>))?.rules;
     // The keys whose current values were restored, and whose kept versions may still come.
     let mut with_value = Vec::<String>::new();
     while let Some(Entry::Key(record, _)) = wait(scanner.next())? {
+        // The source's own marker takes its place, if that has expired the value too.
+        let expiry =
+            own_marker.take().filter(|(marker, _)| was_restored(&record) && has_expired(marker, &record, rules));
+        let is_newest = previous.replace(record.key.clone()).as_ref() != Some(&record.key);
+        if record.deleted && !was_restored(&record) {
+            own_marker = Some((record, is_newest));
+            continue;
+        }
         // A lesser access key has given them no ids, and only counts them.
         let may_be_restored =
             was_restored(&record) || (record.modified_given && !writer.may_write_versions(&record.key)?);
@@ -61,16 +74,34 @@ pub fn prune(
                 continue;
             }
         }
-        match unmatched.get_mut(Line::from(&record).lasting_id()) {
-            Some(count @ 1..) => *count -= 1,
-            _ if !is_listed && wait(others.have(&record.key))? => {}
-            _ if writer.may_write_versions(&record.key)? => {
-                wait(erasures.start(record.key.clone(), 0, destroy(writer.client.clone(), record)))?
+        let is_gone = match unmatched.get_mut(Line::from(&record).lasting_id()) {
+            Some(count @ 1..) => {
+                *count -= 1;
+                false
             }
-            _ => omissions.add(Omission::Destructions, 1),
+            _ => is_listed || !wait(others.have(&record.key))?,
+        };
+        let marker = expiry.filter(|&(_, is_newest)| is_gone || !is_newest).map(|(marker, _)| marker);
+        for record in marker.into_iter().chain(is_gone.then_some(record)) {
+            match writer.may_write_versions(&record.key)? {
+                true => wait(erasures.start(record.key.clone(), 0, destroy(writer.client.clone(), record)))?,
+                false => omissions.add(Omission::Destructions, 1),
+            }
         }
     }
     Ok(wait(erasures.finish())?.keys)
+}
+
+#[derive(serde::Deserialize)]
+struct Present {
+    rules: Table,
+}
+
+/// Whether the marker came once the value before it was due.
+fn has_expired(marker: &Record, value: &Record, rules: &Table) -> bool {
+    let attributes = value.attributes.clone().into_iter().flatten().collect();
+    let expiry = unix_ms(value).ok().and_then(|date| Policy::of(rules, &value.key).expiry_unix_ms(date, attributes));
+    marker.key == value.key && !value.deleted && expiry.is_some() && expiry <= unix_ms(marker).ok()
 }
 
 /// Whether any of the scan's ranges has ever kept a version. Those refuse a scan of changes with versions.

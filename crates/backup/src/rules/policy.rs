@@ -1,7 +1,7 @@
 //! Compares what two tables do to the same keys. It asks the functions by which a leader decides.
 
 use super::{Setting, Table};
-use oncekv_types::{Item, Keep, Key, LATEST_UNIX_MS, Lifecycle, PrefixRules, Rules, Space};
+use oncekv_types::{Attributes, Item, Keep, Key, LATEST_UNIX_MS, Lifecycle, PrefixRules, Rules, Space};
 use std::collections::BTreeSet;
 
 fn lifecycle(record: &PrefixRules) -> impl Iterator<Item = &Lifecycle> {
@@ -54,13 +54,16 @@ impl Policy {
         self.rules.keep(&self.key)
     }
 
+    pub fn expiry_unix_ms(&self, modified_unix_ms: u64, attributes: Attributes) -> Option<u64> {
+        let (version, fingerprint, form, tail, stamped, versioning) = Default::default();
+        let item = Item { version, fingerprint, modified_unix_ms, attributes, form, tail, stamped, versioning };
+        self.rules.expiry_unix_ms(&self.key, &item)
+    }
+
     /// The first time at which it expires a value that the other would still keep.
     fn expires_early(&self, other: &Self) -> Option<u64> {
-        let of_date = |&modified_unix_ms: &u64| {
-            let (version, fingerprint, attributes, form, tail, stamped, versioning) = Default::default();
-            let item = Item { version, fingerprint, modified_unix_ms, attributes, form, tail, stamped, versioning };
-            if_sooner([self, other].map(|policy| policy.rules.expiry_unix_ms(&policy.key, &item)))
-        };
+        let of_date =
+            |&date: &u64| if_sooner([self, other].map(|policy| policy.expiry_unix_ms(date, Attributes::new())));
         self.dates.union(&other.dates).filter_map(of_date).min()
     }
 

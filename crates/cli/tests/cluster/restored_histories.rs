@@ -226,3 +226,17 @@ fn another_value_of_the_same_date_is_not_taken_for_a_kept_version() {
     standby.run(&format!("restore {}", back_up(&source, "2.tar --since 1.tar"))).text();
     assert_eq!(history(&standby.node(1), ""), ["a=3", "a=2"]);
 }
+
+#[test]
+fn a_standby_s_own_expiry_leaves_no_marker_beside_its_source_s() {
+    let [source, standby] = sites();
+    source.run("rule set --all --history").text();
+    for key in ["destroyed", "expired"] {
+        assert!(source.node(1).send("PUT", &kv(key), &[("oncekv-expires", "3s")], b"1").status < 300);
+    }
+    standby.run(&format!("restore {}", back_up(&source, "1.tar"))).text();
+    until("they have expired", || [&source, &standby].iter().all(|site| site.run("ls").text().is_empty()));
+    [1, 0].into_iter().for_each(|place| destroy(&source, "destroyed", place));
+    standby.run(&format!("restore {}", back_up(&source, "2.tar --since 1.tar"))).text();
+    assert_eq!(history(&standby.node(1), ""), ["expired=-", "expired=1"]);
+}
