@@ -7,10 +7,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// A [`Permission`], as percent-encoded JSON.
 pub const HEADER: &str = "oncekv-mirror";
+/// In place of a point, in a scan of versions: it gives the deletes that the cluster remembers, and its [destroyed versions](destroyed).
+pub const SINCE_TOMBSTONES: &str = "tombstones";
 /// In one read or write.
 pub const MAX_KEYS: usize = 256;
 /// What the values of one read or write may add up to, as clients see them.
 pub const MAX_BYTES: usize = 40 << 20;
+
+/// What such a scan has for a destroyed version, in place of a deleted key.
+pub fn destroyed(key: &str, version_digest: u64) -> String {
+    format!("{key}\0{version_digest:016x}")
+}
 
 /// A point of the target, with the span of its scan.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -93,6 +100,9 @@ pub struct Plan {
     /// A process has run with `--resume` and no `--once`. Whatever starts that again doesn't mean to undo a later promotion.
     #[serde(default)]
     pub has_standing_resume: bool,
+    /// When that cluster first became the source, by the target's cluster time. Zero if release 0.5.0 wrote the plan.
+    #[serde(default)]
+    pub began_unix_ms: u64,
 }
 
 /// The keys whose values at the target may be the last copies.
@@ -291,6 +301,7 @@ mod tests {
             generation: 0,
             is_promoted: false,
             has_standing_resume: false,
+            began_unix_ms: 0,
         });
         let contents = [("b", "m"), ("d", "f"), ("x", "")].map(part).into_iter().chain([plan]);
         let notes = contents.map(|content| (content, noted.clone())).collect();

@@ -35,7 +35,21 @@ impl Client {
     }
 }
 
-impl Write<String> {
+impl crate::Scan {
+    /// The [names](oncekv_api::mirror::destroyed) of the versions that the cluster remembers to have destroyed. It needs format 6.
+    #[doc(hidden)]
+    pub async fn each_destroyed(self, mut each: impl FnMut(String)) -> Result<(), Error> {
+        let mut scanner = self.versions().with("since", oncekv_api::mirror::SINCE_TOMBSTONES).await?;
+        while let Some((line, _)) = scanner.next_line().await? {
+            if let oncekv_api::ScanLine::Deleted { key, deleted: false } = line {
+                each(key);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl<T> Write<T> {
     #[doc(hidden)]
     pub fn mirrored(self, permission: &Permission) -> Self {
         self.header(HeaderName::from_static(HEADER), &header(permission)).at_most_once()

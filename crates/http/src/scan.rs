@@ -101,6 +101,13 @@ impl Api {
                 return Err(bad_query("`since` can't go with a `delimiter`"));
             }
             None => Start::Changes(scan, None),
+            Some(text)
+                if text == oncekv_api::mirror::SINCE_TOMBSTONES
+                    && scan.versions
+                    && self.gate.format() >= Format::SIXTH =>
+            {
+                Start::Changes(scan, Some(Point::TOMBSTONES))
+            }
             Some(text) => {
                 self.needs_format_5("`since`")?;
                 let mut point = scope.decode(&text)?;
@@ -262,6 +269,10 @@ impl Writer {
             let name = entry.key().name().into_owned();
             let ScanEntry::Item { key, item, value } = entry else {
                 let line = match entry {
+                    ScanEntry::Deleted(key) if let Some(digest) = key.destroyed_digest() => ScanLine::Deleted {
+                        key: oncekv_api::mirror::destroyed(&key.client_key().name(), digest),
+                        deleted: false,
+                    },
                     ScanEntry::Deleted(_) => ScanLine::Deleted { key: name, deleted: true },
                     _ => ScanLine::Folder { prefix: name },
                 };

@@ -199,9 +199,12 @@ pub struct Searched {
     /// The hidden key of the newest of those that has the id.
     #[n(1)]
     pub found: Option<Key>,
+    /// Format 6. An erasure leaves [one](Key::destroyed), by which a mirror tells a destroyed version from one that never came.
+    #[cbor(n(2), default, skip_if = "std::ops::Not::not")]
+    pub leaves_tombstone: bool,
 }
 
-/// Makes a put or a delete a mirror's.
+/// Makes a put, a delete or from format 6 an erasure a mirror's.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct MirrorCommand {
     #[n(0)]

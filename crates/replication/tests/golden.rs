@@ -261,8 +261,10 @@ fn the_commands_of_a_mirror() {
 #[test]
 fn the_commands_that_keep_and_erase_versions() {
     let (mut golden, keep) = (Golden::default(), oncekv_types::Keep::default());
-    let (erases, searched) =
-        (oncekv_types::VersionId::Null, Searched { up_to: oncekv_types::Stamp(1), found: Some(key()) });
+    let (erases, searched) = (
+        oncekv_types::VersionId::Null,
+        Searched { up_to: oncekv_types::Stamp(1), found: Some(key()), leaves_tombstone: false },
+    );
     golden.record(WriteCommand {
         keep: Some(keep.into()),
         erases: Some(erases.into()),
@@ -287,5 +289,12 @@ fn the_purge_of_a_folder() {
     let folder = Some(oncekv_types::FolderDigest::around(&span));
     stamps.erase_in(folder, &oncekv_types::Tombstone { stamp: Stamp(7), ..Default::default() });
     golden.record(Command::EraseTombstones { keys: vec![key()], up_to: Stamp(7), folder }).record(stamps);
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn an_erasure_that_leaves_a_tombstone_keeps_its_bytes() {
+    let mut golden = Golden::default();
+    golden.record(Searched { leaves_tombstone: true, ..Searched::default() }).record(key().destroyed(UNIQUE.digest()));
     insta::assert_snapshot!(golden);
 }

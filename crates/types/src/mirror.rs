@@ -43,6 +43,9 @@ pub struct MirrorChange {
     pub guard: Option<Box<Guard>>,
     #[n(3)]
     pub ticket: Ticket,
+    /// Format 6. In place of a delete, it destroys this version, unless its range has been fenced. No older value comes back.
+    #[n(4)]
+    pub erases: Option<Version>,
 }
 
 /// Nothing changed.

@@ -20,7 +20,7 @@ pub struct RangeStamps {
     pub horizon: Option<Stamp>,
     #[n(3)]
     pub era: u64,
-    /// It has had kept versions. Their erasure leaves no row.
+    /// It has had kept versions. Their erasure may leave no row.
     #[n(4)]
     pub has_kept: Option<bool>,
     /// Any stamp up to this may be the end of a skip that `skips` doesn't show.
@@ -81,6 +81,10 @@ impl Point {
         latest: None,
         skip_end: None,
     };
+
+    /// A scan of versions since it gives the tombstones that are left, with those of [destroyed](Key::destroyed) versions.
+    pub const TOMBSTONES: Self =
+        Self { eras: 0, first: Stamp(0), steps: Vec::new(), may_miss_deletes: true, latest: None, skip_end: None };
 
     /// `ranges` are in key order, and make up the span. It may not [fit](Self::fits).
     pub fn exact(ranges: &[RangeStamps]) -> Self {

@@ -165,6 +165,16 @@ fn digits(number: u128, count: usize) -> Vec<u8> {
     (0..count).rev().map(|place| (number >> (7 * place)) as u8 & 0x7f).collect()
 }
 
+fn number(digits: &[u8]) -> u128 {
+    digits.iter().fold(0, |number, &digit| number << 7 | u128::from(digit))
+}
+
+impl Version {
+    pub fn digest(self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&crate::format::encode(&self))
+    }
+}
+
 impl Key {
     fn hidden(&self, mark: u8, digits: &[u8]) -> Self {
         Self::from_raw(&[self.raw(), &[0, mark], digits].concat())
@@ -190,6 +200,17 @@ impl Key {
     pub fn client_key(&self) -> Self {
         let parts = self.split_at_mark(KEPT_MARK, KEPT_DIGITS).or(self.split_at_mark(SELECTION_MARK, SELECTION_DIGITS));
         parts.map_or_else(|| self.clone(), |(own, _)| Self::from_raw(own))
+    }
+
+    /// Names the tombstone of a destroyed version, by a [digest](Version::digest) of its first version. No kept version has so high an order.
+    pub fn destroyed(&self, digest: u64) -> Self {
+        self.hidden(KEPT_MARK, &digits(1 << 65 | u128::from(digest), KEPT_DIGITS))
+    }
+
+    /// For a key from [`Key::destroyed`].
+    pub fn destroyed_digest(&self) -> Option<u64> {
+        let digits = self.split_at_mark(KEPT_MARK, KEPT_DIGITS)?.1;
+        Some(number(digits)).filter(|number| number >> 65 == 1).map(|number| number as u64)
     }
 
     /// The keys of its kept versions.
@@ -230,7 +251,7 @@ impl Key {
     /// For a key from [`Key::selecting`].
     pub fn selector(&self) -> Option<Selector> {
         let (kind, digits) = self.split_at_mark(SELECTION_MARK, SELECTION_DIGITS)?.1.split_first()?;
-        let number = digits.iter().fold(0, |number, &digit| number << 7 | u128::from(digit));
+        let number = number(digits);
         let version = Version { boot: BootId((number >> 64) as u64), serial: number as u64 };
         Some(match kind {
             0 => Selector::Version(VersionId::Null),

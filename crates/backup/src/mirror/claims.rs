@@ -4,9 +4,12 @@
 
 use super::{records::Records, versions::first_version};
 use crate::rules::{Policy, Table, prefixes_of, spans_that_differ};
-use oncekv_api::mirror::{Notes, Swept};
+use oncekv_api::mirror::{Notes, Plan, Swept};
 use oncekv_client::Record;
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    time::{Duration, UNIX_EPOCH},
+};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Which site decides when a mirrored version goes.
@@ -21,6 +24,12 @@ pub enum Claim {
 
 pub fn digest(record: &Record) -> u64 {
     xxh3_64_with_seed(record.key.as_bytes(), xxh3_64(first_version(record).as_bytes()))
+}
+
+/// Whether the plan's source has had it. One that was kept before may be from a site that this source has replaced.
+pub fn came_by(record: &Record, plan: &Plan) -> bool {
+    let replaced = record.replaced.as_deref().and_then(|text| humantime::parse_rfc3339(text).ok());
+    record.mirrored && replaced.is_none_or(|time| time >= UNIX_EPOCH + Duration::from_millis(plan.began_unix_ms))
 }
 
 pub struct Claims {

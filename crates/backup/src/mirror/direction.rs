@@ -46,6 +46,7 @@ pub async fn join(source: &Site, target: &Site, resume: Option<&Resume>) -> Resu
             source: there.cluster.clone(),
             generation: last + 1,
             is_promoted: false,
+            began_unix_ms: own.filter(|_| is_ours).map_or(here.now_unix_ms, |own| own.began_unix_ms),
             has_standing_resume: own.is_some_and(|own| own.has_standing_resume)
                 || resume.is_some_and(|it| it.is_standing),
         };

@@ -2,7 +2,7 @@
 //! target is left alone.
 
 use super::{
-    claims::{Claim, Claims},
+    claims::{Claim, Claims, came_by},
     link::{Link, Site},
     versions,
 };
@@ -359,6 +359,7 @@ async fn has_own_data(
         return Ok(None);
     }
     let doubts_all = claims.last.source_point.is_none() && !claims.last.doubted.is_empty();
-    let is_source_s = |it: &Record| it.mirrored && !claims.was_doubted(it) && claims.of_key(&it.key) == Claim::Source;
+    let is_source_s =
+        |it: &Record| came_by(it, &link.plan) && !claims.was_doubted(it) && claims.of_key(&it.key) == Claim::Source;
     has_any(site, scan, |it| it.order.is_some() && !it.deleted && (doubts_all || !is_source_s(it))).await.map(Some)
 }

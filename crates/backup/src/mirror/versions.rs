@@ -1,7 +1,8 @@
 //! Destroys the mirrored versions at the target that the source has destroyed. No scan of changes tells of those, so a *sweep* compares all.
 //!
 //! Invariant: a version that the source lacks goes only if it is [the source's](super::claims), and `recover` has not run there since the
-//! last sweep. Otherwise it is a conflict, unless a rule of the target's own keeps it.
+//! last sweep. Otherwise it is a conflict, unless a rule of the target's own keeps it. One that the source has a tombstone for needs no such
+//! trust, and may have been written at the target before a switch.
 
 use super::{
     claims::{self, Claim, Claims},
@@ -14,24 +15,25 @@ use crate::{
     archive::unix_ms,
     history::is_among_versions,
     listing::kept_name,
-    prune::{destroy, has_kept_any},
+    prune::has_kept_any,
     rules::Policy,
     span::{self, Span},
 };
 use anyhow::{Context, Result, ensure};
-use futures_util::future::try_join_all;
+use futures_util::future::join_all;
 use oncekv_api::{
-    NULL_ID,
-    mirror::{Content, Notes, Swept},
+    NO_ID, NULL_ID,
+    mirror::{BoundPoint, Content, Notes, Permission, Swept, destroyed},
 };
-use oncekv_client::{Entry, Record, Scanner};
+use oncekv_client::{Entry, Error, Record, Scanner};
 use oncekv_command::output::warn;
-use oncekv_types::Format;
+use oncekv_types::{Format, Version};
 use std::{
     collections::{BTreeSet, HashSet},
     convert::Infallible,
     time::{Duration, Instant},
 };
+use xxhash_rust::xxh3::xxh3_64;
 
 const LOOKS_EVERY: Duration = Duration::from_secs(5);
 /// A sweep is followed by a rest that is this many times as long.
@@ -81,8 +83,9 @@ pub async fn sweep(link: &Link, is_due: impl Fn(&Swept, u64) -> bool) -> Result<
     let point = listing::point_now(&link.source, &Span::default()).await?;
     let (records, notes) = Records::read_with_notes(&link.target).await?;
     let claims = Claims::new(&notes, &Records::read(&link.source).await?, &records);
-    let (trusted_since, (doomed, doubted, conflicts)) = (claims.last.source_point.clone(), Default::default());
-    let mut sweep = Sweep { link, claims, trusted_since, doomed, doubted, conflicts };
+    let (trusted_since, (destroyed, doomed, doubted, conflicts)) =
+        (claims.last.source_point.clone(), Default::default());
+    let mut sweep = Sweep { link, claims, trusted_since, destroyed, doomed, doubted, conflicts };
     sweep.check_source().await?;
     let was_trusted = sweep.is_trusted();
     let may_keep_last_copies = !was_trusted && !sweep.claims.rules.is_empty();
@@ -154,6 +157,8 @@ struct Sweep<'a> {
     claims: Claims,
     /// That of the last sweep, if the source has lost nothing since.
     trusted_since: Option<String>,
+    /// A digest of each version that the source remembers to have destroyed.
+    destroyed: HashSet<u64>,
     doomed: Vec<Record>,
     doubted: BTreeSet<u64>,
     conflicts: u64,
@@ -161,6 +166,11 @@ struct Sweep<'a> {
 
 impl Sweep<'_> {
     async fn compare(&mut self) -> Result<()> {
+        let site = &self.link.source;
+        if site.format().await? >= Format::SIXTH {
+            let add = |name: String| _ = self.destroyed.insert(xxh3_64(name.as_bytes()));
+            site.bulk.scan(&site.prefix).each_destroyed(add).await.context(site.name)?;
+        }
         // In this order, so that the source has had whatever the target has.
         let (mut target, mut source) =
             (Histories::open(&self.link.target).await?, Histories::open(&self.link.source).await?);
@@ -179,7 +189,10 @@ impl Sweep<'_> {
 
     fn judge(&mut self, source: &[Record], target: Vec<Record>) {
         let there = HashSet::<_>::from_iter(source.iter().flat_map(|record| [first_version(record), &record.version]));
-        let is_extra = |record: &Record| record.mirrored && !there.contains(first_version(record));
+        let is_extra = |record: &Record| {
+            !there.contains(first_version(record))
+                && (claims::came_by(record, &self.link.plan) || self.was_destroyed(record))
+        };
         if !source.is_empty() && !target.iter().any(is_extra) {
             return;
         }
@@ -190,10 +203,13 @@ impl Sweep<'_> {
         // Under `every`, each site may keep another value of the same period.
         let period = |record: &Record| unix_ms(record).ok()?.checked_div(1000 * u64::from(policy.keep()?.every_s?));
         let periods = HashSet::<_>::from_iter(source.iter().filter(|it| !it.deleted).filter_map(period));
-        let (extra, others): (Vec<_>, Vec<_>) =
-            target.into_iter().partition(|it| is_extra(it) && period(it).is_none_or(|it| !periods.contains(&it)));
+        let (extra, others): (Vec<_>, Vec<_>) = target.into_iter().partition(|it| {
+            is_extra(it) && (self.was_destroyed(it) || period(it).is_none_or(|it| !periods.contains(&it)))
+        });
         let is_doubted = |it: &Record| {
-            !self.link.overwrites && (!self.is_trusted() || claim == Claim::Doubted || self.claims.was_doubted(it))
+            !self.link.overwrites
+                && !self.was_destroyed(it)
+                && (!self.is_trusted() || claim == Claim::Doubted || self.claims.was_doubted(it))
         };
         let (doubted, extra): (Vec<_>, Vec<_>) = extra.into_iter().partition(is_doubted);
         let (mut extra, value): (Vec<_>, Vec<_>) = extra.into_iter().partition(|record| record.order.is_some());
@@ -204,6 +220,11 @@ impl Sweep<'_> {
             extra.extend(others);
         }
         self.doomed.extend(extra);
+    }
+
+    fn was_destroyed(&self, record: &Record) -> bool {
+        let name = first_version(record).parse().map(|version: Version| destroyed(&record.key, version.digest()));
+        name.is_ok_and(|name| self.destroyed.contains(&xxh3_64(name.as_bytes())))
     }
 
     fn doubt(&mut self, record @ Record { key, version, .. }: &Record) {
@@ -245,16 +266,43 @@ impl Sweep<'_> {
 
     async fn erase(&mut self) -> Result<()> {
         self.check_source().await?;
-        let (link, doomed) = (self.link, std::mem::take(&mut self.doomed));
-        if !self.is_trusted() {
-            doomed.iter().filter(|record| !record.deleted).for_each(|record| self.doubt(record));
-            return Ok(());
+        let mut doomed = std::mem::take(&mut self.doomed);
+        for record in Vec::from_iter(doomed.extract_if(.., |it| !self.is_trusted() && !self.was_destroyed(it))) {
+            if !record.deleted {
+                self.doubt(&record);
+            }
         }
-        for records in doomed.chunks(ERASURES_AT_ONCE) {
-            ensure!(link.is_planned(&link.target.notes().await?), Replanned);
-            let erasures = records.iter().map(|record| destroy(link.target.bulk.clone(), record.clone()));
-            try_join_all(erasures).await.context(link.target.name)?;
+        while !doomed.is_empty() {
+            let fenced = destroy(self.link, doomed.split_off(doomed.len().saturating_sub(ERASURES_AT_ONCE))).await?;
+            doomed.extend(fenced);
         }
         Ok(())
     }
+}
+
+/// Gives back those that may still be there, as any worker's fence can stop one.
+async fn destroy(link: &Link, records: Vec<Record>) -> Result<Vec<Record>> {
+    let seen = BoundPoint { span: Span::default(), point: listing::point_now(&link.target, &Span::default()).await? };
+    // After the ticket was taken, so that the fence of any later promotion voids that.
+    ensure!(link.is_planned(&link.target.notes().await?), Replanned);
+    let permission = Permission { prefix: link.plan.prefix.clone(), seen, replaces: None, version: None, id: None };
+    let destroy = |Record { key, version, .. }: &Record| {
+        link.target
+            .bulk
+            .delete_version(key, version)
+            .if_version(version)
+            .restoring_id(NO_ID)
+            .mirrored(&permission)
+            .into_future()
+    };
+    let (answers, mut fenced) = (join_all(records.iter().map(destroy)).await, Vec::new());
+    for (record, answer) in records.into_iter().zip(answers) {
+        match answer {
+            Err(Error::Refused { status: 404, .. } | Error::ConditionFailed { .. }) => {}
+            Err(Error::Refused { status: 409, code, .. }) if code == "stale" => fenced.push(record),
+            Err(Error::OutcomeUnknown(_)) => fenced.push(record),
+            answer => answer.context(link.target.name)?,
+        }
+    }
+    Ok(fenced)
 }

@@ -142,12 +142,15 @@ fn a_prefix_is_not_promoted_while_another_mirror_writes_its_keys() {
 #[test]
 fn the_sites_switch_back_after_the_first_was_rebuilt() {
     let [east, west, rebuilt] = sites();
+    east.run("rule set --all --history").text();
+    put(&east, "a", "0");
     ["--once", "--promote"].iter().for_each(|option| _ = mirror(&east, &west, option).text());
     put(&west, "a", "1");
     ["--once", "--promote"].iter().for_each(|option| _ = mirror(&west, &rebuilt, option).text());
     put(&rebuilt, "a", "2");
     mirror(&rebuilt, &west, "--once").text();
-    assert_eq!(values(&west, ["a"]), ["2"]);
+    mirror(&rebuilt, &west, "--once --overwrite").text();
+    assert_eq!(crate::versions::history(&west.node(1), ""), ["a=2", "a=1", "a=0"]);
 }
 
 #[test]

@@ -3,7 +3,8 @@
 use crate::{
     backup_changes::{put, remove},
     harness::{Cluster, until},
-    mirror::{Running, lose_writes, mirror, values},
+    mirror::{Running, before_next, lose_writes, mirror, values},
+    relay::{Relay, Verdict},
     restored_histories::{back_up, sites},
     versions::{destroy, history},
 };
@@ -128,18 +129,30 @@ fn a_restored_object_that_was_put_through_http_keeps_its_etag_in_s3() {
     assert_eq!(history(&new.node(1), ""), ["docs/a=2"]);
 }
 
-/// A known issue: a mirror destroys only the versions that it has stored.
 #[test]
-#[should_panic(expected = "the first site keeps it")]
 fn a_version_that_is_destroyed_after_a_switch_goes_at_the_site_where_it_was_written() {
     let [east, west] = sites();
     east.run("rule set --all --history").text();
-    save_each(&east, &west, "a", &["1", "2", "3"]);
+    put(&east, "a", "never copied");
+    save_each(&east, &west, "a b", &["1", "2", "3"]);
     mirror(&east, &west, "--promote").text();
-    mirror(&west, &east, "--once").text();
     destroy(&west, "a", 2);
     mirror(&west, &east, "--once").text();
-    assert_eq!(history(&east.node(1), ""), ["a=3", "a=2"], "the first site keeps it");
+    [2, 1, 0].into_iter().for_each(|place| destroy(&west, "b", place));
+    mirror(&west, &east, "--once").text();
+    assert_eq!(history(&east.node(1), ""), ["a=3", "a=2", "a=never copied"]);
+}
+
+#[test]
+fn an_erasure_that_was_held_up_does_not_reach_a_target_that_has_taken_over() {
+    let ([source], (relay, target)) = (sites(), Relay::with_cluster());
+    source.run("rule set --all --history").text();
+    save_each(&source, &target, "a", &["1", "2"]);
+    destroy(&source, "a", 1);
+    let mut promote = source.command(&format!("mirror '' --promote --to http://127.0.0.1:{}", target.node(1).port));
+    before_next(&relay, "DELETE /v1/kv/a", move || promote.output().map(|_| Verdict::Pass).unwrap());
+    mirror(&source, &target, "--once").fails_with("has taken over");
+    assert_eq!(history(&target.node(1), ""), ["a=2", "a=1"]);
 }
 
 #[test]

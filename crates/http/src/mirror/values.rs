@@ -129,13 +129,23 @@ impl Api {
             item.iter().try_for_each(|item| check_item(item, &blob))?;
             value_bytes += item.as_ref().map_or(0, Item::size_bytes) as usize;
             own_bytes += WRITE_BYTES + item.as_ref().map_or(0, |item| item.attributes.size_bytes());
-            writes.push(tickets.write(key, |ticket| MirrorChange { item, blob, guard: None, ticket })?);
+            writes.push(tickets.write(key, |ticket| MirrorChange { item, blob, guard: None, ticket, erases: None })?);
             check_size(writes.len(), value_bytes)?;
         }
         // More might never be granted beside the body.
         let _under_way = self.gate.reserve(own_bytes.min(oncekv_types::MAX_VALUE_BYTES)).await?;
         let answers = join_all(writes.into_iter().map(|write| call.service.call(Request::Write(write)))).await;
         Ok(body::json(&Vec::from_iter(answers.into_iter().map(written))))
+    }
+
+    /// For the delete of a version, if that has a [`Permission`].
+    pub(crate) fn mirrored_erasure(&self, call: &Call, key: Key, version: Version) -> Result<Change, Failure> {
+        if self.gate.format() < oncekv_types::Format::SIXTH {
+            return Err(Error::Unavailable.into());
+        }
+        let erase =
+            |ticket| MirrorChange { item: None, blob: Value::default(), guard: None, ticket, erases: Some(version) };
+        Ok(self.tickets(call)?.write(key, erase)?.change)
     }
 
     /// A put with a [`Permission`], for a value that the source keeps in pieces.
@@ -161,7 +171,7 @@ impl Api {
                 versioning: tickets.id.map(named),
             });
             let (code, message) = match large
-                .write(tickets.write(key, |ticket| MirrorChange { item, blob, guard, ticket })?)
+                .write(tickets.write(key, |ticket| MirrorChange { item, blob, guard, ticket, erases: None })?)
                 .await?
             {
                 // No success, so that its pieces go.

@@ -2,12 +2,14 @@
 
 use super::{
     history::{self, Keeping, Replacement},
-    intents,
+    intents, tombstones,
     write::Applying,
 };
 use oncekv_replication::Searched;
 use oncekv_storage::{Next, Record, Result};
-use oncekv_types::{AsOf, Condition, GivenDate, Item, Keep, Key, Outcome, Version, VersionId, VersionInfo};
+use oncekv_types::{
+    AsOf, Condition, GivenDate, Item, Keep, Key, Outcome, Past, Tombstone, Version, VersionId, VersionInfo,
+};
 
 impl Applying<'_> {
     /// `None` if the key can keep no more.
@@ -126,6 +128,9 @@ impl Applying<'_> {
         // A key that was deleted under no rule has no marker, and stays deleted.
         let was_latest = found == *key || (was_marker && newest.is_some_and(|(newest, _)| newest == found));
         self.delete(&found, &erased);
+        if searched.leaves_tombstone && !was_marker {
+            self.note_destroyed(&key.destroyed(erased.item.first_version().digest()));
+        }
         let before = history::versions(self.env.store.view(), key).next().transpose()?;
         if let Some((hidden, before)) = before.filter(|(_, before)| was_latest && !before.item.is_marker())
             && let Some(version) = version
@@ -134,6 +139,16 @@ impl Applying<'_> {
             self.rename((&hidden, &before), key, None, item, as_of(&erased));
         }
         Ok(Outcome::Erased { was_marker })
+    }
+
+    fn note_destroyed(&mut self, name: &Key) {
+        let replica = self.replicas.at(self.range);
+        if let Some(time) = self.time.filter(|time| !time.skips_tombstones && replica.range().span.contains(name)) {
+            let tombstone =
+                Tombstone { stamp: replica.stamps.last, past: Past::of(0, time.unix_ms), ..Tombstone::default() };
+            replica.stamps.has_had_tombstones = true;
+            tombstones::save(self.env.store.writable(self.replicas.custody), name, &tombstone);
+        }
     }
 
     /// It keeps its id and its date. Its version is new, since a condition on the old one must not hold again.

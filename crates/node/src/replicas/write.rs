@@ -56,11 +56,14 @@ impl Applying<'_> {
         let fate = match write.batch.take() {
             None if write.lender.is_some() => self.rebase(version, &write, &certainty, place)?,
             None => match write.erases.take() {
+                Some(_) if write.mirror.as_ref().is_some_and(|it| it.ticket.seen < replica.stamps.mirror_fence) => {
+                    Fate::Written(Outcome::NotMirrored(oncekv_types::MirrorRefusal::Stale))
+                }
                 Some(id) => Fate::Written(self.erase(
                     &write.key,
                     (*id, &write.searched.take().unwrap_or_default()),
                     &write.condition,
-                    write.keep.is_none().then_some(version),
+                    (write.keep.is_none() && write.mirror.is_none()).then_some(version),
                     |old| certainty.as_of(Some(old)),
                 )?),
                 None => self.change(version, &mut write, &certainty, place)?,

@@ -51,5 +51,7 @@ pub fn amend(
         EitherOrBoth::Left(row) => row,
         EitherOrBoth::Right((key, record)) | EitherOrBoth::Both(_, (key, record)) => Ok((key.clone(), record.clone())),
     });
-    amended.filter_ok(move |(key, record)| !key.is_hidden() || (wants_versions && key.is_kept() && record.is_some()))
+    amended.filter_ok(move |(key, record)| {
+        !key.is_hidden() || (wants_versions && key.is_kept() && (record.is_some() || key.destroyed_digest().is_some()))
+    })
 }

@@ -186,6 +186,10 @@ impl Leader {
                 (command.put, *blob) =
                     (Some(Put { fingerprint, date, attributes, form: encoded.form }), Some(encoded.blob));
             }
+            Change::Mirror(change) if let Some(version) = change.erases => {
+                command.mirror = Some(oncekv_replication::MirrorCommand { ticket: change.ticket, stores: None }.into());
+                command.erases = Some(VersionId::Named(version).into());
+            }
             Change::Mirror(change) => match Box::pin(self.plan_mirroring(range, key, version, *change)).await? {
                 Ok(mirroring) => {
                     (command.mirror, command.keep) = (Some(mirroring.command.into()), mirroring.keep.map(Box::new));
@@ -199,7 +203,11 @@ impl Leader {
             Change::Patch(_) | Change::Batch(_) => unreachable!("it takes another way"),
         }
         if let Some(id) = command.erases.as_deref().copied().or_else(|| command.keep.as_ref()?.given_id()) {
-            command.searched = Some(Box::pin(self.search(key, id)).await?.into());
+            let mut searched = Box::pin(self.search(key, id)).await?;
+            // A restore's erasure has a `keep`.
+            searched.leaves_tombstone =
+                command.keep.is_none() && self.cx.env(|env| env.formats.active()) >= oncekv_types::Format::SIXTH;
+            command.searched = Some(searched.into());
         }
         let outcome = self.submit(write).await;
         if let Some(dated) = dated {
@@ -210,7 +218,7 @@ impl Leader {
 
     async fn search(&self, key: &Key, id: VersionId) -> Served<Searched> {
         let (found, up_to) = reads::find_kept(&self.cx, key, Selector::Version(id)).await?;
-        Ok(Searched { up_to, found: found.map(|(hidden, _)| hidden) })
+        Ok(Searched { up_to, found: found.map(|(hidden, _)| hidden), leaves_tombstone: false })
     }
 
     fn spawn_rounds(self: &Arc<Self>, key: Key) {

@@ -31,7 +31,12 @@ fn ticket(cluster: &mut Cluster, name: &str) -> Ticket {
 }
 
 fn mirror_delete(cluster: &mut Cluster, name: &str, ticket: Ticket) -> Outcome {
-    let change = Change::Mirror(MirrorChange { item: None, blob: Value::default(), guard: None, ticket }.into());
+    mirror_erase(cluster, name, ticket, None)
+}
+
+fn mirror_erase(cluster: &mut Cluster, name: &str, ticket: Ticket, erases: Option<oncekv_types::Version>) -> Outcome {
+    let change =
+        Change::Mirror(MirrorChange { item: None, blob: Value::default(), guard: None, ticket, erases }.into());
     match cluster.call(0, Request::Write(Write::new(key(name), change, Condition::default()))) {
         Ok(Response::Written(outcome)) => outcome,
         other => panic!("it ended with {other:?}"),
@@ -57,7 +62,7 @@ fn a_change_applies_only_if_its_ticket_has_seen_the_key_s_value_and_may_replace_
 fn a_fence_outlasts_a_merge_and_a_restart_of_every_node() {
     tell(Shape::default(), |cluster| {
         let (merge, _) = split(cluster);
-        version(cluster.put(0, HIGH, 100));
+        let first = version(cluster.put(0, HIGH, 100));
         let before = ticket(cluster, HIGH);
         cluster.call(0, Request::FenceMirrors(Span::only(&key(HIGH)))).unwrap();
         order(cluster, merge, |cluster| range_of(cluster, HIGH).id == range_of(cluster, LOW).id);
@@ -65,6 +70,7 @@ fn a_fence_outlasts_a_merge_and_a_restart_of_every_node() {
         cluster.nodes().for_each(|node| cluster.start(node));
         cluster.wait_until_healthy();
         assert_eq!(mirror_delete(cluster, HIGH, before), STALE);
+        assert_eq!(mirror_erase(cluster, HIGH, before, Some(first)), STALE);
         let after = ticket(cluster, HIGH);
         assert_eq!(mirror_delete(cluster, HIGH, after), Outcome::Deleted);
     });

@@ -111,6 +111,7 @@ fn requests() {
             blob: Default::default(),
             guard: None,
             ticket: oncekv_types::Ticket { seen: Stamp(1), replaces: None },
+            erases: None,
         })),
         Change::Nothing,
         Change::Erase(VersionId::Null),
