@@ -107,7 +107,9 @@ impl Point {
         let mut kept = Vec::from_iter(0..self.steps.len());
         kept.sort_by_key(|&at| Reverse(self.steps[at].1.0.abs_diff(before(at).0)));
         // A step that is kept may get a stamp of another length, and the list's own length takes bytes too.
-        let mut bytes = minicbor::len((u64::MAX, u64::MAX, u16::MAX, true, u64::MAX));
+        let (eras, first, steps) = (u64::MAX, Stamp(u64::MAX), Vec::new());
+        let longest = Self { eras, first, steps, may_miss_deletes: true, latest: Some(first), skip_end: Some(first) };
+        let mut bytes = minicbor::len(longest) + size_of::<u16>();
         kept.retain(|&at| {
             bytes += minicbor::len((&self.steps[at].0, u64::MAX));
             bytes <= Self::MAX_BYTES
@@ -235,6 +237,17 @@ mod tests {
         assert!(point.is_kept_by(&after_a_stop));
         assert!(!point.is_kept_by(&ranges(5000, skips)));
         assert!(Point::exact(&ranges(5000, skips)).fitted().is_kept_by(&ranges(5000, skips)));
+    }
+
+    #[test]
+    fn a_point_fits_whatever_the_length_of_its_bounds() {
+        let skips = Skips::between(Stamp(1), Stamp(1 << 59));
+        for width in 4..100 {
+            let key = |at: u64| Key::new(Space::User, &format!("{at:0width$}"));
+            let range =
+                |at| RangeStamps { skips, ..range(Span { start: key(at), end: key(at + 1) }, (1 << 60) + at, 0) };
+            assert!(Point::exact(&Vec::from_iter((0..400).map(range))).fitted().fits());
+        }
     }
 
     #[test]
