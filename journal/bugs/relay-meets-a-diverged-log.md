@@ -15,7 +15,6 @@ The message is the same, and an earlier release ignores such a relay.
 | Take it only if the follower's term is no later than the relay's, so that it is just a late append | One more failed election would bring the wait back |
 | The follower asks a second time, from its commit index | The sender may have trimmed that entry, and it can find the common point itself |
 
-**Still possible, by reading.** A long relay comes in several messages, and each is judged alone. The wait stays if over one message of entries from a still earlier term comes between the
-common point and the later term.
+**What that left.** A long relay comes in several messages, and each was judged alone. See [its own entry](long-relay-is-judged-in-pieces.md).
 
 **Tests.** The transcript `relay_diverged`. The model's relays now replace entries too.

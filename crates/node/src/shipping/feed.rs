@@ -191,6 +191,6 @@ impl Parcel {
     }
 }
 
-fn last_of(after: Position, entries: &[Entry]) -> Option<Position> {
+pub(super) fn last_of(after: Position, entries: &[Entry]) -> Option<Position> {
     entries.last().map(|entry| Position { term: entry.term, index: after.index + entries.len() as u64 })
 }

@@ -1,19 +1,20 @@
 //! Appends and heartbeats that have arrived. Entries are taken only as fast as the disk takes them, and only if they fit.
 
-use super::kept::Kept;
+use super::{kept::Kept, relays::Relays};
 use crate::{
     env::{Env, StoreHandle},
     replicas::{Replicas, receive},
 };
 use oncekv_storage::{Result, Room, Store};
 use oncekv_types::{Moment, NodeId, RangeId, Value, Version};
-use oncekv_wire::{Body, Entry, GroupMessage};
+use oncekv_wire::{Body, Entry, GroupMessage, RELAY_TERM};
 use std::collections::VecDeque;
 
 #[derive(Default)]
 pub struct Inbox {
     messages: VecDeque<(NodeId, GroupMessage)>,
     kept: Kept,
+    relays: Relays,
 }
 
 impl Inbox {
@@ -32,15 +33,23 @@ impl Inbox {
 
     pub fn on_tick(&mut self, now: Moment) {
         self.kept.tick(now);
+        self.relays.tick(now);
     }
 
     /// Hands messages to their groups, until one has to wait for the disk.
     pub fn deliver(&mut self, replicas: &mut Replicas, env: &mut Env) -> Result<()> {
-        while let Some((_, message)) = self.messages.front_mut() {
+        while let Some((from, mut message)) = self.messages.pop_front() {
+            if message.term == RELAY_TERM
+                && let Some(replica) = replicas.get(message.range)
+            {
+                let Some(joined) = self.relays.join(replica.group(), from, message, env.now.moment) else { continue };
+                message = joined;
+            }
             if let Body::Append { after, commit, entries } = &mut message.body {
                 self.kept.restore(entries);
                 let committed = commit.entries_since(after.index).unwrap_or(0);
                 if !fit(&mut env.store, entries, committed) {
+                    self.messages.push_front((from, message));
                     break;
                 }
                 // A small value would lie in the index. It is fetched once there is room.
@@ -48,7 +57,6 @@ impl Inbox {
                     entries.iter_mut().take(committed as usize).for_each(|entry| entry.value = None);
                 }
             }
-            let (from, message) = self.messages.pop_front().expect("it was just looked at");
             receive::receive(replicas, env, from, message)?;
         }
         Ok(())

@@ -4,6 +4,7 @@ mod feed;
 mod feeds;
 mod inbox;
 mod kept;
+mod relays;
 
 pub use feeds::Feeds;
 pub use inbox::Inbox;

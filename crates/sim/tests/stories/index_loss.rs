@@ -3,6 +3,7 @@
 mod absences;
 mod merges;
 mod receipts;
+mod relays;
 mod traces;
 
 use crate::{fill, members, tell, time_to_write, version};
