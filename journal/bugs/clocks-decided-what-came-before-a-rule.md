@@ -20,6 +20,8 @@ the greatest serial of the expiries that match its key, and a rule spares values
 **What still goes by date.** Rules from before format 6, and rules that a restore or a mirror has copied, since a serial means nothing
 in another cluster. A restored value must pass both tests. A mirrored value that is brought back is spared by its target's own rule.
 
+At first a node refused to set a rule unless it was sure of the format. Seed 285 showed that it never is while an upgrade waits for a dead node.
+
 **Cost.** Up to 18 bytes in a row and 12 in an entry, under an expire rule. One more lookup in the rules for each write.
 
 **Test.** `a_rule_spares_what_a_leader_with_a_slightly_fast_clock_wrote_just_before_it`, seen to fail. It now sets its rule through a

@@ -8,7 +8,6 @@ use crate::{
 use http::StatusCode;
 use oncekv_api::{Period, Rule, RuleList};
 use oncekv_gate::Upload;
-use oncekv_types::Format;
 use std::collections::BTreeMap;
 
 impl Api {
@@ -26,9 +25,14 @@ impl Api {
     pub(crate) async fn set_rule(&self, call: &Call, path: &str, upload: Upload) -> Result<Reply, Failure> {
         let (prefix, rule): (_, Rule) = (self.admit_to_rules(path)?, self.read_json(call, upload).await?);
         call.caller().remark(serde_json::to_string(&rule).expect("it is only text"));
-        let active = if self.gate.is_active(Format::SIXTH)? { Format::SIXTH } else { Format::FIFTH };
         self.access
-            .set_rule(&call.grant, &prefix, rule.history.map(Into::into), rule.expire.map(Period::seconds), active)
+            .set_rule(
+                &call.grant,
+                &prefix,
+                rule.history.map(Into::into),
+                rule.expire.map(Period::seconds),
+                self.gate.format(),
+            )
             .await?;
         Ok(body::json(&rule))
     }

@@ -202,6 +202,9 @@ pub struct Searched {
     /// Format 6. An erasure leaves [one](Key::destroyed), by which a mirror tells a destroyed version from one that never came.
     #[cbor(n(2), default, skip_if = "std::ops::Not::not")]
     pub leaves_tombstone: bool,
+    /// Format 6, for an erasure. Those of them that must get names, or `null` would pass to one.
+    #[n(3)]
+    pub unnamed: Option<Vec<Key>>,
 }
 
 /// Makes a put, a delete or from format 6 an erasure a mirror's.

@@ -263,7 +263,7 @@ fn the_commands_that_keep_and_erase_versions() {
     let (mut golden, keep) = (Golden::default(), oncekv_types::Keep::default());
     let (erases, searched) = (
         oncekv_types::VersionId::Null,
-        Searched { up_to: oncekv_types::Stamp(1), found: Some(key()), leaves_tombstone: false },
+        Searched { up_to: oncekv_types::Stamp(1), found: Some(key()), ..Searched::default() },
     );
     golden.record(WriteCommand {
         keep: Some(keep.into()),
@@ -296,5 +296,12 @@ fn the_purge_of_a_folder() {
 fn an_erasure_that_leaves_a_tombstone_keeps_its_bytes() {
     let mut golden = Golden::default();
     golden.record(Searched { leaves_tombstone: true, ..Searched::default() }).record(key().destroyed(UNIQUE.digest()));
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn an_erasure_that_names_older_versions() {
+    let mut golden = Golden::default();
+    golden.record(Searched { unnamed: Some(vec![key()]), ..Searched::default() });
     insta::assert_snapshot!(golden);
 }

@@ -24,6 +24,8 @@ const PAGE_ENTRIES: u32 = 7;
 const AT_ONCE: Duration = ms(300);
 /// All that the cluster remembers has expired by then, so it skips the rest of a longer wait.
 const LONGEST_WAIT: Duration = secs(1800);
+/// Until then, a node whose clock has been set back dates writes by its calendar.
+const CALENDAR_FOLLOWS_WITHIN: Duration = ms(1200);
 
 type Errand = Box<dyn FnOnce(&mut Cluster) + Send>;
 
@@ -166,8 +168,10 @@ impl Embedded {
     /// Lets this much time pass for the cluster alone. Its time of day stays.
     pub fn pass(&self, time: Duration) {
         self.shared.with(move |cluster| {
-            cluster.sleep(time);
-            cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms -= time.as_millis() as i64);
+            for time in [time, CALENDAR_FOLLOWS_WITHIN] {
+                cluster.sleep(time);
+                cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms -= time.as_millis() as i64);
+            }
         });
     }
 
@@ -341,8 +345,11 @@ fn key_of(request: &Request) -> Option<&Key> {
 
 impl Cluster {
     fn set_clocks_to_the_real_time(&mut self) {
-        let real = SystemTime::UNIX_EPOCH.elapsed().expect("it is past 1970").as_millis() as i64;
-        let skew_ms = real - (UNIX_MS + self.now.as_millis() as u64) as i64;
-        self.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = skew_ms);
+        for wait in [CALENDAR_FOLLOWS_WITHIN, Duration::ZERO] {
+            let real = SystemTime::UNIX_EPOCH.elapsed().expect("it is past 1970").as_millis() as i64;
+            let skew_ms = real - (UNIX_MS + self.now.as_millis() as u64) as i64;
+            self.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = skew_ms);
+            self.sleep(wait);
+        }
     }
 }

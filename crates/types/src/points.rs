@@ -37,6 +37,11 @@ impl RangeStamps {
         self.horizon.map_or(Stamp(0), |_| self.last)
     }
 
+    /// Whether its last skip is a guess, until its replica has applied more.
+    pub fn is_unsettled(&self) -> bool {
+        self.hidden_skip_end > self.last
+    }
+
     /// Of the skips that it has stored.
     fn skip_ends(&self) -> impl Iterator<Item = Stamp> {
         self.skips.ends().filter(|&end| end <= self.last)

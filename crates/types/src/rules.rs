@@ -115,7 +115,8 @@ impl Rules {
     }
 
     pub fn keep(&self, key: &Key) -> Option<Keep> {
-        match (self.matching(key).find_map(|(_, rules)| rules.bucket.as_ref()?.versioning), self.history(key)) {
+        let versioning = self.matching(key).find_map(|(_, rules)| rules.bucket.as_ref()?.versioning);
+        match (versioning, self.rule(key).and_then(|rule| rule.history)) {
             (Some(Versioning::Enabled), _) | (Some(Versioning::Suspended), Some(_)) => Some(Keep::default()),
             (None, Some(History { every_s, .. })) => Some(Keep { every_s, is_suspended: false, restores: None }),
             (Some(Versioning::Suspended), None) => Some(Keep { every_s: None, is_suspended: true, restores: None }),
@@ -350,6 +351,6 @@ mod tests {
         let (on, off) = (bucket(Versioning::Enabled), bucket(Versioning::Suspended));
         let rules = rules([("", every(1)), ("on/", on), ("on/drafts/", every(2)), ("off/", off)]);
         assert_eq!(["on/a", "on/drafts/a"].map(|name| rules.keep(&key(name))), [Some(Keep::default()); 2]);
-        assert_eq!(rules.keep(&key("off/a")), Some(Keep { every_s: None, is_suspended: true, restores: None }));
+        assert_eq!(rules.keep(&key("off/a")), Some(Keep::default()), "a suspension turns off no rule");
     }
 }

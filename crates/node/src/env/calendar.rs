@@ -23,6 +23,9 @@ const SAVE_EVERY: Duration = Duration::from_secs(600);
 /// An accepted time counts as kept for this much longer, so that all nodes take it over.
 const ACCEPTED_MS: u64 = 1 << 40;
 
+/// So does one that has followed most clocks back. Deadlines may count from it, and a node that was cut off has not seen that.
+const SET_BACK_MS: u64 = 1 << 32;
+
 /// What a checkpoint has of it.
 #[derive(Clone, Copy, Encode, Decode, CborLen)]
 pub struct SavedCalendar {
@@ -42,6 +45,8 @@ pub struct Calendar {
     compared_at: Moment,
     /// How far it was behind them, at the last comparison that could tell.
     lag_ms: u64,
+    /// How far it has followed them back, since that last counted.
+    set_back_ms: u64,
     /// When it last asked to be saved, and what it showed then.
     last_save: Option<(Moment, u64)>,
 }
@@ -53,7 +58,7 @@ impl Calendar {
             (Moment::default(), TrustedTime { unix_ms: time.unix_ms + gap_ms, ..time })
         });
         let last_save = kept.map(|(at, time)| (at, time.unix_ms));
-        Self { began, kept, clocks: None, compared_at: Moment::default(), lag_ms: 0, last_save }
+        Self { began, kept, clocks: None, compared_at: Moment::default(), lag_ms: 0, set_back_ms: 0, last_save }
     }
 
     /// For [`Self::new`].
@@ -85,6 +90,11 @@ impl Calendar {
         let first = || Some(TrustedTime { unix_ms: self.agreed_unix_ms()?, kept_ms: 0 });
         let Some(mut time) = self.trusted(now).or_else(first) else { return };
         let lag_ms = least.saturating_sub(time.unix_ms);
+        // After a pause, its own clock is the likelier to be wrong.
+        self.set_back_ms += if passed_ms < DATING_SLACK_MS { time.unix_ms.saturating_sub(most) } else { 0 };
+        if self.set_back_ms > MOST_DRIFT_MS {
+            (time.kept_ms, self.set_back_ms) = (time.kept_ms + SET_BACK_MS, 0);
+        }
         if lag_ms <= MOST_DRIFT_MS {
             time.unix_ms = most.min(time.unix_ms + lag_ms.min(passed_ms / DRIFT_DIVISOR));
         } else if self.lag_ms <= NEAR_MS && lag_ms > NEAR_MS {

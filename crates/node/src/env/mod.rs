@@ -169,9 +169,10 @@ impl Env {
         self.time_of_day.unix_ms(self.now)
     }
 
-    /// For a date from which an expiry counts.
+    /// For a date from which an expiry counts. Clocks may be slow for too short a time for the calendar to follow them.
     pub fn late_unix_ms(&self) -> u64 {
-        self.time_of_day.late_unix_ms(self.now)
+        let trusted_unix_ms = self.calendar.trusted(self.now.moment).map_or(0, |time| time.unix_ms);
+        self.time_of_day.late_unix_ms(self.now, trusted_unix_ms)
     }
 
     /// What a write to the key must keep.

@@ -105,8 +105,9 @@ impl TimeOfDay {
     }
 
     /// Where half of the clocks disagree with the others, it takes the later time. So nothing expires early for it.
-    pub(super) fn late_unix_ms(&self, now: Now) -> u64 {
-        let (unix_ms, late) = (self.unix_ms(now), self.middle_at(now).map_or(0, |[_, late, _]| late));
+    pub(super) fn late_unix_ms(&self, now: Now, trusted_unix_ms: u64) -> u64 {
+        let (unix_ms, late) =
+            (self.unix_ms(now), self.middle_at(now).map_or(0, |[_, late, _]| late).max(trusted_unix_ms));
         if unix_ms + MOST_ERROR_MS < late { late } else { unix_ms }
     }
 

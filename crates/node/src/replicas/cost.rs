@@ -162,6 +162,9 @@ impl<'a> Sum<'a> {
             // Which version comes back depends on all the erasures before it. Its old row goes, so nothing lasts.
             self.cost.row_bytes += 2 * removal_bytes(key) + item_bytes(key, LONGEST);
             self.cost.items.push((key.clone(), LONGEST));
+            for hidden in write.searched.iter().flat_map(|it| it.unnamed.iter().flatten()) {
+                self.cost.row_bytes += item_bytes(hidden, self.look_up(hidden)?);
+            }
         } else if write.is_deletion() && write.condition != oncekv_types::Condition::never() {
             self.delete(key, keeps)?;
         }

@@ -4,6 +4,7 @@
 //!
 //! Invariant: a key and its history are in one range.
 
+use itertools::Itertools;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_replication::Searched;
 use oncekv_storage::{Located, Record, Result, View};
@@ -33,10 +34,21 @@ pub fn kept<'a>(view: &'a View, key: &Key) -> impl Iterator<Item = Result<(Key, 
     [key.history()].into_iter().flat_map(|history| view.items(&history))
 }
 
+/// The hidden keys of the key's unnamed versions from there on. It may take 10 ms, so it is not for the loop.
+pub fn unnamed_from(view: &View, from: &Key) -> Result<Vec<Key>> {
+    let rows = within(view, &from.client_key().history().from(from));
+    rows.filter_map_ok(|(hidden, item)| (item.id() == VersionId::Null).then_some(hidden)).collect()
+}
+
+/// The versions that a search could not see.
+pub fn unseen<'a>(view: &'a View, key: &Key, up_to: Stamp) -> impl Iterator<Item = Result<(Key, Record)>> + use<'a> {
+    let was_seen = move |(key, record): &(Key, Record)| key.is_kept() && record.item.stamp() <= up_to;
+    versions(view, key).take_while(move |row| !row.as_ref().is_ok_and(was_seen))
+}
+
 /// The newest version with this id. It looks only at what its leader's search has found, or could not see.
 pub fn select_after(view: &View, key: &Key, id: VersionId, searched: &Searched) -> Result<Option<(Key, Record)>> {
-    let was_seen = |(key, record): &(Key, Record)| key.is_kept() && record.item.stamp() <= searched.up_to;
-    let newer = versions(view, key).take_while(|row| !row.as_ref().is_ok_and(was_seen));
+    let newer = unseen(view, key, searched.up_to);
     // Only the null id can have passed to an older version, if the one that was found has been erased since.
     let older = searched.found.iter().flat_map(|found| view.items(&key.history().from(found)));
     first_match(newer.chain(older.take(if id == VersionId::Null { usize::MAX } else { 1 })), Selector::Version(id))

@@ -5,8 +5,9 @@ use super::{
     intents, tombstones,
     write::Applying,
 };
+use itertools::Itertools;
 use oncekv_replication::Searched;
-use oncekv_storage::{Next, Record, Result};
+use oncekv_storage::{Next, Place, Record, Result};
 use oncekv_types::{
     AsOf, Condition, GivenDate, Item, Keep, Key, Outcome, Past, Tombstone, Version, VersionId, VersionInfo,
 };
@@ -131,6 +132,12 @@ impl Applying<'_> {
         if searched.leaves_tombstone && !was_marker {
             self.note_destroyed(&key.destroyed(erased.item.first_version().digest()));
         }
+        if let Some(unnamed) = searched.unnamed.as_ref().filter(|_| erased.item.id() == VersionId::Null) {
+            let unseen = history::unseen(self.env.store.view(), key, searched.up_to).map_ok(|(hidden, _)| hidden);
+            for hidden in unseen.collect::<Result<Vec<_>>>()?.iter().chain(unnamed).filter(|hidden| found < **hidden) {
+                self.name(hidden, &as_of)?;
+            }
+        }
         let before = history::versions(self.env.store.view(), key).next().transpose()?;
         if let Some((hidden, before)) = before.filter(|(_, before)| was_latest && !before.item.is_marker())
             && let Some(version) = version
@@ -149,6 +156,15 @@ impl Applying<'_> {
             replica.stamps.has_had_tombstones = true;
             tombstones::save(self.env.store.writable(self.replicas.custody), name, &tombstone);
         }
+    }
+
+    /// S3 has shown it by that name, while a newer version was `null`.
+    fn name(&mut self, hidden: &Key, as_of: impl Fn(&Record) -> Option<AsOf>) -> Result<()> {
+        if let Some(old) = self.env.store.view().item(hidden)?.filter(|old| old.item.id() == VersionId::Null) {
+            let versioning = Some(VersionInfo { is_named: true, ..old.item.versioning() }.into());
+            self.store(hidden, Some(&old), Item { versioning, ..old.item.clone() }, as_of(&old), Place::default());
+        }
+        Ok(())
     }
 
     /// It keeps its id and its date. Its version is new, since a condition on the old one must not hold again.

@@ -178,7 +178,9 @@ impl Scans {
             // A node of release 0.4.0 has a part.
             end if end.as_ref() != Some(&span.end) => Error::Unavailable,
             _ if scan.versions && since == Some(&Point::TOMBSTONES) => return Ok((cut, ranges)),
-            _ if since.is_some_and(|since| may_miss_erasures || !since.is_kept_by(&ranges)) => Error::PointGone,
+            _ if since.is_some_and(|since| may_miss_erasures || !since.is_kept_by(&ranges)) => {
+                if ranges.iter().any(RangeStamps::is_unsettled) { Error::Unavailable } else { Error::PointGone }
+            }
             _ => return Ok((cut, ranges)),
         };
         self.cx.env(|env| cut.release(env));

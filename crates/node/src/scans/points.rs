@@ -58,7 +58,13 @@ fn stamps_of(replica: &Replica, env: &Env, span: &Span) -> RangeStamps {
     // Its leader may have applied the entry that ends that skip. No node is far behind the time of an entry that it has.
     let may_have_ended = coming.is_some() && replica.group().applied() < replica.group().last();
     let latest = Stamp::at(ClusterTime(env.clock.time().0 + LONGEST_PAUSE.as_millis() as u64));
-    let hidden_skip_end = if may_have_ended { latest } else { stamps.dropped_skip_end };
+    // Or the skip may begin later, after entries from before the restart that it has yet to get.
+    let may_lack_entries = coming.is_some() && replica.group().applied().term < replica.group().term();
+    let hidden_skip_end = match may_have_ended {
+        true => latest,
+        false if may_lack_entries => Stamp(stamps.last.0 + 1),
+        false => stamps.dropped_skip_end,
+    };
     RangeStamps {
         span: range.span.intersection(span),
         last: stamps.last,

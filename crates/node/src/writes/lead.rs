@@ -17,7 +17,7 @@ use crate::{
     reads,
     recovery::ValueRepair,
     replicas::briefs,
-    replicas::{Fate, Replicas},
+    replicas::{Fate, Replicas, history},
     routing::Router,
     scheduler::{Caller, Tenant, WAIT_AT_MOST, Waiter},
     task::{Fail, Served, Shared},
@@ -27,6 +27,7 @@ use futures_util::FutureExt;
 use oncekv_codec::Encoded;
 use oncekv_replication::{Command, Put, Searched, WriteCommand};
 use oncekv_service::Response;
+use oncekv_storage::Record;
 use oncekv_types::{
     Blob, Change, ClusterTime, Condition, Error, Form, GivenDate, Guard, Item, Key, Limit, Moment, NodeId, Outcome,
     RangeId, Rules, Selector, Term, Version, VersionId, Write,
@@ -36,6 +37,8 @@ use std::{sync::Arc, time::Duration};
 
 /// The most edits of one key that are proposed together.
 const ROUND_EDITS: usize = 256;
+/// By one erasure. A key gains an unnamed version only when a rule of history ends and begins again, or from a restore.
+const MOST_NAMED: usize = 256;
 
 /// One try at a write, which only the leader of this range in this term may propose. It is passed on in a box, since each
 /// `async` function keeps two copies of its arguments.
@@ -203,7 +206,7 @@ impl Leader {
             Change::Patch(_) | Change::Batch(_) => unreachable!("it takes another way"),
         }
         if let Some(id) = command.erases.as_deref().copied().or_else(|| command.keep.as_ref()?.given_id()) {
-            let mut searched = Box::pin(self.search(key, id)).await?;
+            let mut searched = Box::pin(self.search(key, id, command.erases.is_some())).await?;
             // A restore's erasure has a `keep`.
             searched.leaves_tombstone =
                 command.keep.is_none() && self.cx.env(|env| env.formats.active()) >= oncekv_types::Format::SIXTH;
@@ -216,9 +219,25 @@ impl Leader {
         outcome
     }
 
-    async fn search(&self, key: &Key, id: VersionId) -> Served<Searched> {
+    async fn search(&self, key: &Key, id: VersionId, erases: bool) -> Served<Searched> {
         let (found, up_to) = reads::find_kept(&self.cx, key, Selector::Version(id)).await?;
-        Ok(Searched { up_to, found: found.map(|(hidden, _)| hidden), leaves_tombstone: false })
+        let unnamed = match erases && self.cx.env(|env| env.formats.active()) >= oncekv_types::Format::SIXTH {
+            true => Some(self.unnamed_behind(key, id, found.as_ref()).await?),
+            false => None,
+        };
+        Ok(Searched { up_to, found: found.map(|(hidden, _)| hidden), leaves_tombstone: false, unnamed })
+    }
+
+    /// For [`Searched::unnamed`]. `kept` is the newest kept version with the id.
+    async fn unnamed_behind(&self, key: &Key, id: VersionId, kept: Option<&(Key, Record)>) -> Served<Vec<Key>> {
+        let view = self.cx.env(|env| env.store.view().clone());
+        let current = view.item(key)?.filter(|it| Selector::Version(id).matches(&it.item)).map(|it| (key.clone(), it));
+        let Some((from, _)) = current.or(kept.cloned()).filter(|(_, it)| it.item.id() == VersionId::Null) else {
+            return Ok(Vec::new());
+        };
+        let walk = self.cx.read_index(&view, move |view| history::unnamed_from(view, &from));
+        let unnamed = self.cx.unless_stalled(walk).await??;
+        if unnamed.len() <= MOST_NAMED { Ok(unnamed) } else { Err(Error::TooManyVersions.into()) }
     }
 
     fn spawn_rounds(self: &Arc<Self>, key: Key) {

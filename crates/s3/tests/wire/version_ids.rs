@@ -33,6 +33,14 @@ async fn values_from_before_and_after_a_rule_are_listed_with_ids_of_their_own() 
     }
     assert_eq!(values, ["third", "first"]);
     assert_eq!(server.get("/docs?versions=").await.body.matches("<VersionId>null<").count(), 1);
+
+    set_versioning(&server, "Suspended").await;
+    server.put("/docs/plan", "fourth").await;
+    assert_eq!(server.request("DELETE", "/docs/plan?versionId=null").send().await.outcome(), "204");
+    let first = server.get("/docs/plan").await;
+    server.put("/docs/plan", "fifth").await;
+    let id = first.header("x-amz-version-id").unwrap();
+    assert_eq!(server.get(&format!("/docs/plan?versionId={id}")).await.body, "first", "`null` has passed to it");
 }
 
 #[tokio::test]

@@ -314,3 +314,20 @@ fn the_first_point_of_a_range_is_good_though_its_disks_stall_just_then() {
         assert_eq!(changes(cluster, &mut reader), ["a"]);
     });
 }
+
+#[test]
+fn a_point_outlasts_a_restart_of_all_nodes_just_after_its_scan() {
+    let mut shape = Shape { disk_time: oncekv_sim::ms(20)..oncekv_sim::ms(200), ..Shape::default() };
+    shape.settings.keep_changes = secs(32);
+    tell(shape, |cluster| {
+        let mut reader = oncekv_sim::Reader::new(oncekv_types::Span::prefix(oncekv_types::Key::user("a").unwrap()));
+        for round in 0..24 {
+            // The range is idle, so the scan has it log an entry that changes no key.
+            cluster.sleep(secs(3));
+            cluster.pass(0, &mut reader).unwrap();
+            cluster.nodes().for_each(|node| cluster.kill(node));
+            cluster.nodes().for_each(|node| cluster.start(node));
+            assert_ne!(cluster.pass(round % 3, &mut reader), Err(oncekv_types::Error::PointGone));
+        }
+    });
+}

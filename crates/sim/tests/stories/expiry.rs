@@ -365,6 +365,37 @@ fn a_key_that_was_put_while_all_clocks_were_slow_lives_for_its_whole_time() {
 }
 
 #[test]
+fn a_key_that_was_put_while_all_clocks_were_slow_for_a_moment_lives_for_its_whole_time() {
+    tell(Shape::default(), |cluster| {
+        cluster.sleep(secs(3));
+        set_clocks(cluster, -3_000_000);
+        cluster.sleep(ms(700));
+        put_expiring(cluster, "front-a", expiry_in(40));
+        set_clocks(cluster, 0);
+        cluster.sleep(secs(35));
+        assert_eq!(left(cluster), ["a"]);
+    });
+}
+
+#[test]
+fn a_node_that_was_cut_off_while_all_clocks_were_slow_brings_back_no_later_time() {
+    tell(Shape::default(), |cluster| {
+        cluster.sleep(secs(3));
+        cluster.isolate(2, oncekv_sim::Cut::Drop);
+        cluster.sleep(secs(11));
+        restart(cluster, &[0, 1]);
+        set_clocks(cluster, -7_200_000);
+        cluster.sleep(secs(5));
+        put_expiring(cluster, "front-a", expiry_in(3600));
+        set_clocks(cluster, 0);
+        cluster.sleep(secs(5));
+        cluster.heal_network();
+        cluster.sleep(secs(15));
+        assert_eq!(left(cluster), ["a"]);
+    });
+}
+
+#[test]
 fn a_node_that_starts_first_with_a_slow_clock_delays_no_expiry() {
     tell(Shape::default(), |cluster| {
         for slow in 0..3 {
