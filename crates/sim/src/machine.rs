@@ -170,6 +170,9 @@ impl Cluster {
         let may_start = self.erase_if_written_off(node);
         self.machines[node].held_down = !may_start;
         if may_start && !self.machines[node].is_up() {
+            if !self.machines.iter().any(Machine::is_up) {
+                self.readers.full_stops.push(self.now);
+            }
             let boot = self.draw_boot();
             self.launch(node, boot);
         }

@@ -182,6 +182,9 @@ impl Cluster {
             self.coverage.hit(name);
             self.delicate = (self.now, [from.node, to]);
         }
+        if matches!(&message, Message::Pong { vitals, .. } if vitals.short_index.is_some()) {
+            self.readers.note_short_index(self.now);
+        }
         let censored = self.script.censor.as_mut().is_some_and(|censor| censor(from.node, to, &message));
         let lane = message.lane();
         let weight_bytes = message.counted_bytes();

@@ -11,6 +11,8 @@ use std::{collections::BTreeMap, time::Duration};
 pub struct Reader {
     pub span: Span,
     pub point: Option<Point>,
+    /// When the scan that gave it was sent.
+    point_asked_at: Duration,
     copy: BTreeMap<Key, ScanEntry>,
     pass: Option<Pass>,
 }
@@ -28,11 +30,23 @@ struct Pass {
 pub(crate) struct Readers {
     all: Vec<Reader>,
     by_request: BTreeMap<u64, usize>,
+    /// Until then a leader may have taken some index to be short of room.
+    index_short_until: Duration,
+    began_in_format_4: bool,
+    /// When each ended.
+    pub full_stops: Vec<Duration>,
+}
+
+impl Readers {
+    /// Its peers believe that until they count its node as down.
+    pub fn note_short_index(&mut self, until: Duration) {
+        self.index_short_until = self.index_short_until.max(until + secs(2));
+    }
 }
 
 impl Reader {
     pub fn new(span: Span) -> Self {
-        Self { span, point: None, copy: BTreeMap::new(), pass: None }
+        Self { span, point: None, point_asked_at: Duration::ZERO, copy: BTreeMap::new(), pass: None }
     }
 
     /// It must have made a pass.
@@ -61,6 +75,7 @@ impl Reader {
         }
         let is_sorted = pass.entries.is_sorted_by(|one, next| one.key() < next.key());
         assert!(is_sorted, "wrong answer: changes came out of order: {:?}", pass.entries);
+        self.point_asked_at = pass.sent;
         if std::mem::replace(&mut self.point, page.point).is_none() {
             self.copy.clear();
         }
@@ -90,6 +105,7 @@ impl Cluster {
 
     /// From now on it makes passes whenever there is a load, and must end equal to a scan.
     pub fn add_reader(&mut self, span: Span) {
+        self.readers.began_in_format_4 |= self.shape.settings.release.newest_format < Format::FIFTH;
         self.readers.all.push(Reader::new(span));
         self.read_on(self.readers.all.len() - 1, false);
     }
@@ -118,10 +134,25 @@ impl Cluster {
         self.readers.by_request.insert(id, at);
     }
 
+    /// Whether any cause that the manual lists has come about, for its point. A recovered range may merge with any other.
+    fn may_have_ended_point(&self, Reader { point_asked_at, .. }: &Reader) -> bool {
+        // A range's first entry after format 4 raises its horizon, and a merge passes that on.
+        let may_predate_stamps = self.readers.began_in_format_4;
+        self.now - *point_asked_at >= self.shape.settings.keep_changes
+            || self.readers.index_short_until > *point_asked_at
+            || self.record.sightings.has_forced_or_purged()
+            || self.readers.full_stops.iter().filter(|end| *end > point_asked_at).count() >= 4
+            || may_predate_stamps
+    }
+
     /// Gives the answer back unless it is a reader's.
     pub(crate) fn answer_reader(&mut self, RequestId(id): RequestId, call: &Call, answer: Answer) -> Option<Answer> {
         let Some(at) = self.readers.by_request.remove(&id) else { return Some(answer) };
-        let reader = self.readers.all.get_mut(at)?;
+        let reader = self.readers.all.get(at)?;
+        let asked_at = reader.point_asked_at;
+        let is_right = answer != Err(Error::PointGone) || self.may_have_ended_point(reader);
+        assert!(is_right, "point gone: one from {asked_at:?} got 410 with no cause, in {:?}", call.request);
+        let reader = &mut self.readers.all[at];
         let passed = match (&call.request, &answer) {
             (Request::AwaitChange { .. }, _) => Ok(None),
             (

@@ -25,12 +25,14 @@ pub(crate) struct Sightings {
     pub batched: std::collections::BTreeSet<Key>,
     /// The spans that a forced recovery has been asked for. Their keys may have gone back to earlier values.
     forced: Vec<Span>,
+    has_purged: bool,
 }
 
 impl Sightings {
     pub fn add(&mut self, request: &Request, answer: &Answer, sent: Duration, answered: Duration) {
         match (request, answer) {
             (Request::ForceRange { range, .. }, _) => self.forced.push(range.span.clone()),
+            (Request::DropBases(_) | Request::PurgeStep { .. } | Request::Purge { .. }, _) => self.has_purged = true,
             (Request::Get { key, .. }, Ok(Response::Found { item, .. })) => self.see(key, item, sent, answered),
             (_, Ok(Response::Page(page))) => {
                 // A later page shows an earlier moment than that of its request.
@@ -43,6 +45,10 @@ impl Sightings {
             }
             _ => {}
         }
+    }
+
+    pub fn has_forced_or_purged(&self) -> bool {
+        !self.forced.is_empty() || self.has_purged
     }
 
     fn was_forced(&self, key: &Key) -> bool {

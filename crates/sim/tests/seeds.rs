@@ -38,6 +38,8 @@ fn three_hundred_seeds_pass_and_reach_every_mechanism() {
         "s3: a put saved its bucket",
         "s3: a refusal was repeated",
         "s3: a write was repeated",
+        "expiry: a value went",
+        "lifecycle: a deleted bucket's name was used again",
     ] {
         assert!(summary.coverage.runs(event) >= 4, "too few runs had {event:?}:\n{}", summary.coverage);
     }

@@ -10,6 +10,7 @@
 mod access;
 mod client;
 mod copies;
+mod expiry;
 mod large;
 mod lifecycles;
 mod objects;
@@ -18,6 +19,7 @@ mod rules;
 mod runtime;
 mod s3;
 mod server;
+mod versioning;
 
 use crate::{Cluster, Load, Nemesis, ms, secs};
 use client::Clients;
@@ -48,6 +50,13 @@ impl Cluster {
     pub(crate) fn rampage_with_front_ends(&mut self) {
         self.start_servers();
         let chosen = self.dice.pick(&[0b0001, 0b0010, 0b0100, 0b1000, 0b1111]);
+        if self.dice.chance(60) {
+            // A change of the rules takes seconds, and so does an expiry.
+            self.shape.fault_time += secs(15);
+            self.spawn_client(expiry::change_lives);
+            self.spawn_client(lifecycles::remake_buckets);
+            self.spawn_client(versioning::use_versions);
+        }
         let [large, access, objects, retries] = [0, 1, 2, 3].map(|bit| chosen >> bit & 1 == 1);
         if large {
             self.spawn_client(large::use_large_values);
