@@ -22,13 +22,6 @@ broken, and a leader hands over to a member with fewer broken links. Placement a
 **The cost.** The ends of a broken link lead nothing, so the others lead more. A dead node is pinged by its peers' peers too. A move off the one member
 that reaches both ends waits for the link. Nodes of release 0.3.0 take no part.
 
-**Still open.** If every member of a range has a broken link, as with two separate ones among four nodes, some node can't reach its leader, whichever leads.
-That node answers 503 for the range's writes, and scans across it fail. Only passing calls on can mend that. We designed it, and did not build it:
-
-- A call names the node that it is for, and goes to a peer that has said that it reaches that one. This needs format 4.
-- That peer must tell repeats of a write as a leader does, and must answer "outcome unknown" if it loses the leader. For any other call, a loss means "try elsewhere".
-- Its memory for what it passes on needs a bound, and reports to placement, which go by their sender, would still not arrive.
-
-The story `every_node_serves_every_key_when_each_has_a_broken_link` is expected to fail.
+That left [a range whose members all have a broken link](each-member-has-a-broken-link.md).
 
 **Tests.** `every_node_goes_on_serving_every_key_and_the_status_names_the_link`, `the_node_between_two_that_are_apart_may_not_stop`.

@@ -9,9 +9,9 @@ up to 69 of 140 keys got 503 until the dead node was back.
 
 **Fix.** A split needs a majority that takes entries, as a delete does.
 
-**Rejected.** One check for every proposal. It would also hold up changes of members, and we had no time to show that no repair needs those. So a change of members, or a
-merge, that is proposed in this state can still block the range's reads after a restart.
+**Later.** At first changes of members and merges were left out, for fear that a repair might need them. None can: such an entry doesn't commit before a majority
+takes entries, and the leader tries again at each tick. So `take_step` now checks for all of them.
 
 **Cost.** None.
 
-**Tests.** `no_split_is_proposed_beside_a_dead_node_and_one_with_no_room` in the stories' `index_room.rs`. `no_change_of_members_is_proposed_beside_a_dead_node_and_one_with_no_room` is expected to fail.
+**Tests.** `no_split_is_proposed_beside_a_dead_node_and_one_with_no_room` in the stories' `index_room.rs`. `no_change_of_members_is_proposed_beside_a_dead_node_and_one_with_no_room` was seen to fail.

@@ -181,7 +181,7 @@ impl Core {
                     env.clock.hear_uptime(vitals.cluster_uptime_ms);
                     env.hear_clocks(from, id, &vitals);
                     env.peers.on_pong(from, id, vitals);
-                    env.peers.on_reached_by_peer(reached.unwrap_or_default());
+                    env.peers.on_reached_by_peer(from, reached.unwrap_or_default());
                     env.peers.hear_absences(&absences.unwrap_or_default());
                     self.services.metrics.time(|watch| watch.on_pong(env.now.moment, from, id.serial));
                     self.spread_peer_news(replicas, env);
@@ -196,6 +196,7 @@ impl Core {
                 self.cx.env(|env| env.callers.note(env.now.moment, id));
                 self.requests.on_call(from, id, op);
             }
+            Message::PassOn { id, to, op } => self.requests.on_call_for(to, from, id, op),
             Message::Return { id, result } => self.cx.env(|env| env.on_return(id, result)),
             Message::DiskQueue(queue) => self.services.leader.on_disk_queue(from, queue),
             Message::Route(route) => self.cx.env(|env| env.learn(&route)),

@@ -80,10 +80,13 @@ impl Cx {
     /// Fails with [`Fail::Lost`] at the deadline, or as soon as the node is seen to be down.
     pub async fn call(&self, node: NodeId, op: Op, deadline: Moment) -> Served<Reply> {
         let reply = self.env(|env| {
-            let id = env.call(node, op);
-            env.waiters.call(id, node, deadline)
+            let (id, hop) = env.start_call(node, op);
+            env.waiters.call(id, hop, deadline)
         });
-        reply.await.map_err(|_| Fail::Lost)?.map_err(Fail::Refused)
+        match reply.await {
+            Err(_) | Ok(Ok(Reply::Lost)) => Err(Fail::Lost),
+            Ok(result) => result.map_err(Fail::Refused),
+        }
     }
 
     /// A call with the time that one step of background work gets.

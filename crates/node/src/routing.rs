@@ -34,14 +34,14 @@ impl Lead {
         Some(Self { range: route.range.id, generation: route.range.generation, term: route.term, node: route.leader? })
     }
 
-    /// Whether this node is up, is neither quiet nor about to end, and still leads the key by the current route.
+    /// Whether this node, or the one on the way to it, is up, is neither quiet nor about to end, and still leads the key by the current route.
     pub fn stands(self, env: &Env, key: &Key) -> bool {
         env.routes.find(key).and_then(Self::of) == Some(self) && self.stays(env)
     }
 
     fn stays(self, env: &Env) -> bool {
-        env.peers.vitals(self.node).is_some_and(|vitals| !vitals.leaving || self.node == env.id)
-            && !env.peers.is_quiet(self.node)
+        let hop = env.first_hop(self.node);
+        env.peers.vitals(hop).is_some_and(|vitals| !vitals.leaving || hop == env.id) && !env.peers.is_quiet(hop)
     }
 }
 

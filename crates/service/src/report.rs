@@ -219,7 +219,7 @@ pub struct Update {
     /// Whether there are more routes or nodes to read, and asking again soon would bring them sooner.
     #[n(9)]
     pub more: bool,
-    /// Nodes that are down and being drained. Leaders need not wait for them any longer.
+    /// Nodes that are down or stalled, and being drained. Leaders need not wait for them any longer.
     #[n(10)]
     pub given_up: Vec<NodeId>,
     /// Nodes that should get no reads and no leaderships.

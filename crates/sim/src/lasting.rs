@@ -31,7 +31,8 @@ impl Cluster {
         self.coverage.hit("run: a fault that never ends");
         self.meddling_until = self.now;
         self.wait_until_healthy();
-        self.write_each(&Vec::from_iter((0..24).map(|number| format!("old/{number:02}"))), Some(12_000));
+        let keys = Vec::from_iter((0..24).map(|number| format!("old/{number:02}")));
+        self.write_each(&keys, Some(12_000));
         let load = Load { keys: 0..self.shape.keys, gap: ms(100)..ms(900), ..Load::default() };
         let load = self.dice.chance(60).then_some(load);
         self.set_load(load);
@@ -57,6 +58,13 @@ impl Cluster {
                 cluster.set_draining(node, true);
                 let left = cluster.latest_routes(victim).find(|route| route.range.member(cluster.id(node)).is_some());
                 left.map_or(Ok(()), |route| Err(format!("{fault:?}: n{node} is in {route:?}")))
+            });
+        }
+        let serves = |node: &usize| *node != victim || matches!(fault, Fault::Cut(_));
+        let via = self.dice.pick_any(self.nodes().filter(serves)).expect("there are six");
+        for key in keys.iter().step_by(3) {
+            self.eventually("no progress", |cluster| {
+                cluster.put(via, key, 12_000).map_err(|error| format!("{fault:?} on n{victim}: {key} gets {error:?}"))
             });
         }
         self.end_faults();

@@ -287,6 +287,40 @@ pub enum Op {
     OpenBatches(#[n(0)] Span),
 }
 
+impl Op {
+    /// The run that alone may serve it, for one that must not be served twice.
+    pub fn callee_mut(&mut self) -> Option<&mut BootId> {
+        if let Self::Write { callee, .. } | Self::Prepare { callee, .. } = self { Some(callee) } else { None }
+    }
+
+    /// Whether it serves a client's request, and it doesn't matter who asks.
+    ///
+    /// Reads of the cluster's own records give leases, whose holders are known by their calls. So those go directly.
+    pub fn may_be_passed_on(&self) -> bool {
+        use Request::*;
+        let first_read = match self {
+            Self::Client(Get { key, .. } | GetWithin { key, .. } | GetStored { key, .. } | Receipt { key, .. }) => key,
+            Self::Client(Scan { scan, .. } | ScanChanges { scan, .. } | List { scan, .. }) => &scan.span.start,
+            Self::Leads(span) | Self::OpenPart { span, .. } => &span.start,
+            Self::Client(NextPage { .. } | CloseScan(_) | DeleteSpan(_))
+            | Self::Write { .. }
+            | Self::Withdraw(_)
+            | Self::Prepare { .. }
+            | Self::Ruling { .. }
+            | Self::Resolve { .. }
+            | Self::ConfirmPart(..)
+            | Self::ReadPart { .. }
+            | Self::KeepPart(_)
+            | Self::ClosePart(_)
+            | Self::RaiseStamps { .. }
+            | Self::AwaitChange { .. }
+            | Self::EndWait(_) => return true,
+            _ => return false,
+        };
+        !Span::system().contains(first_read)
+    }
+}
+
 /// An attempt at a write, whose leader has not said how it ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct Sought {
@@ -299,6 +333,9 @@ pub struct Sought {
     /// An entry that had been applied before the attempt was made.
     #[n(3)]
     pub after: Option<LogIndex>,
+    /// The leader's run, and a [tick](crate::Vitals::tick) that it had reached before the attempt was made.
+    #[n(4)]
+    pub after_tick: Option<Unique>,
 }
 
 /// What one node knows of an attempt.
@@ -443,6 +480,9 @@ pub enum Reply {
     Ruling(#[n(0)] crate::Ruling),
     #[n(93)]
     Keys(#[n(0)] Vec<Key>),
+    /// Format 6. A call that was [passed on](crate::Message::PassOn) got no answer, and may have been served.
+    #[n(130)]
+    Lost,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode, CborLen)]

@@ -82,6 +82,9 @@ pub struct Vitals {
     pub cluster_uptime_ms: Option<u64>,
     #[n(13)]
     pub trusted_time: Option<TrustedTime>,
+    /// How many ticks this run has had. It tells two nodes which of them has heard the later pong.
+    #[n(14)]
+    pub tick: Option<u64>,
 }
 
 /// The time of day by which things expire, which has followed no leap of the clocks.
@@ -194,6 +197,16 @@ pub enum Message {
     /// From format 5 on.
     #[n(20)]
     DiskQueue(#[n(0)] DiskQueue),
+    /// Format 6. The receiver makes this call in the sender's place, and returns the answer. A `callee` in it names the receiver's run.
+    #[n(30)]
+    PassOn {
+        #[n(0)]
+        id: Unique,
+        #[n(1)]
+        to: NodeId,
+        #[n(2)]
+        op: Op,
+    },
 }
 
 impl Message {
@@ -224,7 +237,7 @@ impl Message {
             Self::Return { result: Ok(Reply::Client(Response::Table(report))), .. } if report.copy.is_none() => {
                 Lane::Control
             }
-            Self::Call { .. } | Self::Return { .. } => Lane::Request,
+            Self::Call { .. } | Self::PassOn { .. } | Self::Return { .. } => Lane::Request,
         }
     }
 
@@ -286,7 +299,8 @@ macro_rules! values {
             Message::Group(GroupMessage { body: Body::Append { entries, .. }, .. }) => {
                 entries.$iter().flat_map(|entry| entry.value.$iter()).collect()
             }
-            Message::Call { op: Op::Write { write, .. } | Op::Client(Request::Write(write)), .. } => match write {
+            Message::Call { op: Op::Write { write, .. } | Op::Client(Request::Write(write)), .. }
+            | Message::PassOn { op: Op::Write { write, .. }, .. } => match write {
                 oncekv_types::Write { change: Change::Put { value, .. }, .. } => vec![value],
                 oncekv_types::Write { change: Change::Patch(oncekv_types::Patch { edits, .. }), .. } => vec![edits],
                 oncekv_types::Write { change: Change::Mirror(change), .. } => {
@@ -304,7 +318,8 @@ macro_rules! values {
                 _ => Vec::new(),
             },
             Message::Call { op: Op::Encode { value, .. }, .. } => vec![value],
-            Message::Call { op: Op::Prepare { prepare, .. }, .. } => {
+            Message::Call { op: Op::Prepare { prepare, .. }, .. }
+            | Message::PassOn { op: Op::Prepare { prepare, .. }, .. } => {
                 prepare.section.values.$iter().map(|NewValue { value, .. }| value).collect()
             }
             Message::Return { result: Ok(reply), .. } => match reply {

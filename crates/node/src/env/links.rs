@@ -1,7 +1,7 @@
 //! Tells a broken link from a dead node.
 //!
 //! A ping names the nodes that its sender misses, and the pong those of them that answer the other. So it takes a third
-//! node's word that a silent one is well. Nothing but the choice of leaders and of new members rests on this.
+//! node's word that a silent one is well. Nothing but the choice of leaders, of new members and of a way for calls rests on this.
 
 use oncekv_types::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +17,8 @@ pub struct Links {
     missed_by: BTreeMap<NodeId, (Vec<NodeId>, u64)>,
     /// The nodes that are silent here, with the first and the last tick at which a peer said that it reaches them.
     reached_by_others: BTreeMap<NodeId, (u64, u64)>,
+    /// The peer that last said so, for each of those.
+    go_betweens: BTreeMap<NodeId, NodeId>,
     /// The nodes to which packets get lost, as the host has found.
     lossy: BTreeSet<NodeId>,
 }
@@ -36,7 +38,8 @@ impl Links {
         missed.chain(missing_it.map(|(other, _)| other)).copied()
     }
 
-    pub fn note_reached_by_other(&mut self, node: NodeId, tick: u64) {
+    pub fn note_reached_by_other(&mut self, node: NodeId, other: NodeId, tick: u64) {
+        self.go_betweens.insert(node, other);
         self.reached_by_others.entry(node).or_insert((tick, tick)).1 = tick;
     }
 
@@ -60,6 +63,12 @@ impl Links {
     pub fn on_tick(&mut self, tick: u64) {
         self.missed_by.retain(|_, (_, said_at)| tick - *said_at < WORD_LASTS_TICKS);
         self.reached_by_others.retain(|_, (_, last)| tick - *last < WORD_LASTS_TICKS);
+        self.go_betweens.retain(|node, _| self.reached_by_others.contains_key(node));
+    }
+
+    /// A peer that reaches the node, if the link to that is broken.
+    pub fn go_between(&self, node: NodeId) -> Option<NodeId> {
+        self.go_betweens.get(&node).copied().filter(|_| self.broken().any(|it| it == node))
     }
 
     /// The nodes that this one can't reach, though a peer can.

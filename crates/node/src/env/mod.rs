@@ -321,14 +321,29 @@ impl Env {
 
     /// Starts a call, to this node or another. Unless someone waits for the id, only a route in the answer is heeded.
     pub fn call(&mut self, node: NodeId, op: Op) -> Unique {
-        let id = self.unique();
-        if node == self.id {
+        self.start_call(node, op).0
+    }
+
+    /// The same, and it returns the node that the answer will come from too.
+    pub fn start_call(&mut self, to: NodeId, op: Op) -> (Unique, NodeId) {
+        let (id, hop) = (self.unique(), self.first_hop(to));
+        if to == self.id {
             self.calls_to_self.push((id, op));
-        } else {
-            self.peers.watch(node);
-            self.peers.send(node, Message::Call { id, op });
+            return (id, to);
         }
-        id
+        self.peers.watch(to);
+        if hop != to && op.may_be_passed_on() {
+            self.peers.watch(hop);
+            self.peers.send(hop, Message::PassOn { id, to, op });
+            return (id, hop);
+        }
+        self.peers.send(to, Message::Call { id, op });
+        (id, to)
+    }
+
+    /// Where clients' requests for that node go: to a peer that passes them on, if the link to it is broken.
+    pub fn first_hop(&self, node: NodeId) -> NodeId {
+        self.peers.go_between(node).filter(|_| self.formats.active() >= oncekv_types::Format::SIXTH).unwrap_or(node)
     }
 
     pub fn take_calls_to_self(&mut self) -> Vec<(Unique, Op)> {

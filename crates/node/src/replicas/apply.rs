@@ -20,9 +20,8 @@ pub(super) fn apply_committed(replicas: &mut Replicas, env: &mut Env, range: Ran
         let before = replica.group.applied();
         let Some((position, command)) = replica.group.take_committed() else { return Ok(()) };
         replica.note_applied();
-        // On an index that has lost rows, an entry may end otherwise than on the other replicas.
-        let is_sure = env.store.loss().is_empty();
-        replica.watchers.seen_after = replica.watchers.seen_after.or(Some(before)).filter(|_| is_sure);
+        super::fates::see_after(replica, env, before);
+        let is_sure = replica.watchers.seen.is_some();
         if position.term > before.term {
             replica.watchers.void_before(position.term);
         }

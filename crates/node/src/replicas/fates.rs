@@ -3,8 +3,10 @@
 //! Invariant: an attempt is called void only if this node has applied every entry that could be it, and has forgotten none
 //! that could. No clock is involved.
 
-use super::{Replicas, latest::Latest, watchers::Fate};
-use oncekv_types::{BootId, Outcome, Unique};
+use super::{Replica, Replicas, latest::Latest, watchers::Fate};
+use crate::env::Env;
+use oncekv_replication::Surroundings;
+use oncekv_types::{BootId, Outcome, Position, Unique};
 use oncekv_wire::{Sought, Verdict};
 use rustc_hash::FxHashMap;
 
@@ -37,8 +39,43 @@ impl Fates {
     }
 }
 
+/// From where on the fate of each entry that a replica has applied has gone to [`Fates`].
+#[derive(Clone, Copy)]
+pub struct Seen {
+    after: Position,
+    /// Of this node, by which it had applied that entry.
+    own_tick: u64,
+    /// Of its leader, likewise. An attempt from the entry's own term is dated by it, if it comes from a node with no replica.
+    leaders_tick: Option<Unique>,
+}
+
+impl Seen {
+    fn began_before(&self, sought: &Sought) -> bool {
+        let is_earlier = |(own, theirs): (Unique, Unique)| own.boot == theirs.boot && own.serial < theirs.serial;
+        self.after.term < sought.term
+            || Some(self.after.index) <= sought.after
+            || self.leaders_tick.zip(sought.after_tick).is_some_and(is_earlier)
+    }
+}
+
+/// The replica is going to apply the entries after this one.
+pub(super) fn see_after(replica: &mut Replica, env: &Env, after: Position) {
+    let start = Seen { after, own_tick: env.peers.tick(), leaders_tick: None };
+    // On an index that has lost rows, an entry may end otherwise than on the other replicas.
+    replica.watchers.seen = replica.watchers.seen.or(Some(start)).filter(|_| env.store.loss().is_empty());
+}
+
+pub(super) fn tick(replica: &mut Replica, env: &Env) {
+    if replica.is_live() {
+        see_after(replica, env, replica.group.applied());
+    }
+    if let Some(seen) = replica.watchers.seen.as_mut().filter(|seen| seen.leaders_tick.is_none()) {
+        seen.leaders_tick = replica.group.leader().and_then(|node| env.peers.tick_heard_after(node, seen.own_tick));
+    }
+}
+
 /// What this node can say of the attempt.
-pub fn verdict(replicas: &mut Replicas, Sought { range, term, version, after }: Sought) -> Verdict {
+pub fn verdict(replicas: &mut Replicas, sought @ Sought { range, term, version, .. }: Sought) -> Verdict {
     if let Some(verdict) = replicas.fates.find(version) {
         return verdict;
     }
@@ -46,7 +83,7 @@ pub fn verdict(replicas: &mut Replicas, Sought { range, term, version, after }: 
     if replica.group.applied().term <= term {
         return Verdict::Open;
     }
-    let saw_all = replica.watchers.seen_after.is_some_and(|start| start.term < term || Some(start.index) <= after);
+    let saw_all = replica.watchers.seen.is_some_and(|seen| seen.began_before(&sought));
     if saw_all && !replicas.fates.may_have_forgotten(version) { Verdict::Void } else { Verdict::Unknown }
 }
 

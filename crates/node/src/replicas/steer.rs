@@ -92,9 +92,8 @@ fn yield_to_better(replicas: &mut Replicas, env: &Env, range: RangeId) {
 pub(super) fn hand_over_without_disk(replicas: &mut Replicas, env: &Env, range: RangeId) {
     let replica = replicas.at(range);
     let can_elect = replica.range().has_quorum(|node| node != env.id && replica.group.keeps_up(node, &env.peers));
-    // A split that it has proposed waits for this disk too, and its successor will commit that.
-    let is_free = replica.group.takes_changes() && *replica.merge() == Merge::None;
-    if let Some(to) = successor(replica, env).filter(|_| can_elect && is_free) {
+    // A change of bounds or members that it has proposed waits for this disk too, and its successor will commit that.
+    if let Some(to) = successor(replica, env).filter(|_| can_elect) {
         replica.group.hand_over(to, &env.peers);
         replicas.touch(range);
     }
@@ -239,6 +238,8 @@ fn take_step(replicas: &mut Replicas, env: &mut Env, range: RangeId, step: Step)
     let replica = replicas.at(range);
     match step {
         Step::HandOver => successor(replica, env).into_iter().for_each(|to| replica.group.hand_over(to, &env.peers)),
+        // It would stay in the log. A leader that inherits it can't tell whether it has committed, and so serves no read.
+        Step::Propose(_) if !replica.group.is_followed(&env.peers) => {}
         Step::Propose(command) => {
             let splits_at = if let Command::Split { at, .. } = &command { Some(at.clone()) } else { None };
             replica.set_steered_at(Some(env.now.moment), splits_at);

@@ -57,6 +57,7 @@ impl Ticker {
             }
             elections.failovers += replica.group.take_failovers();
             replica.watchers.expire(now);
+            super::fates::tick(replica, env);
             replica.note_progress(now, false);
             replica.note_aged(now.min(replica.aged_at() + unproven));
             has_surge |= replica.meter.tick() && replica.group.is_leader();

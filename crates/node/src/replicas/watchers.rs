@@ -2,7 +2,7 @@
 
 use futures_channel::oneshot::{self, Receiver, Sender};
 use oncekv_replication::WriteCommand;
-use oncekv_types::{Error, Moment, Outcome, Position, Term, Unique};
+use oncekv_types::{Error, Moment, Outcome, Term, Unique};
 use rustc_hash::FxHashMap;
 
 /// How a proposal ended. If its watcher is dropped instead, that is unknown.
@@ -34,8 +34,7 @@ struct Watcher {
 #[derive(Default)]
 pub struct Watchers {
     all: FxHashMap<Unique, Watcher>,
-    /// The fate of each applied entry after this one has gone to [`Fates`](super::fates::Fates).
-    pub seen_after: Option<Position>,
+    pub seen: Option<super::fates::Seen>,
     /// No write to its keys with a brief key that it has not applied itself has a later time. `None` until it applies one.
     pub unseen_briefs_ms: Option<u64>,
 }

@@ -125,6 +125,32 @@ impl Requests {
         }
     }
 
+    /// The caller can't reach `to`, and this node has said that it can.
+    pub fn on_call_for(self: &Arc<Self>, to: NodeId, from: NodeId, id: Unique, mut op: Op) {
+        if op.may_be_passed_on() && op.callee_mut().is_none_or(|callee| self.is_first_arrival(from, id, *callee)) {
+            self.state.with(|state| state.calls += 1);
+            let this = self.clone();
+            self.services.cx.spawn(async move { this.answer(from, id, this.pass_on(from, to, op).await) });
+        }
+    }
+
+    async fn pass_on(&self, from: NodeId, to: NodeId, op: Op) -> Served<Reply> {
+        let bytes = match &op {
+            Op::Write { write, .. } => write.change.body_bytes().unwrap_or(0),
+            Op::Prepare { prepare, .. } => prepare.section.values.iter().map(|new| new.value.size_bytes()).sum(),
+            _ => 0,
+        };
+        let (mut op, _reservation) = self.services.memory.take_for_arrived(from, bytes, op).await?;
+        let cx = &self.services.cx;
+        let boot = cx.env(|env| env.peers.vitals(to).filter(|vitals| !vitals.leaving).map(|vitals| vitals.boot));
+        let boot = boot.ok_or(Fail::Refused(Refusal::Elsewhere(None)))?;
+        op.callee_mut().into_iter().for_each(|callee| *callee = boot);
+        match cx.call(to, op, cx.now() + ANSWER_WITHIN).await {
+            Err(Fail::Lost) => Ok(Reply::Lost),
+            answer => answer,
+        }
+    }
+
     /// An earlier run of this node may have served the write, and left no trace of that.
     fn is_first_arrival(&self, from: NodeId, id: Unique, callee: oncekv_types::BootId) -> bool {
         let boot = self.services.cx.env(|env| env.peers.own().boot);
@@ -137,16 +163,19 @@ impl Requests {
             Op::Client(Request::DeleteSpan(delete)) => Some(delete.attempt()),
             _ => None,
         };
-        let result = match self.services.serve(from, op, attempt.map(|attempt| self.caller_of(attempt))).await {
+        let served = self.services.serve(from, op, attempt.map(|attempt| self.caller_of(attempt))).await;
+        attempt.iter().for_each(|attempt| _ = self.state.with(|state| state.forwarded.remove(attempt)));
+        self.answer(from, id, served)
+    }
+
+    fn answer(&self, from: NodeId, id: Unique, served: Served<Reply>) -> Served<()> {
+        let result = match served {
             Ok(reply) => Ok(reply),
             Err(Fail::Refused(refusal)) => Err(refusal),
             Err(Fail::Lost) => Err(Refusal::Elsewhere(None)),
             Err(fatal @ Fail::Disk(_)) => return Err(fatal),
         };
-        self.state.with(|state| {
-            state.calls -= 1;
-            attempt.iter().for_each(|attempt| _ = state.forwarded.remove(attempt));
-        });
+        self.state.with(|state| state.calls -= 1);
         self.services.cx.env(|env| {
             if let Some(bytes) = result.as_ref().ok().and_then(Reply::bulk_bytes) {
                 self.services.memory.on_answer(env, from, bytes);

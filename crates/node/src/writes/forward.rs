@@ -152,8 +152,9 @@ impl Forwarder {
     async fn forward(&self, leader: NodeId, attempt: Box<Attempt>, deadline: Moment) -> Served<Outcome> {
         let Attempt { range, term, version, write, waited_ms, expiry, caller, encoding } = *attempt;
         let (callee, seen_here, kept) = self.cx.with(|replicas, env| {
-            // If the leader's answer is lost, a replica here still sees what became of the write.
-            let (seen_here, now) = (replicas.watch(range, version, term, deadline), env.now.moment);
+            // If the leader's answer is lost, a replica here still sees what became of the write, unless it gets no entries.
+            let (hop, now) = (env.first_hop(leader), env.now.moment);
+            let seen_here = if hop == leader { replicas.watch(range, version, term, deadline) } else { None };
             let mut kept = false;
             if let Change::Put { value, .. } = &write.change {
                 // The leader sends back another form of a value that it compresses.
@@ -161,7 +162,7 @@ impl Forwarder {
                 kept =
                     seen_here.is_some() && stays_as_it_is && self.inbox.with(|inbox| inbox.keep(version, value, now));
             }
-            (env.peers.vitals(leader).expect("it was just found up").boot, seen_here, kept)
+            (env.peers.vitals(hop).expect("it was just found up").boot, seen_here, kept)
         });
         let (mut patience_ms, mut is_bulk) = (None, None);
         let is_fifth = self.cx.env(|env| env.formats.active() >= Format::FIFTH);

@@ -34,7 +34,8 @@ pub async fn settle(
 ) -> Served<Outcome> {
     let (range, key) = (attempt.range, attempt.write.key.clone());
     let after = cx.with(|replicas, _| replicas.get(range).map(|replica| replica.group().applied().index));
-    let sought = Sought { range, term: attempt.term, version: attempt.version, after };
+    let after_tick = cx.env(|env| env.peers.tick_heard_after(leader, 0));
+    let sought = Sought { range, term: attempt.term, version: attempt.version, after, after_tick };
     let ask = || Box::pin(ask_members(cx, &key, sought, deadline));
     let is_troubled = || cx.with(|replicas, env| is_troubled(replicas, env, &key, leader, sought));
     let verdict = async {
@@ -44,7 +45,7 @@ pub async fn settle(
         }
         ask().await
     };
-    let is_able = || cx.env(|env| env.peers.is_able(leader));
+    let is_able = || cx.env(|env| env.peers.is_able(env.first_hop(leader)));
     match select(make(attempt), pin!(verdict)).await {
         Either::Left((Err(Fail::Lost), _)) => ask().await,
         // A sound leader that says so may not have proposed it at all, and then no member would ever know.
@@ -68,7 +69,7 @@ fn is_troubled(replicas: &Replicas, env: &Env, key: &Key, leader: NodeId, Sought
     // On a stalled node the route comes late, as the new leader's word waits behind its entries.
     let is_replaced = env.routes.find(key).is_some_and(|it| it.range.id == range && it.term > term)
         || replicas.get(range).is_some_and(|own| own.group().term() > term);
-    (is_replaced || !answers(env, leader)) && env.formats.active() >= Format::FIFTH
+    (is_replaced || !answers(env, env.first_hop(leader))) && env.formats.active() >= Format::FIFTH
 }
 
 /// It fails with `Elsewhere` only if the attempt will never apply, and gives up once no member that works will ever know.

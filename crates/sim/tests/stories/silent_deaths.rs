@@ -1,9 +1,11 @@
 //! A machine that loses power closes no connections, and a busy one looks much the same for a moment.
 
-use crate::{fill, members, tell, version};
-use oncekv_service::Request;
+use crate::{fill, members, route, tell, version};
+use oncekv_service::{Order, Request};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
-use std::time::Duration;
+use oncekv_types::{Epoch, Key};
+use oncekv_wire::{Message, Reply};
+use std::{cell::Cell, rc::Rc, time::Duration};
 
 const KEYS: usize = 24;
 
@@ -48,6 +50,55 @@ fn no_save_through_a_live_node_waits_a_second_for_a_machine_that_has_lost_power(
         cluster.after(delay, move |cluster| cluster.cut_power(dead));
         let slowest = slowest_save(cluster, &Vec::from_iter(cluster.nodes().filter(|&node| node != dead)));
         assert!((ms(200)..secs(1)).contains(&slowest), "{slowest:?}");
+    });
+}
+
+#[test]
+fn no_save_fails_when_a_leader_loses_power_after_both_of_its_followers_have_restarted() {
+    tell(many_ranges(), |cluster| {
+        spread(cluster);
+        cluster.script.orders = Some(Vec::new());
+        let [outsider, ..] = crate::members_of(cluster, &Key::default());
+        let key = (0..KEYS).map(Load::key).find(|key| !members(cluster, key).contains(&outsider)).unwrap();
+        let [leader, one, other] = members(cluster, &key);
+        for follower in [one, other] {
+            version(cluster.put(leader, &key, 30_000));
+            // After a checkpoint, the follower won't replay the term's first entry.
+            cluster.eventually("not verified", Cluster::verify);
+            cluster.stop(follower);
+            cluster.sleep(secs(3));
+            cluster.start(follower);
+            cluster.sleep(secs(3));
+        }
+        assert_eq!(members(cluster, &key)[0], leader);
+        cluster.cut_power(leader);
+        assert!(slowest_save(cluster, &[outsider]) < secs(3));
+    });
+}
+
+#[test]
+fn a_leader_whose_disk_stalls_hands_over_though_it_has_proposed_a_change_of_members() {
+    tell(many_ranges(), |cluster| {
+        spread(cluster);
+        // The script can't dictate orders to the node that runs placement.
+        let [coordinator, ..] = crate::members_of(cluster, &Key::default());
+        let key = (0..KEYS).map(Load::key).find(|key| members(cluster, key)[0] != coordinator).unwrap();
+        let (all @ [leader, one, other], range) =
+            (members(cluster, &key), route(cluster, &Key::user(&key).unwrap()).range);
+        let outsider = cluster.nodes().find(|node| !all.contains(node)).unwrap();
+        let (add, remove) = (Some((cluster.id(outsider), Epoch::default())), Some(cluster.id(other)));
+        cluster.script.orders = Some(vec![Order::Move { range: range.id, generation: range.generation, add, remove }]);
+        cluster.machines[leader].stalled_until = cluster.now + secs(10);
+        let has_proposed = Rc::new(Cell::new(false));
+        let seen = has_proposed.clone();
+        cluster.script.alter = Some(Box::new(move |node, message| {
+            if let Message::Return { result: Ok(Reply::Update(_)), .. } = message {
+                seen.set(seen.get() || node == leader);
+            }
+        }));
+        assert!(cluster.run_until(secs(2), |_| has_proposed.get()));
+        let slowest = slowest_save(cluster, &[one, outsider]);
+        assert!(slowest < ms(600), "{slowest:?}");
     });
 }
 

@@ -40,6 +40,7 @@ fn envelopes() {
         Message::Return { id, result: Ok(Reply::Client(Response::Done)) },
         Message::Return { id, result: Err(Refusal::Elsewhere(None)) },
         Message::Route(route()),
+        Message::PassOn { id: UNIQUE, to: oncekv_types::NodeId(3), op: Op::KeepPart(UNIQUE) },
         Message::DiskQueue(DiskQueue {
             length_ms: 60,
             bytes_per_s: 100_000_000,
@@ -133,7 +134,7 @@ fn calls() {
         Op::ListUnlisted { span: span(), from: "a".into() },
         Op::ListUnapplied { range, after: LogIndex(generation.0) },
         Op::ListRemainingRows { span: span(), from: "from".into(), kind: None },
-        Op::Fate(Sought { range, term: Term(4), version: id, after: Some(LogIndex(5)) }),
+        Op::Fate(Sought { range, term: Term(4), version: id, after: Some(LogIndex(5)), after_tick: None }),
         Op::StoreForgotten([oncekv_types::FolderId(7)].into()),
         Op::Withdraw(id),
         Op::Backlogged,
@@ -215,6 +216,7 @@ fn replies() {
         Reply::Verdict(Verdict::Void),
         Reply::Prepared(oncekv_types::BatchOutcome::GuardFailed),
         Reply::Conflict,
+        Reply::Lost,
         Reply::Contacts {
             heard: [(oncekv_types::NodeId(1), oncekv_types::ClusterTime(2))].into(),
             unpaused_boot: Some(BootId(3)),
@@ -460,5 +462,13 @@ fn skipped_stamps() {
 fn the_time_by_which_things_expire() {
     let (mut golden, trusted_time) = (Golden::default(), Some(oncekv_wire::TrustedTime { unix_ms: 1, kept_ms: 2 }));
     golden.record(Vitals { trusted_time, ..Vitals::default() });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn an_attempt_that_is_dated_by_its_leaders_ticks() {
+    let (mut golden, id) = (Golden::default(), UNIQUE);
+    golden.record(Vitals { tick: Some(2), ..Vitals::default() });
+    golden.record(Sought { range: RangeId(3), term: Term(4), version: id, after: None, after_tick: Some(id) });
     insta::assert_snapshot!(golden);
 }

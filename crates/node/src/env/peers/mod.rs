@@ -39,6 +39,8 @@ struct Peer {
     rival: Option<NodeInfo>,
     /// As last heard. The epoch outlives this node's restarts.
     vitals: Vitals,
+    /// The tick of the ping that those answered.
+    last_pong: u64,
     unreported: Unreported,
     up: bool,
     watched_until: u64,
@@ -93,7 +95,7 @@ pub struct Peers {
     /// How late this node's ticks have come. It is `None` before format 5, where a needless election would leave writes in doubt.
     lateness: Option<Delays>,
     pub progress: OwnProgress,
-    /// Dead nodes that an operator is draining, as placement last said.
+    /// Dead or stalled nodes that an operator is draining, as placement last said.
     given_up: Vec<NodeId>,
     /// Until which tick each is excused, while it is down. Only in memory, since the next start may be on another disk.
     excused: BTreeMap<NodeId, u64>,
@@ -217,6 +219,12 @@ impl Peers {
         }
     }
 
+    /// Its run and its tick in its last pong, if that answered a ping from after this node's `own_tick`.
+    pub fn tick_heard_after(&self, node: NodeId, own_tick: u64) -> Option<Unique> {
+        let peer = self.all.get(&node).filter(|peer| peer.up && peer.last_pong > own_tick)?;
+        Some(Unique { boot: peer.vitals.boot, serial: peer.vitals.tick? })
+    }
+
     pub fn last_epoch(&self, node: NodeId) -> Epoch {
         let vitals = self.vitals(node).or(self.all.get(&node).map(|peer| &peer.vitals));
         vitals.map_or_else(Epoch::default, |vitals| vitals.epoch)
@@ -323,9 +331,9 @@ impl Peers {
         }
     }
 
-    /// Whether it is silent, and an operator wants its replicas rebuilt without the usual wait.
+    /// Whether it is silent or stalled, and an operator wants its replicas rebuilt without the usual wait.
     pub fn is_given_up(&self, node: NodeId) -> bool {
-        self.given_up.contains(&node) && self.silent_ticks(node) > 0
+        self.given_up.contains(&node) && self.absent_ticks(node) > 0
     }
 
     pub fn knows(&self, node: NodeId) -> bool {
@@ -489,7 +497,8 @@ impl Peers {
         self.links.on_tick(self.tick);
         let broken_links = self.links.broken().count() as u16 + u16::from(self.has_lossy_end());
         let broken_links = Some(broken_links).filter(|&count| count > 0);
-        self.own = Vitals { stalled, spare_bytes, backlogged: self.pressure > 8, broken_links, ..self.own };
+        let tick = Some(self.tick);
+        self.own = Vitals { stalled, spare_bytes, backlogged: self.pressure > 8, broken_links, tick, ..self.own };
         let now = self.tick;
         let watched = self.all.iter().filter(|(_, peer)| peer.up || now < peer.watched_until);
         let watched: Vec<_> =
@@ -535,13 +544,18 @@ impl Peers {
     }
 
     /// A peer's word that these answer it. One that is silent here stays watched, until the link is mended.
-    pub fn on_reached_by_peer(&mut self, nodes: Vec<NodeId>) {
+    pub fn on_reached_by_peer(&mut self, peer: NodeId, nodes: Vec<NodeId>) {
         for node in nodes {
             self.watch(node);
             if self.knows(node) && !self.is_up(node) {
-                self.links.note_reached_by_other(node, self.tick);
+                self.links.note_reached_by_other(node, peer, self.tick);
             }
         }
+    }
+
+    /// A peer that is up and reaches the node, if this one doesn't.
+    pub(super) fn go_between(&self, node: NodeId) -> Option<NodeId> {
+        self.links.go_between(node).filter(|&peer| self.is_up(peer))
     }
 
     pub fn set_lossy(&mut self, node: NodeId, is_lossy: bool) {
@@ -579,7 +593,7 @@ impl Peers {
         };
         let old = std::mem::replace(&mut peer.vitals, vitals);
         peer.unreported.on_report();
-        (peer.answered, peer.least_serial) = (id.serial, id.serial + 1);
+        (peer.answered, peer.last_pong, peer.least_serial) = (id.serial, id.serial, id.serial + 1);
         if !vitals.stalled {
             (peer.able_at, peer.has_been_able) = (id.serial as i64, true);
         }

@@ -191,7 +191,7 @@ impl Leader {
     async fn send(&self, this: &Try<'_>, section: Section, waits: bool) -> Result<(), Halt> {
         let key = section.clauses[0].key.clone();
         let lead @ Lead { range, term, node, .. } = self.router.find_leader(&key, this.deadline).await?;
-        let callee = self.cx.env(|env| env.peers.vitals(node).expect("it was just found up").boot);
+        let callee = self.cx.env(|env| env.peers.vitals(env.first_hop(node)).expect("it was just found up").boot);
         let Proposer { holder, waiter: Waiter { caller, tenant, .. }, expiry, .. } = &this.proposer;
         let (holder, expiry, tenant, is_bulk) = (holder.clone(), *expiry, Some(tenant.0), caller.is_bulk);
         let prepare = Box::new(Prepare { range, term, holder, section, waits, expiry, tenant, is_bulk });

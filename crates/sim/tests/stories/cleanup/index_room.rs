@@ -415,9 +415,7 @@ fn no_split_is_proposed_beside_a_dead_node_and_one_with_no_room() {
     }
 }
 
-/// An open bug: see `journal/bugs/split-waits-in-the-log.md`.
 #[test]
-#[should_panic(expected = "left: Err(Unavailable)")]
 fn no_change_of_members_is_proposed_beside_a_dead_node_and_one_with_no_room() {
     for dies in [0, 1] {
         tell(splits_by_size(), |cluster| {

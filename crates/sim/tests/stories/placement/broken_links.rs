@@ -3,8 +3,8 @@
 use crate::{fill, members, members_of, route, tell, version};
 use oncekv_service::{Health, Order, Request, Response};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
-use oncekv_types::{Error, Key, Space, Write};
-use oncekv_wire::{Body, Message, Op};
+use oncekv_types::{Condition, Error, Key, Space, Write};
+use oncekv_wire::{Body, Message, Op, Reply};
 use std::{cell::Cell, rc::Rc};
 
 const KEYS: usize = 64;
@@ -37,17 +37,56 @@ fn every_node_goes_on_serving_every_key_and_the_status_names_the_link() {
     }
 }
 
-/// An open bug: see `journal/bugs/one-broken-link.md`.
+fn part_in_pairs(cluster: &mut Cluster) {
+    part(cluster, 0, 1);
+    part(cluster, 2, 3);
+    cluster.sleep(secs(10));
+}
+
 #[test]
-#[should_panic(expected = "is refused through")]
 fn every_node_serves_every_key_when_each_has_a_broken_link() {
     tell(Shape { nodes: 4, founders: 4, ..Shape::default() }, |cluster| {
-        part(cluster, 0, 1);
-        part(cluster, 2, 3);
-        cluster.sleep(secs(10));
+        part_in_pairs(cluster);
         for node in cluster.nodes() {
             assert!(cluster.put(node, "k", 100).is_ok(), "a put is refused through n{node}");
         }
+    });
+}
+
+#[test]
+fn every_node_serves_many_ranges_when_each_has_a_broken_link() {
+    tell(Shape { nodes: 4, founders: 4, ..Shape::tiny() }, |cluster| {
+        fill(cluster, 0, 0..KEYS, 8000);
+        cluster.sleep(secs(20));
+        part_in_pairs(cluster);
+        for node in cluster.nodes() {
+            assert_eq!(cluster.scan_all(node).map(|entries| entries.len()), Ok(KEYS));
+            for key in (0..KEYS).step_by(4).map(Load::key) {
+                assert_eq!(version(cluster.put(node, &key, 8000)), version(cluster.get(node, &key)));
+            }
+        }
+        cluster.pairs().into_iter().for_each(|(from, to)| cluster.conditions(from, to).duplicate_percent = 30);
+        cluster.set_load(Some(Load { keys: 0..KEYS, batch_percent: 30, ..Load::default() }));
+        cluster.sleep(secs(3));
+    });
+}
+
+#[test]
+fn a_write_that_is_passed_on_applies_once_though_its_answer_is_lost() {
+    tell(Shape { nodes: 4, founders: 4, ..Shape::default() }, |cluster| {
+        part_in_pairs(cluster);
+        let [leader, ..] = members(cluster, "k");
+        let apart = leader ^ 1;
+        version(cluster.put(apart, "k", 100));
+        cluster.script.censor = Some(Box::new(move |from, _, message| {
+            from == leader && matches!(message, Message::Return { result: Ok(Reply::Client(Response::Written(_))), .. })
+        }));
+        let write = Write { condition: Condition::absent(), ..cluster.write("new", Some(100)) };
+        let id = cluster.submit(apart, Request::Write(write));
+        cluster.sleep(ms(500));
+        cluster.nodes().filter(|&node| node != leader).for_each(|node| cluster.break_connection(node, leader));
+        assert!(cluster.run_until(secs(5), |cluster| cluster.answer(id).is_some()));
+        version(cluster.answer(id).cloned().unwrap());
     });
 }
 

@@ -27,6 +27,14 @@ fn begin_drain(cluster: &mut Cluster, node: usize) -> usize {
     })
 }
 
+/// A call that goes through a stalled node may fail.
+fn drain(cluster: &mut Cluster, via: usize, node: usize) {
+    cluster.eventually("no drain", |cluster| {
+        cluster.set_draining(node, true);
+        cluster.status(via).filter(|status| status.nodes[node].draining).ok_or("it isn't marked".into())
+    });
+}
+
 fn fill_disk(cluster: &mut Cluster, node: usize) {
     let mut media = cluster.machines[node].media();
     media.room_bytes = media.used_bytes() + (1 << 20);
@@ -93,15 +101,25 @@ fn a_stalled_member_is_replaced_once_it_is_drained_or_its_repair_is_due() {
             cluster.sleep(secs(10));
             assert!(range(cluster).has_stand_in());
             if is_drained {
-                cluster.eventually("no drain", |cluster| {
-                    cluster.set_draining(stalled, true);
-                    cluster.status(a).filter(|status| status.nodes[stalled].draining).ok_or("it isn't marked".into())
-                });
+                drain(cluster, a, stalled);
             }
             cluster.sleep(secs(30));
             assert_replaced(cluster, &[stalled]);
         });
     }
+}
+
+#[test]
+fn the_drain_of_a_stalled_node_does_not_wait_for_its_suspension() {
+    tell(Shape { nodes: 3, ..shape() }, |cluster| {
+        let [a, _, stalled] = settled(cluster);
+        cluster.machines[stalled].stalled_until = secs(3600);
+        drain(cluster, a, stalled);
+        cluster.sleep(secs(10));
+        cluster.join();
+        cluster.sleep(secs(15));
+        assert_replaced(cluster, &[stalled]);
+    });
 }
 
 #[test]
