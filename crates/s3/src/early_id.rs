@@ -3,12 +3,15 @@
 use crate::{
     call::{Call, bucket_of},
     error::failed,
-    once::{Target, Written},
+    once::{Target, Try, Written},
 };
-use oncekv_types::{BootId, Error, FirstWrite, Format, Keep, Key, Outcome, Version, VersionId, Versioning};
+use oncekv_types::{BootId, Error, FirstWrite, Format, Keep, Outcome, Version, VersionId, Versioning};
 use s3s::S3Result;
 use std::sync::Arc;
 use tokio::sync::{Mutex, MutexGuard};
+
+/// Ends the pairs of a receipt's answer.
+const IN_RECEIPT: &str = "version-id=";
 
 /// In a copy's extensions. It is locked while the id is being chosen.
 #[derive(Clone, Default)]
@@ -42,14 +45,14 @@ impl Call<'_> {
         // A missing bucket is refused only once the refusal can be kept.
         self.store.buckets.find(&bucket).await?;
         let Some(versioning) = self.versioning(&bucket).await? else { return Ok(()) };
-        let chosen = match target.large.first_write().await.map_err(failed)? {
-            Some(FirstWrite { outcome: Outcome::Stored { version, is_kept: Some(true), .. }, .. }) => {
-                Some(Chosen { id: self.id_of_version(&target.key, version).await?, is_made: true })
-            }
+        // Under an id that calls may share, a first attempt may meet another call's receipt.
+        let is_own = target.shared_id.is_none() || self.attempt_number() != Some(1);
+        let chosen = match made(target).await?.filter(|_| is_own) {
+            Some((_, id)) => Some(Chosen { id, is_made: true }),
             None if versioning == Versioning::Enabled => {
                 Some(Chosen { id: Version { boot: BootId(oncekv_runtime::random()), serial: 1 }, is_made: false })
             }
-            _ => None,
+            None => None,
         };
         match held {
             Some(mut held) => *held = chosen,
@@ -58,23 +61,38 @@ impl Call<'_> {
         Ok(())
     }
 
-    /// What gives the call's write its chosen id, if the bucket still keeps versions.
-    pub async fn keep_with_chosen_id(&self, bucket: &str) -> S3Result<Option<Keep>> {
-        let Some(EarlyId(slot)) = self.extensions.get() else { return Ok(None) };
-        let Some(Chosen { id, is_made: false }) = *slot.lock().await else { return Ok(None) };
-        let is_enabled = self.versioning(bucket).await? == Some(Versioning::Enabled);
-        Ok(is_enabled.then_some(Keep { restores: Some(id), ..Keep::default() }))
+    /// Gives the call's write its chosen id, if the bucket still keeps versions.
+    pub async fn with_chosen_id(&self, bucket: &str, mut write: Try) -> S3Result<Try> {
+        let Some(EarlyId(slot)) = self.extensions.get() else { return Ok(write) };
+        let Some(Chosen { id, is_made: false }) = *slot.lock().await else { return Ok(write) };
+        if self.versioning(bucket).await? == Some(Versioning::Enabled) {
+            write.keep = Some(Keep { restores: Some(id), ..Keep::default() }.into());
+            let digests = write.options.answer.map(|pairs| pairs + "&").unwrap_or_default();
+            write.options.answer = Some(format!("{digests}{IN_RECEIPT}{id}"));
+        }
+        Ok(write)
     }
 
     /// An outcome names the write, and any attempt may have chosen that one's id.
-    pub async fn id_of_copy(&self, key: &Key, written: Written) -> S3Result<Option<String>> {
-        let named = self.id_of_write(&bucket_of(key), written).await?;
-        let (Some(_), Some(VersionId::Named(version))) = (&named, written.id) else { return Ok(named) };
-        let id = self.id_of_version(key, version).await.map_err(|_| failed(Error::OutcomeUnknown))?;
-        Ok(Some(id.to_string()))
+    pub async fn id_of_copy(&self, target: &Target, written: Written) -> S3Result<Option<String>> {
+        let named = self.id_of_write(&bucket_of(&target.key), written).await?;
+        let (Some(_), Some(own @ VersionId::Named(version))) = (&named, written.id) else { return Ok(named) };
+        let id = async {
+            match made(target).await? {
+                Some((made, id)) if made == version => S3Result::<_>::Ok(id),
+                _ => Ok(self.store.head(&target.key.at(own)).await?.map_or(version, |item| item.first_version())),
+            }
+        };
+        Ok(Some(id.await.map_err(|_| failed(Error::OutcomeUnknown))?.to_string()))
     }
+}
 
-    async fn id_of_version(&self, key: &Key, version: Version) -> S3Result<Version> {
-        Ok(self.store.head(&key.at(VersionId::Named(version))).await?.map_or(version, |item| item.first_version()))
-    }
+/// The kept version that the call's receipt tells of, and its id.
+async fn made(target: &Target) -> S3Result<Option<(Version, Version)>> {
+    let named = target.shared_id.as_ref().map_or(target, |own| &own.named);
+    Ok(named.large.first_write().await.map_err(failed)?.and_then(|FirstWrite { outcome, answer, .. }| {
+        let Outcome::Stored { version, is_kept: Some(true), .. } = outcome else { return None };
+        let id = answer.and_then(|pairs| pairs.split_once(IN_RECEIPT)?.1.parse().ok());
+        Some((version, id.unwrap_or(version)))
+    }))
 }

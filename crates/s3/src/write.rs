@@ -104,7 +104,7 @@ impl Call<'_> {
         let result = with_checksum!(CopyObjectResult { e_tag, last_modified, ..Default::default() }, digests);
         Ok(S3Response::new(CopyObjectOutput {
             copy_object_result: Some(result),
-            version_id: Box::pin(self.id_of_copy(&target.key, written)).await?,
+            version_id: Box::pin(self.id_of_copy(&target, written)).await?,
             copy_source_version_id: source_version(&from),
             ..Default::default()
         }))

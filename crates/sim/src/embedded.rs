@@ -54,6 +54,7 @@ struct State {
     failure: Option<(Span, Error)>,
     failure_of_puts: Option<(Span, Error)>,
     delay: Option<Duration>,
+    delay_of_users_puts: Option<Duration>,
     recoveries: u64,
     members: Vec<NodeInfo>,
     cut_off: BTreeMap<NodeId, Island>,
@@ -153,6 +154,11 @@ impl Embedded {
     /// From now on, every call that names a key takes this long.
     pub fn delay(&self, delay: Duration) {
         self.state().delay = Some(delay);
+    }
+
+    /// The same, for the puts of users' keys alone.
+    pub fn delay_users_puts(&self, delay: Duration) {
+        self.state().delay_of_users_puts = Some(delay);
     }
 
     /// From now on, calls that name a key in `span` get this error.
@@ -266,7 +272,8 @@ impl Service for Embedded {
         let mut state = self.state();
         state.waiting_calls += 1;
         state.most_waiting_calls = state.most_waiting_calls.max(state.waiting_calls);
-        let delay = state.delay.filter(|_| key_of(&request).is_some());
+        let of_put = |key: &Key| state.delay_of_users_puts.filter(|_| is_put(&request) && key.is_in(Space::User));
+        let delay = key_of(&request).and_then(|key| of_put(key).or(state.delay));
         Box::pin(self.clone().answer(request, delay))
     }
 
@@ -318,8 +325,7 @@ impl State {
         }
         self.calls += 1;
         self.calls_for_users += u64::from(key.is_in(Space::User));
-        let is_put = matches!(request, Request::Write(Write { change: Change::Put { .. }, .. }));
-        let mut failures = self.failure.iter().chain(self.failure_of_puts.iter().filter(|_| is_put));
+        let mut failures = self.failure.iter().chain(self.failure_of_puts.iter().filter(|_| is_put(request)));
         // A barrier stands for its whole range, which is one of two.
         let is_barrier = matches!(request, Request::StartCheck(_)) && !key.is_in(Space::System);
         failures
@@ -352,4 +358,8 @@ impl Cluster {
             self.sleep(wait);
         }
     }
+}
+
+fn is_put(request: &Request) -> bool {
+    matches!(request, Request::Write(Write { change: Change::Put { .. }, .. }))
 }

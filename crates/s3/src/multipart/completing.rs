@@ -59,7 +59,8 @@ impl Call<'_> {
     pub(super) async fn bar_completions(&self, upload: &Upload, record: &Item) -> S3Result<bool> {
         let Some((name, _)) = counted(record) else { return Ok(true) };
         let options = ReceiptOptions { lasts_long: true, ..ReceiptOptions::default() };
-        let first = self.target(upload.object(), Some(name.into())).large.settle(options).await.map_err(failed)?;
+        let target = self.target_of_rounds(upload.object(), Some(name.into()), false);
+        let first = target.large.settle(options).await.map_err(failed)?;
         // The object shows it for longer than a receipt does.
         let object = self.store.head(&upload.object()).await?;
         Ok(!first.outcome.took_effect() && object.is_none_or(|it| it.attributes.get(UPLOAD) != Some(upload.id())))

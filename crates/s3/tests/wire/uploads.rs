@@ -425,6 +425,7 @@ async fn an_abort_and_a_completion_never_both_succeed() {
         let (server, step) = (Server::open().await, Duration::from_millis(50));
         let (target, parts) = begin(&server).await;
         server.store.delay(step);
+        server.store.delay_users_puts(step * (1 + steps % 2 * 40));
         let abort = async {
             sleep(step * steps / 2).await;
             server.request("DELETE", &target).call("abort").send().await
@@ -435,5 +436,20 @@ async fn an_abort_and_a_completion_never_both_succeed() {
             || (outcomes[0] != "200" && outcomes[1..] == ["204", "404 NoSuchKey"]);
         assert!(is_right, "after {steps} steps: {outcomes:?}");
     };
-    join_all((0..20).map(race)).await;
+    join_all((0..30).map(race)).await;
+}
+
+#[tokio::test]
+async fn the_repeat_of_a_copy_names_the_same_version_though_that_has_been_destroyed() {
+    let server = Server::open().await;
+    server
+        .put("/docs?versioning=", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+        .await;
+    server.put("/docs/a", "text").await;
+    let copy = server.request("PUT", "/docs/b").header("x-amz-copy-source", "docs/a").call("one");
+    let first = copy.clone().send().await;
+    let id = first.header("x-amz-version-id").unwrap();
+    assert_eq!(server.request("DELETE", &format!("/docs/b?versionId={id}")).send().await.outcome(), "204");
+    assert_eq!(copy.send().await.header("x-amz-version-id"), Some(id));
+    assert_eq!(server.get("/docs/b").await.outcome(), "404 NoSuchKey");
 }
