@@ -1,0 +1,104 @@
+//! What clients and admins do at a site, between the copies.
+
+use crate::{
+    contents::{Contents, Writer},
+    harness::until,
+    http::{exchange, kv},
+    site::Fault,
+    world::World,
+};
+use oncekv_types::MAX_VALUE_BYTES;
+use rand::seq::IndexedRandom;
+use serde_json::{Value, json};
+
+const KEYS: [&str; 6] = ["a/1", "a/2", "a/x/3", "b/1", "b/1\0", "c"];
+const PREFIXES: [&str; 5] = ["", "", "a/", "a/x/", "b/"];
+/// No time is over within a run. The model compares the lives that rules give instead.
+const RULES: [&str; 8] = [
+    r#"{}"#,
+    r#"{"history":{}}"#,
+    r#"{"history":{}}"#,
+    r#"{"history":{"for":"1d"}}"#,
+    r#"{"history":{"for":"9d"}}"#,
+    r#"{"history":{},"expire":"9d"}"#,
+    r#"{"expire":"1d"}"#,
+    r#"{"expire":"9d"}"#,
+];
+/// What a client may give as `Oncekv-Modified`.
+pub const GIVEN_DATE: &str = "2020-01-01T00:00:00.000Z";
+
+impl World {
+    /// One atomic write.
+    pub fn write(&mut self, site: usize) {
+        let (key, to) = (self.pick(&KEYS), self.pick(&KEYS));
+        let contents = &self.sites[site].contents;
+        let (has_value, version) =
+            (contents.value(key).is_some(), contents.history(key).choose(&mut self.random).cloned());
+        match (self.pick(&["put", "put", "put", "delete", "move", "destroy"]), version) {
+            ("delete", _) if has_value => self.send(site, format!("delete {key:?}"), "DELETE", &kv(key), &[], ""),
+            // Only one way, so that neither moves nor `--into` bring a value to a key that has had it.
+            ("move", _) if has_value && key.chars().last() < to.chars().last() => {
+                let batch = json!({ "move": key, "to": to }).to_string() + "\n";
+                self.send(site, format!("move {key:?} to {to:?}"), "POST", "/v1/batch", &[], &batch);
+            }
+            ("destroy", Some(it)) => {
+                let path = format!("{}?version={}", kv(key), it.etag);
+                self.send(site, format!("destroy {} of {key:?}", it.name), "DELETE", &path, &[], "");
+            }
+            _ => self.put(site, key),
+        }
+    }
+
+    fn put(&mut self, site: usize, key: &str) {
+        self.puts += 1;
+        let all = [
+            ("content-type", "a/b"),
+            ("oncekv-attributes", "owner=ada"),
+            ("oncekv-modified", GIVEN_DATE),
+            ("oncekv-expires", "5d"),
+        ];
+        let headers: Vec<_> = all.into_iter().filter(|_| self.chance(0.12)).collect();
+        let words = if self.chance(0.004) { MAX_VALUE_BYTES / 5 + 1 } else { self.pick(&[0, 0, 400]) };
+        let value = format!("#{}{}", self.puts, " word".repeat(words));
+        let what = format!("put {key:?} #{}, {} bytes {headers:?}", self.puts, value.len());
+        self.send(site, what, "PUT", &kv(key), &headers, &value);
+    }
+
+    pub fn change_rule(&mut self, site: usize) {
+        let (prefix, rule) = (self.pick(&PREFIXES), self.pick(&RULES));
+        let old = self.sites[site].contents.rules.get(prefix).cloned();
+        let removes = old.is_some_and(|old| self.chance(0.3) || old == rule.parse::<Value>().unwrap());
+        self.set_rule(site, prefix, (!removes).then_some(rule));
+    }
+
+    pub fn set_rule(&mut self, site: usize, prefix: &str, rule: Option<&str>) {
+        let (what, path) = (format!("rule {prefix:?} {}", rule.unwrap_or("removed")), format!("/v1/rules/{prefix}"));
+        self.send(site, what, if rule.is_some() { "PUT" } else { "DELETE" }, &path, &[], rule.unwrap_or(""));
+    }
+
+    pub fn purge(&mut self) {
+        let site = self.pick(&[0, 1]);
+        assert!(self.command(site, "purge", Fault::None).ok, "the purge failed");
+        self.assert_unchanged(site);
+    }
+
+    pub fn assert_unchanged(&mut self, site: usize) {
+        let site = &mut self.sites[site];
+        let before = site.observe(Writer::Client, &Contents::default());
+        assert!(before == site.contents, "{} has changed, from\n{before}", site.name);
+    }
+
+    fn send(&mut self, site: usize, what: String, method: &str, path: &str, headers: &[(&str, &str)], body: &str) {
+        self.note(site, what);
+        let (id, mut headers, mut is_repeated) = (self.transcript.len().to_string(), headers.to_vec(), false);
+        headers.extend((!path.starts_with("/v1/rules")).then_some(("idempotency-key", id.as_str())));
+        until("a busy node takes the write", || {
+            let answer = exchange(self.sites[site].cluster.port, method, path, &headers, body.as_bytes());
+            let is_done = answer.status < 300 || (is_repeated && answer.status == 404);
+            assert!(is_done || [429, 503, 504].contains(&answer.status), "{}", answer.text());
+            is_repeated = true;
+            is_done
+        });
+        self.sites[site].observe(Writer::Client, &Contents::default());
+    }
+}

@@ -1,0 +1,142 @@
+//! What a site or a backup holds, and who wrote each piece of it.
+
+use crate::http::{Node, exchange};
+use serde_json::Value;
+use std::{
+    collections::BTreeMap,
+    fmt,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    io::BufRead,
+    time::Duration,
+};
+
+/// The kind of step in which something appeared at its site. The cluster is never asked.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Writer {
+    Client,
+    Restore,
+    Mirror,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Version {
+    /// A value's first word, or a marker's id. It is the same at every site. A key has it twice only if a value that was
+    /// written under no rule is restored over itself.
+    pub name: String,
+    pub is_marker: bool,
+    pub is_current: bool,
+    pub etag: String,
+    pub id: String,
+    pub date: String,
+    /// A digest of its bytes, with its content type and attributes.
+    pub payload: String,
+    pub writer: Writer,
+}
+
+#[derive(Clone, Default, PartialEq)]
+pub struct Contents {
+    /// The newest version comes first.
+    pub keys: BTreeMap<String, Vec<Version>>,
+    pub rules: BTreeMap<String, Value>,
+}
+
+impl Contents {
+    pub fn read(node: Node) -> Self {
+        let rules = serde_json::from_value(exchange(node.port, "GET", "/v1/rules", &[], b"").json()["rules"].take());
+        let scan = exchange(node.port, "GET", "/v1/scan?versions=true&values=true&attributes=true", &[], b"");
+        assert_eq!(scan.status, 200, "{}", scan.text());
+        let (mut contents, mut rest) = (Self { keys: BTreeMap::new(), rules: rules.unwrap() }, &scan.body[..]);
+        loop {
+            let line: Value = serde_json::from_str(&(&mut rest).lines().next().unwrap().unwrap()).unwrap();
+            let Some(size) = line["size"].as_u64() else {
+                assert_eq!(line["done"], true, "{line}");
+                return contents;
+            };
+            let bytes = &rest.split_off(..=size as usize).unwrap()[..size as usize];
+            let text = |field: &str| line[field].as_str().unwrap().trim_start_matches("null:").to_owned();
+            let (id, is_marker) = (text(if line["id"].is_null() { "version" } else { "id" }), line["deleted"] == true);
+            let word = String::from_utf8_lossy(bytes.split(|&byte| byte == b' ').next().unwrap());
+            let digest = BuildHasherDefault::<DefaultHasher>::new().hash_one(bytes);
+            contents.keys.entry(text("key")).or_default().push(Version {
+                name: if is_marker { id.clone() } else { word.into() },
+                is_marker,
+                is_current: line["replaced"].is_null(),
+                etag: text("version"),
+                id,
+                date: text("modified"),
+                payload: format!("{digest:x} {} {}", line["content_type"], line["attributes"]),
+                writer: Writer::Client,
+            });
+        }
+    }
+
+    pub fn history(&self, key: &str) -> &[Version] {
+        self.keys.get(key).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn versions(&self) -> impl Iterator<Item = (&str, &Version)> {
+        self.keys.iter().flat_map(|(key, history)| history.iter().map(move |it| (key.as_str(), it)))
+    }
+
+    pub fn find(&self, key: &str, version: &Version) -> Option<&Version> {
+        self.history(key).iter().filter(|it| it.name == version.name).min_by_key(|it| it.id != version.id)
+    }
+
+    pub fn has(&self, key: &str, version: &Version) -> bool {
+        self.find(key, version).is_some()
+    }
+
+    pub fn current(&self, key: &str) -> Option<&Version> {
+        self.history(key).first().filter(|it| it.is_current)
+    }
+
+    pub fn value(&self, key: &str) -> Option<&str> {
+        self.current(key).map(|it| it.name.as_str())
+    }
+
+    /// The keys under `prefix`, with `into` in its place.
+    pub fn select(&self, prefix: &str, into: &str) -> Self {
+        let renamed =
+            |(key, history): (&String, &Vec<_>)| Some((into.to_owned() + key.strip_prefix(prefix)?, history.clone()));
+        Self { keys: self.keys.iter().filter_map(renamed).collect(), rules: self.rules.clone() }
+    }
+
+    /// The rule of the key's longest prefix.
+    pub fn rule(&self, key: &str) -> Option<(&String, &Value)> {
+        self.rules.iter().rfind(|(prefix, _)| key.starts_with(*prefix))
+    }
+
+    pub fn keeps_versions(&self, key: &str) -> bool {
+        self.rule(key).is_some_and(|(_, rule)| rule["history"].is_object())
+    }
+
+    /// How long the rules let that version of the key live.
+    pub fn life(&self, key: &str, version: &Version) -> Duration {
+        let field = if version.is_current { "/expire" } else { "/history/for" };
+        let time = self.rule(key).and_then(|(_, rule)| rule.pointer(field)?.as_str());
+        let has_own = version.is_current && version.payload.contains("oncekv-expires");
+        time.filter(|_| !has_own).map_or(Duration::MAX, |time| humantime::parse_duration(time).unwrap())
+    }
+
+    /// Whether a restore of `self` into an empty cluster may give `other`.
+    pub fn is_restored_as(&self, other: &Self) -> bool {
+        let essence = |(key, it): (&str, &Version)| {
+            let date = (!it.is_marker).then(|| it.date.clone());
+            (key.to_owned(), it.name.clone(), it.is_current, it.payload.clone(), date)
+        };
+        self.versions().map(essence).eq(other.versions().map(essence)) && self.rules == other.rules
+    }
+}
+
+impl fmt::Display for Contents {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        for (key, history) in &self.keys {
+            write!(out, "    {key:?}:")?;
+            for it in history {
+                write!(out, " {}{} ({:?})", if it.is_current { "=" } else { "" }, it.name, it.writer)?;
+            }
+            writeln!(out)?;
+        }
+        self.rules.iter().try_for_each(|(prefix, rule)| writeln!(out, "    rule {prefix:?}: {rule}"))
+    }
+}

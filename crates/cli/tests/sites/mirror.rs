@@ -1,0 +1,167 @@
+//! Mirrors and switches, and judges that by docs/mirror.md.
+
+use crate::{
+    contents::{Contents, Version, Writer},
+    copy::Copy,
+    site::Fault,
+    world::World,
+};
+use rand::RngExt;
+use std::{thread, time::Duration};
+
+impl World {
+    fn mirror_line(&self, flags: &str) -> String {
+        let (from, to) = (self.sites[self.first].open(), self.sites[1 - self.first].cluster.endpoint());
+        format!("mirror '{}' --endpoint {from} --to {to} {flags}", self.mirrored)
+    }
+
+    pub fn mirror_once(&mut self) {
+        let (flags, fault) = (if !self.is_orderly && self.chance(0.35) { "--overwrite" } else { "" }, self.fault(30));
+        self.catch_up(flags, fault);
+    }
+
+    fn catch_up(&mut self, flags: &str, fault: Fault) -> bool {
+        let ran = self.command(1 - self.first, &self.mirror_line(&format!("--once {flags}")), fault);
+        self.judge_mirror(flags.contains("--overwrite"), ran.ok, &[]);
+        let was_first = self.sites[1 - self.first].contents.versions().any(|it| it.1.writer == Writer::Client);
+        if !ran.ok && self.is_orderly && was_first && flags.is_empty() && ran.err.contains("waits until") {
+            // A shorter rule waits for the versions that were written at the target before a switch.
+            return self.catch_up("--overwrite", Fault::None);
+        }
+        assert!(
+            ran.ok || !self.is_orderly || matches!(fault, Fault::KilledAfter(_)),
+            "the mirror has failed without cause"
+        );
+        ran.ok
+    }
+
+    pub fn mirror_beside_writes(&mut self) {
+        let (target, line) = (1 - self.first, self.mirror_line(""));
+        self.note(target, format!("oncekv {line} &"));
+        let (running, mut moments) = (self.sites[target].spawn(&line, Fault::None), Vec::new());
+        for _ in 0..6 {
+            moments.push(self.sites[self.first].contents.clone());
+            if self.chance(0.15) {
+                self.change_rule(self.first)
+            } else {
+                self.write(self.first)
+            }
+            thread::sleep(Duration::from_millis(self.random.random_range(0..500)));
+        }
+        self.note(target, "the mirror is killed".into());
+        self.note_outcome(&running.kill());
+        self.judge_mirror(false, false, &moments);
+    }
+
+    fn promote(&mut self) -> bool {
+        let target = 1 - self.first;
+        let line = format!("mirror '{}' --to {} --promote", self.mirrored, self.sites[target].cluster.endpoint());
+        let is_promoted = self.command(target, &line, Fault::None).ok;
+        if is_promoted {
+            assert!(!self.command(target, &self.mirror_line("--once"), Fault::None).ok, "the old mirror goes on");
+        }
+        self.assert_unchanged(target);
+        is_promoted
+    }
+
+    /// As the manual says, or as if the first site were lost for a while.
+    pub fn switch(&mut self) {
+        if self.is_orderly || self.chance(0.6) {
+            self.catch_up("", Fault::None);
+        }
+        if self.promote() {
+            self.move_clients();
+            (0..self.pick(&[0, 3])).for_each(|_| self.write(self.first));
+            self.catch_up("", Fault::None);
+        }
+    }
+
+    /// A trial switch, which is then undone.
+    pub fn drill(&mut self) {
+        if self.promote() {
+            (0..3).for_each(|_| self.write(1 - self.first));
+            self.catch_up("--resume --overwrite", Fault::None);
+        }
+    }
+
+    /// `moments` are what else the source has held while the mirror ran.
+    fn judge_mirror(&mut self, overwrites: bool, has_succeeded: bool, moments: &[Contents]) {
+        self.assert_unchanged(self.first);
+        let [from, to] = self.sites.get_disjoint_mut([self.first, 1 - self.first]).unwrap();
+        let (prefix, own_rules) = (self.mirrored, to.own_rules());
+        let source = &from.contents.select(prefix, prefix);
+        let before = &to.observe(Writer::Mirror, source);
+        let after = &to.contents;
+        self.last_copy = [source.clone(), before.clone()];
+        let copy = Copy { source, before, after, prefix };
+        copy.check();
+
+        let is_own = |key, it: &Version| it.writer != Writer::Mirror && !from.has_had(key, it);
+        for (key, it) in after.versions().filter(|(key, it)| !it.is_marker && !before.has(key, it)) {
+            assert!(
+                moments.iter().chain([source]).any(|then| then.value(key) == Some(&it.name)),
+                "{key:?} got {}, which is not the source's value",
+                it.name
+            );
+        }
+        for (key, it) in before.versions().filter(|(key, it)| it.is_current && is_own(key, it) && !overwrites) {
+            assert!(after.value(key) == Some(&it.name), "{key:?} has lost the target's own value");
+        }
+        for (key, it) in copy.gone().filter(|(key, it)| !it.is_marker && !copy.may_drop(key, it)) {
+            if it.is_current && moments.iter().any(|then| !then.keeps_versions(key)) {
+                continue;
+            }
+            assert!(!source.has(key, it), "{} of {key:?} is destroyed, though the source has it", it.name);
+            assert!(!is_own(key, it), "the target's own {} of {key:?} is destroyed", it.name);
+            let by_own_rule = after
+                .rule(key)
+                .is_some_and(|(prefix, rule)| own_rules.contains(prefix) && source.rules.get(prefix) != Some(rule));
+            assert!(
+                overwrites || !(by_own_rule && after.keeps_versions(key)),
+                "{} of {key:?} is destroyed, though the target's own rule keeps it",
+                it.name
+            );
+        }
+        for (key, it) in copy.shortened() {
+            assert!(overwrites || !is_own(key, it), "the target's own {} of {key:?} will go sooner", it.name);
+        }
+        for it in copy.rule_prefixes() {
+            if !it.starts_with(prefix) || (own_rules.contains(it) && before.rules.contains_key(it)) {
+                assert!(after.rules.get(it) == before.rules.get(it), "the target's own rule of {it:?} is changed");
+            } else if has_succeeded && !own_rules.contains(it) {
+                assert!(after.rules.get(it) == source.rules.get(it), "exit 0, but the rule of {it:?} differs");
+            }
+        }
+        for key in copy.keys().into_iter().filter(|_| has_succeeded) {
+            let current =
+                |site: &Contents| site.current(key).map(|it| (it.name.clone(), it.etag.clone(), it.id.clone()));
+            assert_eq!(current(after), current(source), "exit 0, but the value of {key:?} differs");
+            let by_own_rule = after.rule(key).is_some_and(|it| own_rules.contains(it.0) || !it.0.starts_with(prefix));
+            for it in after.history(key).iter().filter(|it| !it.is_marker) {
+                match source.has(key, it) {
+                    true => assert!(
+                        after.life(key, it) >= source.life(key, it),
+                        "exit 0, but {} of {key:?} will go sooner than at the source",
+                        it.name
+                    ),
+                    false => assert!(
+                        it.writer != Writer::Mirror || by_own_rule,
+                        "exit 0, but the target keeps {} of {key:?}",
+                        it.name
+                    ),
+                }
+            }
+        }
+        if overwrites {
+            let equal =
+                after.rules.iter().filter(|(it, rule)| it.starts_with(prefix) && source.rules.get(*it) == Some(rule));
+            to.rule_writers.extend(equal.map(|it| (it.0.clone(), Writer::Mirror)));
+        }
+        // A rule that the mirror has copied is neither site's own, so it follows after a switch.
+        let copied = to
+            .rule_writers
+            .iter()
+            .filter(|(it, writer)| **writer == Writer::Mirror && after.rules.get(*it) == source.rules.get(*it));
+        from.rule_writers.extend(copied.map(|it| (it.0.clone(), Writer::Mirror)));
+    }
+}
