@@ -8,6 +8,8 @@
 
 **Fix.** A restored version has an id that is not its own version, or is a null version without the mark of a client's put. A key that the backup lacks is spared under a longer prefix with a note. Notes have hashed names, so the cluster keeps their prefixes' lengths.
 
-**What is left.** A null version that a client dated in format 5, or a dated one that was brought back, still passes for restored.
+**The first fix had two gaps,** which a check of it found. A client's version that was brought back has another id too, so from format 6 it gets a mark. And a prefix's first restore wrote its note only at its end. The script for that held back the first write of the note, which now comes before any value, so it was changed to hold the last.
+
+**What is left.** A version that a client dated in format 5 still passes for restored, if it is a null version or was brought back then.
 
 **Test.** `a_standby_destroys_no_version_that_a_client_has_dated_or_another_restore_has_brought`.

@@ -232,6 +232,9 @@ pub struct Registries {
     /// `recover` may have brought old ones back, and no admin has confirmed them.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_unconfirmed_rules: bool,
+    /// Its id, from release 0.6.0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cluster: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -285,6 +288,9 @@ pub struct LastRestore {
     /// Only in an answer: the lengths of the prefixes whose notes were written in format 6.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub prefix_lengths: Vec<usize>,
+    /// The id of the cluster that the access keys came from.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cluster: Option<String>,
     /// As `rules`, for the ids of access keys.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub access_keys: Option<std::collections::BTreeSet<u64>>,

@@ -83,10 +83,6 @@ impl Note {
     }
 
     pub fn save(&self) -> Result<()> {
-        let LastRestore { backup, rules, intended_rules, access_keys, .. } = &self.next;
-        if backup.is_empty() && rules.iter().chain(access_keys).chain([intended_rules]).all(|it| it.is_empty()) {
-            return Ok(());
-        }
         unless_absent::<()>(wait(self.client.call_json_repeatable(Method::PUT, &path(&self.into), Some(&self.next))))
             .map(drop)
     }

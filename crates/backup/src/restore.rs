@@ -253,7 +253,7 @@ impl Options {
     }
 
     fn restore_registries(&self, job: &Job, mut registries: Registries) -> Result<RegistriesRestored> {
-        registries.has_unconfirmed_rules = false;
+        (registries.has_unconfirmed_rules, registries.cluster) = (false, None);
         registries.access_keys.take_if(|_| self.access_keys == Some(AccessKeys::Skip));
         let old_admin_key =
             self.old_admin_key.as_deref().map(Credentials::read).transpose()?.map(|key| key.expose_token());

@@ -17,6 +17,12 @@ struct Listed {
 pub fn name_revoked(client: &Client, saved: &[String], note: &mut Note, chain: &Chain) -> Result<u64> {
     let digest = |id: &String| checksum(id.as_bytes());
     let mut saved = BTreeSet::from_iter(saved.iter().map(digest));
+    let cluster = chain.last().header.as_ref().and_then(|header| header.registries.as_ref()?.cluster.clone());
+    let earlier = std::mem::replace(&mut note.next.cluster, cluster.clone());
+    // A cluster that was rebuilt from a backup has another id, and the same keys.
+    if earlier.zip(cluster).is_some_and(|(earlier, cluster)| earlier != cluster) {
+        note.next.access_keys.iter_mut().filter(|copied| copied.is_disjoint(&saved)).for_each(BTreeSet::clear);
+    }
     let gone = note.next.access_keys.as_ref().map(|copied| copied - &saved);
     let mut keys = match &gone {
         Some(gone) if gone.is_empty() => Vec::new(),

@@ -22,6 +22,7 @@ struct Registries<Text> {
     rules: Option<Text>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_unconfirmed_rules: bool,
+    cluster: Option<String>,
 }
 
 /// The same for [`oncekv_api::RestoreRegistries`].
@@ -57,7 +58,8 @@ impl Api {
             let access_keys = self.access.export_keys().await?.map(|(count, sealed)| SealedKeys { count, sealed });
             let buckets = self.buckets.export().await?;
             let (rules, has_unconfirmed_rules) = self.export_rules(call).await?;
-            Ok(Registries { buckets, access_keys, rules, has_unconfirmed_rules })
+            let cluster = self.service.cluster_id().map(|id| format!("{id:032x}"));
+            Ok(Registries { buckets, access_keys, rules, has_unconfirmed_rules, cluster })
         };
         self.counted_json(call, export).await
     }

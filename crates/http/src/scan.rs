@@ -289,7 +289,7 @@ impl Writer {
                 size: size_bytes(&item),
                 modified: rfc3339(item.modified_unix_ms),
                 modified_shared: stored.is_some() && item.stamped.is_some_and(|stamped| stamped.shares_date),
-                modified_given: self.modified_given && item.is_restored(),
+                modified_given: self.modified_given && item.is_restored() && !item.versioning().is_client_s,
                 mirrored: self.modified_given && item.mirrored().is_some(),
                 replaced: item.replaced_unix_ms().map(rfc3339),
                 deleted: item.is_marker(),

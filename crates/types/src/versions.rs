@@ -99,6 +99,9 @@ pub struct VersionInfo {
     /// If it has been brought back or restored.
     #[n(5)]
     pub first_version: Option<Version>,
+    /// Format 6. It has been brought back, and a client first wrote it here. So no restore may take it for its own.
+    #[cbor(n(6), default, skip_if = "std::ops::Not::not")]
+    pub is_client_s: bool,
 }
 
 impl Item {

@@ -6,6 +6,7 @@ use super::{records::Records, versions::first_version};
 use crate::rules::{Policy, Table, prefixes_of, spans_that_differ};
 use oncekv_api::mirror::{Notes, Plan, Swept};
 use oncekv_client::Record;
+use oncekv_types::{Rule, Versioning};
 use std::{
     collections::BTreeMap,
     time::{Duration, UNIX_EPOCH},
@@ -18,6 +19,8 @@ pub enum Claim {
     Source,
     /// A rule that was set there keeps it.
     Target,
+    /// The same, but that keeps no more than the source's. So whoever destroys it there may expect it to go here too.
+    Both,
     /// The source may have lost it, or never kept it.
     Doubted,
 }
@@ -60,6 +63,23 @@ impl Claims {
         Policy::of(other, key).keeps_fewer_versions(&Policy::of(&self.rules, key))
     }
 
+    fn keeps_by_own_rule(&self, key: &str) -> bool {
+        // The copied ones keep nothing in this table, and still hide those of shorter prefixes.
+        let mut table = Table::new();
+        for (prefix, record) in prefixes_of(key).filter_map(|prefix| self.rules.get_key_value(prefix)) {
+            let (mut record, copied) = (record.clone(), self.copied.get(prefix).cloned().unwrap_or_default());
+            let is_versioned = record
+                .bucket
+                .take_if(|_| copied.bucket.is_some())
+                .is_some_and(|it| it.versioning == Some(Versioning::Enabled));
+            if copied.rule.is_some() || (is_versioned && record.rule.is_none()) {
+                record.rule = Some(Rule::default());
+            }
+            table.insert(prefix.clone(), record);
+        }
+        Policy::of(&table, key).keep().is_some()
+    }
+
     /// For [`Swept::own_rules`].
     pub fn own_rules(&self) -> BTreeMap<u64, bool> {
         let spans = spans_that_differ(&self.copied, &self.rules);
@@ -74,6 +94,8 @@ impl Claims {
         // A rule that the last sweep didn't see may have come before the source's.
         } else if noted().unwrap_or_else(|| self.keeps_more_than(&self.copied, key)) {
             Claim::Doubted
+        } else if self.keeps_by_own_rule(key) {
+            Claim::Both
         } else {
             Claim::Source
         }

@@ -200,16 +200,19 @@ impl Sweep<'_> {
         if claim == Claim::Target {
             return;
         }
+        let is_extra = |it: &Record| {
+            is_extra(it) && (claim != Claim::Both || self.was_destroyed(it) || self.claims.was_doubted(it))
+        };
         // Under `every`, each site may keep another value of the same period.
         let period = |record: &Record| unix_ms(record).ok()?.checked_div(1000 * u64::from(policy.keep()?.every_s?));
         let periods = HashSet::<_>::from_iter(source.iter().filter(|it| !it.deleted).filter_map(period));
         let (extra, others): (Vec<_>, Vec<_>) = target.into_iter().partition(|it| {
             is_extra(it) && (self.was_destroyed(it) || period(it).is_none_or(|it| !periods.contains(&it)))
         });
-        let is_doubted = |it: &Record| {
-            !self.link.overwrites
-                && !self.was_destroyed(it)
-                && (!self.is_trusted() || claim == Claim::Doubted || self.claims.was_doubted(it))
+        let is_doubted = |it: &Record| match self.was_destroyed(it) {
+            _ if self.link.overwrites => false,
+            true => claim != Claim::Source,
+            false => !self.is_trusted() || claim != Claim::Source || self.claims.was_doubted(it),
         };
         let (doubted, extra): (Vec<_>, Vec<_>) = extra.into_iter().partition(is_doubted);
         let (mut extra, value): (Vec<_>, Vec<_>) = extra.into_iter().partition(|record| record.order.is_some());
@@ -233,7 +236,7 @@ impl Sweep<'_> {
         }
         if self.conflicts == 0 && record.order.is_some() {
             warn(format_args!(
-                "Conflict: the target keeps versions that the source may have lost or never kept, such as {version} of {key:?}; see --overwrite"
+                "Conflict: the target keeps versions that the source may have lost or never kept, or has destroyed despite a rule of the target, such as {version} of {key:?}; see --overwrite"
             ));
         }
         self.conflicts += u64::from(record.order.is_some());

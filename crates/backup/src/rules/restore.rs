@@ -46,6 +46,8 @@ pub fn settle(
     let must_stay = |setting: &Setting| match setting.digest(target) {
         // It may have come from another cluster's backup, or from a later one.
         Some(_) => !is_standby,
+        // It went with its bucket, and comes back with that.
+        None if setting.is_of_bucket && !present.buckets.contains_key(setting.prefix.trim_end_matches('/')) => false,
         // An earlier restore has added it, and somebody has removed it since.
         None => is_standby && setting.digest(source).is_some_and(|digest| noted.contains(&digest)),
     };
@@ -89,7 +91,7 @@ pub fn settle(
     // Somebody has changed it here too, so what it did is no longer known.
     note.next.may_lack_values |= is_standby && !note.next.deleting_rules.is_subset(&(&here | &there));
     note.next.deleting_rules = deleting(target);
-    let removed = &noted & &there;
+    let removed = &(&noted & &there) - &copied;
     note.next.rules = Some(&removed | &(&here & &(&copied | &(&noted | &intended))));
     note.next.intended_rules = &copied - &here;
     note.save()?;

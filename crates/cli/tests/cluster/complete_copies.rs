@@ -215,6 +215,10 @@ fn a_standby_s_restore_fails_while_it_has_an_access_key_that_its_source_has_revo
         run(&standby, &format!("key revoke {id}")).text();
         run(&standby, &alone).text();
     }
+    create("live");
+    run(&standby, &format!("{} --access-keys add", restore("live.tar"))).text();
+    let [stranger] = sites();
+    run(&standby, &format!("restore {}", back_up(&stranger, "1.tar"))).text();
 }
 
 /// A known issue: only deletes wait for the values of moves.

@@ -287,3 +287,14 @@ fn an_expiry_that_recover_may_have_revived_is_copied_only_once_it_is_confirmed()
     mirror(&source, &target, "--once").text();
     assert_eq!(rules(&target), rules(&source));
 }
+
+#[test]
+fn a_deleted_bucket_comes_back_with_its_versioning() {
+    let [old, new] = sites();
+    make_versioned_bucket(&old);
+    let restore = format!("restore {} --keep-existing", back_up(&old, "1.tar"));
+    new.run(&restore).text();
+    assert_eq!(bucket(&new, "DELETE"), 204);
+    new.run(&restore).text();
+    assert!(is_versioned(&new));
+}

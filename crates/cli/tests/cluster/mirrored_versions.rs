@@ -227,3 +227,20 @@ fn the_target_s_own_rule_keeps_its_versions_though_it_is_wider_than_the_mirror_s
     }
     assert_eq!(run("versions ada/a")["versions"].as_array().unwrap().len(), 2);
 }
+
+#[test]
+fn a_rule_that_both_sites_were_given_keeps_the_target_s_versions_until_overwrite() {
+    let [source, target] = sites();
+    [&source, &target].iter().for_each(|site| _ = site.run("rule set --all --history").text());
+    save_each(&source, &target, "a", &["1", "2", "3"]);
+    // As a short rule would between two runs: it leaves no tombstone.
+    let oldest = source.run("versions a --json").json()["versions"][2]["version"].take();
+    let path = format!("/v1/kv/a?version={}", oldest.as_str().unwrap());
+    assert_eq!(source.node(1).send("DELETE", &path, &[(oncekv_api::RESTORE_ID, oncekv_api::NO_ID)], b"").status, 204);
+    mirror(&source, &target, "--once").text();
+    destroy(&source, "a", 1);
+    mirror(&source, &target, "--once").fails_with("1 conflict among");
+    assert_eq!(history(&target.node(1), ""), ["a=3", "a=2", "a=1"]);
+    mirror(&source, &target, "--once --overwrite").text();
+    assert_eq!(history(&target.node(1), ""), ["a=3"]);
+}

@@ -206,8 +206,12 @@ fn a_standby_destroys_no_version_that_a_client_has_dated_or_another_restore_has_
     source.run("rule set --all --history").text();
     put_dated(&source, "docs/a", &["2"]);
     standby.run(&format!("restore {}", back_up(&source, "1.tar --since 0.tar"))).text();
-    put_dated(&standby, "own", &["1", "2"]);
-    standby.run(&format!("restore {} --prefix docs/ --into old", back_up(&source, "full.tar"))).text();
+    put_dated(&standby, "own", &["1", "undone"]);
+    destroy(&standby, "own", 0);
+    put_dated(&standby, "own", &["2"]);
+    [(&source, "docs/z"), (&standby, "oldz")].into_iter().for_each(|(site, key)| put(site, key, key));
+    standby.run(&format!("restore {} --prefix docs/ --into old", back_up(&source, "full.tar"))).fails_with("1 key had");
+    [(&source, "docs/z"), (&standby, "oldz")].into_iter().for_each(|(site, key)| destroy(site, key, 0));
     destroy(&source, "docs/a", 1);
     standby.run(&format!("restore {}", back_up(&source, "2.tar --since 1.tar"))).text();
     assert_eq!(history(&standby.node(1), ""), ["docs/a=2", "olda=2", "olda=1", "own=2", "own=1", "own=null"]);

@@ -142,7 +142,12 @@ impl Applying<'_> {
         if let Some((hidden, before)) = before.filter(|(_, before)| was_latest && !before.item.is_marker())
             && let Some(version) = version
         {
-            let item = self.brought_back(key, &before.item, version)?;
+            let mut item = self.brought_back(key, &before.item, version)?;
+            let VersionInfo { is_named, first_version, is_client_s, .. } = before.item.versioning();
+            let was_put = first_version.is_none() && (is_named || item.attributes.contains_key(oncekv_types::PUT_AT));
+            // Only an entry of format 6 leaves one.
+            let is_marked = searched.leaves_tombstone && before.item.is_restored() && (is_client_s || was_put);
+            item.versioning.iter_mut().for_each(|it| it.is_client_s = is_marked);
             self.rename((&hidden, &before), key, None, item, as_of(&erased));
         }
         Ok(Outcome::Erased { was_marker })

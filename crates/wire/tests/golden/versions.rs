@@ -9,6 +9,7 @@ use oncekv_wire::Clause;
 fn versions() {
     let mut golden = Golden::default();
     let info = VersionInfo {
+        is_client_s: false,
         is_named: true,
         most_older: 1,
         is_marker: false,
@@ -30,5 +31,12 @@ fn a_base_that_has_moved() {
     let mut golden = Golden::default();
     golden.record(Clause { is_transfer: true, marks_base: true, ..Clause::new(key()) });
     golden.record(oncekv_types::Stamped { has_moved_base: true, ..Default::default() });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn the_mark_of_a_client_s_version_keeps_its_bytes() {
+    let mut golden = Golden::default();
+    golden.record(VersionInfo { first_version: Some(UNIQUE), is_client_s: true, ..VersionInfo::default() });
     insta::assert_snapshot!(golden);
 }
