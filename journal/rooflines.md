@@ -105,7 +105,7 @@ None gains more than the noise without taking more memory. One first run, with h
 
 `a1f0d5d6` has two trials for part load. Entries wake the loop only when a batch could begin, and batches of several writers begin at least 0.7 ms apart. **Neither was timed on a quiet machine**, so neither is in.
 The second shifted the timing of the stories, and six failed. One was [a real loss](bugs/moved-value-on-a-former-member.md), and one a first point that was refused at once. Four, about latencies, an estimate and
-an unknown outcome, were not traced.
+an unknown outcome, were not traced then: see [what became of them](caveats.md).
 
 ## What to try next
 

@@ -21,3 +21,12 @@ are still copied, and a worker that takes over finds the same keys again.
 
 A delete arrives about 2 s later, and one part that is stuck holds up all deletes. A value that is moved twice within that time, or whose old name is put again at once, can still lack a name at the target for a moment.
 Ending that needs all parts to read one point of the source, and the target to apply it at once.
+
+We looked for a smaller fix, and built none of these:
+
+| Idea | Why not |
+|---|---|
+| Hold every overwrite back for a round too | By then a hot key has a later value, which needs a round of its own. It would never be copied |
+| Hold an overwrite until the old bytes show under another name | A document that is saved and then renamed has other bytes at the target |
+| The source marks a key that has been moved from, and only its next value is held | It mends one rename and one put. But a rotation of logs needs an order among the held keys, and a swap has none |
+| The mark names the new key, and the mirror copies that first | A second move from the same name replaces the mark. And a purge would have to erase those names |

@@ -161,10 +161,16 @@ impl Scans {
         size: PageSize,
     ) -> Served<Page> {
         let mut cut = self.keeping(&scan, since.as_ref(), self.cut(&scan.span).await?)?;
-        if points::bring_up(&self.cx, &scan.span, &cut.1, since.is_some()).await? {
+        let began = self.cx.now();
+        while points::bring_up(&self.cx, &scan.span, &cut.1, since.is_some(), began).await? {
             self.cx.env(|env| cut.0.release(env));
             // Only the leaders are sure to have applied those entries.
             cut = self.keeping(&scan, since.as_ref(), self.cutter.cut(&scan.span).await?)?;
+            // A node that has just stopped leading logs nothing.
+            if cut.1.iter().all(|range| range.horizon.is_some()) || self.cx.now() >= began + points::BEGIN_WITHIN {
+                break;
+            }
+            self.cx.sleep(points::AGAIN_AFTER).await;
         }
         let points = Points { since, own: Some(Point::exact(&cut.1).fitted()) };
         self.answer_first(caller, self.keep_open(scan, points, cut.0), size).await

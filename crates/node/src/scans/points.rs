@@ -20,8 +20,8 @@ use std::{collections::BTreeSet, time::Duration};
 /// A scan goes on without, since reads must work where no write does.
 const RAISE_WITHIN: Duration = Duration::from_millis(500);
 /// It tries for longer if a range has no stamps yet, since its point would be gone at once.
-const BEGIN_WITHIN: Duration = Duration::from_secs(3);
-const AGAIN_AFTER: Duration = Duration::from_millis(100);
+pub const BEGIN_WITHIN: Duration = Duration::from_secs(3);
+pub const AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 /// How far a new point's stamps may be behind the cluster's time. Tombstones are kept for that much longer.
 pub fn point_lag(settings: &Settings) -> Duration {
@@ -93,11 +93,11 @@ fn least_stamp(env: &Env, ranges: &[RangeStamps], is_followed: bool) -> Stamp {
 }
 
 /// Has the ranges that are behind log an entry. Returns whether any did, so that a new snapshot would give a better point.
-pub async fn bring_up(cx: &Cx, span: &Span, ranges: &[RangeStamps], is_followed: bool) -> Served<bool> {
+pub async fn bring_up(cx: &Cx, span: &Span, ranges: &[RangeStamps], is_followed: bool, began: Moment) -> Served<bool> {
     if ranges.iter().all(|range| range.horizon.is_some()) {
         return Ok(ask_leaders(cx, span, ranges, is_followed, cx.now() + RAISE_WITHIN).await?.contains(&true));
     }
-    let deadline = cx.now() + BEGIN_WITHIN;
+    let deadline = began + BEGIN_WITHIN;
     loop {
         let logged = ask_leaders(cx, span, ranges, is_followed, deadline).await?;
         if (logged.contains(&true) && !logged.contains(&false)) || cx.now() + AGAIN_AFTER >= deadline {

@@ -331,3 +331,23 @@ fn a_point_outlasts_a_restart_of_all_nodes_just_after_its_scan() {
         }
     });
 }
+
+#[test]
+fn the_first_point_of_a_range_is_good_though_its_leader_changes_just_then() {
+    use oncekv_wire::{Message, Op};
+    tell(Shape::default(), |cluster| {
+        // A node that no longer leads finds nothing to do, as it does for this span.
+        let mut is_first = true;
+        cluster.script.alter = Some(Box::new(move |_, message| {
+            if let Message::Call { op: Op::RaiseStamps { span, .. }, .. } = message
+                && std::mem::take(&mut is_first)
+            {
+                *span = Span::only(&Key::new(Space::System, "elsewhere"));
+            }
+        }));
+        let ([_, follower, _], mut reader) = (crate::members(cluster, "a"), Reader::new(prefix("")));
+        cluster.pass(follower, &mut reader).unwrap();
+        version(cluster.put(0, "a", 100));
+        assert_eq!(changes(cluster, &mut reader), ["a"]);
+    });
+}
