@@ -12,6 +12,7 @@ mod checks;
 mod clients;
 mod cluster;
 mod coverage;
+mod crowding;
 mod dice;
 mod disaster;
 mod disk;
@@ -28,6 +29,7 @@ mod nemesis;
 mod network;
 mod outage;
 mod process;
+mod purges;
 mod readers;
 mod record;
 mod releases;
@@ -54,7 +56,9 @@ pub use nemesis::Nemesis;
 pub use network::{Conditions, Cut};
 pub use readers::Reader;
 pub use script::Script;
-pub use seeds::{Failure, Summary, has_front_ends, has_lasting_fault, has_recovery, logger, run, run_many};
+pub use seeds::{
+    Failure, Summary, has_crowding, has_front_ends, has_lasting_fault, has_recovery, logger, run, run_many,
+};
 pub use shape::Shape;
 pub use torn::run as run_index;
 pub use versions::Listed;

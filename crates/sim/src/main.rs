@@ -1,7 +1,7 @@
 //! Runs seeds, prints what they covered, and says how to replay each that failed.
 
 use clap::Parser;
-use oncekv_sim::{has_front_ends, has_lasting_fault, has_recovery, logger, run_many, secs};
+use oncekv_sim::{has_crowding, has_front_ends, has_lasting_fault, has_recovery, logger, run_many, secs};
 use std::{num::NonZero, process::ExitCode, thread, time::Instant};
 
 #[global_allocator]
@@ -25,6 +25,9 @@ struct Options {
     /// Of those, run only the ones with a fault that never ends
     #[arg(long)]
     lasting_faults: bool,
+    /// Of those, run only the ones with long rows on full disks
+    #[arg(long)]
+    crowding: bool,
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<NonZero<usize>>,
@@ -50,6 +53,7 @@ fn main() -> ExitCode {
     let summary = run_many(
         (options.first..options.first.saturating_add(options.seeds))
             .filter(|&seed| !options.front_ends || has_front_ends(seed))
+            .filter(|&seed| !options.crowding || has_crowding(seed))
             .filter(|&seed| !options.recoveries || has_recovery(seed))
             .filter(|&seed| !options.lasting_faults || has_lasting_fault(seed)),
         threads,

@@ -7,13 +7,20 @@ use crate::{
     secs, us,
 };
 use oncekv_node::{Effect, Event, Footing, Node, Now, TICK};
-use oncekv_storage::disk::{DiskError, Done, Job, JobId};
+use oncekv_storage::{
+    disk::{DiskError, Done, Job, JobId},
+    rows_visited,
+};
 use oncekv_types::{BootId, Moment, NodeId, NodeInfo};
 use oncekv_wire::Lane;
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
 };
+
+const TURN_ROWS: u64 = 20_000;
+/// A step of a prefix delete takes eight times `step_keys`, and visits about ten rows for each key.
+const ROWS_FOR_A_STEP_KEY: u64 = 100;
 
 pub(crate) struct Process {
     pub node: Node,
@@ -128,13 +135,21 @@ impl Cluster {
             return self.plan(paused_until, Happening::Wake(life));
         }
         let span = tracing::error_span!("n", node = life.node).entered();
-        let effects = self.turn(life);
+        let (rows_before, effects) = (rows_visited(), self.turn(life));
+        self.check_turn(life.node, rows_visited() - rows_before);
         drop(span);
         match effects {
             Ok(effects) => effects.into_iter().for_each(|effect| self.carry_out(life, effect)),
             Err(error) => self.on_fatal(life.node, &error),
         }
         self.run_front_ends(life);
+    }
+
+    /// A row takes about a microsecond, and the node answers nobody meanwhile.
+    fn check_turn(&mut self, node: usize, rows: u64) {
+        let most_rows = TURN_ROWS + ROWS_FOR_A_STEP_KEY * self.shape.settings.step_keys as u64;
+        self.coverage.add("node: a turn of over 1,000 rows", (rows > 1000).into());
+        assert!(rows <= most_rows, "long turn: n{node} has visited {rows} rows in one, and may visit {most_rows}");
     }
 
     /// As the node's process reads them.
@@ -257,6 +272,7 @@ impl Cluster {
             machine.changed_at = self.now;
         }
         self.coverage.add("disk: write into dead blocks", machine.media().reuses_blocks(&job).into());
+        let is_checkpoint = matches!(job, Job::Commit(_));
         let done = if matches!(job, Job::Write(_) | Job::Commit(_)) && std::mem::take(&mut machine.fail_next_sync) {
             machine.media().interrupt(&mut self.dice, job);
             machine.media().lose_power(&mut self.dice);
@@ -269,6 +285,11 @@ impl Cluster {
             }
         };
         if let Done::Failed(DiskError::Full) = done {
+            assert!(
+                !is_checkpoint || machine.media().has_lost_room(machine.settings.storage.capacity_bytes),
+                "no room: n{} has left none for its checkpoint",
+                life.node
+            );
             self.coverage.hit("disk: job refused for lack of space");
         }
         let at = self.now + self.dice.spread(us(5)..self.shape.scheduling_time);

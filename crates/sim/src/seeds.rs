@@ -20,7 +20,8 @@ thread_local! {
     pub(crate) static NOW: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
-/// A kind of run.
+/// Kinds of run.
+const CROWDING: u32 = 13;
 const LASTING_FAULT: u32 = 14;
 
 type Timer = fn(&mut Writer) -> fmt::Result;
@@ -59,6 +60,11 @@ pub fn has_front_ends(seed: u64) -> bool {
 /// Whether it ends in a forced recovery.
 pub fn has_recovery(seed: u64) -> bool {
     draw(&mut Dice::new(seed)).1 == 2
+}
+
+/// Whether it crowds the disks with long rows.
+pub fn has_crowding(seed: u64) -> bool {
+    draw(&mut Dice::new(seed)).1 == CROWDING
 }
 
 /// Whether it has a fault that never ends.
@@ -114,12 +120,15 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
         if kind >= 12 && dice.chance(40) {
             shape.sizes = Vec::from_iter((0..shape.nodes).map(|_| dice.pick(&[1, 1, 4, 32])));
         }
+        if kind == CROWDING {
+            shape.suit_crowding(&mut dice);
+        }
         shape.finds_namesakes = seed.is_multiple_of(2);
         tracing::info!("{shape:?}");
         let mut cluster = Cluster::new(seed, shape);
         cluster.draw_readers();
-        // Front ends have rules of their own.
-        if !has_front_ends(seed) {
+        // Those have rules of their own.
+        if !has_front_ends(seed) && kind != CROWDING {
             cluster.draw_versions();
         }
         match kind {
@@ -132,6 +141,7 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
             _ if has_front_ends(seed) => cluster.rampage_with_front_ends(),
             7 => cluster.suffer_hidden_damage(),
             LASTING_FAULT => cluster.suffer_a_lasting_fault(),
+            CROWDING => cluster.suffer_crowding(),
             15 => cluster.suffer_attrition(),
             _ => {
                 if kind.is_multiple_of(2) {

@@ -33,6 +33,8 @@ fn three_hundred_seeds_pass_and_reach_every_mechanism() {
     for event in [
         "large: stored",
         "large: all collected",
+        "operator: a purge begun",
+        "crowding: purged",
         "access: a key in use was revoked",
         "s3: a race was lost",
         "s3: a put saved its bucket",

@@ -1,4 +1,6 @@
 //! The index as of one commit, in memory.
+//!
+//! As in a real one, a row that has been replaced or removed takes room until a merge, and walks have to pass over it.
 
 use crate::Dice;
 use bytes::Bytes;
@@ -14,16 +16,40 @@ const REMEMBER_EVERY: [u64; 3] = [1, 4, 32];
 pub struct Index {
     pub rows: Rows,
     pub size_bytes: u64,
+    unmerged: Unmerged,
     /// Where damage has gone beyond the parity. Every read fails until the index is salvaged.
     pub ruined: Vec<LostSpan>,
     commits: u64,
     earlier: [Rows; REMEMBER_EVERY.len()],
 }
 
+/// What has been committed since the last merge.
+#[derive(Clone, Default)]
+struct Unmerged {
+    commits: u64,
+    /// With that of the rows that it has removed.
+    weight_bytes: u64,
+    /// What a merge would free.
+    outdated_bytes: u64,
+    removed: imbl::OrdSet<Bytes>,
+}
+
 impl Index {
+    /// About as `oncekv-index` chooses, for one that is idle or cramped, or for a busy one.
+    pub fn is_due_for_merge(&self, is_eager: bool) -> bool {
+        let Unmerged { commits, weight_bytes, outdated_bytes, .. } = self.unmerged;
+        let (least_commits, share) = if is_eager { (1, 8) } else { (7, 2) };
+        commits >= least_commits && weight_bytes >= (self.size_bytes - outdated_bytes) / share
+    }
+
+    pub fn merge(&mut self) {
+        self.size_bytes -= std::mem::take(&mut self.unmerged).outdated_bytes;
+    }
+
     pub fn with(&self, changes: &Changes) -> Self {
         let mut next = self.clone();
         next.commits += 1;
+        next.unmerged.commits += 1;
         for (earlier, every) in next.earlier.iter_mut().zip(REMEMBER_EVERY) {
             if self.commits.is_multiple_of(every) {
                 *earlier = self.rows.clone();
@@ -36,7 +62,15 @@ impl Index {
                 Some(value) => next.rows.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)),
                 None => next.rows.remove(key),
             };
-            next.size_bytes = next.size_bytes + size(key, value) - size(key, old.as_deref());
+            let (new_bytes, old_bytes) = (size(key, value.or(Some(&[]))), size(key, old.as_deref()));
+            next.size_bytes += new_bytes;
+            next.unmerged.weight_bytes += new_bytes;
+            next.unmerged.outdated_bytes += old_bytes;
+            if value.is_none() {
+                next.unmerged.weight_bytes += old_bytes;
+                next.unmerged.outdated_bytes += new_bytes;
+                next.unmerged.removed.insert(Bytes::copy_from_slice(key));
+            }
         }
         next
     }
@@ -106,7 +140,14 @@ impl Tables for Index {
 
     fn range(&self, start: &[u8], end: &[u8]) -> Box<dyn Iterator<Item = Result<Pair, DiskError>> + '_> {
         assert!(start < end, "the index was asked for an empty span");
-        let rows = self.rows.range::<_, [u8]>((Bound::Included(start), Bound::Excluded(end)));
+        let bounds = (Bound::Included(start), Bound::Excluded(end));
+        let rows = self.rows.range::<_, [u8]>(bounds);
+        let mut removed = self.unmerged.removed.range::<_, [u8]>(bounds).peekable();
+        let rows = rows.map(Some).chain([None]).filter_map(move |row| {
+            let passed = std::iter::from_fn(|| removed.next_if(|key| row.is_none_or(|row| *key < row.0)));
+            oncekv_storage::note_rows_visited(passed.count() as u64);
+            row
+        });
         Box::new(
             self.check().err().map(Err).into_iter().chain(rows.map(|(key, value)| Ok((key.clone(), value.clone())))),
         )

@@ -47,6 +47,7 @@ pub(super) struct Held {
     pub hidden_ruins: Vec<LostSpan>,
     /// How many blocks of the journal were last reserved.
     pub reserved_journal: usize,
+    pub ticks_since_commit: u32,
 }
 
 #[derive(Clone, Default)]
@@ -113,6 +114,11 @@ impl Media {
         self.files.values().map(File::backed_bytes).sum::<u64>() + self.index.size_bytes
     }
 
+    /// Whether another program has taken some, or damage may have filled the holes in its files.
+    pub(crate) fn has_lost_room(&self, capacity_bytes: u64) -> bool {
+        self.room_bytes < capacity_bytes || self.spoiled
+    }
+
     pub fn files_of_values(&self) -> Vec<FileId> {
         self.files.keys().copied().filter(|file| file.segment().is_some()).collect()
     }
@@ -129,9 +135,21 @@ impl Media {
 
     /// Whether these bytes lie within one block or row, or could come back to one after a loss of power.
     pub fn holds(&self, wanted: &[u8]) -> bool {
-        let files = self.files.values().chain(self.removed.values());
-        let blocks = files.flat_map(|file| file.blocks.iter().chain(file.unsynced.values())).flatten();
-        blocks.chain(self.index.all_rows_ever()).any(|bytes| bytes.windows(wanted.len()).any(|it| it == wanted))
+        self.find(wanted).is_some()
+    }
+
+    /// The first such place.
+    pub(crate) fn find(&self, wanted: &[u8]) -> Option<String> {
+        let has_them = |bytes: &Bytes| bytes.windows(wanted.len()).any(|it| it == wanted);
+        let in_file = |state, (id, file): (&FileId, &File)| {
+            let unsynced = file.unsynced.iter().map(|(&at, block)| (at, block));
+            let (at, _) =
+                file.blocks.iter().enumerate().chain(unsynced).find(|it| it.1.as_ref().is_some_and(has_them))?;
+            Some(format!("block {at} of {id}, which {state}"))
+        };
+        (self.files.iter().find_map(|file| in_file("exists", file)))
+            .or_else(|| self.removed.iter().find_map(|file| in_file("has been removed", file)))
+            .or_else(|| self.index.all_rows_ever().any(has_them).then(|| "the index".into()))
     }
 
     pub(super) fn usage(&self) -> Usage {
@@ -140,6 +158,15 @@ impl Media {
             index_bytes: self.index.size_bytes + self.replaced_bytes,
             index_replaced_bytes: self.replaced_bytes,
             ..Usage::default()
+        }
+    }
+
+    /// A real index merges by itself.
+    pub(super) fn tick(&mut self, is_cramped: bool) {
+        const IDLE_TICKS: u32 = 50;
+        self.held.ticks_since_commit += 1;
+        if self.index.is_due_for_merge(is_cramped || self.held.ticks_since_commit > IDLE_TICKS) {
+            Arc::make_mut(&mut self.index).merge();
         }
     }
 
@@ -186,15 +213,18 @@ impl Media {
                 let needed = changes.iter().map(|(key, value)| key.len() + value.map_or(0, <[u8]>::len));
                 self.claim(needed.sum::<usize>() as u64).map(|()| {
                     self.index = Arc::new(self.index.with(&changes));
+                    self.held.ticks_since_commit = 0;
                     self.sync_metadata();
                 })
             }
             Job::Erase(scope) => {
                 Arc::make_mut(&mut self.index).forget_earlier_rows_of(&scope);
+                Arc::make_mut(&mut self.index).merge();
                 Ok(())
             }
             Job::Compact => {
                 Arc::make_mut(&mut self.index).forget_earlier_rows();
+                Arc::make_mut(&mut self.index).merge();
                 Ok(())
             }
             Job::Scrub { .. } => {

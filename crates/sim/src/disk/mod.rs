@@ -76,6 +76,11 @@ impl Disk for SimDisk {
         self.media().usage()
     }
 
+    /// The store calls it at each tick.
+    fn set_index_cramped(&self, is_cramped: bool) {
+        self.media().tick(is_cramped);
+    }
+
     fn witness(&self) -> Option<Witness> {
         let id = self.media().id;
         *self.memory().witnesses.get(&id)?

@@ -6,8 +6,7 @@ use crate::{
     batches::{applied, batch},
     fill, members, tell, version,
 };
-use futures_util::FutureExt;
-use oncekv_placement::purge::{self, Carrier, Nodes};
+use oncekv_placement::purge;
 use oncekv_service::{Request, Response};
 use oncekv_sim::{Cluster, Cut, Load, Nemesis, Shape, ms, secs};
 use oncekv_types::{Action, Change, DeleteSpan, Form, Item, Key, PageSize, Scan, Space, Span, Step, Value, Write};
@@ -30,14 +29,11 @@ fn noise(cluster: &mut Cluster, key: &str, size_bytes: usize, doomed: bool) -> R
 }
 
 pub fn holders(cluster: &Cluster, bytes: &[u8]) -> Vec<usize> {
-    cluster.nodes().filter(|&node| cluster.machines[node].media().holds(bytes)).collect()
+    cluster.holders(bytes)
 }
 
 fn insist(cluster: &mut Cluster, request: Request) -> Response {
-    cluster.eventually("no progress", |cluster| {
-        let node = cluster.any_node();
-        cluster.call(node, request.clone()).map_err(|error| error.to_string())
-    })
+    cluster.insist(request)
 }
 
 fn step(response: Response) -> Step {
@@ -45,43 +41,14 @@ fn step(response: Response) -> Step {
     step
 }
 
-struct Simulated<'a>(&'a mut Cluster);
-
-impl Carrier for Simulated<'_> {
-    /// There are no front ends here, and so no large values.
-    async fn collect_pieces(&mut self) -> Result<(), String> {
-        Ok(())
-    }
-
-    async fn spans(&mut self) -> Result<(Vec<Span>, usize), String> {
-        Ok((vec![Span::all()], 1))
-    }
-
-    fn has_format_6(&self) -> bool {
-        self.0.shape.settings.release.newest_format >= oncekv_types::Format::SIXTH
-    }
-
-    async fn nodes(&mut self) -> Result<Nodes, String> {
-        let up = self.0.nodes().map(|node| format!("n{node}")).collect();
-        Ok(Nodes { up, down: Vec::new(), complete: true })
-    }
-
-    async fn ask(&mut self, requests: Vec<Request>) -> Vec<Result<Response, String>> {
-        requests.into_iter().map(|request| Ok(insist(self.0, request))).collect()
-    }
-
-    fn show(&mut self, _: String) {}
-}
-
 pub fn purge(cluster: &mut Cluster) {
     purge_under(cluster, None);
 }
 
 fn purge_under(cluster: &mut Cluster, prefix: Option<Key>) -> purge::Outcome {
-    let id = cluster.dice.within(0..=u64::MAX);
-    let outcome =
-        purge::run(&mut Simulated(cluster), id, prefix).now_or_never().expect("the cluster runs while it is asked");
-    outcome.inspect(|outcome| assert_eq!(outcome.problems, [])).unwrap()
+    let outcome = cluster.purge(prefix);
+    assert_eq!(outcome.problems, []);
+    outcome
 }
 
 fn reboot_all(cluster: &mut Cluster) {

@@ -6,7 +6,19 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 66] = [
+pub const BUGS: [Bug; 69] = [
+    Bug {
+        name: "repair-fills-the-index",
+        edit: ("crates/storage/src/store/index_room.rs", "Span::system().contains(key)", "Span::all().contains(key)"),
+    },
+    Bug {
+        name: "walks-pass-removed-rows-again",
+        edit: ("crates/storage/src/index/gaps.rs", "MOST_NOTED_GAPS: usize = 4096;", "MOST_NOTED_GAPS: usize = 0;"),
+    },
+    Bug {
+        name: "prefix-purge-spares-every-other-scan",
+        edit: ("crates/storage/src/garbage/pins.rs", "|| holds_suspect(*id))", "&& holds_suspect(*id))"),
+    },
     Bug {
         name: "write-under-old-rules",
         edit: (
