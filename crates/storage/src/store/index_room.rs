@@ -66,7 +66,10 @@ impl Store {
     pub fn row_prospects(&self) -> [u64; 2] {
         let figures = self.index_figures();
         let free_bytes = figures.put_room_bytes + self.settings.log_reserve_bytes as i64;
-        let bytes = figures.room_for(Claim::Growth) + (free_bytes - self.space.growable_bytes()).max(0);
+        // An empty disk would need that room for the blobs that keys share here.
+        let borrowed_bytes = (self.health.borrowed_bytes() + self.ledger.total().borrowed_bytes) as i64;
+        let bytes = figures.room_for(Claim::Growth) + (free_bytes - self.space.growable_bytes()).max(0)
+            - borrowed_bytes;
         [bytes + figures.in_memory_bytes, bytes - figures.promised_bytes].map(|bytes| bytes.max(0) as u64)
     }
 

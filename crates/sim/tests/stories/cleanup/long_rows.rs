@@ -186,3 +186,16 @@ fn a_batch_of_many_entries_that_can_never_fit_is_refused_at_once() {
         assert_deletes_make_room(cluster, stored);
     });
 }
+
+#[test]
+fn long_rows_leave_the_room_that_an_empty_disk_needs_for_shared_values() {
+    tell(shape(), |cluster| {
+        put_long_rows(cluster);
+        put_folder(cluster);
+        let copy = |to: usize| transfers(Action::Copy, "0", &to.to_string(), to % 20..to % 20 + 1);
+        assert_eq!((1..).find_map(|to| cluster.call(0, copy(to)).err()), Some(Error::NoSpace));
+        let copy = |first| transfers(Action::Copy, "a", "b", first..first + 2);
+        let answers = Vec::from_iter((0..ROWS).step_by(2).map(|first| cluster.call(0, copy(first))));
+        assert_an_empty_disk_holds_it_all(cluster, &answers);
+    });
+}
