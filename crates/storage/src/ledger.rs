@@ -22,6 +22,8 @@ pub struct Cost {
     pub row_bytes: u64,
     /// Whether some of those may outlast a merge.
     pub lasts: bool,
+    /// What copies, and moves that keep a version or have a longer name, add to the merged index.
+    pub growth_bytes: u64,
     /// Of the blobs that it gives to one more client's key. A node that copies the keys stores them again.
     pub borrowed_bytes: u64,
     /// The items that it may give to keys, and that a later entry may write again.
@@ -34,17 +36,20 @@ pub struct Cost {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Promised {
     pub row_bytes: u64,
+    pub growth_bytes: u64,
     pub borrowed_bytes: u64,
 }
 
 impl Promised {
     fn add(&mut self, cost: &Cost) {
         self.row_bytes += cost.row_bytes;
+        self.growth_bytes += cost.growth_bytes;
         self.borrowed_bytes += cost.borrowed_bytes;
     }
 
     fn remove(&mut self, cost: &Cost) {
         self.row_bytes -= cost.row_bytes;
+        self.growth_bytes -= cost.growth_bytes;
         self.borrowed_bytes -= cost.borrowed_bytes;
     }
 }

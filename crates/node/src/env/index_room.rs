@@ -68,7 +68,7 @@ impl Env {
 
     /// Whether to propose an entry. With [`Room::Now`], [`Env::promise`] must come before it is.
     pub fn room_for(&mut self, range: &Descriptor, cost: &Cost) -> Room {
-        let &Cost { row_bytes, borrowed_bytes, lasts, .. } = cost;
+        let &Cost { row_bytes, growth_bytes, borrowed_bytes, lasts, .. } = cost;
         if range.id == RangeId::SYSTEM || row_bytes == 0 {
             return Room::Now;
         }
@@ -76,12 +76,16 @@ impl Env {
         let mut must_wait = false;
         for (node, vitals) in range.voters().filter_map(|node| Some((node, self.peers.vitals(node)?))) {
             let (unreported, is_own) = (self.peers.unreported(node), node == self.id);
-            if borrowed_bytes > 0 {
+            // This node's own room for growth says nothing of a much fuller one's.
+            let is_fuller =
+                || vitals.spare_bytes + self.settings.storage.least_journal_bytes < self.store.spare_bytes();
+            let taken_bytes = borrowed_bytes + if growth_bytes > 0 && is_fuller() { growth_bytes } else { 0 };
+            if taken_bytes > 0 {
                 let spare_bytes = if is_own { self.store.spare_bytes() } else { vitals.spare_bytes };
-                if spare_bytes <= borrowed_bytes {
+                if spare_bytes <= taken_bytes {
                     return Room::Never;
                 }
-                must_wait |= !is_own && spare_bytes <= borrowed_bytes + unreported.borrowed_bytes();
+                must_wait |= !is_own && spare_bytes <= taken_bytes + unreported.borrowed_bytes();
             }
             // Its report says nothing of the entries that it has not taken.
             let has_backlog = !is_own && !vitals.stalled && vitals.row_room_bytes.is_some_and(|it| it < promised_bytes);
@@ -89,16 +93,19 @@ impl Env {
             let awaits_merge = vitals.short_index.is_some_and(|short| short.awaits_merge);
             must_wait |= !fits && (lasts || awaits_merge || unreported.row_bytes > self.least_step_bytes());
         }
-        match () {
-            () if lasts && row_bytes > self.store.row_prospects()[0] / LEADERS => Room::Never,
-            () if must_wait => Room::Soon,
-            () => self.store.0.room_for_rows(row_bytes, if lasts { Claim::Growth } else { Claim::Removal }),
+        match self.store.0.room_for_growth(growth_bytes) {
+            _ if lasts && row_bytes > self.store.row_prospects()[0] / LEADERS => Room::Never,
+            room @ (Room::Soon | Room::Never) => room,
+            Room::Now if must_wait => Room::Soon,
+            Room::Now => self.store.0.room_for_rows(row_bytes, if lasts { Claim::Growth } else { Claim::Removal }),
         }
     }
 
     /// For an entry that this node proposes in this turn.
     pub fn promise(&mut self, range: &Descriptor, cost: Cost) {
-        range.voters().for_each(|node| self.peers.note_sent(node, cost.row_bytes, cost.borrowed_bytes));
+        range
+            .voters()
+            .for_each(|node| self.peers.note_sent(node, cost.row_bytes, cost.borrowed_bytes + cost.growth_bytes));
         self.store.0.promise(range.id, cost);
     }
 

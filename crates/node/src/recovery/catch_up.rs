@@ -33,9 +33,7 @@ use std::{
 /// How many ranges one node copies at a time, and of how many more it copies the keys alone.
 const AT_ONCE: usize = 4;
 const REST_AFTER_NO_ROOM: Duration = Duration::from_secs(3);
-/// The index's room is looked at again after this much of attributes and tails.
-const STEP_BYTES: usize = 64 << 10;
-/// Or after this many rows, each of which may have a long key and a value.
+/// The index's room is looked at again after this many rows, or fewer if they are long.
 const STEP_ROWS: usize = 500;
 
 pub struct CatchUp {
@@ -228,7 +226,7 @@ impl CatchUp {
     /// Returns the blobs that they lack.
     async fn adopt_items(&self, copy: &Copy, differences: Vec<Difference>) -> Served<Vec<Located>> {
         let mut needed = Vec::new();
-        for step in in_steps(differences, |(_, item)| item.as_ref()) {
+        for step in in_steps(&self.cx, differences, |(key, item)| (key, item.as_ref())) {
             let step = self.those_that_fit(copy, step, takes_room).await?;
             needed.extend(self.cx.with(|replicas, env| copy.target.adopt_items(replicas, env, step))?);
         }
@@ -342,7 +340,7 @@ fn lists_new_only(outline: &Outline, kind: RowKind) -> bool {
 
 /// The part of an item's row that can be long, but for its key and a value that lies in the index.
 fn row_bytes(item: &Item) -> usize {
-    item.attributes.iter().map(|(name, text)| name.len() + text.len()).sum::<usize>() + item.tail_bytes()
+    item.attributes.text_bytes() + item.tail_bytes()
 }
 
 /// Whether it adds a row, or makes one larger by more than the value that it frees.
@@ -353,14 +351,16 @@ fn takes_room(view: &View, (key, item): &Difference) -> Result<bool> {
 }
 
 /// There is at least one.
-pub(super) fn in_steps<T>(changes: Vec<T>, item: fn(&T) -> Option<&Item>) -> Vec<Vec<T>> {
+pub(super) fn in_steps<T>(cx: &Cx, changes: Vec<T>, row: fn(&T) -> (&Key, Option<&Item>)) -> Vec<Vec<T>> {
+    let step_bytes = cx.env(|env| env.least_step_bytes()) as usize;
     let (mut steps, mut step, mut bytes) = (Vec::new(), Vec::new(), 0);
     for change in changes {
-        if bytes >= STEP_BYTES || step.len() == STEP_ROWS {
+        if bytes >= step_bytes || step.len() == STEP_ROWS {
             steps.push(std::mem::take(&mut step));
             bytes = 0;
         }
-        bytes += item(&change).map_or(0, row_bytes);
+        let (key, item) = row(&change);
+        bytes += key.raw().len() + item.map_or(0, row_bytes);
         step.push(change);
     }
     steps.push(step);

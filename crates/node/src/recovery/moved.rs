@@ -197,7 +197,10 @@ impl Handover<'_> {
     }
 
     async fn write_all(&mut self, moved: Vec<Moved>) -> Served<()> {
-        for step in in_steps(moved, |moved| Some(&moved.item)).into_iter().filter(|step| !step.is_empty()) {
+        for step in in_steps(self.cx, moved, |moved| (&moved.key, Some(&moved.item)))
+            .into_iter()
+            .filter(|step| !step.is_empty())
+        {
             self.write(step).await?;
         }
         Ok(())

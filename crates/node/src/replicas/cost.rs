@@ -64,7 +64,7 @@ pub fn of_write(env: &Env, replica: &Replica, write: &WriteCommand) -> Result<Co
 }
 
 /// What one section of a batch holds until the batch ends. It knows the sizes of sources only in a range that this node has.
-pub fn section_bytes(env: &Env, replica: Option<&Replica>, holder: &Holder, section: &Section) -> Result<u64> {
+pub fn of_section(env: &Env, replica: Option<&Replica>, holder: &Holder, section: &Section) -> Result<Cost> {
     let Section { clauses, values } = section;
     let staged_and_taken = |new: &NewValue| {
         let size = RowSize::new(&new.attributes, 0, [new.value.fingerprint()].into_iter(), &env.settings.storage);
@@ -72,7 +72,8 @@ pub fn section_bytes(env: &Env, replica: Option<&Replica>, holder: &Holder, sect
     };
     let mut sum = replica.filter(|own| !env.has_plenty_of_room(own.range())).map(|own| Sum::new(env, own));
     sum.iter_mut().try_for_each(|sum| sum.batch(holder, &BatchPhase::Prepare { waits: false }, clauses))?;
-    Ok(sum.map_or(0, |sum| sum.cost.row_bytes) + values.iter().map(staged_and_taken).sum::<u64>())
+    let cost = sum.map(|sum| sum.cost).unwrap_or_default();
+    Ok(Cost { row_bytes: cost.row_bytes + values.iter().map(staged_and_taken).sum::<u64>(), ..cost })
 }
 
 /// With the version that it keeps, if any, and its marker.
@@ -193,6 +194,12 @@ impl<'a> Sum<'a> {
                     self.store(key, size, false)?;
                 }
             }
+            self.cost.growth_bytes += match deed {
+                Deed::Give(_) if keeps => item_bytes(key, self.size(key)?),
+                Deed::Share(from) => item_bytes(key, self.size(from)?),
+                Deed::Take(from) => 2 * key.raw().len().saturating_sub(from.raw().len()) as u64,
+                _ => 0,
+            };
             // A source that keeps a version lends as much as that of a copy. Only the leader can refuse it.
             let lends = matches!(deed, Deed::Lend(_)) || (keeps && matches!(deed, Deed::Give(_)));
             if lends && (self.replica.group().is_leader() || self.env.store.is_cached(key)) {

@@ -211,7 +211,9 @@ impl Media {
             }
             Job::Commit(changes) => {
                 let needed = changes.iter().map(|(key, value)| key.len() + value.map_or(0, <[u8]>::len));
-                self.claim(needed.sum::<usize>() as u64).map(|()| {
+                let needed_bytes = needed.sum::<usize>() as u64;
+                tracing::debug!("a checkpoint of {needed_bytes} bytes, on disk {:x} with {:?}", self.id, self.usage());
+                self.claim(needed_bytes).map(|()| {
                     self.index = Arc::new(self.index.with(&changes));
                     self.held.ticks_since_commit = 0;
                     self.sync_metadata();

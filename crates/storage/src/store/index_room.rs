@@ -66,11 +66,37 @@ impl Store {
     pub fn row_prospects(&self) -> [u64; 2] {
         let figures = self.index_figures();
         let free_bytes = figures.put_room_bytes + self.settings.log_reserve_bytes as i64;
-        // An empty disk would need that room for the blobs that keys share here.
-        let borrowed_bytes = (self.health.borrowed_bytes() + self.ledger.total().borrowed_bytes) as i64;
-        let bytes = figures.room_for(Claim::Growth) + (free_bytes - self.space.growable_bytes()).max(0)
-            - borrowed_bytes;
+        let bytes =
+            figures.room_for(Claim::Growth) + (free_bytes - self.space.growable_bytes()).max(0) - self.borrowed_bytes();
         [bytes + figures.in_memory_bytes, bytes - figures.promised_bytes].map(|bytes| bytes.max(0) as u64)
+    }
+
+    /// An empty disk would need so much more, for the blobs that keys share here.
+    fn borrowed_bytes(&self) -> i64 {
+        (self.health.borrowed_bytes() + self.ledger.total().borrowed_bytes) as i64
+    }
+
+    /// What the merged index may grow by. That goes a little beyond puts, but not as far as repairs, or an empty disk could
+    /// not be filled again.
+    pub fn growth_prospect(&self) -> u64 {
+        let bytes = self.put_room_bytes() + self.settings.log_reserve_bytes as i64 / 8 * 3 - self.borrowed_bytes();
+        // Its reserve grows with it.
+        bytes.max(0) as u64 / 5 * 4
+    }
+
+    pub fn room_for_growth(&mut self, bytes: u64) -> Room {
+        let taken_bytes = self.ledger.total().growth_bytes + self.index.footprint().bytes;
+        match self.growth_prospect() {
+            room_bytes if bytes == 0 || bytes + taken_bytes <= room_bytes => Room::Now,
+            room_bytes if bytes > room_bytes => Room::Never,
+            _ => {
+                // It shows how much of the changes in memory lasts.
+                if self.index.fresh_bytes() > 0 {
+                    self.checkpoints.request();
+                }
+                Room::Soon
+            }
+        }
     }
 
     /// For an entry that is about to be appended. It lasts until [`Store::settle_promises`] says that this has been applied.

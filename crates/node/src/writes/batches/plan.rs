@@ -222,17 +222,18 @@ impl Leader {
     /// Each entry is judged as it is proposed. But a batch of many would be refused only after most had waited for seconds.
     pub(super) fn check_room(&self, holder: &Holder, sections: &[Section]) -> Served<()> {
         self.cx.with(|replicas, env| {
-            let mut needs = BTreeMap::<_, u64>::new();
+            let (mut needs, mut growth_bytes) = (BTreeMap::<_, u64>::new(), 0);
             for section in sections.iter().filter(|_| sections.len() > 1 || !sections[0].values.is_empty()) {
                 let key = &section.clauses[0].key;
-                let bytes = cost::section_bytes(env, replicas.serving(key), holder, section)?;
+                let cost = cost::of_section(env, replicas.serving(key), holder, section)?;
+                growth_bytes += cost.growth_bytes;
                 let voters = env.routes.find(key).into_iter().flat_map(|route| route.range.voters());
-                voters.for_each(|node| *needs.entry(node).or_default() += bytes);
+                voters.for_each(|node| *needs.entry(node).or_default() += cost.row_bytes);
             }
             let only_removes = |it: &Section| it.values.is_empty() && it.clauses.iter().all(|it| !it.is_transfer);
             let fits =
                 sections.iter().all(only_removes) || needs.iter().all(|(&node, &bytes)| env.may_hold_at(node, bytes));
-            if fits { Ok(()) } else { Err(Error::NoSpace.into()) }
+            if fits && growth_bytes <= env.store.growth_prospect() { Ok(()) } else { Err(Error::NoSpace.into()) }
         })
     }
 

@@ -83,7 +83,7 @@ fn moves_that_keep_long_rows_leave_room_for_checkpoints() {
         put_long_rows(cluster);
         let stored = fill_disks(cluster);
         assert_eq!(cluster.call(0, transfers(Action::Move, "a", "b", 0..ROWS)), Err(Error::NoSpace));
-        let renames = (0..ROWS).step_by(8).map(|first| transfers(Action::Move, "a", "b", first..first + 8));
+        let renames = (0..ROWS).step_by(4).map(|first| transfers(Action::Move, "a", "b", first..first + 4));
         assert!(all_at_once(cluster, renames).iter().any(Result::is_ok));
         assert_deletes_make_room(cluster, stored);
     });
@@ -145,6 +145,22 @@ fn assert_an_empty_disk_holds_it_all(cluster: &mut Cluster, answers: &[Answer]) 
     cluster.eventually("not verified", Cluster::verify);
 }
 
+/// An open bug: see `journal/bugs/rows-outgrow-an-empty-disk.md`.
+#[test]
+#[should_panic(expected = "not verified")]
+fn markers_leave_the_room_that_an_empty_disk_needs() {
+    tell(shape(), |cluster| {
+        cluster.keep_versions(&[("front-", Keep::default())]);
+        put_long_rows(cluster);
+        let names = Vec::from_iter((0..ROWS).map(|number| format!("{:x<1000}", name("long", number))));
+        names.iter().for_each(|name| _ = cluster.put(0, name, 8).unwrap());
+        fill_disks(cluster);
+        let answers = Vec::from_iter(names.iter().map(|name| cluster.delete(0, name)));
+        let answers = [answers, vec![cluster.put(0, "new", 30_000)]].concat();
+        assert_an_empty_disk_holds_it_all(cluster, &answers);
+    });
+}
+
 #[test]
 fn copies_that_come_at_once_take_no_more_than_an_empty_disk_holds() {
     tell(shape(), |cluster| {
@@ -197,5 +213,6 @@ fn long_rows_leave_the_room_that_an_empty_disk_needs_for_shared_values() {
         let copy = |first| transfers(Action::Copy, "a", "b", first..first + 2);
         let answers = Vec::from_iter((0..ROWS).step_by(2).map(|first| cluster.call(0, copy(first))));
         assert_an_empty_disk_holds_it_all(cluster, &answers);
+        (1..20).for_each(|to| _ = cluster.delete(0, &name(&to.to_string(), to)).unwrap());
     });
 }
