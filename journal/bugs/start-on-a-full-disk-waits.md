@@ -11,8 +11,8 @@ and the mark stay until the checkpoint, so a crash in between loses nothing. A l
 
 **Rejected.** Starting with no checkpoint, to serve reads. The checkpoint is what makes a new epoch and the journal's new salt durable.
 
-**What stays open.** A capacity under 384 MiB has no journal to spare, and another program may take this room too.
+**What stays open.** A capacity under 384 MiB had no journal to spare, until [a later fix](start-with-the-shortest-journal.md). Another program may take this room too.
 
 **Cost.** Until that later start, the node takes more checkpoints.
 
-**Tests.** `a_node_with_no_dead_block_left_starts_with_a_shorter_journal`, and, expected to fail, `a_node_with_no_dead_block_left_starts_though_its_journal_is_the_shortest`.
+**Tests.** `a_node_with_no_dead_block_left_starts_with_a_shorter_journal`.

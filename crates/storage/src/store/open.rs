@@ -34,26 +34,44 @@ const WARM_KEYS_AT_ONCE: usize = 2048;
 impl Store {
     /// Blocks. `fresh_epoch` and `salt` are random, and the epoch is used only if the disk can't be proved current.
     pub fn open(settings: Settings, disk: Arc<dyn Disk>, fresh_epoch: Epoch, salt: u64, now: Moment) -> Result<Self> {
-        let opened = Self::try_open(settings.clone(), disk.clone(), fresh_epoch, salt, now);
+        let opened = Self::try_open(settings.clone(), disk.clone(), fresh_epoch, salt, now, true);
         if !matches!(opened, Err(DiskError::Full)) {
             return opened;
         }
-        let (index, journal_bytes) = (Index::new(disk.tables()), settings.least_journal_bytes);
+        let index = Index::new(disk.tables());
         let last = index.view().checkpoint()?;
-        if last.journal_bytes <= journal_bytes || Loss::load(index.view())?.is_total() {
+        if last.journal_bytes == 0 || Loss::load(index.view())?.is_total() {
             return opened;
         }
-        tracing::warn!("the file system is full; the journal stays short until a start finds more room");
-        shorten::give_back_now(&*disk, &last, journal_bytes)?;
-        Self::try_open(Settings { journal_bytes, ..settings }, disk, fresh_epoch, salt, now)
+        let journal_bytes = settings.least_journal_bytes.min(last.journal_bytes);
+        if journal_bytes < last.journal_bytes {
+            tracing::warn!("the file system is full; the journal stays short until a start finds more room");
+            shorten::give_back_now(&*disk, &last, journal_bytes)?;
+            match Self::try_open(
+                Settings { journal_bytes, ..settings.clone() },
+                disk.clone(),
+                fresh_epoch,
+                salt,
+                now,
+                true,
+            ) {
+                Err(DiskError::Full) => {}
+                opened => return opened,
+            }
+        }
+        tracing::warn!("the file system is full; the journal has no room of its own until a start finds more");
+        shorten::give_back_now(&*disk, &Index::new(disk.tables()).view().checkpoint()?, 0)?;
+        Self::try_open(Settings { journal_bytes, ..settings }, disk, fresh_epoch, salt, now, false)
     }
 
+    /// Unless it `reserves_journal`, a batch may have to wait for room, as on a disk that has stalled.
     fn try_open(
         mut settings: Settings,
         disk: Arc<dyn Disk>,
         fresh_epoch: Epoch,
         salt: u64,
         now: Moment,
+        reserves_journal: bool,
     ) -> Result<Self> {
         let mut index = Index::new(disk.tables());
         let (mut last, loss) = (index.view().checkpoint()?, Loss::load(index.view())?);
@@ -181,7 +199,10 @@ impl Store {
             let (file, offset_bytes) = (FileId::Journal, store.settings.journal_bytes);
             store.disk.run(Job::Punch(vec![Region { file, offset_bytes, len_bytes: unused_bytes }])).into_result()?;
         }
-        store.disk.run(Job::Create { file: FileId::Journal, len_bytes: store.settings.journal_bytes }).into_result()?;
+        if reserves_journal || journal_bytes < store.settings.journal_bytes {
+            let len_bytes = store.settings.journal_bytes;
+            store.disk.run(Job::Create { file: FileId::Journal, len_bytes }).into_result()?;
+        }
         store.mark = Mark::create(&*store.disk)?;
         if !store.is_sealed {
             store.disk.run(seal::write(store.settings.journal_bytes)).into_result()?;

@@ -29,7 +29,7 @@ fn a_node_with_a_damaged_index_starts_on_a_disk_that_files_of_zeros_have_filled(
 
 /// Another program has taken all that is free. The values lie in the index, so there is no dead block to give back, and
 /// some of the last puts are in the journal's far end.
-fn start_on_a_full_disk(journal_bytes: u64) {
+fn start_on_a_full_disk(journal_bytes: u64, room_bytes: fn(u64) -> u64) {
     let mut shape = Shape { nodes: 1, founders: 1, ..Shape::tiny() };
     (shape.settings.storage.journal_bytes, shape.settings.range_max_bytes) = (journal_bytes, 1 << 30);
     tell(shape, |cluster| {
@@ -39,7 +39,7 @@ fn start_on_a_full_disk(journal_bytes: u64) {
         for file in media.files_of_values() {
             media.perform(Job::Remove(file));
         }
-        media.room_bytes = media.used_bytes();
+        media.room_bytes = room_bytes(media.used_bytes());
         drop(media);
 
         cluster.start(0);
@@ -56,12 +56,17 @@ fn start_on_a_full_disk(journal_bytes: u64) {
 
 #[test]
 fn a_node_with_no_dead_block_left_starts_with_a_shorter_journal() {
-    start_on_a_full_disk(512 << 10);
+    start_on_a_full_disk(512 << 10, |used_bytes| used_bytes);
+}
+
+#[test]
+fn a_node_with_no_dead_block_left_starts_though_its_journal_is_the_shortest() {
+    start_on_a_full_disk(64 << 10, |used_bytes| used_bytes);
 }
 
 /// A known issue. A real host would try again until there is room.
 #[test]
 #[should_panic(expected = "n0 ended with \"the file system is full\"")]
-fn a_node_with_no_dead_block_left_starts_though_its_journal_is_the_shortest() {
-    start_on_a_full_disk(64 << 10);
+fn a_node_starts_though_another_program_takes_all_that_it_frees() {
+    start_on_a_full_disk(64 << 10, |_| 0);
 }
