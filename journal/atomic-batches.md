@@ -16,7 +16,7 @@ An entry has one blob, so a batch's values are written before the entry that mak
 
 A staged key is its key, a zero byte, a byte that no text has, and a slot. It had the version at first, and each batch then left a deleted row of its own for scans to pass over. So a leader takes the first slot that is free.
 No key lies between `k` and `k\0`, so a range may end just there. The value is then staged after the range's first key. A split that would leave
-no room at all is not made. A range from format 4 may have none, and then refuses a batch's put until it is merged.
+no room at all is not made. A range from format 4 may have none, and then refuses a batch's put until it is merged. From format 6 on, placement [does that at once](bugs/range-ends-just-after-a-key.md).
 
 ## Who decides
 
@@ -72,7 +72,6 @@ A copy or a move reads the value and compresses it again, unless it can [share i
 
 These were found by reading, and none has a test.
 
-- A purge that takes over six days could miss a base, if two ranges merge and a move then crosses their former bound.
 - `recover` can't name a batch that had ended before one of its ranges was lost.
 
 What batches cost a plain put has not been measured. It makes a few more comparisons, and an item takes 24 more bytes of memory.

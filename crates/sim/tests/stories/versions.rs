@@ -186,6 +186,21 @@ fn an_upgrade_gives_a_key_that_its_range_ends_just_after_room_for_its_history() 
 }
 
 #[test]
+fn an_upgrade_lets_a_batch_put_a_key_that_had_a_range_all_to_itself() {
+    tell(crate::in_format_4(Shape::tiny()), |cluster| {
+        ["j", "k", "k\0x"].into_iter().for_each(|name| _ = version(cluster.put(0, name, 100_000)));
+        cluster.sleep(secs(10));
+        assert_eq!(route(cluster, &key("k")).range.span, Span::only(&key("k")));
+        cluster.nodes().for_each(|node| cluster.upgrade(node));
+        cluster.finish_upgrade();
+        cluster.sleep(secs(60));
+        let Change::Put { value, attributes, .. } = cluster.write("k", Some(10)).change else { panic!("it is a put") };
+        let put = oncekv_types::Operation::new(key("k"), oncekv_types::Action::Put { value, attributes });
+        crate::batches::applied(cluster.call(0, crate::batches::batch(vec![put])));
+    });
+}
+
+#[test]
 fn a_key_that_its_range_ends_just_after_refuses_a_write_that_could_keep_nothing() {
     tell(with_successors_as_bounds(), |cluster| {
         ["k", "k\0x"].into_iter().for_each(|name| _ = version(cluster.put(0, name, 100_000)));
