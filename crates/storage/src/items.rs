@@ -18,6 +18,9 @@ use crate::{
 use oncekv_types::{AsOf, Blob, Fingerprint, Item, Key, Version};
 use std::collections::VecDeque;
 
+/// Further blobs that have one owner left stay flagged as shared.
+const MOST_LONE: usize = 1 << 14;
+
 /// The parts that a change to a record touches, borrowed for one change.
 pub struct Items<'a> {
     pub index: &'a mut Index,
@@ -79,6 +82,10 @@ impl Health {
     /// Call it before any job begins, so that no checkpoint has what rests on a failed lookup.
     pub fn check(&self) -> Result<()> {
         self.fault.clone().map_or(Ok(()), Err)
+    }
+
+    pub fn has_lone(&self) -> bool {
+        !self.lone.is_empty()
     }
 
     /// Those with a blob that waits for repair.
@@ -215,15 +222,15 @@ impl Items<'_> {
         self.give_up(&Loan::OWNER, &slot, 0);
     }
 
-    /// Makes each blob that has one owner left a plain one again. Call it only while nobody has a record in hand.
+    /// Makes the next blob that has one owner left a plain one again. That only spares
+    /// lookups, so it can wait. Call it only while nobody has a record in hand.
     pub fn unshare_lone(&mut self) -> Result<()> {
-        for (key, slot) in std::mem::take(&mut self.health.lone) {
-            if owners::first_sharing(self.index.view(), &key, &slot, 2)?.len() == 1 {
-                let record = self.index.view().item(&key)?.expect("an owner has a record");
-                let own = record.slots().find(|own| own.is_at(&slot)).expect("an owner has the slot");
-                owners::remove(self.index, owners::name_of(&slot).expect("it has an owner"), &key);
-                self.index.set_item(&key, Some(record.with_place(own, Slot { is_shared: false, ..own.clone() })));
-            }
+        let Some((key, slot)) = self.health.lone.pop() else { return Ok(()) };
+        if owners::first_sharing(self.index.view(), &key, &slot, 2)?.len() == 1 {
+            let record = self.index.view().item(&key)?.expect("an owner has a record");
+            let own = record.slots().find(|own| own.is_at(&slot)).expect("an owner has the slot");
+            owners::remove(self.index, owners::name_of(&slot).expect("it has an owner"), &key);
+            self.index.set_item(&key, Some(record.with_place(own, Slot { is_shared: false, ..own.clone() })));
         }
         Ok(())
     }
@@ -381,7 +388,8 @@ impl Items<'_> {
             Some(false) => self.health.borrowed_bytes -= slot.place.disk_bytes(),
             None => {}
         }
-        self.health.lone.extend(heir.filter(|_| sharing.len() == 2).map(|heir| (heir.clone(), slot.clone())));
+        let is_noted = sharing.len() == 2 && self.health.lone.len() < MOST_LONE;
+        self.health.lone.extend(heir.filter(|_| is_noted).map(|heir| (heir.clone(), slot.clone())));
         heir.filter(|heir| key < *heir).into_iter().for_each(|heir| owners::list_under(self.index, slot, heir));
         for &extent in slot.place.extents() {
             match heir {

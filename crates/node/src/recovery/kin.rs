@@ -3,7 +3,12 @@
 use crate::{cx::Cx, replicas::history};
 use oncekv_storage::{Located, Result, View};
 use oncekv_types::{Key, Version};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+const SHARED_IN_A_TURN: usize = 128;
 
 /// Gives each of these the blob from another version of its key, if one has it. Returns those that have to be fetched.
 pub(super) async fn share(cx: &Cx, wanted: Vec<Located>) -> Result<Vec<Located>> {
@@ -14,19 +19,28 @@ pub(super) async fn share(cx: &Cx, wanted: Vec<Located>) -> Result<Vec<Located>>
     wanted.iter().for_each(|blob| _ = sought.entry(blob.key.client_key()).or_default().insert(blob.version));
     let view = cx.env(|env| env.store.view().clone());
     let lenders = cx.read_index(&view, move |view: &View| lenders(view, sought)).await?;
-    cx.env(|env| {
-        let mut left = Vec::new();
-        for blob in wanted {
-            let Some(lender) = lenders.get(&(blob.key.client_key(), blob.version)) else {
-                left.push(blob);
-                continue;
-            };
-            env.store.share_blob(lender, &blob.key, blob.blob())?;
-            let record = env.store.view().item(&blob.key)?;
-            left.extend(record.is_none_or(|record| !record.intact_blobs().contains(&blob.blob())).then_some(blob));
+    // What follows may wait for a merge, whose replaced tables this would keep.
+    drop(view);
+    let (mut left, mut shared) = (Vec::new(), 0);
+    for blob in wanted {
+        let Some(lender) = lenders.get(&(blob.key.client_key(), blob.version)) else {
+            left.push(blob);
+            continue;
+        };
+        shared += 1;
+        if shared % SHARED_IN_A_TURN == 0 {
+            cx.sleep_exactly(Duration::from_millis(1)).await;
         }
-        Ok(left)
-    })
+        while !cx.env(|env| env.store.has_room_to_repair(&blob.key)) {
+            cx.tick().await;
+        }
+        let record = cx.env(|env| {
+            env.store.share_blob(lender, &blob.key, blob.blob())?;
+            env.store.view().item(&blob.key)
+        })?;
+        left.extend(record.is_none_or(|record| !record.intact_blobs().contains(&blob.blob())).then_some(blob));
+    }
+    Ok(left)
 }
 
 fn lenders(view: &View, sought: BTreeMap<Key, BTreeSet<Version>>) -> Result<BTreeMap<(Key, Version), Key>> {

@@ -236,7 +236,15 @@ impl ValueRepair {
                     } else if self.cx.env(|env| env.store.has_room_for_repairs()) {
                         has_repaired |= self.store(chunk, values).await? == Stored::All;
                     } else {
-                        self.cx.sleep(REST_WITHOUT_ROOM).await;
+                        let (chunk, values): (Vec<_>, _) = self.cx.env(|env| {
+                            let needs_no_block = |it: &(Located, _)| env.store.bytes_on_disk(it.0.fingerprint) == 0;
+                            chunk.into_iter().zip(values).filter(needs_no_block).unzip()
+                        });
+                        if chunk.is_empty() || self.store(chunk, values).await? == Stored::NotAll {
+                            self.cx.sleep(REST_WITHOUT_ROOM).await;
+                        } else {
+                            has_repaired = true;
+                        }
                     }
                 }
             }
@@ -319,7 +327,9 @@ impl ValueRepair {
         let found: Vec<_> = found.filter_map(|(located, value)| Some((located.key, located.version, value?))).collect();
         let must_wait = |env: &mut Env| {
             let bytes = found.iter().map(|(.., value)| env.store.bytes_on_disk(value.fingerprint())).sum();
-            env.store.room(bytes) == Room::Soon || env.store.is_behind()
+            env.store.room(bytes) == Room::Soon
+                || env.store.is_behind()
+                || found.iter().any(|(key, ..)| !env.store.has_room_to_repair(key))
         };
         while self.cx.env(must_wait) {
             self.cx.tick().await;
@@ -356,10 +366,11 @@ fn next_to_repair(replicas: &Replicas, env: &Env, from: &mut Key) -> Served<Opti
     };
     *from = owner.range().span.end.clone();
     // A catch-up or a fill fetches its own values. With no room only a leader asks, so that it knows what is unreadable.
-    let asks = env.store.has_room_for_repairs() || owner.group().is_leader();
-    if owner.is_complete() && !owner.group().is_standing_in() && asks {
+    let asks_for_all = env.store.has_room_for_repairs() || owner.group().is_leader();
+    if owner.is_complete() && !owner.group().is_standing_in() && (asks_for_all || !env.store.index_is_short()) {
         for key in keys.iter().filter(|key| owner.range().span.contains(key)) {
-            wanted.extend(env.store.view().item(key)?.iter().flat_map(|record| record.locate_missing(key)));
+            let missing = env.store.view().item(key)?.into_iter().flat_map(|record| record.locate_missing(key));
+            wanted.extend(missing.filter(|blob| asks_for_all || env.store.bytes_on_disk(blob.fingerprint) == 0));
             *from = key.successor();
         }
     }

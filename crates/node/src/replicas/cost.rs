@@ -149,6 +149,10 @@ impl<'a> Sum<'a> {
     fn write(&mut self, write: &WriteCommand) -> Result<()> {
         let key = &write.key;
         write.idempotency_key.iter().for_each(|text| self.row(key.raw().len() + text.len() + RECEIPT_BYTES));
+        if key.is_staged() {
+            // Its intent's name.
+            self.row(key.raw().len());
+        }
         write.batch.iter().try_for_each(|batch| self.batch(&batch.holder, &batch.phase, &batch.clauses))?;
         let keeps = !key.is_hidden() && (write.keep.is_some() || self.keeps(key));
         if let Some(put) = &write.put {
@@ -176,11 +180,14 @@ impl<'a> Sum<'a> {
         self.cost.prepares = matches!(phase, BatchPhase::Prepare { .. }).then_some(holder.batch);
         let intent_bytes = holder.home.raw().len() + SHORT.row_bytes as usize;
         // A staged value's intent, or the decision.
-        self.row(intent_bytes);
+        let outline_bytes = if let BatchPhase::Commit { prepared, .. } = phase { minicbor::len(prepared) } else { 0 };
+        self.row(holder.home.raw().len() + intent_bytes + outline_bytes);
         for clause @ Clause { key, deed, .. } in clauses {
             if !matches!(phase, BatchPhase::Commit { .. }) {
-                self.row(intent_bytes + key.raw().len() + clause.taken().map_or(0, |from| from.raw().len()));
+                // With its removal.
+                self.row(intent_bytes + 2 * key.raw().len() + clause.taken().map_or(0, |from| from.raw().len()));
             }
+            self.cost.row_bytes += clause.taken().filter(|from| from.is_staged()).map_or(0, removal_bytes);
             let keeps = clause.keep.is_some() || self.keeps(key);
             match deed {
                 Deed::Keep => {}

@@ -26,8 +26,16 @@ pub(super) fn reserve(
     let is_for_one_key =
         matches!(command, Command::Write(it) if it.batch.as_ref().is_none_or(|it| it.clauses.len() < 2));
     let room = match () {
+        () if cost.row_bytes == 0 => Room::Now,
         // Its leader stops as soon as it hears of a shortage, and the deletes that make room must not be stuck behind it.
-        () if cost.row_bytes == 0 || (is_for_one_key && !is_committed) => Room::Now,
+        // But the leader also counts on free blocks, and those have to go back to the file system first.
+        () if is_for_one_key && !is_committed => {
+            let awaits_blocks = cost.lasts
+                && store.room_for_rows(cost.row_bytes, Claim::Owed) == Room::Soon
+                && store.row_prospects()[1] >= cost.row_bytes
+                && store.room_in_index() != Room::Never;
+            if awaits_blocks { Room::Soon } else { Room::Now }
+        }
         () if !cost.lasts => store.room_for_rows(cost.row_bytes, Claim::Removal),
         () => store.room_for_rows(cost.row_bytes, if is_committed { Claim::Growth } else { Claim::Owed }),
     };

@@ -62,6 +62,8 @@ pub struct Figures {
     /// What it may still grow by, once the changes in memory are in its tables.
     pub room_bytes: i64,
     pub reserve_bytes: i64,
+    /// Of files that are being made. The room may count them already, so they only delay claims.
+    pub growing_bytes: i64,
     /// To entries that have yet to be applied.
     pub promised_bytes: i64,
     pub in_memory_bytes: i64,
@@ -70,6 +72,7 @@ pub struct Figures {
     /// Of tables that have been replaced, and are still being read.
     pub replaced_bytes: u64,
     pub changed_bytes_total: u64,
+    pub has_missing_blobs: bool,
 }
 
 impl Figures {
@@ -97,7 +100,7 @@ impl Figures {
 
     /// With what is promised.
     pub fn room_for(&self, claim: Claim) -> i64 {
-        self.room_bytes - self.reserve_bytes / 8 * if claim == Claim::Growth { 3 } else { 2 }
+        self.room_bytes - self.growing_bytes - self.reserve_bytes / 8 * if claim == Claim::Growth { 3 } else { 2 }
     }
 
     /// Past this, merges wait for snapshots to give way. Those then have to: see [`Squeeze::limit_snapshots`].
@@ -150,6 +153,9 @@ impl Squeeze {
         if !index.is_short() {
             self.overdrawn_bytes = if index.spare_bytes() > 0 { 0 } else { self.overdrawn_bytes };
             self.changed_bytes_when_roomy = index.changed_bytes_total;
+        }
+        // Its outdated rows may take the room that the last values of a full disk need.
+        if !(index.is_short() || (index.has_missing_blobs && index.put_room_bytes < 0)) {
             self.relief.take_if(|relief| relief.awaited_checkpoint.is_some());
             return;
         }
@@ -212,7 +218,7 @@ impl Squeeze {
         if claim == Claim::Removal {
             return if self.allows_step(index, bytes) { Room::Now } else { Room::Soon };
         }
-        if bytes as i64 <= index.room_for(claim) + index.in_memory_bytes {
+        if bytes as i64 <= index.room_for(claim) + index.in_memory_bytes + index.growing_bytes {
             return Room::Soon;
         }
         let wanted = self.wanted.get_or_insert(Wanted { bytes, since: now, last_at: now });

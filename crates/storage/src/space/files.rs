@@ -94,7 +94,17 @@ impl Files {
 
     /// The same, as long as the index is owed what it is.
     fn unowed_bytes(&self, segments: &Segments) -> i64 {
-        self.growable_bytes(segments) - self.owed_to_index_bytes.max(0)
+        self.growable_bytes(segments) - self.growing_bytes(segments) - self.owed_to_index_bytes.max(0)
+    }
+
+    /// What the files that are being made or filled in will take of that.
+    pub fn growing_bytes(&self, segments: &Segments) -> i64 {
+        let bytes = |&(_, resize): &(_, Resize)| match resize {
+            Resize::Grow { bytes, .. } => bytes,
+            Resize::Revive(id) => segments[id].size.saturating_sub(segments[id].backed),
+            Resize::Prime(_) | Resize::Punch { .. } | Resize::Remove(_) => 0,
+        };
+        self.resizing.iter().map(bytes).map(i64::from).sum()
     }
 
     pub fn index_reserve_bytes(&self) -> i64 {

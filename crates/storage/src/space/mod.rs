@@ -125,6 +125,11 @@ impl Space {
         self.files.growable_bytes(&self.segments)
     }
 
+    /// The part of that which files are taking just now.
+    pub fn growing_bytes(&self) -> i64 {
+        self.files.growing_bytes(&self.segments)
+    }
+
     /// What files of values leave for the index to grow into.
     pub fn index_reserve_bytes(&self) -> i64 {
         self.files.index_reserve_bytes()

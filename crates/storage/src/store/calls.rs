@@ -396,10 +396,12 @@ impl Store {
                 Some(blob) if self.bytes_on_disk(blob.fingerprint) > 0 => large.push((blob, value)),
                 // It would lie in the index. The cluster's own records are few, and have to be on hand.
                 Some(_) if self.index_is_short() && !Span::system().contains(&key) => {}
+                Some(_) if !self.has_room_to_repair(&key) => {}
                 Some(_) => self.supply(&key, &old, version, Place::inline(value.bytes().clone())),
                 None => {}
             }
         }
+        self.keep_room_for_index();
         let bytes = self.bytes_for(&large);
         let target = match () {
             () if large.is_empty() => return Ok(None),

@@ -2,7 +2,7 @@
 
 use super::Store;
 use crate::{Claim, Cost, Ledger, Result, cleanup::squeeze::Figures, disk::DiskError, room::Room};
-use oncekv_types::{LogIndex, Moment, RangeId};
+use oncekv_types::{Key, LogIndex, Moment, RangeId, Span};
 
 /// What a step is taken to need for each of its rows. Only those with very long keys take more.
 const STEP_ROW_BYTES: u64 = 512;
@@ -15,11 +15,13 @@ impl Store {
         Figures {
             room_bytes: self.space.growable_bytes() + reserve_bytes - self.index.footprint().bytes as i64,
             reserve_bytes,
+            growing_bytes: self.space.growing_bytes(),
             promised_bytes: self.ledger.total().row_bytes as i64,
             in_memory_bytes: self.index.footprint().bytes as i64,
             put_room_bytes: self.put_room_bytes(),
             replaced_bytes: self.space.usage().index_replaced_bytes,
             changed_bytes_total: self.index.changed_bytes_total(),
+            has_missing_blobs: self.health.missing_keys() > 0,
         }
     }
 
@@ -67,7 +69,8 @@ impl Store {
         let figures = self.index_figures();
         let free_bytes = figures.put_room_bytes + self.settings.log_reserve_bytes as i64;
         let bytes =
-            figures.room_for(Claim::Growth) + (free_bytes - self.space.growable_bytes()).max(0) - self.borrowed_bytes();
+            figures.room_for(Claim::Growth) + figures.growing_bytes + (free_bytes - self.space.growable_bytes()).max(0)
+                - self.borrowed_bytes();
         [bytes + figures.in_memory_bytes, bytes - figures.promised_bytes].map(|bytes| bytes.max(0) as u64)
     }
 
@@ -145,8 +148,17 @@ impl Store {
     /// Each few rows show in the figures at once, so they need no promise.
     pub(super) fn has_room_to_repoint(&self) -> bool {
         let figures = self.index_figures();
-        let has_room = figures.spare_bytes() > 0 || (figures.promised_bytes == 0 && !self.index_awaits_merge());
+        let has_room = figures.spare_bytes() > 0
+            || (figures.promised_bytes + figures.growing_bytes == 0 && !self.index_awaits_merge());
         has_room && !self.checkpoints.has_failed() && !self.is_behind()
+    }
+
+    /// Whether the key's row may be written once more, to give it a blob. The cluster's own records are few, and have to be on hand.
+    pub fn has_room_to_repair(&self, key: &Key) -> bool {
+        let figures = self.index_figures();
+        figures.spare_bytes() > 0
+            || (figures.growing_bytes == 0 && !self.index_awaits_merge())
+            || Span::system().contains(key)
     }
 
     /// Whether a step that rewrites or removes so many rows may begin. If not, ask again after a tick.

@@ -27,7 +27,7 @@ use crate::{
     lookahead::Lookahead,
     model::{Checkpoint, Located, Record},
     read::{Found, Reading, Reads, Source},
-    rewrite::Rewrites,
+    rewrite::{Copied, Rewrites},
     room::{Prospects, Waiters},
     salvage::{Loss, Mender},
     space::{Demand, Space},
@@ -37,6 +37,9 @@ pub use erase::Erasing;
 use erase::Erasure;
 use oncekv_types::{DiskMetrics, Epoch, Key, Moment, Value};
 use std::{sync::Arc, time::Duration};
+
+/// That the store rewrites of its own accord. They take a few milliseconds.
+const ROWS_IN_A_TURN: usize = 512;
 
 /// The end of a job that the caller started.
 pub enum Finished {
@@ -129,7 +132,7 @@ impl Store {
         self.log.start_batches(now, is_behind, &mut self.budget, &mut self.space, &mut self.jobs, look_ahead);
         self.mark.flush(now, &self.log, &mut self.jobs);
         self.repoint_copies()?;
-        self.items().unshare_lone()?;
+        self.unshare_lone()?;
         self.repointed_rows = 0;
         self.mend()?;
         self.erase()?;
@@ -249,10 +252,16 @@ impl Store {
         self.repoint_copies()
     }
 
-    /// Its caller takes the keys that it named for repaired, so only other owners wait their turn.
+    /// Its caller looks at once at the keys that it named, so only other owners wait their turn. A key whose row finds no room stays unrepaired.
     fn finish_repair(&mut self, job: JobId, done: Done) -> Result<()> {
         done.into_result()?;
         for copy in self.rewrites.finish(job) {
+            if let Copied::Whole(blob, place) = &copy
+                && !self.has_room_to_repair(&blob.key)
+            {
+                self.garbage.bury(place.extents());
+                continue;
+            }
             let (_, rest) = copy.repoint_some(&mut self.items())?;
             self.rewrites.copied.extend(rest);
             // Or the next key, if it shares that blob, would keep a copy of its own.
@@ -262,13 +271,20 @@ impl Store {
     }
 
     fn repoint_copies(&mut self) -> Result<()> {
-        /// That takes a few milliseconds.
-        const ROWS_IN_A_TURN: usize = 512;
         while !self.rewrites.copied.is_empty() && self.repointed_rows < ROWS_IN_A_TURN && self.has_room_to_repoint() {
             let next = self.rewrites.copied.pop_front().expect("there is one");
             let (rows, rest) = next.repoint_some(&mut self.items())?;
             rest.into_iter().for_each(|rest| self.rewrites.copied.push_front(rest));
             self.repointed_rows += rows;
+        }
+        Ok(())
+    }
+
+    fn unshare_lone(&mut self) -> Result<()> {
+        let mut rows = 0;
+        while rows < ROWS_IN_A_TURN && self.health.has_lone() && !self.index_is_short() && self.spare_row_bytes() > 0 {
+            self.items().unshare_lone()?;
+            rows += 1;
         }
         Ok(())
     }

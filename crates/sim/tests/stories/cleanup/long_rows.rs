@@ -27,8 +27,12 @@ fn name(folder: &str, number: usize) -> String {
 }
 
 fn put_long_rows(cluster: &mut Cluster) {
+    put_long_rows_of(cluster, 1);
+}
+
+fn put_long_rows_of(cluster: &mut Cluster, size_bytes: usize) {
     for number in 0..ROWS {
-        let mut write = cluster.write(&name("a", number), Some(1));
+        let mut write = cluster.write(&name("a", number), Some(size_bytes));
         let Change::Put { attributes, .. } = &mut write.change else { panic!("it has a value") };
         attributes.insert("note".into(), "n".repeat(8000));
         cluster.call(0, Request::Write(write)).unwrap();
@@ -214,5 +218,37 @@ fn long_rows_leave_the_room_that_an_empty_disk_needs_for_shared_values() {
         let answers = Vec::from_iter((0..ROWS).step_by(2).map(|first| cluster.call(0, copy(first))));
         assert_an_empty_disk_holds_it_all(cluster, &answers);
         (1..20).for_each(|to| _ = cluster.delete(0, &name(&to.to_string(), to)).unwrap());
+    });
+}
+
+#[test]
+fn an_empty_disk_that_fetches_the_values_of_long_rows_leaves_room_for_checkpoints() {
+    tell(shape(), |cluster| {
+        put_long_rows_of(cluster, 1500);
+        let stored = fill_disks(cluster);
+        cluster.swap_disk(2, None);
+        cluster.start(2);
+        cluster.sleep(secs(3));
+        cluster.eventually("not verified", Cluster::verify);
+        assert_deletes_make_room(cluster, stored);
+    });
+}
+
+#[test]
+fn deleting_the_copies_of_long_rows_leaves_room_for_checkpoints() {
+    tell(shape(), |cluster| {
+        put_long_rows_of(cluster, 1500);
+        for first in (0..ROWS / 2).step_by(4) {
+            cluster.insist(transfers(Action::Copy, "a", "b", first..first + 4));
+        }
+        let stored = fill_disks(cluster);
+        let span = Span::prefix(key("front-b/"));
+        cluster.insist(Request::DeleteSpan(DeleteSpan {
+            span,
+            idempotency_key: "d".into(),
+            permit: None,
+            expiry: None,
+        }));
+        assert_deletes_make_room(cluster, stored);
     });
 }
