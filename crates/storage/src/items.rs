@@ -219,7 +219,7 @@ impl Items<'_> {
     }
 
     pub fn end_loan(&mut self, Loan(slot): Loan) {
-        self.give_up(&Loan::OWNER, &slot, 0);
+        self.give_up(&Loan::OWNER, &slot, 0, false);
     }
 
     /// Makes the next blob that has one owner left a plain one again. That only spares
@@ -358,7 +358,8 @@ impl Items<'_> {
 
     pub fn replace(&mut self, key: &Key, old: Option<&Record>, record: Option<Record>) {
         let new = record.as_ref();
-        only_in(old, new).for_each(|(blob, slot)| self.give_up(key, slot, blob.fingerprint.size_bytes));
+        let has_draft = old.is_some_and(|old| old.item.keeps_earlier());
+        only_in(old, new).for_each(|(blob, slot)| self.give_up(key, slot, blob.fingerprint.size_bytes, has_draft));
         only_in(new, old).for_each(|(blob, slot)| self.take_up(key, slot, blob.fingerprint.size_bytes));
         self.set_record(key, old, record);
     }
@@ -377,7 +378,8 @@ impl Items<'_> {
         self.index.set_item(key, record);
     }
 
-    fn give_up(&mut self, key: &Key, slot: &Slot, size_bytes: u32) {
+    /// A record that `has_draft` keeps an earlier value, which may have been another key's.
+    fn give_up(&mut self, key: &Key, slot: &Slot, size_bytes: u32, has_draft: bool) {
         let sharing = if slot.is_shared { self.sharing(key, slot) } else { Vec::new() };
         if !sharing.is_empty() {
             owners::remove(self.index, owners::name_of(slot).expect("it has owners"), key);
@@ -397,6 +399,9 @@ impl Items<'_> {
                 Some(_) => self.garbage.add_owner(extent),
                 None if self.unlist(extent, key) => self.space.detach(extent),
                 None => continue,
+            }
+            if has_draft {
+                self.garbage.suspect_owner(extent);
             }
             self.garbage.bury_live(key, extent, slot.since_batch);
         }

@@ -97,6 +97,20 @@ fn the_purge_of_a_prefix_erases_a_draft_that_left_it_as_a_base_and_spares_other_
 }
 
 #[test]
+fn the_purge_of_a_prefix_ends_a_scan_that_keeps_one_of_its_drafts_under_a_new_name() {
+    tell(Shape::default(), |cluster| {
+        let text = random_bytes(cluster, 60_000);
+        save(cluster, "front-account/plan", &[MARK, &text].concat());
+        ["front-account/plan", "front-public/a"].into_iter().for_each(|name| _ = save(cluster, name, &text));
+        applied(cluster.call(0, batch(vec![rename("front-account/plan", "front-public/plan")])));
+        let scan = Scan { span: Span::prefix(key("front-public/")), folders: None, versions: false };
+        insist(cluster, Request::Scan { scan, page: PageSize { entries: 1, values: true, room_bytes: u32::MAX } });
+        purge_under(cluster, Some(key("front-account/")));
+        assert_eq!(holders(cluster, MARK), [0; 0]);
+    });
+}
+
+#[test]
 fn a_purge_counts_the_kept_versions_and_rewrites_only_those_that_hold_an_erased_one() {
     tell(Shape::default(), |cluster| {
         cluster.keep_versions(&[("", Keep::default())]);
