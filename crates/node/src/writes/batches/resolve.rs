@@ -66,14 +66,26 @@ pub async fn in_range(cx: &Cx, batch: BatchId, is_committed: bool, key: Key) -> 
     let is_own = move |intent: &Intent| intent.holder.batch == batch && !matches!(intent.aim, Aim::Committed(_));
     let own = reads::locks::within_all(cx, std::slice::from_ref(&span), is_own).await?;
     let count = own.len() as u64;
-    for resolution in resolutions(batch, is_committed, own, cx.env(|env| entry_bytes(env))) {
-        propose(cx, &key, Command::Resolve(resolution)).await?;
+    let mut commands = resolutions(batch, is_committed, &own, cx.env(|env| entry_bytes(env)));
+    // Its room is no longer set aside after a restart, or a long wait. One key at a time, merges can make room for the next.
+    if !commands.iter().all(|command| fits_at_once(cx, &key, command)) {
+        commands = resolutions(batch, is_committed, &own, 0);
+    }
+    for command in commands {
+        propose(cx, &key, command).await?;
     }
     Ok(Step { keys: count, next: span.end })
 }
 
+fn fits_at_once(cx: &Cx, key: &Key, command: &Command) -> bool {
+    cx.with(|replicas, env| {
+        let cost = replicas.serving(key).and_then(|own| cost::of(env, own, command).ok()).unwrap_or_default();
+        cost.row_bytes <= env.least_step_bytes().max(env.store.spare_row_bytes())
+    })
+}
+
 /// The intent of a key that is taken goes only with that of its taker.
-fn resolutions(batch: BatchId, is_committed: bool, own: Vec<(Key, Intent)>, most_bytes: usize) -> Vec<Resolution> {
+fn resolutions(batch: BatchId, is_committed: bool, own: &[(Key, Intent)], most_bytes: usize) -> Vec<Command> {
     let taken_by = |intent: &Intent| match &intent.aim {
         Aim::Take(taking) if is_committed => Some(taking.from.clone()),
         _ => None,
@@ -83,18 +95,18 @@ fn resolutions(batch: BatchId, is_committed: bool, own: Vec<(Key, Intent)>, most
     let mut erased =
         BTreeMap::from_iter(own.iter().filter_map(|(key, intent)| Some((key.clone(), erased_by(intent)?))));
     let (mut resolutions, mut bytes) = (Vec::new(), most_bytes);
-    for (key, intent) in own.into_iter().filter(|(key, _)| !all_taken.contains(key)) {
+    for (key, intent) in own.iter().filter(|(key, _)| !all_taken.contains(key)) {
         if bytes >= most_bytes {
             resolutions.push(Resolution { batch, is_committed, keys: Vec::new(), taken: Vec::new() });
             bytes = 0;
         }
-        let (last, taken) = (resolutions.last_mut().expect("one has been begun"), taken_by(&intent));
-        let versions = Vec::from_iter(taken.iter().chain([&key]).filter_map(|key| erased.remove(key)));
+        let (last, taken) = (resolutions.last_mut().expect("one has been begun"), taken_by(intent));
+        let versions = Vec::from_iter(taken.iter().chain([key]).filter_map(|key| erased.remove(key)));
         bytes += minicbor::len((&key, &taken, &versions));
-        last.keys.extend([key].into_iter().chain(versions));
+        last.keys.extend([key.clone()].into_iter().chain(versions));
         last.taken.extend(taken);
     }
-    resolutions
+    resolutions.into_iter().map(Command::Resolve).collect()
 }
 
 /// The batch must have no intents left.

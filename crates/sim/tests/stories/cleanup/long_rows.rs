@@ -252,3 +252,29 @@ fn deleting_the_copies_of_long_rows_leaves_room_for_checkpoints() {
         assert_deletes_make_room(cluster, stored);
     });
 }
+
+#[test]
+fn a_batch_whose_room_has_gone_with_a_restart_still_unlocks_its_keys() {
+    use oncekv_replication::{Command, Proposal};
+    use oncekv_wire::{Body, GroupMessage, Message};
+    tell(shape(), |cluster| {
+        put_long_rows(cluster);
+        let [leader, others @ ..] = crate::members(cluster, "front-");
+        cluster.script.censor = Some(Box::new(|_, _, message| {
+            let Message::Group(GroupMessage { body: Body::Append { entries, .. }, .. }) = message else { return false };
+            entries
+                .iter()
+                .filter_map(|it| Proposal::decode(&it.command))
+                .any(|it| matches!(it.command, Command::Resolve(_)))
+        }));
+        applied(cluster.call(0, transfers(Action::Move, "a", "b", 0..ROWS / 2)));
+        for node in cluster.nodes() {
+            cluster.kill(node);
+            let mut media = cluster.machines[node].media();
+            media.room_bytes = media.used_bytes() + if node == leader { 4 << 20 } else { 400 << 10 };
+        }
+        cluster.script.censor = None;
+        others.into_iter().for_each(|node| cluster.start(node));
+        (0..ROWS / 2).for_each(|it| _ = cluster.insist(Request::Write(Cluster::write_of(&name("b", it), None))));
+    });
+}
