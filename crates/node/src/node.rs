@@ -154,6 +154,10 @@ impl Node {
         self.core.cx().env(|env| env.store.is_mending())
     }
 
+    pub fn index_is_short(&self) -> bool {
+        self.core.cx().env(|env| env.store.index_is_short())
+    }
+
     /// Checks the space accounts against the index, and the rows against their ranges' stamps. It reads every record.
     pub fn audit(&self) -> std::result::Result<(), String> {
         self.core.cx().with(|replicas, env| {

@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, time::Duration};
 type Fault = fn(&mut Nemesis, &mut Cluster, usize);
 
 /// Each with its weight. A run uses a random part of them, so that rare pairs meet.
-const FAULTS: [(&str, u32, Fault); 28] = [
+const FAULTS: [(&str, u32, Fault); 27] = [
     ("fault: kill", 6, |_, cluster, node| crash(cluster, &[node], Cluster::kill)),
     ("fault: kill all", 1, |_, cluster, _| crash(cluster, &Vec::from_iter(cluster.nodes()), Cluster::kill)),
     ("fault: power cut", 4, |_, cluster, node| crash(cluster, &[node], Cluster::cut_power)),
@@ -41,7 +41,6 @@ const FAULTS: [(&str, u32, Fault); 28] = [
     ("fault: death", 1, Nemesis::destroy),
     ("fault: join", 1, |_, cluster, node| faults::join(cluster, node)),
     ("fault: drain", 2, Nemesis::drain),
-    ("operator: a purge begun", 3, |_, cluster, node| crate::purges::begin_purge(cluster, node)),
     ("fault: burst of load", 4, |_, cluster, node| faults::burst(cluster, node)),
 ];
 
@@ -265,6 +264,11 @@ impl Nemesis {
             }
             if self.decays {
                 self.decay(cluster, node);
+            }
+            // A purge excuses any later 410, so only a quarter of the shapes have them.
+            if cluster.shape.keys == 24 && cluster.dice.chance(20) {
+                cluster.coverage.hit("operator: a purge begun");
+                crate::purges::begin_purge(cluster, node);
             }
             let &(name, _, fault) = cluster.dice.pick(&deck);
             if cluster.machines[node].is_in_service() {

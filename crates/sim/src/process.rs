@@ -202,6 +202,10 @@ impl Cluster {
         if !process.unread.is_empty() && process.node.wants_log() {
             self.rouse(life);
         }
+        // A leader acts on its own shortage, which may end before any pong tells of it.
+        if self.process(life).is_some_and(|process| process.node.index_is_short()) {
+            self.readers.note_short_index(self.now);
+        }
         if let Some(at) = alarm {
             // A little late, as its clock may be slow.
             self.after((at - now.moment) * 17 / 16, move |cluster| cluster.rouse(life));
