@@ -55,6 +55,11 @@ impl Round {
         copies.max_by_key(|copy| (copy.serial, copy.vouchers.is_some()))
     }
 
+    /// Of the values that these nodes have stored lately.
+    pub fn latest_date_unix_ms(&self) -> u64 {
+        self.reports.values().filter_map(|report| report.process.as_ref()?.latest_date_unix_ms).max().unwrap_or(0)
+    }
+
     /// The epochs that have answered.
     pub fn epochs(&self) -> impl Iterator<Item = Voucher> {
         self.reports.values().filter_map(|report| Some(report.process.as_ref()?.voucher))

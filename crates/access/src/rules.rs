@@ -1,10 +1,10 @@
 //! The cluster's rules for versions and expiry: reading and changing them, for both APIs. Leaders carry them out.
 
-use crate::{Access, AccessError, Grant, REFRESH_INTERVAL, Records, Role, barrier::pass_ranges};
+use crate::{Access, AccessError, Grant, REFRESH_INTERVAL, Records, Role, barrier::pass_ranges, peers::Round};
 use oncekv_service::{Request, Response, Service};
 use oncekv_types::{
-    BucketRules, Change, Condition, Error, Expire, Format, History, Key, MAX_KEY_BYTES, Outcome, PrefixRules,
-    ReceiptOptions, Rule, Rules, Space, Span, Write,
+    BucketRules, Change, Condition, Error, Expire, Format, History, Key, MAX_KEY_BYTES, NameHash, Outcome, PrefixRules,
+    RULES, ReceiptOptions, Rule, Rules, Space, Span, Write,
 };
 use serde_json::value::{RawValue, Value, to_raw_value};
 use std::{
@@ -59,7 +59,12 @@ impl Access {
         active: Format,
     ) -> Result<(), AccessError> {
         caller.require(Role::Admin)?;
-        let now_unix_ms = self.leaders_unix_ms().await?.max(self.now_unix_ms());
+        let mut now_unix_ms = self.leaders_unix_ms().await?.max(self.now_unix_ms());
+        // Only restores and mirrors then go by it, and they too must spare the earlier values.
+        if active >= Format::SIXTH && expire_after_s.is_some() {
+            let nodes = Round::ask(&*self.service, NameHash::of(RULES), Some(u64::MAX)).await?;
+            now_unix_ms = now_unix_ms.max(nodes.latest_date_unix_ms() + 1);
+        }
         // No rule has had such a serial, unless its own call was under way too.
         let serial = NonZeroU64::new(self.rules.serial_in_this_era().await? + 1).filter(|_| active >= Format::SIXTH);
         self.change_rules(&*caller.guard(&self.service), prefix, |table| {

@@ -192,11 +192,6 @@ impl Item {
         self.stamped.unwrap_or_default().stamp
     }
 
-    /// For an item that has been stamped.
-    pub fn set_rules(&mut self, serial: Option<NonZeroU64>) {
-        self.stamped.iter_mut().for_each(|stamped| stamped.rules = serial);
-    }
-
     pub fn mirrored(&self) -> Option<crate::Mirrored> {
         self.stamped?.mirrored
     }

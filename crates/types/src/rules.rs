@@ -52,11 +52,11 @@ pub struct Expire {
 }
 
 impl Expire {
-    /// A value that came with its date may be the copy of one from before the rule.
     fn holds_for(&self, item: &Item) -> bool {
-        let stamped = item.stamped.unwrap_or_default();
-        let goes_by_date = self.since_serial.is_none() || stamped.is_date_given;
-        self.since_serial <= stamped.rules && (!goes_by_date || self.since_unix_ms <= item.written_unix_ms())
+        match self.since_serial {
+            Some(serial) => Some(serial) <= item.stamped.and_then(|stamped| stamped.rules),
+            None => self.since_unix_ms <= item.written_unix_ms(),
+        }
     }
 }
 
@@ -143,8 +143,13 @@ impl Rules {
     }
 
     /// What a value that is written now gets for its [`Stamped::rules`](crate::Stamped::rules).
-    pub fn serial_for(&self, key: &Key) -> Option<NonZeroU64> {
-        self.matching(key).filter_map(|(_, rules)| rules.rule?.expire?.since_serial).max()
+    /// A restored or mirrored one was [first written](first_written_unix_ms) elsewhere, and so goes by that time.
+    pub fn serial_for(&self, key: &Key, first_unix_ms: Option<u64>) -> Option<NonZeroU64> {
+        let expiries = self.matching(key).filter_map(|(_, rules)| rules.rule?.expire);
+        expiries
+            .filter(|it| first_unix_ms.is_none_or(|first| it.since_unix_ms <= first))
+            .filter_map(|it| it.since_serial)
+            .max()
     }
 
     /// False if no rule gives any value of the span an expiry.
@@ -268,6 +273,17 @@ pub fn put_now_for(given_unix_ms: u64) -> String {
     format!("{UNKNOWN_TIME}/{given_unix_ms}")
 }
 
+fn put_unix_ms(attributes: &Attributes, dated_unix_ms: u64) -> Option<u64> {
+    let (put, _) = attributes.get(PUT_AT)?.split_once('/').filter(|(_, date)| date.parse() == Ok(dated_unix_ms))?;
+    put.parse().ok().filter(|&put| put <= crate::LATEST_UNIX_MS)
+}
+
+/// For a put that gives this date, before its leader [fixes](fix_expiry) it. `None` if its value is new.
+pub fn first_written_unix_ms(attributes: &Attributes, given_unix_ms: u64) -> Option<u64> {
+    let is_new = attributes.get(PUT_AT).is_some_and(|text| text.starts_with(UNKNOWN_TIME));
+    (!is_new).then(|| put_unix_ms(attributes, given_unix_ms).unwrap_or(given_unix_ms))
+}
+
 pub fn fix_expiry(attributes: &mut Attributes, now_unix_ms: u64) {
     if let Some(text) = attributes.get(PUT_AT)
         && let Some(rest) = text.strip_prefix(UNKNOWN_TIME)
@@ -293,12 +309,18 @@ fn days_after(unix_ms: u64, days: u32) -> u64 {
 }
 
 impl Item {
-    /// From when a rule counts its life. An edit, a copy or a move may keep [`PUT_AT`], but gives it a new date.
+    /// From when a rule counts its life. An edit, a copy or a move may have kept [`PUT_AT`], and a date that was ahead.
     fn written_unix_ms(&self) -> u64 {
-        let times = self.attributes.get(PUT_AT).and_then(|text| text.split_once('/'));
-        let own = times.filter(|(_, date)| date.parse() == Ok(self.modified_unix_ms));
-        let put_unix_ms = own.and_then(|(put, _)| put.parse().ok()).filter(|&put| put <= crate::LATEST_UNIX_MS);
-        put_unix_ms.unwrap_or(self.modified_unix_ms)
+        let is_own = |put: &u64| *put > self.modified_unix_ms || self.stamped.is_none_or(|it| it.is_date_given);
+        put_unix_ms(&self.attributes, self.modified_unix_ms).filter(is_own).unwrap_or(self.modified_unix_ms)
+    }
+
+    /// For an item that has just been stamped. A restore or a mirror could not tell that its [`PUT_AT`] is another write's.
+    pub fn set_rules(&mut self, serial: Option<NonZeroU64>) {
+        self.stamped.iter_mut().for_each(|stamped| stamped.rules = serial);
+        if serial.is_some() && self.stamped.is_some_and(|stamped| !stamped.is_date_given) {
+            self.attributes.remove(PUT_AT);
+        }
     }
 
     /// What its put gave it.

@@ -123,4 +123,7 @@ pub struct ReportingProcess {
     /// The processes that may still hold a lease which this one has helped to give.
     #[n(2)]
     pub callers: BTreeSet<BootId>,
+    /// Of the values that it has stored, for the date of a new rule. `None` from release 0.5.0.
+    #[n(3)]
+    pub latest_date_unix_ms: Option<u64>,
 }

@@ -167,7 +167,7 @@ impl Api {
                 attributes,
                 form: Default::default(),
                 tail: None,
-                stamped: Some(Stamped { shares_date: date.is_shared, ..Stamped::default() }),
+                stamped: Some(Stamped { shares_date: date.is_shared, is_date_given: true, ..Stamped::default() }),
                 versioning: tickets.id.map(named),
             });
             let (code, message) = match large

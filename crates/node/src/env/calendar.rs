@@ -25,6 +25,10 @@ const ACCEPTED_MS: u64 = 1 << 40;
 
 /// So does one that has followed most clocks back. Deadlines may count from it, and a node that was cut off has not seen that.
 const SET_BACK_MS: u64 = 1 << 32;
+/// One that has missed a reboot counts as kept for this much less, so that any which has measured the outage wins.
+const REBOOTED_MS: u64 = 86_400_000;
+/// Leaves room for that.
+const FIRST_KEPT_MS: u64 = 1 << 40;
 
 /// What a checkpoint has of it.
 #[derive(Clone, Copy, Encode, Decode, CborLen)]
@@ -54,8 +58,11 @@ pub struct Calendar {
 impl Calendar {
     pub(super) fn new(saved: Option<SavedCalendar>, began: Option<MachineTime>) -> Self {
         let kept = saved.map(|SavedCalendar { time, at }| {
-            let gap_ms = began.zip(at).and_then(|(began, at)| began.ms_since(at)).unwrap_or(0);
-            (Moment::default(), TrustedTime { unix_ms: time.unix_ms + gap_ms, ..time })
+            let resumed = match began.zip(at).and_then(|(began, at)| began.ms_since(at)) {
+                Some(gap_ms) => TrustedTime { unix_ms: time.unix_ms + gap_ms, ..time },
+                None => TrustedTime { kept_ms: time.kept_ms.saturating_sub(REBOOTED_MS), ..time },
+            };
+            (Moment::default(), resumed)
         });
         let last_save = kept.map(|(at, time)| (at, time.unix_ms));
         Self { began, kept, clocks: None, compared_at: Moment::default(), lag_ms: 0, set_back_ms: 0, last_save }
@@ -87,7 +94,7 @@ impl Calendar {
         let passed_ms = (now - std::mem::replace(&mut self.compared_at, now)).as_millis() as u64;
         (self.kept, self.clocks) = (self.trusted(now).map(|time| (now, time)), clocks);
         let Some((least, most)) = self.clocks.clone().map(RangeInclusive::into_inner) else { return };
-        let first = || Some(TrustedTime { unix_ms: self.agreed_unix_ms()?, kept_ms: 0 });
+        let first = || Some(TrustedTime { unix_ms: self.agreed_unix_ms()?, kept_ms: FIRST_KEPT_MS });
         let Some(mut time) = self.trusted(now).or_else(first) else { return };
         let lag_ms = least.saturating_sub(time.unix_ms);
         // After a pause, its own clock is the likelier to be wrong.

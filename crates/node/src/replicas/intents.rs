@@ -74,7 +74,10 @@ impl Taking {
         if !self.from.is_staged() {
             taken.attributes.remove(oncekv_types::EXPIRES);
         }
-        Item { version: self.version, modified_unix_ms: self.modified_unix_ms, stamped, versioning, ..taken }
+        let mut item =
+            Item { version: self.version, modified_unix_ms: self.modified_unix_ms, stamped, versioning, ..taken };
+        item.set_rules(self.stamped.rules);
+        item
     }
 }
 

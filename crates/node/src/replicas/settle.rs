@@ -16,7 +16,9 @@ use bytes::Bytes;
 use futures_channel::oneshot::Sender;
 use oncekv_replication::{Command, Durable, Proposal, WriteCommand};
 use oncekv_storage::{Result, log::NewEntry};
-use oncekv_types::{EntryTime, Format, LogIndex, Position, RangeId, Span, Value, Version, fix_expiry};
+use oncekv_types::{
+    EntryTime, Format, LogIndex, Position, RangeId, Span, Value, Version, first_written_unix_ms, fix_expiry,
+};
 use oncekv_wire::Message;
 use std::collections::VecDeque;
 
@@ -62,9 +64,10 @@ pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, mu
             continue;
         }
         let replica = replicas.at(range);
-        let mut rules = None;
+        let first_unix_ms = command.put.as_ref().and_then(|it| first_written_unix_ms(&it.attributes, it.date?.unix_ms));
+        let (mut rules, first_unix_ms) = (None, first_unix_ms.filter(|_| command.edit.is_none()));
         command.follow_rules(|key| {
-            rules = rules.max(env.rules.latest().serial_for(key));
+            rules = rules.max(env.rules.latest().serial_for(key, first_unix_ms));
             env.keep(key)
         });
         // A rule has a serial only once format 6 is active.

@@ -185,8 +185,7 @@ impl Applying<'_> {
             stamped.origin = kept.tail.is_none().then(|| kept.formed_version());
             // Or a standby would take a client's value for a restored one, and destroy it.
             stamped.is_date_given = kept.is_restored();
-            // A mirrored value no longer shows that it may be older than its serial.
-            stamped.rules = kept.stamped.filter(|it| it.mirrored.is_none()).and_then(|it| it.rules);
+            stamped.rules = kept.stamped.and_then(|it| it.rules);
         }
         Ok(item)
     }

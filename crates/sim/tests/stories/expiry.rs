@@ -119,6 +119,7 @@ fn when_all_clocks_leap_ahead_and_are_set_right_nothing_has_expired_early() {
 fn a_rule_spares_earlier_values_and_those_with_their_own_expiry_and_all_once_it_is_removed() {
     tell(Shape::default(), |cluster| {
         version(cluster.put(0, "front-a/earlier", 100));
+        cluster.sleep(ms(1));
         let since = today_unix_ms(cluster);
         let rules = [("front-a/", expiring(20, since)), ("front-b/", expiring(20, since))];
         cluster.set_rules(&rules);
@@ -231,8 +232,9 @@ fn a_lifecycle_erases_old_versions_but_the_newest_and_then_a_marker_that_is_left
         cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 2 * DAY_MS);
         cluster.nodes().for_each(|node| cluster.start(node));
         cluster.wait_until_healthy();
-        accept_clocks(cluster);
         cluster.nodes().for_each(|node| _ = cluster.call(node, share.clone()));
+        cluster.sleep(secs(5));
+        accept_clocks(cluster);
         cluster.sleep(secs(10));
         assert_eq!(keys.map(|key| sizes(cluster, &key)), [&[][..], &[0, 104, 103], &[0, 104, 103, 102, 101]]);
 
@@ -503,6 +505,64 @@ fn an_outage_of_all_processes_delays_no_expiry_however_long_it_is() {
         cluster.nodes().for_each(|node| cluster.start(node));
         cluster.sleep(secs(30));
         assert_eq!((left(cluster), cluster.metrics(0).expiry_lag_seconds), (vec!["later".into()], None));
+    });
+}
+
+#[test]
+fn one_machine_that_reboots_while_all_nodes_are_stopped_delays_no_expiry() {
+    tell(Shape::default(), |cluster| {
+        put_expiring(cluster, "front-due", expiry_in(100));
+        cluster.sleep(secs(10));
+        for node in [2, 1, 0] {
+            cluster.stop(node);
+            cluster.sleep(secs(5));
+        }
+        cluster.cut_power(0);
+        cluster.sleep(secs(200));
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.sleep(secs(30));
+        assert_eq!(left(cluster), [""; 0]);
+    });
+}
+
+/// It has been put with a date that is a minute ahead, and then been copied onto itself, and so still has that date.
+fn inherit_a_date(cluster: &mut Cluster, pause_s: u64) {
+    let date = std::time::UNIX_EPOCH + secs(today_unix_ms(cluster) / 1000 + 60);
+    let put =
+        http::Request::put("/v1/kv/front-a").header("oncekv-modified", humantime::format_rfc3339(date).to_string());
+    assert_eq!(cluster.http(0, None, put, "text").0, 200);
+    cluster.sleep(secs(pause_s));
+    for batch in [r#"{"copy":"front-a","to":"front-b"}"#, r#"{"move":"front-b","to":"front-a"}"#] {
+        assert_eq!(cluster.http(0, None, http::Request::post("/v1/batch"), batch).0, 200);
+    }
+}
+
+#[test]
+fn a_rule_counts_from_no_earlier_write_than_the_last_though_the_date_is_the_same() {
+    tell(Shape::default(), |cluster| {
+        cluster.set_rules(&[("front-", expiring(20, 0))]);
+        cluster.start_servers();
+        cluster.sleep(secs(5));
+        inherit_a_date(cluster, 15);
+        cluster.sleep(secs(15));
+        assert_eq!(left(cluster), ["a"]);
+        cluster.stop_servers();
+    });
+}
+
+#[test]
+fn a_rule_is_dated_after_all_earlier_values_for_the_sake_of_their_copies() {
+    tell(Shape::default(), |cluster| {
+        cluster.start_servers();
+        cluster.sleep(secs(5));
+        inherit_a_date(cluster, 0);
+        assert_eq!(cluster.http(0, None, http::Request::put("/v1/rules/front-"), r#"{"expire":"1s"}"#).0, 200);
+        let saved: serde_json::Value =
+            cluster.http(0, None, http::Request::get("/v1/registries"), "").1.parse().unwrap();
+        let rules: oncekv_types::Rules = serde_json::from_value(saved["rules"].clone()).unwrap();
+        let Ok(Response::Found { item, .. }) = cluster.get(0, "front-a") else { panic!("it is from before the rule") };
+        assert_eq!(rules.expiry_unix_ms(&Key::user("front-a").unwrap(), &item), None);
+        cluster.stop_servers();
     });
 }
 

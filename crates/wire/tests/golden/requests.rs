@@ -328,9 +328,10 @@ fn a_table_with_vouchers() {
 #[test]
 fn a_report_of_a_table_that_names_processes() {
     let voucher = Voucher::of(NodeId(1 << 32), Epoch(5));
-    let process = ReportingProcess { id: BootId(3), voucher, callers: [BootId(4)].into() };
+    let process = ReportingProcess { id: BootId(3), voucher, callers: [BootId(4)].into(), latest_date_unix_ms: None };
+    let dated = ReportingProcess { latest_date_unix_ms: Some(5), ..process.clone() };
     let mut golden = Golden::default();
-    golden.record(TableReport { serial: 2, finishing: false, copy: None, process: Some(process.into()) });
+    golden.record(TableReport { serial: 2, finishing: false, copy: None, process: Some(process.into()) }).record(dated);
     insta::assert_snapshot!(golden);
 }
 

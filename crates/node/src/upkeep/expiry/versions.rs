@@ -9,8 +9,8 @@ use crate::{
 use itertools::Itertools;
 use oncekv_replication::Command;
 use oncekv_storage::{Result, View};
-use oncekv_types::{Key, Moment, Rules, Span};
-use std::time::Duration;
+use oncekv_types::{Key, Rules, Span};
+use std::{ops::Range, time::Duration};
 
 /// So a version outlives its time by up to this part of it.
 const WALKS_IN_A_LIFE: u32 = 8;
@@ -18,22 +18,24 @@ const LONGEST_REST: Duration = Duration::from_secs(3 * 3600);
 
 pub struct Sweep {
     pub(super) basis: Basis,
-    /// Where the walk goes on, and when.
-    next: (Key, Moment),
+    /// Where the walk goes on.
+    next: Key,
+    /// It rests while the time of expiry is in this, so an accepted leap ends that.
+    rest_unix_ms: Range<u64>,
 }
 
 impl Sweep {
     pub(super) fn new(basis: Basis) -> Self {
-        Self { next: (basis.span.start.clone(), Moment::default()), basis }
+        Self { next: basis.span.start.clone(), rest_unix_ms: 0..0, basis }
     }
 
     /// Returns whether there is more to do at once.
     pub async fn step(&mut self, cx: &Cx, today_unix_ms: u64) -> Served<bool> {
-        if cx.now() < self.next.1 {
+        if self.rest_unix_ms.contains(&today_unix_ms) {
             return Ok(false);
         }
         let (Basis { span, rules, .. }, step_keys) = (&self.basis, cx.env(|env| env.settings.step_keys));
-        let (rest, its_rules) = (span.from(&self.next.0), rules.clone());
+        let (rest, its_rules) = (span.from(&self.next), rules.clone());
         let read = move |view: &View| list(view, rest, &its_rules, today_unix_ms, step_keys);
         let (due, next) = cx.unless_stalled(cx.read_index(&cx.env(|env| env.store.view().clone()), read)).await??;
         let longest_bytes = due.iter().map(|key| key.raw().len()).max().unwrap_or(1);
@@ -47,7 +49,8 @@ impl Sweep {
         }
         let pause = LONGEST_REST.min(rules.least_life_in(span).unwrap_or(Duration::MAX) / WALKS_IN_A_LIFE);
         let has_more = next < span.end;
-        self.next = if has_more { (next, cx.now()) } else { (span.start.clone(), cx.now() + pause) };
+        let rest_unix_ms = today_unix_ms..today_unix_ms + pause.as_millis() as u64;
+        (self.next, self.rest_unix_ms) = if has_more { (next, 0..0) } else { (span.start.clone(), rest_unix_ms) };
         Ok(has_more)
     }
 }
