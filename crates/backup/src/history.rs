@@ -84,7 +84,7 @@ impl<'a> Restorer<'a> {
     }
 
     fn start(&mut self, mut history: History) -> Result<()> {
-        let Some((newest, _)) = history.kept().first() else {
+        let Some(((newest, _), (oldest, _))) = history.kept().first().zip(history.kept().last()) else {
             let Some((saved, held)) = history.versions.pop() else { return Ok(()) };
             let put = Put::new(self.writer, saved);
             return match held {
@@ -95,7 +95,7 @@ impl<'a> Restorer<'a> {
                 }
             };
         };
-        let outlook = self.outlooks.of(&history.name, &newest.lineage)?;
+        let outlook = self.outlooks.of(&history.name, [&newest.lineage, &oldest.lineage])?;
         let outlook = match history.current() {
             Some(_) => Outlook { sequel: Sequel::Value, ..outlook },
             None if history.was_put => Outlook { sequel: Sequel::Nothing, ..outlook },

@@ -10,6 +10,7 @@ use crate::{
     listing::{Lookup, Walk, kept_name},
 };
 use anyhow::Result;
+use itertools::Itertools;
 use oncekv_types::MAX_VALUE_BYTES;
 use std::{
     collections::HashMap,
@@ -32,6 +33,8 @@ pub struct Outlook {
     pub sequel: Sequel,
     /// For the lasting id of each version that the last backup lists: whether it is later than this archive's kept ones.
     pub is_later: HashMap<String, bool>,
+    /// How many versions with each lasting id it lists beneath this archive's.
+    pub beneath: HashMap<String, usize>,
 }
 
 /// For the digest of each key whose value would come too early: the archive that has it, once that has been read.
@@ -72,7 +75,7 @@ impl Deferred {
 
     /// The archives to read again.
     pub fn places(&self) -> Vec<Place> {
-        itertools::Itertools::unique(self.keys().values().flatten().copied()).collect()
+        self.keys().values().flatten().copied().unique().collect()
     }
 }
 
@@ -101,8 +104,8 @@ impl<'a> Outlooks<'a> {
         Ok([own.line_of(key)?, last.line_of(key)?].map(|line| line.map(|line| line.version.clone())))
     }
 
-    /// `newest` is that of the archive's first kept version of the key.
-    pub fn of(&mut self, key: &str, newest: &Lineage) -> Result<Outlook> {
+    /// Takes the archive's first and last kept version of the key.
+    pub fn of(&mut self, key: &str, [newest, oldest]: [&Lineage; 2]) -> Result<Outlook> {
         let [own, last] = self.lines(key)?;
         let is_deferred = self.deferred.keys().get(&xxh3_128(key.as_bytes())).is_some_and(Option::is_some);
         let sequel = match &last {
@@ -114,10 +117,10 @@ impl<'a> Outlooks<'a> {
             _ => Sequel::Nothing,
         };
         let mut is_later = HashMap::from_iter(last.flatten().map(|version| (version, true)));
-        if let Some((_, versions)) = &mut self.listed {
-            let newest = kept_name(key, newest.order.as_deref().unwrap_or_default());
-            is_later.extend(versions.kept_of(key)?.iter().map(|line| (line.lasting_id().into(), line.key < newest)));
-        }
-        Ok(Outlook { sequel, is_later })
+        let lines = self.listed.as_mut().map_or(Ok(Vec::new()), |(_, versions)| versions.kept_of(key))?;
+        let [newest, oldest] = [newest, oldest].map(|it| kept_name(key, it.order.as_deref().unwrap_or_default()));
+        is_later.extend(lines.iter().map(|line| (line.lasting_id().into(), line.key < newest)));
+        let beneath = lines.iter().filter(|line| line.key > oldest).counts_by(|line| line.lasting_id().into());
+        Ok(Outlook { sequel, is_later, beneath })
     }
 }

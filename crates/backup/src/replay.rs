@@ -111,22 +111,29 @@ impl Replay<'_> {
     fn find(&self) -> Result<Found> {
         let mut all = wait(self.writer.client.versions(&self.history.key))?.into_iter().peekable();
         let (value, kept) = (all.next_if(|record| record.order.is_none()), Vec::from_iter(all));
-        let mut copies = HashMap::new();
-        for (saved, held) in &self.history.versions {
+        let (mut copies, mut twins_beneath) = (HashMap::new(), HashMap::<u64, usize>::new());
+        for (saved, held) in self.history.versions.iter().rev() {
             if saved.lineage.is_marker
                 || saved.lineage.id.as_ref().is_some_and(|id| id != UNVERSIONED && !id.starts_with(NULL_ID))
             {
                 continue;
             }
             let id = with_id(saved).lineage.id;
-            for record in value.iter().chain(&kept).filter(|it| it.modified_given && it.size == held.size()) {
-                if archive::unix_ms(record)? == saved.modified_unix_ms
-                    && (record.id == id || self.history.read(held, |value| self.has_bytes(record, value))?)
+            let has_date = |it: &&Record| archive::unix_ms(it).is_ok_and(|unix_ms| unix_ms == saved.modified_unix_ms);
+            let twins = twins_beneath.entry(saved.modified_unix_ms).or_default();
+            for (rank, record) in value.iter().chain(&kept).rev().filter(has_date).enumerate() {
+                // A value that was restored over itself has an older twin, whose copy is not its own.
+                let is_free = rank >= *twins + self.outlook.beneath.get(&record.modified).unwrap_or(&0);
+                if record.modified_given
+                    && record.size == held.size()
+                    && (record.id == id
+                        || (is_free && self.history.read(held, |value| self.has_bytes(record, value))?))
                 {
                     copies.insert(saved.version.clone(), record.version.clone());
                     break;
                 }
             }
+            *twins += 1;
         }
         Ok(Found { value, kept_ids: kept.iter().map(|record| record.id.clone()).collect(), kept, copies })
     }

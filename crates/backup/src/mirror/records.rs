@@ -209,8 +209,16 @@ impl Copier {
             is_known &= answer.is_some();
             Ok(answer != Some(false))
         };
-        let verdict = rules::judge(&source.rules, &target.rules, origins, must_stay, has_own_data).await?;
+        let mut verdict = rules::judge(&source.rules, &target.rules, origins, must_stay, has_own_data).await?;
         self.waiting = waiting;
+        if !link.plan.prefix.is_empty()
+            && !verdict.endangered.is_empty()
+            && link.source.format().await? == Format::FIFTH
+        {
+            // Release 0.5.0 shows an access key no rule that is wider than its prefix.
+            let shown = source.rules.keys().chain(verdict.table.keys().filter(|it| it.starts_with(&link.plan.prefix)));
+            verdict.endangered.retain(|span| shown.clone().any(|it| span.starts_with(it)));
+        }
         let conflicts = is_known.then(|| self.name_differences(link, &verdict, &source));
 
         let mut rules = verdict.table;
@@ -249,13 +257,10 @@ impl Copier {
             };
             self.warn_once(format!("Conflict: the rule for {prefix:?} waits {why}"));
         }
-        // Release 0.5.0 shows an access key no rule that is wider than its prefix.
-        let is_shown = |span: &&String| {
-            link.plan.prefix.is_empty()
-                || (source.rules.keys().chain(verdict.table.keys().filter(|it| !is_wider(it))))
-                    .any(|it| span.starts_with(it))
-        };
-        let endangered = verdict.endangered.iter().find(is_shown).inspect(|prefix| {
+        // A wider span has none of the mirror's keys if a longer one has them all.
+        let prefixes = source.rules.keys().chain(verdict.table.keys());
+        let nearest = prefixes.filter(|it| link.plan.prefix.starts_with(*it)).map(String::len).max().unwrap_or(0);
+        let endangered = verdict.endangered.iter().find(|span| span.len() >= nearest).inspect(|prefix| {
             self.warn_once(format!(
                 "Conflict: the target's rules for {prefix:?} delete what the source keeps; change or remove them"
             ));

@@ -17,6 +17,7 @@ mod mirror;
 mod relay;
 mod restore;
 mod site;
+mod stories;
 mod world;
 
 use std::{env, sync::Mutex, thread};
