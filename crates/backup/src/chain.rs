@@ -180,6 +180,15 @@ impl Chain {
         !self.begins_with_full_backup() && self.0[place.backup].listed(place.archive) == Listed::AllButDeletes
     }
 
+    /// An earlier archive may have a value of this one too, if the value is older than this. That takes a second site: one that can't tell
+    /// what has changed saves all again, and one that lags gets a value anew that the chain has had.
+    pub fn may_repeat_before_unix_ms(&self, place: Place) -> u64 {
+        match place.backup > 0 && self.0[place.backup].listed(place.archive) == Listed::AllButDeletes {
+            true => u64::MAX,
+            false => place.backup.checked_sub(2).map_or(0, |earlier| self.0[earlier].latest_unix_ms()),
+        }
+    }
+
     /// Along the keys of the archive's span that it and the later backups list, and that count at the chain's end.
     pub fn walk_from(&self, place: Place) -> Result<Walk<'_>> {
         Walk::new(self.lines_from(place))

@@ -20,6 +20,7 @@ pub mod mirror;
 mod omissions;
 mod outlook;
 mod pack;
+mod pairing;
 mod parts;
 mod pipe;
 mod plan;

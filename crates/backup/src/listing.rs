@@ -22,7 +22,7 @@ const KEPT_MARK: &str = "\0\u{1}";
 const LINES_PER_FRAME: usize = 4096;
 const DAMAGED: &str = "a backup's list of keys is damaged";
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Line {
     pub key: String,
     /// `None` if it has been deleted.
@@ -30,9 +30,12 @@ pub struct Line {
     /// Then `key` is its name.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_kept: bool,
-    /// For a kept version, unless that is its version: see [`Line::lasting_id`].
+    /// For a kept version: its date if it is a null version's value, and otherwise its id, unless that is its version.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     id: Option<String>,
+    /// The other of those two, for a value. Release 0.5.0 lists none, and ignores it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    alias: Option<String>,
     /// It is from a listing of changes, and so the value is in that archive.
     #[serde(skip)]
     pub is_change: bool,
@@ -40,12 +43,21 @@ pub struct Line {
 
 impl Line {
     pub fn new(key: String, version: Option<String>) -> Self {
-        Self { key, version, is_kept: false, id: None, is_change: false }
+        Self { key, version, is_kept: false, id: None, alias: None, is_change: false }
     }
 
-    /// What a kept version is known by in every cluster that has restored it.
+    /// A kept version's id, without the mark of a null version. Each site drops that at its own time, when it destroys a newer one.
     pub fn lasting_id(&self) -> &str {
-        self.id.as_deref().or(self.version.as_deref()).unwrap_or_default()
+        [&self.id, &self.alias, &self.version].into_iter().flatten().find(|it| it.starts_with('v')).map_or("", |it| it)
+    }
+
+    /// A kept value's. A cluster that restored it before any rule gave it an id has only this to know it by.
+    pub fn date(&self) -> Option<&str> {
+        [&self.id, &self.alias].into_iter().flatten().map(String::as_str).find(|it| !it.starts_with('v'))
+    }
+
+    pub fn is_null(&self) -> bool {
+        self.id.is_some() && self.id.as_deref() == self.date()
     }
 
     /// For a kept version.
@@ -68,13 +80,15 @@ pub fn kept_names(Span { start, end }: &Span) -> Span {
 impl From<&Record> for Line {
     fn from(record: &Record) -> Self {
         let name = record.order.as_ref().map_or_else(|| record.key.clone(), |order| kept_name(&record.key, order));
-        let id = match &record.id {
-            _ if record.order.is_none() => None,
-            // It may have been restored before any rule gave it an id.
-            Some(id) if id.starts_with(NULL_ID) && !record.deleted => Some(record.modified.clone()),
-            id => id.clone().filter(|id| *id != record.version),
+        let id = record.id.as_deref().map(|id| id.trim_start_matches(NULL_ID)).filter(|id| *id != record.version);
+        let names = match &record.id {
+            _ if record.order.is_none() => [None, None],
+            _ if record.deleted => [id, None],
+            Some(marked) if marked.starts_with(NULL_ID) => [Some(&*record.modified), id],
+            _ => [id, Some(&*record.modified)],
         };
-        Self { is_kept: record.order.is_some(), id, ..Self::new(name, Some(record.version.clone())) }
+        let [id, alias] = names.map(|it| it.map(String::from));
+        Self { is_kept: record.order.is_some(), id, alias, ..Self::new(name, Some(record.version.clone())) }
     }
 }
 

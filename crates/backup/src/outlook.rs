@@ -7,7 +7,8 @@ use crate::{
     archive::{Lineage, Saved},
     chain::{Chain, Place},
     history::is_among_versions,
-    listing::{Lookup, Walk, kept_name},
+    listing::{Line, Lookup, Walk, kept_name},
+    pairing::Pairing,
 };
 use anyhow::Result;
 use itertools::Itertools;
@@ -31,9 +32,12 @@ pub enum Sequel {
 
 pub struct Outlook {
     pub sequel: Sequel,
-    /// For the lasting id of each version that the last backup lists: whether it is later than this archive's kept ones.
-    pub is_later: HashMap<String, bool>,
-    /// How many versions with each lasting id it lists beneath this archive's.
+    /// The versions that the last backup lists: that of the key's value, and the kept ones.
+    pub value: Option<String>,
+    pub kept: Pairing,
+    /// The name of this archive's newest kept one.
+    pub newest: String,
+    /// How many values of each date are listed beneath this archive's.
     pub beneath: HashMap<String, usize>,
 }
 
@@ -50,10 +54,12 @@ impl Deferred {
     pub fn survey<'a>(&'a self, chain: &'a Chain, place: Place) -> Result<impl FnMut(&Saved, u64) -> Result<()> + 'a> {
         // Each key of which versions may yet come, and whether its value would have been put by then.
         let (mut outlooks, mut open) = (Outlooks::new(chain, place, self)?, Vec::<(String, bool)>::new());
-        Ok(move |Saved { key, lineage, .. }: &Saved, size| {
+        let repeats_before = chain.may_repeat_before_unix_ms(place);
+        Ok(move |Saved { key, lineage, modified_unix_ms, .. }: &Saved, size| {
             open.retain(|(other, _)| is_among_versions(key, other));
             if lineage.order.is_none() {
-                open.push((key.clone(), size > MAX_VALUE_BYTES as u64 && !lineage.is_followed));
+                let may_be_repeat = *modified_unix_ms < repeats_before;
+                open.push((key.clone(), may_be_repeat || (size > MAX_VALUE_BYTES as u64 && !lineage.is_followed)));
                 return Ok(());
             }
             if open.last().is_none_or(|(other, _)| other != key) {
@@ -116,11 +122,9 @@ impl<'a> Outlooks<'a> {
             _ if newest.is_marker => Sequel::Marker,
             _ => Sequel::Nothing,
         };
-        let mut is_later = HashMap::from_iter(last.flatten().map(|version| (version, true)));
         let lines = self.listed.as_mut().map_or(Ok(Vec::new()), |(_, versions)| versions.kept_of(key))?;
         let [newest, oldest] = [newest, oldest].map(|it| kept_name(key, it.order.as_deref().unwrap_or_default()));
-        is_later.extend(lines.iter().map(|line| (line.lasting_id().into(), line.key < newest)));
-        let beneath = lines.iter().filter(|line| line.key > oldest).counts_by(|line| line.lasting_id().into());
-        Ok(Outlook { sequel, is_later, beneath })
+        let beneath = lines.iter().filter(|line| line.key > oldest).filter_map(Line::date).counts_by(String::from);
+        Ok(Outlook { sequel, value: last.flatten(), kept: Pairing::new(lines), newest, beneath })
     }
 }

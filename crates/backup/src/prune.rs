@@ -8,20 +8,19 @@ use crate::{
     chain::{Chain, Place, listing},
     history::is_among_versions,
     last_restore::OtherRestores,
-    listing::{Line, Lookup},
+    listing::Lookup,
     omissions::{Omission, Omissions},
+    pairing::Pairing,
     put::Writer,
     replay::UNDER_WAY,
     rules::{Policy, Table},
     threads::wait,
 };
 use anyhow::Result;
-use itertools::Itertools;
 use oncekv_api::{NO_ID, NULL_ID, SINCE_NOW};
 use oncekv_client::{Client, Entry, Error, Method, Record, Scan};
 use oncekv_command::transfer::Uploads;
 use oncekv_types::PUT_AT;
-use std::collections::HashMap;
 
 /// For an archive of the last backup. `source_key` gives a scanned key's name there. Returns how many versions it destroyed.
 pub fn prune(
@@ -38,7 +37,7 @@ pub fn prune(
     let mut versions = chain.last().walk_versions(chain.span(place))?;
     let lacks_unchanged = chain.lists_only_changes(place) && !chain.begins_with_full_backup();
     let mut scanner = wait(scan.versions().modified_given().attributes().read_ahead())?;
-    let (mut key, mut unmatched, mut is_listed) = (None, HashMap::new(), false);
+    let (mut key, mut pairing, mut is_listed) = (None, Pairing::default(), false);
     // The last record's key, and that record if it is a marker from here, with whether it is its key's newest version.
     let (mut previous, mut own_marker) = (None, None::<(Record, bool)>);
     let rules = &wait(writer.client.call_json::<Present>(Method::GET, "/v1/mirror/records", None::<&()>))?.rules;
@@ -66,21 +65,16 @@ pub fn prune(
         }
         if key.as_ref() != Some(&record.key) {
             let name = source_key(key.insert(record.key.clone()));
-            unmatched = versions.kept_of(&name)?.iter().counts_by(|line| line.lasting_id().to_owned());
+            let lines = versions.kept_of(&name)?;
             // It may be the backup's current value, which a client has replaced here.
             let has_value = keys.line_of(&name)?.map(|line| line.version.is_some());
-            is_listed = has_value.is_some() || !unmatched.is_empty();
+            is_listed = has_value.is_some() || !lines.is_empty();
+            pairing = Pairing::new(lines);
             if has_value.unwrap_or(lacks_unchanged) && !with_value.contains(&record.key) {
                 continue;
             }
         }
-        let is_gone = match unmatched.get_mut(Line::from(&record).lasting_id()) {
-            Some(count @ 1..) => {
-                *count -= 1;
-                false
-            }
-            _ => is_listed || !wait(others.have(&record.key))?,
-        };
+        let is_gone = pairing.line_of(&record).is_none() && (is_listed || !wait(others.have(&record.key))?);
         let marker = expiry.filter(|&(_, is_newest)| is_gone || !is_newest).map(|(marker, _)| marker);
         for record in marker.into_iter().chain(is_gone.then_some(record)) {
             match writer.may_write_versions(&record.key)? {

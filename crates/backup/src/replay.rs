@@ -14,6 +14,7 @@ use crate::{
     threads::wait,
 };
 use anyhow::{Context, Result, ensure};
+use itertools::Itertools;
 use oncekv_api::{NO_ID, NULL_ID, UNVERSIONED};
 use oncekv_client::{Error, Record};
 use oncekv_command::transfer::Totals;
@@ -112,27 +113,30 @@ impl Replay<'_> {
         let mut all = wait(self.writer.client.versions(&self.history.key))?.into_iter().peekable();
         let (value, kept) = (all.next_if(|record| record.order.is_none()), Vec::from_iter(all));
         let (mut copies, mut twins_beneath) = (HashMap::new(), HashMap::<u64, usize>::new());
-        for (saved, held) in self.history.versions.iter().rev() {
-            if saved.lineage.is_marker
-                || saved.lineage.id.as_ref().is_some_and(|id| id != UNVERSIONED && !id.starts_with(NULL_ID))
-            {
-                continue;
-            }
-            let id = with_id(saved).lineage.id;
-            let has_date = |it: &&Record| archive::unix_ms(it).is_ok_and(|unix_ms| unix_ms == saved.modified_unix_ms);
+        let values = || value.iter().chain(&kept).rev().filter(|it| !it.deleted);
+        let by_date = values().into_group_map_by(|it| archive::unix_ms(it).ok());
+        let by_id = HashMap::<_, _>::from_iter(values().filter_map(|it| Some((bare(&it.id)?, it))));
+        for (saved, held) in self.history.versions.iter().rev().filter(|it| !it.0.lineage.is_marker) {
             let twins = twins_beneath.entry(saved.modified_unix_ms).or_default();
-            for (rank, record) in value.iter().chain(&kept).rev().filter(has_date).enumerate() {
+            let mut copy = bare(&with_id(saved).lineage.id).and_then(|id| by_id.get(id)).copied();
+            let is_null = saved.lineage.id.as_ref().is_none_or(|id| id == UNVERSIONED || id.starts_with(NULL_ID));
+            let dated = by_date.get(&Some(saved.modified_unix_ms)).filter(|_| copy.is_none());
+            for (rank, &record) in dated.into_iter().flatten().enumerate() {
                 // A value that was restored over itself has an older twin, whose copy is not its own.
-                let is_free = rank >= *twins + self.outlook.beneath.get(&record.modified).unwrap_or(&0);
-                if record.modified_given
-                    && record.size == held.size()
-                    && (record.id == id
-                        || (is_free && self.history.read(held, |value| self.has_bytes(record, value))?))
+                let older = *twins + self.outlook.beneath.get(&record.modified).unwrap_or(&0);
+                // A null version gets a name once a newer one is destroyed.
+                let had_no_id = is_null || (rank == older && bare(&record.id).is_none_or(|id| id == record.version));
+                let is_alike = record.modified_given && record.size == held.size();
+                if rank >= older
+                    && had_no_id
+                    && is_alike
+                    && self.history.read(held, |value| self.has_bytes(record, value))?
                 {
-                    copies.insert(saved.version.clone(), record.version.clone());
+                    copy = Some(record);
                     break;
                 }
             }
+            copies.extend(copy.map(|record| (saved.version.clone(), record.version.clone())));
             *twins += 1;
         }
         Ok(Found { value, kept_ids: kept.iter().map(|record| record.id.clone()).collect(), kept, copies })
@@ -172,10 +176,12 @@ impl Replay<'_> {
     fn has_later_version(&self, found: &Found) -> bool {
         let own = HashSet::<_>::from_iter(self.history.kept().iter().map(|(saved, _)| &saved.lineage.id));
         let current = self.history.current().map(|(saved, _)| with_id(saved).lineage.id);
+        let mut listed = self.outlook.kept.clone();
         let is_later = |record: &Record| match &record.id {
             id if own.contains(id) => Some(false),
             id if Some(id) == current.as_ref() => Some(true),
-            _ => self.outlook.is_later.get(Line::from(record).lasting_id()).copied(),
+            _ if self.outlook.value.as_deref() == Some(Line::from(record).lasting_id()) => Some(true),
+            _ => listed.line_of(record).map(|line| line.key < self.outlook.newest),
         };
         found.kept.iter().find_map(is_later) == Some(true)
     }
@@ -238,6 +244,10 @@ impl Replay<'_> {
         }
         Ok(found)
     }
+}
+
+fn bare(id: &Option<String>) -> Option<&str> {
+    id.as_deref().map(|id| id.trim_start_matches(NULL_ID))
 }
 
 /// A value that no rule had touched needs one too, beside kept versions.

@@ -9,6 +9,9 @@ use crate::{
 use rand::RngExt;
 use std::{thread, time::Duration};
 
+/// `--once` doesn't try again during its first requests, so that a site that is down shows at once.
+const JOINING: isize = 12;
+
 impl World {
     fn mirror_line(&self, flags: &str) -> String {
         let (from, to) = (self.sites[self.first].open(), self.sites[1 - self.first].cluster.endpoint());
@@ -29,7 +32,7 @@ impl World {
             return self.catch_up("--overwrite", Fault::None);
         }
         assert!(
-            ran.ok || !self.is_orderly || matches!(fault, Fault::KilledAfter(_)),
+            ran.ok || !self.is_orderly || matches!(fault, Fault::KilledAfter(_) | Fault::AnswerLostAfter(..=JOINING)),
             "the mirror has failed without cause"
         );
         ran.ok
@@ -70,6 +73,13 @@ impl World {
             self.catch_up("", Fault::None);
         }
         if self.promote() {
+            // A rule that had not arrived may count as its site's own from now on, as a restored one may.
+            let [east, west] = self.sites.each_ref().map(|it| it.contents.rules.clone());
+            for (prefix, writer) in self.sites.iter_mut().flat_map(|it| &mut it.rule_writers) {
+                if *writer == Writer::Mirror && east.get(prefix) != west.get(prefix) {
+                    *writer = Writer::Restore;
+                }
+            }
             self.move_clients();
             (0..self.pick(&[0, 3])).for_each(|_| self.write(self.first));
             self.catch_up("", Fault::None);
@@ -111,11 +121,16 @@ impl World {
             if it.is_current && moments.iter().any(|then| !then.keeps_versions(key)) {
                 continue;
             }
-            assert!(!source.has(key, it), "{} of {key:?} is destroyed, though the source has it", it.name);
+            assert!(
+                source.find(key, it).is_none_or(|there| there.id != it.id),
+                "{} of {key:?} is destroyed, though the source has it",
+                it.name
+            );
             assert!(!is_own(key, it), "the target's own {} of {key:?} is destroyed", it.name);
-            let by_own_rule = after
-                .rule(key)
-                .is_some_and(|(prefix, rule)| own_rules.contains(prefix) && source.rules.get(prefix) != Some(rule));
+            let kept = Version { is_current: false, ..it.clone() };
+            let keeps_more = !source.keeps_versions(key) || source.life(key, &kept) < after.life(key, &kept);
+            let by_own_rule =
+                keeps_more && moments.is_empty() && after.rule(key).is_some_and(|it| own_rules.contains(it.0));
             assert!(
                 overwrites || !(by_own_rule && after.keeps_versions(key)),
                 "{} of {key:?} is destroyed, though the target's own rule keeps it",
@@ -128,7 +143,7 @@ impl World {
         for it in copy.rule_prefixes() {
             if !it.starts_with(prefix) || (own_rules.contains(it) && before.rules.contains_key(it)) {
                 assert!(after.rules.get(it) == before.rules.get(it), "the target's own rule of {it:?} is changed");
-            } else if has_succeeded && !own_rules.contains(it) {
+            } else if has_succeeded && to.rule_writers.get(it).is_none_or(|writer| *writer == Writer::Mirror) {
                 assert!(after.rules.get(it) == source.rules.get(it), "exit 0, but the rule of {it:?} differs");
             }
         }

@@ -18,7 +18,7 @@ struct Restore {
     has_rules: bool,
     /// What the backup before stands for, if only changes are given.
     base: Option<Contents>,
-    /// Keys that have a value in an earlier backup of the chain, or a marker on top in the last.
+    /// Keys that have a value in an earlier backup of the chain, or in the last a marker on top that the site lacks.
     deleted: Vec<String>,
     /// Keys that may have come and gone between two archives, so that the later has their deletes.
     passing: Vec<String>,
@@ -57,7 +57,11 @@ impl World {
         let view = |place: &usize| self.shelf[*place].contents.select(prefix, into);
         let (source, earlier) = (view(&last), chain[skipped.max(1) - 1..].iter().map(view).collect::<Vec<_>>());
         let deleted = earlier.iter().flat_map(Contents::versions).filter(|(key, it)| {
-            source.value(key).is_none() && (it.is_current || (it.is_marker && source.history(key).first() == Some(it)))
+            source.value(key).is_none()
+                && (it.is_current
+                    || (it.is_marker
+                        && source.history(key).first() == Some(it)
+                        && !self.sites[site].contents.has(key, it)))
         });
         let with_changes =
             chain.iter().map(|&it| &self.shelf[it]).filter(|it| it.chain.len() > 1 || it.path.ends_with('/'));
@@ -70,7 +74,7 @@ impl World {
             passing: passing.filter_map(|key| Some(into.to_owned() + key.strip_prefix(prefix)?)).collect(),
             longer: self.notes[site].keys().filter(|it| it.len() > into.len()).cloned().collect(),
             may_be_standby: skipped > 0 || noted.iter().any(continues),
-            is_standby: skipped > 0 || noted.iter().all(continues),
+            is_standby: skipped > 0 || (chain.len() > 1 && noted.iter().all(continues)),
             flags,
         };
         let follows = skipped == 0 || noted.iter().flatten().any(|it| chain[skipped - 1..].contains(it));

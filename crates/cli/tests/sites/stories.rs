@@ -49,3 +49,31 @@ fn a_rule_that_is_wider_than_the_mirror_is_a_conflict_if_it_deletes_what_the_sou
     tell(&source, "rule set a/");
     mirror().text();
 }
+
+#[test]
+fn a_standby_keeps_a_null_version_that_only_one_site_has_named() {
+    let [source, standby] = sites();
+    tell(&source, "early=1; backup '' 1.tar; late=1; rule set --all --history; early=2; late=2; rule remove --all");
+    tell(&source, "early=3; late=3; rule set --all --history; early=4; late=4; backup '' 2.tar --since 1.tar");
+    for key in ["early", "late"] {
+        tell(&source, &format!("rm {key} --version {}", Contents::read(source.node(1)).history(key)[1].etag));
+    }
+    tell(&source, "backup '' 3.tar --since 2.tar; backup '' 4.tar");
+    ["1.tar", "2.tar"].iter().for_each(|archive| _ = restore(&source, &standby, archive).text());
+    for archive in ["3.tar", "4.tar"] {
+        restore(&source, &standby, archive).text();
+        assert_eq!(["early", "late"].map(|key| history(&standby, key)), ["4 1"; 2]);
+    }
+}
+
+#[test]
+fn a_chain_that_has_a_value_from_both_sites_restores_the_versions_beneath_it() {
+    let [east, west, empty] = sites();
+    let (mirror, at_west) =
+        (format!("mirror '' --once --to {}", west.endpoint()), format!("--endpoint {}", west.endpoint()));
+    tell(&west, "rule set --all --history");
+    tell(&east, &format!("a=1; {mirror}; a=2; {mirror}; backup '' 1.tar; backup '' 2.tar --since 1.tar"));
+    tell(&east, &format!("backup '' 3.tar --since 2.tar {at_west}"));
+    restore(&east, &empty, "1.tar 2.tar 3.tar").text();
+    assert_eq!(history(&empty, "a"), "2 1");
+}
