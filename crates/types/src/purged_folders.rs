@@ -5,9 +5,11 @@
 
 use crate::{Key, Span, Stamp, checksum};
 use minicbor::{CborLen, Decode, Encode};
+use std::sync::Arc;
 
 const MOST_DEPTH: usize = 6;
-const MOST_FOLDERS: usize = 4;
+/// They take up to 30 KB in the range's record. Each goes once a later tombstone has expired.
+const MOST_FOLDERS: usize = 1000;
 
 /// From the top down, and then zeros. The default has all keys.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
@@ -31,33 +33,75 @@ impl FolderDigest {
 }
 
 /// Format 6.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct PurgedFolders {
     /// The range's horizon, but for those below.
     #[n(0)]
-    pub(crate) horizon: Stamp,
-    /// Each with the latest tombstone that was erased there.
-    #[n(1)]
-    folders: [(Stamp, FolderDigest); MOST_FOLDERS],
+    horizon: Stamp,
+    /// Each with the latest tombstone that was erased there, which is beyond that. The oldest come first.
+    #[cbor(n(1), with = "shared")]
+    folders: Arc<Folders>,
+}
+
+type Folders = Vec<(Stamp, FolderDigest)>;
+
+/// A range's stamps are cloned for most requests.
+mod shared {
+    use super::{Arc, CborLen, Folders};
+    use minicbor::{
+        Decoder, Encoder,
+        decode::Error as DecodeError,
+        encode::{Error, Write},
+    };
+
+    pub fn encode<C, W: Write>(it: &Folders, to: &mut Encoder<W>, _: &mut C) -> Result<(), Error<W::Error>> {
+        to.encode(it)?.ok()
+    }
+
+    pub fn decode<C>(decoder: &mut Decoder, _: &mut C) -> Result<Arc<Folders>, DecodeError> {
+        decoder.decode().map(Arc::new)
+    }
+
+    pub fn cbor_len<C>(it: &Folders, context: &mut C) -> usize {
+        it.cbor_len(context)
+    }
 }
 
 impl PurgedFolders {
-    pub(crate) fn beyond(horizon: Stamp) -> Self {
-        Self { horizon, ..Self::default() }
+    /// With no folder, the tombstone counts for all. So do those of the oldest folder, if there are too many.
+    pub(crate) fn note(&mut self, folder: Option<FolderDigest>, stamp: Stamp) {
+        let folders = Arc::make_mut(&mut self.folders);
+        match folder {
+            None => self.horizon = self.horizon.max(stamp),
+            Some(folder) => {
+                let noted = folders.iter().rposition(|it| it.1 == folder).map(|at| folders.remove(at).0);
+                let latest = stamp.max(noted.unwrap_or_default());
+                folders.insert(folders.partition_point(|it| it.0 <= latest), (latest, folder));
+            }
+        }
+        if folders.len() > MOST_FOLDERS {
+            self.horizon = self.horizon.max(folders[0].0);
+        }
+        folders.drain(..folders.partition_point(|it| it.0 <= self.horizon));
     }
 
-    /// Another folder takes the place of the one with the oldest deletes, which then count for all.
-    pub(crate) fn note(&mut self, folder: FolderDigest, stamp: Stamp) {
-        let slot = self.folders.iter_mut().min_by_key(|(stamp, other)| (*other != folder, *stamp));
-        let (latest, noted) = slot.expect("there are several");
-        if std::mem::replace(noted, folder) != folder {
-            self.horizon = self.horizon.max(std::mem::take(latest));
-        }
-        *latest = stamp.max(*latest);
+    pub(crate) fn and(mut self, other: Self) -> Self {
+        self.note(None, other.horizon);
+        other.folders.iter().for_each(|&(stamp, folder)| self.note(Some(folder), stamp));
+        self
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.folders.is_empty()
+    }
+
+    /// That of all folders.
+    pub(crate) fn horizon(&self) -> Stamp {
+        self.folders.last().map_or(self.horizon, |it| it.0)
     }
 
     pub(crate) fn horizon_in(&self, folder: FolderDigest) -> Stamp {
-        self.folders.iter().filter(|(_, other)| other.meets(&folder)).map(|it| it.0).fold(self.horizon, Stamp::max)
+        self.folders.iter().rfind(|(_, other)| other.meets(&folder)).map_or(self.horizon, |it| it.0)
     }
 }
 
@@ -76,6 +120,9 @@ mod tests {
             let (span, stamp) = (&spans[usize::from(at) % spans.len()], Stamp(step + u64::from(age % 8)));
             let folder = (choice > 30).then(|| FolderDigest::around(span));
             stamps.erase_in(folder, &Tombstone { stamp, ..Tombstone::default() });
+            if step % 7 == 0 {
+                stamps = Stamps::default().and(stamps.clone()).and(stamps);
+            }
             erased.push((&span.start, stamp));
             for span in &spans {
                 let latest = erased.iter().rev().take(50).filter(|(key, _)| span.contains(key)).map(|it| it.1).max();

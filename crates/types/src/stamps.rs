@@ -67,7 +67,7 @@ pub struct EntryTime {
 }
 
 /// A range's part. All its replicas have the same at each entry.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct Stamps {
     /// No row of the range has a greater one.
     #[n(0)]
@@ -144,35 +144,37 @@ impl Stamps {
 
     /// The same. A purge says which folder its key was in.
     pub fn erase_in(&mut self, folder: Option<FolderDigest>, tombstone: &Tombstone) {
-        self.purged = self.purged_folders();
-        match folder {
-            Some(folder) => {
-                self.purged.get_or_insert(PurgedFolders::beyond(self.horizon)).note(folder, tombstone.stamp)
-            }
-            None => self.purged.iter_mut().for_each(|purged| purged.horizon = purged.horizon.max(tombstone.stamp)),
-        }
+        let mut purged = self.take_purged();
+        purged.note(folder, tombstone.stamp);
+        self.purged = (!purged.is_empty()).then_some(purged);
         self.horizon = self.horizon.max(tombstone.stamp);
         self.erased = self.erased.and(tombstone.past);
     }
 
     /// As `horizon`, for the keys of a span alone.
     pub fn horizon_in(&self, span: &Span) -> Stamp {
-        self.purged_folders().map_or(self.horizon, |purged| purged.horizon_in(FolderDigest::around(span)))
+        let purged = self.purged.as_ref().filter(|purged| purged.horizon() == self.horizon);
+        purged.map_or(self.horizon, |purged| purged.horizon_in(FolderDigest::around(span)))
     }
 
-    /// `None` once something else has raised the horizon, as a forced recovery does.
-    fn purged_folders(&self) -> Option<PurgedFolders> {
-        self.purged.filter(|purged| purged.horizon_in(FolderDigest::default()) == self.horizon)
+    /// Something else may have raised the horizon beyond them, as a forced recovery does.
+    fn take_purged(&mut self) -> PurgedFolders {
+        let mut purged = self.purged.take().unwrap_or_default();
+        if purged.horizon() < self.horizon {
+            purged.note(None, self.horizon);
+        }
+        purged
     }
 
     /// For a range that has the keys of both.
-    pub fn and(self, other: Self) -> Self {
+    pub fn and(mut self, mut other: Self) -> Self {
+        let purged = self.take_purged().and(other.take_purged());
         let skips = Skips::shared_by([(self.skips, self.last), (other.skips, other.last)]);
         let dropped = self.skips.ends().chain(other.skips.ends()).filter(|&end| skips.ends().all(|kept| kept != end));
         Self {
             last: self.last.max(other.last),
             horizon: self.horizon.max(other.horizon),
-            purged: None,
+            purged: (!purged.is_empty()).then_some(purged),
             erased: self.erased.and(other.erased),
             has_had_tombstones: self.has_had_tombstones || other.has_had_tombstones,
             bases_stay_until: self.bases_stay_until.max(other.bases_stay_until),
@@ -219,7 +221,7 @@ mod tests {
     fn a_merge_with_a_range_of_format_4_has_to_learn_of_its_deletes() {
         let (mut stamps, past) = (Stamps::default(), Past { dated_unix_s: 5, read_unix_s: 20, ahead_unix_s: None });
         stamps.advance(&EntryTime { format_4: Some(Past::default()), ..at(1) });
-        let mut merged = stamps.and(Stamps::default());
+        let mut merged = stamps.clone().and(Stamps::default());
         assert!(stamps.covers_format_4 && !merged.covers_format_4);
         merged.advance(&EntryTime { format_4: Some(past), ..at(2) });
         assert_eq!((merged.horizon, merged.erased, merged.covers_format_4), (merged.last, past, true));

@@ -109,7 +109,7 @@ pub(super) fn apply(
             let span = span.intersection(&replica.range().span);
             let (pin, view) = env.store.writable(custody).pin(span.clone());
             replica.group.announce_commit();
-            let stamps = replica.stamps;
+            let stamps = replica.stamps.clone();
             replicas.notify(Notice::Check(ToCheck { id, span, pin, view, stamps: stamps.into() }));
         }
         Command::Age { from, .. } => {

@@ -86,7 +86,7 @@ pub fn refound(
     // Those entries may have split or merged it. It still gets the span that the operator was shown.
     for other in replicas.owners_within(&lost.span).cloned().collect::<Vec<_>>() {
         generation = generation.max(other.generation);
-        remains.stamps = remains.stamps.and(replicas.at(other.id).stamps);
+        remains.stamps = remains.stamps.clone().and(replicas.at(other.id).stamps.clone());
         if other.id != lost.id {
             replicas.remove(env, other.id, NEVER_AGAIN);
         }
@@ -107,7 +107,7 @@ pub fn refound(
     remains.name_traces(env.store.view())?;
     let intents = adopt_intents(replicas, env, &lost.span, remains, is_merged)?;
     let members = vec![Member { node: env.id, replica, role: Role::Voter, born: env.store.epoch(), stand_in: None }];
-    let stamps = stamps_after_loss(env, &lost.span, Stamps { intents, ..remains.stamps })?;
+    let stamps = stamps_after_loss(env, &lost.span, Stamps { intents, ..remains.stamps.clone() })?;
     let recovered_at = (env.formats.active() >= Format::SIXTH).then_some(stamps.last);
     let state = RangeState {
         range: Descriptor { id, span: lost.span.clone(), generation, members, recovered_at },

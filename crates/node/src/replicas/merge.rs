@@ -78,7 +78,9 @@ pub(super) fn absorb(
 ) -> Result<()> {
     let upper = replicas.get(right.id);
     let upper = upper.filter(|upper| upper.phase().is_complete() && *upper.merge() == Merge::Frozen(frozen));
-    let Some((upper_count, upper_aged_at, upper_stamps)) = upper.map(|it| (it.count(), it.aged_at(), it.stamps)) else {
+    let Some((upper_count, upper_aged_at, upper_stamps)) =
+        upper.map(|it| (it.count(), it.aged_at(), it.stamps.clone()))
+    else {
         replicas.await_copy(env, range);
         return Ok(());
     };
@@ -91,7 +93,7 @@ pub(super) fn absorb(
     }
     let (span, generation) =
         (Span { end: right.span.end.clone(), ..old.span }, old.generation.max(right.generation).next());
-    lower.stamps = lower.stamps.and(upper_stamps);
+    lower.stamps = lower.stamps.clone().and(upper_stamps);
     dirty::take_over(store, &span, lower.stamps.last)?;
     // It must hold for every key, and the half from the earlier era has lawfully gone on since.
     let recoveries = old.recovered_at.zip(right.recovered_at).filter(|_| era(old.generation) == era(right.generation));

@@ -163,9 +163,9 @@ impl Replica {
         // Any later release's recovery sets these three.
         let are_whole = rules > 0 && has_had_expiries && last_move > Stamp(0);
         if era(self.range().generation) == 0 || are_whole || !self.stamps.have_begun() {
-            return self.stamps;
+            return self.stamps.clone();
         }
-        Stamps { rules: rules.max(1), has_had_expiries: true, has_kept: true, ..self.stamps }
+        Stamps { rules: rules.max(1), has_had_expiries: true, has_kept: true, ..self.stamps.clone() }
     }
 
     /// Whether its node has every change of the rules that has been answered, and bears on its keys. Only a leader can tell.
@@ -200,7 +200,7 @@ impl Replica {
             range: self.range().clone(),
             applied: self.group.applied(),
             merge: self.merge.clone(),
-            stamps: self.stamps,
+            stamps: self.stamps.clone(),
         }
     }
 

@@ -93,7 +93,7 @@ pub(super) fn split(
     let (meter, led, replica) =
         (parent.meter.split(&right.span.start), parent.group.is_leader(), parent.group.replica());
     let (is_confirmed, aged_at) = (parent.title() == Title::Confirmed, parent.aged_at());
-    let stamps = Stamps { intents: upper_intents, ..parent.stamps };
+    let stamps = Stamps { intents: upper_intents, ..parent.stamps.clone() };
     let missed = parent.missed.split();
     env.learn(&parent.group.route());
     env.learn(&Route { range: right.clone(), term: Term(0), leader: None });
@@ -103,7 +103,7 @@ pub(super) fn split(
             replicas.inherit(env, right, position, count);
         }
         None if replica >= records::least_replica(&env.store, id)? => {
-            let state = RangeState { range: right, applied: position, merge: Merge::None, stamps };
+            let state = RangeState { range: right, applied: position, merge: Merge::None, stamps: stamps.clone() };
             replicas.create(env, replica, state, Phase::Live, count);
         }
         // This node has left the new range since.

@@ -95,6 +95,19 @@ fn a_point_of_an_idle_range_outlasts_a_merge_with_one_whose_horizon_has_moved_on
 }
 
 #[test]
+fn a_point_outlasts_the_purge_of_another_folder_also_after_a_merge() {
+    tell(keeping_changes_for_40_s(), |cluster| {
+        let (order, _) = split(cluster);
+        version(cluster.put(0, "ada/note", 100));
+        let mut readers = ["ada/", "bob/"].map(|prefix| reader_of(cluster, prefix));
+        cluster.delete(0, "ada/note").unwrap();
+        assert_eq!(cluster.purge(oncekv_types::Key::user("ada/").ok()).problems, []);
+        merge(cluster, order);
+        assert_eq!(readers.each_mut().map(|reader| cluster.pass(0, reader).is_ok()), [false, true]);
+    });
+}
+
+#[test]
 fn a_point_lasts_for_as_long_as_changes_are_kept_and_is_gone_with_a_tombstone_even_after_a_merge() {
     tell(keeping_changes_for_40_s(), |cluster| {
         let (order, _) = split(cluster);

@@ -370,7 +370,7 @@ fn stamps_and_tombstones() {
         latest_brief_ms: 0,
         ..Stamps::default()
     };
-    golden.record(RangeState { range: descriptor(), applied: POSITION, merge: Merge::None, stamps });
+    golden.record(RangeState { range: descriptor(), applied: POSITION, merge: Merge::None, stamps: stamps.clone() });
     golden.record(Stamps { has_had_tombstones: true, ..stamps });
     let kind = RowKind::Tombstone.named();
     golden.variants(RowKind::ALL.iter().copied());

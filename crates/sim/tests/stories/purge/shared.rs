@@ -200,18 +200,16 @@ fn the_purge_of_a_prefix_ends_only_the_points_of_spans_that_reach_into_it() {
     });
 }
 
-/// An open bug: see `journal/bugs/prefix-purge-ends-other-points.md`.
 #[test]
-#[should_panic(expected = "its point has ended")]
-fn a_point_outlasts_the_purges_of_any_number_of_other_folders() {
+fn a_point_outlasts_the_purges_of_many_other_folders() {
     tell(Shape::default(), |cluster| {
-        let mut reader = Reader::new(Span::prefix(key("bob/")));
-        cluster.pass(0, &mut reader).unwrap();
-        for account in 0..5 {
+        let mut readers = ["bob/", "0/"].map(|prefix| Reader::new(Span::prefix(key(prefix))));
+        readers.iter_mut().for_each(|reader| _ = cluster.pass(0, reader).unwrap());
+        for account in 0..12 {
             version(cluster.put(0, &format!("{account}/note"), 100));
             cluster.delete(0, &format!("{account}/note")).unwrap();
             purge_under(cluster, Some(key(&format!("{account}/"))));
         }
-        assert!(cluster.pass(0, &mut reader).is_ok(), "its point has ended");
+        assert_eq!(readers.map(|mut reader| cluster.pass(0, &mut reader).is_ok()), [true, false]);
     });
 }
