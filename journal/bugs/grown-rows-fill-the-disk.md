@@ -26,8 +26,8 @@ the log, a follower left out only values. Once a checkpoint had failed no step w
 **Cost.** Such a replica is incomplete until keys have been deleted, and until then its range needs both of the others. Each append has the
 lengths of its committed entries added up. No format changed.
 
-**Left.** The receipts of committed deletes, and the front ends' own records, still enter a short index from the log. Only the leaders'
-retained logs bound them.
+**Since then.** The receipts of committed deletes, and the front ends' own records, still entered a short index from the log. Now a follower reserves the rows of every committed entry
+outside the system range, and the seeds' check `no room` would show one that doesn't.
 
 **Tests.** `a_copy_of_rows_that_have_grown_stops_short_of_a_full_disk_and_ends_once_they_are_deleted` and
 `a_follower_with_no_room_for_the_rows_in_the_log_still_learns_of_the_deletes_behind_them`, in the stories' `cleanup/index_room.rs`.

@@ -17,7 +17,7 @@ than a digest: what a name takes in a table depends on its neighbours.
 **Cost.** On a full cluster a purge may fail until keys have been deleted, or the receipts have expired. No format changed.
 
 **Left.** In the same run the file system still touched 0 bytes for a moment during the purge. The node served on, and restarted. What took
-that space was not traced.
+that space was not traced. A purge's rewrites of rows have since been made to wait for room, and seeds that purge full disks fail no checkpoint. They don't have the real index's merges.
 
 **Test.** `a_purge_rewrites_no_receipt_while_an_index_is_short_of_room`, in the stories' `cleanup/index_room.rs`. It checks the refusal, and that
 it ends: the story's long names don't grow. On real processes, with one node, the index now stops at 19.0 MiB.

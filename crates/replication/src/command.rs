@@ -109,6 +109,12 @@ pub enum Command {
     /// Format 5. Erases the [kept versions](Key::is_kept) under these keys, unless a batch has locked their own. None comes back.
     #[n(17)]
     EraseKept(#[n(0)] Vec<Key>),
+    /// Format 6. Sets [`oncekv_types::Stamps::marks_all_bases`], once a purge has passed all of the range's keys.
+    #[n(18)]
+    NoteBasesMarked {
+        #[n(0)]
+        generation: Generation,
+    },
     /// Format 5. Raises [`oncekv_types::Stamps::rules`].
     #[n(20)]
     NoteRules(#[n(0)] u64),

@@ -91,6 +91,7 @@ impl Command {
             }
             Self::Age { generation, .. }
             | Self::FenceMirrors { generation }
+            | Self::NoteBasesMarked { generation }
             | Self::Reconfigure { generation, .. }
             | Self::Split { generation, .. }
             | Self::Intend { generation, .. }
@@ -129,6 +130,7 @@ impl Command {
             | Self::EraseDecision(_)
             | Self::KeepBasesInPlace(_)
             | Self::FenceMirrors { .. }
+            | Self::NoteBasesMarked { .. }
             | Self::NoteRules(_) => nothing,
             Self::Reconfigure { .. } | Self::Intend { .. } | Self::Freeze { .. } | Self::Abandon { .. } => {
                 Footprint { reshapes: Some(Reshape::KeepsKeys), ..nothing }

@@ -288,7 +288,9 @@ fn the_purge_of_a_folder() {
     let span = oncekv_types::Span::prefix(oncekv_types::Key::user("users/ada/").unwrap());
     let folder = Some(oncekv_types::FolderDigest::around(&span));
     stamps.erase_in(folder, &oncekv_types::Tombstone { stamp: Stamp(7), ..Default::default() });
-    golden.record(Command::EraseTombstones { keys: vec![key()], up_to: Stamp(7), folder }).record(stamps);
+    golden.record(Command::EraseTombstones { keys: vec![key()], up_to: Stamp(7), folder });
+    golden.record(Command::NoteBasesMarked { generation: oncekv_types::Generation(3) });
+    golden.record(oncekv_types::Stamps { marks_all_bases: true, ..stamps });
     insta::assert_snapshot!(golden);
 }
 

@@ -108,6 +108,9 @@ pub struct Stamps {
     /// No change applies whose [ticket](crate::Ticket) is earlier.
     #[cbor(n(12), default, skip_if = "is_default")]
     pub mirror_fence: Stamp,
+    /// Format 6. Each of its bases that has come from another key is [marked](crate::Item::has_moved_base).
+    #[cbor(n(14), default, skip_if = "is_default")]
+    pub marks_all_bases: bool,
     /// Format 6. The latest end of a skip that a merge has dropped.
     #[cbor(n(20), default, skip_if = "is_default")]
     pub dropped_skip_end: Stamp,
@@ -122,6 +125,11 @@ pub struct Stamps {
 impl Stamps {
     pub fn have_begun(&self) -> bool {
         self.last > Stamp(0)
+    }
+
+    /// Moves before format 6 left no mark.
+    pub fn may_have_unmarked_bases(&self) -> bool {
+        self.last_move > Stamp(0) && !self.marks_all_bases
     }
 
     /// Makes `last` the stamp of the entry that is being applied.
@@ -179,6 +187,8 @@ impl Stamps {
             has_had_tombstones: self.has_had_tombstones || other.has_had_tombstones,
             bases_stay_until: self.bases_stay_until.max(other.bases_stay_until),
             last_move: self.last_move.max(other.last_move),
+            marks_all_bases: (self.marks_all_bases || other.marks_all_bases)
+                && !(self.may_have_unmarked_bases() || other.may_have_unmarked_bases()),
             rules: self.rules.max(other.rules),
             has_had_expiries: self.has_had_expiries || other.has_had_expiries,
             mirror_fence: self.mirror_fence.max(other.mirror_fence),

@@ -38,15 +38,24 @@ pub async fn drop_bases(
     let has_kept = cx.with(|replicas, _| {
         replicas.serving(&span.start).is_none_or(|own| own.stamps().has_kept || !own.range().span.covers(&span))
     });
+    let unmarked = cx.with(|replicas, env| {
+        let own = replicas.serving(&start).filter(|own| own.range().span.covers(&span));
+        let own = own.ok_or_else(|| env.elsewhere(&start))?;
+        Served::Ok(own.stamps().may_have_unmarked_bases().then(|| own.range().clone()))
+    })?;
+    let wants_all = is_covered || unmarked.is_some();
     let (view, limits) =
         cx.env(|env| (env.store.view().clone(), (50 * env.settings.step_keys, 4 * env.settings.message_bytes)));
     let Listed { bases, left, next } =
-        cx.unless_stalled(cx.read_index(&view, move |view| list(view, span, has_kept, is_covered, limits))).await??;
+        cx.unless_stalled(cx.read_index(&view, move |view| list(view, span, has_kept, wants_all, limits))).await??;
     drop(view);
     let drops = bases.iter().map(|(key, base)| Rebase { cx, repair, leader, key }.drop_base(*base));
     let dropped = join_all(Vec::from_iter(drops)).await.into_iter().collect::<Served<Vec<_>>>()?;
     let (keys, is_done) = (dropped.iter().map(|it| it.0).sum(), dropped.iter().all(|it| it.1));
-    let step = Step { keys, next: if is_done { next } else { start } };
+    let step = Step { keys, next: if is_done { next } else { start.clone() } };
+    if let Some(range) = unmarked {
+        leader.unmarked.note_passed(cx, &range, Span { start, end: step.next.clone() });
+    }
     Ok((step, if is_covered && is_done { left } else { VersionsLeft::default() }))
 }
 
@@ -81,7 +90,7 @@ fn list(
     view: &View,
     span: Span,
     has_kept: bool,
-    is_covered: bool,
+    wants_all: bool,
     (most_keys, most_bytes): (usize, u64),
 ) -> Result<Listed> {
     let (mut listed, mut bytes, mut last) = (Listed::default(), 0, None);
@@ -98,7 +107,7 @@ fn list(
         let versions = versions(view, &key, current, has_kept)?;
         // A mirror is not told whose a base was.
         let is_wanted =
-            |item: &Item| is_covered || item.has_moved_base() || item.stamped.is_some_and(|it| it.mirrored.is_some());
+            |item: &Item| wants_all || item.has_moved_base() || item.stamped.is_some_and(|it| it.mirrored.is_some());
         for item in with_erased_bases(&versions).into_iter().map(|at| &versions[at].1).filter(|item| is_wanted(item)) {
             let base = (key.clone(), item.base_version());
             if listed.bases.contains(&base) {

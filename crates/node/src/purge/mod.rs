@@ -5,9 +5,11 @@ mod bounds;
 mod local;
 mod names;
 mod rebase;
+mod unmarked;
 
 pub use bounds::trim;
 pub use local::Purges;
+pub use unmarked::Unmarked;
 
 use crate::{cx::Cx, reads, recovery::ValueRepair, task::Served, upkeep::erase_tombstones, writes::Leader};
 use oncekv_types::{Span, Step, VersionsLeft};

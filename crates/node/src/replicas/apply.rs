@@ -100,6 +100,7 @@ pub(super) fn apply(
         Command::KeepBasesInPlace(until) => {
             replica.stamps.bases_stay_until = replica.stamps.bases_stay_until.max(Some(until))
         }
+        Command::NoteBasesMarked { .. } => replica.stamps.marks_all_bases = true,
         Command::NoteRules(serial) => replica.stamps.rules = replica.stamps.rules.max(serial),
         Command::FenceMirrors { .. } => replica.stamps.mirror_fence = replica.stamps.last,
         Command::Barrier => {}

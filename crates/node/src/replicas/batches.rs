@@ -150,6 +150,8 @@ impl Applying<'_> {
         item.begin(&before, replica.stamps.last, time.unix_ms);
         item.set_rules(time.rules);
         item.set_has_moved_base(clause.marks_base);
+        let stamps = &mut self.replicas.at(self.range).stamps;
+        stamps.marks_all_bases |= clause.marks_base && !stamps.may_have_unmarked_bases();
         let (modified_unix_ms, stamped) = (item.modified_unix_ms, item.stamped.expect("it has just begun"));
         let is_shared = matches!(clause.deed, Deed::Share(_));
         Ok(Ok(Aim::Take(Taking { from, version, modified_unix_ms, stamped, is_shared })))
@@ -196,6 +198,7 @@ impl Applying<'_> {
                 let stamps = &mut self.replicas.at(self.range).stamps;
                 stamps.last_move = stamps.last;
                 let item = taking.item(&taken.item, stamps.last, keeping.as_ref());
+                stamps.marks_all_bases &= item.keeps_earlier() == item.has_moved_base();
                 let give = if taking.is_shared { Self::share } else { Self::rename };
                 give(self, (&taking.from, &taken), key, old.as_deref(), item, as_of(old.as_deref()));
             }

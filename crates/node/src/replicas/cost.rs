@@ -45,6 +45,7 @@ pub fn of(env: &Env, replica: &Replica, command: &Command) -> Result<Cost> {
         | Command::Check(_)
         | Command::EraseDecision(_)
         | Command::KeepBasesInPlace(_)
+        | Command::NoteBasesMarked { .. }
         | Command::FenceMirrors { .. }
         | Command::NoteRules(_)
         | Command::Reconfigure { .. }

@@ -156,6 +156,7 @@ fn stamps_after_loss(env: &Env, span: &Span, known: Stamps) -> Result<Stamps> {
         purged: None,
         mirror_fence: last,
         last_move: last,
+        marks_all_bases: false,
         erased: known.erased.and(Past::of(now_unix_ms, now_unix_ms)),
         covers_format_4: false,
         has_had_tombstones: true,
@@ -277,7 +278,11 @@ fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, rem
             Command::Age { .. } | Command::Anonymize(_) | Command::EraseTombstones { .. } | Command::EraseKept(_) => {
                 false
             }
-            Command::Barrier | Command::Check(_) | Command::CleanBundles(_) | Command::KeepBasesInPlace(_) => false,
+            Command::Barrier
+            | Command::Check(_)
+            | Command::CleanBundles(_)
+            | Command::KeepBasesInPlace(_)
+            | Command::NoteBasesMarked { .. } => false,
             Command::Reconfigure { .. }
             | Command::FenceMirrors { .. }
             | Command::Split { .. }

@@ -90,6 +90,7 @@ fn sort<'a>(env: &Env, batch: &'a Batch, rewritten: &BTreeSet<&Key>) -> (Vec<Uni
     let (mut units, mut derived) = (Vec::from_iter(guards.map(|clause| (vec![clause], None))), Vec::new());
     for (number, Operation { key, condition, action }) in (0..).zip(&batch.operations) {
         let target = Clause { operation: Some(number), condition: condition.clone(), ..Clause::new(key.clone()) };
+        let target = Clause { marks_base: action.stores() && env.formats.active() >= Format::SIXTH, ..target };
         match action {
             Action::Put { value, attributes } => units.push((vec![target], Some((value.clone(), attributes.clone())))),
             Action::Edit(_) => derived.push(Derived { action, read: target, target: None }),
@@ -99,7 +100,7 @@ fn sort<'a>(env: &Env, batch: &'a Batch, rewritten: &BTreeSet<&Key>) -> (Vec<Uni
                 let (from, condition) = (source.key.clone(), source.condition.clone());
                 let (is_move, read) = (matches!(action, Action::Move(_)), Clause::new(from.clone()));
                 let read = Clause { operation: Some(number), is_source: true, condition, ..read };
-                let target = Clause { is_transfer: true, marks_base: env.formats.active() >= Format::SIXTH, ..target };
+                let target = Clause { is_transfer: true, ..target };
                 if !rewritten.contains(&from) && from.selector().is_none() && moves_in_place(env, &from, key) {
                     let (give, take) = match is_move {
                         true => (Deed::Give(source.shared), Deed::Take(from)),

@@ -111,6 +111,29 @@ fn the_purge_of_a_prefix_ends_a_scan_that_keeps_one_of_its_drafts_under_a_new_na
 }
 
 #[test]
+fn the_purge_of_a_prefix_erases_a_draft_that_left_it_before_the_upgrade() {
+    let mut shape = Shape::default();
+    (shape.settings.release.newest_format, shape.settings.message_bytes) = (Format::FIFTH, 10_000);
+    tell(shape, |cluster| {
+        let text = random_bytes(cluster, 60_000);
+        let save_twice = |cluster: &mut Cluster, name, start: &[u8]| {
+            [start, b""].into_iter().for_each(|start| _ = save(cluster, name, &[start, &text].concat()));
+        };
+        save_twice(cluster, "front-account/plan", MARK);
+        applied(cluster.call(0, batch(vec![rename("front-account/plan", "front-public")])));
+        cluster.nodes().for_each(|node| cluster.upgrade(node));
+        cluster.finish_upgrade();
+        cluster.sleep(secs(10));
+        save_twice(cluster, "front-other", b"other");
+        assert_eq!(purge_under(cluster, Some(key("front-account/"))).rewritten, 2);
+        assert_eq!(holders(cluster, MARK), [0; 0]);
+        save_twice(cluster, "front-later", b"later");
+        assert_eq!(purge_under(cluster, Some(key("front-account/"))).rewritten, 0);
+        assert_eq!(purge_under(cluster, None).rewritten, 1);
+    });
+}
+
+#[test]
 fn a_purge_counts_the_kept_versions_and_rewrites_only_those_that_hold_an_erased_one() {
     tell(Shape::default(), |cluster| {
         cluster.keep_versions(&[("", Keep::default())]);
