@@ -67,6 +67,7 @@ fn commands() {
         Command::EraseDecision(holder()),
         Command::FenceMirrors { generation: Generation(1) },
         Command::KeepBasesInPlace(oncekv_types::ClusterTime(1)),
+        Command::NoteBasesMarked { generation: oncekv_types::Generation(3) },
         Command::EraseKept(vec![key()]),
         Command::NoteRules(1),
     ]);
@@ -289,7 +290,6 @@ fn the_purge_of_a_folder() {
     let folder = Some(oncekv_types::FolderDigest::around(&span));
     stamps.erase_in(folder, &oncekv_types::Tombstone { stamp: Stamp(7), ..Default::default() });
     golden.record(Command::EraseTombstones { keys: vec![key()], up_to: Stamp(7), folder });
-    golden.record(Command::NoteBasesMarked { generation: oncekv_types::Generation(3) });
     golden.record(oncekv_types::Stamps { marks_all_bases: true, ..stamps });
     insta::assert_snapshot!(golden);
 }
