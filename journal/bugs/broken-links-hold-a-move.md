@@ -11,4 +11,7 @@
 **Tests.** `a_leader_that_keeps_only_the_newcomer_in_the_middle_of_a_move_makes_way` and `a_drain_ends_though_its_node_is_the_only_member_that_reaches_both_others`, seen to fail.
 The third showed in 3 of 657 such runs.
 
+**What failed.** At first a leader stood aside only if it still reached a voter. In seed 31107 it reached just the retired member, whose vote the others
+still needed: `a_leader_that_keeps_only_the_retired_member_at_the_end_of_a_move_makes_way`, seen to fail.
+
 **Cost.** None.

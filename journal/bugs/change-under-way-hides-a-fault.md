@@ -14,6 +14,8 @@ its stand-in is filled, and if it is a learner it is turned back. A range that a
 - The story of a stalled member first passed on the old code. With a spare node at hand, that member left as a slow one before it had a stand-in. The spare now joins late.
 - The drain of a stalled node took 24 s in some runs, and 62 s in others. Leaders gave up only a silent node for a drain, so its stand-ins waited for its suspension.
   `the_drain_of_a_stalled_node_does_not_wait_for_its_suspension` shows that.
+- Once stalled nodes were repaired, a zone whose disks had all stalled was rebuilt in the others with no word from the operator. It now counts as lost:
+  `a_zone_whose_disks_all_stall_waits_for_the_operator_too`. That story also showed balance moving ranges beside a stalled member, which it took for a busy one.
 
 **Tests.** `stand_ins/lasting_faults.rs`, seen to fail. Random runs now draw a fault that never ends (`sim/lasting.rs`), and the old code fails 20 of the first 54.
 They found [two more bugs](broken-links-hold-a-move.md). The model's `--changes join` shows that the promotion is safe. It checks no liveness, so it can't catch the old code.

@@ -208,8 +208,9 @@ impl Coordinator {
         let (nodes, settings) = (&self.atlas.nodes.all, &self.settings);
         let heard_all = || nodes.iter().all(|node| node.is_synced());
         self.informed |= self.seeds.is_empty() && (now - self.started >= settings.patience || heard_all());
-        let is_stalled = |node: &Node| node.stalled_since.is_some_and(|since| now - since >= settings.down_after);
-        let given_up = nodes.iter().filter(|node| node.draining && (node.is_dead(now, settings) || is_stalled(node)));
+        let given_up = nodes
+            .iter()
+            .filter(|node| node.draining && (node.is_dead(now, settings) || node.stays_stalled(now, settings)));
         self.given_up = given_up.map(|node| node.id).collect();
         self.readers = nodes.iter().filter(|node| node.needs_routes && node.is_up(now, settings)).count().max(1);
         self.norm = Norm::of(nodes, now, settings);

@@ -71,7 +71,7 @@ impl Holds {
 fn lost_zones(nodes: &[Node], now: Moment, settings: &Settings) -> BTreeSet<String> {
     let mut zones = BTreeMap::<&String, Hosts>::new();
     for node in nodes.iter().filter(|node| !node.draining) {
-        let is_up = now - node.heard < settings.down_after;
+        let is_up = now - node.heard < settings.down_after && !node.stays_stalled(now, settings);
         if let Some(info) = node.info.as_ref().filter(|_| is_up || node.holds.count + node.shedding.count > 0) {
             let hosts = zones.entry(&info.zone).or_default();
             hosts.all.insert(node.host);

@@ -138,6 +138,11 @@ impl Node {
         !self.is_held && self.awaited_for(now) >= wait && now - self.heard.max(self.zone_lost_at) >= settings.down_after
     }
 
+    /// Whether its disk has been stalled for as long as makes a silent node count as down.
+    pub fn stays_stalled(&self, now: Moment, settings: &Settings) -> bool {
+        self.stalled_since.is_some_and(|since| now - since >= settings.down_after)
+    }
+
     pub fn silent_for(&self, now: Moment) -> Duration {
         now - self.heard + if self.contact.is_none() { self.earlier_silence } else { Duration::ZERO }
     }

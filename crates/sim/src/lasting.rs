@@ -2,7 +2,7 @@
 //!
 //! There are spare hosts. So while the fault lasts, each range must get three working voters again, and the drain must end.
 
-use crate::{Cluster, Cut, Load, Shape, ms, secs};
+use crate::{Cluster, Cut, Dice, Load, Shape, ms, secs};
 use oncekv_types::{NodeId, REPLICAS, Route};
 use std::time::Duration;
 
@@ -16,11 +16,11 @@ enum Fault {
 }
 
 impl Shape {
-    pub(crate) fn suit_lasting_faults(&mut self, is_repair_far_off: bool) {
-        self.nodes = 6;
+    pub(crate) fn suit_lasting_faults(&mut self, dice: &mut Dice) {
+        (self.nodes, self.zones) = dice.pick(&[(6, 0), (6, 0), (6, 3), (7, 2)]);
         self.settings.suspend_after = self.settings.suspend_after.min(secs(6));
         self.settings.storage.capacity_bytes = 8 << 20;
-        if is_repair_far_off {
+        if dice.chance(50) {
             self.settings.repair_after = secs(3600);
         }
     }
@@ -61,8 +61,10 @@ impl Cluster {
             });
         }
         let serves = |node: &usize| *node != victim || matches!(fault, Fault::Cut(_));
-        let via = self.dice.pick_any(self.nodes().filter(serves)).expect("there are six");
-        for key in keys.iter().step_by(3) {
+        let via = self.dice.pick_any(self.nodes().filter(serves)).expect("there are many");
+        // Each of three zones holds a full copy, so the last node of one limits the cluster.
+        let is_last_of_zone = self.shape.zones == 3 && drained == Some((victim + 3) % 6);
+        for key in keys.iter().step_by(3).filter(|_| !(is_last_of_zone && matches!(fault, Fault::FullDisk))) {
             self.eventually("no progress", |cluster| {
                 cluster.put(via, key, 12_000).map_err(|error| format!("{fault:?} on n{victim}: {key} gets {error:?}"))
             });

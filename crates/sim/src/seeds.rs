@@ -115,7 +115,7 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
             shape.suit_attrition();
         }
         if kind == LASTING_FAULT {
-            shape.suit_lasting_faults(dice.chance(50));
+            shape.suit_lasting_faults(&mut dice);
         }
         if kind >= 12 && dice.chance(40) {
             shape.sizes = Vec::from_iter((0..shape.nodes).map(|_| dice.pick(&[1, 1, 4, 32])));

@@ -119,9 +119,10 @@ fn unstick(replica: &mut Replica, env: &Env) -> bool {
         replica.group.resign();
         return true;
     }
-    let keeps_a_voter = replica.range().voters().any(|node| node != env.id && peers.is_up(node));
-    if peers.broken_links(env.id) > 0 && keeps_a_voter && !replica.range().has_quorum(|node| peers.is_up(node)) {
+    let keeps_a_member = replica.range().nodes().any(|node| node != env.id && peers.is_up(node));
+    if peers.broken_links(env.id) > 0 && keeps_a_member && !replica.range().has_quorum(|node| peers.is_up(node)) {
         // Of four voters, the two that it can't reach need the third, which supports nobody while it hears a leader.
+        // They may not know yet that it has retired.
         replica.group.stand_aside(peers, FUTILE_ASIDE_TICKS);
         return true;
     }

@@ -118,6 +118,7 @@ impl Planner<'_> {
         let (have, want) = (&mover.footprint.homes, &goal.footprint.homes);
         let is_ready = |&to: &Slot| {
             self.could_hold(self.node(to), mover, Haste::Patient)
+                && self.reaches_members(self.node(to), mover, None)
                 && self.can_receive(self.node(to), mover, Haste::Patient)
         };
         let to = want.iter().copied().filter(|slot| !have.contains(slot)).find(is_ready)?;

@@ -25,6 +25,7 @@ pub use merge::force_pairing;
 use oncekv_service::Order;
 use oncekv_types::{Epoch, Moment, NodeId, RangeId};
 use precedence::Precedence;
+use seats::Condition;
 pub use split::cold_load;
 use std::{collections::BTreeSet, time::Duration};
 
@@ -173,7 +174,8 @@ impl Planner<'_> {
     /// Whether a member lags for some other reason than a busy disk.
     fn is_ailing(&self, range: &Range, slot: Slot) -> bool {
         let node = self.node(slot);
-        range.lagging.contains(&node.id) && !(node.recovered && node.is_up(self.now, self.settings))
+        (range.lagging.contains(&node.id) && !node.recovered)
+            || matches!(self.condition(range, node), Condition::Absent | Condition::GivenUp)
     }
 
     fn node(&self, slot: Slot) -> &Node {

@@ -72,7 +72,7 @@ impl Planner<'_> {
         let useless_since = faults.into_iter().flatten().min();
         let is_overdue = |since: Moment| match node.draining {
             true => now - since >= settings.down_after,
-            false => !self.is_paused && now - since >= settings.repair_after,
+            false => !node.is_held && now - since.max(node.zone_lost_at) >= settings.repair_after,
         };
         let lacks_data = node.metrics.replicas_recovering > 0 || node.metrics.disk.missing_values > 0;
         if node.is_dead(now, settings) || useless_since.is_some_and(is_overdue) {

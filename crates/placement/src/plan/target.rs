@@ -110,11 +110,7 @@ impl Planner<'_> {
             let unusable_bytes = if is_for_zone && range.id() != RangeId::SYSTEM { in_files_bytes } else { 0 };
             (spare_bytes + unusable_bytes, self.could_repair_to(node))
         } else {
-            let is_apart = range.footprint.homes.iter().any(|&home| node.is_apart_from(self.node(home)));
-            (
-                disk.capacity_bytes / MOVE_SPARE_PARTS,
-                node.recovered && node.is_fit(self.now, self.settings) && !is_apart,
-            )
+            (disk.capacity_bytes / MOVE_SPARE_PARTS, node.recovered && node.is_fit(self.now, self.settings))
         };
         // Values are padded to whole blocks. A node that this would fill would only have to shed the range again.
         let padding_bytes =
@@ -129,6 +125,12 @@ impl Planner<'_> {
             false => range.tally.stored_bytes + node.waiting.bytes,
         };
         able && node.has_room(bytes + padding_bytes, spare_bytes)
+    }
+
+    /// The one that is `leaving` matters only if it leads, and so would send the copy.
+    pub(super) fn reaches_members(&self, node: &Node, range: &Range, leaving: Option<Slot>) -> bool {
+        let mut needed = range.footprint.homes.iter().filter(|&&home| Some(home) != leaving || home == self.leader);
+        needed.all(|&home| !node.is_apart_from(self.node(home)))
     }
 
     /// Room apart. A node that is being drained takes nothing, since its operator may stop it at any moment.
@@ -182,7 +184,8 @@ impl Planner<'_> {
             let allowed = suits(slot, node)
                 && Some(slot) != from
                 && stayers.iter().all(|stayer| stayer.host != node.host)
-                && self.could_hold(node, range, haste);
+                && self.could_hold(node, range, haste)
+                && (urgent || self.reaches_members(node, range, from));
             if !allowed {
                 continue;
             }

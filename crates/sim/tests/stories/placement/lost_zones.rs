@@ -1,8 +1,8 @@
 //! A zone that is lost waits for the operator.
 
-use crate::fill;
+use crate::{fill, time_to_write};
 use oncekv_service::{ClusterStatus, Request, Response};
-use oncekv_sim::{Cluster, Shape, secs};
+use oncekv_sim::{Cluster, Load, Shape, secs};
 use oncekv_types::{Write, zone_repair_key};
 
 const KEYS: usize = 128;
@@ -37,6 +37,26 @@ fn a_zone_that_returns_fetches_only_what_has_changed() {
         cluster.wait_until_healthy();
         let fetched_bytes: u64 = ZONE.iter().map(|&node| cluster.metrics(node).catch_up_bytes_total).sum();
         assert!(fetched_bytes < (KEYS / 4 * VALUE_BYTES) as u64, "it has fetched {fetched_bytes} bytes");
+    });
+}
+
+#[test]
+fn a_zone_whose_disks_all_stall_waits_for_the_operator_too() {
+    let mut shape = Shape { nodes: 6, zones: 3, ..Shape::tiny() };
+    shape.settings.repair_after = secs(20);
+    crate::tell(shape, |cluster| {
+        fill(cluster, 0, 0..KEYS / 4, VALUE_BYTES);
+        // A move that is under way would take a stalled member's place.
+        cluster.wait_until_quiet();
+        ZONE.into_iter().for_each(|node| cluster.machines[node].stalled_until = secs(3600));
+        (0..KEYS / 4).for_each(|key| _ = cluster.put(0, &Load::key(key), VALUE_BYTES));
+        cluster.sleep(secs(5));
+        // These shrink the ranges, which must not set off moves for balance.
+        (0..KEYS / 8).for_each(|key| _ = time_to_write(cluster, 0, &Load::key(key)));
+        cluster.sleep(secs(70));
+        let status = cluster.status(0).unwrap();
+        assert_eq!(ZONE.iter().map(|&node| status.nodes[node].replicas).sum::<u64>(), status.ranges);
+        assert_eq!(status.repair_holds.lost_zones.len(), 1);
     });
 }
 

@@ -174,19 +174,60 @@ fn a_drain_ends_though_its_node_is_the_only_member_that_reaches_both_others() {
 }
 
 #[test]
+fn a_drain_ends_though_its_node_cannot_reach_the_only_spare_one() {
+    tell(Shape { nodes: 4, ..shape() }, |cluster| {
+        let all @ [.., drained] = settled(cluster);
+        let spare = cluster.nodes().find(|node| !all.contains(node)).unwrap();
+        part(cluster, drained, spare);
+        // It notices the broken link only while it needs that.
+        for _ in 0..10 {
+            _ = cluster.get(spare, "k");
+            cluster.sleep(secs(1));
+        }
+        drain(cluster, spare, drained);
+        cluster.sleep(secs(20));
+        assert_replaced(cluster, &[drained]);
+    });
+}
+
+/// Runs a move until its leader has entered the joint configuration. Returns that, and those that stay, leave and come.
+fn enter_joint(cluster: &mut Cluster) -> [usize; 4] {
+    settled(cluster);
+    let ([leader, stays, leaves], before) = (members(cluster, "k"), range(cluster));
+    let newcomer = cluster.nodes().find(|&node| before.member(cluster.id(node)).is_none()).unwrap();
+    let (add, remove) = (Some((cluster.id(newcomer), Epoch::default())), Some(cluster.id(leaves)));
+    cluster.script.orders = Some(vec![Order::Move { range: before.id, generation: before.generation, add, remove }]);
+    await_joint(cluster, leader, true);
+    [leader, stays, leaves, newcomer]
+}
+
+fn await_joint(cluster: &mut Cluster, node: usize, is_joint: bool) {
+    while cluster.routes(node).iter().any(|route| route.range.is_joint()) != is_joint {
+        assert!(cluster.now < secs(60), "the move doesn't get that far");
+        cluster.sleep(ms(1));
+    }
+}
+
+#[test]
 fn a_leader_that_keeps_only_the_newcomer_in_the_middle_of_a_move_makes_way() {
     tell(shape(), |cluster| {
-        settled(cluster);
-        let ([leader, stays, leaves], before) = (members(cluster, "k"), range(cluster));
-        let newcomer = cluster.nodes().find(|&node| before.member(cluster.id(node)).is_none()).unwrap();
-        let (add, remove) = (Some((cluster.id(newcomer), Epoch::default())), Some(cluster.id(leaves)));
-        cluster.script.orders =
-            Some(vec![Order::Move { range: before.id, generation: before.generation, add, remove }]);
-        while !cluster.routes(leader).iter().any(|route| route.range.is_joint()) {
-            assert!(cluster.now < secs(60), "the move doesn't get that far");
-            cluster.sleep(ms(1));
-        }
+        let [leader, stays, leaves, _] = enter_joint(cluster);
         [stays, leaves].into_iter().for_each(|other| part(cluster, leader, other));
+        assert!(time_to_write(cluster, stays, "k") < secs(10));
+    });
+}
+
+/// The other two haven't heard that the joint configuration has ended, so they need the retired member's vote.
+#[test]
+fn a_leader_that_keeps_only_the_retired_member_at_the_end_of_a_move_makes_way() {
+    tell(shape(), |cluster| {
+        let [leader, stays, _, newcomer] = enter_joint(cluster);
+        [stays, newcomer].into_iter().for_each(|other| cluster.conditions(leader, other).delay = ms(20)..ms(21));
+        await_joint(cluster, leader, false);
+        for other in [stays, newcomer] {
+            part(cluster, leader, other);
+            cluster.break_connection(leader, other);
+        }
         assert!(time_to_write(cluster, stays, "k") < secs(10));
     });
 }
