@@ -31,6 +31,7 @@ The old id stays barred. A node no longer writes itself off on finding its id in
 It kept the folder's line of epochs. In seed 124541, a retired disk lacked a replica that the descriptor said had begun on it. The note of lost writes ends once no replica has a gap,
 so that replica then began empty and with none. A second retired disk counted its answer, and elected a node that lagged. Two committed entries were lost.
 So the folder now begins a new line of epochs too, as an empty one does.
+`two_retired_disks_that_lack_a_replica_which_began_on_them_make_no_majority` replays that. It loses a put only if a disk's [epochs since its loss](proof-of-old-disks-gets-lost.md) are ignored too, since those now give the same gap.
 
 ## Tests
 

@@ -5,7 +5,7 @@
 
 use crate::{Cluster, Cut, Load, Shape, faults::MAX_NODES, ms, secs};
 use oncekv_service::{ClusterStatus, NodeStatus, Response};
-use oncekv_types::{NodeId, StandIn, Value};
+use oncekv_types::{Error, Key, NodeId, Space, StandIn, Value};
 use oncekv_wire::{Message, Refusal, Reply};
 
 /// Nothing overwrites these.
@@ -73,6 +73,41 @@ impl Cluster {
         self.end_faults();
         self.set_load(None);
         self.eventually("no progress", |cluster| cluster.scan_all(lost));
+        self.call_off_drains();
+    }
+
+    /// A member dies, and may be drained, and the other two find a value damaged. The operator must never be told to erase it.
+    pub(crate) fn suffer_beside_a_last_copy(&mut self) {
+        self.coverage.hit("run: a leaving node has a last copy");
+        self.wait_until_healthy();
+        self.write_each(&Vec::from_iter((0..OLD_KEYS).map(old_key)), Some(OLD_BYTES));
+        self.work_for_a_while();
+        self.settle();
+        self.wait_until_quiet();
+        let key = old_key(self.dice.within(0..OLD_KEYS));
+        let (value, routes) = (self.value_of(&key), self.routes(0));
+        let route = routes.iter().find(|route| route.range.span.contains(&Key::new(Space::User, &key)));
+        let members = Vec::from_iter(route.expect("it has just been read").range.nodes().map(|it| self.number(it)));
+        let holder = self.dice.pick(&members);
+        self.kill(holder);
+        self.sleep(secs(1));
+        let others = || members.iter().copied().filter(|&node| node != holder);
+        others().for_each(|node| _ = self.machines[node].media().damage_value(&mut self.dice, value.bytes()));
+        for node in others() {
+            self.eventually("no progress", |cluster| match cluster.get(node, &key) {
+                Ok(_) | Err(Error::Unreadable) => Ok(()),
+                Err(error) => Err(format!("a get of {key} got {error:?}")),
+            });
+        }
+        if self.dice.chance(30) {
+            self.set_draining(holder, true);
+        }
+        for _ in 0..25 {
+            self.sleep(secs(1));
+            self.erase_the_spare(&[holder]);
+        }
+        self.end_faults();
+        self.eventually("value lost", |cluster| cluster.scan_all(holder));
         self.call_off_drains();
     }
 

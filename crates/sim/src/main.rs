@@ -1,7 +1,7 @@
 //! Runs seeds, prints what they covered, and says how to replay each that failed.
 
 use clap::Parser;
-use oncekv_sim::{has_crowding, has_front_ends, has_lasting_fault, has_recovery, logger, run_many, secs};
+use oncekv_sim::{has_crowding, has_front_ends, has_lasting_fault, has_recovery, has_rollbacks, logger, run_many, secs};
 use std::{num::NonZero, process::ExitCode, thread, time::Instant};
 
 #[global_allocator]
@@ -22,6 +22,9 @@ struct Options {
     /// Of those, run only the ones that end in a forced recovery
     #[arg(long)]
     recoveries: bool,
+    /// Of those, run only the ones in which two disks or all go back to copies
+    #[arg(long)]
+    rollbacks: bool,
     /// Of those, run only the ones with a fault that never ends
     #[arg(long)]
     lasting_faults: bool,
@@ -55,6 +58,7 @@ fn main() -> ExitCode {
             .filter(|&seed| !options.front_ends || has_front_ends(seed))
             .filter(|&seed| !options.crowding || has_crowding(seed))
             .filter(|&seed| !options.recoveries || has_recovery(seed))
+            .filter(|&seed| !options.rollbacks || has_rollbacks(seed))
             .filter(|&seed| !options.lasting_faults || has_lasting_fault(seed)),
         threads,
         options.max_failures,

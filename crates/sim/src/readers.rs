@@ -177,21 +177,23 @@ impl Cluster {
     /// A write in doubt may still land between the pass and the scan, so a difference is an error only if it lasts.
     pub(crate) fn check_readers(&mut self) {
         let has_points = self.nodes().any(|node| self.gives_points(node));
-        for mut reader in std::mem::take(&mut self.readers.all).into_iter().filter(|_| has_points) {
-            self.eventually("reader differs", |cluster| {
-                if let Some(late) =
-                    cluster.nodes().find(|&it| cluster.machines[it].is_up() && !cluster.gives_points(it))
-                {
-                    return Err(format!("n{late} has yet to hear of the format that gives points"));
-                }
-                let node = cluster.any_node();
-                cluster.pass(node, &mut reader).map_err(|error| format!("a pass got {error:?}"))?;
-                let scanned = cluster.scan_all(node)?;
-                let scanned = versions(scanned.iter().filter(|entry| reader.span.contains(entry.key())));
-                let copied = versions(reader.copy.values());
-                (copied == scanned).then_some(()).ok_or(format!("it has {copied:?}, and a scan {scanned:?}"))
-            });
+        for reader in std::mem::take(&mut self.readers.all).into_iter().filter(|_| has_points) {
+            self.check_reader(reader);
         }
+    }
+
+    pub(crate) fn check_reader(&mut self, mut reader: Reader) {
+        self.eventually("reader differs", |cluster| {
+            if let Some(late) = cluster.nodes().find(|&it| cluster.machines[it].is_up() && !cluster.gives_points(it)) {
+                return Err(format!("n{late} has yet to hear of the format that gives points"));
+            }
+            let node = cluster.any_node();
+            cluster.pass(node, &mut reader).map_err(|error| format!("a pass got {error:?}"))?;
+            let scanned = cluster.scan_all(node)?;
+            let scanned = versions(scanned.iter().filter(|entry| reader.span.contains(entry.key())));
+            let copied = versions(reader.copy.values());
+            (copied == scanned).then_some(()).ok_or(format!("it has {copied:?}, and a scan {scanned:?}"))
+        });
     }
 }
 

@@ -67,6 +67,11 @@ pub fn has_crowding(seed: u64) -> bool {
     draw(&mut Dice::new(seed)).1 == CROWDING
 }
 
+/// Whether two disks or all go back to copies at once.
+pub fn has_rollbacks(seed: u64) -> bool {
+    draw(&mut Dice::new(seed)).1 == 1 && seed % 4 < 2
+}
+
 /// Whether it has a fault that never ends.
 pub fn has_lasting_fault(seed: u64) -> bool {
     draw(&mut Dice::new(seed)).1 == LASTING_FAULT
@@ -126,6 +131,10 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
         shape.finds_namesakes = seed.is_multiple_of(2);
         tracing::info!("{shape:?}");
         let mut cluster = Cluster::new(seed, shape);
+        if has_rollbacks(seed) {
+            dice.pick(&[Cluster::suffer_two_old_disks, Cluster::suffer_a_rollback_of_all])(&mut cluster);
+            return (cluster.digest(), cluster.coverage);
+        }
         cluster.draw_readers();
         // Those have rules of their own.
         if !has_front_ends(seed) && kind != CROWDING {
@@ -142,6 +151,7 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
             7 => cluster.suffer_hidden_damage(),
             LASTING_FAULT => cluster.suffer_a_lasting_fault(),
             CROWDING => cluster.suffer_crowding(),
+            15 if dice.chance(30) => cluster.suffer_beside_a_last_copy(),
             15 => cluster.suffer_attrition(),
             _ => {
                 if kind.is_multiple_of(2) {

@@ -334,6 +334,42 @@ fn a_retired_disk_that_takes_a_new_id_has_the_epochs_of_another_folder() {
     });
 }
 
+/// The fork of seed 124541.
+#[test]
+fn two_retired_disks_that_lack_a_replica_which_began_on_them_make_no_majority() {
+    tell(Shape::default(), |cluster| {
+        cluster.script.keeps_written_off = true;
+        let joiners = [(); 2].map(|()| cluster.join());
+        cluster.sleep(secs(2));
+        assert!(joiners.iter().all(|&node| cluster.metrics(node).replicas == 0));
+        let early = joiners.map(|node| (node, cluster.image(node)));
+        [0, 1].into_iter().for_each(|node| cluster.set_draining(node, true));
+        assert!(cluster.run_until(secs(100), |cluster| (0..2).all(|node| cluster.metrics(node).replicas == 0)));
+        joiners.into_iter().for_each(|node| drop(replace_disk(cluster, node)));
+        cluster.kill(2);
+        time_to_write(cluster, joiners[0], "other");
+        let written = version(cluster.put(joiners[0], "k", 9000));
+        let successors = early.map(|(node, disk)| (node, cluster.swap_disk(node, Some(disk))));
+        joiners.into_iter().for_each(|node| cluster.start(node));
+        // They learn that they are old while they have no replica to give a gap.
+        cluster.script.censor = Some(Box::new(|_, _, message| matches!(message, Message::Group(_))));
+        cluster.cut_power(2);
+        cluster.start(2);
+        cluster.sleep(secs(20));
+        cluster.script.censor = None;
+        cluster.sleep(secs(20));
+        assert!(cluster.machines.iter().all(|machine| machine.is_up()));
+        assert_eq!(cluster.get(2, "k"), Err(Error::Unavailable));
+
+        for (node, disk) in successors {
+            cluster.swap_disk(node, Some(disk));
+            cluster.start(node);
+        }
+        cluster.wait_until_healthy();
+        assert_eq!(version(cluster.get(2, "k")), written);
+    });
+}
+
 /// A split names each member's folder. Were those the empty ones, both real disks would have gaps in the new range.
 #[test]
 fn a_range_that_was_to_split_during_two_starts_on_bare_mount_points_serves_with_the_real_disks() {
