@@ -38,4 +38,7 @@ and a node that has lost its index knows no names, so it could shut out the only
 **Tests.** The stories `an_old_disk_does_not_make_the_others_wait_for_a_folder_that_was_forgotten` and
 `a_forget_that_left_no_mark_reaches_a_node_that_missed_it`, `so_does_that_of_a_founder`, `a_drained_node_can_be_stopped_and_forgotten`, and `crates/placement/tests/forgetting.rs`.
 
+**After a full stop** the system range itself waited for such a node, and so could tell nobody. At the first start after format 2, its replicas now pass over a node of which their own index and log have no record.
+`the_first_start_after_format_2_waits_for_no_node_whose_forget_one_has_missed` was seen to fail without that.
+
 **Since format 5,** a folder that was forgotten under an earlier release is turned away too: see [retirement](../retirement.md).

@@ -26,7 +26,7 @@ use futures_util::future::try_join_all;
 use oncekv_placement::rescue::{LONG_ABSENCE, WAIT, era};
 use oncekv_replication::Surroundings;
 use oncekv_service::{Request, Response};
-use oncekv_types::{ClusterTime, Generation, Key, Member, NodeId, NodeInfo, RangeId, Route, Span, Term};
+use oncekv_types::{ClusterTime, Generation, Key, Member, NodeId, NodeInfo, RangeId, Route, Span, Term, node_key};
 use oncekv_wire::{Op, Reply};
 use rand::seq::IteratorRandom;
 use std::{
@@ -151,11 +151,14 @@ async fn still_exists(cx: &Cx, range: RangeId, answers: &Answers) -> Served<bool
         return Ok(false);
     };
     let was_asked = |node| informants.contains(&node) || others.iter().any(|member| member.node == node);
+    let unrecorded = cx.with(|replicas, env| replicas.get(range).map(|own| unrecorded(own, env)).transpose())?;
+    let has_answered =
+        |node| (was_asked(node) && answered.contains(&node)) || unrecorded.iter().flatten().any(|&it| it == node);
     let has_heard_all = |env: &mut Env| {
         let is_excused = |node| env.peers.is_excused(node);
         let is_spared = |node| is_excused(node) || (*one_has_stayed && is_still_silent(env, node));
         others.iter().all(|member| introduced.contains(&member.node) || is_spared(member.node))
-            && env.roll.is_heard(&env.peers, |node| (was_asked(node) && answered.contains(&node)) || is_excused(node))
+            && env.roll.is_heard(&env.peers, |node| has_answered(node) || is_excused(node))
     };
     if cx.env(has_heard_all) {
         return Ok(true);
@@ -168,6 +171,23 @@ async fn still_exists(cx: &Cx, range: RangeId, answers: &Answers) -> Served<bool
         }
     }
     Ok(false)
+}
+
+/// The peers that releases 0.1.0 and 0.2.0 have forgotten, by this replica of the system range, which alone can tell the others.
+///
+/// A replica that lags may only have missed a record. But a node gets no data until a majority has its record, and those wait for it.
+fn unrecorded(own: &Replica, env: &Env) -> Served<Vec<NodeId>> {
+    let has_records = own.range().id == RangeId::SYSTEM && own.is_complete() && era(own.range().generation) == 0;
+    let mut nodes = Vec::new();
+    for (node, info) in env.peers.iter().filter(|_| has_records && env.settings.follows_unmarked_forgets) {
+        let (key, group) = (node_key(&info.name), own.group());
+        let is_touched =
+            group.unapplied(group.last().index).zip(group.applied().index.following()).any(|(command, index)| {
+                own.may_change(&Span::only(&key), group.position(index).expect("the log holds it"), command)
+            });
+        nodes.extend((!is_touched && env.store.view().item(&key)?.is_none()).then_some(node));
+    }
+    Ok(nodes)
 }
 
 /// Nodes may have joined after this one was lost, and before its fellow was. Returns those that it names, if it answers.

@@ -110,6 +110,32 @@ fn an_unmarked_forget_of_a_founder_reaches_a_node_at_its_first_start_after_forma
     forget_without_a_mark(&["n0", "n1", "n2", "n3"], true);
 }
 
+#[test]
+fn the_first_start_after_format_2_waits_for_no_node_whose_forget_one_has_missed() {
+    tell(crate::in_format_4(with_known_founders()), |cluster| {
+        // So it takes no missing record for a `forget`, as those releases didn't.
+        cluster.machines[0].settings.founders = None;
+        join(cluster);
+        drain_and_destroy(cluster);
+        let written = version(cluster.put(0, "k", 9000));
+        cluster.kill(0);
+        cluster.sleep(secs(5));
+        change(cluster, node_key("n3"), None);
+        cluster.machines[3].forgotten = true;
+        cluster.sleep(secs(5));
+        (1..3).for_each(|node| cluster.kill(node));
+        (1..3).for_each(|node| cluster.start(node));
+        cluster.sleep(secs(5));
+        cluster.start(0);
+        cluster.sleep(secs(4));
+        (0..3).for_each(|node| cluster.stop(node));
+        cluster.sleep(secs(10));
+        (0..3).for_each(|node| cluster.machines[node].settings.follows_unmarked_forgets = true);
+        cold_start(cluster, |_| {});
+        assert_eq!(version(cluster.get(0, "k")), written);
+    });
+}
+
 /// Releases 0.1.0 and 0.2.0 only deleted its record.
 fn forget_without_a_mark(founders: &[&str], is_from_format_2: bool) {
     let mut shape = Shape::tiny();
