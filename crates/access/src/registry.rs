@@ -12,8 +12,8 @@ use crate::{
 };
 use oncekv_service::{Request, Response, Service};
 use oncekv_types::{
-    Change, Condition, Error, Key, Limit, NameHash, Outcome, Permit, ReceiptOptions, Space, Span, TableCopy, Value,
-    Voucher, Vouchers, Write, era, timeouts::LEASE,
+    Change, Condition, Error, Key, Limit, NameHash, Outcome, Permit, ReceiptOptions, SERIAL, Space, Span, TableCopy,
+    Value, Voucher, Vouchers, Write, era, first_serial_of, timeouts::LEASE,
 };
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
@@ -34,11 +34,6 @@ pub const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How long a change keeps trying while others get in before it.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// The attribute that orders a table's changes. Format 1 has none, which reads as 0.
-const SERIAL: &str = "serial";
-/// Enough for the microseconds until the year 2112. A serial's higher bits have the system range's era.
-const TIME_BITS: u32 = 52;
-const MAX_ERA: u64 = u64::MAX >> TIME_BITS;
 /// The attribute that holds its [`Vouchers`], as JSON.
 const VOUCHERS: &str = "vouchers";
 
@@ -181,7 +176,7 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
                 .as_ref()
                 .and(options.clone())
                 .map(|it| ReceiptOptions { lasts_long: true, ..it }.into());
-            let write = Write { idempotency_key, options, ..self.replacement(&table.raw, &records, vouchers) };
+            let write = Write { idempotency_key, options, ..self.replacement(&table.raw, &records, vouchers).await? };
             if is_stored(through, write).await? {
                 // Callers read what they have written from the copy.
                 self.refresh().await.map_err(|_| Error::OutcomeUnknown)?;
@@ -225,14 +220,17 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
     async fn in_this_era(&self) -> Result<Arc<Table<T>>, Error> {
         loop {
             let table = self.fresh().await?;
-            let eras = peers::ranges(&*self.service, Span::only(&self.key)).await?.map(|range| era(range.generation));
-            let least = eras.max().ok_or(Error::Unavailable)?.min(MAX_ERA) << TIME_BITS;
-            if table.raw.serial >= least {
+            if table.raw.serial >= self.least_serial().await? {
                 return Ok(table);
             }
-            let old = TableCopy { serial: least, ..table.raw.clone() };
-            is_stored(&*self.service, self.replacement(&old, &table.records, old.vouchers.clone())).await?;
+            let same = self.replacement(&table.raw, &table.records, table.raw.vouchers.clone()).await?;
+            is_stored(&*self.service, same).await?;
         }
+    }
+
+    async fn least_serial(&self) -> Result<u64, Error> {
+        let eras = peers::ranges(&*self.service, Span::only(&self.key)).await?.map(|range| era(range.generation));
+        eras.max().map(first_serial_of).ok_or(Error::Unavailable)
     }
 
     /// No change has had a greater one, even if `recover` has undone it.
@@ -316,8 +314,8 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
             let own = *registry.voucher.borrow();
             if let Some((table, own)) = table.zip(own)
                 && let Ok(Some(next)) = vouchers::next(&*registry.service, &table.raw, own).await
-                && is_stored(&*registry.service, registry.replacement(&table.raw, &table.records, Some(next))).await
-                    == Ok(true)
+                && let Ok(write) = registry.replacement(&table.raw, &table.records, Some(next)).await
+                && is_stored(&*registry.service, write).await == Ok(true)
             {
                 tracing::debug!(table = %registry.key.name(), "its vouchers have changed");
             }
@@ -375,12 +373,18 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
     }
 
     /// It fails if the table is no longer `old`.
-    fn replacement(&self, old: &TableCopy, records: &Records<T>, vouchers: Option<Vouchers>) -> Write {
+    async fn replacement(
+        &self,
+        old: &TableCopy,
+        records: &Records<T>,
+        vouchers: Option<Vouchers>,
+    ) -> Result<Write, Error> {
+        let serial = serial_after(old.serial.max(self.least_serial().await?));
         let value = Value::new(serde_json::to_vec(records).expect("records have text keys").into());
         let vouchers = vouchers.map(|it| (VOUCHERS.into(), serde_json::to_string(&it).expect("they are only lists")));
-        let attributes = [(SERIAL.into(), serial_after(old.serial).to_string())].into_iter().chain(vouchers).collect();
+        let attributes = [(SERIAL.into(), serial.to_string())].into_iter().chain(vouchers).collect();
         let put = Change::Put { value, attributes, modified_unix_ms: None, guard: None };
-        Write::new(self.key.clone(), put, old.version.map_or_else(Condition::absent, Condition::version))
+        Ok(Write::new(self.key.clone(), put, old.version.map_or_else(Condition::absent, Condition::version)))
     }
 }
 

@@ -13,7 +13,7 @@ use oncekv_service::{ClusterStatus, NodeStatus, Request, Response};
 use oncekv_types::{
     Change, Condition, Error, ForgottenFolders, Format, Key, NodeInfo, PageSize, Scan, ScanEntry, Span, Value, Write,
     drain_key, forgotten_folders_key, forgotten_key, format, former_folder_of, former_folders, node_key,
-    repair_paused_key, unconfirmed_rules_key, zone_repair_key,
+    recovered_rules_key, repair_paused_key, unconfirmed_rules_key, zone_repair_key,
 };
 use serde_json::json;
 
@@ -46,7 +46,8 @@ impl Api {
 
     pub(crate) async fn confirm_rules(&self, call: &Call) -> Result<Reply, Failure> {
         tracing::info!("an admin is confirming the rules");
-        self.change(call, unconfirmed_rules_key(), Change::Delete).await
+        self.change_all(call, [recovered_rules_key(), unconfirmed_rules_key()].map(|key| (key, Change::Delete)).into())
+            .await
     }
 
     pub(crate) async fn pause_repair(&self, call: &Call) -> Result<Reply, Failure> {

@@ -262,8 +262,9 @@ impl<'a> Census<'a> {
         let mut status = self.status;
         let all_whole = self.rows.iter().all(|row| row.is_whole(self.now));
         status.nodes = self.rows.into_iter().map(|row| row.status).collect();
-        let puts_taken =
-            status.ranges_refusing_puts + status.ranges_with_lost_outcomes() == 0 && !status.has_just_refused_puts();
+        let puts_taken = status.ranges_refusing_puts + status.ranges_with_lost_outcomes() == 0
+            && !status.has_just_refused_puts()
+            && !status.has_undone_rules();
         let is_exposed = status.has_broken_link() || status.depends_on_one_zone();
         let is_well = self.all_led && puts_taken && all_whole && !is_exposed && !status.has_expired_certificate();
         status.health = match (status.ranges_unavailable + status.unreadable_values(), status.ranges_at_risk) {

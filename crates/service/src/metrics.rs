@@ -77,6 +77,10 @@ pub struct NodeMetrics {
     #[n(30)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub has_unconfirmed_rules: Option<bool>,
+    /// Set while a range that it leads takes no writes, since `recover` has undone a change of its rules.
+    #[n(31)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub has_undone_rules: Option<bool>,
     /// How far most clocks have leapt ahead of the time by which things expire.
     #[n(35)]
     #[serde(skip_serializing_if = "Option::is_none")]

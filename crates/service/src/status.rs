@@ -159,6 +159,10 @@ impl ClusterStatus {
         self.nodes.iter().filter(|node| node.up).filter_map(|node| node.metrics.ranges_with_lost_outcomes).sum()
     }
 
+    pub fn has_undone_rules(&self) -> bool {
+        self.nodes.iter().any(|node| node.up && node.metrics.has_undone_rules.is_some())
+    }
+
     /// Whether two nodes that are up can't reach each other.
     pub fn has_broken_link(&self) -> bool {
         self.nodes.iter().any(|node| node.up && node.metrics.apart_from.is_some())

@@ -278,6 +278,7 @@ impl Cluster {
 
     /// Checks what is left against the losses that were announced, and has the record go on from there.
     fn accept(&mut self, losses: &[Loss], named: &[Span]) {
+        self.confirm_lasting_rules();
         let before = self.record.operations.len();
         for key in self.written_keys() {
             self.eventually("no progress", |cluster| {

@@ -3,8 +3,8 @@
 use crate::Cluster;
 use oncekv_service::{Request, Response};
 use oncekv_types::{
-    BucketRules, History, Keep, Key, Moment, NameHash, Outcome, PrefixRules, RULES, Rule, Space, Span, TableCopy,
-    Versioning, Write,
+    BucketRules, Change, History, Keep, Key, Moment, NameHash, Outcome, PrefixRules, RULES, Rule, SERIAL, Space, Span,
+    TableCopy, Versioning, Write, recovered_rules_key,
 };
 use std::collections::BTreeMap;
 
@@ -22,7 +22,11 @@ impl Cluster {
     /// The first step of a change, without the others.
     pub fn store_rules(&mut self, via: usize, rules: &[(&str, PrefixRules)]) -> TableCopy {
         let mut copy = Self::table(rules, self.now.as_micros() as u64);
-        let write = Write { key: Key::new(Space::System, RULES), ..Self::write_of(RULES, Some(copy.bytes.clone())) };
+        let mut write =
+            Write { key: Key::new(Space::System, RULES), ..Self::write_of(RULES, Some(copy.bytes.clone())) };
+        if let Change::Put { attributes, .. } = &mut write.change {
+            attributes.insert(SERIAL.into(), copy.serial.to_string());
+        }
         copy.version =
             self.eventually("no progress", |cluster| match cluster.call(via, Request::Write(write.clone())) {
                 Ok(Response::Written(Outcome::Stored { version, .. })) => Ok(Some(version)),
@@ -52,6 +56,21 @@ impl Cluster {
 
     pub(crate) fn share_lasting_rules(&mut self, node: usize) {
         self.versions.rules.clone().into_iter().for_each(|share| _ = self.submit(node, share));
+    }
+
+    /// Those of [`Self::keep_versions`] are in no range, so a recovery seems to have undone them. The operator sets them again.
+    pub(crate) fn confirm_lasting_rules(&mut self) {
+        let Some(Request::ShareTable(copy, _)) = self.versions.rules.clone() else { return };
+        let store = Write { key: Key::new(Space::System, RULES), ..Self::write_of(RULES, Some(copy.bytes)) };
+        for write in [store, Write::new(recovered_rules_key(), Change::Delete, Default::default())] {
+            self.eventually("no progress", |cluster| {
+                let node = cluster.any_node();
+                cluster
+                    .call(node, Request::Write(write.clone()))
+                    .map_err(|error| format!("a confirmation got {error:?}"))
+            });
+        }
+        self.sleep(crate::secs(3));
     }
 
     /// The last step of a change, without the others.

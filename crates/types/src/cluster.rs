@@ -113,3 +113,9 @@ pub fn drain_key(name: &str) -> Key {
 pub fn unconfirmed_rules_key() -> Key {
     Key::new(Space::System, "unconfirmed-rules")
 }
+
+/// While this key exists, a range takes no user's write if it has noted a change of the rules that `recover` has undone.
+/// Its attribute [`SERIAL`](crate::SERIAL) is that of the rules which were kept.
+pub fn recovered_rules_key() -> Key {
+    Key::new(Space::System, "recovered-rules")
+}

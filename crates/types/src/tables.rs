@@ -6,6 +6,15 @@ use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, fmt};
 
+/// The attribute that orders a table's changes. Format 1 has none, which reads as 0.
+pub const SERIAL: &str = "serial";
+
+/// The least serial of a change in that era of the system range. The lower bits have the microseconds, until the year 2112.
+pub fn first_serial_of(era: u64) -> u64 {
+    const TIME_BITS: u32 = 52;
+    era.min(u64::MAX >> TIME_BITS) << TIME_BITS
+}
+
 /// Stands for the name of a table, or of a record in one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode, CborLen)]
 #[cbor(transparent)]

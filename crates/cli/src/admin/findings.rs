@@ -60,6 +60,13 @@ impl Findings {
             let step = "check `oncekv rule show` and the buckets' lifecycles; then `oncekv rule confirm`";
             findings.add(problem.into(), Some(step.into()));
         }
+        if status.has_undone_rules() {
+            let problem =
+                "Some ranges take no writes, since `recover` has undone a change of their rules or versioning";
+            let step =
+                "make that change again, by `oncekv rule show` and the buckets' versioning; then `oncekv rule confirm`";
+            findings.add(problem.into(), Some(step.into()));
+        }
         if let ranges @ 1.. = status.ranges_with_lost_outcomes() {
             let problem = format!("Damage has taken outcomes of idempotency keys from {}", counted(ranges, "range"));
             findings.add(problem, Some("wait; such writes are taken again about six minutes after `recover`".into()));

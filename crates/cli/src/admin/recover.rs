@@ -219,7 +219,7 @@ impl Plan {
             lines.push("An access key that was revoked may work again. Check `oncekv key list` afterwards.".into());
             lines.push(
                 "Changes of rules, versioning and lifecycles may be undone. Check them afterwards: nothing expires by them \
-                 until `oncekv rule confirm`."
+                 until `oncekv rule confirm`, and a range whose rules were undone takes no writes."
                     .into(),
             );
         }

@@ -7,6 +7,7 @@ use crate::{
     replicas::{Replica, lost_receipts, tick::Elections},
     scans::Parts,
     task::Shared,
+    writes::revived_rules,
 };
 use oncekv_replication::Surroundings;
 use oncekv_service::{FrontEndMetrics, NodeMetrics};
@@ -68,6 +69,8 @@ impl Metrics {
             let with_caveat = led.filter(|replica| lost_receipts::has_caveat(env, replica.range())).count() as u64;
             front_ends.leaving = front_ends.leaving.or(env.peers.own().stopping.then_some(true));
             let unreadable = self.repair.unreadable_values() + self.fills.unreadable_values(replicas);
+            let is_held =
+                |it: &Replica| it.group().is_leader() && revived_rules::has_undone_change(it, env) == Some(true);
             NodeMetrics {
                 ready: reaches_a_leader && !env.peers.own().stopping,
                 backlogged: env.peers.own().backlogged,
@@ -92,7 +95,8 @@ impl Metrics {
                     .calendar
                     .lag_seconds()
                     .filter(|_| replicas.iter().any(|own| crate::writes::rules::has_deadlines(own, env))),
-                has_unconfirmed_rules: crate::writes::revived_rules::may_be_unconfirmed(env).then_some(true),
+                has_unconfirmed_rules: revived_rules::may_be_unconfirmed(env).then_some(true),
+                has_undone_rules: replicas.iter().any(is_held).then_some(true),
                 apart_from: env.peers.apart_from(),
                 clock_error_seconds: Some(env.clock_error_seconds()).filter(|&seconds| seconds != 0),
                 lossy_links: env.peers.lossy_links(),

@@ -15,6 +15,8 @@ pub struct RulesCopy {
     shared_serial: u64,
     /// The system range's latest era in which they are known to need no admin's confirmation.
     confirmed_era: u64,
+    /// An era of the system range, and the serial that its recovery kept, until an admin has confirmed that.
+    kept_by_recovery: (u64, Option<u64>),
 }
 
 impl RulesCopy {
@@ -41,6 +43,17 @@ impl RulesCopy {
 
     pub fn confirm(&mut self, era: u64) {
         self.confirmed_era = era;
+    }
+
+    pub fn kept_by_recovery(&self) -> (u64, Option<u64>) {
+        self.kept_by_recovery
+    }
+
+    /// A range that waited for the confirmation has noted no change meanwhile, so the rules must be read again.
+    pub fn note_kept_by_recovery(&mut self, era: u64, serial: Option<u64>) {
+        if std::mem::replace(&mut self.kept_by_recovery, (era, serial)).1.is_some() && serial.is_none() {
+            self.serial = 0;
+        }
     }
 
     pub fn serial(&self) -> u64 {

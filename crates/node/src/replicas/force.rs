@@ -16,8 +16,9 @@ use oncekv_replication::{Command, Proposal};
 use oncekv_service::Setback;
 use oncekv_storage::{Located, Place, Result};
 use oncekv_types::{
-    AsOf, BatchOutcome, Blob, Descriptor, Error, Format, Generation, Item, Key, LogIndex, Member, Outcome, Past,
-    Position, RULES, RangeId, ReplicaId, Role, Space, Span, Stamp, Stamps, Term, Value, unconfirmed_rules_key,
+    AsOf, Attributes, BatchOutcome, Blob, Descriptor, Error, Format, Generation, Item, Key, LogIndex, Member, Outcome,
+    Past, Position, RULES, RangeId, ReplicaId, Role, SERIAL, Skips, Space, Span, Stamp, Stamps, Term, Value,
+    recovered_rules_key, unconfirmed_rules_key,
 };
 use oncekv_wire::{Merge, RangeState, RowKind};
 use rand::RngExt;
@@ -128,12 +129,19 @@ pub fn refound(
 
 /// See `writes/revived_rules.rs`.
 fn ask_for_confirmation_of_rules(replicas: &Replicas, env: &mut Env, as_of: AsOf) -> Result<()> {
-    let (key, view) = (unconfirmed_rules_key(), env.store.view());
-    if view.item(&Key::new(Space::System, RULES))?.is_some() && view.item(&key)?.is_none() {
-        let (fingerprint, modified_unix_ms) = (Value::new(Default::default()).fingerprint(), env.today_unix_ms());
-        let (version, (attributes, form, tail, stamped, versioning)) = (env.unique(), Default::default());
-        let item = Item { version, fingerprint, modified_unix_ms, attributes, form, tail, stamped, versioning };
-        env.store.writable(replicas.custody).put_empty(&key, item, as_of);
+    let rules = env.store.view().item(&Key::new(Space::System, RULES))?;
+    let serial = rules.iter().flat_map(|rules| rules.item.attributes.get(SERIAL));
+    let attributes = Attributes::from_iter(serial.map(|serial| (SERIAL.into(), serial.into())));
+    // Release 0.5.0 puts no era into a serial.
+    let recovered = (env.formats.active() >= Format::SIXTH).then(recovered_rules_key);
+    if env.store.view().item(&unconfirmed_rules_key())?.is_none() {
+        for key in recovered.into_iter().chain(rules.map(|_| unconfirmed_rules_key())) {
+            let (fingerprint, modified_unix_ms) = (Value::new(Default::default()).fingerprint(), env.today_unix_ms());
+            let (version, attributes, (form, tail, stamped, versioning)) =
+                (env.unique(), attributes.clone(), Default::default());
+            let item = Item { version, fingerprint, modified_unix_ms, attributes, form, tail, stamped, versioning };
+            env.store.writable(replicas.custody).put_empty(&key, item, as_of);
+        }
     }
     Ok(())
 }
@@ -149,7 +157,9 @@ fn stamps_after_loss(env: &Env, span: &Span, known: Stamps) -> Result<Stamps> {
         let (key, record) = row?;
         (last, has_kept) = (last.max(record.item.stamp()), has_kept || key.is_kept());
     }
-    let (last, now_unix_ms) = (Stamp(last.0 + 1).max(Stamp::at(env.clock.time())), env.today_unix_ms());
+    let (kept, last, now_unix_ms) = (last, Stamp(last.0 + 1).max(Stamp::at(env.clock.time())), env.today_unix_ms());
+    // An earlier recovery from the same copies had the same era.
+    let skipped = (env.formats.active() >= Format::SIXTH).then(|| Skips::between(kept, last));
     Ok(Stamps {
         last,
         horizon: last,
@@ -166,7 +176,7 @@ fn stamps_after_loss(env: &Env, span: &Span, known: Stamps) -> Result<Stamps> {
         rules: known.rules.max(env.rules.serial()).max(1),
         latest_brief_ms: known.latest_brief_ms.max(now_unix_ms),
         intents: known.intents,
-        skips: known.skips,
+        skips: skipped.into_iter().fold(known.skips, Skips::and),
         dropped_skip_end: known.dropped_skip_end,
         // A purge that was under way has to be run again anyway, since deleted keys may be back.
         bases_stay_until: known.bases_stay_until,

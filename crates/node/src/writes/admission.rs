@@ -370,8 +370,12 @@ impl Round {
         if !replica.group().takes_proposals() || replica.is_losing(key, env.now.moment) {
             return Verdict::Wait(Limit::RangeChange);
         }
-        if key.is_in(Space::User) && !replica.knows_rules(env) {
-            return Verdict::Wait(Limit::RangeChange);
+        if key.is_in(Space::User) {
+            match super::revived_rules::has_undone_change(replica, env) {
+                Some(true) => return Verdict::End(Fate::Refused(Error::Unavailable)),
+                Some(false) if replica.knows_rules(env) => {}
+                _ => return Verdict::Wait(Limit::RangeChange),
+            }
         }
         if let Some(error) = lost_receipts::refusal_of_write(env, replica.range(), command) {
             return Verdict::End(Fate::Refused(error));

@@ -34,10 +34,15 @@ pub fn in_force(leader: &Replica, env: &Env) -> Option<Arc<Rules>> {
 pub async fn note(cx: &Cx, router: &Router, span: Span, serial: u64) -> Served<Step> {
     // Or the range's writes would wait for this node's next look.
     catch_up(cx, router, serial, LOOK_EVERY).await?;
+    revived_rules::look_for_undone_changes(cx, router).await?;
     loop {
-        let own = cx.with(|replicas, _| replicas.serving(&span.start).map(|own| (own.range().clone(), own.stamps())));
-        let (range, stamps) = own.ok_or_else(|| cx.elsewhere(&span.start))?;
-        if stamps.rules >= serial {
+        let own = cx.with(|replicas, env| {
+            let own = replicas.serving(&span.start)?;
+            // A later note would hide the undone one, and no write gets in meanwhile.
+            Some((own.range().clone(), own.stamps().rules >= serial || revived_rules::has_undone_change(own, env)?))
+        });
+        let (range, is_done) = own.ok_or_else(|| cx.elsewhere(&span.start))?;
+        if is_done {
             return Ok(Step { keys: 0, next: range.span.end });
         }
         let proposed = cx.with(|replicas, env| replicas.propose(env, range.id, Command::NoteRules(serial)));

@@ -70,6 +70,31 @@ fn a_rollback_ends_a_point_that_a_fast_clock_had_dated_beyond_it() {
 }
 
 #[test]
+fn a_second_recovery_from_the_same_copy_ends_the_points_of_the_first() {
+    let cluster = &mut Cluster::new(0, Shape::default());
+    cluster.wait_until_healthy();
+    fill(cluster, 0, 0..4, 100);
+    cluster.sleep(secs(1));
+    let image = cluster.image(0);
+    [1, 2].into_iter().for_each(|node| cluster.destroy(node));
+    let recover = |cluster: &mut Cluster| {
+        cluster.cut_power(0);
+        cluster.swap_disk(0, Some(image.clone()));
+        cluster.start(0);
+        cluster.sleep(secs(15));
+        for rescue in cluster.eventually("no preview", Cluster::preview_recovery) {
+            cluster.call(0, rescue.request()).unwrap();
+        }
+        time_to_write(cluster, 0, "later");
+    };
+    recover(cluster);
+    let mut undone = reader(cluster);
+    undone.point.as_mut().unwrap().may_miss_deletes = true;
+    recover(cluster);
+    assert_eq!(cluster.pass(0, &mut undone), Err(Error::PointGone));
+}
+
+#[test]
 fn a_point_outlasts_three_stops_of_all_nodes_and_any_number_of_restarts_in_turn() {
     crate::tell(Shape::default(), |cluster| {
         fill(cluster, 0, 0..4, 100);

@@ -12,6 +12,7 @@ pub fn metrics() -> NodeMetrics {
     NodeMetrics {
         names_no_peer: None,
         has_unconfirmed_rules: None,
+        has_undone_rules: None,
         expiry_lag_seconds: None,
         client_bytes_total: None,
         waited_us_total: None,

@@ -6,7 +6,8 @@ use oncekv_service::{Request, Response, Setback};
 use oncekv_sim::{Cluster, Load, Shape, secs};
 use oncekv_storage::disk::LostSpan;
 use oncekv_types::{
-    Change, Condition, EXPIRES, Expire, History, Key, PrefixRules, Rule, Write, expiry_in, unconfirmed_rules_key,
+    Change, Condition, EXPIRES, Error, Expire, History, Key, PrefixRules, RangeId, Rule, Write, expiry_in,
+    recovered_rules_key, unconfirmed_rules_key,
 };
 use oncekv_wire::{Message, Op, Reply};
 use std::ops::Range;
@@ -163,6 +164,39 @@ fn a_rule_that_a_recovery_brings_back_expires_nothing_until_it_is_confirmed() {
     cluster.call(0, Request::Write(confirm)).unwrap();
     cluster.sleep(secs(60));
     assert_eq!(cluster.get(0, "upload"), Ok(Response::Absent));
+}
+
+#[test]
+fn a_range_whose_history_rule_a_recovery_has_undone_takes_no_write_until_the_rules_are_confirmed() {
+    let cluster = &mut healthy(uncached());
+    cluster.script.censor = Some(Box::new(
+        |_, to, message| matches!(message, Message::Group(it) if to == 0 && it.range == RangeId::SYSTEM),
+    ));
+    cluster.kill(0);
+    cluster.sleep(secs(2));
+    cluster.start(0);
+    let rule = Rule { history: Some(History::default()), ..Rule::default() };
+    let rules = PrefixRules { rule: Some(rule), ..PrefixRules::default() };
+    let serial = cluster.store_rules(1, &[("doc", rules.clone())]).serial;
+    cluster.note_rules(serial);
+    time_to_write(cluster, 1, "doc");
+    cluster.sleep(secs(1));
+    [1, 2].into_iter().for_each(|node| cluster.destroy(node));
+    cluster.script.censor = None;
+    cluster.sleep(secs(15));
+    for rescue in cluster.eventually("no preview", Cluster::preview_recovery) {
+        cluster.call(0, rescue.request()).unwrap();
+    }
+    cluster.sleep(secs(5));
+    assert_eq!(cluster.put(0, "doc", 100), Err(Error::Unavailable));
+    cluster.set_rules(&[("doc", rules)]);
+    assert_eq!(cluster.put(0, "doc", 100), Err(Error::Unavailable));
+    assert_eq!(cluster.metrics(0).has_undone_rules, Some(true));
+
+    cluster.call(0, Request::Write(Write::new(recovered_rules_key(), Change::Delete, Condition::default()))).unwrap();
+    cluster.sleep(secs(3));
+    version(cluster.put(0, "doc", 100));
+    assert!(matches!(cluster.get(0, "doc"), Ok(Response::Found { item, .. }) if item.versioning.is_some()));
 }
 
 #[test]
