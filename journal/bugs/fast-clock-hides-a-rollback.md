@@ -12,6 +12,9 @@ A merge drops ends, so a range keeps the latest that it has dropped, and takes a
 
 **Rejected.** To refuse a stamp that is ahead of the cluster's time. A nightly backup comes back when the time has passed it.
 
+**A fix that failed.** A skip first ended at the range's next entry. An idle range's end was then late, and once a merge had dropped it, any earlier end passed. Random runs onto slow clocks showed that in 3 of about 45.
+A skip now ends when the cluster resumed.
+
 **Test.** `a_rollback_ends_a_point_that_a_fast_clock_had_dated_beyond_it`, seen to fail.
 
 **Cost.** Ten bytes in a point, and in a merged range's record.

@@ -93,3 +93,25 @@ fn a_merge_keeps_a_skip_through_which_the_other_range_was_frozen() {
     let skips = lower.and(crate::Stamps { last: Stamp(3), ..Default::default() }).skips;
     assert_eq!(Vec::from_iter((0..10).filter(|&stamp| skips.contains(Stamp(stamp)))), [4, 5, 6]);
 }
+
+#[test]
+fn merges_of_ranges_that_were_idle_for_different_times_leave_one_skip_for_each_stop() {
+    use crate::{ClusterTime, EntryTime, Stamps};
+    let range = |idle_ms: u64| {
+        let mut stamps = Stamps::default();
+        for resumed_ms in [1000, 2000] {
+            let (cluster, resumed) = (ClusterTime(resumed_ms + idle_ms), Some(ClusterTime(resumed_ms)));
+            stamps.advance(&EntryTime {
+                cluster,
+                unix_ms: 0,
+                skips_tombstones: false,
+                format_4: None,
+                resumed,
+                rules: None,
+            });
+        }
+        stamps
+    };
+    let merged = (1..8).map(|at| range(at * 100)).reduce(Stamps::and).unwrap();
+    assert_eq!(Vec::from_iter(merged.skips.ends()), [1000, 2000].map(|ms| Stamp::at(ClusterTime(ms))));
+}

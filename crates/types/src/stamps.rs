@@ -136,8 +136,10 @@ impl Stamps {
     pub fn advance(&mut self, time: &EntryTime) {
         let before = self.last;
         self.last = Stamp(before.0 + 1).max(Stamp::at(time.cluster));
-        if time.resumed.is_some_and(|resumed| before < Stamp::at(resumed)) {
-            self.skips = self.skips.and(Skips::between(before, self.last));
+        if let Some(resumed) = time.resumed.map(Stamp::at).filter(|&resumed| before < resumed) {
+            // All ranges end it within a moment, however long they were idle. The low bits tell apart two starts that slow clocks give one time.
+            let end = Stamp(resumed.0 + u64::from(time.unix_ms as u16)).min(self.last);
+            self.skips = self.skips.and(Skips::between(before, end));
         }
         if let Some(past) = time.format_4.filter(|_| !self.covers_format_4) {
             self.erase(&Tombstone { stamp: self.last, past, ..Tombstone::default() });
