@@ -20,6 +20,9 @@ A silence is noted only while the node takes part. Otherwise a copy that had wai
 
 **The same code had another fault,** found by reading. Release 0.4.0 passes over the question, so two upgraded nodes that rebooted together would have awaited its judgement for ever. Any answer to a ping with the question now counts.
 
+**The fix brought an outage,** which the check of this round's later fixes found. Two rebooted nodes waited for ever for a stranger that was up, but whose links to them were broken.
+The question now also goes in a call, which a peer passes on. `two_that_reboot_hear_a_stranger_s_judgement_across_broken_links` was seen to fail.
+
 **Tests.** `two_copies_wait_for_the_only_node_that_has_heard_them_since` and `two_copies_wait_for_a_node_that_they_know_as_long_silent_if_the_third_has_heard_it_since`, both seen to fail.
 Of 103 random runs with two old disks, 9 fail under the old rule.
 

@@ -174,7 +174,7 @@ impl Core {
             }),
             Message::Pong { id, vitals, time, leapt_to, reached, absences, judgement } => {
                 self.cx.with(|replicas, env| {
-                    replicas.on_judgement(env, from, id, judgement);
+                    replicas.on_judgement(env, from, id.boot, judgement);
                     if !env.hear_pong_time(from, id, time, leapt_to) {
                         return;
                     }

@@ -43,6 +43,8 @@ enum Tag {
     Peer = b'p' as isize,
     /// Under the id 0, from format 6 on: each peer's [`Contact`].
     Contacts = b'q' as isize,
+    /// Under the id 0, from format 6 on: the [`Progress`] of each epoch before the settled one that a replica may still rest on.
+    OpenEpochs = b'u' as isize,
     /// By range: a [`SavedReplica`].
     Replica = b'r' as isize,
     /// By range: the least id that a new replica here may have, so that a late message can't revive a removed one.
@@ -292,6 +294,14 @@ pub fn load_contacts(view: &View) -> Result<BTreeMap<NodeId, Contact>> {
 
 pub fn save_contacts(store: &mut Store, contacts: &BTreeMap<NodeId, Contact>) {
     store.put_row(NodeTable::State, &Tag::Contacts.key(0), contacts);
+}
+
+pub fn load_open_epochs(view: &View) -> Result<Vec<Progress>> {
+    Ok(view.row(NodeTable::State, &Tag::OpenEpochs.key(0))?.unwrap_or_default())
+}
+
+pub fn save_open_epochs(store: &mut Store, epochs: &Vec<Progress>) {
+    store.put_row(NodeTable::State, &Tag::OpenEpochs.key(0), epochs);
 }
 
 pub fn load_quarters(view: &View) -> Result<Quarters> {

@@ -1,7 +1,9 @@
 //! Runs seeds, prints what they covered, and says how to replay each that failed.
 
 use clap::Parser;
-use oncekv_sim::{has_crowding, has_front_ends, has_lasting_fault, has_recovery, has_rollbacks, logger, run_many, secs};
+use oncekv_sim::{
+    has_crowding, has_front_ends, has_lasting_fault, has_recovery, has_rollbacks, logger, run_many, secs,
+};
 use std::{num::NonZero, process::ExitCode, thread, time::Instant};
 
 #[global_allocator]

@@ -49,6 +49,13 @@ impl Cluster {
                 self.submit(node, Request::Get { key: Self::write_of(&key, None).key, value: true });
             }
             self.wait_for_all_calls();
+            // What a copy has done meanwhile must not make it pass for current.
+            for node in pair {
+                if self.dice.chance(70) {
+                    self.dice.pick(&[Self::kill, Self::cut_power])(self, node);
+                    self.start(node);
+                }
+            }
         }
         self.check_history();
     }
@@ -94,7 +101,8 @@ impl Cluster {
         self.check_history();
 
         copies.into_iter().enumerate().for_each(|(node, copy)| drop(self.swap_disk(node, Some(copy))));
-        self.start_all(0);
+        let skew_ms = self.dice.pick(&[0, 0, -8_000, -86_400_000]);
+        self.start_all(skew_ms);
         for _ in 0..self.dice.within(0..6) {
             self.work_for_a_while();
         }

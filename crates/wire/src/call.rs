@@ -221,9 +221,9 @@ pub enum Op {
         #[n(1)]
         after: LogIndex,
     },
-    /// `Contacts`. Format 6.
+    /// `Contacts`. Format 6. It may have a node's question about its disk, for when no ping gets through.
     #[n(140)]
-    Contacts,
+    Contacts(#[n(0)] Option<(oncekv_types::NodeId, crate::Progress)>),
     /// `Rows`: each is a key of the span whose value the callee has kept, after its index lost the row. Format 6.
     #[n(22)]
     ListUnlisted {
@@ -302,7 +302,8 @@ impl Op {
             Self::Client(Get { key, .. } | GetWithin { key, .. } | GetStored { key, .. } | Receipt { key, .. }) => key,
             Self::Client(Scan { scan, .. } | ScanChanges { scan, .. } | List { scan, .. }) => &scan.span.start,
             Self::Leads(span) | Self::OpenPart { span, .. } => &span.start,
-            Self::Client(NextPage { .. } | CloseScan(_) | DeleteSpan(_))
+            Self::Client(NextPage { .. } | CloseScan(_) | DeleteSpan(_) | Routes(_))
+            | Self::Contacts(_)
             | Self::Write { .. }
             | Self::Withdraw(_)
             | Self::Prepare { .. }
@@ -467,6 +468,8 @@ pub enum Reply {
         /// Its process, unless that has had a long pause.
         #[n(1)]
         unpaused_boot: Option<BootId>,
+        #[n(2)]
+        judgement: Option<crate::Judgement>,
     },
     #[n(70)]
     Verdict(#[n(0)] Verdict),

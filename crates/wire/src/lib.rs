@@ -125,6 +125,9 @@ pub struct Judgement {
     /// Format 6. The greatest [number](Progress::number) of that folder's other epochs.
     #[n(3)]
     pub number: Option<u64>,
+    /// Format 6. The last that it has heard of that folder.
+    #[n(4)]
+    pub latest: Option<Progress>,
 }
 
 /// A node's index has so little room left that nothing lasting may be added to it.

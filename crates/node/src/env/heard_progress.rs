@@ -48,7 +48,8 @@ impl HeardProgress {
         let has_later_epoch =
             is_outnumbered(said.number, number) || heard.iter().any(|it| it.parent == Some(said.epoch));
         if said.parent.is_none() || later_batch.is_some() || has_later_epoch {
-            return Some(Judgement { epoch: said.epoch, later_batch, has_later_epoch, number });
+            let latest = heard.iter().copied().rfind(is_of_folder).filter(|it| it.number.or(said.number).is_some());
+            return Some(Judgement { epoch: said.epoch, later_batch, has_later_epoch, number, latest });
         }
         let said = Progress { number: said.number.max(known.and_then(|known| known.number)), ..said };
         if known != Some(said) {

@@ -42,6 +42,7 @@ use oncekv_types::{
 };
 use oncekv_wire::{Message, Op, Refusal, Reply, Vitals};
 pub use peers::{PeerNews, Peers};
+pub use progress::OutOfDoubt;
 use progress::OwnProgress;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 pub use read_rounds::Question;
@@ -250,10 +251,10 @@ impl Env {
         self.heard_progress.save(&mut self.store.0, |node| self.peers.knows(node));
     }
 
-    /// `is_clear` says whether the node has replicas, and none is in doubt.
-    pub fn tick_progress(&mut self, is_clear: impl FnOnce() -> bool) {
+    pub fn tick_progress(&mut self, replicas: impl FnOnce() -> OutOfDoubt) {
+        let tick = self.peers.tick();
         let (store, format) = (&mut self.store.0, self.formats.active());
-        self.peers.progress.tick(store, format, self.clock.settled_time(), is_clear);
+        self.peers.progress.tick(store, format, self.clock.settled_time(), tick, replicas);
         self.heard_progress.tick(store, self.now.moment, self.settings.storage.checkpoint_age);
         if format >= Format::SIXTH
             && let Some(record) = self.heard_progress.log(store, self.now.moment)

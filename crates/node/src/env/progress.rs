@@ -5,6 +5,9 @@
 //! on its disk, or says that it has none. The disk is old if a peer has heard a later batch of that epoch, or a later epoch
 //! of the folder. A disk that is current has had both, so it is never taken for old.
 //!
+//! From format 6 on, one replica that has left doubt is enough, since it acknowledges writes. A peer that has yet to answer may
+//! then know of an epoch before the settled one. So until all replicas have reached their floors, the disk keeps those as *open*.
+//!
 //! A machine that goes back to a snapshot with its memory stays in its epoch, and asks nothing. But its pings then lag what
 //! a peer has heard, and the pong says so. The same goes for a folder that has kept its witness while a copy of it ran
 //! elsewhere. It must leave its epoch at once: after it had caught up, the copy's epoch would still seem to prove it old.
@@ -15,17 +18,30 @@
 use crate::records::{self, SettledEpoch};
 use oncekv_storage::{Result, Store};
 use oncekv_types::{ClusterTime, Epoch, Format, Lsn, NodeId};
-use oncekv_wire::Progress;
+use oncekv_wire::{Judgement, Progress};
 use std::collections::BTreeSet;
 
 /// A replica that is first made here after more reboots than this gets a needless gap.
 const EPOCHS_SINCE_LOSS: usize = 16;
+/// Peers that are up have judged the disk by then. A copy that settled before that would have its original taken for old.
+const JUDGED_WITHIN_TICKS: u64 = 20;
+
+/// Of a node's replicas.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum OutOfDoubt {
+    None,
+    Some,
+    All,
+    AllAtTheirFloors,
+}
 
 /// What this node says of its own disk.
 #[derive(Default)]
 pub struct OwnProgress {
     /// The last settled epoch, if that is not the present one, and its last batch on this disk.
     question: Option<Progress>,
+    /// The earlier epochs that some replica may still rest on, with their last batches. The question is the last.
+    open: Vec<Progress>,
     /// The peers that have answered it.
     judges: BTreeSet<NodeId>,
     /// Every node of the cluster has, or was excused.
@@ -58,6 +74,9 @@ impl OwnProgress {
                 (own.question, own.earlier_number) = (Some(Progress { epoch, batch, parent: None, number }), number);
             }
         }
+        own.open = records::load_open_epochs(store.view())?;
+        own.open.extend(own.question);
+        own.question = own.open.last().copied();
         own.update_reached(store);
         if store.has_lost_batches() {
             own.note_loss(store);
@@ -89,15 +108,31 @@ impl OwnProgress {
 
     /// For a ping to that node.
     pub fn for_peer(&self, node: NodeId) -> Option<Progress> {
-        self.question.filter(|_| self.awaits(node)).or(self.reached)
+        self.question_for(node).or(self.reached)
+    }
+
+    pub fn question_for(&self, node: NodeId) -> Option<Progress> {
+        self.question.filter(|_| self.awaits(node))
     }
 
     pub fn awaits(&self, node: NodeId) -> bool {
         self.question.is_some() && !self.judges.contains(&node)
     }
 
-    pub(super) fn is_settled(&self) -> bool {
-        self.settled.is_some()
+    /// Whether no peer's judgement matters any more.
+    pub(super) fn is_closed(&self) -> bool {
+        self.settled.is_some() && self.open.is_empty()
+    }
+
+    /// Takes an answer to the question.
+    pub fn is_proved_old(&self, judgement: Judgement, present: Epoch) -> bool {
+        let is_beyond = |heard: Progress| match self.open.iter().find(|own| own.epoch == heard.epoch) {
+            Some(own) => heard.batch > own.batch,
+            None => self.open.first().is_some_and(|first| is_outnumbered(first.number, heard.number)),
+        };
+        let Judgement { later_batch, has_later_epoch, latest, .. } = judgement;
+        latest.is_none_or(|heard| heard.epoch != present)
+            && (later_batch.is_some() || has_later_epoch || latest.is_some_and(is_beyond))
     }
 
     pub fn awaits_any(&self) -> bool {
@@ -122,20 +157,24 @@ impl OwnProgress {
         }
     }
 
-    /// `is_clear` is asked only until it holds.
+    /// `replicas` is asked only while that matters.
     pub(super) fn tick(
         &mut self,
         store: &mut Store,
         format: Format,
         time: Option<ClusterTime>,
-        is_clear: impl FnOnce() -> bool,
+        tick: u64,
+        replicas: impl FnOnce() -> OutOfDoubt,
     ) {
+        let clear = if self.is_closed() || store.has_lost_batches() { OutOfDoubt::None } else { replicas() };
+        let is_late = format >= Format::SIXTH && tick >= JUDGED_WITHIN_TICKS;
+        let may_settle = clear >= if is_late { OutOfDoubt::Some } else { OutOfDoubt::All };
         let earlier = self.earlier_number.max((format >= Format::SIXTH).then_some(0));
         // The time puts a copy that has caught up ahead of its original, even for a peer that it has yet to ask.
         let number = earlier.map(|earlier| time.map_or(0, |time| time.0).max(earlier + 1));
         let unsaved = match self.settled {
             Some((settled, _)) => is_outnumbered(settled.number, earlier).then_some(SettledEpoch { number, ..settled }),
-            None => (format >= Format::FIFTH && !store.has_lost_batches() && is_clear()).then(|| {
+            None => (format >= Format::FIFTH && may_settle).then(|| {
                 let parent = self.question.map_or_else(Epoch::default, |question| question.epoch);
                 SettledEpoch { epoch: store.epoch(), parent, last_batch: None, number }
             }),
@@ -143,6 +182,13 @@ impl OwnProgress {
         if let Some(settled) = unsaved {
             records::save_settled_epoch(store, &settled);
             self.settled = Some((settled, store.request_checkpoint()));
+        }
+        let closes = self.settled.is_some() && clear == OutOfDoubt::AllAtTheirFloors;
+        if closes {
+            self.open.clear();
+        }
+        if (closes || unsaved.is_some()) && format >= Format::SIXTH {
+            records::save_open_epochs(store, &self.open);
         }
         self.update_reached(store);
     }
@@ -152,7 +198,10 @@ impl OwnProgress {
             self.told = (store.synced_batch(), store.synced());
         }
         // Peers must hear of no epoch that a power cut could make this disk forget.
-        let durable = self.settled.filter(|&(_, checkpoint)| store.checkpointed() >= checkpoint);
+        // Nor may one drop its proof before this disk has made up for the loss.
+        let durable = self.settled.filter(|&(_, checkpoint)| {
+            store.checkpointed() >= checkpoint && (self.open.is_empty() || !store.has_lost_batches())
+        });
         self.reached = durable.map(|(SettledEpoch { epoch, parent, number, .. }, _)| Progress {
             epoch,
             batch: self.told.0,
@@ -165,4 +214,19 @@ impl OwnProgress {
 /// Whether an epoch with the `other` number passes for the later one. An epoch from before format 6 has none.
 pub(super) fn is_outnumbered(number: Option<u64>, other: Option<u64>) -> bool {
     other.is_some() && number <= other
+}
+
+#[test]
+fn a_disk_is_old_if_a_peer_has_heard_anything_beside_its_open_epochs_since_the_first() {
+    let at = |epoch, batch| Progress { epoch: Epoch(epoch), batch, parent: None, number: Some(epoch) };
+    let own = OwnProgress { open: vec![at(2, 10), at(5, 20)], ..OwnProgress::default() };
+    let is_old = |heard| {
+        let (epoch, latest) = (Epoch(5), Some(heard));
+        own.is_proved_old(
+            Judgement { epoch, later_batch: None, has_later_epoch: false, number: None, latest },
+            Epoch(6),
+        )
+    };
+    assert_eq!([at(1, 99), at(2, 10), at(5, 20), at(6, 99)].map(is_old), [false; 4]);
+    assert_eq!([at(2, 11), at(3, 0)].map(is_old), [true; 2]);
 }

@@ -111,7 +111,7 @@ impl Env {
     /// Call each second. `is_confirmed` says whether all replicas here know that their ranges still exist.
     pub fn update_contacts(&mut self, is_confirmed: bool) {
         if let Some(now) = self.clock.settled_time().filter(|_| self.formats.active() >= Format::SIXTH) {
-            let takes_part = is_confirmed && self.peers.progress.is_settled();
+            let takes_part = is_confirmed && self.peers.progress.is_closed();
             self.roll.contacts.update(&mut self.store.0, &mut self.peers, now, takes_part);
         }
     }

@@ -50,7 +50,7 @@ async fn run_round(cx: &Cx, met: &mut BTreeSet<NodeId>) -> Served<()> {
     }
     let mut nodes = cx.env(|env| Vec::from_iter(env.roll.nodes(&env.peers)));
     cx.env(|env| nodes.iter().for_each(|&node| env.peers.watch(node)));
-    nodes.retain(|node| !met.contains(node) && cx.env(|env| env.peers.is_up(*node)));
+    nodes.retain(|node| !met.contains(node) && cx.env(|env| env.peers.is_up(env.first_hop(*node))));
     let meet = |node| async move {
         let has_answered = meet_peers_of(cx, node, FIND_WITHIN).await?.is_some() && hear_contacts(cx, node).await?;
         Served::Ok(has_answered.then_some(node))
@@ -67,9 +67,13 @@ async fn run_round(cx: &Cx, met: &mut BTreeSet<NodeId>) -> Served<()> {
 
 /// Returns whether the node answered.
 async fn hear_contacts(cx: &Cx, node: NodeId) -> Served<bool> {
-    let reply = survive(cx.call(node, Op::Contacts, cx.now() + FIND_WITHIN).await)?;
-    let Some(Reply::Contacts { heard, .. }) = reply else { return Ok(false) };
-    cx.env(|env| env.roll.contacts.add_heard(&heard));
+    let question = cx.env(|env| env.peers.progress.question_for(node).map(|question| (env.id, question)));
+    let reply = survive(cx.call(node, Op::Contacts(question), cx.now() + FIND_WITHIN).await)?;
+    let Some(Reply::Contacts { heard, judgement, .. }) = reply else { return Ok(false) };
+    cx.with(|replicas, env| {
+        env.roll.contacts.add_heard(&heard);
+        replicas.on_judgement(env, node, env.peers.boot(), judgement);
+    });
     Ok(true)
 }
 

@@ -139,7 +139,7 @@ struct Answers {
 }
 
 async fn has_stayed(cx: &Cx, node: NodeId) -> Served<bool> {
-    let reply = survive(cx.call(node, Op::Contacts, cx.now() + FIND_WITHIN).await)?;
+    let reply = survive(cx.call(node, Op::Contacts(None), cx.now() + FIND_WITHIN).await)?;
     let Some(Reply::Contacts { unpaused_boot: Some(boot), .. }) = reply else { return Ok(false) };
     Ok(cx.env(|env| env.roll.contacts.has_run_beside(node, boot)))
 }

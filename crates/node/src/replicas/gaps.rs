@@ -3,9 +3,9 @@
 //! in its own ballot, whenever it is made again.
 
 use super::table::Replicas;
-use crate::env::Env;
+use crate::env::{Env, OutOfDoubt};
 use oncekv_replication::Surroundings;
-use oncekv_types::{NodeId, Unique};
+use oncekv_types::{BootId, NodeId};
 use oncekv_wire::Judgement;
 
 /// A minute. The first comes sooner, once the members have had time to answer.
@@ -13,9 +13,9 @@ const COMPLAIN_EVERY_TICKS: u64 = 600;
 const COMPLAIN_FIRST_AT_TICK: u64 = 30;
 
 impl Replicas {
-    /// What a peer has heard of this disk, in answer to `ping`.
-    pub fn on_judgement(&mut self, env: &mut Env, from: NodeId, ping: Unique, judgement: Option<Judgement>) {
-        let answers_question = ping.boot == env.peers.boot() && env.peers.progress.awaits(from);
+    /// What a peer has heard of this disk, in answer to the process `asker`.
+    pub fn on_judgement(&mut self, env: &mut Env, from: NodeId, asker: BootId, judgement: Option<Judgement>) {
+        let answers_question = asker == env.peers.boot() && env.peers.progress.awaits(from);
         let Some(judgement) = judgement else {
             // Release 0.4.0 remembers nothing, and passes over the question.
             if answers_question {
@@ -34,7 +34,7 @@ impl Replicas {
             return;
         }
         env.peers.progress.on_answer(from, judgement.number);
-        if later_batch.is_none() && !has_later_epoch {
+        if !env.peers.progress.is_proved_old(judgement, env.store.epoch()) {
             return;
         }
         if !env.store.has_lost_batches() {
@@ -47,8 +47,17 @@ impl Replicas {
     }
 }
 
+fn out_of_doubt(replicas: &Replicas) -> OutOfDoubt {
+    match replicas.iter().filter(|replica| !replica.group.is_in_doubt()).count() {
+        0 => OutOfDoubt::None,
+        clear if clear < replicas.iter().len() => OutOfDoubt::Some,
+        _ if replicas.iter().any(|replica| replica.group.rests_on_its_disk()) => OutOfDoubt::All,
+        _ => OutOfDoubt::AllAtTheirFloors,
+    }
+}
+
 pub(super) fn tick(replicas: &Replicas, env: &mut Env) {
-    env.tick_progress(|| replicas.iter().len() > 0 && !replicas.iter().any(|replica| replica.group.is_in_doubt()));
+    env.tick_progress(|| out_of_doubt(replicas));
     if env.store.has_lost_batches() && !replicas.iter().any(|replica| replica.group.has_gap()) {
         env.store.writable(replicas.custody).forget_lost_batches();
     }

@@ -315,7 +315,10 @@ impl Services {
                 self.snapshots.open(range, replica, least_index, since).await
             }
             Op::ListItems { source, from, end, after } => self.snapshots.list_items(source, from, end, after).await,
-            Op::Contacts => Ok(self.cx.env(|env| env.roll.contacts.describe(&env.peers))),
+            Op::Contacts(question) => Ok(self.cx.env(|env| {
+                let judgement = question.and_then(|(asker, progress)| env.heard_progress.on_ping(asker, progress));
+                env.roll.contacts.describe(&env.peers, judgement)
+            })),
             Op::ListUnlisted { span, from } => recovery::list_unlisted(&self.cx, span, from).await,
             Op::ListUnapplied { range, after } => {
                 Ok(self.cx.with(|replicas, env| other_logs::list(replicas, env, range, after)))

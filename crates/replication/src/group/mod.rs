@@ -191,9 +191,14 @@ impl Group {
         self.trust.needs_judges(&self.raft, around)
     }
 
+    /// Whether it is in doubt, or below its floor.
+    pub fn rests_on_its_disk(&self) -> bool {
+        self.trust.rests_on_its_disk(&self.raft)
+    }
+
     /// For when its disk turns out to be old. One that has reached its floor has made up for that.
     pub fn note_old_disk(&mut self) {
-        if self.trust.rests_on_its_disk(&self.raft) {
+        if self.rests_on_its_disk() {
             self.trust.open_gap();
         }
     }

@@ -129,7 +129,10 @@ fn calls() {
         Op::Secure(vec![(key(), UNIQUE)]),
         Op::LaterRoutes(vec![(key(), generation)]),
         Op::Describe,
-        Op::Contacts,
+        Op::Contacts(Some((
+            oncekv_types::NodeId(1),
+            Progress { epoch: Epoch(2), batch: 3, parent: None, number: None },
+        ))),
         Op::ListRemains(span()),
         Op::ListUnlisted { span: span(), from: "a".into() },
         Op::ListUnapplied { range, after: LogIndex(generation.0) },
@@ -220,6 +223,7 @@ fn replies() {
         Reply::Contacts {
             heard: [(oncekv_types::NodeId(1), oncekv_types::ClusterTime(2))].into(),
             unpaused_boot: Some(BootId(3)),
+            judgement: None,
         },
         Reply::Lacking([UNIQUE].into()),
         Reply::Ruling(oncekv_wire::Ruling::Open),
@@ -296,7 +300,8 @@ fn a_disks_progress() {
     let (id, vitals, mut golden) = (oncekv_types::Unique::default(), Vitals::default(), Golden::default());
     let progress = Some(Progress { epoch: Epoch(7), batch: 8, parent: Some(Epoch(6)), number: None });
     golden.record(Message::Ping { id, time: None, missed: None, is_empty: None, progress });
-    let judgement = Some(Judgement { epoch: Epoch(7), later_batch: Some(9), has_later_epoch: true, number: None });
+    let judgement =
+        Some(Judgement { epoch: Epoch(7), later_batch: Some(9), has_later_epoch: true, number: None, latest: None });
     golden.record(Message::Pong { id, vitals, time: None, leapt_to: None, reached: None, absences: None, judgement });
     insta::assert_snapshot!(golden);
 }
@@ -305,7 +310,9 @@ fn a_disks_progress() {
 fn the_numbers_of_epochs() {
     let (epoch, number, mut golden) = (oncekv_types::Epoch(7), Some(5), Golden::default());
     golden.record(Progress { epoch, batch: 8, parent: None, number });
-    golden.record(Judgement { epoch, later_batch: None, has_later_epoch: true, number });
+    let judgement = Judgement { epoch, later_batch: None, has_later_epoch: true, number, latest: None };
+    golden.record(judgement);
+    golden.record(Judgement { latest: Some(Progress { epoch, batch: 2, parent: None, number }), ..judgement });
     insta::assert_snapshot!(golden);
 }
 

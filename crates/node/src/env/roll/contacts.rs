@@ -7,7 +7,7 @@ use crate::records::{self, Contact};
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Result, Store, View};
 use oncekv_types::{BootId, ClusterTime, NodeId};
-use oncekv_wire::Reply;
+use oncekv_wire::{Judgement, Reply};
 use std::{collections::BTreeMap, time::Duration};
 
 const LONG_SILENCE: Duration = Duration::from_secs(50);
@@ -70,9 +70,9 @@ impl Contacts {
     }
 
     /// Serves [`oncekv_wire::Op::Contacts`].
-    pub fn describe(&self, peers: &Peers) -> Reply {
+    pub fn describe(&self, peers: &Peers, judgement: Option<Judgement>) -> Reply {
         let heard = self.all.iter().filter_map(|(&node, contact)| Some((node, contact.heard?))).collect();
-        Reply::Contacts { heard, unpaused_boot: (!self.has_hung).then(|| peers.boot()) }
+        Reply::Contacts { heard, unpaused_boot: (!self.has_hung).then(|| peers.boot()), judgement }
     }
 }
 

@@ -2,8 +2,9 @@
 
 use crate::{members, tell, time_to_write, version};
 use oncekv_service::Request;
-use oncekv_sim::{Cluster, Media, Shape, ms, secs};
-use oncekv_types::Error;
+use oncekv_sim::{Cluster, Cut, Media, Shape, ms, secs};
+use oncekv_types::{Error, RangeId};
+use oncekv_wire::Message;
 
 fn reboot(cluster: &mut Cluster, node: usize) {
     cluster.cut_power(node);
@@ -152,5 +153,40 @@ fn two_copies_wait_for_a_node_that_they_know_as_long_silent_if_the_third_has_hea
         stop(cluster, 2);
         (0..2).for_each(|node| cluster.start(node));
         expect_wait_for(cluster, copies, stranger);
+    });
+}
+
+/// The system range's replicas then stay in doubt after a reboot.
+fn mute_system_range(cluster: &mut Cluster) {
+    let is_its = |_, _, message: &Message| matches!(message, Message::Group(it) if it.range == RangeId::SYSTEM);
+    cluster.script.censor = Some(Box::new(is_its));
+}
+
+#[test]
+fn copies_are_proved_old_though_another_range_on_their_disks_has_been_in_doubt_ever_since() {
+    tell(Shape::default(), |cluster| {
+        let copies = copy_n0_and_n1(cluster);
+        mute_system_range(cluster);
+        (0..2).for_each(|node| cluster.cut_power(node));
+        (0..2).for_each(|node| cluster.start(node));
+        cluster.sleep(secs(5));
+        stop(cluster, 2);
+        expect_refusal(cluster, copies, 2, true);
+    });
+}
+
+#[test]
+fn two_that_reboot_hear_a_stranger_s_judgement_across_broken_links() {
+    tell(Shape::default(), |cluster| {
+        let [stranger, _] = [(); 2].map(|()| join_with_no_replica(cluster));
+        let written = version(cluster.put(0, "k", 500));
+        for node in 0..2 {
+            cluster.set_cut(node, stranger, Some(Cut::Drop));
+            cluster.set_cut(stranger, node, Some(Cut::Drop));
+            cluster.cut_power(node);
+        }
+        (0..2).for_each(|node| cluster.start(node));
+        cluster.sleep(secs(15));
+        assert_eq!(version(cluster.get(2, "k")), written);
     });
 }

@@ -285,7 +285,7 @@ fn a_merge_keeps_its_own_edits_until_it_has_seen_every_copy() {
             [oldest, unedited].into_iter().for_each(|node| cluster.cut_power(node));
             cluster.script.alter = Some(Box::new(|_, message| {
                 if let Message::Pong { judgement: Some(judgement), .. } = message {
-                    (judgement.later_batch, judgement.has_later_epoch) = (None, false);
+                    (judgement.later_batch, judgement.has_later_epoch, judgement.latest) = (None, false, None);
                 }
             }));
             cluster.script.censor = None;
