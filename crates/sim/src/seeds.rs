@@ -69,7 +69,7 @@ pub fn has_crowding(seed: u64) -> bool {
 
 /// Whether two disks or all go back to copies at once.
 pub fn has_rollbacks(seed: u64) -> bool {
-    draw(&mut Dice::new(seed)).1 == 1 && seed % 4 < 2
+    draw(&mut Dice::new(seed)).1 == 1 && seed % 4 < 2 && !is_in_format_5(seed)
 }
 
 /// Whether it has a fault that never ends.
