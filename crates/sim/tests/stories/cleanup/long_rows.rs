@@ -238,7 +238,7 @@ fn an_empty_disk_that_fetches_the_values_of_long_rows_leaves_room_for_checkpoint
 fn deleting_the_copies_of_long_rows_leaves_room_for_checkpoints() {
     tell(shape(), |cluster| {
         put_long_rows_of(cluster, 1500);
-        for first in (0..ROWS / 2).step_by(4) {
+        for first in (0..200).step_by(4) {
             cluster.insist(transfers(Action::Copy, "a", "b", first..first + 4));
         }
         let stored = fill_disks(cluster);
