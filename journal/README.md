@@ -31,6 +31,10 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Copying rules](copied-rules.md) | One judge of whole tables, for restores and mirrors |
 | [Replayed histories](replayed-histories.md) | How a restore writes kept versions without harm to their key's value |
 | [Passes that settle later](unsettled-passes.md) | A mirror's lag waits for expired keys and for held deletes |
+| [The closing archive](closing-archive.md) | A backup in parts ends with what changed meanwhile |
+| [The time of expiry](time-of-expiry.md) | Expiry follows no leap of the clocks |
+| [Expiry at copies](expiry-at-copies.md) | A mirror's target and a standby go on expiring |
+| [The caveats of 0.5.0](caveats.md) | What became of each |
 | [Holders](holders.md) | Several keys share a large value's pieces, so that a copy or a move writes none |
 | [Dirty bundles](dirty-bundles.md) | An entry flags the bundle whose pieces it may leave unused, so that collectors walk no others |
 | [Commands and rows](commands-and-rows.md) | One description of a command, and one walk over a key's rows |

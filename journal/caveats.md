@@ -15,7 +15,7 @@ Each had to be fixed, listed as a known issue, or [shown to have no fix](limits.
 | Story | Verdict |
 |---|---|
 | A range's first point | A bug, [fixed](bugs/first-point-gone-after-a-hand-over.md) |
-| A lifecycle after `accept-clocks` | A bug: an acceptance just after a start of all nodes had no effect |
+| A lifecycle after `accept-clocks` | A bug, fixed: the sweep of versions rested for three hours after a walk that came just before the acceptance. We first took it for a lost acceptance |
 | `recover` names an unapplied put | The preview also named a record that placement had logged in the same moment. That is right, and the story doesn't expect it |
 | A short index refuses a delete | The delete was applied. The story assumes that an index which has just refused one write is still short. Not traced further |
 | The estimate of a catch-up | It was up to three times too long in over a tenth of the looks. It only informs |

@@ -4,4 +4,5 @@ mod batches;
 mod messages;
 mod placement;
 mod requests;
+mod room;
 mod versions;

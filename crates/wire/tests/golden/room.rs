@@ -1,0 +1,28 @@
+//! What nodes tell each other of their room and their purges, from release 0.6.0 on.
+
+use oncekv_golden::{Golden, samples::*};
+use oncekv_service::NodeMetrics;
+use oncekv_types::{DiskMetrics, FolderDigest, PurgedFolders, Stamp, Stamps, format};
+use oncekv_wire::Vitals;
+
+#[test]
+fn room_for_rows_and_reasons_to_expire_late() {
+    let mut golden = Golden::default();
+    golden.record(Vitals { row_room_bytes: Some(1), ..Vitals::default() });
+    let disk = DiskMetrics { lacking_bytes: Some(2), overcommitted_bytes: Some(3), ..DiskMetrics::default() };
+    golden.record(NodeMetrics {
+        disk,
+        has_unconfirmed_rules: Some(true),
+        expiry_lag_seconds: Some(4),
+        ..NodeMetrics::default()
+    });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn purged_folders() {
+    let (mut golden, folders) = (Golden::default(), vec![(Stamp(2), FolderDigest::around(&span()))]);
+    let purged = format::decode::<PurgedFolders>(&format::encode(&(Stamp(1), folders))).unwrap();
+    golden.record(Stamps { purged: Some(purged), ..Stamps::default() });
+    insta::assert_snapshot!(golden);
+}
