@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// A [`Permission`], as percent-encoded JSON.
 pub const HEADER: &str = "oncekv-mirror";
-/// In place of a point, in a scan of versions: it gives the deletes that the cluster remembers, and its [destroyed versions](destroyed).
+/// In place of a point, in a scan of versions: it gives the changes that the cluster remembers from `after` a cluster time, with the
+/// [destroyed versions](destroyed).
 pub const SINCE_TOMBSTONES: &str = "tombstones";
 /// In one read or write.
 pub const MAX_KEYS: usize = 256;

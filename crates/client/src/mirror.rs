@@ -36,10 +36,12 @@ impl Client {
 }
 
 impl crate::Scan {
-    /// The [names](oncekv_api::mirror::destroyed) of the versions that the cluster remembers to have destroyed. It needs format 6.
+    /// The [names](oncekv_api::mirror::destroyed) of the versions that the cluster remembers to have destroyed after this cluster time.
+    /// It needs format 6.
     #[doc(hidden)]
-    pub async fn each_destroyed(self, mut each: impl FnMut(String)) -> Result<(), Error> {
-        let mut scanner = self.versions().with("since", oncekv_api::mirror::SINCE_TOMBSTONES).await?;
+    pub async fn each_destroyed(self, after_ms: u64, mut each: impl FnMut(String)) -> Result<(), Error> {
+        let mut scanner =
+            self.versions().with("since", oncekv_api::mirror::SINCE_TOMBSTONES).with("after", after_ms).await?;
         while let Some((line, _)) = scanner.next_line().await? {
             if let oncekv_api::ScanLine::Deleted { key, deleted: false } = line {
                 each(key);

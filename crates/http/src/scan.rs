@@ -106,7 +106,9 @@ impl Api {
                     && scan.versions
                     && self.gate.format() >= Format::SIXTH =>
             {
-                Start::Changes(scan, Some(Point::TOMBSTONES))
+                let after_ms = query.parsed::<u64>("after", "a cluster time")?.unwrap_or(0);
+                let after = oncekv_types::ClusterTime(after_ms.min(oncekv_types::LATEST_UNIX_MS));
+                Start::Changes(scan, Some(Point::remembered_after(oncekv_types::Stamp::at(after))))
             }
             Some(text) => {
                 self.needs_format_5("`since`")?;

@@ -71,6 +71,10 @@ pub struct Point {
     #[n(5)]
     #[serde(default)]
     skip_end: Option<Stamp>,
+    /// Format 6. It was made by [`Point::remembered_after`].
+    #[cbor(n(6), default, skip_if = "format::is_default")]
+    #[serde(default)]
+    pub is_never_gone: bool,
 }
 
 impl Point {
@@ -85,11 +89,13 @@ impl Point {
         may_miss_deletes: false,
         latest: None,
         skip_end: None,
+        is_never_gone: false,
     };
 
-    /// A scan of versions since it gives the tombstones that are left, with those of [destroyed](Key::destroyed) versions.
-    pub const TOMBSTONES: Self =
-        Self { eras: 0, first: Stamp(0), steps: Vec::new(), may_miss_deletes: true, latest: None, skip_end: None };
+    /// A scan of versions since it gives the later changes that the ranges still know of, with the [destroyed](Key::destroyed) versions.
+    pub fn remembered_after(first: Stamp) -> Self {
+        Self { first, may_miss_deletes: true, is_never_gone: true, ..Self::default() }
+    }
 
     /// `ranges` are in key order, and make up the span. It may not [fit](Self::fits).
     pub fn exact(ranges: &[RangeStamps]) -> Self {
@@ -113,7 +119,15 @@ impl Point {
         kept.sort_by_key(|&at| Reverse(self.steps[at].1.0.abs_diff(before(at).0)));
         // A step that is kept may get a stamp of another length, and the list's own length takes bytes too.
         let (eras, first, steps) = (u64::MAX, Stamp(u64::MAX), Vec::new());
-        let longest = Self { eras, first, steps, may_miss_deletes: true, latest: Some(first), skip_end: Some(first) };
+        let longest = Self {
+            eras,
+            first,
+            steps,
+            may_miss_deletes: true,
+            latest: Some(first),
+            skip_end: Some(first),
+            is_never_gone: false,
+        };
         let mut bytes = minicbor::len(longest) + size_of::<u16>();
         kept.retain(|&at| {
             bytes += minicbor::len((&self.steps[at].0, u64::MAX));

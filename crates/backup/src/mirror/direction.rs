@@ -3,7 +3,7 @@
 use super::{link::Site, records, routes::Routes};
 use crate::span::Span;
 use anyhow::{Context, Result, ensure};
-use oncekv_api::mirror::{BoundPoint, Content, Noted, Notes, Part, Plan, Progress};
+use oncekv_api::mirror::{BoundPoint, Content, Noted, Notes, Part, Plan, Progress, Swept};
 
 /// What `--resume` may undo: only a promotion that whoever gave it can have known of.
 pub struct Resume {
@@ -117,6 +117,11 @@ async fn turn_round(opposite: &Notes, target: &Site, generation: u64) -> Result<
         target.note(Content::Part(part.into()), None, None).await?;
     }
     let here = target.notes().await?;
+    // The other site has been a target since that sweep, and may have destroyed versions only for itself.
+    if let Some((last, noted)) = here.swept() {
+        let swept = Content::Swept(Swept { source_point: None, ..last.clone() });
+        target.note(swept, Some(noted), None).await?;
+    }
     if let Some((digests, _)) = opposite.records() {
         target.note(Content::Records(records::shared(digests)), here.records().map(|(_, noted)| noted), None).await?;
     }

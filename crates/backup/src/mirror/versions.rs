@@ -168,8 +168,10 @@ impl Sweep<'_> {
     async fn compare(&mut self) -> Result<()> {
         let site = &self.link.source;
         if site.format().await? >= Format::SIXTH {
+            // What it destroyed as a target, or in a drill that was undone, was never meant for both sites.
+            let after_ms = site.notes().await?.plan().filter(|it| it.0.is_promoted).map_or(0, |it| it.1.unix_ms);
             let add = |name: String| _ = self.destroyed.insert(xxh3_64(name.as_bytes()));
-            site.bulk.scan(&site.prefix).each_destroyed(add).await.context(site.name)?;
+            site.bulk.scan(&site.prefix).each_destroyed(after_ms, add).await.context(site.name)?;
         }
         // In this order, so that the source has had whatever the target has.
         let (mut target, mut source) =

@@ -244,3 +244,18 @@ fn a_rule_that_both_sites_were_given_keeps_the_target_s_versions_until_overwrite
     mirror(&source, &target, "--once --overwrite").text();
     assert_eq!(history(&target.node(1), ""), ["a=3"]);
 }
+
+#[test]
+fn a_switch_does_not_repeat_what_an_undone_drill_has_destroyed() {
+    let [east, west] = sites();
+    west.run("rule set --all --history").text();
+    save_each(&west, &east, "mirrored", &["1", "2"]);
+    mirror(&west, &east, "--promote").text();
+    save_each(&east, &west, "own", &["1", "2"]);
+    mirror(&east, &west, "--promote").text();
+    ["mirrored", "own"].iter().for_each(|key| destroy(&west, key, 1));
+    ["--once --resume --overwrite", "--promote"].iter().for_each(|options| _ = mirror(&east, &west, options).text());
+    let ran = mirror(&west, &east, "--once");
+    assert_eq!(history(&east.node(1), ""), ["mirrored=2", "mirrored=1", "own=2", "own=1"]);
+    ran.fails_with("1 conflict among");
+}

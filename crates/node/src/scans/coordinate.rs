@@ -183,7 +183,7 @@ impl Scans {
         let error = match ranges.iter().try_fold(span.start.clone(), |start, range| follow(&start, range)) {
             // A node of release 0.4.0 has a part.
             end if end.as_ref() != Some(&span.end) => Error::Unavailable,
-            _ if scan.versions && since == Some(&Point::TOMBSTONES) => return Ok((cut, ranges)),
+            _ if scan.versions && since.is_some_and(|since| since.is_never_gone) => return Ok((cut, ranges)),
             _ if since.is_some_and(|since| may_miss_erasures || !since.is_kept_by(&ranges)) => {
                 if ranges.iter().any(RangeStamps::is_unsettled) { Error::Unavailable } else { Error::PointGone }
             }

@@ -290,10 +290,6 @@ fn rows<'a>(
     match since {
         None if !versions => Box::new(history::skipping(view, &span)),
         None => Box::new(view.items(&span).map(|row| row.map(|(key, record)| (key, Some(record))))),
-        // No other point is so early, and still kept.
-        Some([(_, Stamp(0))]) if versions => {
-            Box::new(crate::replicas::tombstones::within(view, &span).map(|row| row.map(|(key, _)| (key, None))))
-        }
         Some(parts) => {
             Box::new(parts.iter().flat_map(move |(part, stamp)| view.changed_after(&part.intersection(&span), *stamp)))
         }
