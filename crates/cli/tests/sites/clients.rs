@@ -1,6 +1,7 @@
 //! What clients and admins do at a site, between the copies.
 
 use crate::{
+    bucket::{self, LIFECYCLE, OBJECTS, VERSIONING},
     contents::{Contents, Writer},
     harness::until,
     http::{exchange, kv},
@@ -11,16 +12,17 @@ use oncekv_types::MAX_VALUE_BYTES;
 use rand::seq::IndexedRandom;
 use serde_json::{Value, json};
 
-const KEYS: [&str; 6] = ["a/1", "a/2", "a/x/3", "b/1", "b/1\0", "c"];
-const PREFIXES: [&str; 5] = ["", "", "a/", "a/x/", "b/"];
+pub const KEYS: [&str; 6] = ["a/1", "a/2", "a/x/3", "bin/1", "bin/1\0", "c"];
+const PREFIXES: [&str; 5] = ["", "", "a/", "a/x/", "bin/"];
 /// No time is over within a run. The model compares the lives that rules give instead.
-const RULES: [&str; 8] = [
+const RULES: [&str; 9] = [
     r#"{}"#,
     r#"{"history":{}}"#,
     r#"{"history":{}}"#,
     r#"{"history":{"for":"1d"}}"#,
     r#"{"history":{"for":"9d"}}"#,
     r#"{"history":{},"expire":"9d"}"#,
+    r#"{"history":{"every":"9000d"}}"#,
     r#"{"expire":"1d"}"#,
     r#"{"expire":"9d"}"#,
 ];
@@ -49,7 +51,7 @@ impl World {
         }
     }
 
-    fn put(&mut self, site: usize, key: &str) {
+    pub fn put(&mut self, site: usize, key: &str) {
         self.puts += 1;
         let all = [
             ("content-type", "a/b"),
@@ -65,6 +67,19 @@ impl World {
     }
 
     pub fn change_rule(&mut self, site: usize) {
+        let (setting, value) = self.pick(&[
+            (VERSIONING, "Enabled"),
+            (VERSIONING, "Enabled"),
+            (VERSIONING, "Suspended"),
+            (LIFECYCLE, "3"),
+            (LIFECYCLE, "20"),
+        ]);
+        if self.chance(0.3) && self.sites[site].contents.of_bucket(OBJECTS, setting) != Some(value) {
+            self.note(site, format!("S3: {setting} {value}"));
+            until("the bucket is changed", || bucket::set(self.sites[site].cluster.node(1), setting, value));
+            self.sites[site].observe(Writer::Client, &Contents::default());
+            return;
+        }
         let (prefix, rule) = (self.pick(&PREFIXES), self.pick(&RULES));
         let old = self.sites[site].contents.rules.get(prefix).cloned();
         let removes = old.is_some_and(|old| self.chance(0.3) || old == rule.parse::<Value>().unwrap());

@@ -1,6 +1,9 @@
 //! What a site or a backup holds, and who wrote each piece of it.
 
-use crate::http::{Node, exchange};
+use crate::{
+    bucket::{self, LIFECYCLE, OBJECTS, VERSIONING},
+    http::{Node, exchange},
+};
 use serde_json::Value;
 use std::{
     collections::BTreeMap,
@@ -16,6 +19,8 @@ pub enum Writer {
     Client,
     Restore,
     Mirror,
+    /// Of a rule that a copy may take for the site's own, or not.
+    Either,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -46,6 +51,7 @@ impl Contents {
         let scan = exchange(node.port, "GET", "/v1/scan?versions=true&values=true&attributes=true", &[], b"");
         assert_eq!(scan.status, 200, "{}", scan.text());
         let (mut contents, mut rest) = (Self { keys: BTreeMap::new(), rules: rules.unwrap() }, &scan.body[..]);
+        contents.rules.extend(bucket::settings(node));
         loop {
             let line: Value = serde_json::from_str(&(&mut rest).lines().next().unwrap().unwrap()).unwrap();
             let Some(size) = line["size"].as_u64() else {
@@ -106,16 +112,31 @@ impl Contents {
         self.rules.iter().rfind(|(prefix, _)| key.starts_with(*prefix))
     }
 
+    pub fn of_bucket(&self, key: &str, setting: &str) -> Option<&str> {
+        self.rules.get(setting).filter(|_| key.starts_with(OBJECTS))?.as_str()
+    }
+
+    /// Whether the rules keep only the last value of each period.
+    pub fn thins_versions(&self, key: &str) -> bool {
+        self.rule(key).is_some_and(|(_, rule)| rule["history"]["every"].is_string())
+    }
+
+    /// Whether they keep all.
     pub fn keeps_versions(&self, key: &str) -> bool {
-        self.rule(key).is_some_and(|(_, rule)| rule["history"].is_object())
+        let has_history = self.rule(key).is_some_and(|(_, rule)| rule["history"].is_object());
+        self.of_bucket(key, VERSIONING) == Some("Enabled") || (has_history && !self.thins_versions(key))
     }
 
     /// How long the rules let that version of the key live.
     pub fn life(&self, key: &str, version: &Version) -> Duration {
         let field = if version.is_current { "/expire" } else { "/history/for" };
-        let time = self.rule(key).and_then(|(_, rule)| rule.pointer(field)?.as_str());
+        let is_shielded = !version.is_current && self.of_bucket(key, VERSIONING).is_some();
+        let rule = self.rule(key).filter(|(prefix, _)| !(is_shielded && prefix.is_empty()));
+        let time = rule.and_then(|(_, rule)| rule.pointer(field)?.as_str());
+        let days = self.of_bucket(key, LIFECYCLE).filter(|_| !version.is_current).map(|days| format!("{days}d"));
         let has_own = version.is_current && version.payload.contains("oncekv-expires");
-        time.filter(|_| !has_own).map_or(Duration::MAX, |time| humantime::parse_duration(time).unwrap())
+        let times = time.filter(|_| !has_own).into_iter().chain(days.as_deref());
+        times.map(|time| humantime::parse_duration(time).unwrap()).min().unwrap_or(Duration::MAX)
     }
 
     /// Whether a restore of `self` into an empty cluster may give `other`.

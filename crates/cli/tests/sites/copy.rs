@@ -51,13 +51,13 @@ impl Copy<'_> {
             let name = &version.name;
             let twins = after.history(key).iter().filter(|it| it.id == version.id);
             assert!(twins.count() == 1, "{key:?} has the id of {name} twice");
-            if let Some(original) = before.find(key, version).or(source.find(key, version)).filter(|it| !it.is_marker) {
-                assert_eq!(
-                    (&version.payload, &version.date),
-                    (&original.payload, &original.date),
-                    "{name} of {key:?} is altered"
-                );
-            }
+            let mut originals =
+                before.history(key).iter().chain(source.history(key)).filter(|it| it.name == *name).peekable();
+            let is_alike = |it: &Version| (&it.payload, &it.date) == (&version.payload, &version.date);
+            assert!(
+                version.is_marker || originals.peek().is_none() || originals.any(is_alike),
+                "{name} of {key:?} is altered"
+            );
         }
     }
 }

@@ -2,6 +2,7 @@
 //! each outcome by what docs/backup.md and docs/mirror.md promise. docs/testing.md says how to run more seeds.
 
 mod backup;
+mod bucket;
 mod clients;
 mod contents;
 mod copy;

@@ -1,6 +1,7 @@
 //! Mirrors and switches, and judges that by docs/mirror.md.
 
 use crate::{
+    bucket::VERSIONING,
     contents::{Contents, Version, Writer},
     copy::Copy,
     site::Fault,
@@ -77,7 +78,7 @@ impl World {
             let [east, west] = self.sites.each_ref().map(|it| it.contents.rules.clone());
             for (prefix, writer) in self.sites.iter_mut().flat_map(|it| &mut it.rule_writers) {
                 if *writer == Writer::Mirror && east.get(prefix) != west.get(prefix) {
-                    *writer = Writer::Restore;
+                    *writer = Writer::Either;
                 }
             }
             self.move_clients();
@@ -98,7 +99,8 @@ impl World {
     fn judge_mirror(&mut self, overwrites: bool, has_succeeded: bool, moments: &[Contents]) {
         self.assert_unchanged(self.first);
         let [from, to] = self.sites.get_disjoint_mut([self.first, 1 - self.first]).unwrap();
-        let (prefix, own_rules) = (self.mirrored, to.own_rules());
+        let (prefix, own_rules) = (self.mirrored, to.rules_of(&[Writer::Client]));
+        let free_rules = to.rules_of(&[Writer::Client, Writer::Restore, Writer::Either]);
         let source = &from.contents.select(prefix, prefix);
         let before = &to.observe(Writer::Mirror, source);
         let after = &to.contents;
@@ -143,7 +145,7 @@ impl World {
         for it in copy.rule_prefixes() {
             if !it.starts_with(prefix) || (own_rules.contains(it) && before.rules.contains_key(it)) {
                 assert!(after.rules.get(it) == before.rules.get(it), "the target's own rule of {it:?} is changed");
-            } else if has_succeeded && to.rule_writers.get(it).is_none_or(|writer| *writer == Writer::Mirror) {
+            } else if has_succeeded && !free_rules.contains(it) {
                 assert!(after.rules.get(it) == source.rules.get(it), "exit 0, but the rule of {it:?} differs");
             }
         }
@@ -151,7 +153,9 @@ impl World {
             let current =
                 |site: &Contents| site.current(key).map(|it| (it.name.clone(), it.etag.clone(), it.id.clone()));
             assert_eq!(current(after), current(source), "exit 0, but the value of {key:?} differs");
-            let by_own_rule = after.rule(key).is_some_and(|it| own_rules.contains(it.0) || !it.0.starts_with(prefix));
+            let by_own_rule = after.rule(key).is_some_and(|it| free_rules.contains(it.0) || !it.0.starts_with(prefix))
+                || after.thins_versions(key)
+                || (after.of_bucket(key, VERSIONING).is_some() && free_rules.contains(&VERSIONING.into()));
             for it in after.history(key).iter().filter(|it| !it.is_marker) {
                 match source.has(key, it) {
                     true => assert!(

@@ -1,7 +1,7 @@
 //! Restores from the shelf, with any flags, and judges that by docs/backup.md.
 
 use crate::{
-    clients::GIVEN_DATE,
+    clients::{GIVEN_DATE, KEYS},
     contents::{Contents, Version, Writer},
     copy::{Copy, is_in_order},
     site::Fault,
@@ -34,7 +34,7 @@ impl World {
         let site = if !self.is_orderly && self.chance(0.15) { self.first } else { 1 - self.first };
         let (chain, saved) = (self.shelf[last].chain.clone(), self.shelf[last].prefix);
         let (options, prefix, into) = match !self.is_orderly && self.chance(0.2) {
-            true => self.pick(&[("--prefix a/", "a/", "a/"), ("--prefix a/ --into b/", "a/", "b/")]),
+            true => self.pick(&[("--prefix a/", "a/", "a/"), ("--prefix a/ --into bin/", "a/", "bin/")]),
             false => ("", saved, saved),
         };
         let noted = self.notes[site].get(into).cloned().unwrap_or(vec![None]);
@@ -81,14 +81,25 @@ impl World {
 
         let before = self.sites[site].contents.clone();
         self.last_copy = [source.clone(), before.clone()];
-        let own_rules: Vec<_> = self.sites[site].own_rules();
+        let [own_rules, free_rules] = [&[Writer::Client][..], &[Writer::Client, Writer::Mirror, Writer::Either]]
+            .map(|it| self.sites[site].rules_of(it));
         let mut fault = self.fault(30);
+        if matches!(fault, Fault::KilledAfter(_)) && !self.is_orderly && self.chance(0.4) {
+            self.notes[site].insert(into.into(), [noted, vec![Some(last)]].concat());
+            return self.restore_beside_puts(
+                site,
+                &format!("restore {options} {} {pipe} {paths}", restore.flags),
+                fault,
+                &restore,
+            );
+        }
         let ran = loop {
             let ran = self.command(site, &format!("restore {options} {} {pipe} {paths}", restore.flags), fault);
-            let is_killed = matches!(std::mem::replace(&mut fault, Fault::None), Fault::KilledAfter(_));
+            let is_cut_short = matches!(std::mem::replace(&mut fault, Fault::None), Fault::KilledAfter(_))
+                || ran.err.contains("the outcome is unknown");
             if !ran.ok && ran.err.contains("--delete-unlisted") && !restore.has("--delete-unlisted") {
                 restore.flags += " --delete-unlisted";
-            } else if ran.ok || !is_killed || (!self.is_orderly && self.chance(0.3)) {
+            } else if ran.ok || !is_cut_short || (!self.is_orderly && self.chance(0.3)) {
                 break ran;
             }
         };
@@ -98,7 +109,7 @@ impl World {
         assert!(follows || (!ran.ok && before == *copy.after), "it took changes that don't follow the last restore");
         restore.check_harmless(&copy, &own_rules, ran.ok);
         if ran.ok {
-            restore.check_complete(&copy, &own_rules);
+            restore.check_complete(&copy, &free_rules);
         }
         assert!(
             !self.is_orderly || (ran.ok && source.is_restored_as(copy.after)),
@@ -106,6 +117,26 @@ impl World {
         );
         self.notes[site]
             .insert(into.into(), if ran.ok { vec![Some(last)] } else { [noted, vec![Some(last)]].concat() });
+    }
+
+    /// Clients put half of the keys while the restore waits at its `fault`.
+    fn restore_beside_puts(&mut self, site: usize, line: &str, fault: Fault, restore: &Restore) {
+        self.note(site, format!("oncekv {line} # Waits for three puts, where it would be {fault:?}"));
+        let mut running = self.sites[site].spawn(line, fault);
+        running.until_ended_or_cut_off();
+        self.sites[site].observe(Writer::Restore, &self.last_copy[0]);
+        let keys = [(); 3].map(|()| self.pick(&KEYS));
+        keys.iter().for_each(|key| self.put(site, key));
+        self.note_outcome(&running.spare());
+        self.last_copy[1] = self.sites[site].observe(Writer::Restore, &self.last_copy[0]);
+        let (before, after) = (&self.last_copy[1], &self.sites[site].contents);
+        for (key, it) in keys.map(|key| (key, before.current(key).unwrap())) {
+            assert!(restore.may_replace(it) || after.value(key) == Some(&it.name), "{key:?} has lost a new value");
+            assert!(
+                after.has(key, it) || !(before.keeps_versions(key) && after.keeps_versions(key)),
+                "{key:?} has lost a new version"
+            );
+        }
     }
 }
 
@@ -155,8 +186,8 @@ impl Restore {
         }
     }
 
-    /// This holds after exit 0.
-    fn check_complete(&self, copy: &Copy, own_rules: &[String]) {
+    /// This holds after exit 0. `free_rules` need not follow the backup's.
+    fn check_complete(&self, copy: &Copy, free_rules: &[String]) {
         let Copy { source, before, after, .. } = copy;
         for key in copy.keys() {
             // Changes don't undo what was done at the standby to a key that they don't name.
@@ -184,14 +215,17 @@ impl Restore {
             let added = source.history(key).iter().filter(|it| after.has(key, it) && !before.has(key, it));
             assert!(is_in_order(added, after.history(key)), "the versions of {key:?} are out of order");
             for it in after.history(key).iter().filter(|it| it.writer == Writer::Restore && !source.has(key, it)) {
-                let is_spared = it.is_current
+                // Beneath a value that no restore has put, any version might be the backup's current one.
+                let is_spared = (source.value(key).is_some()
+                    && after.current(key).is_none_or(|it| it.writer != Writer::Restore))
+                    || it.is_current
                     || it.is_marker
                     || (!source.keys.contains_key(key) && self.longer.iter().any(|it| key.starts_with(it)));
                 assert!(!self.is_standby || is_spared, "exit 0, but the standby keeps {} of {key:?}", it.name);
             }
         }
         if self.has_rules && !self.has("--partial") && !self.has("--keep-existing") {
-            for (prefix, rule) in source.rules.iter().filter(|(prefix, _)| !own_rules.contains(prefix)) {
+            for (prefix, rule) in source.rules.iter().filter(|(prefix, _)| !free_rules.contains(prefix)) {
                 assert_eq!(after.rules.get(prefix), Some(rule), "exit 0, but the rule of {prefix:?} differs");
             }
             for (key, it) in source.versions().filter(|(key, it)| after.has(key, it) && self.base.is_some()) {

@@ -1,6 +1,7 @@
 //! A real cluster behind a relay that can interrupt a command, and the model's record of what it holds.
 
 use crate::{
+    bucket::{LIFECYCLE, VERSIONING},
     contents::{Contents, Version, Writer},
     harness::{Cluster, Ran, until},
     http::exchange,
@@ -67,9 +68,9 @@ impl Site {
         self.past.contains(&(key.into(), version.name.clone()))
     }
 
-    /// The prefixes whose rules were last set or removed by hand.
-    pub fn own_rules(&self) -> Vec<String> {
-        self.rule_writers.iter().filter(|it| *it.1 == Writer::Client).map(|it| it.0.clone()).collect()
+    /// The prefixes whose rules one of these has last set or removed.
+    pub fn rules_of(&self, writers: &[Writer]) -> Vec<String> {
+        self.rule_writers.iter().filter(|it| writers.contains(it.1)).map(|it| it.0.clone()).collect()
     }
 
     /// Reads the site, and puts what is new down to `writer`, which copied from `source`. Gives what it held before.
@@ -86,7 +87,15 @@ impl Site {
         self.deleted.extend(before.keys.keys().filter(|key| self.contents.value(key).is_none()).cloned());
         let (old, new) = (&before.rules, &self.contents.rules);
         let changed = old.keys().chain(new.keys()).filter(|&prefix| old.get(prefix) != new.get(prefix));
-        self.rule_writers.extend(changed.map(|prefix| (prefix.clone(), writer)));
+        self.rule_writers.extend(Vec::from_iter(changed.map(|prefix| {
+            // Only a standby remembers a removal, and only of a rule that it has restored.
+            let is_forgotten = !new.contains_key(prefix) && self.rule_writers.get(prefix) != Some(&Writer::Restore);
+            (prefix.clone(), if writer == Writer::Client && is_forgotten { Writer::Either } else { writer })
+        })));
+        // A bucket's settings are copied as one.
+        if [VERSIONING, LIFECYCLE].iter().any(|&it| old.get(it) != new.get(it)) {
+            self.rule_writers.extend([VERSIONING, LIFECYCLE].map(|it| (it.into(), writer)));
+        }
         before
     }
 

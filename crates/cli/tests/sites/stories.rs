@@ -64,6 +64,10 @@ fn a_standby_keeps_a_null_version_that_only_one_site_has_named() {
         restore(&source, &standby, archive).text();
         assert_eq!(["early", "late"].map(|key| history(&standby, key)), ["4 1"; 2]);
     }
+    tell(&source, &format!("rm early --version {}", Contents::read(source.node(1)).history("early")[1].etag));
+    tell(&source, "backup '' 5.tar --since 4.tar");
+    restore(&source, &standby, "5.tar").text();
+    assert_eq!(history(&standby, "early"), "4");
 }
 
 #[test]
@@ -76,4 +80,16 @@ fn a_chain_that_has_a_value_from_both_sites_restores_the_versions_beneath_it() {
     tell(&east, &format!("backup '' 3.tar --since 2.tar {at_west}"));
     restore(&east, &empty, "1.tar 2.tar 3.tar").text();
     assert_eq!(history(&empty, "a"), "2 1");
+}
+
+#[test]
+fn a_null_version_that_is_mirrored_again_replaces_its_kept_twin_though_the_rule_has_gone() {
+    let [source, target] = sites();
+    let mirror = format!("mirror '' --once --overwrite --to {}", target.endpoint());
+    tell(&source, &format!("a=1; {mirror}"));
+    tell(&target, "rule set --all --history; a=own; rule remove --all");
+    tell(&source, &mirror);
+    assert_eq!(history(&target, "a"), "1");
+    tell(&source, &format!("a=2; {mirror}"));
+    assert_eq!(history(&target, "a"), "2");
 }

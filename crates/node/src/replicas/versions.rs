@@ -135,7 +135,7 @@ impl Applying<'_> {
         if let Some(unnamed) = searched.unnamed.as_ref().filter(|_| erased.item.id() == VersionId::Null) {
             let unseen = history::unseen(self.env.store.view(), key, searched.up_to).map_ok(|(hidden, _)| hidden);
             for hidden in unseen.collect::<Result<Vec<_>>>()?.iter().chain(unnamed).filter(|hidden| found < **hidden) {
-                self.name(hidden, &as_of)?;
+                self.name(hidden, version.is_none(), &as_of)?;
             }
         }
         let before = history::versions(self.env.store.view(), key).next().transpose()?;
@@ -164,8 +164,14 @@ impl Applying<'_> {
     }
 
     /// S3 has shown it by that name, while a newer version was `null`.
-    fn name(&mut self, hidden: &Key, as_of: impl Fn(&Record) -> Option<AsOf>) -> Result<()> {
-        if let Some(old) = self.env.store.view().item(hidden)?.filter(|old| old.item.id() == VersionId::Null) {
+    /// A copy's erasure leaves one that was restored with no id, or that would pass for a client's and stay for ever.
+    fn name(&mut self, hidden: &Key, is_by_copy: bool, as_of: impl Fn(&Record) -> Option<AsOf>) -> Result<()> {
+        let stays = |item: &Item| {
+            let is_client_s = item.attributes.contains_key(oncekv_types::PUT_AT);
+            is_by_copy && item.is_restored() && item.versioning().first_version.is_none() && !is_client_s
+        };
+        let old = self.env.store.view().item(hidden)?;
+        if let Some(old) = old.filter(|old| old.item.id() == VersionId::Null && !stays(&old.item)) {
             let versioning = Some(VersionInfo { is_named: true, ..old.item.versioning() }.into());
             self.store(hidden, Some(&old), Item { versioning, ..old.item.clone() }, as_of(&old), Place::default());
         }

@@ -67,7 +67,10 @@ impl Leader {
             self.replace_cached_base(key, id, &blob)?;
         }
         let date = Some(GivenDate { unix_ms: item.modified_unix_ms, is_shared: item.shares_date() });
-        let keep = Some(keep_with_id_of(&item, self.cx.env(|env| env.keep(key))));
+        let keep = Some(self.cx.with(|replicas, env| {
+            let own = replicas.serving(key).filter(|own| own.stamps().has_kept);
+            keep_with_id_of(&item, env.keep(key), own.is_some_and(|own| own.range().span.covers(&key.history())))
+        }));
         let put = Put { fingerprint, date, attributes: item.attributes, form };
         let command = MirrorCommand { ticket, stores: Some((item.version, mirrored)) };
         Ok(Ok(Mirroring { command, put: Some((put, blob)), keep }))
@@ -119,10 +122,10 @@ impl Leader {
 
 /// The target's rule says how much is kept. It may not be the one that the item was written under, and so doesn't decide its id.
 /// It replaces any version that has that id, as the target's own last writes before a switch do.
-fn keep_with_id_of(item: &Item, rule: Option<Keep>) -> Keep {
+fn keep_with_id_of(item: &Item, rule: Option<Keep>, may_have_twin: bool) -> Keep {
     let (is_null, id) = (item.id() == VersionId::Null, item.first_version());
     match rule {
-        None if is_null && id == item.version => Keep::unversioned(),
+        None if is_null && id == item.version && !may_have_twin => Keep::unversioned(),
         Some(rule) if is_null && id == item.version && rule.is_suspended => rule,
         _ => Keep { every_s: Some(Keep::ENDLESS_S), is_suspended: is_null, restores: Some(id) },
     }
