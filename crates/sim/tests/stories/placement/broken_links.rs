@@ -90,6 +90,37 @@ fn a_write_that_is_passed_on_applies_once_though_its_answer_is_lost() {
     });
 }
 
+/// An open bug: see `journal/bugs/each-member-has-a-broken-link.md`.
+#[test]
+#[should_panic(expected = "OutcomeUnknown")]
+fn a_write_goes_another_way_if_the_peer_that_passes_it_on_dies() {
+    tell(Shape { nodes: 6, founders: 6, ..Shape::default() }, |cluster| {
+        let all = members(cluster, "k");
+        let pairs = Vec::from_iter(all.into_iter().zip(cluster.nodes().filter(|node| !all.contains(node))));
+        for &(member, outsider) in &pairs {
+            part(cluster, member, outsider);
+        }
+        for _ in 0..5 {
+            pairs.iter().for_each(|&(_, outsider)| _ = cluster.put(outsider, "k", 100));
+            cluster.sleep(secs(3));
+        }
+        let [leader, ..] = members(cluster, "k");
+        let (_, caller) = *pairs.iter().find(|(member, _)| *member == leader).unwrap();
+        let go_between = Rc::new(Cell::new(None));
+        let seen = go_between.clone();
+        cluster.script.censor = Some(Box::new(move |_, to, message| {
+            let is_first = matches!(message, Message::PassOn { op: Op::Write { .. }, .. }) && seen.get().is_none();
+            is_first && seen.replace(Some(to)).is_none()
+        }));
+        let write = cluster.write("k", Some(100));
+        let id = cluster.submit(caller, Request::Write(write));
+        assert!(cluster.run_until(secs(1), |_| go_between.get().is_some()));
+        cluster.cut_power(go_between.get().unwrap());
+        cluster.sleep(secs(9));
+        version(cluster.answer(id).cloned().unwrap());
+    });
+}
+
 #[test]
 fn a_node_that_dies_and_returns_is_no_broken_link() {
     tell(Shape::default(), |cluster| {
