@@ -14,22 +14,45 @@ pub struct Pairing {
     by_id: HashMap<String, usize>,
     /// The places of those that are not yet paired.
     by_date: HashMap<String, BTreeSet<usize>>,
+    /// The records that were paired by date, by their lines' places.
+    guesses: HashMap<usize, Record>,
 }
 
 impl Pairing {
     pub fn new(lines: Vec<Line>) -> Self {
         let by_id = lines.iter().enumerate().map(|(place, line)| (line.lasting_id().into(), place)).collect();
         let dates = lines.iter().enumerate().filter_map(|(place, line)| Some((line.date()?.into(), place)));
-        Self { by_id, by_date: dates.into_grouping_map().collect(), lines }
+        Self { by_id, by_date: dates.into_grouping_map().collect(), lines, guesses: HashMap::new() }
     }
 
-    /// Records come the newest first. A date counts only if one of the two may have been restored with no id.
+    /// Records come the newest first.
     pub fn line_of(&mut self, record: &Record) -> Option<&Line> {
+        self.place_of(record).map(|place| &self.lines[place])
+    }
+
+    /// Gives it back if it has no line. Or gives an earlier record, which had only the date of this one's line.
+    pub fn unpaired(&mut self, mut record: Record) -> Option<Record> {
+        while let Some(place) = self.place_of(&record).or_else(|| self.weaker_guess(&record)) {
+            let is_exact = |it: &Record| Line::from(it).lasting_id() == self.lines[place].lasting_id();
+            record = if is_exact(&record) { self.guesses.remove(&place) } else { self.guesses.insert(place, record) }?;
+        }
+        Some(record)
+    }
+
+    /// The place of a record with the same date that is less likely to be its line's.
+    fn weaker_guess(&self, record: &Record) -> Option<usize> {
+        let claim = |it: &Record| (Line::from(it).lasting_id() == it.version, Line::from(it).is_null());
+        let is_weaker = |it: &Record| !record.deleted && it.modified == record.modified && claim(it) < claim(record);
+        self.guesses.iter().filter(|(_, it)| is_weaker(it)).map(|(&place, _)| place).max()
+    }
+
+    /// A date counts only if one of the two may have been restored with no id.
+    fn place_of(&mut self, record: &Record) -> Option<usize> {
         let (own, lines) = (Line::from(record), &self.lines);
         let free = own.date().and_then(|date| self.by_date.get_mut(date));
         let may_be = |&&place: &&usize| own.lasting_id() == record.version || own.is_null() || lines[place].is_null();
         let place = *self.by_id.get(own.lasting_id()).or_else(|| free.as_ref()?.iter().find(may_be))?;
         free.into_iter().for_each(|free| _ = free.remove(&place));
-        Some(&lines[place])
+        Some(place)
     }
 }

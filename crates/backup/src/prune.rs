@@ -74,9 +74,13 @@ pub fn prune(
                 continue;
             }
         }
-        let is_gone = pairing.line_of(&record).is_none() && (is_listed || !wait(others.have(&record.key))?);
+        let mut gone = pairing.unpaired(record.clone());
+        if gone.is_some() && !is_listed && wait(others.have(&record.key))? {
+            gone = None;
+        }
+        let is_gone = gone.as_ref().is_some_and(|it| it.version == record.version);
         let marker = expiry.filter(|&(_, is_newest)| is_gone || !is_newest).map(|(marker, _)| marker);
-        for record in marker.into_iter().chain(is_gone.then_some(record)) {
+        for record in marker.into_iter().chain(gone) {
             match writer.may_write_versions(&record.key)? {
                 true => wait(erasures.start(record.key.clone(), 0, destroy(writer.client.clone(), record)))?,
                 false => omissions.add(Omission::Destructions, 1),

@@ -155,6 +155,7 @@ impl World {
             assert_eq!(current(after), current(source), "exit 0, but the value of {key:?} differs");
             let by_own_rule = after.rule(key).is_some_and(|it| free_rules.contains(it.0) || !it.0.starts_with(prefix))
                 || after.thins_versions(key)
+                || before.thins_versions(key)
                 || (after.of_bucket(key, VERSIONING).is_some() && free_rules.contains(&VERSIONING.into()));
             for it in after.history(key).iter().filter(|it| !it.is_marker) {
                 match source.has(key, it) {

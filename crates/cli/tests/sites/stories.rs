@@ -1,6 +1,7 @@
 //! What seeds have found, in the fewest steps.
 
 use crate::{
+    clients::GIVEN_DATE,
     contents::Contents,
     harness::{Cluster, Ran},
 };
@@ -17,6 +18,14 @@ fn tell(site: &Cluster, steps: &str) {
             None => _ = site.run(step).text(),
         }
     }
+}
+
+/// Gives its version.
+fn put_dated(site: &Cluster, value: &str) -> String {
+    site.node(1)
+        .send("PUT", "/v1/kv/a", &[("oncekv-modified", GIVEN_DATE)], value.as_bytes())
+        .header("etag")
+        .replace('"', "")
 }
 
 fn restore(from: &Cluster, into: &Cluster, words: &str) -> Ran {
@@ -92,4 +101,34 @@ fn a_null_version_that_is_mirrored_again_replaces_its_kept_twin_though_the_rule_
     assert_eq!(history(&target, "a"), "1");
     tell(&source, &format!("a=2; {mirror}"));
     assert_eq!(history(&target, "a"), "2");
+}
+
+#[test]
+fn a_standby_destroys_the_right_one_of_two_null_versions_with_one_date() {
+    let [source, standby] = sites();
+    for value in ["1", "3"] {
+        put_dated(&source, value);
+        tell(&source, "rule set --all --history; a=next; rm a; rule remove --all");
+    }
+    tell(&source, &format!("backup '' 1.tar; rm a --version {}", Contents::read(source.node(1)).history("a")[2].etag));
+    tell(&source, "backup '' 2.tar --since 1.tar");
+    ["1.tar", "2.tar"].iter().for_each(|archive| _ = restore(&source, &standby, archive).text());
+    assert_eq!(history(&standby, "a"), "- next - next 1");
+}
+
+#[test]
+fn a_destroyed_version_does_not_pass_for_an_older_one_of_its_date_that_has_no_id() {
+    let [source, standby] = sites();
+    let copy = |words: &str| {
+        tell(&source, &format!("backup '' {words}; restore {} --endpoint {}", &words[..5], standby.endpoint()))
+    };
+    put_dated(&source, "first");
+    copy("1.tar");
+    tell(&source, "rule set --all --history");
+    let secret = put_dated(&source, "secret");
+    tell(&source, "a=latest");
+    copy("2.tar --since 1.tar");
+    tell(&source, &format!("rm a --version {secret}"));
+    copy("3.tar --since 2.tar");
+    assert_eq!(history(&standby, "a"), "latest first");
 }
