@@ -14,3 +14,6 @@ A judgement names the last that the peer has heard, and the disk is old unless i
 **Tests.** `copies_are_proved_old_though_another_range_on_their_disks_has_been_in_doubt_ever_since`, seen to fail. The random runs with two old disks restart the copies before the judge is back.
 
 **Cost.** A row of about 30 bytes.
+
+**A changed test.** `a_short_index_takes_no_delete_that_would_keep_a_version_but_takes_erasures` failed after these changes. It took one refusal for a lasting shortage, but the next two deletes of the same kind found room.
+It now fills the index until two in a row are refused, and asserts what it did before.

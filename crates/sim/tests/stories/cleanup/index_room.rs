@@ -73,7 +73,9 @@ fn a_short_index_takes_no_delete_that_would_keep_a_version_but_takes_erasures() 
         cluster.keep_versions(&[("front-", Keep::default())]);
         let (small, stored) = fill_a_small_disk(cluster, name);
         let versions = Vec::from_iter((0..stored).map(|number| version(cluster.get(0, &name(number)))));
-        assert!((0..2000).any(|number| keyed_delete(cluster, &format!("gone/{number:0900}")).is_err()));
+        // After the first refusal, a merge may still end the shortage.
+        let mut is_refused = |number: usize| keyed_delete(cluster, &format!("gone/{number:0900}")).is_err();
+        assert!((0..2000).any(|number| is_refused(2 * number) && is_refused(2 * number + 1)));
 
         let [alone, batched] = [0, 1].map(|number| cluster.write(&name(number), None));
         let span = Span::prefix(key(&name(2)));
