@@ -83,6 +83,8 @@ impl Purges {
 
     /// It fails only if the disk does.
     async fn purge(&self, scope: Scope) -> Served<PurgeProgress> {
+        // Among them are the deleted keys, and the purge's own prefix. A split that is proposed already is applied next.
+        self.cx.with(|replicas, _| replicas.forget_busy_keys());
         if !(self.catch_up().await? && self.apply_stored_entries().await) {
             let reason = "its replicas are behind, or still being moved; try again once `oncekv status` is healthy";
             return Ok(PurgeProgress::Failed(reason.into()));

@@ -100,6 +100,10 @@ impl Meter {
         self.recent.push_front(key.clone());
     }
 
+    pub fn forget_keys(&mut self) {
+        self.recent.clear();
+    }
+
     /// Call it each tick. Returns whether traffic has surged, so that placement should hear at once.
     pub fn tick(&mut self) -> bool {
         self.fresh_time += TICK;

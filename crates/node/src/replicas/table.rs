@@ -302,6 +302,11 @@ impl Replicas {
         self.get_mut(range).map(|replica| replica.watchers.take(id));
     }
 
+    /// No range then splits at a key because of the requests that it has had so far.
+    pub fn forget_busy_keys(&mut self) {
+        self.iter_mut().for_each(|replica| replica.meter.forget_keys());
+    }
+
     /// A walk found `exact` where the count was `estimate`.
     pub fn correct_count(&mut self, range: RangeId, shape: Unique, estimate: Count, exact: Count) -> Served<()> {
         self.in_shape(range, shape)?;

@@ -4,10 +4,10 @@ mod shared;
 
 use crate::{
     batches::{applied, batch},
-    fill, members, tell, version,
+    fill, members, route, tell, version,
 };
 use oncekv_placement::purge;
-use oncekv_service::{Request, Response};
+use oncekv_service::{Order, Request, Response};
 use oncekv_sim::{Cluster, Cut, Load, Nemesis, Shape, ms, secs};
 use oncekv_types::{Action, Change, DeleteSpan, Form, Item, Key, PageSize, Scan, Space, Span, Step, Value, Write};
 use oncekv_wire::{Message, Op};
@@ -364,6 +364,25 @@ fn the_bounds_that_ranges_had_at_a_recovery_go_once_they_have_merged() {
         });
         cluster.sleep(secs(5));
         purge(cluster);
+        assert_eq!(holders(cluster, b"secret-folder"), [0; 0]);
+    });
+}
+
+#[test]
+fn a_split_after_a_purge_is_not_at_a_key_that_was_busy_before() {
+    tell(Shape::default(), |cluster| {
+        let keys = Vec::from_iter((0..24).map(|number| format!("secret-folder/{number:02}")));
+        keys.iter().for_each(|key| _ = version(cluster.put(0, key, 100)));
+        keys.iter().for_each(|key| _ = cluster.delete(0, key).unwrap());
+        purge(cluster);
+        let range = route(cluster, &Key::new(Space::User, "a")).range;
+        cluster.script.orders = Some(vec![Order::Split { range: range.id, generation: range.generation, parts: None }]);
+        for number in 0..20 {
+            version(cluster.put(0, &format!("{}{number}", ["a", "z"][number % 2]), 100));
+            cluster.sleep(ms(500));
+        }
+        cluster.script.orders = None;
+        assert_ne!(route(cluster, &Key::new(Space::User, "z9")).range.id, range.id);
         assert_eq!(holders(cluster, b"secret-folder"), [0; 0]);
     });
 }
