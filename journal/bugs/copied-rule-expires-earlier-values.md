@@ -10,9 +10,9 @@ test of a restored value's date has moved to its leader, which can tell it from 
 
 Marking each copied value instead fails for those that were copied before the rule.
 
-**What is left.** Nodes remember that date only until they restart, and only up to 15 minutes ahead. A longer leap would leave all
-values of that long unexpired in a copy.
+At first nodes remembered that date only until they restarted, and only up to 15 minutes ahead, so that a long leap would not
+stop expiry in copies. That still lost keys there, which is worse.
 
-**Cost.** In a copy, values that were put between a rule and its date don't expire by it.
+**Cost.** In a copy, values that were put between a rule and its date don't expire by it. After a leap of all clocks that was corrected, that lasts as long as the leap.
 
-**Test.** `a_rule_is_dated_after_all_earlier_values_for_the_sake_of_their_copies`.
+**Test.** `a_rule_is_dated_after_all_earlier_values_for_the_sake_of_their_copies`, seen to fail.

@@ -6,8 +6,9 @@
 
 **Cause.** The attribute with the put's time counted while the value had the date that it names. But a later write inherits a date that is ahead.
 
-**Fix.** It makes a value older only if that value's own write gave the date. Under an expire rule of format 6, other writes also
+**Fix.** It makes a value older only if that value's own write gave the date. From format 6 on, in a range that has rules, other writes also
 drop it, since a restored copy would believe it again. Dropping it everywhere would need a mark of the format in every entry.
+At first only a rule with a serial had them drop it, and a later check lost such a key at a mirror under a copied rule.
 
 **Cost.** Such a value counts from its date, and so may go 15 minutes late, as in 0.5.0.
 

@@ -233,14 +233,9 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         eras.max().map(first_serial_of).ok_or(Error::Unavailable)
     }
 
-    /// No change has had a greater one, even if `recover` has undone it.
+    /// Names the last change. None has had a greater one, even if `recover` has undone it.
     pub(crate) async fn serial_in_this_era(&self) -> Result<u64, Error> {
         Ok(self.in_this_era().await.map_err(|_| Error::Unavailable)?.raw.serial)
-    }
-
-    /// Names the last change, as of now.
-    pub(crate) async fn serial(&self) -> Result<u64, Error> {
-        Ok(self.fresh().await?.raw.serial)
     }
 
     /// Brings the copy up to the moment of the call. Callers share reads, so a flood of misses has only one in flight.

@@ -66,7 +66,8 @@ impl Access {
             now_unix_ms = now_unix_ms.max(nodes.latest_date_unix_ms() + 1);
         }
         // No rule has had such a serial, unless its own call was under way too.
-        let serial = NonZeroU64::new(self.rules.serial_in_this_era().await? + 1).filter(|_| active >= Format::SIXTH);
+        let serial =
+            NonZeroU64::new(self.rules.serial_in_this_era().await?.max(1) + 1).filter(|_| active >= Format::SIXTH);
         self.change_rules(&*caller.guard(&self.service), prefix, |table| {
             let before = Rules::from(table.clone()).rule(&Key::new(Space::User, prefix)).and_then(|rule| rule.expire);
             let (since_unix_ms, since_serial) =
@@ -126,7 +127,7 @@ impl Access {
         }
         // If it had none, another call may have dropped them, and not yet have told the leaders.
         if had_none.into_inner() || !is_shown {
-            self.note_rules(&prefix, self.rules.serial().await.map_err(|_| Error::OutcomeUnknown)?).await?;
+            self.note_rules(&prefix, self.rules.serial_in_this_era().await.map_err(|_| Error::OutcomeUnknown)?).await?;
         } else {
             self.spread_rules(&prefix).await?;
             self.rules.settle().await?;
@@ -209,7 +210,7 @@ impl Access {
     }
 
     async fn spread_rules(&self, prefix: &str) -> Result<(), AccessError> {
-        let serial = self.rules.serial().await.map_err(|_| Error::OutcomeUnknown)?;
+        let serial = self.rules.serial_in_this_era().await.map_err(|_| Error::OutcomeUnknown)?;
         let _or_writes_wait_for_their_leader_s_copy = timeout(REFRESH_INTERVAL * 3 / 2, self.rules.settle()).await;
         self.note_rules(prefix, serial).await
     }

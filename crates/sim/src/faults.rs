@@ -142,6 +142,8 @@ pub fn fill(cluster: &mut Cluster, node: usize) {
     let used_bytes = machine.media().used_bytes();
     machine.media().room_bytes = used_bytes + left_bytes;
     machine.may_fail = true;
+    // As a leader it may act on that before any pong has said so.
+    cluster.readers.note_short_index(cluster.now + secs(8));
     later(cluster, move |cluster| cluster.machines[node].restore_room());
 }
 

@@ -37,6 +37,9 @@ pub struct SavedCalendar {
     time: TrustedTime,
     #[n(2)]
     at: Option<MachineTime>,
+    /// If that is ahead of `time`.
+    #[n(3)]
+    latest_date_unix_ms: Option<u64>,
 }
 
 pub struct Calendar {
@@ -51,13 +54,15 @@ pub struct Calendar {
     lag_ms: u64,
     /// How far it has followed them back, since that last counted.
     set_back_ms: u64,
+    /// Of the values that this node has stored, but for dates that clients gave.
+    latest_date_unix_ms: u64,
     /// When it last asked to be saved, and what it showed then.
     last_save: Option<(Moment, u64)>,
 }
 
 impl Calendar {
     pub(super) fn new(saved: Option<SavedCalendar>, began: Option<MachineTime>) -> Self {
-        let kept = saved.map(|SavedCalendar { time, at }| {
+        let kept = saved.map(|SavedCalendar { time, at, .. }| {
             let resumed = match began.zip(at).and_then(|(began, at)| began.ms_since(at)) {
                 Some(gap_ms) => TrustedTime { unix_ms: time.unix_ms + gap_ms, ..time },
                 None => TrustedTime { kept_ms: time.kept_ms.saturating_sub(REBOOTED_MS), ..time },
@@ -65,12 +70,35 @@ impl Calendar {
             (Moment::default(), resumed)
         });
         let last_save = kept.map(|(at, time)| (at, time.unix_ms));
-        Self { began, kept, clocks: None, compared_at: Moment::default(), lag_ms: 0, set_back_ms: 0, last_save }
+        let latest_date_unix_ms = saved.map_or(0, |saved| saved.latest_date_unix_ms.unwrap_or(saved.time.unix_ms));
+        Self {
+            began,
+            latest_date_unix_ms,
+            kept,
+            clocks: None,
+            compared_at: Moment::default(),
+            lag_ms: 0,
+            set_back_ms: 0,
+            last_save,
+        }
     }
 
     /// For [`Self::new`].
     pub(super) fn to_save(&self, now: Moment) -> Option<SavedCalendar> {
-        Some(SavedCalendar { time: self.trusted(now)?, at: self.began.map(|began| began.after(now.0)) })
+        let time = self.trusted(now)?;
+        Some(SavedCalendar {
+            time,
+            at: self.began.map(|began| began.after(now.0)),
+            latest_date_unix_ms: Some(self.latest_date_unix_ms).filter(|&date| date > time.unix_ms),
+        })
+    }
+
+    pub fn note_date(&mut self, unix_ms: u64) {
+        self.latest_date_unix_ms = self.latest_date_unix_ms.max(unix_ms);
+    }
+
+    pub(super) fn latest_date_unix_ms(&self) -> u64 {
+        self.latest_date_unix_ms
     }
 
     /// What it tells peers. It was not kept during a pause, which the monotonic clock may have counted wrongly.

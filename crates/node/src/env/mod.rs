@@ -176,18 +176,6 @@ impl Env {
         self.time_of_day.late_unix_ms(self.now, trusted_unix_ms)
     }
 
-    /// For each value that it stores.
-    pub fn note_date(&mut self, written_unix_ms: u64) {
-        self.time_of_day.latest_written_unix_ms = written_unix_ms.max(self.time_of_day.latest_written_unix_ms);
-    }
-
-    /// No value that this run has stored has a later date of the cluster's, unless that is [far ahead](oncekv_types::MOST_AHEAD_S).
-    fn latest_date_unix_ms(&mut self) -> u64 {
-        let most_unix_ms = self.today_unix_ms() + 1000 * oncekv_types::MOST_AHEAD_S;
-        self.time_of_day.latest_written_unix_ms = self.time_of_day.latest_written_unix_ms.min(most_unix_ms);
-        self.time_of_day.latest_written_unix_ms
-    }
-
     /// What a write to the key must keep.
     pub fn keep(&self, key: &Key) -> Option<oncekv_types::Keep> {
         self.rules.latest().keep(key)
@@ -275,7 +263,7 @@ impl Env {
 
     pub fn describe_process(&mut self) -> ReportingProcess {
         let (id, voucher) = (self.last_unique.boot, Voucher::of(self.id, self.store.0.epoch()));
-        let latest_date_unix_ms = Some(self.latest_date_unix_ms());
+        let latest_date_unix_ms = Some(self.calendar.latest_date_unix_ms());
         ReportingProcess { id, voucher, latest_date_unix_ms, callers: self.callers.within_a_lease(self.now.moment) }
     }
 

@@ -58,7 +58,6 @@ pub struct TimeOfDay {
     seen: (u64, Moment),
     middle: Option<Middle>,
     seems_fast_since: Option<Moment>,
-    pub(super) latest_written_unix_ms: u64,
 }
 
 impl TimeOfDay {

@@ -70,6 +70,9 @@ pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, mu
             rules = rules.max(env.rules.latest().serial_for(key, first_unix_ms));
             env.keep(key)
         });
+        // These inherit attributes, of which any serial has them drop the time of the put. No rule has this one.
+        let inherits = (command.edit.is_some() || command.batch.is_some()) && replica.stamps.rules > 0;
+        rules = rules.max((inherits && env.formats.active() >= Format::SIXTH).then_some(std::num::NonZeroU64::MIN));
         // A rule has a serial only once format 6 is active.
         let time = time.map(|time| EntryTime { rules, ..time });
         replica.coming_locks.note(&command, last + (offered.len() as u64 + 1));

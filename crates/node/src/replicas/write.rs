@@ -290,7 +290,7 @@ impl Applying<'_> {
     pub fn note_stored(&mut self, key: &Key, old: Option<&Record>, item: &Item) {
         past_dates::note_stored(self.env, item);
         let own_date = item.stamped.filter(|it| !it.is_date_given).map(|_| item.modified_unix_ms);
-        self.env.note_date(own_date.or(self.time.map(|time| time.unix_ms)).unwrap_or(0));
+        self.env.calendar.note_date(own_date.or(self.time.map(|time| time.unix_ms)).unwrap_or(0));
         if self.time.is_some() && item.expires_unix_ms().is_some() {
             self.replicas.at(self.range).stamps.has_had_expiries = true;
         }

@@ -223,3 +223,13 @@ async fn the_rules_of_a_restore_s_buckets_stay_while_more_come_and_their_version
     tokio::time::sleep(Duration::from_secs(90)).await;
     assert_eq!(first().await, Some((versioning, 0)));
 }
+
+#[tokio::test]
+async fn a_change_of_rules_after_a_recovery_outranks_those_that_it_has_undone() {
+    let server = Server::open().await;
+    server.store.begin_era();
+    assert_eq!(server.put("/other", "").await.outcome(), "200");
+    let table = server.store.call(Request::Get { key: Key::new(Space::System, "rules"), value: false }).await;
+    let Ok(oncekv_service::Response::Found { item, .. }) = table else { panic!("{table:?}") };
+    assert!(item.attributes.get("serial").unwrap().parse::<u64>().unwrap() > 1 << 52, "ranges would note nothing");
+}

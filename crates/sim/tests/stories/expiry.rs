@@ -544,6 +544,8 @@ fn a_rule_counts_from_no_earlier_write_than_the_last_though_the_date_is_the_same
         cluster.start_servers();
         cluster.sleep(secs(5));
         inherit_a_date(cluster, 15);
+        let Ok(Response::Found { item, .. }) = cluster.get(0, "front-a") else { panic!("it has just been moved") };
+        assert!(!item.attributes.contains_key(oncekv_types::PUT_AT), "a restored copy would count from that");
         cluster.sleep(secs(15));
         assert_eq!(left(cluster), ["a"]);
         cluster.stop_servers();
@@ -552,18 +554,31 @@ fn a_rule_counts_from_no_earlier_write_than_the_last_though_the_date_is_the_same
 
 #[test]
 fn a_rule_is_dated_after_all_earlier_values_for_the_sake_of_their_copies() {
-    tell(Shape::default(), |cluster| {
-        cluster.start_servers();
+    let leap_and_restart = |cluster: &mut Cluster| {
+        set_clocks(cluster, DAY_MS);
+        cluster.sleep(secs(2));
+        version(cluster.put(0, "front-a", 10));
+        set_clocks(cluster, 0);
+        cluster.nodes().for_each(|node| cluster.stop(node));
         cluster.sleep(secs(5));
-        inherit_a_date(cluster, 0);
-        assert_eq!(cluster.http(0, None, http::Request::put("/v1/rules/front-"), r#"{"expire":"1s"}"#).0, 200);
-        let saved: serde_json::Value =
-            cluster.http(0, None, http::Request::get("/v1/registries"), "").1.parse().unwrap();
-        let rules: oncekv_types::Rules = serde_json::from_value(saved["rules"].clone()).unwrap();
-        let Ok(Response::Found { item, .. }) = cluster.get(0, "front-a") else { panic!("it is from before the rule") };
-        assert_eq!(rules.expiry_unix_ms(&Key::user("front-a").unwrap(), &item), None);
-        cluster.stop_servers();
-    });
+        restart(cluster, &[0, 1, 2]);
+    };
+    for date_ahead in [leap_and_restart, |cluster: &mut Cluster| inherit_a_date(cluster, 0)] {
+        tell(Shape::default(), |cluster| {
+            cluster.start_servers();
+            cluster.sleep(secs(5));
+            date_ahead(cluster);
+            assert_eq!(cluster.http(0, None, http::Request::put("/v1/rules/front-"), r#"{"expire":"1s"}"#).0, 200);
+            let saved: serde_json::Value =
+                cluster.http(0, None, http::Request::get("/v1/registries"), "").1.parse().unwrap();
+            let rules: oncekv_types::Rules = serde_json::from_value(saved["rules"].clone()).unwrap();
+            let Ok(Response::Found { item, .. }) = cluster.get(0, "front-a") else {
+                panic!("it is from before the rule")
+            };
+            assert_eq!(rules.expiry_unix_ms(&Key::user("front-a").unwrap(), &item), None);
+            cluster.stop_servers();
+        });
+    }
 }
 
 #[test]

@@ -105,9 +105,7 @@ fn a_prefix_delete_and_a_move_leave_markers_and_erasing_one_brings_the_value_bac
     });
 }
 
-#[test]
-fn a_key_with_10_000_versions_refuses_puts_but_can_be_deleted_and_takes_one_after_an_erasure() {
-    let cluster = &mut Cluster::new(0, Shape::default());
+fn fill_history(cluster: &mut Cluster) -> Vec<Version> {
     cluster.keep_versions(&[("", Keep::default())]);
     cluster.wait_until_healthy();
     let mut saved = Vec::new();
@@ -115,6 +113,25 @@ fn a_key_with_10_000_versions_refuses_puts_but_can_be_deleted_and_takes_one_afte
         let puts = [(); 100].map(|()| Request::Write(cluster.write("k", Some(8)))).map(|put| cluster.submit(0, put));
         saved.extend(puts.map(|put| version(cluster.wait(put))));
     }
+    saved
+}
+
+#[test]
+#[should_panic(expected = "the repeat has another answer")]
+fn a_repeat_of_a_put_that_found_too_many_versions_gets_that_answer() {
+    let cluster = &mut Cluster::new(0, Shape::default());
+    let saved = fill_history(cluster);
+    let put =
+        Request::Write(oncekv_types::Write { idempotency_key: Some("once".into()), ..cluster.write("k", Some(8)) });
+    assert_eq!(cluster.call(0, put.clone()), Err(Error::TooManyVersions));
+    erase(cluster, "k", saved[0]).unwrap();
+    assert_eq!(cluster.call(0, put), Err(Error::TooManyVersions), "the repeat has another answer");
+}
+
+#[test]
+fn a_key_with_10_000_versions_refuses_puts_but_can_be_deleted_and_takes_one_after_an_erasure() {
+    let cluster = &mut Cluster::new(0, Shape::default());
+    let saved = fill_history(cluster);
     assert_eq!(cluster.put(0, "k", 8), Err(Error::TooManyVersions));
     let put = cluster.write("k", Some(8));
     let put = cluster.batched(put);
