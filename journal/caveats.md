@@ -9,7 +9,8 @@ Each had to be fixed, listed as a known issue, or [shown to have no fix](limits.
 |---|---|
 | [Two S3 attempts across `finish-upgrade`](bugs/s3-attempts-straddle-finish-upgrade.md) | Gone with format 3, by reading |
 | A relay of several messages | Shown by a story, and [fixed](bugs/long-relay-is-judged-in-pieces.md) |
-| [Receipts in a short index](bugs/grown-rows-fill-the-disk.md), [a purge that left no byte free](bugs/purge-fills-the-disk.md), [a purge of over six days](atomic-batches.md) | See those entries |
+| [Receipts in a short index](bugs/grown-rows-fill-the-disk.md), [a purge that left no byte free](bugs/purge-fills-the-disk.md) | See those entries |
+| A purge of over six days | The command fails once it has taken too long. Its clock misses a suspension of its own machine, which is open |
 | A change of timing failed four stories, which nobody traced | Their names were not kept. The same change failed five of 676 on `009e6d76`: see below |
 
 | Story | Verdict |
@@ -17,7 +18,7 @@ Each had to be fixed, listed as a known issue, or [shown to have no fix](limits.
 | A range's first point | A bug, [fixed](bugs/first-point-gone-after-a-hand-over.md) |
 | A lifecycle after `accept-clocks` | A bug, fixed: the sweep of versions rested for three hours after a walk that came just before the acceptance. We first took it for a lost acceptance |
 | `recover` names an unapplied put | The preview also named a record that placement had logged in the same moment. That is right, and the story doesn't expect it |
-| A short index refuses a delete | The delete was applied. The story assumes that an index which has just refused one write is still short. Not traced further |
+| A short index refuses a delete | The delete was applied. The story assumed that an index which has just refused one write is still short. It now [waits for two refusals in a row](bugs/two-old-disks-beside-a-waiting-range.md) |
 | The estimate of a catch-up | It was up to three times too long in over a tenth of the looks. It only informs |
 
 ## Contradictions
@@ -31,7 +32,9 @@ Each had to be fixed, listed as a known issue, or [shown to have no fix](limits.
 | Whether deletes work after a 507 | One that keeps a version adds a row and frees nothing, so no store can always take it. Both pages say so. Other refusals are bugs |
 | Whether a repeat within five minutes applies once | If it arrives by then. [No receipt of a finite life can do better](limits.md) |
 | Whether a node's death fails a write | A plain one may end as unknown. Only a stored receipt avoids that, which `exactly_once()` asks for |
-| Whether anything shows half of a batch | Only `recover`, which is beyond the fault model, and a mirror's target |
+| Whether anything shows half of a batch | Only `recover`, which is beyond the fault model, a mirror's target, and a cluster in the middle of a restore |
+| Whether a node stays within 512 MiB | Not under a mixed crowd, which is a known issue |
+| Whether 29,200 seeds all pass | That was of a commit before 0.4.0, and is gone from the page |
 | A snapshot with memory | The advice to remove the witness first could not be followed, and is gone |
 
 A delta's base has two copies while a voter has been away for 50 s. That stays: so has any value that is put meanwhile.
@@ -40,7 +43,10 @@ A delta's base has two copies while a voter has been away for 50 s. That stays: 
 
 | It accepted | Now |
 |---|---|
-| Any batch after a recovery | Only those that have a lost key leave the record |
-| Any error of a read; `TooManyVersions`, a mismatch or `TooLarge` with no cause | `causes.rs` asks for the cause. `Unavailable`, `Overloaded` and `Unreadable` are still bounded only by the checks of progress |
+| Any batch after a recovery | Only those that have a key in a recovered span leave the record. A batch that `recover` tears has such a key, so it still passes unnamed |
+| Any error of a read; `TooManyVersions`, a mismatch or `TooLarge` with no cause | `causes.rs` asks for the cause, and `TooLarge` fails the run. `Unavailable`, `Overloaded` and `Unreadable` are still bounded only by the checks of progress |
 | Any stamp for a key that had been in a batch | Two for each version |
 | Only a command's first answer was ever lost | `lost_answers.rs` spoils each in turn, for every call too |
+| Any 410 | The simulator asks for a cause, with [wide excuses](../docs/simulator.md). The soak still takes any |
+
+These are as they were: the simulator erases a written-off folder without asking whether it deserved that, and ignores the answer to a wait for changes. CI runs neither `plant` nor the cases' controls.

@@ -51,3 +51,6 @@ Two nodes that reboot together [wait for every node](bugs/proof-at-a-stranger-co
 
 Every node that is up has the same disk in both. A refusal is safe in both, so this is a choice. It would have two reboots stop a range whenever any node of the cluster is dead, which is within
 the fault model. The second history is beyond it, and with x left out it loses the put under any rule.
+
+So unlike the others, this one has a fix, at that price. It is also wider than the table suggests. *Long* is 50 s, and x need not be dead: the two wait only 2 s for it.
+In a cluster of four, "all other nodes" is just the range's third.

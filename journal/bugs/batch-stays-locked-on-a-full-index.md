@@ -1,6 +1,6 @@
 # A batch's keys stayed locked on a full index
 
-**Found by** a tester of the core, by reading.
+**Found by** a check of the core, by reading.
 
 **How it showed.** In a story: the nodes restarted between the commit of a large move and its resolution, with little room. Its keys got 429 for good.
 

@@ -27,4 +27,4 @@ such as the one that a scan has had logged for its point. `a_follower_takes_a_po
 
 **Cost.** Up to 77 bytes in each range's record, and a comparison for each batch of proposals. The fourth stop of all nodes since a point ends it.
 
-**Not covered.** Copies from before format 6 notice no rollback. Nor is it noticed if some node ran throughout and an operator vouched for the old disks. Random runs draw no rollback.
+**Not covered.** Copies from before format 6 notice no rollback. Nor is it noticed if some node ran throughout and an operator vouched for the old disks.

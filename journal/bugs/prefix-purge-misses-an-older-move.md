@@ -1,6 +1,6 @@
 # The purge of a prefix left the draft of a value that was moved before format 6
 
-**Found by** a tester of the operator's tools.
+**Found by** a check of this round's fixes, in its part on the operator's tools.
 
 **How it showed.** A document was edited and moved under 0.5.0. After the upgrade, `purge --prefix` of its old folder said OK, and every node still had the draft.
 

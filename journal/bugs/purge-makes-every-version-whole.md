@@ -10,6 +10,6 @@
 do have to be rewritten, the purge adds up their sizes first. It fails unless three times that, and a tenth of the disk, are free.
 
 **Not built.** Storing the oldest survivor whole, and the others as deltas on it. A delta's base has to be on a majority first, under its own key, and repair and catch-up look for it there. So where a rule lets
-versions expire, a full purge can still need far more room than the versions had.
+versions expire, a full purge can still need far more room than the versions had. [A later fix](purge-stores-each-version-whole.md) ended that in format 6.
 
-**Tests.** `a_purge_counts_the_kept_versions_and_rewrites_only_those_that_hold_an_erased_one` and `a_purge_whose_rewrites_would_fill_the_disks_fails_before_the_first`, in the stories' `purge/shared.rs`.
+**Tests.** `a_purge_counts_the_kept_versions_and_rewrites_only_those_that_hold_an_erased_one` and `a_purge_in_format_5_whose_rewrites_would_fill_the_disks_fails_before_the_first`, in the stories' `purge/shared.rs`.

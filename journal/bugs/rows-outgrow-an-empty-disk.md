@@ -1,6 +1,6 @@
 # Rows took the room that an empty disk would need
 
-**Found by** a tester of the core, and then by the simulator's runs on full disks.
+**Found by** a check of this round's fixes, in its part on the core, and then by the simulator's runs on full disks.
 
 **How it showed.** Copies filled a cluster, and 50,000 keys were then moved to longer names. A replaced disk of the same size never became whole. Without any shared values, copies of long rows did the same.
 
@@ -8,7 +8,7 @@
 
 **Fix.** The room for rows leaves out what is shared. What a copy, a longer name or a kept source adds for good may go only a little beyond where puts stop, and not as far as repairs.
 
-**What failed.** The first half alone passed the tester's case, and not the story.
+**What failed.** The first half alone passed that check's script, and not the story.
 
 **Left.** A delete under a history rule adds a marker, and is not charged for that. Expiry needs those deletes to free a full cluster. With long keys, their markers can still outgrow an empty disk.
 
