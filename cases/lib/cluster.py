@@ -106,14 +106,6 @@ class Cluster:
         self.down |= set(nodes)
         kill({self.pids.pop(node) for node in nodes} & set(descendants()))
 
-    def reboot(self, *nodes):
-        """Kills the nodes, and removes what they kept in the machine's memory. start() brings them back."""
-        links = [os.path.realpath(fd) for node in nodes for fd in Path(f"/proc/{self.pids[node]}/fd").iterdir()]
-        self.kill(*nodes)
-        for link in links:
-            if link.startswith(("/dev/shm/", "/run/")) and not link.startswith(str(self.dir)) and os.path.isfile(link):
-                os.unlink(link)
-
     def stop(self, node):
         """A clean stop."""
         handle = os.pidfd_open(self.pids[node])
@@ -122,30 +114,10 @@ class Cluster:
         os.close(handle)
         self.kill(node)
 
-    def require_credentials(self):
-        """Restarts the nodes with access keys on and no TLS, and returns the admin token, which call() then sends."""
-        run(self.binary, "secrets", self.dir / "secrets", "localhost")
-        self.token = (self.dir / "secrets/admin.key").read_text().strip()
-        self.kill(*self.nodes)
-        for node in self.nodes:
-            with open(self.dir / f"n{node}.toml", "a") as file:
-                file.write('\n[auth]\nadmin_key = "secrets/admin.key"\n')
-            self.start(node)
-        self.healthy()
-        return self.token
-
     def start(self, node, wrapper=(), binary=None):
         self.pids[node] = self.spawn(
             f"n{node}.log", *wrapper, binary or self.binary, "serve", "--config", self.dir / f"n{node}.toml"
         ).pid
-        self.down.discard(node)
-
-    def pause(self, node):
-        self.down.add(node)
-        os.kill(self.pids[node], signal.SIGSTOP)
-
-    def resume(self, node):
-        os.kill(self.pids[node], signal.SIGCONT)
         self.down.discard(node)
 
     def call(self, method, path, body=None, headers=None, node=None, timeout=ANSWER_S):

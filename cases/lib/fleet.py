@@ -2,7 +2,6 @@
 from 1.
 """
 
-import itertools
 import json
 import os
 import random
@@ -110,14 +109,6 @@ class Fleet(Cluster):
         while True:
             threading.Thread(target=serve, args=(self.relays[node].accept()[0],), daemon=True).start()
 
-    def cut(self, left, right):
-        self.cuts |= {frozenset(pair) for pair in itertools.product(left, right)}
-        for _ in range(2):  # again, for a link that was being made
-            for pair, link in list(self.links):
-                with suppress(OSError):
-                    pair in self.cuts and link.shutdown(socket.SHUT_RDWR)
-            time.sleep(0.2)
-
     def tool(self, *words, node=None, timeout=300, binary=None):
         """A command that may fail, sent to one node: its status, and what it said."""
         env = {
@@ -140,28 +131,9 @@ class Fleet(Cluster):
             return None, ((late.stdout or b"") + (late.stderr or b"")).decode(errors="replace").strip()
         return done.returncode, (done.stdout + done.stderr).decode(errors="replace").strip()
 
-    def routes(self, node=None):
-        """Each range of users' keys: its start, its end (None for the last), its nodes and its leader."""
-        number = lambda url: url and int(url.rsplit(":", 1)[1]) - self.port + 1
-        reply = self.call("GET", "/v1/routes", node=node)
-        found = json.loads(reply.body)["routes"] if reply.status == 200 else []
-        return [
-            (it.get("start"), it.get("end"), sorted(map(number, it["replicas"])), number(it.get("leader")))
-            for it in found
-        ]
-
     def fill(self, keys, size=0, value=None):
         """Puts each key, and returns the values."""
         values = {key: value or key.encode() + random.randbytes(size) for key in keys}
         statuses = parallel(lambda key: self.ask("PUT", kv(key), values[key]).status, values, 8)
         require(set(statuses) == {200}, f"puts gave {set(statuses)}")
         return values
-
-    def wrong(self, values, node=None):
-        """The keys that a node answers for with something else than these values. A refusal is not wrong."""
-        replies = parallel(lambda key: self.call("GET", kv(key), node=node), values, 64)
-        return [
-            key
-            for key, reply in zip(values, replies)
-            if reply.status == 404 or (reply.status == 200 and reply.body != values[key])
-        ]

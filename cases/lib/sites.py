@@ -1,6 +1,5 @@
 """Sites for the cases of backups and mirrors, and a relay that can hold one request back."""
 
-import json
 import subprocess
 from collections import namedtuple
 
@@ -38,6 +37,9 @@ class Site(Cluster):
         require(reply.status == 200, f"put {key}: {reply.status} {reply.body[:100]}")
         return reply.headers["etag"].strip('"')
 
+    def delete(self, key, version=None):
+        return self.ask("DELETE", kv(key) + (f"?version={version}" if version else "")).status
+
     def get(self, key, version=None):
         """The value, or None."""
         reply = self.ask("GET", kv(key) + (f"?version={version}" if version else ""))
@@ -54,20 +56,6 @@ class Site(Cluster):
             for it in self.scan(prefix=key, versions="true", values="true")
             if it["key"] == key
         ]
-
-    def rules(self):
-        return json.loads(self.ask("GET", "/v1/rules").body)
-
-    def mirror(self, to, *options, prefix="", url=None):
-        """Starts a mirror from this site that goes on running."""
-        return self.spawn(
-            "mirror.log", self.binary, "mirror", prefix, "--endpoint", self.url, "--to", url or to.url, *options
-        )
-
-    def progress(self, prefix=""):
-        """Of the mirror into this site."""
-        ran = self.cli("mirror", prefix, "--to", self.url, "--status", "--json")
-        return json.loads(ran.out) if ran.code == 0 else {}
 
 
 def sites(count=2, **options):
