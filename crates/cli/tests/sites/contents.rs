@@ -19,7 +19,7 @@ pub enum Writer {
     Client,
     Restore,
     Mirror,
-    /// Of a rule that a copy may take for the site's own, or not.
+    /// A copy may take it for the site's own, or not.
     Either,
 }
 

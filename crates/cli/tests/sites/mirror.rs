@@ -81,6 +81,9 @@ impl World {
                     *writer = Writer::Either;
                 }
             }
+            // A later mirror to this site treats these as it does the ones that are written here.
+            let versions = self.sites[1 - self.first].contents.keys.values_mut().flatten();
+            versions.filter(|it| it.writer == Writer::Mirror).for_each(|it| it.writer = Writer::Either);
             self.move_clients();
             (0..self.pick(&[0, 3])).for_each(|_| self.write(self.first));
             self.catch_up("", Fault::None);
@@ -108,7 +111,8 @@ impl World {
         let copy = Copy { source, before, after, prefix };
         copy.check();
 
-        let is_own = |key, it: &Version| it.writer != Writer::Mirror && !from.has_had(key, it);
+        let is_own =
+            |key, it: &Version| matches!(it.writer, Writer::Client | Writer::Restore) && !from.has_had(key, it);
         for (key, it) in after.versions().filter(|(key, it)| !it.is_marker && !before.has(key, it)) {
             assert!(
                 moments.iter().chain([source]).any(|then| then.value(key) == Some(&it.name)),
@@ -183,5 +187,9 @@ impl World {
             .iter()
             .filter(|(it, writer)| **writer == Writer::Mirror && after.rules.get(*it) == source.rules.get(*it));
         from.rule_writers.extend(copied.map(|it| (it.0.clone(), Writer::Mirror)));
+        for site in [from, to] {
+            let copied = site.rules_of(&[Writer::Mirror]);
+            site.shared_rules.extend(site.contents.rules.clone().into_iter().filter(|it| copied.contains(&it.0)));
+        }
     }
 }

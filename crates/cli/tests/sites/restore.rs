@@ -119,7 +119,7 @@ impl World {
             .insert(into.into(), if ran.ok { vec![Some(last)] } else { [noted, vec![Some(last)]].concat() });
     }
 
-    /// Clients put half of the keys while the restore waits at its `fault`.
+    /// Clients put some keys while the restore waits at its `fault`.
     fn restore_beside_puts(&mut self, site: usize, line: &str, fault: Fault, restore: &Restore) {
         self.note(site, format!("oncekv {line} # Waits for three puts, where it would be {fault:?}"));
         let mut running = self.sites[site].spawn(line, fault);
@@ -215,9 +215,9 @@ impl Restore {
             let added = source.history(key).iter().filter(|it| after.has(key, it) && !before.has(key, it));
             assert!(is_in_order(added, after.history(key)), "the versions of {key:?} are out of order");
             for it in after.history(key).iter().filter(|it| it.writer == Writer::Restore && !source.has(key, it)) {
-                // Beneath a value that no restore has put, any version might be the backup's current one.
-                let is_spared = (source.value(key).is_some()
-                    && after.current(key).is_none_or(|it| it.writer != Writer::Restore))
+                // A known issue: the newest that was restored is taken for the backup's current value.
+                let newest = after.history(key).iter().find(|it| it.writer == Writer::Restore);
+                let is_spared = (source.value(key).is_some() && newest == Some(it))
                     || it.is_current
                     || it.is_marker
                     || (!source.keys.contains_key(key) && self.longer.iter().any(|it| key.starts_with(it)));

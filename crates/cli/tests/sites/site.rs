@@ -7,7 +7,7 @@ use crate::{
     http::exchange,
     relay::{Relay, Verdict},
 };
-use serde_json::json;
+use serde_json::{Value, json};
 use std::{
     collections::{BTreeMap, BTreeSet},
     env,
@@ -35,6 +35,8 @@ pub struct Site {
     pub contents: Contents,
     /// Who last set, changed or removed each prefix's rule.
     pub rule_writers: BTreeMap<String, Writer>,
+    /// Each prefix's last rule that a mirror has copied, either way.
+    pub shared_rules: BTreeMap<String, Value>,
     /// The keys that have ever lost their values.
     pub deleted: BTreeSet<String>,
     /// The key and name of every version that it has ever had.
@@ -59,6 +61,7 @@ impl Site {
             relay,
             contents: Contents::default(),
             rule_writers: [].into(),
+            shared_rules: [].into(),
             deleted: [].into(),
             past: [].into(),
         }
@@ -90,7 +93,12 @@ impl Site {
         self.rule_writers.extend(Vec::from_iter(changed.map(|prefix| {
             // Only a standby remembers a removal, and only of a rule that it has restored.
             let is_forgotten = !new.contains_key(prefix) && self.rule_writers.get(prefix) != Some(&Writer::Restore);
-            (prefix.clone(), if writer == Writer::Client && is_forgotten { Writer::Either } else { writer })
+            // A copy can't tell that its rule was changed and changed back between two of its runs.
+            let is_back = new.get(prefix).is_some_and(|rule| self.shared_rules.get(prefix) == Some(rule));
+            (
+                prefix.clone(),
+                if writer == Writer::Client && (is_forgotten || is_back) { Writer::Either } else { writer },
+            )
         })));
         // A bucket's settings are copied as one.
         if [VERSIONING, LIFECYCLE].iter().any(|&it| old.get(it) != new.get(it)) {

@@ -1,13 +1,15 @@
 //! What seeds have found, in the fewest steps.
 
 use crate::{
+    bucket::{self, VERSIONING},
     clients::GIVEN_DATE,
     contents::Contents,
     harness::{Cluster, Ran},
+    site::Site,
 };
 
 fn sites<const N: usize>() -> [Cluster; N] {
-    [(); N].map(|()| Cluster::start("--nodes 1"))
+    [(); N].map(|()| Site::start("").cluster)
 }
 
 /// Each step is a command, or `KEY=VALUE`.
@@ -30,6 +32,12 @@ fn put_dated(site: &Cluster, value: &str) -> String {
 
 fn restore(from: &Cluster, into: &Cluster, words: &str) -> Ran {
     from.run(&format!("restore {words} --endpoint {}", into.endpoint()))
+}
+
+/// `words` begin with the archive's name.
+fn update(source: &Cluster, standby: &Cluster, words: &str) {
+    tell(source, &format!("backup '' {words}"));
+    restore(source, standby, words.split(' ').next().unwrap()).text();
 }
 
 fn history(site: &Cluster, key: &str) -> String {
@@ -119,16 +127,53 @@ fn a_standby_destroys_the_right_one_of_two_null_versions_with_one_date() {
 #[test]
 fn a_destroyed_version_does_not_pass_for_an_older_one_of_its_date_that_has_no_id() {
     let [source, standby] = sites();
-    let copy = |words: &str| {
-        tell(&source, &format!("backup '' {words}; restore {} --endpoint {}", &words[..5], standby.endpoint()))
-    };
     put_dated(&source, "first");
-    copy("1.tar");
+    update(&source, &standby, "1.tar");
     tell(&source, "rule set --all --history");
     let secret = put_dated(&source, "secret");
     tell(&source, "a=latest");
-    copy("2.tar --since 1.tar");
+    update(&source, &standby, "2.tar --since 1.tar");
     tell(&source, &format!("rm a --version {secret}"));
-    copy("3.tar --since 2.tar");
+    update(&source, &standby, "3.tar --since 2.tar");
     assert_eq!(history(&standby, "a"), "latest first");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it stays")]
+fn a_standby_destroys_a_version_beneath_a_value_that_a_client_has_put_there() {
+    let [source, standby] = sites();
+    tell(&source, "rule set --all --history; a=1; a=2");
+    update(&source, &standby, "1.tar");
+    tell(&standby, "a=own");
+    tell(&source, &format!("a=3; rm a --version {}", Contents::read(source.node(1)).history("a")[0].etag));
+    tell(&source, "backup '' 2.tar --since 1.tar");
+    restore(&source, &standby, "2.tar --keep-existing").text();
+    assert_eq!(history(&standby, "a"), "own 1", "it stays");
+}
+
+/// A known issue, of the same cause.
+#[test]
+#[should_panic(expected = "it has gone")]
+fn a_standby_keeps_the_backup_s_current_value_beneath_a_client_s_and_another_restore_s() {
+    let [source, standby] = sites();
+    tell(&source, "rule set --all --history; a=1; b=other");
+    update(&source, &standby, "1.tar");
+    restore(&source, &standby, "1.tar --prefix b --into a --overwrite").text();
+    tell(&standby, "a=own");
+    update(&source, &standby, "2.tar --since 1.tar");
+    assert!(history(&standby, "a").ends_with(" 1"), "it has gone");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it has gone")]
+fn a_mirrored_write_under_suspension_spares_the_target_s_own_null_version() {
+    let [source, target] = sites();
+    tell(&target, "bin/a=own");
+    assert!(bucket::set(target.node(1), VERSIONING, "Enabled"));
+    tell(&target, "rm bin/a");
+    assert!(bucket::set(target.node(1), VERSIONING, "Suspended"));
+    tell(&source, &format!("bin/a=1; mirror '' --once --to {}", target.endpoint()));
+    assert_eq!(history(&target, "bin/a"), "1 - own", "it has gone");
 }
