@@ -135,8 +135,10 @@ impl Cluster {
             return self.plan(paused_until, Happening::Wake(life));
         }
         let span = tracing::error_span!("n", node = life.node).entered();
+        // Each message may look up a row. A link here can hold ten minutes of them, where a host gives up within seconds.
+        let messages = self.process(life).map_or(0, |process| process.unread.len() as u64);
         let (rows_before, effects) = (rows_visited(), self.turn(life));
-        self.check_turn(life.node, rows_visited() - rows_before);
+        self.check_turn(life.node, (rows_visited() - rows_before).saturating_sub(messages));
         drop(span);
         match effects {
             Ok(effects) => effects.into_iter().for_each(|effect| self.carry_out(life, effect)),
