@@ -14,3 +14,6 @@ committed entries. It failed, since a read tells a replica of no commit beyond t
 
 The check also found that a point from just after an upgrade from format 4 ends if its range then merges with one whose first
 stamp is later. That is open, and the check excuses such runs.
+
+It also excuses points until 10 s after a file system is filled. It otherwise learns of a short index only from pongs, and a leader acts on its
+own index before any pong tells of it. Seed 20850 got a 410 0.3 s after such a fault. That its index was short then was inferred, not seen.

@@ -23,7 +23,7 @@ const SAVE_EVERY: Duration = Duration::from_secs(600);
 /// An accepted time counts as kept for this much longer, so that all nodes take it over.
 const ACCEPTED_MS: u64 = 1 << 40;
 
-/// So does one that has followed most clocks back. Deadlines may count from it, and a node that was cut off has not seen that.
+/// So does one that has gone by slow clocks. Deadlines may count from those, and a node that was cut off has not seen that.
 const SET_BACK_MS: u64 = 1 << 32;
 /// One that has missed a reboot counts as kept for this much less, so that any which has measured the outage wins.
 const REBOOTED_MS: u64 = 86_400_000;
@@ -54,6 +54,9 @@ pub struct Calendar {
     lag_ms: u64,
     /// How far it has followed them back, since that last counted.
     set_back_ms: u64,
+    has_compared: bool,
+    /// Its machine has rebooted, and it has yet to compare, or to take a peer's time.
+    has_missed_outage: bool,
     /// Of the values that this node has stored, but for dates that clients gave.
     latest_date_unix_ms: u64,
     /// When it last asked to be saved, and what it showed then.
@@ -62,8 +65,9 @@ pub struct Calendar {
 
 impl Calendar {
     pub(super) fn new(saved: Option<SavedCalendar>, began: Option<MachineTime>) -> Self {
-        let kept = saved.map(|SavedCalendar { time, at, .. }| {
-            let resumed = match began.zip(at).and_then(|(began, at)| began.ms_since(at)) {
+        let gap_ms = saved.and_then(|saved| began?.ms_since(saved.at?));
+        let kept = saved.map(|SavedCalendar { time, .. }| {
+            let resumed = match gap_ms {
                 Some(gap_ms) => TrustedTime { unix_ms: time.unix_ms + gap_ms, ..time },
                 None => TrustedTime { kept_ms: time.kept_ms.saturating_sub(REBOOTED_MS), ..time },
             };
@@ -79,6 +83,8 @@ impl Calendar {
             compared_at: Moment::default(),
             lag_ms: 0,
             set_back_ms: 0,
+            has_compared: false,
+            has_missed_outage: saved.is_some() && gap_ms.is_none(),
             last_save,
         }
     }
@@ -113,7 +119,7 @@ impl Calendar {
 
     pub(super) fn hear(&mut self, now: Moment, theirs: TrustedTime) {
         if self.trusted(now).is_none_or(|own| own.kept_ms < theirs.kept_ms) {
-            self.kept = Some((now, theirs));
+            (self.kept, self.has_missed_outage) = (Some((now, theirs)), false);
         }
     }
 
@@ -127,8 +133,11 @@ impl Calendar {
         let lag_ms = least.saturating_sub(time.unix_ms);
         // After a pause, its own clock is the likelier to be wrong.
         self.set_back_ms += if passed_ms < DATING_SLACK_MS { time.unix_ms.saturating_sub(most) } else { 0 };
-        if self.set_back_ms > MOST_DRIFT_MS {
-            (time.kept_ms, self.set_back_ms) = (time.kept_ms + SET_BACK_MS, 0);
+        // Clocks that have missed an outage, as it has, are slow though they were never behind it.
+        let has_leapt = std::mem::replace(&mut self.has_compared, true) && lag_ms > self.lag_ms + MOST_DRIFT_MS;
+        let may_have_stood_still = std::mem::take(&mut self.has_missed_outage) && lag_ms <= NEAR_MS;
+        if self.set_back_ms > MOST_DRIFT_MS || has_leapt || may_have_stood_still {
+            (time.kept_ms, self.set_back_ms, self.last_save) = (time.kept_ms + SET_BACK_MS, 0, None);
         }
         if lag_ms <= MOST_DRIFT_MS {
             time.unix_ms = most.min(time.unix_ms + lag_ms.min(passed_ms / DRIFT_DIVISOR));
@@ -178,5 +187,29 @@ impl Calendar {
     /// The same, without their leaps. Whatever is due by this may be deleted.
     pub fn due_unix_ms(&self) -> Option<u64> {
         self.past_unix_ms().min(self.kept?.1.unix_ms.checked_sub(DATING_SLACK_MS))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_that_has_measured_an_outage_undoes_no_doubt_of_a_leap_after_it() {
+        let (at, outage_ms) = (|seconds| Moment(Duration::from_secs(seconds)), 3_600_000);
+        let time = TrustedTime { unix_ms: 1_000_000, kept_ms: FIRST_KEPT_MS };
+        // The clocks have missed all of the outage, and leap during a restart. Or they have missed a part.
+        for (counted_ms, restarts) in [(0, true), (60_000, false)] {
+            let began = Some(MachineTime { boot: 1, uptime_ms: 0 });
+            let mut calendar = Calendar::new(Some(SavedCalendar { time, at: None, latest_date_unix_ms: None }), began);
+            let [slow, right] = [counted_ms, outage_ms].map(|ms| time.unix_ms + ms);
+            calendar.compare(at(0), Some(slow..=slow));
+            if restarts {
+                calendar = Calendar::new(calendar.to_save(at(0)), began);
+            }
+            calendar.compare(at(1), Some(right..=right));
+            calendar.hear(at(1), TrustedTime { unix_ms: right, ..time });
+            assert!(calendar.due_unix_ms() < Some(slow));
+        }
     }
 }
