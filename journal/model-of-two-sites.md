@@ -6,7 +6,7 @@
 It reads the target after each step, notes which kind of step brought each version and rule, and checks how the states before and after relate to the source.
 Rules have times of days, and it compares the lives that they give. Real expiry would have made each verdict a race.
 
-**What it catches.** Release 0.5.0 failed 22 of the first 24 seeds. In about 500 seeds on this release it found seven bugs that are now fixed, and two that are pinned as known issues.
+**What it catches.** Release 0.5.0 failed 22 of the first 24 seeds. In about 500 seeds on this release it found eight bugs that are now fixed, and two that are pinned as known issues.
 A seed of 90 steps takes about a minute, mostly in waits, and some 6 s of CPU.
 
 ## What it excuses, and why

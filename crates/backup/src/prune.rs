@@ -8,7 +8,7 @@ use crate::{
     chain::{Chain, Place, listing},
     history::is_among_versions,
     last_restore::OtherRestores,
-    listing::Lookup,
+    listing::{Line, Lookup},
     omissions::{Omission, Omissions},
     pairing::Pairing,
     put::Writer,
@@ -38,6 +38,8 @@ pub fn prune(
     let lacks_unchanged = chain.lists_only_changes(place) && !chain.begins_with_full_backup();
     let mut scanner = wait(scan.versions().modified_given().attributes().read_ahead())?;
     let (mut key, mut pairing, mut is_listed) = (None, Pairing::default(), false);
+    // The version of that key's value in the backup.
+    let mut current = None;
     // The last record's key, and that record if it is a marker from here, with whether it is its key's newest version.
     let (mut previous, mut own_marker) = (None, None::<(Record, bool)>);
     let rules = &wait(writer.client.call_json::<Present>(Method::GET, "/v1/mirror/records", None::<&()>))?.rules;
@@ -67,12 +69,18 @@ pub fn prune(
             let name = source_key(key.insert(record.key.clone()));
             let lines = versions.kept_of(&name)?;
             // It may be the backup's current value, which a client has replaced here.
-            let has_value = keys.line_of(&name)?.map(|line| line.version.is_some());
+            let line = keys.line_of(&name)?;
+            let has_value = line.map(|line| line.version.is_some());
+            current = line.and_then(|line| line.version.clone());
             is_listed = has_value.is_some() || !lines.is_empty();
             pairing = Pairing::new(lines);
             if has_value.unwrap_or(lacks_unchanged) && !with_value.contains(&record.key) {
                 continue;
             }
+        }
+        // It may lie deeper, beneath the value of another restore.
+        if current.as_deref() == Some(Line::from(&record).lasting_id()) && !with_value.contains(&record.key) {
+            continue;
         }
         let mut gone = pairing.unpaired(record.clone());
         if gone.is_some() && !is_listed && wait(others.have(&record.key))? {

@@ -152,9 +152,7 @@ fn a_standby_destroys_a_version_beneath_a_value_that_a_client_has_put_there() {
     assert_eq!(history(&standby, "a"), "own 1", "it stays");
 }
 
-/// A known issue, of the same cause.
 #[test]
-#[should_panic(expected = "it has gone")]
 fn a_standby_keeps_the_backup_s_current_value_beneath_a_client_s_and_another_restore_s() {
     let [source, standby] = sites();
     tell(&source, "rule set --all --history; a=1; b=other");
