@@ -233,3 +233,23 @@ impl Crowding<'_> {
         self.cluster.coverage.hit("crowding: purged");
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// An open bug: see `journal/bugs/small-disk-overfills.md`. Until it is fixed, the seeds' runs have equal disks.
+    #[test]
+    #[should_panic(expected = "not verified")]
+    fn a_small_disk_among_larger_ones_holds_all_that_was_accepted() {
+        for seed in 0..100 {
+            let mut dice = Dice::new(seed);
+            let mut shape = Shape::draw(&mut dice);
+            shape.suit_crowding(&mut dice);
+            let mut cluster = Cluster::new(seed, Shape { sizes: vec![1, 4, 4], ..shape });
+            println!("seed {seed}");
+            cluster.suffer_crowding();
+            cluster.finish();
+        }
+    }
+}
