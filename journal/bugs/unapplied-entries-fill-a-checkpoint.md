@@ -8,4 +8,4 @@
 
 **A fix** has to charge those entries too, for each checkpoint that they outlast, or bound their bytes while the index is short.
 
-**Test.** Seed 830740 fails with `no room` in the commit "Allow a turn one row for each message that a cut link has held", unless the draws have shifted. Two stories that sent the same batches did not fail, so there is no expected failure yet.
+**Test.** Seed 830740 fails with `no room` at d8aae378. Two stories that sent the same batches did not fail, so there is no expected failure yet.
