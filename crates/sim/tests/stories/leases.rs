@@ -143,3 +143,19 @@ fn a_process_that_restarts_beside_a_dead_node_still_counts_for_a_revocation() {
         cluster.stop_servers();
     });
 }
+
+/// An open bug: see `journal/bugs/namesake-keeps-its-lease.md`.
+#[test]
+#[should_panic(expected = "left: 504")]
+fn a_node_that_reboots_beside_a_long_dead_one_still_counts_for_a_revocation() {
+    tell(Shape::default(), |cluster| {
+        let token = create_key(cluster);
+        cluster.kill(0);
+        cluster.sleep(secs(60));
+        cluster.cut_power(1);
+        cluster.start(1);
+        cluster.sleep(secs(10));
+        assert_eq!(revoke(cluster, &token), 204);
+        cluster.stop_servers();
+    });
+}
