@@ -8,4 +8,7 @@
 
 **Fix.** A skip ends when the cluster resumed, which is the same for all ranges.
 
+**Seed 108** had this cause, with the draws of that time. It had two stops, after which its ranges were idle for different times, and a merged range had four skips.
+With this change alone, its log is the same up to the 410, and it passes.
+
 **Test.** `merges_of_ranges_that_were_idle_for_different_times_leave_one_skip_for_each_stop`, seen to fail.

@@ -13,6 +13,8 @@ A judgement names the last that the peer has heard, and the disk is old unless i
 
 **Tests.** `copies_are_proved_old_though_another_range_on_their_disks_has_been_in_doubt_ever_since`, seen to fail. The random runs with two old disks restart the copies before the judge is back.
 
+The script that showed it reboots the two together. They now [wait for n4](proof-at-a-stranger-comes-too-late.md), and take no write. A copy that reboots them in turn lost 20 of 20 puts before these fixes, and now loses none.
+
 **Cost.** A row of about 30 bytes.
 
 **A changed test.** `a_short_index_takes_no_delete_that_would_keep_a_version_but_takes_erasures` failed after these changes. It took one refusal for a lasting shortage, but the next two deletes of the same kind found room.

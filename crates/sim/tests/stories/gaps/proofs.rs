@@ -190,3 +190,18 @@ fn two_that_reboot_hear_a_stranger_s_judgement_across_broken_links() {
         assert_eq!(version(cluster.get(2, "k")), written);
     });
 }
+
+/// An open bug: see the end of `journal/limits.md`.
+#[test]
+#[should_panic(expected = "left: Ok(Absent)")]
+fn two_copies_wait_for_a_long_silent_node_that_has_returned_to_them_alone() {
+    tell(Shape::default(), |cluster| {
+        let stranger = join_with_no_replica(cluster);
+        cluster.kill(stranger);
+        cluster.sleep(secs(70));
+        stop(cluster, 2);
+        let copies = copy_n0_and_n1(cluster);
+        cluster.start(stranger);
+        expect_wait_for(cluster, copies, stranger);
+    });
+}
