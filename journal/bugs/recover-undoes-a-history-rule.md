@@ -12,6 +12,9 @@
 **A fix that failed.** A serial got its era only once a change was settled. So a change of the table's vouchers just after the recovery looked undone, and `range-begun-anew-drops-versions-at-restarts` stayed `DEGRADED`.
 Every write of a table now has the era.
 
+**Two holes,** which the check of that fix found. A prefix delete proposes by itself, and passed the hold. A merge gave the range its neighbour's later serial, and so ended it.
+Both now wait too, and a recovery of such a range keeps its serial.
+
 **Test.** `a_range_whose_history_rule_a_recovery_has_undone_takes_no_write_until_the_rules_are_confirmed`, seen to fail. The simulator's operator now confirms after a recovery in runs that keep versions.
 
 **Cost.** One comparison for each write. In a cluster that has ever been recovered, a node's ranges with rules wait for up to a second more after its start.

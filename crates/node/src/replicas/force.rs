@@ -173,7 +173,10 @@ fn stamps_after_loss(env: &Env, span: &Span, known: Stamps) -> Result<Stamps> {
         has_had_expiries: true,
         has_kept,
         // With any serial, a leader reads the rules before it takes a write.
-        rules: known.rules.max(env.rules.serial()).max(1),
+        rules: match crate::writes::revived_rules::must_stay_noted(known.rules, env) {
+            true => known.rules,
+            false => known.rules.max(env.rules.serial()).max(1),
+        },
         latest_brief_ms: known.latest_brief_ms.max(now_unix_ms),
         intents: known.intents,
         skips: skipped.into_iter().fold(known.skips, Skips::and),

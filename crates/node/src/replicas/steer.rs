@@ -6,7 +6,7 @@ use super::{
     split,
     table::{Notice, Replicas},
 };
-use crate::env::Env;
+use crate::{env::Env, writes::revived_rules::must_stay_noted};
 use oncekv_replication::{Command, Proposal, Step, Surroundings};
 use oncekv_service::Order;
 use oncekv_types::{Epoch, Format, Generation, Key, LogIndex, Member, NodeId, RangeId};
@@ -284,7 +284,8 @@ pub fn propose_splits(replicas: &mut Replicas, env: &mut Env, range: RangeId, mu
 
 /// The range's lower neighbour wants to absorb it.
 pub fn freeze(replicas: &mut Replicas, env: &mut Env, range: RangeId, generation: Generation) {
-    if replicas.get(range).is_some_and(|own| may_reshape(own, env) && own.range().generation == generation) {
+    let own = replicas.get(range).filter(|own| !must_stay_noted(own.stamps().rules, env));
+    if own.is_some_and(|own| may_reshape(own, env) && own.range().generation == generation) {
         take_step(replicas, env, range, Step::Propose(Command::Freeze { generation }));
     }
 }
@@ -359,6 +360,7 @@ fn carry_out(replicas: &mut Replicas, env: &mut Env, order: Order) {
             let has_stand_in = descriptor.has_stand_in() || right.has_stand_in();
             if fits
                 && !has_stand_in
+                && !must_stay_noted(replica.stamps().rules, env)
                 && lost_receipts::may_absorb(env, descriptor, &right)
                 && receipts::may_be_absorbed(env.store.view(), &right.span.start)
                 && dirty::are_few(env.store.view(), &right.span)

@@ -26,8 +26,19 @@ pub fn may_be_unconfirmed(env: &Env) -> bool {
 
 /// Whether the last change that it has noted is undone, and no admin has confirmed that. `None` if this node has yet to look.
 pub fn has_undone_change(replica: &Replica, env: &Env) -> Option<bool> {
+    is_undone(replica.stamps().rules, env)
+}
+
+/// Whether a later serial must not take this one's place, as it would in a merge.
+pub fn must_stay_noted(noted: u64, env: &Env) -> bool {
+    is_undone(noted, env) != Some(false)
+}
+
+fn is_undone(noted: u64, env: &Env) -> Option<bool> {
     // A recovered range has 1 in place of none.
-    let noted @ 2.. = replica.stamps().rules else { return Some(false) };
+    if noted <= 1 {
+        return Some(false);
+    }
     let (era, kept) = env.rules.kept_by_recovery();
     (era >= system_era(env)).then(|| kept.is_some_and(|kept| kept < noted && noted < first_serial_of(era)))
 }

@@ -152,6 +152,11 @@ impl Plan {
     /// `None` unless this node leads at `start`, the step is still no repeat and under one rule, and its rows have room.
     fn propose(self, replicas: &mut Replicas, env: &mut Env, start: &Key) -> Served<Option<Receiver<Fate>>> {
         let own = replicas.owner(start).filter(|own| repeats::may_propose_step(own, env, &self.deletion));
+        match own.and_then(|own| super::revived_rules::has_undone_change(own, env)) {
+            Some(true) => return Err(Error::Unavailable.into()),
+            Some(false) => {}
+            None => return Ok(None),
+        }
         let Some((own, command)) = own.and_then(|own| Some((own, self.into_command(own, env)?))) else {
             return Ok(None);
         };

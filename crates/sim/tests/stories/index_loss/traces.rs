@@ -2,12 +2,12 @@
 
 use super::{items, uncached};
 use crate::{fill, time_to_write, version};
-use oncekv_service::{Request, Response, Setback};
+use oncekv_service::{Order, Request, Response, Setback};
 use oncekv_sim::{Cluster, Load, Shape, secs};
 use oncekv_storage::disk::LostSpan;
 use oncekv_types::{
-    Change, Condition, EXPIRES, Error, Expire, History, Key, PrefixRules, RangeId, Rule, Write, expiry_in,
-    recovered_rules_key, unconfirmed_rules_key,
+    Change, Condition, DeleteSpan, Descriptor, EXPIRES, Error, Expire, History, Key, PrefixRules, RangeId, Rule, Space,
+    Span, Write, expiry_in, first_serial_of, recovered_rules_key, unconfirmed_rules_key,
 };
 use oncekv_wire::{Message, Op, Reply};
 use std::ops::Range;
@@ -168,7 +168,22 @@ fn a_rule_that_a_recovery_brings_back_expires_nothing_until_it_is_confirmed() {
 
 #[test]
 fn a_range_whose_history_rule_a_recovery_has_undone_takes_no_write_until_the_rules_are_confirmed() {
+    ["a", "z"].into_iter().for_each(undo_a_history_rule_beside);
+}
+
+fn undo_a_history_rule_beside(neighbour: &str) {
     let cluster = &mut healthy(uncached());
+    let range_of = |cluster: &mut Cluster, key| crate::route(cluster, &Key::new(Space::User, key)).range;
+    for key in ["doc", neighbour] {
+        (0..8).for_each(|number| _ = version(cluster.put(0, &format!("{key}{number}"), 9000)));
+    }
+    cluster.eventually("no split", |cluster| {
+        let Descriptor { id: range, generation, .. } = range_of(cluster, "doc");
+        let is_one = range == range_of(cluster, neighbour).id;
+        cluster.script.orders = Some(Vec::from_iter(is_one.then_some(Order::Split { range, generation, parts: None })));
+        (!is_one).then_some(()).ok_or("they share a range".into())
+    });
+    cluster.sleep(secs(2));
     cluster.script.censor = Some(Box::new(
         |_, to, message| matches!(message, Message::Group(it) if to == 0 && it.range == RangeId::SYSTEM),
     ));
@@ -178,7 +193,8 @@ fn a_range_whose_history_rule_a_recovery_has_undone_takes_no_write_until_the_rul
     let rule = Rule { history: Some(History::default()), ..Rule::default() };
     let rules = PrefixRules { rule: Some(rule), ..PrefixRules::default() };
     let serial = cluster.store_rules(1, &[("doc", rules.clone())]).serial;
-    cluster.note_rules(serial);
+    let span = Span::prefix(Key::new(Space::User, "doc"));
+    cluster.call(1, Request::NoteRules { span: span.clone(), serial }).unwrap();
     time_to_write(cluster, 1, "doc");
     cluster.sleep(secs(1));
     [1, 2].into_iter().for_each(|node| cluster.destroy(node));
@@ -189,9 +205,17 @@ fn a_range_whose_history_rule_a_recovery_has_undone_takes_no_write_until_the_rul
     }
     cluster.sleep(secs(5));
     assert_eq!(cluster.put(0, "doc", 100), Err(Error::Unavailable));
-    cluster.set_rules(&[("doc", rules)]);
+    let delete = DeleteSpan { span, idempotency_key: "d".into(), permit: None, expiry: None };
+    cluster.call(0, Request::DeleteSpan(delete)).unwrap_err();
+    version(cluster.get(0, "doc"));
+    cluster.store_rules(0, &[("doc", rules)]);
+    cluster.note_rules(first_serial_of(1));
+    cluster.script.orders = None;
+    [1, 2].into_iter().for_each(|node| cluster.take_over(node));
+    cluster.sleep(cluster.shape.settings.placement.merge_after + secs(120));
+    assert_ne!(range_of(cluster, "doc").id, range_of(cluster, neighbour).id);
     assert_eq!(cluster.put(0, "doc", 100), Err(Error::Unavailable));
-    assert_eq!(cluster.metrics(0).has_undone_rules, Some(true));
+    assert!(cluster.status(0).unwrap().has_undone_rules());
 
     cluster.call(0, Request::Write(Write::new(recovered_rules_key(), Change::Delete, Condition::default()))).unwrap();
     cluster.sleep(secs(3));
