@@ -56,6 +56,10 @@ impl Line {
         [&self.id, &self.alias].into_iter().flatten().map(String::as_str).find(|it| !it.starts_with('v'))
     }
 
+    pub fn has_alias(&self) -> bool {
+        self.alias.is_some()
+    }
+
     pub fn is_null(&self) -> bool {
         self.id.is_some() && self.id.as_deref() == self.date()
     }

@@ -16,13 +16,17 @@ pub struct Pairing {
     by_date: HashMap<String, BTreeSet<usize>>,
     /// The records that were paired by date, by their lines' places.
     guesses: HashMap<usize, Record>,
+    /// The places of those that are not yet paired, and whose dates release 0.5.0 has left out. Any may have been a null version once.
+    undated: BTreeSet<usize>,
 }
 
 impl Pairing {
     pub fn new(lines: Vec<Line>) -> Self {
         let by_id = lines.iter().enumerate().map(|(place, line)| (line.lasting_id().into(), place)).collect();
         let dates = lines.iter().enumerate().filter_map(|(place, line)| Some((line.date()?.into(), place)));
-        Self { by_id, by_date: dates.into_grouping_map().collect(), lines, guesses: HashMap::new() }
+        let has_all_dates = lines.iter().any(Line::has_alias);
+        let undated = lines.iter().positions(|line| !has_all_dates && line.date().is_none()).collect();
+        Self { by_id, by_date: dates.into_grouping_map().collect(), lines, guesses: HashMap::new(), undated }
     }
 
     /// Records come the newest first.
@@ -36,7 +40,8 @@ impl Pairing {
             let is_exact = |it: &Record| Line::from(it).lasting_id() == self.lines[place].lasting_id();
             record = if is_exact(&record) { self.guesses.remove(&place) } else { self.guesses.insert(place, record) }?;
         }
-        Some(record)
+        let has_no_id = Line::from(&record).lasting_id() == record.version;
+        (!has_no_id || self.undated.pop_first().is_none()).then_some(record)
     }
 
     /// The place of a record with the same date that is less likely to be its line's.
@@ -53,6 +58,23 @@ impl Pairing {
         let may_be = |&&place: &&usize| own.lasting_id() == record.version || own.is_null() || lines[place].is_null();
         let place = *self.by_id.get(own.lasting_id()).or_else(|| free.as_ref()?.iter().find(may_be))?;
         free.into_iter().for_each(|free| _ = free.remove(&place));
+        self.undated.remove(&place);
         Some(place)
+    }
+}
+
+#[test]
+fn a_version_with_no_id_stays_while_a_line_of_release_0_5_0_may_be_its_own() {
+    use serde_json::{from_value, json};
+    let line = |id| from_value(json!({ "key": "k", "version": id, "is_kept": true, "id": id })).unwrap();
+    let record = |version, id| {
+        let modified = "2027-01-01T00:00:00.000Z";
+        from_value(json!({ "key": "k", "version": version, "id": id, "size": 1, "modified": modified, "order": "1" }))
+            .unwrap()
+    };
+    for (ids, is_destroyed) in [(&["v1.2", "v1.1"][..], false), (&["v1.2"], true)] {
+        let mut pairing = Pairing::new(ids.iter().map(line).collect());
+        assert!(pairing.unpaired(record("v2.2", "v1.2")).is_none());
+        assert_eq!(pairing.unpaired(record("v2.1", "null:v2.1")).is_some(), is_destroyed);
     }
 }
