@@ -131,6 +131,16 @@ class Fleet(Cluster):
             return None, ((late.stdout or b"") + (late.stderr or b"")).decode(errors="replace").strip()
         return done.returncode, (done.stdout + done.stderr).decode(errors="replace").strip()
 
+    def routes(self, node=None):
+        """Each range of users' keys: its start, its end (None for the last), its nodes and its leader."""
+        number = lambda url: url and int(url.rsplit(":", 1)[1]) - self.port + 1
+        reply = self.call("GET", "/v1/routes", node=node)
+        found = json.loads(reply.body)["routes"] if reply.status == 200 else []
+        return [
+            (it.get("start"), it.get("end"), sorted(map(number, it["replicas"])), number(it.get("leader")))
+            for it in found
+        ]
+
     def fill(self, keys, size=0, value=None):
         """Puts each key, and returns the values."""
         values = {key: value or key.encode() + random.randbytes(size) for key in keys}

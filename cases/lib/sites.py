@@ -37,9 +37,6 @@ class Site(Cluster):
         require(reply.status == 200, f"put {key}: {reply.status} {reply.body[:100]}")
         return reply.headers["etag"].strip('"')
 
-    def delete(self, key, version=None):
-        return self.ask("DELETE", kv(key) + (f"?version={version}" if version else "")).status
-
     def get(self, key, version=None):
         """The value, or None."""
         reply = self.ask("GET", kv(key) + (f"?version={version}" if version else ""))
