@@ -15,6 +15,9 @@ Every write of a table now has the era.
 **Two holes,** which the check of that fix found. A prefix delete proposes by itself, and passed the hold. A merge gave the range its neighbour's later serial, and so ended it.
 Both now wait too, and a recovery of such a range keeps its serial.
 
+**It also brought an outage.** A restarted leader waited for that look, and so took no writes while the system range was down. A change of the present era now needs none.
+That has no test in the suites yet. A range whose last change of rules is from before the recovery still waits.
+
 **Test.** `a_range_whose_history_rule_a_recovery_has_undone_takes_no_write_until_the_rules_are_confirmed`, seen to fail. The simulator's operator now confirms after a recovery in runs that keep versions.
 
 **Cost.** One comparison for each write. In a cluster that has ever been recovered, a node's ranges with rules wait for up to a second more after its start.

@@ -35,8 +35,8 @@ pub fn must_stay_noted(noted: u64, env: &Env) -> bool {
 }
 
 fn is_undone(noted: u64, env: &Env) -> Option<bool> {
-    // A recovered range has 1 in place of none.
-    if noted <= 1 {
+    // A recovered range has 1 in place of none. A change of this era needs no look, and the system range may be down.
+    if noted <= 1 || noted >= first_serial_of(system_era(env)) {
         return Some(false);
     }
     let (era, kept) = env.rules.kept_by_recovery();
