@@ -9,3 +9,6 @@
 **Fix.** It reads only the changes since the source last took over, and a change of direction ends the trust. That lists the keys which have changed since then too.
 
 **Test.** `a_switch_does_not_repeat_what_an_undone_drill_has_destroyed`.
+
+**A second fix.** The check of that fix switched back under another prefix, which has no promoted plan, so every tombstone counted again. With no such plan, only those count that are later than the mirror's own beginning.
+That compares the two sites' clocks. The test is `nor_does_a_switch_under_another_prefix`.

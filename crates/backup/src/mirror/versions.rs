@@ -169,7 +169,9 @@ impl Sweep<'_> {
         let site = &self.link.source;
         if site.format().await? >= Format::SIXTH {
             // What it destroyed as a target, or in a drill that was undone, was never meant for both sites.
-            let after_ms = site.notes().await?.plan().filter(|it| it.0.is_promoted).map_or(0, |it| it.1.unix_ms);
+            let promoted_ms = site.notes().await?.plan().filter(|it| it.0.is_promoted).map(|it| it.1.unix_ms);
+            // It may have taken over under another prefix, at any time before this mirror began.
+            let after_ms = promoted_ms.unwrap_or(self.link.plan.began_unix_ms);
             let add = |name: String| _ = self.destroyed.insert(xxh3_64(name.as_bytes()));
             site.bulk.scan(&site.prefix).each_destroyed(after_ms, add).await.context(site.name)?;
         }

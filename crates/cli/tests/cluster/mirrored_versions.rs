@@ -259,3 +259,15 @@ fn a_switch_does_not_repeat_what_an_undone_drill_has_destroyed() {
     assert_eq!(history(&east.node(1), ""), ["mirrored=2", "mirrored=1", "own=2", "own=1"]);
     ran.fails_with("1 conflict among");
 }
+
+#[test]
+fn nor_does_a_switch_under_another_prefix() {
+    let [east, west] = sites();
+    east.run("rule set --all --history").text();
+    save_each(&east, &west, "docs/a", &["1", "2"]);
+    mirror(&east, &west, "--promote").text();
+    destroy(&west, "docs/a", 1);
+    ["--once --resume --overwrite", "--promote"].iter().for_each(|options| _ = mirror(&east, &west, options).text());
+    west.run(&format!("mirror docs/ --once --overwrite --to {}", east.endpoint())).text();
+    assert_eq!(history(&east.node(1), ""), ["docs/a=2", "docs/a=1"]);
+}

@@ -135,7 +135,7 @@ impl Calendar {
         self.set_back_ms += if passed_ms < DATING_SLACK_MS { time.unix_ms.saturating_sub(most) } else { 0 };
         // Clocks that have missed an outage, as it has, are slow though they were never behind it.
         let has_leapt = std::mem::replace(&mut self.has_compared, true) && lag_ms > self.lag_ms + MOST_DRIFT_MS;
-        let may_have_stood_still = std::mem::take(&mut self.has_missed_outage) && lag_ms <= NEAR_MS;
+        let may_have_stood_still = std::mem::take(&mut self.has_missed_outage);
         if self.set_back_ms > MOST_DRIFT_MS || has_leapt || may_have_stood_still {
             (time.kept_ms, self.set_back_ms, self.last_save) = (time.kept_ms + SET_BACK_MS, 0, None);
         }
@@ -211,5 +211,16 @@ mod tests {
             calendar.hear(at(1), TrustedTime { unix_ms: right, ..time });
             assert!(calendar.due_unix_ms() < Some(slow));
         }
+    }
+
+    #[test]
+    fn nor_does_it_if_its_own_clock_makes_most_leap() {
+        let (now, time) = (Moment::default(), TrustedTime { unix_ms: 1_000_000, kept_ms: FIRST_KEPT_MS });
+        let mut calendar = Calendar::new(Some(SavedCalendar { time, at: None, latest_date_unix_ms: None }), None);
+        let [slow, right] = [60_000, 3_600_000].map(|ms| time.unix_ms + ms);
+        calendar.compare(now, Some(slow..=slow));
+        calendar.hear(now, TrustedTime { unix_ms: right, ..time });
+        calendar.compare(now, Some(right..=right));
+        assert!(calendar.due_unix_ms() < Some(slow));
     }
 }
