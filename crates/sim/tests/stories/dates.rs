@@ -1,6 +1,6 @@
 //! A date that a client got with one value never holds for a later one.
 
-use crate::{members, tell, tell_in_both_formats, version};
+use crate::{members, tell, tell_in_every_format, version};
 use oncekv_service::{Answer, Request, Response};
 use oncekv_sim::{Cluster, Shape, ms, secs};
 use oncekv_types::{Condition, DeleteSpan, Item, Key, Outcome, Span, Write};
@@ -19,7 +19,7 @@ fn second(item: &Item) -> u64 {
 
 #[test]
 fn a_last_modified_does_not_hold_for_the_next_value_even_after_a_delete() {
-    tell_in_both_formats(Shape::default(), |cluster| {
+    tell_in_every_format(Shape::default(), |cluster| {
         let mut seen = Vec::new();
         for deletes in [false, true, true, false, true] {
             if deletes {
@@ -48,7 +48,7 @@ fn a_last_modified_does_not_hold_for_the_next_value_even_after_a_delete() {
 /// Some S3 clients leave out of a listing what is dated after it began.
 #[test]
 fn no_write_is_dated_in_a_second_that_has_yet_to_begin() {
-    tell_in_both_formats(Shape::default(), |cluster| {
+    tell_in_every_format(Shape::default(), |cluster| {
         for turn in 0..20 {
             let answer = match turn % 4 {
                 1 => {
@@ -74,7 +74,7 @@ fn a_key_that_is_saved_twice_in_a_second_is_not_dated_after_the_next_key_that_is
 
 #[test]
 fn the_date_of_an_edit_does_not_hold_for_a_put_after_a_delete() {
-    tell_in_both_formats(Shape::default(), |cluster| {
+    tell_in_every_format(Shape::default(), |cluster| {
         for _ in 0..3 {
             version(cluster.put(0, "k", 100));
             cluster.sleep(secs(3));
@@ -90,7 +90,7 @@ fn the_date_of_an_edit_does_not_hold_for_a_put_after_a_delete() {
 
 #[test]
 fn a_put_after_a_delete_allows_for_a_clock_that_is_a_little_slow() {
-    tell_in_both_formats(Shape::default(), |cluster| {
+    tell_in_every_format(Shape::default(), |cluster| {
         version(cluster.put(0, "k", 100));
         cluster.sleep(secs(20));
         cluster.delete(0, "k").unwrap();
@@ -108,7 +108,7 @@ fn a_put_after_a_delete_allows_for_a_clock_that_is_a_little_slow() {
 
 #[test]
 fn a_put_after_a_delete_of_its_prefix_allows_for_a_clock_that_is_a_little_slow() {
-    tell_in_both_formats(Shape::default(), |cluster| {
+    tell_in_every_format(Shape::default(), |cluster| {
         version(cluster.put(0, "k", 100));
         cluster.sleep(secs(20));
         let span = Span::prefix(Key::user("k").unwrap());
@@ -122,7 +122,7 @@ fn a_put_after_a_delete_of_its_prefix_allows_for_a_clock_that_is_a_little_slow()
 
 #[test]
 fn a_deleted_value_of_a_fast_clock_is_remembered_after_its_leader_has_died() {
-    tell_in_both_formats(Shape::default(), |cluster| {
+    tell_in_every_format(Shape::default(), |cluster| {
         let [leader, follower, _] = members(cluster, "k");
         cluster.machines[leader].wall_skew_ms = 50_000;
         version(cluster.put(leader, "k", 100));
@@ -137,7 +137,7 @@ fn a_deleted_value_of_a_fast_clock_is_remembered_after_its_leader_has_died() {
 
 #[test]
 fn puts_that_overlap_are_dated_one_after_another() {
-    tell_in_both_formats(Shape::default(), |cluster| {
+    tell_in_every_format(Shape::default(), |cluster| {
         let [leader, ..] = members(cluster, "k");
         let puts = [100, 200].map(|size| {
             let write = cluster.write("k", Some(size));
@@ -155,7 +155,7 @@ fn puts_that_overlap_are_dated_one_after_another() {
 
 #[test]
 fn a_refused_put_uses_up_no_date() {
-    tell_in_both_formats(Shape::default(), |cluster| {
+    tell_in_every_format(Shape::default(), |cluster| {
         for _ in 0..3 {
             let write = Write { condition: Condition::version(Default::default()), ..cluster.write("k", Some(100)) };
             cluster.call(0, Request::Write(write)).unwrap();
@@ -168,7 +168,7 @@ fn a_refused_put_uses_up_no_date() {
 
 #[test]
 fn a_leader_whose_clock_is_wrong_dates_writes_by_the_others() {
-    tell_in_both_formats(Shape::default(), |cluster| {
+    tell_in_every_format(Shape::default(), |cluster| {
         let [leader, follower, _] = members(cluster, "k");
         version(cluster.put(leader, "k", 100));
         for (skew_ms, is_one_down) in [(-120_000, false), (86_400_000, false), (-120_000, true)] {
@@ -213,7 +213,7 @@ fn restart_all(cluster: &mut Cluster) {
 
 #[test]
 fn the_date_of_a_deleted_value_outlives_a_restart_of_every_node() {
-    tell_in_both_formats(Shape::default(), |cluster| {
+    tell_in_every_format(Shape::default(), |cluster| {
         let [leader, ..] = members(cluster, "k");
         let seen = put_ahead(cluster, leader);
         cluster.delete(leader, "k").unwrap();
@@ -225,7 +225,7 @@ fn the_date_of_a_deleted_value_outlives_a_restart_of_every_node() {
 
 #[test]
 fn the_margin_after_a_delete_outlives_a_restart_of_every_node() {
-    tell_in_both_formats(Shape::default(), |cluster| {
+    tell_in_every_format(Shape::default(), |cluster| {
         version(cluster.put(0, "k", 100));
         cluster.sleep(secs(20));
         cluster.delete(0, "k").unwrap();
@@ -237,7 +237,7 @@ fn the_margin_after_a_delete_outlives_a_restart_of_every_node() {
 
 #[test]
 fn a_copy_of_a_range_brings_the_date_of_a_deleted_value() {
-    tell_in_both_formats(Shape::default(), |cluster| {
+    tell_in_every_format(Shape::default(), |cluster| {
         let [leader, second_member, third] = members(cluster, "k");
         let seen = put_ahead(cluster, leader);
         cluster.delete(leader, "k").unwrap();
@@ -255,7 +255,7 @@ fn a_copy_of_a_range_brings_the_date_of_a_deleted_value() {
 
 #[test]
 fn a_clock_that_is_set_back_dates_no_put_before_a_deleted_value() {
-    tell_in_both_formats(Shape::default(), |cluster| {
+    tell_in_every_format(Shape::default(), |cluster| {
         let [leader, ..] = members(cluster, "k");
         // One fast clock would soon be overruled.
         cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 50_000);
@@ -272,7 +272,7 @@ fn a_clock_that_is_set_back_dates_no_put_before_a_deleted_value() {
 
 #[test]
 fn a_new_leader_dates_a_put_after_one_that_it_has_yet_to_apply() {
-    tell_in_both_formats(Shape::default(), |cluster| {
+    tell_in_every_format(Shape::default(), |cluster| {
         let [leader, follower, third] = members(cluster, "k");
         cluster.script.censor = Some(Box::new(move |from, _, message| {
             let has_entries = |body: &Body| matches!(body, Body::Append { entries, .. } if !entries.is_empty());

@@ -1,6 +1,6 @@
 //! A date that is ahead passes to no other key. s5cmd leaves out of a listing what is dated after it began.
 
-use crate::{members, tell, tell_in_both_formats};
+use crate::{members, tell, tell_in_every_format};
 use oncekv_service::Response;
 use oncekv_sim::{Cluster, Shape, secs};
 use oncekv_types::Outcome;
@@ -22,7 +22,7 @@ fn put_ahead(cluster: &mut Cluster, leader: usize) -> u64 {
 
 /// One value is dated 55 s ahead, and every node restarts with a right clock.
 fn put_beside_a_date_that_is_ahead(is_deleted: bool) {
-    tell_in_both_formats(Shape::default(), |cluster| {
+    tell_in_every_format(Shape::default(), |cluster| {
         let [leader, ..] = members(cluster, "k");
         let ahead = put_ahead(cluster, leader);
         if is_deleted {
@@ -48,7 +48,7 @@ fn a_deleted_value_that_was_dated_ahead_moves_no_other_key_s_date() {
 
 #[test]
 fn a_value_that_was_dated_ahead_moves_no_other_date_on_a_node_that_has_copied_its_range() {
-    tell_in_both_formats(Shape::default(), |cluster| {
+    tell_in_every_format(Shape::default(), |cluster| {
         let [leader, second, third] = members(cluster, "k");
         let ahead = put_ahead(cluster, leader);
         cluster.delete(leader, "k").unwrap();

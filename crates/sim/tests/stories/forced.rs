@@ -402,7 +402,7 @@ fn the_preview_counts_the_keys_of_a_range_that_split_just_before_its_survivor_re
 /// The survivor can't tell the put from one that the others went on to commit.
 #[test]
 fn the_preview_names_a_key_whose_put_only_a_deposed_leader_has_logged() {
-    crate::tell_in_both_formats(Shape::default(), |cluster| {
+    crate::tell_in_every_format(Shape::default(), |cluster| {
         ["k", "other"].into_iter().for_each(|key| _ = version(cluster.put(0, key, 2000)));
         let [leader, second, third] = members(cluster, "k");
         cluster.script.censor = Some(Box::new(move |from, _, _| from == leader));

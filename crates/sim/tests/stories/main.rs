@@ -77,7 +77,7 @@ fn in_format_4(mut shape: Shape) -> Shape {
 }
 
 /// For a promise that an earlier format keeps in another way.
-fn tell_in_both_formats(shape: Shape, story: impl Fn(&mut Cluster)) {
+fn tell_in_every_format(shape: Shape, story: impl Fn(&mut Cluster)) {
     for format in [oncekv_types::Format::FOURTH, oncekv_types::Format::FIFTH] {
         let mut shape = shape.clone();
         shape.settings.release.newest_format = format;

@@ -2,7 +2,7 @@
 //!
 //! In format 4 no folder is retired, which shows that the fence alone is enough.
 
-use crate::{fill, members, tell_in_both_formats, version};
+use crate::{fill, members, tell_in_every_format, version};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
 use oncekv_types::{Error, Version};
 
@@ -37,7 +37,7 @@ fn refuse_until_a_returns(cluster: &mut Cluster, [predecessor, c]: [usize; 2], w
 /// Tells the story with the leader as B, the node that is replaced, and with a follower.
 fn in_both_roles(story: impl Fn(&mut Cluster, [usize; 3])) {
     for turn in 0..2 {
-        tell_in_both_formats(Shape::default(), |cluster| {
+        tell_in_every_format(Shape::default(), |cluster| {
             let mut nodes = members(cluster, "k");
             version(cluster.put(nodes[0], "k", 9000));
             cluster.sleep(secs(1));
@@ -90,7 +90,7 @@ fn a_node_goes_back_to_the_machine_that_its_folder_was_copied_from() {
 /// The splits were proposed with the old disk's epoch, so it creates their replicas afresh without doubting them.
 #[test]
 fn the_real_disk_returns_to_ranges_that_split_just_after_it_was_taken_out() {
-    tell_in_both_formats(Shape::tiny(), |cluster| {
+    tell_in_every_format(Shape::tiny(), |cluster| {
         let [a, b, c] = members(cluster, "k");
         let real = cluster.swap_disk(b, None);
         fill(cluster, a, 0..24, 9000);

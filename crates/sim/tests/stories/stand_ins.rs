@@ -237,7 +237,7 @@ fn a_value_that_damage_has_taken_from_both_copies_does_not_keep_the_repair_from_
 /// Format 4 has no stand-ins, so there a learner takes the dead member's place.
 #[test]
 fn a_dead_member_stays_while_it_has_the_only_intact_copy_of_a_value() {
-    crate::tell_in_both_formats(repairing_after(10), |cluster| {
+    crate::tell_in_every_format(repairing_after(10), |cluster| {
         let [dead, damaged, away] = members(cluster, "k");
         cluster.kill(away);
         let stored = version(cluster.put(dead, "k", VALUE_BYTES));
