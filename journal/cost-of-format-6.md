@@ -13,7 +13,17 @@ An autosave writes 2% more. Nothing was tuned, and the fixes were not timed one 
 
 Each write now gets an entry in the ledger of room on every replica, and each HTTP request a lookup in the table of routes.
 
-Not timed: S3, whose receipts now last three times as long; batches with a program's own idempotency key; the mirror; and overload.
+`ca17a07e` has the later fixes too. A put there also looks up its brief key and its rule's serial, and finds an attribute by a walk. It was timed in the same way, against the release again.
+
+| Case | Unit | 0.5.0 | `ca17a07e` | Change of the median |
+|---|---|---|---|---|
+| `documents` | MB/s | 102.4, 102.7, 102.5 | 103.0, 102.7, 102.6 | None |
+| | Written | 1.026, 1.026, 1.025 | 1.026, 1.025, 1.026 | None |
+| `autosave` | MB/s | 773, 735, 713 | 690, 692, 720 | -6% |
+| | Bytes on disk for a put | 3,050; 3,061; 3,072 | 3,094; 3,087; 3,047 | +1% |
+| `8KiB-memory` | 1,000 puts/s | 42.7, 53.5, 54.4 | 51.5, 45.2, 56.0 | -4% |
+
+Not timed: writes through a proxy; S3, whose receipts now last three times as long; batches with a program's own idempotency key; the mirror; and overload.
 
 ## Method
 
