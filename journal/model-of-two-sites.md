@@ -20,9 +20,7 @@ A seed of 90 steps takes about a minute, mostly in waits, and some 6 s of CPU.
 | A lone full backup destroys nothing | It can only be the noted backup itself |
 | A version that a site got before it took over need not go later | It is then like one that was written there |
 | A command may fail after a lost answer | It says so, and must succeed when run again |
-| A standby may keep the newest restored version beneath a client's value | **This is a bug**, and pinned as one. At first the model excused all of that key's versions, which was too much |
+| After an orderly switch, a mirror may name a conflict, if the target has a mirrored version that the source's rules dropped and no client destroyed | A new rule had waited at the source, while that was the target. The version is a last copy (seed 2035) |
+| A running mirror may drop a kept version that was the source's value meanwhile, under a rule of the target that doesn't keep all | It became the value again, and was then replaced. The model allows the same in two runs (seed 3101) |
 
-## Seeds that still fail
-
-About one long seed in twenty does. Of 108 in one run, three met a known issue. Two others ended in a needless failure of the command, with equal values, and were not traced:
-a standby asked for the whole chain after a lost answer (2034), and a reverse mirror counted two conflicts after an orderly switch (2035).
+It used to excuse the newest restored version beneath a client's value too, which was [a bug](bugs/standby-destroys-the-backups-current-value.md).

@@ -10,6 +10,14 @@
 
 **Test.** `a_standby_keeps_the_backup_s_current_value_beneath_a_client_s_and_another_restore_s`.
 
-**Still open.** A listing has no id for a current value. If the source had restored that or brought it back, its version is not its id. So the guess must stay too, and may keep a destroyed version.
+**The second fix.** That left a guess, as a listing had no id for a current value. It kept a destroyed version beneath a client's value. It destroyed the copy of a value that the source had restored or brought back,
+and any beneath another restore's current value (seed 3040). A value's line now has its id and date, as a kept version's has. The guess remains only for a backup by release 0.5.0, and for a key that a listing of changes doesn't name.
+The model's excuse is gone.
 
-**Cost.** None.
+**Wrong guesses.** That a scan gives a current value's id: it does so only with the value, or with `modified_given`. And that the copy was destroyed for no reason. If the source restores an old version over later ones,
+the standby's kept copy stood in the way of those. A standby's replay now passes over it.
+
+**Its tests.** `a_standby_destroys_a_version_beneath_a_value_that_a_client_has_put_there`, `a_standby_keeps_a_buried_copy_of_a_value_that_its_source_had_brought_back` and
+`a_buried_copy_with_no_id_stays_for_just_as_long_as_its_source_has_the_value`. `a_standby_follows_a_source_that_has_restored_an_old_version_over_later_ones` guards what worked before.
+
+**Cost.** A date in each line of a listing, before compression.

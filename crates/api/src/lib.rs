@@ -285,6 +285,9 @@ pub struct LastRestore {
     /// Of each that deleted values or versions in time when the last restore ended, wherever it was set.
     #[serde(default)]
     pub deleting_rules: std::collections::BTreeSet<u64>,
+    /// For each of those that a restore was about to change: until when it could take nothing that the source kept.
+    #[serde(default)]
+    pub outgoing_rules: std::collections::BTreeMap<u64, u64>,
     /// Only in an answer: the lengths of the prefixes whose notes were written in format 6.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub prefix_lengths: Vec<usize>,

@@ -30,7 +30,7 @@ pub struct Line {
     /// Then `key` is its name.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_kept: bool,
-    /// For a kept version: its date if it is a null version's value, and otherwise its id, unless that is its version.
+    /// Its date if it is a null version's value, and otherwise its id, unless that is its version.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     id: Option<String>,
     /// The other of those two, for a value. Release 0.5.0 lists none, and ignores it.
@@ -46,12 +46,12 @@ impl Line {
         Self { key, version, is_kept: false, id: None, alias: None, is_change: false }
     }
 
-    /// A kept version's id, without the mark of a null version. Each site drops that at its own time, when it destroys a newer one.
+    /// Its id, without the mark of a null version. Each site drops that at its own time, when it destroys a newer one.
     pub fn lasting_id(&self) -> &str {
         [&self.id, &self.alias, &self.version].into_iter().flatten().find(|it| it.starts_with('v')).map_or("", |it| it)
     }
 
-    /// A kept value's. A cluster that restored it before any rule gave it an id has only this to know it by.
+    /// A value's. A cluster that restored it before any rule gave it an id has only this to know it by.
     pub fn date(&self) -> Option<&str> {
         [&self.id, &self.alias].into_iter().flatten().map(String::as_str).find(|it| !it.starts_with('v'))
     }
@@ -86,7 +86,6 @@ impl From<&Record> for Line {
         let name = record.order.as_ref().map_or_else(|| record.key.clone(), |order| kept_name(&record.key, order));
         let id = record.id.as_deref().map(|id| id.trim_start_matches(NULL_ID)).filter(|id| *id != record.version);
         let names = match &record.id {
-            _ if record.order.is_none() => [None, None],
             _ if record.deleted => [id, None],
             Some(marked) if marked.starts_with(NULL_ID) => [Some(&*record.modified), id],
             _ => [id, Some(&*record.modified)],

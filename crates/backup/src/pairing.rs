@@ -40,13 +40,12 @@ impl Pairing {
             let is_exact = |it: &Record| Line::from(it).lasting_id() == self.lines[place].lasting_id();
             record = if is_exact(&record) { self.guesses.remove(&place) } else { self.guesses.insert(place, record) }?;
         }
-        let has_no_id = Line::from(&record).lasting_id() == record.version;
-        (!has_no_id || self.undated.pop_first().is_none()).then_some(record)
+        (!has_no_id(&record) || self.undated.pop_first().is_none()).then_some(record)
     }
 
     /// The place of a record with the same date that is less likely to be its line's.
     fn weaker_guess(&self, record: &Record) -> Option<usize> {
-        let claim = |it: &Record| (Line::from(it).lasting_id() == it.version, Line::from(it).is_null());
+        let claim = |it: &Record| (has_no_id(it), Line::from(it).is_null());
         let is_weaker = |it: &Record| !record.deleted && it.modified == record.modified && claim(it) < claim(record);
         self.guesses.iter().filter(|(_, it)| is_weaker(it)).map(|(&place, _)| place).max()
     }
@@ -55,12 +54,22 @@ impl Pairing {
     fn place_of(&mut self, record: &Record) -> Option<usize> {
         let (own, lines) = (Line::from(record), &self.lines);
         let free = own.date().and_then(|date| self.by_date.get_mut(date));
-        let may_be = |&&place: &&usize| own.lasting_id() == record.version || own.is_null() || lines[place].is_null();
+        let may_be = |&&place: &&usize| has_no_id(record) || own.is_null() || lines[place].is_null();
         let place = *self.by_id.get(own.lasting_id()).or_else(|| free.as_ref()?.iter().find(may_be))?;
         free.into_iter().for_each(|free| _ = free.remove(&place));
         self.undated.remove(&place);
         Some(place)
     }
+}
+
+/// Whether the record is the value that has this line.
+pub fn is_copy(record: &Record, line: &Line) -> bool {
+    Line::from(record).lasting_id() == line.lasting_id() || (has_no_id(record) && line.date() == Some(&record.modified))
+}
+
+/// For a value that was restored.
+pub fn has_no_id(record: &Record) -> bool {
+    Line::from(record).lasting_id() == record.version
 }
 
 #[test]

@@ -10,7 +10,7 @@ use crate::{
     last_restore::OtherRestores,
     listing::{Line, Lookup},
     omissions::{Omission, Omissions},
-    pairing::Pairing,
+    pairing::{Pairing, is_copy},
     put::Writer,
     replay::UNDER_WAY,
     rules::{Policy, Table},
@@ -38,13 +38,13 @@ pub fn prune(
     let lacks_unchanged = chain.lists_only_changes(place) && !chain.begins_with_full_backup();
     let mut scanner = wait(scan.versions().modified_given().attributes().read_ahead())?;
     let (mut key, mut pairing, mut is_listed) = (None, Pairing::default(), false);
-    // The version of that key's value in the backup.
-    let mut current = None;
+    // The line of that key's value in the backup, unless that is its value here too. A client or another restore may have replaced it.
+    let mut buried = None::<Line>;
     // The last record's key, and that record if it is a marker from here, with whether it is its key's newest version.
     let (mut previous, mut own_marker) = (None, None::<(Record, bool)>);
     let rules = &wait(writer.client.call_json::<Present>(Method::GET, "/v1/mirror/records", None::<&()>))?.rules;
-    // The keys whose current values were restored, and whose kept versions may still come.
-    let mut with_value = Vec::<String>::new();
+    // The current values that were restored, and whose keys' kept versions may still come.
+    let mut values = Vec::<Record>::new();
     while let Some(Entry::Key(record, _)) = wait(scanner.next())? {
         // The source's own marker takes its place, if that has expired the value too.
         let expiry =
@@ -60,29 +60,28 @@ pub fn prune(
         if !may_be_restored || record.id.as_deref() == Some(UNDER_WAY) {
             continue;
         }
-        with_value.retain(|key| is_among_versions(&record.key, key));
+        values.retain(|value| is_among_versions(&record.key, &value.key));
         if record.order.is_none() {
-            with_value.push(record.key);
+            values.push(record);
             continue;
         }
         if key.as_ref() != Some(&record.key) {
             let name = source_key(key.insert(record.key.clone()));
-            let lines = versions.kept_of(&name)?;
-            // It may be the backup's current value, which a client has replaced here.
-            let line = keys.line_of(&name)?;
-            let has_value = line.map(|line| line.version.is_some());
-            current = line.and_then(|line| line.version.clone());
-            is_listed = has_value.is_some() || !lines.is_empty();
+            let (lines, line) = (versions.kept_of(&name)?, keys.line_of(&name)?);
+            let value = values.iter().find(|value| value.key == record.key);
+            is_listed = line.is_some() || !lines.is_empty();
             pairing = Pairing::new(lines);
-            if has_value.unwrap_or(lacks_unchanged) && !with_value.contains(&record.key) {
+            buried = line.filter(|line| value.is_none_or(|value| !is_copy(value, line))).cloned();
+            // Release 0.5.0 lists no id or date for a value, and a listing of changes has no line for an unchanged one.
+            if value.is_none() && line.map_or(lacks_unchanged, |line| line.version.is_some() && line.date().is_none()) {
                 continue;
             }
         }
-        // It may lie deeper, beneath the value of another restore.
-        if current.as_deref() == Some(Line::from(&record).lasting_id()) && !with_value.contains(&record.key) {
+        if buried.take_if(|line| line.lasting_id() == Line::from(&record).lasting_id()).is_some() {
             continue;
         }
         let mut gone = pairing.unpaired(record.clone());
+        gone.take_if(|gone| buried.as_ref().is_some_and(|line| is_copy(gone, line)));
         if gone.is_some() && !is_listed && wait(others.have(&record.key))? {
             gone = None;
         }

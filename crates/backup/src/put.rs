@@ -11,7 +11,7 @@ use oncekv_client::{Attributes, Client, Download, Entry, Error, Record, Scan, Wr
 use oncekv_command::stream::put_reader;
 use oncekv_types::{Format, Version};
 use std::{
-    io::{Read, Seek, Write as _},
+    io::{self, Read, Seek, Write as _},
     sync::{Arc, OnceLock},
     time::{Duration, SystemTime},
 };
@@ -35,12 +35,14 @@ pub struct Writer {
     pub client: Client,
     pub format: Format,
     pub existing: Existing,
+    /// The cluster is a standby, and the options let the restore delete what earlier ones have stored.
+    pub is_standby: bool,
     is_owner: Arc<OnceLock<bool>>,
 }
 
 impl Writer {
-    pub fn new(client: &Client, format: Format, existing: Existing) -> Self {
-        Self { client: client.clone(), format, existing, is_owner: Arc::default() }
+    pub fn new(client: &Client, format: Format, existing: Existing, is_standby: bool) -> Self {
+        Self { client: client.clone(), format, existing, is_standby, is_owner: Arc::default() }
     }
 
     /// Asks once, with a delete whose condition can't hold.
@@ -114,6 +116,24 @@ fn without_parts(attributes: Attributes) -> Attributes {
     let mut saved = Saved { attributes, ..Saved::default() };
     saved.take_parts();
     saved.attributes
+}
+
+/// For two of the same size. `each` gets the bytes, for as long as they are equal.
+pub fn has_same_bytes(
+    mut found: Download,
+    source: &mut dyn Read,
+    mut each: impl FnMut(&[u8]) -> io::Result<()>,
+) -> Result<bool> {
+    let mut saved = Vec::new();
+    while let Some(bytes) = wait(found.next_bytes())? {
+        saved.resize(bytes.len(), 0);
+        source.read_exact(&mut saved)?;
+        if bytes != saved {
+            return Ok(false);
+        }
+        each(&saved)?;
+    }
+    Ok(true)
 }
 
 /// Has a put keep all that was saved. Its body begins with the [`list`](Saved::take_list).
@@ -231,16 +251,10 @@ impl Put {
         let replaces = self.existing == Existing::Overwrite || self.outdated.is_some();
         let record = (!replaces).then(|| wait(self.look_up()));
         let Some(record) = record.transpose()?.flatten() else { return self.store(size, &list, source) };
-        let Some(mut found) = wait(self.download_if_alike(&record, size))? else { return Ok(false) };
+        let Some(found) = wait(self.download_if_alike(&record, size))? else { return Ok(false) };
         let mut copy = self.lacks_mark(&record).then(tempfile::tempfile).transpose()?;
-        let mut saved = Vec::new();
-        while let Some(bytes) = wait(found.next_bytes())? {
-            saved.resize(bytes.len(), 0);
-            source.read_exact(&mut saved)?;
-            if bytes != saved {
-                return Ok(false);
-            }
-            copy.iter_mut().try_for_each(|file| file.write_all(&saved))?;
+        if !has_same_bytes(found, source, |bytes| copy.iter_mut().try_for_each(|file| file.write_all(bytes)))? {
+            return Ok(false);
         }
         let Some(mut copy) = copy else { return Ok(true) };
         copy.rewind()?;

@@ -9,8 +9,9 @@ use crate::{
     listing::Line,
     omissions::{Omission, Omissions},
     outlook::{Outlook, Sequel},
+    pairing::has_no_id,
     prune::{destroy, was_restored},
-    put::{Existing, Put, Writer},
+    put::{Existing, Put, Writer, has_same_bytes},
     threads::wait,
 };
 use anyhow::{Context, Result, ensure};
@@ -144,22 +145,14 @@ impl Replay<'_> {
 
     /// For one of the same size.
     fn has_bytes(&self, record: &Record, value: Value) -> Result<bool> {
-        let Some(mut found) = wait(self.writer.client.download_version(&record.key, &record.version))? else {
+        let Some(found) = wait(self.writer.client.download_version(&record.key, &record.version))? else {
             return Ok(false);
         };
         let source: &mut dyn Read = match value {
             Value::Whole(ref bytes) => &mut &bytes[..],
             Value::Streamed { source, .. } => source,
         };
-        let mut saved = Vec::new();
-        while let Some(bytes) = wait(found.next_bytes())? {
-            saved.resize(bytes.len(), 0);
-            source.read_exact(&mut saved)?;
-            if bytes != saved {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+        has_same_bytes(found, source, |_| Ok(()))
     }
 
     /// For a value that a restore has stored, or for one that a client has.
@@ -175,7 +168,10 @@ impl Replay<'_> {
     /// Whether the cluster's newest kept version that the backup has too is later than all of this archive's.
     fn has_later_version(&self, found: &Found) -> bool {
         let own = HashSet::<_>::from_iter(self.history.kept().iter().map(|(saved, _)| &saved.lineage.id));
-        let current = self.history.current().map(|(saved, _)| with_id(saved).lineage.id);
+        // The source may have restored an old version over later ones, and a standby follows that.
+        let may_have_moved = |saved: &Saved| self.writer.is_standby && bare(&saved.lineage.id) != Some(&saved.version);
+        let current = self.history.current().map(|(saved, _)| with_id(saved));
+        let current = current.filter(|saved| !may_have_moved(saved)).map(|saved| saved.lineage.id);
         let mut listed = self.outlook.kept.clone();
         let is_later = |record: &Record| match &record.id {
             id if own.contains(id) => Some(false),
@@ -191,6 +187,15 @@ impl Replay<'_> {
         let (wanted, mut version) = (left, found.value.as_ref().map(|value| value.version.clone()));
         // Which of the backup's versions the key's value is.
         let mut place = self.history.versions.iter().rposition(|(saved, _)| is_past && found.has_as_value(saved));
+        if let Some(twin) = self.copy_without_id(wanted, found)
+            && let Some(written) = unless_overtaken(self.write_one(wanted, version.clone()))?
+        {
+            (version, place) = (written, Some(wanted));
+            // A standby's pruning takes one that has expired, with its marker.
+            if twin.order.is_none() {
+                wait(destroy(self.writer.client.clone(), twin.clone()))?;
+            }
+        }
         let mut setbacks = Vec::new();
         while left > 0 || (version.is_some() && self.history.current().is_none()) {
             let step = match &version {
@@ -216,6 +221,15 @@ impl Replay<'_> {
             };
         }
         Ok(left.min(wanted))
+    }
+
+    /// The key's newest value, if it is that version's copy from before any rule. It must be put again, or its source's id won't find it.
+    fn copy_without_id<'a>(&self, place: usize, found: &'a Found) -> Option<&'a Record> {
+        let (saved, _) = self.history.versions.get(place)?;
+        let kept = found.kept.iter().filter(|it| self.writer.is_standby && !it.deleted);
+        let newest = found.value.iter().chain(kept).next()?;
+        let is_copy = found.copies.get(&saved.version) == Some(&newest.version);
+        (is_copy && has_no_id(newest) && bare(&with_id(saved).lineage.id) != Some(&newest.version)).then_some(newest)
     }
 
     /// Onto the value with this version, or onto none. Gives the version of the key's new value, if it has one.

@@ -22,7 +22,7 @@ use anyhow::{Context, Result, ensure};
 use oncekv_access::Credentials;
 use oncekv_api::{
     NULL_ID, Registries, RegistriesRestored, RestoreRegistries,
-    mirror::{BUCKETS, Records},
+    mirror::{BUCKETS, RULES, Records},
 };
 use oncekv_client::{Client, Entry, Error, Method, Scan};
 use oncekv_command::{
@@ -30,7 +30,8 @@ use oncekv_command::{
     output::{counted, warn},
     transfer::{Meter, Totals, Uploads, is_zero},
 };
-use oncekv_types::{Format, Key, PIECES, PUT_AT, REPLICAS, S3_ETAG};
+use oncekv_types::{Format, Key, PIECES, PUT_AT, REPLICAS, Rules, S3_ETAG};
+use serde_json::json;
 use std::{collections::HashSet, num::NonZeroUsize, path::PathBuf, sync::Arc};
 
 /// By default one archive is restored for each three nodes at a time, up to this many.
@@ -85,12 +86,11 @@ enum AccessKeys {
 struct Job {
     chain: Chain,
     writer: Writer,
-    /// The cluster is a standby, and the options let the restore delete what earlier ones have stored.
-    is_standby: bool,
     others: Option<OtherRestores>,
     deferred: Deferred,
-    /// The cluster's, from format 6.
+    /// These two are the cluster's, from format 6.
     buckets: HashSet<String>,
+    rules: Rules,
     omissions: Arc<Omissions>,
     meter: Meter,
 }
@@ -130,12 +130,12 @@ impl Options {
             (_, true) => Existing::Keep,
             _ => Existing::Compare,
         };
-        let writer = Writer::new(client, format, existing);
+        let writer = Writer::new(client, format, existing, is_standby);
         let mut job = Job {
             buckets: HashSet::new(),
+            rules: Rules::default(),
             chain,
             writer,
-            is_standby,
             others: note.as_ref().map(Note::other_restores),
             deferred,
             omissions: Arc::default(),
@@ -161,6 +161,8 @@ impl Options {
         if format >= Format::SIXTH {
             let mut records: Records = wait(client.call_json(Method::GET, "/v1/mirror/records", None::<&()>))?;
             job.buckets = records.remove(BUCKETS).unwrap_or_default().into_keys().collect();
+            job.rules =
+                serde_json::from_value::<rules::Table>(json!(records.remove(RULES).unwrap_or_default()))?.into();
         }
 
         // A key may have no room for its new versions beside those that are to go.
@@ -207,7 +209,7 @@ impl Options {
     }
 
     /// Reads the backups through once first, so that a damaged one changes nothing. A pipe can't be read twice.
-    /// Also says whether the cluster is [updated as a standby](Job::is_standby).
+    /// Also says whether the cluster is [updated as a standby](Writer::is_standby).
     fn open_checked(
         &self,
         cluster: &Cluster,
@@ -327,7 +329,9 @@ impl Options {
             let is_object = key.split_once('/').is_some_and(|(bucket, _)| job.buckets.contains(bucket));
             // Or the value would pass for one that a client has put here.
             let needs_mark = saved.attributes.contains_key(PUT_AT) && job.writer.format >= Format::SIXTH;
-            if needs_mark || (is_object && !saved.attributes.contains_key(S3_ETAG)) {
+            // Or each restore over it would leave one more copy in its history.
+            let will_be_kept = Key::user(&key).is_ok_and(|key| job.rules.keep(&key).is_some());
+            if needs_mark || will_be_kept || (is_object && !saved.attributes.contains_key(S3_ETAG)) {
                 saved.lineage.id.get_or_insert_with(|| format!("{NULL_ID}{}", saved.version));
             }
             puts.add(key, saved, value)
@@ -340,7 +344,7 @@ impl Options {
         let (mut deletes, has_markers) = (Uploads::new(job.meter.sibling()), chain.last().lists_versions());
         let delete = |key: String| {
             let Some(key) = self.target(&key).filter(|key| Key::user(key).is_ok()) else { return Ok(()) };
-            let marking = match job.is_standby && writer.may_write_versions(&key)? {
+            let marking = match writer.is_standby && writer.may_write_versions(&key)? {
                 true => Marking::Never,
                 false if has_markers => Marking::IfItHasValue,
                 false => Marking::Always,
@@ -368,8 +372,9 @@ impl Options {
     /// Returns how many versions it destroyed.
     fn prune(&self, job: &Job, jobs: usize, omissions: &Omissions) -> Result<u64> {
         let (chain, mut places) = (&job.chain, job.chain.places(&self.prefix));
-        places
-            .retain(|place| job.is_standby && chain.last().has_listing() && place.backup + 1 == chain.backups().len());
+        places.retain(|place| {
+            job.writer.is_standby && chain.last().has_listing() && place.backup + 1 == chain.backups().len()
+        });
         let prune = |place: Place| {
             let Some((scan, source_key)) = self.scan_target(&job.writer.client, chain, chain.span(place)) else {
                 return Ok(0);

@@ -77,10 +77,14 @@ impl Job {
         Some((earlier.point(archive).filter(|_| earlier.spans[archive] == *span)?, earlier.closing.as_deref()))
     }
 
-    /// Of all that a backup holds of the span.
+    /// Of all that a backup holds of the span. A current value's record has its id only with `modified_given`.
     pub fn scan(&self, span: &Span) -> Result<Scan> {
         let scan = crate::span::scan(span, &self.client, &self.header.prefix);
-        Ok(if wait(self.client.has_format(oncekv_types::Format::FIFTH))? { scan.versions() } else { scan })
+        self.in_format_5(scan, |scan| scan.versions().modified_given())
+    }
+
+    fn in_format_5(&self, scan: Scan, adapt: fn(Scan) -> Scan) -> Result<Scan> {
+        Ok(if wait(self.client.has_format(oncekv_types::Format::FIFTH))? { adapt(scan) } else { scan })
     }
 
     fn save(&self, role: Role, span: &Span, node: &str, out: &mut dyn Write) -> Result<Written> {
@@ -315,7 +319,8 @@ impl Saver<'_> {
         });
         self.add_whole(unwritten)?;
         while let Some(cursor) = next {
-            let mut page = wait(self.job.client.resume(&cursor).via(self.node).limit(PAGE_KEYS))?;
+            let page = self.job.client.resume(&cursor).via(self.node).limit(PAGE_KEYS);
+            let mut page = wait(self.job.in_format_5(page, Scan::modified_given)?)?;
             let records = wait(collect(&mut page))?;
             let runs = self.list_page(&records, &mut earlier)?;
             self.add_runs(&cursor, runs)?;

@@ -291,7 +291,7 @@ impl Writer {
                 size: size_bytes(&item),
                 modified: rfc3339(item.modified_unix_ms),
                 modified_shared: stored.is_some() && item.stamped.is_some_and(|stamped| stamped.shares_date),
-                modified_given: self.modified_given && item.is_restored() && !item.versioning().is_client_s,
+                modified_given: self.modified_given && item.is_restored() && !is_client_s(&item),
                 mirrored: self.modified_given && item.mirrored().is_some(),
                 replaced: item.replaced_unix_ms().map(rfc3339),
                 deleted: item.is_marker(),
@@ -316,4 +316,11 @@ impl Writer {
         chunks.extend((!lines.is_empty()).then(|| Chunk::Ready(batch.hold(lines.into()))));
         Ok(chunks)
     }
+}
+
+/// Whether it has been brought back, and a client first wrote it here. Format 5 left no mark, but the blob of a restored one is not
+/// named by its id.
+fn is_client_s(item: &Item) -> bool {
+    let info = item.versioning();
+    info.is_client_s || (info.is_named && info.first_version == Some(item.formed_version()))
 }

@@ -85,12 +85,17 @@ pub fn settle(
     }
 
     // Once the rules have changed, nothing else would tell.
-    note.next.may_lack_values |= is_standby && may_have_taken(target, source, note.next.first_unix_ms);
+    let (first_loss, soon) = (first_loss_unix_ms(target, source, note.next.first_unix_ms), now_unix_ms() + SLACK_MS);
+    note.next.may_lack_values |= is_standby && first_loss <= soon;
     let (copied, here) = (BTreeSet::from_iter(copied.iter().filter_map(|it| it.digest(&table))), digests(target));
     let there = digests(source);
-    // Somebody has changed it here too, so what it did is no longer known.
-    note.next.may_lack_values |= is_standby && !note.next.deleting_rules.is_subset(&(&here | &there));
+    // Unless an interrupted restore has, somebody has changed it here too, so what it did is no longer known.
+    let known = &here | &there;
+    let was_harmless = |rule| intended.is_subset(&known) && note.next.outgoing_rules.get(rule) > Some(&soon);
+    note.next.may_lack_values |= is_standby && !note.next.deleting_rules.difference(&known).all(was_harmless);
     note.next.deleting_rules = deleting(target);
+    note.next.outgoing_rules =
+        note.next.deleting_rules.difference(&digests(&table)).map(|&it| (it, first_loss)).collect();
     let removed = &(&noted & &there) - &copied;
     note.next.rules = Some(&removed | &(&here & &(&copied | &(&noted | &intended))));
     note.next.intended_rules = &copied - &here;
@@ -123,6 +128,7 @@ pub fn confirm(client: &Client, note: &mut Note, omissions: &Omissions) -> Resul
         omissions.add(Omission::OvertakenRules, next.intended_rules.len() as u64);
     }
     next.deleting_rules = deleting(&rules);
+    next.outgoing_rules.clear();
     note.save()
 }
 
@@ -146,8 +152,8 @@ fn deleting(table: &Table) -> BTreeSet<u64> {
     Setting::all_in(table).filter(deletes).filter_map(|setting| setting.digest(table)).collect()
 }
 
-/// Whether a standby's rules may by now have deleted something that the source's keep. Its versions are no older than `first_unix_ms`.
-fn may_have_taken(standby: &Table, source: &Table, first_unix_ms: u64) -> bool {
+/// When a standby's rules may first delete something that the source's keep. Its versions are no older than `first_unix_ms`.
+fn first_loss_unix_ms(standby: &Table, source: &Table, first_unix_ms: u64) -> u64 {
     let first_loss = |span: String| Policy::of(standby, &span).deletes_early(&Policy::of(source, &span), first_unix_ms);
-    spans_that_differ(standby, source).into_iter().filter_map(first_loss).any(|it| it <= now_unix_ms() + SLACK_MS)
+    spans_that_differ(standby, source).into_iter().filter_map(first_loss).min().unwrap_or(u64::MAX)
 }

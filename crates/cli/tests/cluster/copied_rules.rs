@@ -259,6 +259,18 @@ fn a_standby_asks_for_the_whole_chain_though_its_rule_was_lengthened_by_hand_too
 }
 
 #[test]
+fn a_standby_goes_on_after_a_restore_that_was_interrupted_as_it_changed_a_rule() {
+    let ([source], (relay, standby)) = (sites(), Relay::with_cluster());
+    rule(&source, "set drafts/ --for 9d");
+    standby.run(&format!("restore {}", back_up(&source, "1.tar"))).text();
+    rule(&source, "set drafts/ --for 30d");
+    let restore = format!("restore {}", back_up(&source, "2.tar --since 1.tar"));
+    before_next(&relay, "PUT /v1/mirror/records", || Verdict::Replace(None, Box::new(|| ())));
+    standby.run(&restore).fails_with("the outcome is unknown");
+    standby.run(&restore).text();
+}
+
+#[test]
 fn a_restore_fails_if_a_client_makes_its_bucket_between_the_rules_and_the_buckets() {
     let ([source], (relay, standby)) = (sites(), Relay::with_cluster());
     rule(&source, "set other/ --for 1d");

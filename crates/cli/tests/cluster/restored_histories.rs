@@ -2,6 +2,7 @@
 
 use crate::{
     backup_changes::{put, remove},
+    format::start_on_sample,
     harness::{Cluster, until},
     http::kv,
     relay::{Relay, Verdict},
@@ -217,6 +218,35 @@ fn a_standby_destroys_no_version_that_a_client_has_dated_or_another_restore_has_
     assert_eq!(history(&standby.node(1), ""), ["docs/a=2", "olda=2", "olda=1", "own=2", "own=1", "own=null"]);
     ["old", "own"].iter().for_each(|prefix| _ = source.run(&format!("rule set {prefix} --for 1s")).text());
     standby.run(&format!("restore {}", back_up(&source, "3.tar --since 2.tar"))).fails_with("Left out 2 rules");
+}
+
+#[test]
+fn a_standby_spares_a_dated_version_that_a_client_has_put_and_brought_back_in_format_5() {
+    let ([source], standby) = (sites(), start_on_sample(include_bytes!("../formats/5.tar.gz")));
+    [&source, &standby].iter().for_each(|site| _ = site.run("rule set new/ --history").text());
+    put(&source, "new/copy", "1");
+    standby.run(&format!("restore {} --prefix new/", back_up(&source, "1.tar"))).text();
+    put_dated(&standby, "new/own", &["1"]);
+    remove(&standby, "new/copy new/own");
+    ["new/copy", "new/own"].iter().for_each(|key| destroy(&standby, key, 0));
+    put(&standby, "new/copy new/own", "2");
+    destroy(&source, "new/copy", 0);
+    standby.run(&format!("restore {} --prefix new/ --keep-existing", back_up(&source, "2.tar --since 1.tar"))).text();
+    assert_eq!(history(&standby.node(1), "prefix=new/"), ["new/copy=2", "new/own=2", "new/own=1"]);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it has gone")]
+fn a_standby_spares_a_null_version_that_a_client_has_dated_in_format_5() {
+    let ([source], standby) = (sites(), start_on_sample(include_bytes!("../formats/5.tar.gz")));
+    standby.run(&format!("restore {} --prefix new/", back_up(&source, "1.tar"))).text();
+    put_dated(&standby, "new/own", &["1"]);
+    standby.run("rule set new/ --history").text();
+    put(&standby, "new/own", "2");
+    let chain = format!("{} {}", source.path("1.tar").display(), back_up(&source, "2.tar --since 1.tar"));
+    standby.run(&format!("restore {chain} --prefix new/ --overwrite")).text();
+    assert_eq!(history(&standby.node(1), "prefix=new/"), ["new/own=2", "new/own=1"], "it has gone");
 }
 
 #[test]

@@ -45,6 +45,7 @@ impl World {
             }
             ("destroy", Some(it)) => {
                 let path = format!("{}?version={}", kv(key), it.etag);
+                self.destroyed.push((key, it.name.clone()));
                 self.send(site, format!("destroy {} of {key:?}", it.name), "DELETE", &path, &[], "");
             }
             _ => self.put(site, key),

@@ -28,8 +28,9 @@ impl World {
         let ran = self.command(1 - self.first, &self.mirror_line(&format!("--once {flags}")), fault);
         self.judge_mirror(flags.contains("--overwrite"), ran.ok, &[]);
         let was_first = self.sites[1 - self.first].contents.versions().any(|it| it.1.writer == Writer::Client);
-        if !ran.ok && self.is_orderly && was_first && flags.is_empty() && ran.err.contains("waits until") {
-            // A shorter rule waits for the versions that were written at the target before a switch.
+        // A shorter rule waits for the versions that were written at the target before a switch.
+        let needs_choice = ran.err.contains("waits until") || (ran.err.contains("never kept") && self.has_last_copy());
+        if !ran.ok && self.is_orderly && was_first && flags.is_empty() && needs_choice {
             return self.catch_up("--overwrite", Fault::None);
         }
         assert!(
@@ -37,6 +38,16 @@ impl World {
             "the mirror has failed without cause"
         );
         ran.ok
+    }
+
+    /// Whether the target has kept a mirrored value that the source's rules dropped, while the source was the target.
+    fn has_last_copy(&self) -> bool {
+        let (source, target) = (&self.sites[self.first], &self.sites[1 - self.first]);
+        target.contents.versions().filter(|(_, it)| it.writer == Writer::Either).any(|(key, it)| {
+            source.has_had(key, it)
+                && !source.contents.has(key, it)
+                && !self.destroyed.contains(&(key, it.name.clone()))
+        })
     }
 
     pub fn mirror_beside_writes(&mut self) {
@@ -124,7 +135,12 @@ impl World {
             assert!(after.value(key) == Some(&it.name), "{key:?} has lost the target's own value");
         }
         for (key, it) in copy.gone().filter(|(key, it)| !it.is_marker && !copy.may_drop(key, it)) {
-            if it.is_current && moments.iter().any(|then| !then.keeps_versions(key)) {
+            // A kept version that is mirrored again leaves the history, and the target's rule decides on it anew.
+            let was_current =
+                !it.is_current && moments.iter().any(|then| then.current(key).is_some_and(|then| then.id == it.id));
+            if (it.is_current && moments.iter().any(|then| !then.keeps_versions(key)))
+                || (was_current && copy.may_drop(key, &Version { is_current: true, ..it.clone() }))
+            {
                 continue;
             }
             assert!(

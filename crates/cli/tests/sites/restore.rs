@@ -215,10 +215,7 @@ impl Restore {
             let added = source.history(key).iter().filter(|it| after.has(key, it) && !before.has(key, it));
             assert!(is_in_order(added, after.history(key)), "the versions of {key:?} are out of order");
             for it in after.history(key).iter().filter(|it| it.writer == Writer::Restore && !source.has(key, it)) {
-                // A known issue: the newest that was restored is taken for the backup's current value.
-                let newest = after.history(key).iter().find(|it| it.writer == Writer::Restore);
-                let is_spared = (source.value(key).is_some() && newest == Some(it))
-                    || it.is_current
+                let is_spared = it.is_current
                     || it.is_marker
                     || (!source.keys.contains_key(key) && self.longer.iter().any(|it| key.starts_with(it)));
                 assert!(!self.is_standby || is_spared, "exit 0, but the standby keeps {} of {key:?}", it.name);

@@ -49,7 +49,8 @@ fn history(site: &Cluster, key: &str) -> String {
 fn a_chain_restores_the_versions_between_a_value_and_its_restored_copy() {
     let [source, empty] = sites();
     tell(&source, "a=1; backup '' 1.tar; rule set --all --history; a=2; backup '' 2.tar --since 1.tar");
-    tell(&source, "restore 1.tar --overwrite; a=3; backup '' 3.tar --since 2.tar");
+    tell(&source, "a=dropped; rule remove --all; restore 1.tar --overwrite");
+    tell(&source, "rule set --all --history; a=3; backup '' 3.tar --since 2.tar");
     for _ in 0..2 {
         restore(&source, &empty, "1.tar 2.tar 3.tar").text();
         assert_eq!(history(&empty, "a"), "3 1 2 1");
@@ -138,9 +139,7 @@ fn a_destroyed_version_does_not_pass_for_an_older_one_of_its_date_that_has_no_id
     assert_eq!(history(&standby, "a"), "latest first");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "it stays")]
 fn a_standby_destroys_a_version_beneath_a_value_that_a_client_has_put_there() {
     let [source, standby] = sites();
     tell(&source, "rule set --all --history; a=1; a=2");
@@ -161,6 +160,64 @@ fn a_standby_keeps_the_backup_s_current_value_beneath_a_client_s_and_another_res
     tell(&standby, "a=own");
     update(&source, &standby, "2.tar --since 1.tar");
     assert!(history(&standby, "a").ends_with(" 1"), "it has gone");
+}
+
+#[test]
+fn a_standby_keeps_a_buried_copy_of_a_value_that_its_source_had_brought_back() {
+    let [source, standby] = sites();
+    tell(&source, "rule set --all --history; a=1; a=2; b=other");
+    tell(&source, &format!("rm a --version {}", Contents::read(source.node(1)).history("a")[0].etag));
+    update(&source, &standby, "1.tar");
+    restore(&source, &standby, "1.tar --prefix b --into a --overwrite").text();
+    update(&source, &standby, "2.tar --since 1.tar");
+    assert_eq!(history(&standby, "a"), "other 1");
+    tell(&standby, "a=own");
+    update(&source, &standby, "3.tar --since 2.tar");
+    assert_eq!(history(&standby, "a"), "own 1");
+}
+
+#[test]
+fn a_buried_copy_with_no_id_stays_for_just_as_long_as_its_source_has_the_value() {
+    let [source, standby] = sites();
+    tell(&source, "rule set b --history; a=1; b=1");
+    update(&source, &standby, "1.tar");
+    tell(&standby, "rule set a --history; a=own");
+    update(&source, &standby, "2.tar --since 1.tar");
+    assert_eq!(history(&standby, "a"), "own 1");
+    tell(&source, "a=2; backup '' 3.tar --since 2.tar");
+    restore(&source, &standby, "3.tar --keep-existing").text();
+    assert_eq!(history(&standby, "a"), "own");
+}
+
+#[test]
+fn a_standby_follows_a_source_that_has_restored_an_old_version_over_later_ones() {
+    let [source, standby] = sites();
+    tell(&source, "rule set --all --history; a=1; b=1; backup '' old.tar; a=2; rm b");
+    update(&source, &standby, "1.tar");
+    tell(&source, "a=3; b=3; restore old.tar --overwrite");
+    update(&source, &standby, "2.tar --since 1.tar");
+    assert_eq!(["a", "b"].map(|key| history(&standby, key)), ["1 3 2", "1 3 -"]);
+}
+
+#[test]
+fn a_value_from_before_its_rule_is_there_once_however_often_it_is_restored() {
+    let [source, standby] = sites();
+    tell(&source, "a=1; rule set --all --history");
+    update(&source, &standby, "1.tar");
+    restore(&source, &standby, "1.tar --overwrite").text();
+    assert_eq!(history(&standby, "a"), "1");
+}
+
+#[test]
+fn a_value_that_was_restored_before_any_rule_gets_its_source_s_id_once_it_is_kept() {
+    let [source, standby, other] = sites();
+    tell(&source, "a=1; b=1");
+    update(&source, &standby, "1.tar");
+    tell(&source, "rule set --all --history; a=2; rm b; backup '' full.tar");
+    update(&source, &standby, "2.tar --since 1.tar");
+    ["1.tar", "full.tar --overwrite"].iter().for_each(|words| _ = restore(&source, &other, words).text());
+    let ids = |site: &Cluster| Vec::from_iter(Contents::read(site.node(1)).versions().map(|(_, it)| it.id.clone()));
+    assert_eq!([&standby, &other].map(ids), [&source; 2].map(ids));
 }
 
 /// A known issue.

@@ -27,6 +27,8 @@ pub struct World {
     pub folder: TempDir,
     /// Whether the operators follow the manual, and only one kind of copy writes to the second site. Then no command may fail unprovoked.
     pub is_orderly: bool,
+    /// The key and name of each version that a client has destroyed.
+    pub destroyed: Vec<(&'static str, String)>,
     pub transcript: Vec<String>,
     /// What the last copy read, and what its target held before.
     pub last_copy: [Contents; 2],
@@ -45,6 +47,7 @@ impl World {
             shelf: Vec::new(),
             folder: TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
             is_orderly: seed % 6 < 2,
+            destroyed: Vec::new(),
             transcript: Vec::new(),
             last_copy: Default::default(),
         }

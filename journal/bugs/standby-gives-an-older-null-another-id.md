@@ -1,0 +1,15 @@
+# A standby gave a value from before any rule an id of its own
+
+**Who found it.** The round's second check of backups. The model of two sites found the twins (seed 3096).
+
+**How it showed.** Once the value was kept, its source's id got 404 at the standby. And if a rule had come since its put, each `restore --overwrite` of a full backup left one more copy in the history.
+
+**Cause.** Such a value is restored with no id, since a range that has had one counts as keeping versions.
+
+**Fix.** It gets its id at once if the cluster's rules keep its key's versions, as the range then counts so anyway. Otherwise the replay that first keeps it puts it again with its id, and destroys the first copy.
+
+**Not done.** Giving every value its id would make each backup of a restored cluster's changes list all keys. A copy that a client has replaced at the standby, or that release 0.5.0 has kept, can't be put again in its place, and keeps the standby's id.
+
+**Tests.** `a_value_that_was_restored_before_any_rule_gets_its_source_s_id_once_it_is_kept` and `a_value_from_before_its_rule_is_there_once_however_often_it_is_restored`.
+
+**Cost.** One more put of such a value, once. Restoring one into its own cluster under a rule now moves it to the top of its history, as with any other version, where it used to leave two.
