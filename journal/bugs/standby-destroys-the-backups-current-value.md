@@ -20,4 +20,4 @@ the standby's kept copy stood in the way of those. A standby's replay now passes
 **Its tests.** `a_standby_destroys_a_version_beneath_a_value_that_a_client_has_put_there`, `a_standby_keeps_a_buried_copy_of_a_value_that_its_source_had_brought_back` and
 `a_buried_copy_with_no_id_stays_for_just_as_long_as_its_source_has_the_value`. `a_standby_follows_a_source_that_has_restored_an_old_version_over_later_ones` guards what worked before.
 
-**Cost.** A date in each line of a listing, before compression.
+**Cost.** A listing of 10,000 keys that were put in random order grew from 5.4 to 9.4 bytes a key.
