@@ -220,9 +220,7 @@ fn a_value_that_was_restored_before_any_rule_gets_its_source_s_id_once_it_is_kep
     assert_eq!([&standby, &other].map(ids), [&source; 2].map(ids));
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "it has gone")]
 fn a_mirrored_write_under_suspension_spares_the_target_s_own_null_version() {
     let [source, target] = sites();
     tell(&target, "bin/a=own");
@@ -231,4 +229,18 @@ fn a_mirrored_write_under_suspension_spares_the_target_s_own_null_version() {
     assert!(bucket::set(target.node(1), VERSIONING, "Suspended"));
     tell(&source, &format!("bin/a=1; mirror '' --once --to {}", target.endpoint()));
     assert_eq!(history(&target, "bin/a"), "1 - own", "it has gone");
+    tell(&source, &format!("bin/a=2; mirror '' --once --to {}", target.endpoint()));
+    assert_eq!(history(&target, "bin/a"), "2 - own", "a mirrored one is replaced");
+}
+
+#[test]
+fn a_mirrored_delete_under_suspension_spares_the_target_s_own_null_version() {
+    let [source, target] = sites();
+    let mirror = format!("mirror '' --once --overwrite --to {}", target.endpoint());
+    tell(&target, "bin/a=own");
+    assert!(bucket::set(source.node(1), VERSIONING, "Enabled"));
+    tell(&source, &format!("bin/a=1; {mirror}"));
+    assert!(bucket::set(source.node(1), VERSIONING, "Suspended"));
+    tell(&source, &format!("rm bin/a; {mirror}"));
+    assert_eq!(history(&target, "bin/a"), "- 1 own");
 }

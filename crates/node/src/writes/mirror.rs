@@ -3,13 +3,13 @@
 //! So the key then has the source's base, and the source's later deltas and edits need bring none.
 
 use super::lead::Leader;
-use crate::{replicas::tombstones, task::Served};
+use crate::{reads, replicas::tombstones, task::Served};
 use bytes::Bytes;
 use oncekv_codec::Encoded;
 use oncekv_replication::{MirrorCommand, Put};
 use oncekv_types::{
-    Base, Form, Format, GivenDate, Item, Keep, Key, MirrorChange, MirrorRefusal, Mirrored, Outcome, RangeId, Value,
-    Version, VersionId,
+    Base, Form, Format, GivenDate, Item, Keep, Key, MirrorChange, MirrorRefusal, Mirrored, Outcome, RangeId, Selector,
+    Value, Version, VersionId,
 };
 
 /// What is proposed for a change.
@@ -34,8 +34,11 @@ impl Leader {
         id: Version,
         MirrorChange { item, blob, ticket, .. }: MirrorChange,
     ) -> Served<Result<Mirroring, Outcome>> {
+        let rule = self.cx.env(|env| env.keep(key));
+        let spares_null = rule.is_some_and(|rule| rule.is_suspended) && self.keeps_own_null_version(key).await?;
         let Some(item) = item else {
-            return Ok(Ok(Mirroring { command: MirrorCommand { ticket, stores: None }, put: None, keep: None }));
+            let keep = rule.filter(|_| spares_null).map(|rule| Keep { restores: Some(id), ..rule });
+            return Ok(Ok(Mirroring { command: MirrorCommand { ticket, stores: None }, put: None, keep }));
         };
         if self.has_expired_here(key, &item)? {
             // Either keeps the mirror from taking the key for copied.
@@ -67,13 +70,25 @@ impl Leader {
             self.replace_cached_base(key, id, &blob)?;
         }
         let date = Some(GivenDate { unix_ms: item.modified_unix_ms, is_shared: item.shares_date() });
-        let keep = Some(self.cx.with(|replicas, env| {
+        let keep = Some(self.cx.with(|replicas, _| {
             let own = replicas.serving(key).filter(|own| own.stamps().has_kept);
-            keep_with_id_of(&item, env.keep(key), own.is_some_and(|own| own.range().span.covers(&key.history())))
+            let may_have_twin = own.is_some_and(|own| own.range().span.covers(&key.history()));
+            keep_with_id_of(&item, rule, may_have_twin, spares_null)
         }));
         let put = Put { fingerprint, date, attributes: item.attributes, form };
         let command = MirrorCommand { ticket, stores: Some((item.version, mirrored)) };
         Ok(Ok(Mirroring { command, put: Some((put, blob)), keep }))
+    }
+
+    /// Whether the key's null version is a kept value that no mirror has stored. A client's write under suspension would erase that.
+    async fn keeps_own_null_version(&self, key: &Key) -> Served<bool> {
+        let null = Selector::Version(VersionId::Null);
+        self.cx.warm([key]).await?;
+        if self.cx.env(|env| env.store.view().item(key))?.is_some_and(|current| null.matches(&current.item)) {
+            return Ok(false);
+        }
+        let (found, _) = reads::find_kept(&self.cx, key, null).await?;
+        Ok(found.is_some_and(|(_, kept)| kept.item.mirrored().is_none() && !kept.item.is_marker()))
     }
 
     /// Or the mirror would bring it back again and again, until it has expired at the source too.
@@ -122,11 +137,11 @@ impl Leader {
 
 /// The target's rule says how much is kept. It may not be the one that the item was written under, and so doesn't decide its id.
 /// It replaces any version that has that id, as the target's own last writes before a switch do.
-fn keep_with_id_of(item: &Item, rule: Option<Keep>, may_have_twin: bool) -> Keep {
+fn keep_with_id_of(item: &Item, rule: Option<Keep>, may_have_twin: bool, spares_null: bool) -> Keep {
     let (is_null, id) = (item.id() == VersionId::Null, item.first_version());
     match rule {
         None if is_null && id == item.version && !may_have_twin => Keep::unversioned(),
-        Some(rule) if is_null && id == item.version && rule.is_suspended => rule,
+        Some(rule) if is_null && id == item.version && rule.is_suspended && !spares_null => rule,
         _ => Keep { every_s: Some(Keep::ENDLESS_S), is_suspended: is_null, restores: Some(id) },
     }
 }
