@@ -18,7 +18,8 @@ If the headers turn out to have named another id, the body ends with an error, a
 **What failed.** The first try named no id even for a quick copy. A write's outcome said "kept" only if its `Keep` was the default one.
 The second had a repeat look the id up by the write's own version. The check of the fix showed that this names a wrong one once the version has been destroyed, or deleted and brought back.
 
-**Left.** The SDK for C++ gets its headers after 2 s. If the node has not cached the bucket, and can't read its record by then, they have no id.
+**A later fix.** The SDK for C++ gets its headers after 2 s. If the node had not cached the bucket, and couldn't read its record by then, they had no id. Such a copy now fails before it writes, and its retry finds the bucket cached.
+`a_copy_whose_answer_has_begun_before_its_node_knew_of_versioning_makes_no_version_that_it_does_not_name` was seen to fail.
 
 **Cost.** Two more reads for each copy into a versioned bucket, and a walk over that key's versions. Not timed.
 

@@ -56,6 +56,8 @@ pub const CLUSTER: &str = "oncekv-cluster";
 
 /// The cluster's time of day, like a `Date`. It comes with routes, and with the refusal of a write whose own is too old.
 pub const NOW: &str = "oncekv-now";
+/// On the answer to a write, and with routes, if the request came through a proxy. A refusal speaks only for the copy that it answers.
+pub const PROXIED: &str = "oncekv-proxied";
 
 /// How long the caller will wait, such as `1500ms`. Work that can't begin in that time is refused at once.
 pub const TIMEOUT: &str = "oncekv-timeout";

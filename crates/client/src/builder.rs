@@ -84,7 +84,7 @@ impl Builder {
         let pool = Pool::new(tcp, Arc::new(self.tls(secure)?).into());
         let authorization = self.token.as_deref().map(bearer).transpose()?;
         let routes = Mutex::new(Routes::new(endpoints, secure, self.zone));
-        let (cluster, follows_routes, active_format, clock, hot, slow_uploads) = Default::default();
+        let (cluster, follows_routes, is_behind_proxy, active_format, clock, hot, slow_uploads) = Default::default();
         Ok(Client(Arc::new(Transport {
             pool,
             authorization,
@@ -94,6 +94,7 @@ impl Builder {
             routes,
             cluster,
             follows_routes,
+            is_behind_proxy,
             active_format,
             clock,
             hot,

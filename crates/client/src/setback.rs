@@ -98,6 +98,25 @@ pub(crate) fn is_verdict(error: &Error, call: &Call) -> bool {
     is_kept && call.headers.contains_key(IDEMPOTENCY_KEY)
 }
 
+/// Whether another copy of the same attempt may have been applied, though this one got that refusal.
+pub(crate) fn speaks_for_one_copy(status: StatusCode, call: &Call) -> bool {
+    match status.as_u16() {
+        _ if call.reads() => false,
+        408 | 429 | 503 | 507 => true,
+        404 | 409 | 412 => call.key.is_some() && !call.headers.contains_key(IDEMPOTENCY_KEY),
+        _ => false,
+    }
+}
+
+/// What a call's error comes to, after [such a refusal](speaks_for_one_copy) behind a proxy.
+pub(crate) fn behind_proxy(error: Error, call: &Call) -> Error {
+    match error {
+        Error::OutcomeUnknown(_) => error,
+        _ if is_verdict(&error, call) => error,
+        _ => Error::OutcomeUnknown(format!("a proxy may have sent the write twice, and one copy got: {error}")),
+    }
+}
+
 /// When an attempt began that may have taken effect. It goes by two clocks: the steady one stands still while the
 /// machine is suspended, and the other can be set back.
 #[derive(Clone, Copy)]

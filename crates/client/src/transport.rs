@@ -8,7 +8,7 @@ use crate::{
     pool::{Answer, Failure, Pool},
     read::Hot,
     routes::{Choice, Routes, Traffic, Url},
-    setback::{Doubt, Setback, is_from_node, is_verdict},
+    setback::{Doubt, Setback, behind_proxy, is_from_node, is_verdict, speaks_for_one_copy},
     watch::{LOOK_EVERY, once_slow},
     window::Pass,
 };
@@ -60,6 +60,8 @@ pub(crate) struct Transport {
     /// The id of the one cluster that we talk to, once an endpoint has told it.
     pub cluster: OnceLock<HeaderValue>,
     pub follows_routes: AtomicBool,
+    /// A node has said so.
+    pub is_behind_proxy: AtomicBool,
     /// The latest that has been seen.
     pub active_format: AtomicU16,
     pub clock: Clock,
@@ -186,19 +188,22 @@ impl Transport {
         doubt: &mut Option<Doubt>,
         finish: impl Fn(Response<Answer>, Url) -> F,
     ) -> Result<T, Error> {
-        let trying = self.keep_trying(call, doubt, finish);
+        let may_have_twin = AtomicBool::new(false);
+        let trying = self.keep_trying(call, doubt, &may_have_twin, finish);
         let answer = match self.deadline {
             Some(deadline) => timeout(deadline, trying).await,
             None => Ok(trying.await),
         };
         let fail = if doubt.is_some() { Error::OutcomeUnknown } else { Error::Unavailable };
-        answer.unwrap_or_else(|_| Err(fail(PAST_DEADLINE.into())))
+        let answer = answer.unwrap_or_else(|_| Err(fail(PAST_DEADLINE.into())));
+        answer.map_err(|error| if may_have_twin.load(Relaxed) { behind_proxy(error, call) } else { error })
     }
 
     async fn keep_trying<T, F: Future<Output = Result<T, Setback>>>(
         self: &Arc<Self>,
         call: &Call,
         doubt: &mut Option<Doubt>,
+        may_have_twin: &AtomicBool,
         finish: impl Fn(Response<Answer>, Url) -> F,
     ) -> Result<T, Error> {
         let (began, mut pause) = (Instant::now(), Duration::from_millis(4));
@@ -216,7 +221,7 @@ impl Transport {
             let answer = tokio::select! {
                 biased;
                 () = until_too_old(earlier) => return Err(Error::OutcomeUnknown(TOO_OLD.into())),
-                answer = self.attempt(&choice.url, call, began, earlier, brief, &finish) => answer,
+                answer = self.attempt(&choice.url, call, began, (earlier, brief), may_have_twin, &finish) => answer,
             };
             match (pass, &answer) {
                 (Some(pass), Ok(_)) => pass.answered(),
@@ -300,14 +305,14 @@ impl Transport {
         (choice, None)
     }
 
-    /// For a call that was made at `began`.
+    /// For a call that was made at `began`. It sets `may_have_twin` if a proxy may have sent another copy, which was not refused.
     async fn attempt<T, F: Future<Output = Result<T, Setback>>>(
         self: &Arc<Self>,
         url: &Url,
         call: &Call,
         began: Instant,
-        doubt: Option<Doubt>,
-        brief: Option<Brief>,
+        (doubt, brief): (Option<Doubt>, Option<Brief>),
+        may_have_twin: &AtomicBool,
         finish: impl Fn(Response<Answer>, Url) -> F,
     ) -> Result<T, Setback> {
         let vet = async || {
@@ -334,7 +339,7 @@ impl Transport {
             let left = format!("{}ms", deadline.saturating_sub(began.elapsed()).as_millis().max(1));
             request.headers_mut().insert(TIMEOUT, left.try_into().expect("it is plain text"));
         }
-        let [is_connected, is_answering, is_from_gateway] = [false; 3].map(AtomicBool::new);
+        let [is_connected, is_answering, is_from_gateway, is_for_one_copy] = [false; 4].map(AtomicBool::new);
         let exchange = async {
             let response = self.exchange(url, request, &is_connected).await?;
             is_answering.store(true, Relaxed);
@@ -346,6 +351,7 @@ impl Transport {
             if !response.status().is_success() {
                 let response = Box::pin(read_whole(response)).await?;
                 is_from_gateway.store(!call.reads() && !is_from_node(&response), Relaxed);
+                is_for_one_copy.store(speaks_for_one_copy(response.status(), call), Relaxed);
                 return Err(Setback::of(response));
             }
             finish(response, url.clone()).await
@@ -376,7 +382,11 @@ impl Transport {
             answer = exchange => answer,
             setback = once_slow(watch) => Err(setback),
         };
-        match (answer, progress.give_up()) {
+        let stage = progress.give_up();
+        if stage == Stage::Finished && is_for_one_copy.load(Relaxed) && self.is_behind_proxy.load(Relaxed) {
+            may_have_twin.store(true, Relaxed);
+        }
+        match (answer, stage) {
             (Err(_), Stage::SourceFailed(why)) => {
                 Err(Setback::Final(Error::Invalid(format!("the value could not be read: {why}"))))
             }
@@ -451,6 +461,9 @@ impl Transport {
         let foreign = if was_refused { Setback::Unreachable } else { Setback::InDoubt };
         self.note_answer(url, response.headers()).map_err(foreign)?;
         self.clock.note_answer(response.headers());
+        if response.headers().contains_key(oncekv_api::PROXIED) {
+            self.is_behind_proxy.store(true, Relaxed);
+        }
         self.routes().heard_from(url).note_round_trip(began.elapsed());
         Ok(response)
     }

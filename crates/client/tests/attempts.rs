@@ -343,3 +343,23 @@ async fn a_node_that_names_no_cluster_while_it_starts_leaves_no_doubt() {
     assert!(client.is_ready().await);
     assert_eq!(client.put("k", "").await.unwrap(), "v1");
 }
+
+#[tokio::test]
+async fn a_passing_refusal_leaves_a_write_in_doubt_only_behind_a_proxy() {
+    for (status, code) in [(429, "overloaded"), (503, "unavailable"), (507, "no_space")] {
+        for is_proxied in [false, true] {
+            let (listener, url) = socket().await;
+            serve(listener, json!({ "routes": [] }), move |request| async move {
+                request.into_body().collect().await.unwrap();
+                let mut reply = failure(status, code);
+                if is_proxied {
+                    reply.headers_mut().insert(oncekv_api::PROXIED, "true".try_into().unwrap());
+                }
+                reply
+            });
+            let client = Client::builder(&url).timeout(Duration::from_millis(100)).build().unwrap();
+            let error = client.put("k", "text").await.unwrap_err();
+            assert_eq!(matches!(error, Error::OutcomeUnknown(_)), is_proxied, "{error:?}");
+        }
+    }
+}

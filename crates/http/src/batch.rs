@@ -139,6 +139,7 @@ fn answer(operations: &[Operation], outcome: BatchOutcome) -> Result<Reply, Fail
             too_large(message).about(&at(operation).key)
         }
         BatchOutcome::IdempotencyMismatch => Failure::idempotency_mismatch(),
+        BatchOutcome::TooManyVersions => oncekv_types::Error::TooManyVersions.into(),
         BatchOutcome::GuardFailed => unreachable!("a client's batch has no guards"),
     })
 }

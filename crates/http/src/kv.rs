@@ -93,6 +93,7 @@ pub fn answer(outcome: Outcome) -> Result<Reply, Failure> {
         Outcome::Deleted | Outcome::Marked { .. } | Outcome::Erased { .. } => Ok(body::empty(StatusCode::NO_CONTENT)),
         Outcome::ConditionFailed { current } => Err(conditions::failed(current)),
         Outcome::IdempotencyMismatch => Err(Failure::idempotency_mismatch()),
+        Outcome::TooManyVersions => Err(oncekv_types::Error::TooManyVersions.into()),
         Outcome::Misfit(misfit) => Err(misfit.into()),
         Outcome::Unchanged | Outcome::Batch(_) | Outcome::NotMirrored(_) => {
             unreachable!("every write here asks for a change of one key")

@@ -127,10 +127,15 @@ impl Api {
         let reads = route.is_none_or(Route::reads);
         self.observe_as(Asked::of_route(route, &request), request, async |request| {
             let caller: Caller = request.extensions().get().cloned().expect("the gate names the caller");
+            let tells_of_proxy =
+                (!reads || request.uri().path() == "/v1/routes") && oncekv_gate::is_through_proxy(request.headers());
             let routed = caller.in_time(reads, || self.route(route, request)).await;
             let mut reply = routed.unwrap_or_else(|late| Err(late.into())).unwrap_or_else(Failure::into_reply);
             if reads && route.is_some_and(|route| route.method == "POST") {
                 reply.extensions_mut().insert(ShowsData);
+            }
+            if tells_of_proxy {
+                reply.headers_mut().insert(oncekv_api::PROXIED, http::HeaderValue::from_static("true"));
             }
             self.name_cluster(&mut reply);
             reply

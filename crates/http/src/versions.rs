@@ -40,7 +40,8 @@ impl Api {
             _ if id == NO_ID && call.head.method == Method::DELETE => Some(Version::default()),
             _ => return Err(Failure::bad("bad_header", format!("{RESTORE_ID} is an `id` that a scan gave"))),
         };
-        Ok(Write { keep: Some(Keep { every_s, is_suspended: id.starts_with(NULL_ID), restores }.into()), ..write })
+        let keep = Keep { every_s, is_suspended: id.starts_with(NULL_ID), restores, ..Keep::default() };
+        Ok(Write { keep: Some(keep.into()), ..write })
     }
 
     pub(crate) async fn route_version(&self, call: &Call, path: &str, version: &str) -> Result<Reply, Failure> {

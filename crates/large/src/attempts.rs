@@ -102,7 +102,7 @@ impl Large {
         let seen = || self.attempts.as_ref()?.seen().get(write.idempotency_key.as_ref()?).cloned();
         if let Some(first) = seen().as_ref().or(self.decided()) {
             let digest = write.change.body().and(digest).or_else(|| write.change.digest());
-            return Ok(first.answer_for(write.change.fingerprint(), digest, write.options.as_deref()));
+            return first.answer_for(write.change.fingerprint(), digest, write.options.as_deref()).or_error();
         }
         match self.store.service().call(Request::Write(write)).await? {
             Response::Written(outcome) => Ok(outcome),

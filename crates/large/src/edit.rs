@@ -19,6 +19,9 @@ pub(crate) const TRIES: usize = 8;
 /// The put of an edited value, with the memory that it takes.
 type Edited = (Result<Change, Misfit>, Option<Reservation>);
 
+/// The answer in the receipt of an edit that was refused so.
+const TOO_MANY_VERSIONS: &str = "TooManyVersions";
+
 impl Large {
     /// For a patch whose body is yet to come.
     pub fn for_edit(self, write: &Write) -> Self {
@@ -50,18 +53,20 @@ impl Large {
         };
         let Some((edited, _reservation)) = self.edit_whole(&write.key, &item, patch).await? else { return Ok(None) };
         let options = ReceiptOptions { request: write.change.digest(), ..ReceiptOptions::default() };
-        match edited {
+        let refusal = match edited {
             Ok(change) => {
-                let options =
-                    write.idempotency_key.is_some().then(|| Box::new(ReceiptOptions { is_tentative: true, ..options }));
+                let tentative = || Box::new(ReceiptOptions { is_tentative: true, ..options.clone() });
+                let options = write.idempotency_key.is_some().then(tentative);
                 let put = Write { change, condition: Condition::version(item.version), options, ..write.clone() };
-                Ok(Some(self.write(put).await?).filter(Outcome::took_effect))
+                match self.write(put).await {
+                    Err(Error::TooManyVersions) if write.idempotency_key.is_some() => TOO_MANY_VERSIONS.into(),
+                    outcome => return Ok(Some(outcome?).filter(Outcome::took_effect)),
+                }
             }
-            Err(misfit) if write.idempotency_key.is_none() => Ok(Some(Outcome::Misfit(misfit))),
-            Err(misfit) => {
-                self.settle(ReceiptOptions { answer: Some(format!("{misfit:?}")), ..options }).await.map(|_| None)
-            }
-        }
+            Err(misfit) if write.idempotency_key.is_none() => return Ok(Some(Outcome::Misfit(misfit))),
+            Err(misfit) => format!("{misfit:?}"),
+        };
+        self.settle(ReceiptOptions { answer: Some(refusal), ..options }).await.map(|_| None)
     }
 
     /// For the item of a value in pieces. `None` if the key no longer has it.
@@ -101,6 +106,7 @@ impl Large {
 fn answer(first: &FirstWrite, patch: &Write) -> Outcome {
     let misfits = [Misfit::OutOfRange, Misfit::TooLarge, Misfit::WrongDigest];
     match first.request == patch.change.digest() {
+        true if first.answer.as_deref() == Some(TOO_MANY_VERSIONS) => Outcome::TooManyVersions,
         true => misfits
             .into_iter()
             .find(|it| first.answer == Some(format!("{it:?}")))

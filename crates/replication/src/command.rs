@@ -211,6 +211,9 @@ pub struct Searched {
     /// Format 6, for an erasure. Those of them that must get names, or `null` would pass to one.
     #[n(3)]
     pub unnamed: Option<Vec<Key>>,
+    /// Format 6. They are too many for one entry, so the erasure is refused.
+    #[cbor(n(4), default, skip_if = "std::ops::Not::not")]
+    pub has_too_many_unnamed: bool,
 }
 
 /// Makes a put, a delete or from format 6 an erasure a mirror's.

@@ -307,3 +307,10 @@ fn an_erasure_that_names_older_versions() {
     golden.record(Searched { unnamed: Some(vec![key()]), ..Searched::default() });
     insta::assert_snapshot!(golden);
 }
+
+#[test]
+fn an_erasure_that_would_name_too_many() {
+    let mut golden = Golden::default();
+    golden.record(Searched { has_too_many_unnamed: true, ..Searched::default() });
+    insta::assert_snapshot!(golden);
+}

@@ -66,6 +66,22 @@ pub fn since_boot() -> Duration {
     simulated(|machine| machine.since_boot).unwrap_or_else(real)
 }
 
+/// Never shows too little time. An `Instant` stands still while the machine is suspended, and so may a virtual machine's time since its boot.
+pub struct Stopwatch {
+    since_boot: Duration,
+    unix_time: Duration,
+}
+
+impl Stopwatch {
+    pub fn start() -> Self {
+        Self { since_boot: since_boot(), unix_time: unix_time() }
+    }
+
+    pub fn elapsed(&self) -> Duration {
+        (since_boot() - self.since_boot).max(unix_time().saturating_sub(self.unix_time))
+    }
+}
+
 /// On a real machine it is fit for secrets.
 pub fn random<T>() -> T
 where
@@ -81,4 +97,20 @@ pub async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stati
     }
     tokio::task::yield_now().await;
     work()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stopwatch_counts_a_suspension_that_either_clock_has_seen() {
+        let (night, none) = (Duration::from_hours(8), Duration::ZERO);
+        for (since_boot, unix_time) in [(night, none), (none, night)] {
+            let mut machine = Simulated::new(0);
+            let stopwatch = machine.enter(Stopwatch::start);
+            (machine.since_boot, machine.time_of_day) = (since_boot, SystemTime::UNIX_EPOCH + unix_time);
+            assert_eq!(machine.enter(|| stopwatch.elapsed()), night);
+        }
+    }
 }

@@ -75,10 +75,13 @@ pub fn from_item(item: &Item) -> S3Result<Attributes> {
     within_limit(item.attributes.clone().into_iter().filter(|(name, _)| describes(name)).collect())
 }
 
-/// What a copy keeps: also those that came through the HTTP API, but no expiry.
+/// What a copy keeps: also those that came through the HTTP API, but none that an expiry goes by.
 pub fn for_copy(item: &Item) -> S3Result<Attributes> {
     let stays = |name: &str| {
-        !is_derived(name) && !oncekv_large::is_reserved(name) && name != EXPIRES && !rclone::may_be_outdated(item, name)
+        !is_derived(name)
+            && !oncekv_large::is_reserved(name)
+            && ![EXPIRES, oncekv_types::PUT_AT].contains(&name)
+            && !rclone::may_be_outdated(item, name)
     };
     within_limit(item.attributes.clone().into_iter().filter(|(name, _)| stays(name)).collect())
 }

@@ -15,29 +15,38 @@ const IN_RECEIPT: &str = "version-id=";
 
 /// In a copy's extensions. It is locked while the id is being chosen.
 #[derive(Clone, Default)]
-pub struct EarlyId(Arc<Mutex<Option<Chosen>>>);
+pub struct EarlyId(Arc<Mutex<Slot>>);
+
+#[derive(Default)]
+pub struct Slot {
+    chosen: Option<Chosen>,
+    has_answer_begun: bool,
+}
 
 #[derive(Clone, Copy)]
-pub struct Chosen {
+struct Chosen {
     id: Version,
     /// Another attempt has made the version already.
     is_made: bool,
 }
 
 impl EarlyId {
-    pub async fn get(&self) -> Option<Version> {
-        self.0.lock().await.map(|chosen| chosen.id)
+    /// The one that its headers name.
+    pub async fn begin_answer(&self) -> Option<Version> {
+        let mut slot = self.0.lock().await;
+        slot.has_answer_begun = true;
+        slot.chosen.map(|chosen| chosen.id)
     }
 }
 
 impl Call<'_> {
     /// Keeps the answer from beginning, if the bucket is known to have rules.
-    pub async fn hold_answer(&self, bucket: &str) -> Option<MutexGuard<'_, Option<Chosen>>> {
+    pub async fn hold_answer(&self, bucket: &str) -> Option<MutexGuard<'_, Slot>> {
         let has_rules = self.store.buckets.cached(bucket).is_some_and(|record| record.has_rules);
         Some(self.extensions.get::<EarlyId>().filter(|_| has_rules)?.0.lock().await)
     }
 
-    pub async fn choose_id(&self, target: &Target, held: Option<MutexGuard<'_, Option<Chosen>>>) -> S3Result {
+    pub async fn choose_id(&self, target: &Target, held: Option<MutexGuard<'_, Slot>>) -> S3Result {
         let Some(EarlyId(slot)) = self.extensions.get().filter(|_| self.store.gate.format() >= Format::SIXTH) else {
             return Ok(());
         };
@@ -47,24 +56,30 @@ impl Call<'_> {
         let Some(versioning) = self.versioning(&bucket).await? else { return Ok(()) };
         // Under an id that calls may share, a first attempt may meet another call's receipt.
         let is_own = target.shared_id.is_none() || self.attempt_number() != Some(1);
-        let chosen = match made(target).await?.filter(|_| is_own) {
+        let made = if is_own { made(target).await? } else { None };
+        let chosen = match made {
             Some((_, id)) => Some(Chosen { id, is_made: true }),
             None if versioning == Versioning::Enabled => {
                 Some(Chosen { id: Version { boot: BootId(oncekv_runtime::random()), serial: 1 }, is_made: false })
             }
             None => None,
         };
-        match held {
-            Some(mut held) => *held = chosen,
-            None => *slot.lock().await = chosen,
+        let mut slot = match held {
+            Some(held) => held,
+            None => slot.lock().await,
+        };
+        // Its headers have named none. This node now knows the bucket, so it will hold the next attempt's answer.
+        if let Some(Chosen { is_made, .. }) = chosen.filter(|_| slot.has_answer_begun) {
+            return Err(failed(if is_made { Error::OutcomeUnknown } else { Error::Unavailable }));
         }
+        slot.chosen = chosen;
         Ok(())
     }
 
     /// Gives the call's write its chosen id, if the bucket still keeps versions.
     pub async fn with_chosen_id(&self, bucket: &str, mut write: Try) -> S3Result<Try> {
         let Some(EarlyId(slot)) = self.extensions.get() else { return Ok(write) };
-        let Some(Chosen { id, is_made: false }) = *slot.lock().await else { return Ok(write) };
+        let Some(Chosen { id, is_made: false }) = slot.lock().await.chosen else { return Ok(write) };
         if self.versioning(bucket).await? == Some(Versioning::Enabled) {
             write.keep = Some(Keep { restores: Some(id), ..Keep::default() }.into());
             let digests = write.options.answer.map(|pairs| pairs + "&").unwrap_or_default();

@@ -54,7 +54,7 @@ impl Lengthy {
         let id = tokio::select! {
             biased;
             response = &mut answer => return response,
-            id = sleep(self.begin_after).then(|()| id.get()) => id,
+            id = sleep(self.begin_after).then(|()| id.begin_answer()) => id,
         };
         let rest = stream::unfold(Some(answer), move |answer| async move {
             let mut answer = answer?;

@@ -57,6 +57,7 @@ impl Call<'_> {
                 let message = "this client token was first used with other parameters";
                 Err(error::custom(StatusCode::BAD_REQUEST, "IdempotencyParameterMismatch", message))
             }
+            Ok(BatchOutcome::TooManyVersions) => Err(failed(oncekv_types::Error::TooManyVersions)),
             Ok(other @ (BatchOutcome::Misfit { .. } | BatchOutcome::TooLarge { .. } | BatchOutcome::GuardFailed)) => {
                 unreachable!("one move ended with {other:?}")
             }

@@ -245,6 +245,9 @@ pub enum BatchOutcome {
     /// The idempotency key was first used for another request.
     #[n(5)]
     IdempotencyMismatch,
+    /// Format 6. As [`crate::Outcome::TooManyVersions`].
+    #[n(6)]
+    TooManyVersions,
 }
 
 impl BatchOutcome {

@@ -118,8 +118,8 @@ impl Rules {
         let versioning = self.matching(key).find_map(|(_, rules)| rules.bucket.as_ref()?.versioning);
         match (versioning, self.rule(key).and_then(|rule| rule.history)) {
             (Some(Versioning::Enabled), _) | (Some(Versioning::Suspended), Some(_)) => Some(Keep::default()),
-            (None, Some(History { every_s, .. })) => Some(Keep { every_s, is_suspended: false, restores: None }),
-            (Some(Versioning::Suspended), None) => Some(Keep { every_s: None, is_suspended: true, restores: None }),
+            (None, Some(History { every_s, .. })) => Some(Keep { every_s, ..Keep::default() }),
+            (Some(Versioning::Suspended), None) => Some(Keep { is_suspended: true, ..Keep::default() }),
             (None, None) => None,
         }
     }
@@ -313,6 +313,21 @@ impl Item {
     fn written_unix_ms(&self) -> u64 {
         let is_own = |put: &u64| *put > self.modified_unix_ms || self.stamped.is_none_or(|it| it.is_date_given);
         put_unix_ms(&self.attributes, self.modified_unix_ms).filter(is_own).unwrap_or(self.modified_unix_ms)
+    }
+
+    /// It was written no earlier. A date that was ahead passes to later values as a [whole second](Item::begin).
+    pub fn earliest_written_unix_ms(&self) -> u64 {
+        let is_given = self.stamped.is_some_and(|it| it.is_date_given);
+        let most_ahead_ms = if self.modified_unix_ms.is_multiple_of(1000) { 1000 * crate::MOST_AHEAD_S } else { 0 };
+        let put = put_unix_ms(&self.attributes, self.modified_unix_ms).filter(|_| is_given);
+        put.unwrap_or(self.modified_unix_ms.saturating_sub(most_ahead_ms)).min(self.modified_unix_ms)
+    }
+
+    /// For an item that has just been dated. Under a period, a date of its own must not look like one that it has inherited.
+    pub fn mark_own_date(&mut self, keep: Option<Keep>, now_unix_ms: u64) {
+        let is_own = self.modified_unix_ms == now_unix_ms && self.stamped.is_some_and(|it| !it.is_date_given);
+        let has_period = keep.is_some_and(|keep| keep.is_of_format_6 && keep.every_s.is_some());
+        self.modified_unix_ms += u64::from(has_period && is_own && now_unix_ms.is_multiple_of(1000));
     }
 
     /// For an item that has just been stamped. A restore or a mirror could not tell that its [`PUT_AT`] is another write's.

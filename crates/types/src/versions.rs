@@ -18,6 +18,9 @@ const SELECTION_MARK: u8 = 0xfd;
 /// One for its kind, and the others for 128 bits.
 const SELECTION_DIGITS: usize = 20;
 
+/// In the serial of a version that has been [brought back](Version::brought_back). No node counts so far.
+const BROUGHT_BACK: u64 = 1 << 63;
+
 /// What a write keeps of the value that it replaces. The default keeps every one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Keep {
@@ -30,6 +33,10 @@ pub struct Keep {
     /// The write makes the version with this id, which a backup has. No write has the default, so a delete with that leaves no marker.
     #[n(2)]
     pub restores: Option<Version>,
+    /// Its leader has set it by a rule, in format 6. Periods then go by the times of writes, and a refusal leaves a receipt.
+    #[cbor(n(3), default, skip_if = "std::ops::Not::not")]
+    #[serde(default)]
+    pub is_of_format_6: bool,
 }
 
 impl Keep {
@@ -37,11 +44,11 @@ impl Keep {
     pub const ENDLESS_S: u32 = u32::MAX;
     /// For the copy of a write that no rule had touched. Its leader puts it [under](Self::under) the key's rule, if any.
     pub fn unversioned() -> Self {
-        Self { every_s: None, is_suspended: true, restores: Some(Version::default()) }
+        Self { is_suspended: true, restores: Some(Version::default()), ..Self::default() }
     }
 
     pub fn under(self, rule: Option<Self>) -> Option<Self> {
-        let ruled = rule.map(|rule| Self { every_s: rule.every_s, ..self });
+        let ruled = rule.map(|rule| Self { every_s: rule.every_s, is_of_format_6: rule.is_of_format_6, ..self });
         match self.every_s {
             _ if self == Self::unversioned() => ruled,
             Some(Self::ENDLESS_S) => ruled.or(Some(self)),
@@ -157,7 +164,9 @@ impl Selector {
     pub fn matches(self, item: &Item) -> bool {
         match self {
             Self::Version(VersionId::Null) => !item.versioning().is_named,
-            Self::Version(VersionId::Named(version)) => [item.version, item.first_version()].contains(&version),
+            Self::Version(VersionId::Named(version)) => {
+                item.first_version() == version || item.version.continues(version)
+            }
             Self::Bundle(bundle) => BundleName::of_item(item) == Some(bundle),
         }
     }
@@ -173,6 +182,21 @@ fn number(digits: &[u8]) -> u128 {
 }
 
 impl Version {
+    /// The one that a kept value gets in place of this, as that write brings it back. It shows which ones the value has had before.
+    pub fn brought_back(self, by: Self) -> Self {
+        Self { boot: self.line(), serial: by.digest() | BROUGHT_BACK }
+    }
+
+    /// What all versions of one value have in common.
+    fn line(self) -> BootId {
+        if self.serial >= BROUGHT_BACK { self.boot } else { BootId(self.digest()) }
+    }
+
+    /// Whether it is that one, or has been brought back from it any number of times.
+    fn continues(self, earlier: Self) -> bool {
+        self == earlier || (self.serial >= BROUGHT_BACK && self.boot == earlier.line())
+    }
+
     pub fn digest(self) -> u64 {
         xxhash_rust::xxh3::xxh3_64(&crate::format::encode(&self))
     }

@@ -182,9 +182,22 @@ pub enum Outcome {
     /// Only for [`Change::Mirror`].
     #[n(10)]
     NotMirrored(#[n(0)] crate::MirrorRefusal),
+    /// Format 6. How a receipt keeps [that error](Self::or_error).
+    #[n(11)]
+    TooManyVersions,
 }
 
 impl Outcome {
+    /// What its caller gets.
+    pub fn or_error(self) -> Result<Self, crate::Error> {
+        match self {
+            Self::TooManyVersions | Self::Batch(crate::BatchOutcome::TooManyVersions) => {
+                Err(crate::Error::TooManyVersions)
+            }
+            _ => Ok(self),
+        }
+    }
+
     pub fn took_effect(&self) -> bool {
         matches!(
             self,

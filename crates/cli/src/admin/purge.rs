@@ -13,10 +13,7 @@ use oncekv_placement::purge::{self, Carrier, Nodes, Outcome, Problem};
 use oncekv_service::{NodeStatus, Request, Response};
 use oncekv_types::{Format, Key, PurgeProgress, Span, VersionsLeft, longest_purge};
 use serde::Serialize;
-use std::{
-    collections::BTreeSet,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeSet, time::Duration};
 
 /// Enough to sit out an election, or a node's restart.
 const ATTEMPTS: usize = 5;
@@ -54,7 +51,7 @@ struct Report {
 
 pub async fn run(Options { prefix, accept_bounds, accept_versions }: Options, cluster: &Cluster) -> Result<()> {
     let key = prefix.as_deref().map(Key::user).transpose()?;
-    let (nodes, began) = (cluster.status().await?.nodes, Instant::now());
+    let (nodes, began) = (cluster.status().await?.nodes, oncekv_runtime::Stopwatch::start());
     let has = |format| nodes.iter().all(|node| !node.up || node.metrics.formats.active >= format);
     let is_fifth = has(Format::FIFTH);
     ensure!(is_fifth || prefix.is_none(), "--prefix needs format 5; run `oncekv finish-upgrade`");

@@ -1,7 +1,7 @@
 //! The calls of the Rust client that no command makes.
 
-use crate::harness::Cluster;
-use oncekv_client::{Client, Entry, Record};
+use crate::{harness::Cluster, relay::Relay};
+use oncekv_client::{Client, Entry, Error, Record};
 
 async fn list(client: &Client) -> Vec<Record> {
     let (mut scan, mut records) = (client.scan("").await.unwrap(), Vec::new());
@@ -42,4 +42,16 @@ async fn a_hot_value_is_not_sent_again_until_it_changes() {
     }
     client.delete("k").await.unwrap();
     assert_eq!(get().await, None);
+}
+
+/// A node can't tell such a request from the second copy of one that has created the key.
+#[tokio::test]
+async fn behind_a_proxy_only_a_receipt_proves_that_a_failed_condition_was_not_the_write_s_own_doing() {
+    let (relay, _cluster) = Relay::with_cluster();
+    let client = Client::builder(&relay.url).build().unwrap();
+    client.put("k", "text").await.unwrap();
+    let keyed = client.put("k", "text").if_absent().await;
+    assert!(matches!(keyed, Err(Error::ConditionFailed { .. })), "{keyed:?}");
+    let unkeyed = client.put("k", "text").if_absent().at_most_once().await;
+    assert!(matches!(unkeyed, Err(Error::OutcomeUnknown(_))), "{unkeyed:?}");
 }

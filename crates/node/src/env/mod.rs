@@ -178,7 +178,8 @@ impl Env {
 
     /// What a write to the key must keep.
     pub fn keep(&self, key: &Key) -> Option<oncekv_types::Keep> {
-        self.rules.latest().keep(key)
+        let is_of_format_6 = self.formats.active() >= oncekv_types::Format::SIXTH;
+        self.rules.latest().keep(key).map(|keep| oncekv_types::Keep { is_of_format_6, ..keep })
     }
 
     /// How far this node's time of day is ahead of [`Env::today`].

@@ -4,11 +4,11 @@ use super::{
     intents::{self, Aim, Intent, Taking},
     tombstones,
     watchers::Fate,
-    write::Applying,
+    write::{Applying, too_many_versions},
 };
 use oncekv_replication::{BatchCommand, BatchPhase, Resolution};
 use oncekv_storage::{Place, Record, Result};
-use oncekv_types::{AsOf, BatchId, BatchOutcome, Error, Item, Keep, Key, Misfit, Outcome, PIECES, Stamped, Tombstone};
+use oncekv_types::{AsOf, BatchId, BatchOutcome, Item, Keep, Key, Misfit, Outcome, PIECES, Stamped, Tombstone};
 use oncekv_wire::{Clause, Deed, Holder};
 
 /// Why the key's item keeps the batch from being applied, if it does.
@@ -36,7 +36,7 @@ impl Applying<'_> {
                 Err(fate) => return Ok(fate),
             };
             let Some(intent) = self.intent(&holder, clause, aim)? else {
-                return Ok(Fate::Refused(Error::TooManyVersions));
+                return Ok(too_many_versions(clause.keep, Outcome::Batch(BatchOutcome::TooManyVersions)));
             };
             intents.push((&clause.key, intent));
         }
@@ -148,6 +148,7 @@ impl Applying<'_> {
             None => tombstones::get(view, &clause.key)?.unwrap_or(erased),
         };
         item.begin(&before, replica.stamps.last, time.unix_ms);
+        item.mark_own_date(clause.keep, time.unix_ms);
         item.set_rules(time.rules);
         item.set_has_moved_base(clause.marks_base);
         let stamps = &mut self.replicas.at(self.range).stamps;

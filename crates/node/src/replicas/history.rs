@@ -161,7 +161,11 @@ impl Replacement<'_> {
             None => (false, None),
         };
         let period = |unix_ms| keep.every_s.and_then(|every_s| u64::checked_div(unix_ms, u64::from(every_s) * 1000));
-        let ends_period = |old: &Item| period(unix_ms).is_none() || period(old.modified_unix_ms) != period(unix_ms);
+        let is_other_period = |then_unix_ms| period(unix_ms).is_none() || period(then_unix_ms) != period(unix_ms);
+        let ends_period = |old: &Item| {
+            is_other_period(old.modified_unix_ms)
+                || (keep.is_of_format_6 && is_other_period(old.earliest_written_unix_ms()))
+        };
         let keeps_old = !is_old_namesake && old.is_some_and(|old| marker.is_some() || ends_period(old));
         // The old value and the new one, or the marker.
         let most_before = MAX_VERSIONS - usize::from(keeps_old) - 1 + usize::from(erases.is_some());

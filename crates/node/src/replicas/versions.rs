@@ -125,6 +125,9 @@ impl Applying<'_> {
         if !condition.holds(Some(&erased.item)) {
             return Ok(Outcome::ConditionFailed { current: Some(erased.item.version) });
         }
+        if searched.has_too_many_unnamed {
+            return Ok(Outcome::TooManyVersions);
+        }
         let (was_marker, newest) = (erased.item.is_marker(), history::versions(view, key).next().transpose()?);
         // A key that was deleted under no rule has no marker, and stays deleted.
         let was_latest = found == *key || (was_marker && newest.is_some_and(|(newest, _)| newest == found));
@@ -142,11 +145,13 @@ impl Applying<'_> {
         if let Some((hidden, before)) = before.filter(|(_, before)| was_latest && !before.item.is_marker())
             && let Some(version) = version
         {
+            // Only an entry of format 6 leaves one.
+            let is_of_format_6 = searched.leaves_tombstone;
+            let version = if is_of_format_6 { before.item.version.brought_back(version) } else { version };
             let mut item = self.brought_back(key, &before.item, version)?;
             let VersionInfo { is_named, first_version, is_client_s, .. } = before.item.versioning();
             let was_put = first_version.is_none() && (is_named || item.attributes.contains_key(oncekv_types::PUT_AT));
-            // Only an entry of format 6 leaves one.
-            let is_marked = searched.leaves_tombstone && before.item.is_restored() && (is_client_s || was_put);
+            let is_marked = is_of_format_6 && before.item.is_restored() && (is_client_s || was_put);
             item.versioning.iter_mut().for_each(|it| it.is_client_s = is_marked);
             self.rename((&hidden, &before), key, None, item, as_of(&erased));
         }

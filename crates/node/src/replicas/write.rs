@@ -17,7 +17,8 @@ use oncekv_placement::rescue::era;
 use oncekv_replication::{BatchPhase, SpanDeletion, WriteCommand};
 use oncekv_storage::{Place, Record, Result};
 use oncekv_types::{
-    AsOf, EntryTime, Error, GivenDate, Item, Key, Outcome, RangeId, Space, Stamp, Stamps, Step, Tombstone, Version,
+    AsOf, EntryTime, Error, GivenDate, Item, Keep, Key, Outcome, RangeId, Space, Stamp, Stamps, Step, Tombstone,
+    Version,
 };
 use oncekv_wire::{Origin, Receipt};
 
@@ -29,6 +30,14 @@ pub(super) struct Applying<'a> {
     pub as_of: AsOf,
     /// `None` in format 4. Otherwise the replica's last stamp is this entry's.
     pub time: Option<EntryTime>,
+}
+
+/// Before format 6 this refusal is no outcome, and so leaves no receipt.
+pub(super) fn too_many_versions(keep: Option<Keep>, outcome: Outcome) -> Fate {
+    match keep.is_some_and(|keep| keep.is_of_format_6) {
+        true => Fate::Written(outcome),
+        false => Fate::Refused(Error::TooManyVersions),
+    }
 }
 
 impl Applying<'_> {
@@ -123,16 +132,16 @@ impl Applying<'_> {
         let tells_if_kept = write.options.as_ref().is_some_and(|options| options.tells_if_kept);
         let is_kept =
             tells_if_kept.then(|| write.keep.as_ref().is_some_and(|it| it.every_s.is_none() && !it.is_suspended));
-        let mut keeping = None;
-        if let Some(keep) = write.keep.take().filter(|_| !is_same) {
+        let (keep, mut keeping) = (write.keep.take().map(|it| *it), None);
+        if let Some(keep) = keep.filter(|_| !is_same) {
             keeping = self.plan_keeping(
                 key,
                 old.map(|old| &old.item),
-                (*keep, &write.searched.take().map(|it| *it).unwrap_or_default()),
+                (keep, &write.searched.take().map(|it| *it).unwrap_or_default()),
                 new.is_none().then_some(version),
             )?;
             let Some(keeping) = &mut keeping else {
-                return Ok(self.refuse(place, Fate::Refused(Error::TooManyVersions)));
+                return Ok(self.refuse(place, too_many_versions(Some(keep), Outcome::TooManyVersions)));
             };
             keeping.names_old = write.mirror.is_some() && !keeping.next.is_named;
         }
@@ -155,6 +164,7 @@ impl Applying<'_> {
                 self.replicas.client_bytes += body.map_or(0, |body| u64::from(body.size_bytes));
                 let given = if write.mirror.is_some() { given } else { given.map(GivenDate::of_any_format) };
                 self.date(key, old, &mut item, given)?;
+                self.time.iter().for_each(|time| item.mark_own_date(keep, time.unix_ms));
                 let marked = old.map(|old| &old.item).filter(|old| old.has_moved_base());
                 item.set_has_moved_base(marked.is_some_and(|old| old.base_version() == item.base_version()));
                 write.mirror.iter().for_each(|command| mirror::adopt(&mut item, command));

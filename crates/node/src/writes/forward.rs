@@ -122,7 +122,7 @@ impl Forwarder {
                 Err(Fail::Refused(Refusal::Failed(Error::Overloaded(Limit::Memory))))
                     if self.cx.now() < began + WAIT_AT_MOST => {}
                 Err(Fail::Refused(Refusal::Failed(Error::NoSpace))) => return Box::pin(self.without_room(write)).await,
-                settled => return settled,
+                settled => return Ok(settled?.or_error()?),
             }
         }
     }
@@ -132,7 +132,7 @@ impl Forwarder {
         let (key, text) = (&write.key, write.idempotency_key.clone().ok_or(Error::NoSpace)?);
         let read = Op::Client(self.cx.env(|env| format4::receipts::read(env, key.clone(), text)));
         match response(self.router.call(key, Who::Reader, self.cx.now() + FIND_WITHIN / 2, read).await?.1)? {
-            Response::Receipt(first) => Ok(first.answer_to(&write)),
+            Response::Receipt(first) => Ok(first.answer_to(&write).or_error()?),
             _ => Err(Error::NoSpace.into()),
         }
     }

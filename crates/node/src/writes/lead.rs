@@ -223,11 +223,13 @@ impl Leader {
 
     async fn search(&self, key: &Key, id: VersionId, erases: bool) -> Served<Searched> {
         let (found, up_to) = reads::find_kept(&self.cx, key, Selector::Version(id)).await?;
-        let unnamed = match erases && self.cx.env(|env| env.formats.active()) >= oncekv_types::Format::SIXTH {
+        let mut unnamed = match erases && self.cx.env(|env| env.formats.active()) >= oncekv_types::Format::SIXTH {
             true => Some(self.unnamed_behind(key, id, found.as_ref()).await?),
             false => None,
         };
-        Ok(Searched { up_to, found: found.map(|(hidden, _)| hidden), leaves_tombstone: false, unnamed })
+        let has_too_many_unnamed = unnamed.take_if(|unnamed| unnamed.len() > MOST_NAMED).is_some();
+        let found = found.map(|(hidden, _)| hidden);
+        Ok(Searched { up_to, found, leaves_tombstone: false, unnamed, has_too_many_unnamed })
     }
 
     /// For [`Searched::unnamed`]. `kept` is the newest kept version with the id.
@@ -238,8 +240,7 @@ impl Leader {
             return Ok(Vec::new());
         };
         let walk = self.cx.read_index(&view, move |view| history::unnamed_from(view, &from));
-        let unnamed = self.cx.unless_stalled(walk).await??;
-        if unnamed.len() <= MOST_NAMED { Ok(unnamed) } else { Err(Error::TooManyVersions.into()) }
+        Ok(self.cx.unless_stalled(walk).await??)
     }
 
     fn spawn_rounds(self: &Arc<Self>, key: Key) {

@@ -142,7 +142,7 @@ fn keep_with_id_of(item: &Item, rule: Option<Keep>, may_have_twin: bool, spares_
     match rule {
         None if is_null && id == item.version && !may_have_twin => Keep::unversioned(),
         Some(rule) if is_null && id == item.version && rule.is_suspended && !spares_null => rule,
-        _ => Keep { every_s: Some(Keep::ENDLESS_S), is_suspended: is_null, restores: Some(id) },
+        _ => Keep { every_s: Some(Keep::ENDLESS_S), is_suspended: is_null, restores: Some(id), ..Keep::default() },
     }
 }
 

@@ -277,6 +277,7 @@ pub fn applied(outcome: Outcome) -> S3Result<Option<Written>> {
         Outcome::Marked { id } => Ok(Some(Written { id: Some(id), is_marker: true, ..Written::default() })),
         Outcome::Erased { was_marker } => Ok(Some(Written { is_marker: was_marker, ..Written::default() })),
         Outcome::ConditionFailed { .. } => Ok(None),
+        Outcome::TooManyVersions => Err(failed(oncekv_types::Error::TooManyVersions)),
         Outcome::IdempotencyMismatch
         | Outcome::Misfit(_)
         | Outcome::Unchanged

@@ -81,6 +81,14 @@ impl Server {
         server
     }
 
+    /// The new one has yet to read the list of buckets.
+    pub async fn restart_front_end(&mut self) {
+        let s3 = S3::start(self.store.clone(), self.gate.clone(), self.access.clone(), Default::default(), None);
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        (self.s3, self.address) = (s3.clone(), listener.local_addr().unwrap());
+        self.gate.listen(listener, None, move |request| s3.clone().handle(request));
+    }
+
     /// `target` must be in canonical form: encoded, and with `=` after each parameter.
     pub fn request(&self, method: &'static str, target: &str) -> Request {
         let time = signing_time(SystemTime::now());

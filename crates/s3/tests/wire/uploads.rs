@@ -420,6 +420,28 @@ async fn a_copy_whose_answer_begins_early_names_its_version_and_so_does_its_repe
 }
 
 #[tokio::test]
+async fn a_copy_whose_answer_has_begun_before_its_node_knew_of_versioning_makes_no_version_that_it_does_not_name() {
+    let mut server = Server::open().await;
+    server
+        .put("/docs?versioning=", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+        .await;
+    server.put("/docs/a", "text").await;
+    server.store.delay(Duration::from_millis(2400));
+    server.restart_front_end().await;
+    let copy = server.request("PUT", "/docs/b").header("x-amz-copy-source", "docs/a").header("idempotency-key", "one");
+    let copy = copy.unsigned_header("user-agent", "aws-sdk-cpp/1.11");
+    let recovery = async {
+        sleep(Duration::from_millis(1500)).await;
+        server.store.delay(Duration::ZERO);
+    };
+    let (first, ()) = tokio::join!(copy.clone().send(), recovery);
+    assert!(first.element("ETag").is_none() || first.header("x-amz-version-id").is_some(), "it names no version");
+    let (second, versions) = (copy.send().await, server.get("/docs?prefix=b&versions=").await);
+    assert_eq!(versions.body.matches("<Version>").count(), 1);
+    assert_eq!(second.header("x-amz-version-id"), versions.element("VersionId"));
+}
+
+#[tokio::test]
 async fn an_abort_and_a_completion_never_both_succeed() {
     let race = async |steps: u32| {
         let (server, step) = (Server::open().await, Duration::from_millis(50));

@@ -96,3 +96,19 @@ async fn a_repeated_delete_of_the_null_version_gets_its_answer_though_the_bucket
         assert_eq!(request.send().await.outcome(), "204");
     }
 }
+
+#[tokio::test]
+async fn an_object_that_a_copy_brings_back_does_not_count_its_life_from_the_first_put() {
+    use oncekv_service::{Request, Response, Service};
+    use oncekv_types::{Change, Condition, Key, PUT_AT, Value, Write, put_now_for};
+    let (server, key) = (Server::open().await, Key::user("docs/plan").unwrap());
+    set_versioning(&server, "Enabled").await;
+    let attributes = [(PUT_AT.into(), put_now_for(5000))].into();
+    let put = Change::Put { value: Value::new("text".into()), attributes, modified_unix_ms: None, guard: None };
+    server.store.call(Request::Write(Write::new(key.clone(), put, Condition::default()))).await.unwrap();
+    let source = format!("docs/plan?versionId={}", server.get("/docs/plan").await.header("x-amz-version-id").unwrap());
+    assert_eq!(server.request("DELETE", "/docs/plan").send().await.outcome(), "204");
+    assert_eq!(server.request("PUT", "/docs/plan").header("x-amz-copy-source", &source).send().await.outcome(), "200");
+    let copy = server.store.call(Request::Get { key, value: false }).await;
+    assert!(matches!(&copy, Ok(Response::Found { item, .. }) if !item.attributes.contains_key(PUT_AT)), "{copy:?}");
+}

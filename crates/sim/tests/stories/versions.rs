@@ -12,7 +12,8 @@ use bytes::Bytes;
 use oncekv_service::{Answer, Request, Response};
 use oncekv_sim::{Cluster, Shape, ms, secs};
 use oncekv_types::{
-    Change, Condition, DeleteSpan, Error, Form, Keep, MAX_VERSIONS, Outcome, Span, Version, VersionId, Write,
+    Batch, Change, Condition, DeleteSpan, Error, Form, History, Keep, MAX_VERSIONS, Outcome, PrefixRules, Rule, Span,
+    Version, VersionId, Write,
 };
 
 fn tell_keeping_all(shape: Shape, story: impl Fn(&mut Cluster)) {
@@ -80,6 +81,68 @@ fn a_rule_with_a_period_keeps_the_last_value_of_each_and_any_that_is_deleted() {
 }
 
 #[test]
+fn a_period_s_last_value_is_kept_though_its_date_is_in_the_next() {
+    for inherits in [false, true] {
+        tell(Shape::default(), |cluster| {
+            let rule = Rule { history: Some(History { every_s: Some(20), for_s: None }), expire: None };
+            cluster.set_rules(&[("front-", PrefixRules { rule: Some(rule), bucket: None })]);
+            cluster.start_servers();
+            cluster.sleep(ms(30_000 - cluster.unix_ms() % 20_000));
+            let ahead = humantime::format_rfc3339_millis(std::time::UNIX_EPOCH + ms(cluster.unix_ms() + 15_500));
+            let put = || http::Request::put("/v1/kv/front-a");
+            assert_eq!(cluster.http(0, None, put().header("oncekv-modified", ahead.to_string()), "given").0, 200);
+            if inherits {
+                assert_eq!(cluster.http(0, None, put(), "inherited").0, 200);
+            }
+            cluster.sleep(secs(20));
+            ["dropped", "next"].into_iter().for_each(|text| assert_eq!(cluster.http(0, None, put(), text).0, 200));
+            let (ids, texts): (Vec<_>, Vec<_>) = history(cluster, "front-a").into_iter().unzip();
+            assert_eq!(texts, [if inherits { "inherited" } else { "given" }, "next"]);
+            // The final count expects none under a rule that was set this way.
+            erase(cluster, "front-a", ids[0]).unwrap();
+            cluster.stop_servers();
+        });
+    }
+}
+
+#[test]
+fn a_period_keeps_no_value_for_having_been_put_on_a_whole_second() {
+    tell(Shape::default(), |cluster| {
+        cluster.keep_versions(&[("", Keep { every_s: Some(20), ..Keep::default() })]);
+        cluster.sleep(ms(25_000 - cluster.unix_ms() % 20_000));
+        let puts = Vec::from_iter((0..1100).map(|_| {
+            cluster.sleep(ms(1));
+            let put = Request::Write(cluster.write("front-a", Some(8)));
+            cluster.submit(0, put)
+        }));
+        puts.into_iter().for_each(|put| _ = version(cluster.wait(put)));
+        assert_eq!(history(cluster, "front-a").len(), 1);
+    });
+}
+
+#[test]
+fn a_version_that_is_brought_back_again_and_again_is_found_under_every_etag_that_it_has_had() {
+    tell_keeping_all(Shape::default(), |cluster| {
+        let [other, first] = [(); 2].map(|()| version(cluster.put(0, "front-a", 10)));
+        let mut etags = vec![first];
+        for _ in 0..3 {
+            let later = version(cluster.put(0, "front-a", 10));
+            erase(cluster, "front-a", later).unwrap();
+            let etag = version(cluster.get(1, "front-a"));
+            assert!(!etags.contains(&etag), "a condition on an earlier one would hold again");
+            etags.push(etag);
+        }
+        for &etag in &etags {
+            let get = Request::Get { key: key("front-a").at(VersionId::Named(etag)), value: true };
+            assert_eq!(version(cluster.call(2, get)), etags[3]);
+        }
+        erase(cluster, "front-a", etags[1]).unwrap();
+        assert_eq!(erase(cluster, "front-a", etags[2]), Ok(Response::Written(Outcome::Unchanged)));
+        assert_eq!(Vec::from_iter(history(cluster, "front-a").into_iter().map(|(id, _)| id)), [other]);
+    });
+}
+
+#[test]
 fn a_prefix_delete_and_a_move_leave_markers_and_erasing_one_brings_the_value_back() {
     tell_keeping_all(Shape::default(), |cluster| {
         // The check of linearizability has no model of a value that comes back.
@@ -117,15 +180,19 @@ fn fill_history(cluster: &mut Cluster) -> Vec<Version> {
 }
 
 #[test]
-#[should_panic(expected = "the repeat has another answer")]
 fn a_repeat_of_a_put_that_found_too_many_versions_gets_that_answer() {
     let cluster = &mut Cluster::new(0, Shape::default());
     let saved = fill_history(cluster);
     let put =
         Request::Write(oncekv_types::Write { idempotency_key: Some("once".into()), ..cluster.write("k", Some(8)) });
-    assert_eq!(cluster.call(0, put.clone()), Err(Error::TooManyVersions));
+    let batched = cluster.write("k", Some(8));
+    let batched = Batch { idempotency_key: Some("batch".into()), ..Batch::new(vec![cluster.batched(batched)]) };
+    let calls = [put, Request::Batch(batched.into())];
+    calls.iter().for_each(|call| assert_eq!(cluster.call(0, call.clone()), Err(Error::TooManyVersions)));
     erase(cluster, "k", saved[0]).unwrap();
-    assert_eq!(cluster.call(0, put), Err(Error::TooManyVersions), "the repeat has another answer");
+    for call in calls {
+        assert_eq!(cluster.call(1, call), Err(Error::TooManyVersions), "the repeat has another answer");
+    }
 }
 
 #[test]

@@ -71,6 +71,7 @@ fn batches() {
         BatchOutcome::TooLarge { operation: 1 },
         BatchOutcome::GuardFailed,
         BatchOutcome::IdempotencyMismatch,
+        BatchOutcome::TooManyVersions,
     ]);
     golden.variants([
         Deed::Keep,

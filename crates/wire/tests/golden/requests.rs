@@ -222,6 +222,7 @@ fn answers() {
         Outcome::Deleted,
         Outcome::ConditionFailed { current: Some(UNIQUE) },
         Outcome::IdempotencyMismatch,
+        Outcome::TooManyVersions,
         Outcome::Misfit(Misfit::OutOfRange),
         Outcome::NotMirrored(oncekv_types::MirrorRefusal::LacksBase),
         Outcome::Unchanged,

@@ -18,7 +18,7 @@ fn versions() {
         first_version: Some(UNIQUE),
     };
     let kept = Item { versioning: Some(info.into()), ..item() };
-    let keep = Some(Keep { every_s: Some(600), is_suspended: true, restores: Some(UNIQUE) });
+    let keep = Some(Keep { every_s: Some(600), is_suspended: true, restores: Some(UNIQUE), is_of_format_6: false });
     golden.record(kept.position(&key())).record(kept).record(key().at(VersionId::Named(UNIQUE)));
     golden.record(Clause { read_version: Some((key(), UNIQUE)), keep, is_transfer: true, ..Clause::new(key()) });
     golden.record(Scan { span: span(), folders: None, versions: true });
@@ -38,5 +38,19 @@ fn a_base_that_has_moved() {
 fn the_mark_of_a_client_s_version_keeps_its_bytes() {
     let mut golden = Golden::default();
     golden.record(VersionInfo { first_version: Some(UNIQUE), is_client_s: true, ..VersionInfo::default() });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn what_a_rule_keeps_in_format_6() {
+    let mut golden = Golden::default();
+    golden.record(Keep { is_of_format_6: true, ..Keep::default() });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn the_version_of_a_value_that_is_brought_back() {
+    let mut golden = Golden::default();
+    golden.record(UNIQUE.brought_back(oncekv_types::Version::default()));
     insta::assert_snapshot!(golden);
 }
