@@ -1,4 +1,4 @@
-//! Begins a copy's answer in time when its work takes longer.
+//! Begins an answer in time when its work takes longer: that of a copy, or of a [question for a folder](asks_if_folder_exists).
 //!
 //! As on Amazon, the status is then 200, and spaces keep the connection busy until the result follows. But some clients take
 //! any 200 for success, and then delete the source of a move. So a failure is no whole answer: its XML and its body break off.
@@ -28,7 +28,7 @@ const CPP_READS_ERRORS_SINCE: &[u32] = &[1, 10, 55];
 const SPACE_EVERY: Duration = Duration::from_millis(250);
 const DECLARATION: &str = r#"<?xml version="1.0" encoding="UTF-8"?>"#;
 
-/// How one copy's client is to be answered.
+/// How one client is to be answered. It is in the request's extensions.
 #[derive(Clone, Copy)]
 pub struct Lengthy {
     begin_after: Duration,
@@ -37,11 +37,11 @@ pub struct Lengthy {
 }
 
 impl Lengthy {
-    /// `None` unless the request is a copy.
+    /// `None` for any other request.
     pub fn of<B>(request: &Request<B>) -> Option<Self> {
         let (headers, source) = (request.headers(), "x-amz-copy-source");
         let names_source = || headers.contains_key(source) || screen::parameter(request.uri(), source).is_some();
-        (request.method() == Method::PUT && names_source()).then(|| {
+        ((request.method() == Method::PUT && names_source()) || asks_if_folder_exists(request)).then(|| {
             let cpp = agent_words(headers).find_map(|word| word.strip_prefix("aws-sdk-cpp/"));
             let version = |text: &str| text.split('.').map_while(|number| number.parse().ok()).collect::<Vec<u32>>();
             let reads_errors = cpp.is_some_and(|text| *version(text) >= *CPP_READS_ERRORS_SINCE)
@@ -93,6 +93,17 @@ impl Lengthy {
         let unclosed = "<Error><Code>InternalError</Code><Cause>";
         vec![Ok(unclosed.into()), Ok(xml), Err(io::Error::other("the copy has failed"))]
     }
+}
+
+/// pyarrow asks for a first page of one key, and takes an empty one for an absent folder, even if that is truncated.
+fn asks_if_folder_exists<B>(request: &Request<B>) -> bool {
+    let parameter = |name| screen::parameter(request.uri(), name);
+    request.method() == Method::GET
+        && request.uri().query().is_some()
+        && parameter("list-type").is_some()
+        && parameter("max-keys").is_some_and(|count| count == "1")
+        && parameter("continuation-token").is_none()
+        && is_from(request.headers(), &["aws-sdk-cpp/"])
 }
 
 fn header_of(id: Version) -> HeaderValue {

@@ -132,6 +132,7 @@ impl S3 {
     pub async fn handle(self: Arc<Self>, mut request: Request<oncekv_gate::Upload>) -> Response<Body> {
         match lengthy::Lengthy::of(&request).filter(|_| request.body().is_end_stream()) {
             Some(lengthy) => {
+                request.extensions_mut().insert(lengthy);
                 let id = request.extensions_mut().get_or_insert_default::<early_id::EarlyId>().clone();
                 lengthy.begin_in_time(Box::pin(self.respond(request)), id).await
             }

@@ -3,7 +3,8 @@
 
 use crate::{
     attributes::{etag, timestamp},
-    call::{Call, Reply, is_from},
+    call::{Call, Reply},
+    lengthy::Lengthy,
     store::Listing,
 };
 use base64::prelude::*;
@@ -114,17 +115,17 @@ impl Call<'_> {
         };
         let (scan, naming) = self.scan_after(&input, marker).await?;
         let mut scan = Scan { span: scan.span.from(&from), ..scan };
-        let asks_if_folder_exists = input.max_keys == Some(1)
-            && input.continuation_token.is_none()
-            && is_from(&self.headers, &["aws-sdk-cpp/"]);
+        let may_take_long = self.extensions.get::<Lengthy>().is_some();
         let listing = loop {
             let listing = self.store.list_briefly(&self.caller, &scan, limit(input.max_keys, MAX_ENTRIES)?).await?;
             match &listing.rest {
-                Some(rest) if self.arrived.elapsed() < EMPTY_PAGE_AFTER => scan.span = scan.span.from(rest),
-                Some(_) if asks_if_folder_exists => {
-                    return Err(s3_error!(ServiceUnavailable, "too many deleted objects come first; list the folder"));
+                Some(rest) if may_take_long || self.arrived.elapsed() < EMPTY_PAGE_AFTER => {
+                    scan.span = scan.span.from(rest)
                 }
                 _ => break listing,
+            }
+            if may_take_long {
+                self.caller.renew_time();
             }
         };
         let next_token = match &listing.rest {

@@ -29,6 +29,7 @@ use tokio::{sync::Semaphore, time::timeout};
 pub const MD5: &str = "x-amz-meta-md5chksum";
 /// The date of the file that rclone uploaded. An edit keeps that too.
 const MODIFIED: &str = "x-amz-meta-mtime";
+const NOTES: [&str; 2] = [MD5, MODIFIED];
 const READ_AT_ONCE: usize = 4;
 const REMEMBERED: NonZero<usize> = NonZero::new(16_384).unwrap();
 /// After that rclone gets 503, and asks again. The read goes on meanwhile.
@@ -66,7 +67,7 @@ impl LargeMd5s {
 
 /// Whether the attribute may be what rclone noted of the item's bytes before an edit.
 pub fn may_be_outdated(item: &Item, name: &str) -> bool {
-    !item.attributes.contains_key(ETAG) && [MD5, MODIFIED].contains(&name)
+    !item.attributes.contains_key(ETAG) && NOTES.contains(&name)
 }
 
 impl Call<'_> {
@@ -77,8 +78,7 @@ impl Call<'_> {
     /// Removes what rclone may have stored about earlier bytes.
     pub fn hide_from_rclone(&self, item: &Item, headers: &mut HeaderMap) {
         if self.rclone_lacks_md5(item) {
-            headers.remove(MODIFIED);
-            headers.remove(MD5);
+            NOTES.into_iter().for_each(|name| drop(headers.remove(name)));
         }
     }
 

@@ -4,10 +4,7 @@ use crate::{harness::Cluster, http::kv};
 
 #[test]
 fn access_keys_limit_what_a_client_may_do() {
-    let secrets = Cluster::unstarted();
-    secrets.run("secrets . localhost").text();
-    let admin = secrets.path("admin.key").display().to_string();
-    let cluster = Cluster::start(&format!("--set auth.admin_key={admin}"));
+    let (cluster, admin) = Cluster::secured("");
     let create = |options| cluster.run(&format!("key create {options} --json --token-file {admin}")).json();
     let (writer, reader) = (create("app --role read-write --prefix ada/"), create("viewer"));
     let status = |key: &serde_json::Value, method, path: &str| {

@@ -8,20 +8,17 @@ use serde_json::{Value, json};
 
 struct Secured {
     cluster: Cluster,
-    secrets: Cluster,
+    admin: String,
 }
 
 impl Secured {
     fn start(options: &str) -> Self {
-        let secrets = Cluster::unstarted();
-        secrets.run("secrets . localhost").text();
-        let cluster =
-            Cluster::start(&format!("{options} --set auth.admin_key={}", secrets.path("admin.key").display()));
-        Self { cluster, secrets }
+        let (cluster, admin) = Cluster::secured(options);
+        Self { cluster, admin }
     }
 
     fn admin(&self, line: &str) -> Value {
-        self.cluster.run(&format!("{line} --json --token-file {}", self.secrets.path("admin.key").display())).json()
+        self.cluster.run(&format!("{line} --json --token-file {}", self.admin)).json()
     }
 
     /// Its id and its secret.
@@ -49,7 +46,7 @@ impl Secured {
 fn by_default_it_names_who_administered_was_refused_or_deleted_many_keys_and_no_secret() {
     let node = Secured::start("--nodes 1");
     let (id, secret) = node.create("app --role read-write --prefix docs/");
-    let (key, admin) = ((&*id, &*secret), node.secrets.read("admin.key"));
+    let (key, admin) = ((&*id, &*secret), node.cluster.read(&node.admin));
     let s3 = |key, method, path| node.cluster.node(1).s3(key, method, path, &[], b"").status;
     assert_eq!(
         [s3(key, "PUT", "/docs"), s3(key, "PUT", "/docs/a"), s3((&id, "wrong"), "GET", "/docs/a")],
@@ -130,7 +127,7 @@ fn a_key_expires_and_shows_its_last_use_and_its_requests() {
 #[test]
 fn the_dashboard_plots_only_metrics_that_a_node_gives() {
     let node = Secured::start("--nodes 1");
-    let bearer = format!("Bearer {}", node.secrets.read("admin.key").trim());
+    let bearer = format!("Bearer {}", node.cluster.read(&node.admin).trim());
     let send = |(method, path, body)| {
         node.cluster.node(1).send(method, path, &[("Authorization", &bearer)], body).text().to_owned()
     };

@@ -288,13 +288,7 @@ fn a_backup_goes_to_a_bucket_and_comes_back() {
 
 #[test]
 fn buckets_and_access_keys_come_back_and_no_secret_can_be_read() {
-    let secured = || {
-        let secrets = Cluster::unstarted();
-        secrets.run("secrets . localhost").text();
-        let admin = secrets.path("admin.key").display().to_string();
-        (Cluster::start(&format!("--nodes 1 --set auth.admin_key={admin}")), admin, secrets)
-    };
-    let ((old, old_admin, _kept), (new, new_admin, _also_kept)) = (secured(), secured());
+    let [(old, old_admin), (new, new_admin)] = ["--nodes 1"; 2].map(Cluster::secured);
     let create = |role| old.run(&format!("key create app --role {role} --json --token-file {old_admin}")).json();
     let (writer, reader) = (create("read-write"), create("read-only"));
     let key = (writer["key"]["id"].as_str().unwrap(), writer["secret"].as_str().unwrap());
@@ -409,10 +403,7 @@ fn a_bucket_with_its_own_authority_is_trusted_only_when_told() {
 
 #[test]
 fn a_key_with_fewer_rights_restores_its_values_from_a_whole_backup() {
-    let secrets = Cluster::unstarted();
-    secrets.run("secrets . localhost").text();
-    let admin = secrets.path("admin.key").display().to_string();
-    let cluster = Cluster::start(&format!("--nodes 1 --set auth.admin_key={admin}"));
+    let (cluster, admin) = Cluster::secured("--nodes 1");
     let key =
         cluster.run(&format!("key create ada --role read-write --prefix ada/ --json --token-file {admin}")).json();
     cluster.write("ada.key", key["token"].as_str().unwrap());

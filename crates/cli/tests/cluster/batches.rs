@@ -118,10 +118,7 @@ fn a_malformed_batch_is_refused_and_changes_nothing() {
 
 #[test]
 fn a_batch_reaches_no_key_outside_its_access_keys_prefix() {
-    let secrets = Cluster::unstarted();
-    secrets.run("secrets . localhost").text();
-    let admin = secrets.path("admin.key").display().to_string();
-    let cluster = Cluster::start(&format!("--nodes 1 --set auth.admin_key={admin}"));
+    let (cluster, admin) = Cluster::secured("--nodes 1");
     let create = |options| cluster.run(&format!("key create {options} --json --token-file {admin}")).json();
     let (all, ada, reader) =
         (create("all --role read-write"), create("app --role read-write --prefix ada/"), create("viewer"));

@@ -155,10 +155,7 @@ fn more_readers_can_wait_than_a_node_has_seats_for_busy_connections() {
 
 #[test]
 fn an_access_key_sees_only_its_prefix_s_changes_and_none_once_it_is_revoked() {
-    let secrets = Cluster::unstarted();
-    secrets.run("secrets . localhost").text();
-    let admin = secrets.path("admin.key").display().to_string();
-    let cluster = Cluster::start(&format!("--set auth.admin_key={admin}"));
+    let (cluster, admin) = Cluster::secured("");
     let run = |line: &str| cluster.pipe(b"value", &format!("{line} --json --token-file {admin}")).json();
     let key = run("key create app --prefix ada/");
     let bearer = format!("Bearer {}", key["token"].as_str().unwrap());
@@ -178,10 +175,7 @@ fn an_access_key_sees_only_its_prefix_s_changes_and_none_once_it_is_revoked() {
 
 #[test]
 fn a_wait_ends_when_its_access_key_expires() {
-    let secrets = Cluster::unstarted();
-    secrets.run("secrets . localhost").text();
-    let admin = secrets.path("admin.key").display().to_string();
-    let cluster = Cluster::start(&format!("--nodes 1 --set auth.admin_key={admin}"));
+    let (cluster, admin) = Cluster::secured("--nodes 1");
     let run = |line: &str| cluster.pipe(b"value", &format!("{line} --json --token-file {admin}")).json();
     let (node, bearer) =
         (cluster.node(1), format!("Bearer {}", run("key create --expires 15s")["token"].as_str().unwrap()));

@@ -84,10 +84,7 @@ fn bench_checks_its_answers_and_verify_agrees() {
 
 #[test]
 fn bench_runs_tenants_under_keys_of_their_own_and_counts_missed_deadlines() {
-    let secrets = Cluster::unstarted();
-    secrets.run("secrets . localhost").text();
-    let admin = secrets.path("admin.key").display().to_string();
-    let cluster = Cluster::start(&format!("--nodes 1 --set auth.admin_key={admin}"));
+    let (cluster, admin) = Cluster::secured("--nodes 1");
     let line = format!("bench --size 1KB --load 20KB --rate 20 --burst 3 --duration 2s --json --token-file {admin}");
     let tenants =
         ["--size 1KB --load 9KB --workers 2 --bulk", "--size 1KB --load 9KB --rate 20 --mix put=1 --deadline 1us"];

@@ -102,8 +102,24 @@ impl Cluster {
     }
 
     pub fn start(arguments: &str) -> Self {
+        Self::start_with(|_| arguments.into())
+    }
+
+    /// It asks for credentials. Also returns the path of its admin key.
+    pub fn secured(arguments: &str) -> (Self, String) {
+        let admin = |cluster: &Self| cluster.path("secrets/admin.key").display().to_string();
+        let cluster = Self::start_with(|cluster| {
+            cluster.run("secrets secrets localhost").text();
+            format!("{arguments} --set auth.admin_key={}", admin(cluster))
+        });
+        let admin = admin(&cluster);
+        (cluster, admin)
+    }
+
+    fn start_with(arguments: impl Fn(&Self) -> String) -> Self {
         for _ in 0..STARTS {
             let mut cluster = Self::unstarted();
+            let arguments = arguments(&cluster);
             match cluster.try_start(&format!("--set storage.capacity=1GiB {arguments}")) {
                 Ok(()) => return cluster,
                 Err(problem) => assert!(problem.contains("Address already in use"), "{problem}"),

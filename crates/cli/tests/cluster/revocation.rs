@@ -24,10 +24,8 @@ struct Key {
 
 impl Secured {
     fn start() -> Self {
-        let secrets = Cluster::unstarted();
-        secrets.run("secrets . localhost").text();
-        let cluster = Cluster::start(&format!("--set auth.admin_key={}", secrets.path("admin.key").display()));
-        Self { cluster, admin: format!("Bearer {}", secrets.read("admin.key").trim()) }
+        let (cluster, admin) = Cluster::secured("");
+        Self { admin: format!("Bearer {}", cluster.read(&admin).trim()), cluster }
     }
 
     fn ask(&self, method: &str, path: &str, body: &[u8]) -> crate::http::Answer {

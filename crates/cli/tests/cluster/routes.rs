@@ -15,19 +15,14 @@ const ROLES: [&str; 4] = ["read-only", "read-write", "owner", "admin"];
 /// A node that asks for credentials.
 struct Guarded {
     cluster: Cluster,
-    secrets: Cluster,
+    admin_file: String,
     admin: String,
 }
 
 impl Guarded {
     fn start() -> Self {
-        let secrets = Cluster::unstarted();
-        secrets.run("secrets . localhost").text();
-        let cluster = Cluster::start(&format!(
-            "--nodes 1 --set limits.idle=10m --set auth.admin_key={}",
-            secrets.path("admin.key").display()
-        ));
-        Self { cluster, admin: secrets.read("admin.key").trim().into(), secrets }
+        let (cluster, admin_file) = Cluster::secured("--nodes 1 --set limits.idle=10m");
+        Self { admin: cluster.read(&admin_file).trim().into(), cluster, admin_file }
     }
 
     fn key(&self, role: &str, prefix: &str) -> String {
@@ -41,7 +36,7 @@ impl Guarded {
     }
 
     fn run(&self, line: &str) -> Ran {
-        self.cluster.run(&format!("{line} --token-file {}", self.secrets.path("admin.key").display()))
+        self.cluster.run(&format!("{line} --token-file {}", self.admin_file))
     }
 
     fn log(&self) -> String {

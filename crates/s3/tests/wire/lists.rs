@@ -51,11 +51,14 @@ async fn a_listing_that_runs_out_of_time_goes_on_by_its_token_and_tells_pyarrow_
     server.store.delay(Duration::from_secs(6));
     let list = server.request("GET", "/docs?delimiter=%2F&list-type=2&max-keys=1&prefix=logs%2F");
     let from = |agent| list.clone().unsigned_header("user-agent", agent).send();
-    let (pyarrow, other) = tokio::join!(from("aws-sdk-cpp/1.11"), from("Botocore/1"));
+    let recovery = async {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        server.store.delay(Duration::ZERO);
+    };
+    let (pyarrow, other, ()) = tokio::join!(from("aws-sdk-cpp/1.11"), from("Botocore/1"), recovery);
     assert_eq!((other.element("KeyCount"), other.element("IsTruncated")), (Some("0"), Some("true")), "{}", other.body);
-    assert_eq!(pyarrow.outcome(), "503 ServiceUnavailable");
+    assert_eq!((pyarrow.element("Key"), pyarrow.header("transfer-encoding")), (Some("logs/today"), Some("chunked")));
 
-    server.store.delay(Duration::ZERO);
     let token = other.element("NextContinuationToken").unwrap();
     let next = server.get(&format!("/docs?continuation-token={token}&list-type=2&prefix=logs%2F")).await;
     assert_eq!(next.element("Key"), Some("logs/today"));

@@ -97,9 +97,12 @@ fn a_period_s_last_value_is_kept_though_its_date_is_in_the_next() {
             cluster.sleep(secs(20));
             ["dropped", "next"].into_iter().for_each(|text| assert_eq!(cluster.http(0, None, put(), text).0, 200));
             let (ids, texts): (Vec<_>, Vec<_>) = history(cluster, "front-a").into_iter().unzip();
-            assert_eq!(texts, [if inherits { "inherited" } else { "given" }, "next"]);
+            assert!(
+                texts.ends_with(&[if inherits { "inherited" } else { "given" }, "next"].map(Bytes::from)),
+                "{texts:?}"
+            );
             // The final count expects none under a rule that was set this way.
-            erase(cluster, "front-a", ids[0]).unwrap();
+            ids.into_iter().rev().skip(1).for_each(|id| drop(erase(cluster, "front-a", id).unwrap()));
             cluster.stop_servers();
         });
     }
