@@ -178,7 +178,7 @@ impl Core {
                     if !env.hear_pong_time(from, id, time, leapt_to) {
                         return;
                     }
-                    env.clock.hear_uptime(vitals.cluster_uptime_ms);
+                    env.uptime.hear(env.now.moment, &vitals);
                     env.hear_clocks(from, id, &vitals);
                     env.peers.on_pong(from, id, vitals);
                     env.peers.on_reached_by_peer(from, reached.unwrap_or_default());

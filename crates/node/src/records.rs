@@ -1,6 +1,6 @@
 //! What a node stores beside its keys. Ballots go into the log; the rest becomes durable with a checkpoint.
 
-use crate::env::SavedCalendar;
+use crate::env::{SavedCalendar, SavedRules};
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_placement::keepers::Quarters;
@@ -21,6 +21,8 @@ use std::collections::{BTreeMap, BTreeSet};
 const TIME_KEEPER: RangeId = RangeId(0);
 /// Nor this. From format 6 on, it has in place of a ballot what peers have told of their disks since the last checkpoint.
 const PROGRESS_KEEPER: RangeId = RangeId(u64::MAX);
+/// Nor this. From format 6 on, it has a [`SavedCalendar`] in place of a ballot.
+const CALENDAR_KEEPER: RangeId = RangeId(u64::MAX - 1);
 
 /// The first byte of a key in the node's table. An id follows, big-endian. Folders of 0.3.0 may have a row under `a`,
 /// which nothing reads.
@@ -28,6 +30,8 @@ const PROGRESS_KEEPER: RangeId = RangeId(u64::MAX);
 enum Tag {
     /// Under the id 0, from format 6 on: a [`SavedCalendar`].
     Calendar = b'y' as isize,
+    /// Under the id 0, from format 6 on: the [`SavedRules`].
+    Rules = b'w' as isize,
     /// Under the id 0: by how many milliseconds the cluster's time is ahead of this node's time of day.
     Clock = b'c' as isize,
     /// Under the id 0: the latest date of any value that its replicas have had, and that of any deleted value or delete.
@@ -201,8 +205,27 @@ pub fn load_time(store: &Store) -> Result<ClusterTime> {
     Ok(saved.max(logged.map(|ballot| ClusterTime(ballot.term.0))).unwrap_or(ClusterTime(0)))
 }
 
-pub fn load_calendar(view: &View) -> Result<Option<SavedCalendar>> {
-    view.row(NodeTable::State, &Tag::Calendar.key(0))
+pub fn load_rules(view: &View) -> Result<Option<SavedRules>> {
+    view.row(NodeTable::State, &Tag::Rules.key(0))
+}
+
+pub fn save_rules(store: &mut Store, saved: Option<&SavedRules>) {
+    match saved {
+        Some(saved) => store.put_row(NodeTable::State, &Tag::Rules.key(0), saved),
+        None => store.delete_row(NodeTable::State, &Tag::Rules.key(0)),
+    }
+}
+
+pub fn load_calendar(store: &Store) -> Result<Option<SavedCalendar>> {
+    let logged = store.groups().get(&CALENDAR_KEEPER).map(|log| format::decode(&log.ballot)).transpose();
+    let logged = logged.map_err(|error| DiskError::Malformed(error.to_string()))?;
+    let saved = store.view().row(NodeTable::State, &Tag::Calendar.key(0))?;
+    Ok(saved.into_iter().chain(logged).reduce(SavedCalendar::or_later))
+}
+
+/// It is durable no later than what is appended after it.
+pub fn append_calendar(store: &mut Store, saved: SavedCalendar) {
+    store.append_ballot(CALENDAR_KEEPER, format::encode(&saved));
 }
 
 pub fn save_calendar(store: &mut Store, saved: SavedCalendar) {
@@ -353,7 +376,7 @@ pub fn least_replica(store: &Store, range: RangeId) -> Result<ReplicaId> {
 
 /// Those that have a [`Ballot`], or may get one.
 pub fn logs(store: &Store) -> impl Iterator<Item = (&RangeId, &GroupLog)> {
-    store.groups().range(..PROGRESS_KEEPER)
+    store.groups().range(..CALENDAR_KEEPER)
 }
 
 /// Call it before [`ballot`], and before the log's entries are decoded.

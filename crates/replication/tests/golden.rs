@@ -84,6 +84,7 @@ fn an_entry_that_is_dated_as_it_applies() {
         format_4: None,
         resumed: None,
         rules: None,
+        run: None,
     };
     let first = EntryTime {
         skips_tombstones: true,

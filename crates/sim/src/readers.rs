@@ -32,7 +32,6 @@ pub(crate) struct Readers {
     by_request: BTreeMap<u64, usize>,
     /// Until then a leader may have taken some index to be short of room.
     index_short_until: Duration,
-    began_in_format_4: bool,
     /// When each ended.
     pub full_stops: Vec<Duration>,
 }
@@ -105,7 +104,6 @@ impl Cluster {
 
     /// From now on it makes passes whenever there is a load, and must end equal to a scan.
     pub fn add_reader(&mut self, span: Span) {
-        self.readers.began_in_format_4 |= self.shape.settings.release.newest_format < Format::FIFTH;
         self.readers.all.push(Reader::new(span));
         self.read_on(self.readers.all.len() - 1, false);
     }
@@ -136,13 +134,10 @@ impl Cluster {
 
     /// Whether any cause that the manual lists has come about, for its point. A recovered range may merge with any other.
     fn may_have_ended_point(&self, Reader { point_asked_at, .. }: &Reader) -> bool {
-        // A range's first entry after format 4 raises its horizon, and a merge passes that on.
-        let may_predate_stamps = self.readers.began_in_format_4;
         self.now - *point_asked_at >= self.shape.settings.keep_changes
             || self.readers.index_short_until > *point_asked_at
             || self.record.sightings.has_forced_or_purged()
             || self.readers.full_stops.iter().filter(|end| *end > point_asked_at).count() >= 4
-            || may_predate_stamps
     }
 
     /// Gives the answer back unless it is a reader's.

@@ -184,7 +184,9 @@ impl Point {
             Some(latest) => ranges.iter().any(|range| !rules_out(range, latest)),
             None => !ranges.iter().any(has_skipped),
         };
-        let has_had = |end| ranges.iter().any(|it| end <= it.hidden_skip_end || it.skip_ends().any(|own| own == end));
+        let has_had = |end| {
+            ranges.iter().any(|it| end <= it.hidden_skip_end || it.skip_ends().any(|own| own.ends_same_stop_as(end)))
+        };
         has_own_stamps && self.skip_end.is_none_or(has_had)
     }
 }

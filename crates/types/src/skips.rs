@@ -108,6 +108,7 @@ fn merges_of_ranges_that_were_idle_for_different_times_leave_one_skip_for_each_s
                 format_4: None,
                 resumed,
                 rules: None,
+                run: None,
             });
         }
         stamps

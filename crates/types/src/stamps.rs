@@ -3,7 +3,7 @@
 //! Invariant: a key's next change has a greater stamp than its range has now. The log alone decides that. The cluster's time
 //! only keeps the stamps of different ranges near each other, so a stamp is no date, and doesn't order two ranges.
 
-use crate::{ClusterTime, FolderDigest, Past, PurgedFolders, Skips, Span, format::is_default};
+use crate::{ClusterTime, FolderDigest, Past, PurgedFolders, Skips, Span, format::is_default, timeouts::LONGEST_PAUSE};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +14,16 @@ use serde::{Deserialize, Serialize};
 #[cbor(transparent)]
 pub struct Stamp(#[n(0)] pub u64);
 
+/// Among the low bits of a skip's end. One that a forced recovery has left has none.
+const IS_OF_RUN: u16 = 1 << 15;
+
 impl Stamp {
+    /// Whether two ranges have ended their skips of the same stop with these.
+    pub(crate) fn ends_same_stop_as(self, other: Self) -> bool {
+        let is_near = self.reached_at().0.abs_diff(other.reached_at().0) <= LONGEST_PAUSE.as_millis() as u64;
+        self == other || (is_near && self.0 as u16 == other.0 as u16 && self.0 as u16 >= IS_OF_RUN)
+    }
+
     /// No entry that is proposed from then on gets a lesser one.
     pub fn at(time: ClusterTime) -> Self {
         Self(time.0 << 16)
@@ -64,6 +73,9 @@ pub struct EntryTime {
     /// Format 6. The [`Stamped::rules`](crate::Stamped::rules) of the values that it writes.
     #[n(5)]
     pub rules: Option<std::num::NonZeroU64>,
+    /// Format 6. With `resumed`, a random number that the nodes share from then on.
+    #[n(6)]
+    pub run: Option<u16>,
 }
 
 /// A range's part. All its replicas have the same at each entry.
@@ -111,7 +123,7 @@ pub struct Stamps {
     /// Format 6. Each of its bases that has come from another key is [marked](crate::Item::has_moved_base).
     #[cbor(n(14), default, skip_if = "is_default")]
     pub marks_all_bases: bool,
-    /// Format 6. The latest end of a skip that a merge has dropped.
+    /// Format 6. The latest end of a skip that a merge has dropped, with none of the same stop left.
     #[cbor(n(20), default, skip_if = "is_default")]
     pub dropped_skip_end: Stamp,
     /// Format 6.
@@ -138,11 +150,18 @@ impl Stamps {
         self.last = Stamp(before.0 + 1).max(Stamp::at(time.cluster));
         if let Some(resumed) = time.resumed.map(Stamp::at).filter(|&resumed| before < resumed) {
             // All ranges end it within a moment, however long they were idle. The low bits tell apart two starts that slow clocks give one time.
-            let end = Stamp(resumed.0 + u64::from(time.unix_ms as u16)).min(self.last);
+            let end = Stamp(resumed.0 + u64::from(time.run.map_or(time.unix_ms as u16, |run| run | IS_OF_RUN)))
+                .min(self.last);
             self.skips = self.skips.and(Skips::between(before, end));
         }
         if let Some(past) = time.format_4.filter(|_| !self.covers_format_4) {
-            self.erase(&Tombstone { stamp: self.last, past, ..Tombstone::default() });
+            // Points have zero for a range with no stamps. A later horizon would end its neighbour's too, in a merge.
+            let has_no_points = before == Stamp(0) && time.run.is_some();
+            let stamp = if has_no_points { Stamp(1) } else { self.last };
+            self.erase(&Tombstone { stamp, past, ..Tombstone::default() });
+            if has_no_points {
+                self.mirror_fence = self.last;
+            }
             self.covers_format_4 = true;
         }
     }
@@ -180,7 +199,11 @@ impl Stamps {
     pub fn and(mut self, mut other: Self) -> Self {
         let purged = self.take_purged().and(other.take_purged());
         let skips = Skips::shared_by([(self.skips, self.last), (other.skips, other.last)]);
-        let dropped = self.skips.ends().chain(other.skips.ends()).filter(|&end| skips.ends().all(|kept| kept != end));
+        let dropped = self
+            .skips
+            .ends()
+            .chain(other.skips.ends())
+            .filter(|&end| skips.ends().all(|kept| !kept.ends_same_stop_as(end)));
         Self {
             last: self.last.max(other.last),
             horizon: self.horizon.max(other.horizon),
@@ -216,6 +239,7 @@ mod tests {
             format_4: None,
             resumed: None,
             rules: None,
+            run: None,
         }
     }
 

@@ -80,11 +80,25 @@ pub struct Vitals {
     /// For how long it knows that some node has always been running.
     #[n(12)]
     pub cluster_uptime_ms: Option<u64>,
+    /// The one that has lasted for that long.
+    #[n(15)]
+    pub run: Option<Run>,
     #[n(13)]
     pub trusted_time: Option<TrustedTime>,
     /// How many ticks this run has had. It tells two nodes which of them has heard the later pong.
     #[n(14)]
     pub tick: Option<u64>,
+}
+
+/// The cluster's life since its disks may last have gone back to copies: since all its nodes were down, or an admin vouched for one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct Run {
+    /// A random number.
+    #[n(0)]
+    pub id: u16,
+    /// When the node that was vouched for had started, or zero. Of two runs, the one with the later counts, and then the longer.
+    #[n(1)]
+    pub vouched_at: ClusterTime,
 }
 
 /// The time of day by which things expire, which has followed no leap of the clocks.
@@ -95,6 +109,9 @@ pub struct TrustedTime {
     /// For how long running nodes have kept it. Of two, the one that was kept for longer counts.
     #[n(1)]
     pub kept_ms: u64,
+    /// It stood still through a reboot, and no node has gone by it since.
+    #[cbor(n(2), default, skip_if = "oncekv_types::format::is_default")]
+    pub has_missed_outage: bool,
 }
 
 /// How far a node's disk has got.

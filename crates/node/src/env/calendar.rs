@@ -30,8 +30,8 @@ const REBOOTED_MS: u64 = 86_400_000;
 /// Leaves room for that.
 const FIRST_KEPT_MS: u64 = 1 << 40;
 
-/// What a checkpoint has of it.
-#[derive(Clone, Copy, Encode, Decode, CborLen)]
+/// What a checkpoint or the log has of it.
+#[derive(Clone, Copy, Debug, Encode, Decode, CborLen)]
 pub struct SavedCalendar {
     #[n(0)]
     time: TrustedTime,
@@ -40,6 +40,18 @@ pub struct SavedCalendar {
     /// If that is ahead of `time`.
     #[n(3)]
     latest_date_unix_ms: Option<u64>,
+}
+
+impl SavedCalendar {
+    /// Of one from a checkpoint and one from the log.
+    pub fn or_later(self, other: Self) -> Self {
+        let latest_date_unix_ms = Some(self.latest_date_unix_ms().max(other.latest_date_unix_ms()));
+        Self { latest_date_unix_ms, ..std::cmp::max_by_key(self, other, |it| it.time.kept_ms) }
+    }
+
+    fn latest_date_unix_ms(self) -> u64 {
+        self.latest_date_unix_ms.unwrap_or(self.time.unix_ms)
+    }
 }
 
 pub struct Calendar {
@@ -55,8 +67,9 @@ pub struct Calendar {
     /// How far it has followed them back, since that last counted.
     set_back_ms: u64,
     has_compared: bool,
-    /// Its machine has rebooted, and it has yet to compare, or to take a peer's time.
-    has_missed_outage: bool,
+    has_heard: bool,
+    /// Of the time that the disk has, or will have before the next entry.
+    noted_kept_ms: u64,
     /// Of the values that this node has stored, but for dates that clients gave.
     latest_date_unix_ms: u64,
     /// When it last asked to be saved, and what it showed then.
@@ -69,12 +82,14 @@ impl Calendar {
         let kept = saved.map(|SavedCalendar { time, .. }| {
             let resumed = match gap_ms {
                 Some(gap_ms) => TrustedTime { unix_ms: time.unix_ms + gap_ms, ..time },
-                None => TrustedTime { kept_ms: time.kept_ms.saturating_sub(REBOOTED_MS), ..time },
+                None => {
+                    TrustedTime { kept_ms: time.kept_ms.saturating_sub(REBOOTED_MS), has_missed_outage: true, ..time }
+                }
             };
             (Moment::default(), resumed)
         });
         let last_save = kept.map(|(at, time)| (at, time.unix_ms));
-        let latest_date_unix_ms = saved.map_or(0, |saved| saved.latest_date_unix_ms.unwrap_or(saved.time.unix_ms));
+        let latest_date_unix_ms = saved.map_or(0, SavedCalendar::latest_date_unix_ms);
         Self {
             began,
             latest_date_unix_ms,
@@ -84,7 +99,8 @@ impl Calendar {
             lag_ms: 0,
             set_back_ms: 0,
             has_compared: false,
-            has_missed_outage: saved.is_some() && gap_ms.is_none(),
+            has_heard: false,
+            noted_kept_ms: kept.map_or(FIRST_KEPT_MS, |(_, time)| time.kept_ms),
             last_save,
         }
     }
@@ -99,6 +115,17 @@ impl Calendar {
         })
     }
 
+    /// What the log needs before its next entry, whose deadline may count from slow clocks. A checkpoint may come too late.
+    pub fn take_note(&mut self, now: Moment) -> Option<SavedCalendar> {
+        let (_, time) = self.kept.as_mut()?;
+        // A lone rebooted node may get an entry before any pong, and must not set back those that ran on.
+        if self.has_heard && std::mem::take(&mut time.has_missed_outage) {
+            time.kept_ms += SET_BACK_MS;
+        }
+        self.noted_kept_ms = Some(time.kept_ms).filter(|&kept_ms| kept_ms > self.noted_kept_ms + SET_BACK_MS / 2)?;
+        self.to_save(now)
+    }
+
     pub fn note_date(&mut self, unix_ms: u64) {
         self.latest_date_unix_ms = self.latest_date_unix_ms.max(unix_ms);
     }
@@ -109,18 +136,20 @@ impl Calendar {
 
     /// What it tells peers. It was not kept during a pause, which the monotonic clock may have counted wrongly.
     pub(super) fn trusted(&self, now: Moment) -> Option<TrustedTime> {
-        let (at, TrustedTime { unix_ms, kept_ms }) = self.kept?;
+        let (at, TrustedTime { unix_ms, kept_ms, has_missed_outage }) = self.kept?;
         let passed_ms = (now - at).as_millis() as u64;
         Some(TrustedTime {
             unix_ms: unix_ms + passed_ms,
             kept_ms: kept_ms + if passed_ms < DATING_SLACK_MS { passed_ms } else { 0 },
+            has_missed_outage,
         })
     }
 
     pub(super) fn hear(&mut self, now: Moment, theirs: TrustedTime) {
         if self.trusted(now).is_none_or(|own| own.kept_ms < theirs.kept_ms) {
-            (self.kept, self.has_missed_outage) = (Some((now, theirs)), false);
+            self.kept = Some((now, theirs));
         }
+        self.has_heard = true;
     }
 
     /// Call it each second.
@@ -128,14 +157,15 @@ impl Calendar {
         let passed_ms = (now - std::mem::replace(&mut self.compared_at, now)).as_millis() as u64;
         (self.kept, self.clocks) = (self.trusted(now).map(|time| (now, time)), clocks);
         let Some((least, most)) = self.clocks.clone().map(RangeInclusive::into_inner) else { return };
-        let first = || Some(TrustedTime { unix_ms: self.agreed_unix_ms()?, kept_ms: FIRST_KEPT_MS });
+        let first =
+            || Some(TrustedTime { unix_ms: self.agreed_unix_ms()?, kept_ms: FIRST_KEPT_MS, has_missed_outage: false });
         let Some(mut time) = self.trusted(now).or_else(first) else { return };
         let lag_ms = least.saturating_sub(time.unix_ms);
         // After a pause, its own clock is the likelier to be wrong.
         self.set_back_ms += if passed_ms < DATING_SLACK_MS { time.unix_ms.saturating_sub(most) } else { 0 };
         // Clocks that have missed an outage, as it has, are slow though they were never behind it.
         let has_leapt = std::mem::replace(&mut self.has_compared, true) && lag_ms > self.lag_ms + MOST_DRIFT_MS;
-        let may_have_stood_still = std::mem::take(&mut self.has_missed_outage);
+        let may_have_stood_still = std::mem::take(&mut time.has_missed_outage);
         if self.set_back_ms > MOST_DRIFT_MS || has_leapt || may_have_stood_still {
             (time.kept_ms, self.set_back_ms, self.last_save) = (time.kept_ms + SET_BACK_MS, 0, None);
         }
@@ -169,7 +199,11 @@ impl Calendar {
 
     /// An admin says that the clocks are right. `None` unless most of them agree.
     pub fn accept(&mut self) -> Option<()> {
-        let time = TrustedTime { unix_ms: self.agreed_unix_ms()?, kept_ms: self.kept?.1.kept_ms + ACCEPTED_MS };
+        let time = TrustedTime {
+            unix_ms: self.agreed_unix_ms()?,
+            kept_ms: self.kept?.1.kept_ms + ACCEPTED_MS,
+            has_missed_outage: false,
+        };
         (self.kept, self.lag_ms) = (Some((self.compared_at, time)), 0);
         Some(())
     }
@@ -197,7 +231,7 @@ mod tests {
     #[test]
     fn a_peer_that_has_measured_an_outage_undoes_no_doubt_of_a_leap_after_it() {
         let (at, outage_ms) = (|seconds| Moment(Duration::from_secs(seconds)), 3_600_000);
-        let time = TrustedTime { unix_ms: 1_000_000, kept_ms: FIRST_KEPT_MS };
+        let time = TrustedTime { unix_ms: 1_000_000, kept_ms: FIRST_KEPT_MS, has_missed_outage: false };
         // The clocks have missed all of the outage, and leap during a restart. Or they have missed a part.
         for (counted_ms, restarts) in [(0, true), (60_000, false)] {
             let began = Some(MachineTime { boot: 1, uptime_ms: 0 });
@@ -214,8 +248,32 @@ mod tests {
     }
 
     #[test]
+    fn a_saved_calendar_keeps_its_bytes() {
+        let time = TrustedTime { unix_ms: 1, kept_ms: 2, has_missed_outage: false };
+        let mut golden = oncekv_golden::Golden::default();
+        golden.record(SavedCalendar { time, at: None, latest_date_unix_ms: None });
+        let (time, at) = (TrustedTime { has_missed_outage: true, ..time }, Some(MachineTime { boot: 3, uptime_ms: 4 }));
+        golden.record(SavedCalendar { time, at, latest_date_unix_ms: Some(5) });
+        insta::assert_snapshot!(golden);
+    }
+
+    #[test]
+    fn a_time_from_a_rebooted_peer_has_missed_the_outage_too() {
+        let (now, right) = (Moment::default(), 9_000_000);
+        let time = TrustedTime { unix_ms: 1_000_000, kept_ms: FIRST_KEPT_MS, has_missed_outage: false };
+        let rebooted = |time| Calendar::new(Some(SavedCalendar { time, at: None, latest_date_unix_ms: None }), None);
+        let mut calendar = rebooted(time);
+        calendar.hear(now, rebooted(TrustedTime { kept_ms: time.kept_ms + 1, ..time }).trusted(now).unwrap());
+        calendar.compare(now, Some(time.unix_ms..=time.unix_ms));
+        calendar.hear(now, TrustedTime { unix_ms: right, ..time });
+        calendar.compare(now, Some(right..=right));
+        assert!(calendar.due_unix_ms() < Some(time.unix_ms));
+    }
+
+    #[test]
     fn nor_does_it_if_its_own_clock_makes_most_leap() {
-        let (now, time) = (Moment::default(), TrustedTime { unix_ms: 1_000_000, kept_ms: FIRST_KEPT_MS });
+        let (now, time) =
+            (Moment::default(), TrustedTime { unix_ms: 1_000_000, kept_ms: FIRST_KEPT_MS, has_missed_outage: false });
         let mut calendar = Calendar::new(Some(SavedCalendar { time, at: None, latest_date_unix_ms: None }), None);
         let [slow, right] = [60_000, 3_600_000].map(|ms| time.unix_ms + ms);
         calendar.compare(now, Some(slow..=slow));

@@ -53,8 +53,6 @@ pub struct Clock {
     head_start: Duration,
     /// The latest time that the disk has been given.
     noted: ClusterTime,
-    /// For this long some node has always been running. Peers pass it on as a length of time, so no wrong time of day adds to it.
-    cluster_uptime: Duration,
 }
 
 impl Clock {
@@ -80,7 +78,6 @@ impl Clock {
             set_back: Duration::ZERO,
             head_start,
             noted,
-            cluster_uptime: Duration::ZERO,
         };
         clock.advance(now.moment);
         clock
@@ -90,7 +87,6 @@ impl Clock {
         let passed = moment - self.moment;
         self.moment = moment;
         self.time += passed;
-        self.cluster_uptime += passed;
         self.leaps = self.leaps.saturating_sub(passed / DRIFT_DIVISOR);
         if passed > LONGEST_PAUSE {
             self.note_absence();
@@ -207,17 +203,9 @@ impl Clock {
         ClusterTime(self.time.as_millis() as u64)
     }
 
-    pub(super) fn cluster_uptime(&self) -> Duration {
-        self.cluster_uptime
-    }
-
-    pub fn hear_uptime(&mut self, cluster_uptime_ms: Option<u64>) {
-        self.cluster_uptime = self.cluster_uptime.max(Duration::from_millis(cluster_uptime_ms.unwrap_or(0)));
-    }
-
-    /// All nodes may have been down until then.
-    pub fn resumed(&self) -> ClusterTime {
-        ClusterTime(self.time.saturating_sub(self.cluster_uptime).as_millis() as u64)
+    /// What the time was so long ago, had it made all its leaps by then.
+    pub(super) fn before(&self, length: Duration) -> ClusterTime {
+        ClusterTime(self.time.saturating_sub(length).as_millis() as u64)
     }
 
     /// The time, if the log needs it before its next entry. An idle node has nothing new for a late change to undo.

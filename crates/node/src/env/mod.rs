@@ -19,6 +19,7 @@ mod silence;
 mod store;
 mod time_of_day;
 mod trial;
+mod uptime;
 mod waiters;
 mod waits;
 
@@ -50,9 +51,11 @@ use read_rounds::ReadRounds;
 use roll::Roll;
 use routes::Routes;
 use rules::RulesCopy;
+pub use rules::SavedRules;
 use std::{collections::BTreeSet, sync::Arc};
 pub use store::{Custody, StoreHandle};
 use time_of_day::TimeOfDay;
+use uptime::Uptime;
 use waiters::Waiters;
 use waits::Waits;
 
@@ -62,6 +65,7 @@ pub struct Env {
     pub now: Now,
     pub clock: Clock,
     pub calendar: Calendar,
+    pub uptime: Uptime,
     pub rng: StdRng,
     pub store: StoreHandle,
     pub peers: Peers,
@@ -96,13 +100,14 @@ impl Env {
         let heard_progress = HeardProgress::load(&store)?;
         let lead_ms = crate::records::load_clock_lead_ms(store.view())?;
         let clock = Clock::new(now, lead_ms, crate::records::load_time(&store)?);
-        let calendar = Calendar::new(crate::records::load_calendar(store.view())?, start.machine_time);
+        let calendar = Calendar::new(crate::records::load_calendar(&store)?, start.machine_time);
         // Clients see versions, so these must not give away the seed, from which the journal's salt comes.
         let last_unique = Unique { boot: BootId(rng.random()), serial: 0 };
         let (routes, waiters, unstored_formats, calls_to_self) = Default::default();
         let (lasting_routes, roll) = (LastingRoutes::load(store.view())?, Roll::load(store.view(), &settings)?);
         let past_dates = PastDates::load(store.view(), now.moment)?;
         let folders = Folders::load(store.view(), start.forgotten.clone(), peers.iter().map(|(_, info)| info))?;
+        let rules = RulesCopy::new(crate::records::load_rules(store.view())?);
         let (store, custody) = StoreHandle::new(store);
         let env = Self {
             id,
@@ -110,6 +115,7 @@ impl Env {
             now,
             clock,
             calendar,
+            uptime: Uptime::new(last_unique.boot.0 as u16),
             rng,
             store,
             peers,
@@ -119,7 +125,7 @@ impl Env {
             lasting_routes,
             roll,
             folders,
-            rules: RulesCopy::default(),
+            rules,
             waiters,
             change_waiters: ChangeWaiters::default(),
             read_rounds: ReadRounds::default(),
@@ -142,8 +148,19 @@ impl Env {
         }
         self.peers.set_time(self.clock.settled_time());
         self.peers.set_time_of_day(now.unix_ms, self.calendar.trusted(now.moment));
-        self.peers.set_cluster_uptime_ms(self.clock.cluster_uptime().as_millis() as u64);
+        self.peers.set_run(self.uptime.run(), self.uptime.length(now.moment).as_millis() as u64);
         self.time_of_day.advance(now, self.peers.tick());
+    }
+
+    /// When the cluster's present run began.
+    pub fn resumed(&self) -> ClusterTime {
+        self.clock.before(self.uptime.length(self.now.moment))
+    }
+
+    /// See [`oncekv_service::Request::Vouch`].
+    pub fn vouch(&mut self, absent: &[NodeId]) {
+        self.peers.excuse(absent);
+        self.uptime.on_vouch(self.now.moment, self.clock.before(self.now.moment.0), self.last_unique.boot.0 as u16);
     }
 
     /// Takes the times of day in the answer to the ping `id`.
@@ -168,6 +185,14 @@ impl Env {
     /// For dating a write.
     pub fn today_unix_ms(&self) -> u64 {
         self.time_of_day.unix_ms(self.now)
+    }
+
+    /// For each item that a copy gives a key. Later writes and rules are dated after it.
+    pub fn note_copied(&mut self, item: &oncekv_types::Item) {
+        crate::format4::past_dates::note_stored(self, item);
+        if item.stamped.is_some_and(|it| !it.is_date_given) {
+            self.calendar.note_date(item.modified_unix_ms);
+        }
     }
 
     /// For a date from which an expiry counts. Clocks may be slow for too short a time for the calendar to follow them.

@@ -212,7 +212,7 @@ impl CatchUp {
     /// Takes the leader's items, and fetches the values that they need. The listing goes on from `next`.
     async fn adopt(&self, copy: &Copy, differences: Vec<Difference>, next: Option<&Key>) -> Served<()> {
         let items = differences.iter().flat_map(|(_, item)| item);
-        self.cx.env(|env| items.for_each(|item| past_dates::note_stored(env, item)));
+        self.cx.env(|env| items.for_each(|item| env.note_copied(item)));
         let mut needed = match &copy.put_off {
             Some(put_off) => self.adopt_versions(copy, put_off, differences, next).await?,
             None => self.adopt_items(copy, differences).await?,

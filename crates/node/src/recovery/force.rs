@@ -272,7 +272,7 @@ async fn gather(
         remains.absences.add_page(member, span.from(&start), latest, &page);
         let Reply::Items { items, next, as_of, unreadable, deleted, .. } = page else { return Err(Fail::Lost) };
         cx.env(|env| {
-            items.iter().for_each(|(_, item)| past_dates::note_stored(env, item));
+            items.iter().for_each(|(_, item)| env.note_copied(item));
             past_dates::note_copy(env, span, deleted.filter(|_| start == span.start));
         });
         cx.warm(items.iter().map(|(key, _)| key)).await?;

@@ -175,7 +175,7 @@ impl Replica {
             self.group.applied().term == self.group.term()
                 || !self.group.unapplied(self.group.last().index).any(|entry| Proposal::notes_rules(entry))
         };
-        self.stamps().rules <= env.rules.serial() && has_applied_all_notes()
+        env.rules.suffice_for(self.stamps().rules) && has_applied_all_notes()
     }
 
     pub fn count(&self) -> Count {

@@ -39,12 +39,14 @@ pub(super) struct Offered {
 
 /// For the entries that a leader proposes now. Its range may have come to format 5 before this node has heard of that.
 pub(super) fn entry_time(replica: &Replica, env: &Env) -> Option<EntryTime> {
+    let resumed = env.resumed_after(replica.stamps.last);
     (env.formats.active() >= Format::FIFTH || replica.stamps.have_begun()).then(|| EntryTime {
         cluster: env.clock.time(),
         unix_ms: if replica.stamps.rules > 0 { env.late_unix_ms() } else { env.today_unix_ms() },
         skips_tombstones: env.short_index_in(replica.range()).is_some(),
         format_4: (!replica.stamps.covers_format_4).then(|| past_dates::of_deleted(env, replica)),
-        resumed: env.resumed_after(replica.stamps.last),
+        resumed,
+        run: resumed.map(|_| env.uptime.run().id),
         rules: None,
     })
 }
@@ -170,6 +172,9 @@ pub(super) fn persist(replicas: &mut Replicas, env: &mut Env, range: RangeId, mu
             let value = proposal.as_ref().map(|proposal| proposal.id).zip(value.flatten());
             decoded.note(position, proposal);
             env.clock.take_note().into_iter().for_each(|time| records::append_time(store, time));
+            if env.formats.active() >= Format::SIXTH {
+                env.calendar.take_note(env.now.moment).into_iter().for_each(|it| records::append_calendar(store, it));
+            }
             store.append_entry(range, NewEntry { position, commit, command, keys, value })
         }
     });

@@ -414,7 +414,7 @@ impl Services {
             Request::Replicas { .. } => self.cx.with(|replicas, env| recovery::replica_states(replicas, env)),
             Request::SpreadForget(node) => crate::cluster::store_forget(&self.cx, &self.router, node).await,
             Request::Vouch { absent, .. } => {
-                self.cx.env(|env| env.peers.excuse(&absent));
+                self.cx.env(|env| env.vouch(&absent));
                 Ok(Response::Done)
             }
             Request::AcceptClocks => {

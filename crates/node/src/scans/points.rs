@@ -31,8 +31,7 @@ pub fn point_lag(settings: &Settings) -> Duration {
 impl Env {
     /// When the cluster began to run again, if all its nodes may have been down since a range gave this stamp.
     pub fn resumed_after(&self, stamp: Stamp) -> Option<ClusterTime> {
-        Some(self.clock.resumed())
-            .filter(|&resumed| stamp < Stamp::at(resumed) && self.formats.active() >= Format::SIXTH)
+        Some(self.resumed()).filter(|&resumed| stamp < Stamp::at(resumed) && self.formats.active() >= Format::SIXTH)
     }
 }
 

@@ -16,7 +16,7 @@ use oncekv_types::{Key, SERIAL, Span, era, first_serial_of, recovered_rules_key,
 use oncekv_wire::Op;
 
 /// A node that has read the recovered rules has heard of the range that it read them from.
-fn system_era(env: &Env) -> u64 {
+pub(super) fn system_era(env: &Env) -> u64 {
     env.lasting_routes.recovered_within(&Span::system()).map(|range| era(range.generation)).max().unwrap_or(0)
 }
 
@@ -43,9 +43,16 @@ fn is_undone(noted: u64, env: &Env) -> Option<bool> {
     (era >= system_era(env)).then(|| kept.is_some_and(|kept| kept < noted && noted < first_serial_of(era)))
 }
 
+/// The system range has given no answer.
+pub(super) fn fall_back(env: &mut Env) {
+    env.rules.fall_back(system_era(env));
+}
+
 /// Call it now and then.
 pub(super) async fn look_for_confirmation(cx: &Cx, router: &Router) -> Served<()> {
-    survive(look_for_undone_changes(cx, router).await)?;
+    if survive(look_for_undone_changes(cx, router).await)?.is_none() {
+        cx.env(fall_back);
+    }
     let Some(era) = cx.env(|env| may_be_unconfirmed(env).then(|| system_era(env))) else { return Ok(()) };
     if survive(get(cx, router, unconfirmed_rules_key()).await)? == Some(Response::Absent) {
         cx.env(|env| env.rules.confirm(era));

@@ -26,8 +26,13 @@ static NO_RULES: LazyLock<Arc<Rules>> = LazyLock::new(Arc::default);
 pub fn in_force(leader: &Replica, env: &Env) -> Option<Arc<Rules>> {
     let group = leader.group();
     let is_changing = || group.unapplied(group.last().index).any(|entry| Proposal::notes_rules(entry));
-    let rules = if revived_rules::may_be_unconfirmed(env) { &NO_RULES } else { env.rules.latest() };
-    (leader.knows_rules(env) && !is_changing()).then(|| rules.clone())
+    let rules = if revived_rules::may_be_unconfirmed(env) || env.rules.are_saved_ones() {
+        &NO_RULES
+    } else {
+        env.rules.latest()
+    };
+    let has_read = leader.stamps().rules <= env.rules.serial();
+    (has_read && leader.knows_rules(env) && !is_changing()).then(|| rules.clone())
 }
 
 /// For the span's first range, which is led here. A split passes the note on, and so does a merge.
@@ -59,6 +64,7 @@ pub async fn catch_up_forever(cx: Cx, router: Arc<Router>) -> Served<()> {
         revived_rules::look_for_confirmation(&cx, &router).await?;
         let noted = cx.with(|replicas, _| replicas.iter().map(|own| own.stamps().rules).max()).unwrap_or(0);
         catch_up(&cx, &router, noted, FIND_WITHIN).await?;
+        cx.env(|env| env.save_rules(revived_rules::system_era(env), noted));
     }
 }
 
@@ -72,7 +78,7 @@ async fn catch_up(cx: &Cx, router: &Router, noted: u64, within: Duration) -> Ser
         match survive(answer.and_then(|(_, reply)| response(reply)))?.filter(|_| is_behind()) {
             Some(Response::Found { value: Some(table), .. }) => cx.env(|env| env.rules.replace(noted, table.bytes())),
             Some(Response::Absent) => cx.env(|env| env.rules.replace(noted, b"{}")),
-            _ => {}
+            _ => cx.env(revived_rules::fall_back),
         }
     }
     Ok(())

@@ -1,5 +1,7 @@
 //! Values that expire, and how rules reach the leaders. The record of the load leaves these keys out, as nobody asks for their deletes.
 
+mod outages;
+
 use crate::{members, tell, version};
 use oncekv_service::{Request, Response};
 use oncekv_sim::{Cluster, Shape, ms, secs};
@@ -563,7 +565,20 @@ fn a_rule_is_dated_after_all_earlier_values_for_the_sake_of_their_copies() {
         cluster.sleep(secs(5));
         restart(cluster, &[0, 1, 2]);
     };
-    for date_ahead in [leap_and_restart, |cluster: &mut Cluster| inherit_a_date(cluster, 0)] {
+    let leap_and_replace_all_disks = |cluster: &mut Cluster| {
+        set_clocks(cluster, DAY_MS);
+        cluster.sleep(secs(2));
+        version(cluster.put(0, "front-a", 10));
+        set_clocks(cluster, 0);
+        for node in cluster.nodes() {
+            cluster.swap_disk(node, None);
+            cluster.start(node);
+            cluster.sleep(secs(5));
+            cluster.wait_until_healthy();
+        }
+    };
+    for date_ahead in [leap_and_restart, leap_and_replace_all_disks, |cluster: &mut Cluster| inherit_a_date(cluster, 0)]
+    {
         tell(Shape::default(), |cluster| {
             cluster.start_servers();
             cluster.sleep(secs(5));

@@ -1,6 +1,10 @@
 //! Every node's disk is put back to a copy, and readers keep their points.
 
-use crate::{fill, time_to_write};
+use crate::{
+    fill,
+    reshaping::{HIGH, LOW, order, range_of, split},
+    time_to_write,
+};
 use oncekv_sim::{Cluster, Reader, Shape, secs};
 use oncekv_types::{Error, Key, Space, Span};
 
@@ -125,5 +129,88 @@ fn a_follower_takes_a_point_that_is_ahead_of_it_by_an_entry_which_changes_nothin
             [leader, follower].map(|node| cluster.pass(node, &mut reader).map(|keys| keys.is_empty())),
             [Ok(false), Ok(true)]
         );
+    });
+}
+
+fn write_to_both_halves(cluster: &mut Cluster) {
+    [LOW, HIGH].into_iter().for_each(|key| _ = time_to_write(cluster, 0, key));
+}
+
+fn merge(cluster: &mut Cluster) {
+    let (lower, right) = (range_of(cluster, LOW), range_of(cluster, HIGH));
+    assert_ne!(lower.id, right.id);
+    let merge = oncekv_service::Order::Merge { range: lower.id, generation: lower.generation, right };
+    order(cluster, merge, |cluster| range_of(cluster, HIGH).id == lower.id);
+}
+
+#[test]
+fn a_merge_after_another_stop_revives_no_point_that_a_fast_clock_had_dated() {
+    for seed in 0..4 {
+        let cluster = &mut Cluster::new(seed, Shape::default());
+        cluster.wait_until_healthy();
+        split(cluster);
+        let mut images = Vec::new();
+        restart_all(cluster, |cluster, node| {
+            images.push(cluster.image(node));
+            cluster.machines[node].wall_skew_ms = 100_000;
+        });
+        write_to_both_halves(cluster);
+        let mut undone = reader(cluster);
+        restart_all(cluster, |cluster, node| {
+            cluster.swap_disk(node, Some(images[node].clone()));
+            cluster.machines[node].wall_skew_ms = 0;
+        });
+        write_to_both_halves(cluster);
+        cluster.sleep(secs(150));
+        write_to_both_halves(cluster);
+        restart_all(cluster, |_, _| {});
+        write_to_both_halves(cluster);
+        let mut later = reader(cluster);
+        merge(cluster);
+        assert_eq!(cluster.pass(0, &mut undone), Err(Error::PointGone), "seed {seed}");
+        assert_eq!(cluster.pass(0, &mut later), Ok(Vec::new()), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_vouch_for_old_disks_ends_the_points_that_saw_what_they_lack_though_a_node_ran_throughout() {
+    for seed in 0..4 {
+        let cluster = &mut Cluster::new(seed, Shape { nodes: 4, ..Shape::default() });
+        cluster.wait_until_healthy();
+        fill(cluster, 0, 0..4, 100);
+        cluster.sleep(secs(30));
+        cluster.script.orders = Some(Vec::new());
+        let members @ [first, second, lost] = crate::members(cluster, LOW);
+        let mut readers = [(); 2].map(|()| reader(cluster));
+        cluster.isolate(cluster.nodes().find(|node| !members.contains(node)).unwrap(), oncekv_sim::Cut::Drop);
+        cluster.sleep(secs(5));
+        let images = [first, second].map(|node| (node, cluster.image(node)));
+        fill(cluster, first, 2..6, 100);
+        cluster.pass(first, &mut readers[1]).unwrap();
+        members.into_iter().for_each(|node| cluster.cut_power(node));
+        cluster.sleep(secs(1));
+        cluster.heal_network();
+        for (node, image) in images {
+            cluster.swap_disk(node, Some(image));
+            cluster.start(node);
+        }
+        cluster.sleep(secs(15));
+        cluster.vouch(&[lost]);
+        time_to_write(cluster, first, "later");
+        let passes = readers.map(|mut reader| cluster.pass(first, &mut reader).map(|keys| keys.len()));
+        assert_eq!(passes, [Ok(1), Err(Error::PointGone)], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_point_from_just_after_format_4_outlasts_a_merge_with_a_range_that_had_no_stamps_yet() {
+    crate::tell(crate::in_format_4(Shape::default()), |cluster| {
+        split(cluster);
+        cluster.nodes().for_each(|node| cluster.upgrade(node));
+        cluster.finish_upgrade();
+        let mut reader = Reader::new(Span::prefix(Key::new(Space::User, LOW)));
+        cluster.pass(0, &mut reader).unwrap();
+        merge(cluster);
+        assert_eq!(cluster.pass(0, &mut reader), Ok(Vec::new()));
     });
 }

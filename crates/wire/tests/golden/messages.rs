@@ -456,19 +456,31 @@ fn skipped_stamps() {
         .record(Stamps { skips, ..Stamps::default() })
         .record(Vitals { cluster_uptime_ms: Some(5), ..Vitals::default() });
     let (cluster, resumed) = (ClusterTime(2), Some(ClusterTime(1)));
-    let time =
-        oncekv_types::EntryTime { cluster, unix_ms: 3, skips_tombstones: false, format_4: None, resumed, rules: None };
+    let time = oncekv_types::EntryTime {
+        cluster,
+        unix_ms: 3,
+        skips_tombstones: false,
+        format_4: None,
+        resumed,
+        rules: None,
+        run: None,
+    };
     golden.record(time);
     let rules = std::num::NonZeroU64::new(1 << 50);
     golden.record(oncekv_types::EntryTime { resumed: None, rules, ..time });
     golden.record(oncekv_types::Stamped { rules, ..Default::default() });
+    let run = Some(oncekv_wire::Run { id: 6, vouched_at: ClusterTime(7) });
+    golden.record(oncekv_types::EntryTime { run: Some(6), ..time }).record(Vitals { run, ..Vitals::default() });
     insta::assert_snapshot!(golden);
 }
 
 #[test]
 fn the_time_by_which_things_expire() {
-    let (mut golden, trusted_time) = (Golden::default(), Some(oncekv_wire::TrustedTime { unix_ms: 1, kept_ms: 2 }));
-    golden.record(Vitals { trusted_time, ..Vitals::default() });
+    let mut golden = Golden::default();
+    for has_missed_outage in [false, true] {
+        let trusted_time = Some(oncekv_wire::TrustedTime { unix_ms: 1, kept_ms: 2, has_missed_outage });
+        golden.record(Vitals { trusted_time, ..Vitals::default() });
+    }
     insta::assert_snapshot!(golden);
 }
 

@@ -195,8 +195,8 @@ impl Peers {
         (self.own.unix_ms, self.own.trusted_time) = (Some(unix_ms), trusted);
     }
 
-    pub(super) fn set_cluster_uptime_ms(&mut self, uptime_ms: u64) {
-        self.own.cluster_uptime_ms = Some(uptime_ms);
+    pub(super) fn set_run(&mut self, run: oncekv_wire::Run, uptime_ms: u64) {
+        (self.own.run, self.own.cluster_uptime_ms) = (Some(run), Some(uptime_ms));
     }
 
     pub fn begin_stop(&mut self) {

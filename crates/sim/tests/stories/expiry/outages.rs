@@ -1,0 +1,86 @@
+//! What nodes still know of the time and the rules after they have all been down.
+
+use super::*;
+use oncekv_types::RangeId;
+use oncekv_wire::Message;
+
+#[test]
+fn a_node_that_never_rebooted_expires_nothing_early_after_slow_clocks_were_set_right_in_a_second_stop() {
+    for stop in [Cluster::kill, Cluster::cut_power] {
+        tell(Shape { nodes: 4, ..Shape::default() }, |cluster| {
+            cluster.sleep(secs(5));
+            cluster.stop(3);
+            cluster.sleep(secs(200));
+            (0..3).for_each(|node| cluster.cut_power(node));
+            cluster.sleep(secs(7200));
+            set_clocks(cluster, -7_000_000);
+            (0..3).for_each(|node| cluster.start(node));
+            cluster.sleep(secs(5));
+            cluster.vouch(&[3]);
+            crate::time_to_write(cluster, 0, "other");
+            put_expiring(cluster, "front-a", expiry_in(3600));
+            (0..3).for_each(|node| stop(cluster, node));
+            set_clocks(cluster, 0);
+            cluster.nodes().rev().for_each(|node| cluster.start(node));
+            cluster.sleep(secs(30));
+            assert_eq!(left(cluster), ["a"]);
+        });
+    }
+}
+
+/// The system range stays down after the restart.
+fn keeps_history_after_a_restart(cluster: &mut Cluster, nodes: &[usize]) {
+    cluster.sleep(secs(15));
+    let first = version(cluster.put(0, "front-a", 100));
+    cluster.script.censor =
+        Some(Box::new(|_, _, message| matches!(message, Message::Group(it) if it.range == RangeId::SYSTEM)));
+    restart(cluster, nodes);
+    cluster.call(0, Request::Get { key: oncekv_types::recovered_rules_key(), value: false }).unwrap_err();
+    version(cluster.put(0, "front-a", 100));
+    let kept = cluster.scan_versions(0, Key::user("front-a").unwrap().history()).unwrap();
+    assert_eq!(Vec::from_iter(kept.iter().map(|it| it.1.version)), [first]);
+    cluster.script.censor = None;
+    cluster.sleep(secs(30));
+}
+
+fn keep_history(cluster: &mut Cluster) {
+    let rule = Some(Rule { history: Some(History { every_s: None, for_s: Some(5) }), expire: None });
+    cluster.set_rules(&[("front-", PrefixRules { rule, bucket: None })]);
+}
+
+#[test]
+fn restarted_nodes_keep_history_while_the_system_range_is_down() {
+    tell(Shape::default(), |cluster| {
+        keep_history(cluster);
+        keeps_history_after_a_restart(cluster, &[0, 1, 2]);
+    });
+}
+
+#[test]
+fn restarted_nodes_keep_history_while_a_system_range_that_was_once_recovered_is_down() {
+    tell(Shape::default(), |cluster| {
+        keep_history(cluster);
+        cluster.sleep(secs(1));
+        crate::recover_on_n0_alone(cluster);
+        for key in [oncekv_types::recovered_rules_key(), oncekv_types::unconfirmed_rules_key()] {
+            cluster.call(0, Request::Write(oncekv_types::Write::new(key, Change::Delete, Default::default()))).unwrap();
+        }
+        [1, 2].into_iter().for_each(|node| cluster.take_over(node));
+        cluster.wait_until_healthy();
+        keeps_history_after_a_restart(cluster, &[0, 1, 2]);
+    });
+}
+
+#[test]
+fn restarted_nodes_take_no_write_by_stored_rules_that_lack_the_last_change() {
+    tell(Shape::default(), |cluster| {
+        cluster.set_rules(&[("other", expiring(3600, 0))]);
+        cluster.sleep(secs(3));
+        keep_history(cluster);
+        cluster.script.censor =
+            Some(Box::new(|_, _, message| matches!(message, Message::Group(it) if it.range == RangeId::SYSTEM)));
+        restart(cluster, &[0, 1, 2]);
+        cluster.put(0, "front-a", 100).unwrap_err();
+        cluster.script.censor = None;
+    });
+}
