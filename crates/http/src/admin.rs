@@ -131,8 +131,18 @@ impl Api {
     }
 
     pub(crate) async fn accept_clocks(&self, call: &Call) -> Result<Reply, Failure> {
-        tracing::info!("an admin is accepting the nodes' clocks");
-        call.service.call(Request::AcceptClocks).await?;
+        let mut query = call.query.clone();
+        let early = query.flag("early")?;
+        query.finish()?;
+        tracing::info!(early, "an admin is accepting the nodes' clocks");
+        let request = if early { Request::AcceptLeap } else { Request::AcceptClocks };
+        if let Response::ClocksLeapt(seconds) = call.service.call(request).await? {
+            let message = format!(
+                "things still expire {seconds} s late, since the clocks may once have been that slow. To end that, add \
+                 `--early` (`early=true`). Keys and versions from that time then go up to {seconds} s too early"
+            );
+            return Err(Failure::new(StatusCode::CONFLICT, "clocks_leapt", message));
+        }
         Ok(body::empty(StatusCode::NO_CONTENT))
     }
 

@@ -4,6 +4,7 @@ use crate::failure::Failure;
 use oncekv_types::{Key, MAX_KEY_BYTES, Space, Span};
 use std::{collections::BTreeMap, str::FromStr};
 
+#[derive(Clone)]
 pub struct Query(BTreeMap<String, String>);
 
 pub fn bad_query(message: impl std::fmt::Display) -> Failure {

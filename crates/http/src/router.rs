@@ -154,7 +154,7 @@ pub static ROUTES: &[Route] = {
         admin("DELETE", "/v1/nodes/", ForgetNode),
         admin("PUT", "/v1/drains/", BeginDrain),
         admin("DELETE", "/v1/drains/", EndDrain),
-        admin("POST", "/v1/accept-clocks", AcceptClocks),
+        admin("POST", "/v1/accept-clocks", AcceptClocks).with_query(),
         admin("POST", "/v1/repair/pause", PauseRepair),
         admin("POST", "/v1/repair/resume", ResumeRepair),
         admin("PUT", "/v1/formats/", RequireFormat),

@@ -78,6 +78,31 @@ pub struct Sources<'a> {
 
 /// With the value, or just the range of it, if there is room for that.
 pub async fn get(
+    sources: Sources<'_>,
+    caller: NodeId,
+    key: Key,
+    room_bytes: Option<u32>,
+    range: Option<ByteRange>,
+) -> Served<Response> {
+    let cx = sources.cx;
+    let mut response = get_stored(sources, caller, key.clone(), room_bytes, range).await?;
+    if let Response::Found { item, .. } = &mut response {
+        cx.with(|replicas, _| replicas.owner(&key).into_iter().for_each(|own| allow_for_lost_values(own, item)));
+    }
+    Ok(response)
+}
+
+/// A forced recovery may have undone later values of the key, and clients may have their dates.
+fn allow_for_lost_values(own: &crate::replicas::Replica, item: &mut Item) {
+    let (range, stamps) = (own.range(), own.stamps());
+    if oncekv_types::era(range.generation) > 0 && item.stamp() < range.recovered_at.unwrap_or(stamps.horizon) {
+        let unstamped = oncekv_types::Stamped { shares_date: item.shares_date(), ..Default::default() };
+        let past = &mut item.stamped.get_or_insert(unstamped).past;
+        past.read_unix_s = past.read_unix_s.max(stamps.erased.read_unix_s);
+    }
+}
+
+async fn get_stored(
     Sources { cx, router, repair, memory }: Sources<'_>,
     caller: NodeId,
     mut key: Key,

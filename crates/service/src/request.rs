@@ -190,9 +190,12 @@ pub enum Request {
         #[n(1)]
         serial: u64,
     },
-    /// `Done`. An admin says that most nodes' clocks are right, so expiry follows their leap. Before format 6 it is sent to no other node.
+    /// `Done` or `ClocksLeapt`. An admin says that most nodes' clocks are right, so expiry makes up for outages. Before format 6 it is sent to no other node.
     #[n(101)]
     AcceptClocks,
+    /// `Done`. The same, but expiry follows their leap too.
+    #[n(102)]
+    AcceptLeap,
     /// `Purge`. Has the node erase from its files all that was dead when it first got this `purge`.
     #[n(52)]
     Purge {
@@ -258,6 +261,7 @@ impl Request {
             | Self::DeleteSpan(_)
             | Self::ForceRange { .. }
             | Self::AcceptClocks
+            | Self::AcceptLeap
             | Self::RequireFormat(_) => true,
             Self::Get { .. }
             | Self::GetWithin { .. }
@@ -318,6 +322,9 @@ pub enum Response {
     Page(#[n(0)] Page),
     #[n(80)]
     Changed,
+    /// Things still expire this many seconds late.
+    #[n(102)]
+    ClocksLeapt(#[n(0)] u64),
     #[n(5)]
     Status(#[n(0)] Box<ClusterStatus>),
     #[n(6)]

@@ -102,7 +102,7 @@ pub struct Run {
 }
 
 /// The time of day by which things expire, which has followed no leap of the clocks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct TrustedTime {
     #[n(0)]
     pub unix_ms: u64,
@@ -110,8 +110,42 @@ pub struct TrustedTime {
     #[n(1)]
     pub kept_ms: u64,
     /// It stood still through a reboot, and no node has gone by it since.
-    #[cbor(n(2), default, skip_if = "oncekv_types::format::is_default")]
+    #[cbor(n(2), default)]
     pub has_missed_outage: bool,
+    #[cbor(n(3), default)]
+    pub lag: LagCauses,
+}
+
+/// Why a [`TrustedTime`] is behind most clocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct LagCauses {
+    /// It has not been compared with them since a reboot.
+    #[n(0)]
+    pub is_unmeasured: bool,
+    /// All nodes were down for this long, so no deadline counts from that time.
+    #[n(1)]
+    pub outage_ms: u64,
+    /// The rest of the lag.
+    #[n(2)]
+    pub leap_ms: u64,
+    /// How far it has followed them back. They may be set right during an outage.
+    #[n(3)]
+    pub set_back_ms: u64,
+}
+
+impl LagCauses {
+    /// If the clocks are right now, they may have been this slow as they dated a write.
+    pub fn slowness_ms(self) -> u64 {
+        self.leap_ms.max(self.set_back_ms)
+    }
+
+    pub fn measure(&mut self, lag_ms: u64) {
+        self.outage_ms = match std::mem::take(&mut self.is_unmeasured) {
+            true => lag_ms.saturating_sub(self.slowness_ms()),
+            false => lag_ms.min(self.outage_ms),
+        };
+        self.leap_ms = lag_ms - self.outage_ms;
+    }
 }
 
 /// How far a node's disk has got.

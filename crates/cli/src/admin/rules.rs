@@ -38,8 +38,12 @@ pub enum Command {
     },
     /// Let keys and versions expire by rules and lifecycles again, after `recover`. Check them first
     Confirm,
-    /// Let expiry follow a leap of the nodes' clocks, or a long time in which all were down. Check the clocks first
-    AcceptClocks,
+    /// Let expiry catch up with the nodes' clocks, after a time in which all were down. Check the clocks first
+    AcceptClocks {
+        /// Follow a leap of the clocks too. Keys and versions from before it then go that much too early
+        #[arg(long)]
+        early: bool,
+    },
 }
 
 #[derive(clap::Args)]
@@ -74,8 +78,8 @@ impl Command {
                 rules.retain(|own, _| own.starts_with(&prefix) || Some(own) == longest.as_ref());
                 show(cluster, RuleList { rules })
             }
-            Self::AcceptClocks => {
-                cluster.call(Method::POST, "/v1/accept-clocks").await?;
+            Self::AcceptClocks { early } => {
+                cluster.call(Method::POST, &format!("/v1/accept-clocks?early={early}")).await?;
                 cluster.report(json!({ "accepted": true }), "Keys and versions expire by the nodes' clocks")
             }
             Self::Confirm => {

@@ -9,7 +9,7 @@ use super::time_of_day::DATING_SLACK_MS;
 use crate::MachineTime;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::Moment;
-use oncekv_wire::TrustedTime;
+use oncekv_wire::{LagCauses, TrustedTime};
 use std::{ops::RangeInclusive, time::Duration};
 
 /// No two clocks have the same pace. So it makes up a lag of up to this, at this fraction of the time that passes.
@@ -82,9 +82,12 @@ impl Calendar {
         let kept = saved.map(|SavedCalendar { time, .. }| {
             let resumed = match gap_ms {
                 Some(gap_ms) => TrustedTime { unix_ms: time.unix_ms + gap_ms, ..time },
-                None => {
-                    TrustedTime { kept_ms: time.kept_ms.saturating_sub(REBOOTED_MS), has_missed_outage: true, ..time }
-                }
+                None => TrustedTime {
+                    kept_ms: time.kept_ms.saturating_sub(REBOOTED_MS),
+                    has_missed_outage: true,
+                    lag: LagCauses { is_unmeasured: true, ..time.lag },
+                    unix_ms: time.unix_ms,
+                },
             };
             (Moment::default(), resumed)
         });
@@ -136,12 +139,12 @@ impl Calendar {
 
     /// What it tells peers. It was not kept during a pause, which the monotonic clock may have counted wrongly.
     pub(super) fn trusted(&self, now: Moment) -> Option<TrustedTime> {
-        let (at, TrustedTime { unix_ms, kept_ms, has_missed_outage }) = self.kept?;
+        let (at, time @ TrustedTime { unix_ms, kept_ms, .. }) = self.kept?;
         let passed_ms = (now - at).as_millis() as u64;
         Some(TrustedTime {
             unix_ms: unix_ms + passed_ms,
             kept_ms: kept_ms + if passed_ms < DATING_SLACK_MS { passed_ms } else { 0 },
-            has_missed_outage,
+            ..time
         })
     }
 
@@ -158,14 +161,16 @@ impl Calendar {
         (self.kept, self.clocks) = (self.trusted(now).map(|time| (now, time)), clocks);
         let Some((least, most)) = self.clocks.clone().map(RangeInclusive::into_inner) else { return };
         let first =
-            || Some(TrustedTime { unix_ms: self.agreed_unix_ms()?, kept_ms: FIRST_KEPT_MS, has_missed_outage: false });
+            || Some(TrustedTime { unix_ms: self.agreed_unix_ms()?, kept_ms: FIRST_KEPT_MS, ..TrustedTime::default() });
         let Some(mut time) = self.trusted(now).or_else(first) else { return };
         let lag_ms = least.saturating_sub(time.unix_ms);
         // After a pause, its own clock is the likelier to be wrong.
         self.set_back_ms += if passed_ms < DATING_SLACK_MS { time.unix_ms.saturating_sub(most) } else { 0 };
         // Clocks that have missed an outage, as it has, are slow though they were never behind it.
         let has_leapt = std::mem::replace(&mut self.has_compared, true) && lag_ms > self.lag_ms + MOST_DRIFT_MS;
-        let may_have_stood_still = std::mem::take(&mut time.has_missed_outage);
+        let may_have_stood_still = std::mem::take(&mut time.has_missed_outage) || time.lag.is_unmeasured;
+        time.lag.set_back_ms += Some(time.unix_ms.saturating_sub(most)).filter(|&ms| ms > MOST_DRIFT_MS).unwrap_or(0);
+        time.lag.measure(lag_ms);
         if self.set_back_ms > MOST_DRIFT_MS || has_leapt || may_have_stood_still {
             (time.kept_ms, self.set_back_ms, self.last_save) = (time.kept_ms + SET_BACK_MS, 0, None);
         }
@@ -198,13 +203,22 @@ impl Calendar {
     }
 
     /// An admin says that the clocks are right. `None` unless most of them agree.
-    pub fn accept(&mut self) -> Option<()> {
+    ///
+    /// If they have leapt, they were slow before. To follow that too expires early what they dated then.
+    pub fn accept(&mut self, follows_leap: bool) -> Option<()> {
+        let (clocks_unix_ms, (_, mut old)) = (self.agreed_unix_ms()?, self.kept?);
+        let lag_ms = clocks_unix_ms.saturating_sub(old.unix_ms);
+        // It may have come from a peer since the last comparison.
+        old.lag.measure(lag_ms);
+        let left_ms = if follows_leap { 0 } else { old.lag.slowness_ms().min(lag_ms) };
+        let lag = LagCauses { leap_ms: left_ms, ..LagCauses::default() };
         let time = TrustedTime {
-            unix_ms: self.agreed_unix_ms()?,
-            kept_ms: self.kept?.1.kept_ms + ACCEPTED_MS,
+            unix_ms: clocks_unix_ms - left_ms,
+            kept_ms: old.kept_ms + ACCEPTED_MS,
             has_missed_outage: false,
+            lag,
         };
-        (self.kept, self.lag_ms) = (Some((self.compared_at, time)), 0);
+        (self.kept, self.lag_ms) = (Some((self.compared_at, time)), left_ms);
         Some(())
     }
 
@@ -231,7 +245,7 @@ mod tests {
     #[test]
     fn a_peer_that_has_measured_an_outage_undoes_no_doubt_of_a_leap_after_it() {
         let (at, outage_ms) = (|seconds| Moment(Duration::from_secs(seconds)), 3_600_000);
-        let time = TrustedTime { unix_ms: 1_000_000, kept_ms: FIRST_KEPT_MS, has_missed_outage: false };
+        let time = TrustedTime { unix_ms: 1_000_000, kept_ms: FIRST_KEPT_MS, ..TrustedTime::default() };
         // The clocks have missed all of the outage, and leap during a restart. Or they have missed a part.
         for (counted_ms, restarts) in [(0, true), (60_000, false)] {
             let began = Some(MachineTime { boot: 1, uptime_ms: 0 });
@@ -249,7 +263,7 @@ mod tests {
 
     #[test]
     fn a_saved_calendar_keeps_its_bytes() {
-        let time = TrustedTime { unix_ms: 1, kept_ms: 2, has_missed_outage: false };
+        let time = TrustedTime { unix_ms: 1, kept_ms: 2, ..TrustedTime::default() };
         let mut golden = oncekv_golden::Golden::default();
         golden.record(SavedCalendar { time, at: None, latest_date_unix_ms: None });
         let (time, at) = (TrustedTime { has_missed_outage: true, ..time }, Some(MachineTime { boot: 3, uptime_ms: 4 }));
@@ -260,7 +274,7 @@ mod tests {
     #[test]
     fn a_time_from_a_rebooted_peer_has_missed_the_outage_too() {
         let (now, right) = (Moment::default(), 9_000_000);
-        let time = TrustedTime { unix_ms: 1_000_000, kept_ms: FIRST_KEPT_MS, has_missed_outage: false };
+        let time = TrustedTime { unix_ms: 1_000_000, kept_ms: FIRST_KEPT_MS, ..TrustedTime::default() };
         let rebooted = |time| Calendar::new(Some(SavedCalendar { time, at: None, latest_date_unix_ms: None }), None);
         let mut calendar = rebooted(time);
         calendar.hear(now, rebooted(TrustedTime { kept_ms: time.kept_ms + 1, ..time }).trusted(now).unwrap());
@@ -273,7 +287,7 @@ mod tests {
     #[test]
     fn nor_does_it_if_its_own_clock_makes_most_leap() {
         let (now, time) =
-            (Moment::default(), TrustedTime { unix_ms: 1_000_000, kept_ms: FIRST_KEPT_MS, has_missed_outage: false });
+            (Moment::default(), TrustedTime { unix_ms: 1_000_000, kept_ms: FIRST_KEPT_MS, ..TrustedTime::default() });
         let mut calendar = Calendar::new(Some(SavedCalendar { time, at: None, latest_date_unix_ms: None }), None);
         let [slow, right] = [60_000, 3_600_000].map(|ms| time.unix_ms + ms);
         calendar.compare(now, Some(slow..=slow));

@@ -189,7 +189,7 @@ impl Services {
             }
             Request::SpreadForget(node) => return crate::cluster::spread_forget(&self.cx, node).await,
             // A node with no replica reads too few clocks.
-            Request::AcceptClocks if self.cx.env(|env| env.formats.active() >= Format::SIXTH) => {
+            Request::AcceptClocks | Request::AcceptLeap if self.cx.env(|env| env.formats.active() >= Format::SIXTH) => {
                 (Key::default(), Who::Leader)
             }
             Request::PollCheck { node, .. }
@@ -205,6 +205,7 @@ impl Services {
             | Request::ShareTable(..)
             | Request::Metrics
             | Request::AcceptClocks
+            | Request::AcceptLeap
             | Request::RequireFormat(_) => {
                 return Box::pin(self.serve_client(self.cx.env(|env| env.id), request)).await;
             }
@@ -417,9 +418,11 @@ impl Services {
                 self.cx.env(|env| env.vouch(&absent));
                 Ok(Response::Done)
             }
-            Request::AcceptClocks => {
-                self.cx.env(|env| env.calendar.accept()).ok_or(Error::Unavailable)?;
-                Ok(Response::Done)
+            Request::AcceptClocks | Request::AcceptLeap => {
+                self.cx
+                    .env(|env| env.calendar.accept(matches!(request, Request::AcceptLeap)))
+                    .ok_or(Error::Unavailable)?;
+                Ok(self.cx.env(|env| env.calendar.lag_seconds()).map_or(Response::Done, Response::ClocksLeapt))
             }
             Request::RequireFormat(required) => {
                 self.cx.env(|env| env.learn_formats(Formats { required, ..Formats::default() }));

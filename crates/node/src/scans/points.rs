@@ -82,13 +82,14 @@ fn is_behind(range: &RangeStamps, least: Stamp) -> bool {
 /// The stamp that each of these ranges should have, for a point to be made of them.
 fn least_stamp(env: &Env, ranges: &[RangeStamps], is_followed: bool) -> Stamp {
     let recent = Stamp::at(ClusterTime(env.clock.time().0.saturating_sub(point_lag(&env.settings).as_millis() as u64)));
+    // A point names only the skips that are stored. And the greatest stamp of a fitted one must be none that a range is about to skip.
+    let recent = env.resumed_after(recent).map_or(recent, Stamp::at);
     if Point::exact(ranges).fits() {
         return recent;
     }
     // Any range's stamp may come to stand for all. A reader that waits must not be woken by a change that it has.
     let needed = |range: &RangeStamps| if is_followed { range.last } else { range.horizon.unwrap_or_default() };
-    // Its greatest must be none that another range is about to skip.
-    ranges.iter().map(needed).chain(env.resumed_after(recent).map(Stamp::at)).fold(recent, Stamp::max)
+    ranges.iter().map(needed).fold(recent, Stamp::max)
 }
 
 /// Has the ranges that are behind log an entry. Returns whether any did, so that a new snapshot would give a better point.

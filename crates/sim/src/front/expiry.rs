@@ -213,7 +213,7 @@ pub(super) async fn settle_clocks(client: &Client) -> bool {
     }
     let status = client.insist_on(&Exchange::http(Request::get("/v1/status"), Bytes::new())).await;
     if status.is_some_and(|status| status.text().contains("expiry_lag_seconds")) {
-        client.insist_on(&Exchange::http(Request::post("/v1/accept-clocks"), Bytes::new())).await;
+        client.insist_on(&Exchange::http(Request::post("/v1/accept-clocks?early=true"), Bytes::new())).await;
     }
     true
 }

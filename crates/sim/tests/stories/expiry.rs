@@ -311,7 +311,7 @@ fn set_clocks(cluster: &mut Cluster, skew_ms: i64) {
 
 fn accept_clocks(cluster: &mut Cluster) {
     let node = cluster.any_node();
-    cluster.eventually("no time", |cluster| cluster.call(node, Request::AcceptClocks).map_err(|it| it.to_string()));
+    cluster.eventually("no time", |cluster| cluster.call(node, Request::AcceptLeap).map_err(|it| it.to_string()));
 }
 
 fn restart(cluster: &mut Cluster, nodes: &[usize]) {

@@ -102,7 +102,9 @@ fn a_second_recovery_from_the_same_copy_ends_the_points_of_the_first() {
 fn a_point_outlasts_three_stops_of_all_nodes_and_any_number_of_restarts_in_turn() {
     crate::tell(Shape::default(), |cluster| {
         fill(cluster, 0, 0..4, 100);
+        restart_all(cluster, |_, _| {});
         let mut reader = reader(cluster);
+        time_to_write(cluster, 0, "later");
         for _ in 0..3 {
             restart_all(cluster, |_, _| {});
             time_to_write(cluster, 0, "later");

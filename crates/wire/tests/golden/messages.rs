@@ -477,8 +477,10 @@ fn skipped_stamps() {
 #[test]
 fn the_time_by_which_things_expire() {
     let mut golden = Golden::default();
+    let lag = oncekv_wire::LagCauses { is_unmeasured: false, outage_ms: 3, leap_ms: 4, set_back_ms: 5 };
+    golden.record(oncekv_service::Request::AcceptLeap).record(oncekv_service::Response::ClocksLeapt(6));
     for has_missed_outage in [false, true] {
-        let trusted_time = Some(oncekv_wire::TrustedTime { unix_ms: 1, kept_ms: 2, has_missed_outage });
+        let trusted_time = Some(oncekv_wire::TrustedTime { unix_ms: 1, kept_ms: 2, has_missed_outage, lag });
         golden.record(Vitals { trusted_time, ..Vitals::default() });
     }
     insta::assert_snapshot!(golden);

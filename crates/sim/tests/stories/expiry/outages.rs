@@ -7,23 +7,59 @@ use oncekv_wire::Message;
 #[test]
 fn a_node_that_never_rebooted_expires_nothing_early_after_slow_clocks_were_set_right_in_a_second_stop() {
     for stop in [Cluster::kill, Cluster::cut_power] {
-        tell(Shape { nodes: 4, ..Shape::default() }, |cluster| {
+        tell(Shape::default(), |cluster| {
+            cluster.sleep(secs(40));
+            cluster.stop(2);
             cluster.sleep(secs(5));
-            cluster.stop(3);
-            cluster.sleep(secs(200));
-            (0..3).for_each(|node| cluster.cut_power(node));
+            (0..2).for_each(|node| cluster.cut_power(node));
             cluster.sleep(secs(7200));
             set_clocks(cluster, -7_000_000);
-            (0..3).for_each(|node| cluster.start(node));
-            cluster.sleep(secs(5));
-            cluster.vouch(&[3]);
+            (0..2).for_each(|node| cluster.start(node));
+            cluster.sleep(ms(300));
+            cluster.vouch(&[2]);
             crate::time_to_write(cluster, 0, "other");
             put_expiring(cluster, "front-a", expiry_in(3600));
-            (0..3).for_each(|node| stop(cluster, node));
+            (0..2).for_each(|node| stop(cluster, node));
             set_clocks(cluster, 0);
             cluster.nodes().rev().for_each(|node| cluster.start(node));
             cluster.sleep(secs(30));
             assert_eq!(left(cluster), ["a"]);
+        });
+    }
+}
+
+#[test]
+fn accepting_the_clocks_makes_up_for_an_outage_but_not_for_a_time_in_which_they_were_slow() {
+    let reboot = |cluster: &mut Cluster, skew_ms| {
+        cluster.nodes().for_each(|node| cluster.cut_power(node));
+        cluster.sleep(secs(600));
+        set_clocks(cluster, skew_ms);
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.wait_until_healthy();
+    };
+    let changes: [fn(&mut Cluster, i64); 2] = [set_clocks, reboot];
+    for [set_back, set_right] in [[0, 0], [0, 1], [1, 0]].map(|it| it.map(|at| changes[at])) {
+        tell(Shape::default(), |cluster| {
+            put_expiring(cluster, "front-due", expiry_in(300));
+            cluster.sleep(secs(5));
+            reboot(cluster, 0);
+            cluster.sleep(secs(5));
+            assert_eq!(cluster.call(0, Request::AcceptClocks), Ok(Response::Done));
+            cluster.sleep(secs(5));
+            assert_eq!(left(cluster), [""; 0]);
+
+            set_back(cluster, -40 * DAY_MS);
+            cluster.sleep(secs(5));
+            put_expiring(cluster, "front-due", expiry_in(300));
+            put_expiring(cluster, "front-later", expiry_in(86_400));
+            set_right(cluster, 0);
+            cluster.sleep(secs(5));
+            reboot(cluster, 0);
+            cluster.sleep(secs(5));
+            let answer = cluster.call(0, Request::AcceptClocks);
+            cluster.sleep(secs(5));
+            assert_eq!(left(cluster), ["later"]);
+            assert!(matches!(answer, Ok(Response::ClocksLeapt(_))), "{answer:?}");
         });
     }
 }
