@@ -1,12 +1,13 @@
 //! Checks, in every order of events within some bounds, the rules that `oncekv-replication` adds to Raft: doubt, the
-//! fence, suspension, parking, gaps, excuses, relays and giving way. It is a second, much smaller statement of those rules, and
+//! fence, suspension, parking, gaps, judges, excuses, relays and giving way. It is a second, much smaller statement of those rules, and
 //! shares no code with them.
 //!
 //! One range has replicas 0, 1 and 2, and perhaps 3. A *disk* is anything that can act as a replica. The main fault is
 //! a fork: a second disk of a replica appears, empty or copied, and both may then act at any time or never again. That
 //! covers a lost disk, an old image, a disk that returns, and two processes under one name. Only one replica forks,
 //! as the fault model says, but any may reboot. That same replica may find an entry's value damaged. Any number of
-//! replicas may lose the ends of their logs, provided that they know it, or start on empty disks.
+//! replicas may lose the ends of their logs, provided that they know it, or start on empty disks. Or they may go back to copies,
+//! provided that some other node, their *judge*, has heard them since.
 //!
 //! Left out: pre-votes and timing, which only delay; splits, merges and snapshots.
 
@@ -53,6 +54,12 @@ pub struct Bounds {
     /// Times that a replica, which may be any, loses its disk and starts on an empty one. Use it with --forks 0
     #[arg(long, default_value_t = 0)]
     pub wipes: u8,
+    /// Times that a replica, which may be any, reboots onto a copy of its disk. Only a node outside the range has heard it since. Use it with --forks 0
+    #[arg(long, default_value_t = 0)]
+    pub rollbacks: u8,
+    /// Times that such a copy is renewed. At first each is from the start
+    #[arg(long, default_value_t = 0)]
+    pub copies: u8,
     /// Times that a replica in doubt is told not to wait for the others. The operator is right, so forks sleep until the last
     #[arg(long, default_value_t = 0)]
     pub excuses: u8,
@@ -90,6 +97,10 @@ pub enum Flaw {
     ReleaseAnyDisk,
     /// Doubt ends although a majority has lost entries
     IgnoreGaps,
+    /// Replicas that have rebooted together ask only the range's members
+    AskOnlyMembers,
+    /// A disk needs no judge once its doubt has ended, even below its floor
+    JudgeOnlyInDoubt,
     /// An empty disk reports no gap
     EmptyWithoutGap,
     /// A replica with a gap counts towards the majority that goes on without an excused voter

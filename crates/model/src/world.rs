@@ -27,6 +27,8 @@ pub mod sometimes {
 pub struct World {
     /// Each replica's first disk, and then the forks.
     disks: Vec<Disk>,
+    /// Of each first disk, while one may still be put back.
+    copies: Vec<Disk>,
     /// The longest log that any disk has known to be committed.
     committed: Log,
     late: Vec<Message>,
@@ -40,6 +42,8 @@ pub struct World {
     releases: u8,
     losses: u8,
     wipes: u8,
+    renewals: u8,
+    rollbacks: u8,
     excuses: u8,
     spoils: u8,
     reviews: u8,
@@ -71,6 +75,9 @@ pub enum Event {
     Release { disk: usize, parked: usize },
     Lose { disk: usize, kept: usize },
     Wipe(usize),
+    Copy(usize),
+    PutBack(usize),
+    Judge(usize),
     Excuse(usize),
     Spoil { disk: usize, intact: usize },
     Review(usize),
@@ -154,7 +161,9 @@ impl Model for Bounds {
     fn init_states(&self) -> Vec<World> {
         let (first, ever) = (self.generations()[0].all, self.everyone());
         let disks = each(ever).map(|replica| Disk::new(replica, if first & only(replica) != 0 { first } else { 0 }));
-        vec![World { disks: disks.collect(), epochs: 1, ..World::default() }]
+        let disks = Vec::from_iter(disks);
+        let copies = disks.iter().filter(|_| self.rollbacks > 0).map(Disk::copy).collect();
+        vec![World { disks, copies, epochs: 1, ..World::default() }]
     }
 
     fn actions(&self, world: &World, events: &mut Vec<Event>) {
@@ -185,6 +194,11 @@ impl Model for Bounds {
                 events.extend((0..=disk.log.len()).map(|kept| Event::Lose { disk: at, kept }));
             }
             events.extend((world.wipes < self.wipes).then_some(Event::Wipe(at)));
+            if at < world.copies.len() {
+                events.push(Event::PutBack(at));
+                events.extend((world.renewals < self.copies).then_some(Event::Copy(at)));
+            }
+            events.extend(disk.awaits_judges(self).then_some(Event::Judge(at)));
             events.extend((world.excuses < self.excuses && disk.may_go_on_excused(self)).then_some(Event::Excuse(at)));
             if self.replica.is_some_and(|chosen| chosen != disk.replica) {
                 continue;
@@ -257,6 +271,19 @@ impl Model for Bounds {
                 world.disks[disk].wipe(self);
                 world.reboot(disk, self);
             }
+            Event::Copy(disk) => {
+                world.renewals += 1;
+                world.copies[disk] = world.disks[disk].copy();
+            }
+            Event::PutBack(disk) => {
+                world.rollbacks += 1;
+                world.disks[disk] = world.copies[disk].clone();
+                world.reboot(disk, self);
+                if world.rollbacks == self.rollbacks {
+                    world.copies.clear();
+                }
+            }
+            Event::Judge(disk) => world.disks[disk].hear_judges(),
             Event::Excuse(disk) => {
                 world.excuses += 1;
                 world.disks[disk].go_on_excused();
@@ -282,15 +309,20 @@ impl Model for Bounds {
         let may_return = world.reboots < self.reboots
             || world.forks < self.forks
             || world.losses < self.losses
-            || world.wipes < self.wipes;
+            || world.wipes < self.wipes
+            || world.rollbacks < self.rollbacks;
         world.disks.iter_mut().for_each(|disk| disk.tidy(may_return));
         Some(world)
     }
 
     /// Two disks in doubt can outbid each other for ever.
     fn within_boundary(&self, world: &World) -> bool {
-        let most =
-            1 + (2 * self.forks).saturating_sub(1) + self.reboots + self.losses + 2 * self.wipes + 2 * self.parkings;
+        let most = 1
+            + (2 * self.forks).saturating_sub(1)
+            + self.reboots
+            + self.losses
+            + 2 * (self.wipes + self.rollbacks)
+            + 2 * self.parkings;
         world.disks.iter().all(|disk| disk.incarnations[disk.replica].number % crate::disk::Incarnation::LEAP <= most)
     }
 

@@ -64,6 +64,11 @@ fn empty_disks_forget_no_commit() {
 }
 
 #[test]
+fn copies_that_any_node_can_prove_old_forget_no_commit() {
+    holds("--forks 0 --rollbacks 2", &[HELD_BY_GAPS]);
+}
+
+#[test]
 fn going_on_without_an_excused_voter_loses_nothing() {
     holds("--forks 0 --reboots 2 --excuses 2 --writes 0", &[EXCUSED]);
     holds("--forks 0 --losses 1 --reboots 1 --excuses 2 --writes 0", &[EXCUSED]);
@@ -101,6 +106,7 @@ fn the_model_finds_each_flaw() {
         "--flaw release-any-disk --parkings 1 --releases 1 --writes 0 --replica 1",
         "--flaw ignore-gaps --forks 0 --losses 2",
         "--flaw empty-without-gap --forks 0 --wipes 2",
+        "--flaw ask-only-members --forks 0 --rollbacks 2",
         "--flaw excuse-beside-gaps --forks 0 --losses 1 --excuses 1",
         "--flaw excuse-trustee --parkings 1 --excuses 1 --replica 1 --writes 0",
         "--flaw excuse-replaced-disk --bare --reboots 1 --excuses 1 --replica 1 --writes 0",

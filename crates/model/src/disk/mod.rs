@@ -1,5 +1,6 @@
 //! What one disk knows, and what it does with a message. Every step is durable at once.
 
+mod judges;
 mod raft;
 mod relay;
 mod trust;
@@ -127,6 +128,10 @@ pub struct Disk {
     proven: Position,
     /// It knows that it has lost entries, and has not reached a floor since.
     has_gap: bool,
+    /// It has rebooted, and some node has yet to say whether it has heard a later state of this disk.
+    awaits_judges: bool,
+    /// Some node has. Only that one knows.
+    is_old: bool,
     /// Another disk has asked to act as its replica, since it was last out of doubt.
     has_had_successor: bool,
     previous: [Incarnation; REPLICAS],
@@ -159,6 +164,8 @@ impl Disk {
             floor: (0, 0),
             proven: (0, 0),
             has_gap: false,
+            awaits_judges: false,
+            is_old: false,
             has_had_successor: false,
             previous: Default::default(),
             review: None,

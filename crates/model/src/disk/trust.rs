@@ -90,6 +90,8 @@ impl Disk {
     /// It starts with no witness.
     pub fn reboot(&mut self, epoch: u8, bounds: &Bounds) {
         let parked = if let Role::InDoubt { parked, .. } = self.role { parked } else { None };
+        // Without rollbacks no judge has anything to say, and this would only multiply the states.
+        self.awaits_judges |= bounds.rollbacks > 0;
         self.epoch = epoch;
         self.role = Role::Follower;
         self.previous = Default::default();
@@ -121,7 +123,7 @@ impl Disk {
 
     pub(super) fn close_gap(&mut self) {
         if !self.is_in_doubt() && self.last() >= self.floor {
-            self.has_gap = false;
+            (self.has_gap, self.awaits_judges, self.is_old) = (false, false, false);
         }
     }
 
@@ -177,7 +179,7 @@ impl Disk {
             commit: if bounds.reviews > 0 { commit } else { (0, 0) },
             changing: unapplied.iter().fold(0, |set, members| set | (members.old ^ members.new)),
             asker_was: self.previous[asker],
-            has_gap: self.has_gap,
+            has_gap: self.may_have_gap(bounds),
         }
     }
 
@@ -206,7 +208,7 @@ impl Disk {
         };
         let parked = if let Role::InDoubt { parked, .. } = self.role { parked } else { None };
         if awaited == 0 {
-            if self.has_gap && members.has_quorum(gaps) && bounds.flaw != Some(Flaw::IgnoreGaps) {
+            if self.may_have_gap(bounds) && members.has_quorum(gaps) && bounds.flaw != Some(Flaw::IgnoreGaps) {
                 self.feat = Some(Feat::HeldByGaps);
                 return;
             }
@@ -231,7 +233,7 @@ impl Disk {
             let knows_release = |reply: Reply| reply.asker_was == incarnation.released();
             inquiry.replies[trustee].is_some() || deputy.and_then(|it| inquiry.replies[it]).is_some_and(knows_release)
         };
-        is_sound(self.has_gap)
+        is_sound(self.may_have_gap(bounds))
             && (!self.has_had_successor || bounds.flaw == Some(Flaw::ExcuseReplacedDisk))
             && self.members(bounds).has_quorum(sound)
             && (parked.is_none_or(is_spent) || bounds.flaw == Some(Flaw::ExcuseTrustee))
