@@ -14,9 +14,7 @@
 
 **What failed.** After a lost answer, a caller with a replica waited to see the write's fate there. But its replica gets no entries from that leader.
 
-**Still open.** A later check paused the peer that was passing writes on. Those that it had not sent yet got 504 after 8 s, and some others 429, which was not traced.
-The members can't call such an attempt void, since its term goes on and the peer may wake. The leader would have to bar it, at a word that comes another way.
-`a_write_goes_another_way_if_the_peer_that_passes_it_on_dies` is expected to fail.
+A later check paused the peer that was passing writes on, and found [another bug](silent-go-between.md).
 
 **Tests.** `every_node_serves_every_key_when_each_has_a_broken_link`, which was expected to fail, and the two stories after it.
 

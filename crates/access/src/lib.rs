@@ -17,6 +17,7 @@ mod peers;
 mod registry;
 mod rules;
 mod sealed;
+mod silence;
 mod uses;
 mod vouchers;
 

@@ -90,11 +90,14 @@ impl Round {
     /// Whether no copy from before this one can be vouched for any more. `members` were read after it.
     pub fn outdates_all_before(&self, copy: &TableCopy, members: &Nodes) -> bool {
         let informed = self.having(copy.serial);
-        let has_most_of = |nodes: &Nodes| 2 * nodes.intersection(&informed).count() > nodes.len();
+        let has_most_of =
+            |nodes: &Nodes| 2 * nodes.iter().filter(|it| it.is_vacant() || informed.contains(it)).count() > nodes.len();
         let former = copy.vouchers.as_ref().and_then(|vouchers| vouchers.former.as_ref());
+        let lists = || former.into_iter().chain([self.vouchers_of(copy)]);
+        let is_given_up = |node: &Voucher| lists().all(|list| list.contains(&node.without_epoch()));
         // Where half of a list has been forgotten or has rebooted, it has no majority to give. Then every node that is left must answer.
         (has_most_of(self.vouchers_of(copy)) && former.is_none_or(has_most_of))
-            || (!members.is_empty() && members.is_subset(&informed))
+            || (!members.is_empty() && members.difference(&informed).all(is_given_up))
     }
 
     /// Whether no process can still hold a lease on a copy from before this one.

@@ -303,12 +303,13 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
 
     /// Has the vouchers follow the cluster's members. Every node does, at moments that are spread so that few collide.
     async fn keep_vouchers(registry: Weak<Self>) {
+        let mut silence = crate::silence::Silence::default();
         while let Some(registry) = registry.upgrade() {
             let table = registry.copy.latest().filter(|table| table.raw.version.is_some());
             let nodes = table.as_ref().and_then(|table| table.raw.vouchers.as_ref()).map_or(0, |it| it.current.len());
             let own = *registry.voucher.borrow();
             if let Some((table, own)) = table.zip(own)
-                && let Ok(Some(next)) = vouchers::next(&*registry.service, &table.raw, own).await
+                && let Ok(Some(next)) = vouchers::next(&*registry.service, &table.raw, own, &mut silence).await
                 && let Ok(write) = registry.replacement(&table.raw, &table.records, Some(next)).await
                 && is_stored(&*registry.service, write).await == Ok(true)
             {

@@ -67,6 +67,11 @@ impl Voucher {
         Self(self.0 & Self::NAME)
     }
 
+    /// Whether it only holds a place. Nobody can vouch in that.
+    pub fn is_vacant(self) -> bool {
+        self == self.without_epoch()
+    }
+
     pub fn named(node: NodeId) -> Self {
         Self(node.0)
     }

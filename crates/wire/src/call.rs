@@ -246,6 +246,9 @@ pub enum Op {
     /// `Verdict`. Format 5.
     #[n(70)]
     Fate(#[n(0)] Sought),
+    /// `Verdict`. Format 6. For the leader, of an attempt with this expiry that a peer was to pass on. It is void unless it has arrived.
+    #[n(73)]
+    Bar(#[n(0)] Sought, #[n(1)] oncekv_types::ClusterTime),
     /// `Client(Done)`, once the callee has stored that these folders may never come back. Needs format 5.
     #[n(60)]
     StoreForgotten(#[n(0)] oncekv_types::ForgottenFolders),
@@ -306,6 +309,7 @@ impl Op {
             | Self::Contacts(_)
             | Self::Write { .. }
             | Self::Withdraw(_)
+            | Self::Bar(..)
             | Self::Prepare { .. }
             | Self::Ruling { .. }
             | Self::Resolve { .. }

@@ -271,7 +271,7 @@ impl Message {
                 Lane::Control
             }
             Self::Call { op: Op::ReadState(_) | Op::ReadStates(_) | Op::Locate(_), .. } => Lane::Control,
-            Self::Call { op: Op::Fate(_) | Op::Withdraw(_) | Op::Backlogged, .. }
+            Self::Call { op: Op::Fate(_) | Op::Bar(..) | Op::Withdraw(_) | Op::Backlogged, .. }
             | Self::Return { result: Ok(Reply::Verdict(_)), .. } => Lane::Control,
             // Writes wait while a scan's cut is made, and while a batch has locked their keys.
             Self::Call { op: Op::Ruling { .. } | Op::Resolve { .. }, .. }

@@ -5,11 +5,11 @@ use crate::{
     Effect, RequestId, reads,
     scheduler::Caller,
     task::{ANSWER_WITHIN, Fail, Served, Shared},
-    writes::Repeats,
+    writes::{PassedOn, Repeats},
 };
 use oncekv_service::Request;
-use oncekv_types::{Arrival, Error, Moment, NodeId, Unique, Version};
-use oncekv_wire::{Op, Refusal, Reply};
+use oncekv_types::{Arrival, ClusterTime, Error, Moment, NodeId, Unique, Version};
+use oncekv_wire::{Op, Refusal, Reply, Sought, Verdict};
 use rustc_hash::FxHashMap;
 use std::{sync::Arc, time::Duration};
 
@@ -26,6 +26,7 @@ struct State {
     /// How many calls are being served.
     calls: usize,
     repeats: Repeats,
+    passed_on: PassedOn,
     replies: Vec<Effect>,
 }
 
@@ -118,11 +119,33 @@ impl Requests {
             Op::Backlogged => cx.with(|replicas, env| crate::replicas::stalls::on_peer_stalled(replicas, env, from)),
             Op::Withdraw(attempt) => _ = self.caller_of(attempt).leave(),
             Op::Write { callee, .. } | Op::Prepare { callee, .. } if !self.is_first_arrival(from, id, callee) => {}
+            // A go-between makes the call as its own.
+            Op::Write { version, expiry: Some(expiry), .. }
+                if version.boot != id.boot && self.is_barred(version, expiry) =>
+            {
+                cx.env(|env| env.answer(from, id, Err(Refusal::Elsewhere(None))))
+            }
+            Op::Bar(sought, expiry) if self.bar(sought, expiry) => {
+                cx.env(|env| env.answer(from, id, Ok(Reply::Verdict(Verdict::Void))))
+            }
             op => {
                 self.state.with(|state| state.calls += 1);
                 cx.spawn(self.clone().serve(from, id, op));
             }
         }
+    }
+
+    fn is_barred(&self, attempt: Version, expiry: ClusterTime) -> bool {
+        let now = self.services.cx.env(|env| env.clock.time());
+        !self.state.with(|state| state.passed_on.admit(now, expiry, attempt))
+    }
+
+    /// Only the process that leads in the attempt's term can know that it never arrived.
+    fn bar(&self, Sought { range, term, version, .. }: Sought, expiry: ClusterTime) -> bool {
+        self.services.cx.with(|replicas, env| {
+            replicas.get(range).is_some_and(|own| own.group().is_leader() && own.group().term() == term)
+                && self.state.with(|state| state.passed_on.bar(env.clock.time(), expiry, version))
+        })
     }
 
     /// The caller can't reach `to`, and this node has said that it can.

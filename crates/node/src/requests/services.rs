@@ -278,7 +278,9 @@ impl Services {
                 Ok(Reply::Client(Response::Step(step)))
             }
             Op::ReadState(_) | Op::ReadStates(_) | Op::Withdraw(_) | Op::Backlogged => unreachable!("it needs no task"),
-            Op::Fate(sought) => Ok(Reply::Verdict(self.cx.with(|replicas, _| fates::verdict(replicas, sought)))),
+            Op::Fate(sought) | Op::Bar(sought, _) => {
+                Ok(Reply::Verdict(self.cx.with(|replicas, _| fates::verdict(replicas, sought))))
+            }
             Op::LaterRoutes(ranges) => Ok(recovery::later_routes(&self.cx, &ranges).await),
             Op::Locate(key) => Err(self.router.answer_locate(&key).await),
             Op::Fetch(wanted) => {

@@ -13,6 +13,7 @@ mod forward;
 mod lead;
 mod mirror;
 mod pace;
+mod passed_on;
 mod permits;
 mod preconditions;
 mod repeats;
@@ -25,4 +26,5 @@ mod verdicts;
 
 pub use forward::Forwarder;
 pub use lead::{Attempt, Leader};
+pub use passed_on::PassedOn;
 pub use repeats::Repeats;

@@ -14,7 +14,7 @@ use futures_util::{
     stream::FuturesUnordered,
 };
 use oncekv_replication::Surroundings;
-use oncekv_types::{Error, Format, Key, Moment, NodeId, Outcome};
+use oncekv_types::{ClusterTime, Error, Format, Key, Moment, NodeId, Outcome};
 use oncekv_wire::{Op, Refusal, Reply, Sought, Verdict};
 use std::{pin::pin, time::Duration};
 
@@ -24,7 +24,7 @@ const ROUND: Duration = Duration::from_secs(1);
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 
 /// Makes the attempt, and takes the leader's word on it, or else another member's. It fails with `Elsewhere` only if the
-/// attempt will never apply.
+/// attempt will never apply. `make` must send it before it first waits, since this has to know which way it went.
 pub async fn settle(
     cx: &Cx,
     leader: NodeId,
@@ -36,7 +36,9 @@ pub async fn settle(
     let after = cx.with(|replicas, _| replicas.get(range).map(|replica| replica.group().applied().index));
     let after_tick = cx.env(|env| env.peers.tick_heard_after(leader, 0));
     let sought = Sought { range, term: attempt.term, version: attempt.version, after, after_tick };
-    let ask = || Box::pin(ask_members(cx, &key, sought, deadline));
+    let is_passed_on = cx.env(|env| env.first_hop(leader) != leader);
+    let bar = attempt.expiry.filter(|_| is_passed_on).map(|expiry| (leader, expiry));
+    let ask = || Box::pin(ask_members(cx, &key, sought, bar, deadline));
     let is_troubled = || cx.with(|replicas, env| is_troubled(replicas, env, &key, leader, sought));
     let verdict = async {
         cx.news().await;
@@ -73,7 +75,15 @@ fn is_troubled(replicas: &Replicas, env: &Env, key: &Key, leader: NodeId, Sought
 }
 
 /// It fails with `Elsewhere` only if the attempt will never apply, and gives up once no member that works will ever know.
-async fn ask_members(cx: &Cx, key: &Key, sought: Sought, deadline: Moment) -> Served<Outcome> {
+///
+/// If a go-between had the attempt, `bar` has its leader and its expiry. The term goes on, so only that leader can make it void.
+async fn ask_members(
+    cx: &Cx,
+    key: &Key,
+    sought: Sought,
+    bar: Option<(NodeId, ClusterTime)>,
+    deadline: Moment,
+) -> Served<Outcome> {
     let mut pause = FIRST_PAUSE;
     while cx.env(|env| env.now.moment < deadline && env.formats.active() >= Format::FIFTH) {
         let members = cx.env(|env| Vec::from_iter(env.routes.find(key).into_iter().flat_map(|it| it.range.nodes())));
@@ -83,7 +93,10 @@ async fn ask_members(cx: &Cx, key: &Key, sought: Sought, deadline: Moment) -> Se
             members.iter().any(|&node| !env.peers.is_up(node) && !env.peers.is_silent_for(node, ROUND))
         });
         let able = members.into_iter().filter(|&node| cx.env(|env| answers(env, node)));
-        let mut answers = FuturesUnordered::from_iter(able.map(|it| cx.call(it, Op::Fate(sought), cx.now() + ROUND)));
+        let bar = bar.filter(|&(leader, _)| cx.env(|env| answers(env, env.first_hop(leader))));
+        let questions =
+            able.map(|node| (node, Op::Fate(sought))).chain(bar.map(|(to, expiry)| (to, Op::Bar(sought, expiry))));
+        let mut answers = FuturesUnordered::from_iter(questions.map(|(to, op)| cx.call(to, op, cx.now() + ROUND)));
         while let Some(answer) = answers.next().await {
             match answer {
                 Ok(Reply::Verdict(Verdict::Written(outcome))) => return Ok(outcome),

@@ -144,9 +144,7 @@ fn a_process_that_restarts_beside_a_dead_node_still_counts_for_a_revocation() {
     });
 }
 
-/// An open bug: see `journal/bugs/namesake-keeps-its-lease.md`.
 #[test]
-#[should_panic(expected = "left: 504")]
 fn a_node_that_reboots_beside_a_long_dead_one_still_counts_for_a_revocation() {
     tell(Shape::default(), |cluster| {
         let token = create_key(cluster);
@@ -156,6 +154,25 @@ fn a_node_that_reboots_beside_a_long_dead_one_still_counts_for_a_revocation() {
         cluster.start(1);
         cluster.sleep(secs(10));
         assert_eq!(revoke(cluster, &token), 204);
+        cluster.stop_servers();
+    });
+}
+
+#[test]
+fn a_node_that_has_long_been_silent_vouches_for_nobody_beyond_a_cut() {
+    tell(with_namesakes(), |cluster| {
+        let token = create_key(cluster);
+        cluster.isolate(1, Cut::Drop);
+        cluster.sleep(secs(70));
+        let (image, copy) = (cluster.image(0), cluster.displace(0));
+        [0, 1].into_iter().for_each(|node| cluster.isolate(node, Cut::Drop));
+        cluster.set_cut(0, 1, None);
+        cluster.set_cut(1, 0, None);
+        cluster.swap_disk(copy, Some(image));
+        cluster.start(copy);
+        cluster.sleep(secs(15));
+        assert_eq!(revoke(cluster, &token), 204);
+        assert!(!takes_key(cluster, 0, &token) && !takes_key(cluster, 1, &token));
         cluster.stop_servers();
     });
 }

@@ -490,6 +490,7 @@ fn the_time_by_which_things_expire() {
 fn an_attempt_that_is_dated_by_its_leaders_ticks() {
     let (mut golden, id) = (Golden::default(), UNIQUE);
     golden.record(Vitals { tick: Some(2), ..Vitals::default() });
-    golden.record(Sought { range: RangeId(3), term: Term(4), version: id, after: None, after_tick: Some(id) });
+    let sought = Sought { range: RangeId(3), term: Term(4), version: id, after: None, after_tick: Some(id) };
+    golden.record(sought).record(Op::Bar(sought, oncekv_types::ClusterTime(5)));
     insta::assert_snapshot!(golden);
 }

@@ -90,10 +90,17 @@ fn a_write_that_is_passed_on_applies_once_though_its_answer_is_lost() {
     });
 }
 
-/// An open bug: see `journal/bugs/each-member-has-a-broken-link.md`.
 #[test]
-#[should_panic(expected = "OutcomeUnknown")]
 fn a_write_goes_another_way_if_the_peer_that_passes_it_on_dies() {
+    lose_the_go_between(true, Cluster::cut_power);
+}
+
+#[test]
+fn a_write_that_has_gone_another_way_does_not_apply_again_when_its_first_go_between_wakes() {
+    lose_the_go_between(false, |cluster, node| cluster.pause(node, secs(5), false));
+}
+
+fn lose_the_go_between(drops_write: bool, fault: fn(&mut Cluster, usize)) {
     tell(Shape { nodes: 6, founders: 6, ..Shape::default() }, |cluster| {
         let all = members(cluster, "k");
         let pairs = Vec::from_iter(all.into_iter().zip(cluster.nodes().filter(|node| !all.contains(node))));
@@ -110,14 +117,14 @@ fn a_write_goes_another_way_if_the_peer_that_passes_it_on_dies() {
         let seen = go_between.clone();
         cluster.script.censor = Some(Box::new(move |_, to, message| {
             let is_first = matches!(message, Message::PassOn { op: Op::Write { .. }, .. }) && seen.get().is_none();
-            is_first && seen.replace(Some(to)).is_none()
+            is_first && seen.replace(Some(to)).is_none() && drops_write
         }));
         let write = cluster.write("k", Some(100));
         let id = cluster.submit(caller, Request::Write(write));
         assert!(cluster.run_until(secs(1), |_| go_between.get().is_some()));
-        cluster.cut_power(go_between.get().unwrap());
+        fault(cluster, go_between.get().unwrap());
         cluster.sleep(secs(9));
-        version(cluster.answer(id).cloned().unwrap());
+        assert_eq!(version(cluster.answer(id).cloned().unwrap()), version(cluster.get(leader, "k")));
     });
 }
 
