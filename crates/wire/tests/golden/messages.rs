@@ -138,6 +138,10 @@ fn calls() {
         Op::ListUnapplied { range, after: LogIndex(generation.0) },
         Op::ListRemainingRows { span: span(), from: "from".into(), kind: None },
         Op::Fate(Sought { range, term: Term(4), version: id, after: Some(LogIndex(5)), after_tick: None }),
+        Op::Bar(
+            Sought { range, term: Term(4), version: id, after: None, after_tick: None },
+            oncekv_types::ClusterTime(5),
+        ),
         Op::StoreForgotten([oncekv_types::FolderId(7)].into()),
         Op::Withdraw(id),
         Op::Backlogged,
@@ -478,7 +482,6 @@ fn skipped_stamps() {
 fn the_time_by_which_things_expire() {
     let mut golden = Golden::default();
     let lag = oncekv_wire::LagCauses { is_unmeasured: false, outage_ms: 3, leap_ms: 4, set_back_ms: 5 };
-    golden.record(oncekv_service::Request::AcceptLeap).record(oncekv_service::Response::ClocksLeapt(6));
     for has_missed_outage in [false, true] {
         let trusted_time = Some(oncekv_wire::TrustedTime { unix_ms: 1, kept_ms: 2, has_missed_outage, lag });
         golden.record(Vitals { trusted_time, ..Vitals::default() });
@@ -491,6 +494,6 @@ fn an_attempt_that_is_dated_by_its_leaders_ticks() {
     let (mut golden, id) = (Golden::default(), UNIQUE);
     golden.record(Vitals { tick: Some(2), ..Vitals::default() });
     let sought = Sought { range: RangeId(3), term: Term(4), version: id, after: None, after_tick: Some(id) };
-    golden.record(sought).record(Op::Bar(sought, oncekv_types::ClusterTime(5)));
+    golden.record(sought);
     insta::assert_snapshot!(golden);
 }
