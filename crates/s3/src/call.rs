@@ -62,10 +62,7 @@ impl<'a> Call<'a> {
     /// Checks the XML that the library has parsed, if there was any.
     pub async fn verify_xml(&self) -> S3Result {
         let Some(xml) = self.extensions.get().and_then(XmlBody::take) else { return Ok(()) };
-        // The library skips CDATA, so it would name other keys than the client did.
-        if xml.windows(9).any(|text| text == b"<![CDATA[") {
-            return Err(s3_error!(NotImplemented, "CDATA is not supported; escape the text instead"));
-        }
+        crate::skipped_xml::refuse(&xml)?;
         let mut claims = Claims::of(&self.headers)?;
         // When an upload is completed, a checksum is that of the object.
         claims.algorithm.take_if(|_| screen::parameter(&self.uri, "uploadId").is_some());

@@ -29,6 +29,7 @@ mod read;
 mod rename;
 mod screen;
 mod signature;
+mod skipped_xml;
 mod store;
 mod support;
 mod versions;

@@ -68,9 +68,9 @@ impl Call<'_> {
 
     /// Amazon's examples give the name alone, and its API's model has the bucket before it.
     fn source_name(&self, bucket: &str) -> S3Result<String> {
-        let name = self.header(SOURCE).and_then(|text| oncekv_api::decode_text(text).ok());
+        let sent = self.header(SOURCE).map(|text| text.strip_prefix('/').unwrap_or(text));
+        let name = sent.and_then(|text| oncekv_api::decode_text(text).ok());
         let name = name.ok_or_else(|| s3_error!(InvalidArgument, "{SOURCE} must name an object, percent-encoded"))?;
-        let name = name.strip_prefix('/').unwrap_or(&name);
-        Ok(name.strip_prefix(&format!("{bucket}/")).unwrap_or(name).into())
+        Ok(name.strip_prefix(&format!("{bucket}/")).unwrap_or(&name).into())
     }
 }

@@ -39,6 +39,15 @@ pub fn counted_answer<T>(output: T, share: Option<Share>) -> S3Response<T> {
 }
 
 impl Listing {
+    /// The key `bucket/` is no object, but its kept versions are stored among the objects' own.
+    fn end_before_nameless_versions(&mut self) {
+        let is_nameless = |entry: &ScanEntry| matches!(entry.key().name().split_once('/'), Some((_, "")));
+        if let Some(at) = self.entries.iter().position(is_nameless) {
+            (self.more, self.rest) = (true, (at == 0).then(|| self.entries[at].key().history().end));
+            self.entries.truncate(at);
+        }
+    }
+
     /// An answer that keeps the listing's memory counted until it has been sent.
     pub fn answer<T>(&self, output: T) -> S3Response<T> {
         counted_answer(output, self.share.clone())
@@ -112,7 +121,10 @@ impl Store {
     /// A listing that is to be sent to `caller`. It is empty only if there is no more.
     pub async fn list_for(&self, caller: &Caller, mut scan: Scan, limit: usize) -> S3Result<Listing> {
         loop {
-            let listing = self.list_briefly(caller, &scan, limit).await?;
+            let mut listing = self.list_briefly(caller, &scan, limit).await?;
+            if scan.versions {
+                listing.end_before_nameless_versions();
+            }
             let Some(rest) = &listing.rest else { return Ok(listing) };
             scan.span = scan.span.from(rest);
             caller.renew_time();

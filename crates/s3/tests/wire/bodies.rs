@@ -161,3 +161,23 @@ async fn a_body_that_stalls_gets_the_code_on_which_sdks_try_again() {
         assert_eq!(answer.outcome(), "400 RequestTimeout", "{answer:?}");
     }
 }
+
+#[tokio::test]
+async fn a_lifecycle_is_refused_unless_all_its_text_has_a_meaning() {
+    let server = Server::open().await;
+    let set = async |filter: &str, days: &str| {
+        let rule =
+            format!("<Status>Enabled</Status><Filter>{filter}</Filter><Expiration><Days>{days}</Days></Expiration>");
+        let body = format!("\u{feff}<LifecycleConfiguration>\r\n\t<Rule>{rule}</Rule></LifecycleConfiguration>\n");
+        server.put("/docs?lifecycle=", &body).await.outcome()
+    };
+    let prefix = "<Prefix>a &amp; b/</Prefix>";
+    for (filter, days) in
+        [(prefix, "1,000"), (prefix, "1e3"), (prefix, "1<!---->-2"), ("tmp/", "1"), ("<Prefix/>tmp/", "1")]
+    {
+        assert_eq!(set(filter, days).await, "400 MalformedXML", "{filter} {days}");
+    }
+    for filter in [prefix, "\n", "&#13;"] {
+        assert_eq!(set(filter, "1000").await, "200");
+    }
+}

@@ -267,3 +267,46 @@ async fn a_batch_of_deletes_judges_no_entry_by_the_etag_of_another() {
     assert_eq!(answer.outcome(), "400 InvalidRequest", "{}", answer.body);
     assert_eq!(server.get("/docs/a").await.body, "text");
 }
+
+#[tokio::test]
+async fn an_encoded_slash_is_part_of_the_name_that_is_renamed() {
+    let server = Server::open().await;
+    for (source, moved) in [("%2Fa", "/a"), ("docs/%2Fa", "/a"), ("/a", "a"), ("/docs/a", "a")] {
+        server.put("/docs/a", "a").await;
+        server.put("/docs//a", "/a").await;
+        let rename = server.request("PUT", "/docs/new?renameObject=").header("x-amz-rename-source", source);
+        assert_eq!(rename.send().await.outcome(), "200");
+        assert_eq!(server.get("/docs/new").await.body, moved);
+    }
+}
+
+#[tokio::test]
+async fn the_versions_of_a_bucket_s_own_key_fill_no_page_and_keep_no_bucket() {
+    use oncekv_service::{Request, Service};
+    use oncekv_types::{Change, Key, Write};
+    let server = Server::open().await;
+    server
+        .put("/docs?versioning=", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+        .await;
+    for change in [
+        Change::Put { value: Default::default(), attributes: Default::default(), modified_unix_ms: None, guard: None },
+        Change::Delete,
+    ] {
+        let write = Write::new(Key::user("docs/").unwrap(), change, Default::default());
+        server.store.call(Request::Write(write)).await.unwrap();
+    }
+    // Those versions are stored between these two.
+    let names = ["%00", "a"];
+    for name in names {
+        server.put(&format!("/docs/{name}"), "").await;
+    }
+    for name in names {
+        let page = server.get("/docs?encoding-type=url&max-keys=2&versions=").await;
+        assert_eq!((page.element("Key"), page.element("NextKeyMarker").unwrap_or(name)), (Some(name), name));
+        server
+            .request("DELETE", &format!("/docs/{name}?versionId={}", page.element("VersionId").unwrap()))
+            .send()
+            .await;
+    }
+    assert_eq!(server.request("DELETE", "/docs").send().await.outcome(), "204");
+}
