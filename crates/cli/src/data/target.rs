@@ -23,7 +23,7 @@ use std::{
 };
 
 /// These lead to what a process has open, which a new file would not replace.
-const STREAMS: [&str; 4] = ["/dev/stdout", "/dev/stderr", "/dev/fd", "/proc"];
+const STREAMS: [&str; 2] = ["/dev/fd", "/proc"];
 
 /// A new file, under a hidden name until it is finished. Dropping it deletes it.
 pub struct NewFile {
@@ -147,6 +147,12 @@ impl Drop for NewFile {
 
 /// `path` is the user's own choice, so it may be a link, a pipe or a device.
 pub async fn save_download(download: &mut Download, path: &Path) -> Result<()> {
+    // To open these again would empty a file that the shell appends to.
+    match path.to_str() {
+        Some("/dev/stdout" | "/dev/fd/1") => return copy_download(download, io::stdout()).await,
+        Some("/dev/stderr" | "/dev/fd/2") => return copy_download(download, io::stderr()).await,
+        _ => {}
+    }
     let is_stream = STREAMS.iter().any(|stream| path.starts_with(stream));
     let names_folder = ["/", "/."].iter().any(|end| path.to_string_lossy().ends_with(end));
     let is_replaceable = path.is_file() || (path.symlink_metadata().is_err() && !names_folder);

@@ -114,6 +114,9 @@ fn a_download_replaces_only_the_name_that_it_is_given() {
     cluster.run("get ada/plan latest").text();
     assert!(cluster.path("latest").is_symlink() && cluster.read("monday/plan") == "tuesday's");
     assert_eq!(cluster.run("get ada/plan /dev/stdout").text(), "tuesday's");
+    let appended = std::fs::File::options().append(true).open(cluster.path("latest")).unwrap();
+    assert!(cluster.command("get ada/plan /dev/stdout").stdout(appended).status().unwrap().success());
+    assert_eq!(cluster.read("latest"), "tuesday's".repeat(2));
 
     cluster.run("get ada/plan new/.").fails_with("No such file");
     assert!(!cluster.path("new").exists());
