@@ -6,7 +6,7 @@ use crate::{
     archive::Header, chain::Chain, rules::prefixes_of, source::Backup, span::is_recovered_since, threads::wait,
 };
 use anyhow::Result;
-use oncekv_api::{LastRestore, SINCE_NOW, encode};
+use oncekv_api::{LastRestore, encode};
 use oncekv_client::{Client, Error, Method};
 use std::time::SystemTime;
 
@@ -55,11 +55,7 @@ impl Note {
         if let Some(point) = &self.next.point {
             self.next.may_lack_values |= wait(is_recovered_since(self.client.scan(&self.into), point))?;
         }
-        let point = wait(async {
-            let mut changes = self.client.scan(&self.into).since(SINCE_NOW).await?;
-            changes.next().await.map(|_| changes.point().map(String::from))
-        });
-        self.next.point = unless_absent(point)?.flatten();
+        self.next.point = unless_absent(wait(self.client.scan(&self.into).current_point()))?.flatten();
         self.next.begun.extend(backup.header.iter().map(|it| it.id.clone()).filter(|id| *id != self.next.backup));
         self.save()
     }

@@ -19,6 +19,15 @@ impl Scan {
         self.with("since", point).changes()
     }
 
+    /// The point of a scan since `"now"`. Format 4 gives none.
+    #[doc(hidden)]
+    pub async fn current_point(self) -> Result<Option<String>, Error> {
+        let mut changes = self.since(oncekv_api::SINCE_NOW).await?;
+        // A node of release 0.5.0 gives the keys of batches that are under way.
+        while changes.next().await?.is_some() {}
+        Ok(changes.point().map(String::from))
+    }
+
     /// For a scan that [resumes](crate::Client::resume) from a [`Changes::cursor`]. Any other then gives each key as a change.
     pub fn changes(self) -> ChangeScan {
         ChangeScan { scan: self, wait: Duration::ZERO }

@@ -201,6 +201,13 @@ async fn a_deadline_ends_a_scan_that_has_begun_but_not_a_wait_that_was_asked_for
 }
 
 #[tokio::test]
+async fn the_current_point_is_found_behind_the_keys_that_an_earlier_release_gives() {
+    let lines = [json!({ "key": "k", "deleted": true }), json!({ "done": true, "count": 1, "point": "P" })];
+    let client = scripted(vec![Response::new(lines.map(|line| format!("{line}\n")).concat().into())]).await;
+    assert_eq!(client.scan("").current_point().await.unwrap().as_deref(), Some("P"));
+}
+
+#[tokio::test]
 async fn a_download_keeps_moving_while_its_reader_is_busy() {
     const PIECES: usize = 24;
     let ((listener, url), made) = (socket().await, Arc::new(AtomicUsize::new(0)));

@@ -6,7 +6,7 @@ use crate::{
 };
 use anyhow::{Context, Result};
 use oncekv_api::ScanLine;
-use oncekv_client::{Change, Changes, Error, Scan};
+use oncekv_client::{Change, Error, Scan};
 use std::{
     io::{self, BufWriter, Write},
     time::Duration,
@@ -65,8 +65,8 @@ struct Watch {
     last_key: Option<String>,
 }
 
-fn point_of(changes: &Changes) -> Result<String> {
-    Ok(changes.point().context("`watch` needs format 5; run `oncekv finish-upgrade`")?.into())
+fn require(point: Option<&str>) -> Result<String> {
+    Ok(point.context("`watch` needs format 5; run `oncekv finish-upgrade`")?.into())
 }
 
 impl Watch {
@@ -74,9 +74,8 @@ impl Watch {
     async fn show(&mut self, wait: Duration) -> Result<bool> {
         // A scan of changes can begin again, so it needs no such point until it has broken off once.
         if self.begun_at.is_none() && (self.since.is_none() || self.last_key.is_some()) {
-            let mut none = self.scan.clone().since(oncekv_api::SINCE_NOW).await?;
-            none.next().await?;
-            (self.begun_at, self.last_key) = (Some(point_of(&none)?), None);
+            let now = self.scan.clone().current_point().await?;
+            (self.begun_at, self.last_key) = (Some(require(now.as_deref())?), None);
         }
         let (scan, shown) = (self.scan.clone(), self.last_key.clone());
         let mut changes = match &self.since {
@@ -100,7 +99,7 @@ impl Watch {
         }
         (self.since, self.last_key) = (self.begun_at.take(), None);
         if shown.is_none() {
-            let point = self.since.insert(point_of(&changes)?);
+            let point = self.since.insert(require(changes.point())?);
             print("point", point, ScanLine::End { done: true, count, cursor: None, point: Some(point.clone()) })?;
         }
         out.flush()?;
