@@ -7,6 +7,7 @@
 mod backups;
 mod fifth;
 pub mod objects;
+mod sixth;
 mod third;
 
 use crate::{
@@ -82,11 +83,14 @@ fn save_as_delta(node: &Node, key: &str, first: &[u8], second: &[u8]) {
     });
 }
 
-fn write_sample(cluster: &Cluster) {
+fn write_sample(cluster: &mut Cluster) {
     let node = cluster.node(1);
     third::write_purged(cluster);
     fifth::write_purged(cluster);
+    sixth::write_purged(cluster);
+    sixth::write_across_a_full_stop(cluster);
     fifth::write(cluster, third::TIMES[0]);
+    sixth::write(cluster, third::TIMES[0]);
     third::write(&node, third::TIMES[0]);
     save_twice(&node, DRAFTS[0]);
     objects::write(cluster, BUCKETS[0]);
@@ -110,6 +114,7 @@ fn write_sample(cluster: &Cluster) {
     });
     save_twice(&node, DRAFTS[1]);
     fifth::write(cluster, third::TIMES[1]);
+    sixth::write(cluster, third::TIMES[1]);
     third::write(&node, third::TIMES[1]);
     third::write_annexed(cluster);
     assert_eq!(node.send("DELETE", &kv("small/100"), &[], b"").status, 204);
@@ -159,6 +164,10 @@ fn check_sample(format: u16, archive: &[u8]) {
     if format >= 5 {
         expected.extend(fifth::values());
         fifth::check(&cluster);
+    }
+    if format >= 6 {
+        expected.extend(sixth::values());
+        sixth::check(&cluster);
     }
     expected.remove("small/100");
     expected.insert("once".into(), "second body".into());
@@ -219,7 +228,7 @@ fn a_sample_of_the_current_format_opens_whole() {
     }
     cluster.try_start(ONE_NODE).unwrap();
     objects::write_access_keys(&mut cluster);
-    write_sample(&cluster);
+    write_sample(&mut cluster);
     let mut archive = new_archive();
     cluster.write("name", name_line(&cluster));
     archive.append_path_with_name(cluster.path("name"), "name").unwrap();

@@ -369,6 +369,13 @@ pub(super) mod tests {
     }
 
     #[test]
+    fn the_epoch_of_a_founding_keeps_its_bytes() {
+        let (founding_epoch, lineage) = (Some(Epoch(8)), Lineage::default().sealed());
+        let identity = Identity { founding_epoch, lineage, ..Identity::new("c".into(), "n".into(), DiskId(1)) };
+        insta::assert_snapshot!(Golden::default().record(identity).to_string());
+    }
+
+    #[test]
     fn the_greeting_and_the_identity_keep_their_bytes() {
         let (mut golden, id) = (Golden::default(), ClusterId(1 << 100));
         let charter = Charter { is_rescued: None, id, genesis: Genesis { founders: vec![(node_info(), BootId(4))] } };

@@ -199,6 +199,14 @@ fn a_point_after_a_skip() {
 }
 
 #[test]
+fn what_a_mirror_sends_and_hears_from_format_6() {
+    let (mut golden, mut point) = (Golden::default(), point());
+    point.is_never_gone = true;
+    golden.record(point).record(Outcome::NotMirrored(oncekv_types::MirrorRefusal::Expired));
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
 fn a_scan_of_changes() {
     let (mut golden, since) = (Golden::default(), Some(vec![(span(), Stamp(3))]));
     golden.record(Page { point: Some(point()), ..Page::default() });
