@@ -47,6 +47,16 @@ A delta's base has two copies while a voter has been away for 50 s. That stays: 
 | Any error of a read; `TooManyVersions`, a mismatch or `TooLarge` with no cause | `causes.rs` asks for the cause, and `TooLarge` fails the run. `Unavailable`, `Overloaded` and `Unreadable` are still bounded only by the checks of progress |
 | Any stamp for a key that had been in a batch | Two for each version |
 | Only a command's first answer was ever lost | `lost_answers.rs` spoils each in turn, for every call too |
-| Any 410 | The simulator asks for a cause, with [wide excuses](../docs/simulator.md). The soak still takes any |
+| Any 410 | The simulator asks for a cause, with [wide excuses](../docs/simulator.md). So does the soak, unless an earlier release takes part |
+| Any written-off folder was erased | `written off` asks for a cause. It first failed in seed 2002893, where a node had gone down as it joined, and the upgrade had rightly gone on without it |
+| `old_format`, any number of times | Not in answer to an attempt that was sent once every node had the format |
 
-These are as they were: the simulator erases a written-off folder without asking whether it deserved that, and ignores the answer to a wait for changes. CI runs neither `plant` nor the cases' controls.
+These are as they were: the simulator ignores the answer to a wait for changes. CI runs neither `plant` nor the cases' controls.
+
+Three checks failed sound runs, and were replaced:
+
+| Seeds | The check's fault | Now |
+|---|---|---|
+| 902828 of `b5a43ece` | The batches of crowded runs didn't count as batches, so their keys could show only one stamp | Every batch is noted as it is sent |
+| 903448 of `b5a43ece` | A lifecycle had to act in time, though three clocks had jumped, and the nodes had logged a leap | It has the same exception as `expired late` under a rule |
+| 2000333, 2001462 and 2002978 of `b6dc3840` | A purge excused a 410 only once it had been answered. Each of these came within 80 ms of its beginning | It counts from when it is sent |

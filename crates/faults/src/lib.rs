@@ -8,6 +8,7 @@ mod cluster;
 mod keys;
 mod load;
 mod nemesis;
+mod points;
 mod record;
 mod scenarios;
 mod soak;

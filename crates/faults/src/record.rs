@@ -1,5 +1,6 @@
 //! Everything that clients sent and got, on one clock, and the verdict on it.
 
+use crate::points::PointRisks;
 use anyhow::{Result, bail, ensure};
 use oncekv_history::{Action, Batch, BatchOutcome, Operation, Span};
 use parking_lot::Mutex;
@@ -31,6 +32,8 @@ struct State {
     clock_wrong_until_us: BTreeMap<usize, u64>,
     /// When every node was first seen to be in format 5 or later.
     format_4_ended_us: Option<u64>,
+    /// `None` if they are not all known.
+    point_risks: Option<PointRisks>,
 }
 
 /// Counts since the start.
@@ -157,6 +160,19 @@ impl Record {
     /// Whether a request that was sent then may have met a node in format 4.
     pub fn may_meet_format_4(&self, sent_us: u64) -> bool {
         self.state.lock().format_4_ended_us.is_none_or(|ended_us| sent_us < ended_us)
+    }
+
+    /// From now on a 410 needs a cause that has been [noted](Self::note_point_risk).
+    pub fn judge_points(&self) {
+        self.state.lock().point_risks = Some(PointRisks::default());
+    }
+
+    pub fn note_point_risk(&self, event: fn(&mut PointRisks, u64)) {
+        self.state.lock().point_risks.iter_mut().for_each(|risks| event(risks, self.now_us()));
+    }
+
+    pub fn may_have_ended_point(&self, sent_us: u64) -> bool {
+        self.state.lock().point_risks.as_ref().is_none_or(|risks| risks.may_have_ended(sent_us))
     }
 
     /// Notes an answer that is wrong whatever else happened.

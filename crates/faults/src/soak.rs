@@ -56,6 +56,10 @@ impl Soak {
         }
         bench.trial(Shape::small(self.nodes), |trial| {
             trial.client.must_make_bucket()?;
+            // Earlier releases end points for other causes too.
+            if bench.beside.is_none() {
+                trial.client.record.judge_points();
+            }
             let (end, mut nemesis, mut deck) = (Instant::now() + self.time, Nemesis::default(), Vec::new());
             let unfinished = |nemesis: &Nemesis| {
                 Instant::now() < end || self.faults.iter().any(|fault| !nemesis.drawn.contains_key(fault))

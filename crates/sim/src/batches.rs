@@ -11,7 +11,6 @@ use std::{collections::BTreeSet, time::Duration};
 impl Cluster {
     /// The same put, edit or delete, for a batch.
     pub fn batched(&mut self, Write { key, change, condition, .. }: Write) -> Operation {
-        self.record.sightings.batched.insert(key.clone());
         let action = match change {
             Change::Put { value, attributes, .. } => Action::Put { value, attributes },
             Change::Patch(patch) => Action::Edit(patch),
@@ -30,7 +29,6 @@ impl Cluster {
         (version, bytes): (Version, &[u8]),
         to: &Key,
     ) -> Operation {
-        self.record.sightings.batched.insert(to.clone());
         self.record.transferred.insert(version, Body::of(bytes));
         Operation::new(to.clone(), how(Source { condition: Condition::version(version), ..Source::new(from.clone()) }))
     }

@@ -49,6 +49,8 @@ impl Cluster {
         request: Request,
         urgency: Urgency,
     ) -> RequestId {
+        self.record.sightings.note_request(&request);
+        self.note_dismissals(&request);
         self.calls.made += 1;
         let id = self.calls.made;
         tracing::debug!("request {id} to n{node}: {request:?}");

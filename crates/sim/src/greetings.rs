@@ -4,7 +4,8 @@
 
 use crate::{Cluster, cluster::Life};
 use oncekv_node::{Claim, Event, Objection};
-use oncekv_types::{ForgottenFolders, Format, Formats, Moment, NodeInfo};
+use oncekv_service::Request;
+use oncekv_types::{ForgottenFolders, Format, Formats, Key, Moment, NodeInfo, Space, forgotten_key};
 
 /// What a process says of itself.
 #[derive(Clone)]
@@ -82,6 +83,9 @@ impl Cluster {
             Objection::NeedsNewId => self.give_new_id(node),
             Objection::NotOnRecord => {
                 self.coverage.hit("node: not on record");
+                // Or it went down as it joined, before it had a record or a replica, and the upgrade went on without it.
+                let machine = &mut self.machines[node];
+                machine.may_be_dismissed |= machine.process.as_ref().is_some_and(|it| it.node.metrics().replicas == 0);
                 self.write_off(node);
             }
             Objection::NameInUse => {
@@ -106,8 +110,19 @@ impl Cluster {
         self.restart_soon(node);
     }
 
+    pub(crate) fn note_dismissals(&mut self, request: &Request) {
+        for machine in &mut self.machines {
+            let forgets = |key: &Key| key.is_in(Space::System) && *key == forgotten_key(&machine.settings.info.name);
+            machine.may_be_dismissed |= matches!(request, Request::Write(write) if forgets(&write.key));
+        }
+    }
+
     pub(crate) fn write_off(&mut self, node: usize) {
         tracing::info!("n{node} is written off");
+        let machine = &self.machines[node];
+        let has_namesake = self.machines.iter().filter(|other| other.id == machine.id).count() > 1;
+        let is_deserved = machine.may_be_dismissed || machine.folders.len() > 1 || has_namesake;
+        assert!(is_deserved, "written off: n{node} was neither replaced nor forgotten");
         self.coverage.hit("node: written off");
         self.machines[node].media().is_written_off = true;
         self.end_for_operator(node);

@@ -38,6 +38,10 @@ pub struct Machine {
     pub destroyed: bool,
     /// An operator has forgotten it, and it has not started since.
     pub forgotten: bool,
+    /// An operator has at some time asked for that.
+    pub(crate) may_be_dismissed: bool,
+    /// All that it has started on.
+    pub(crate) folders: std::collections::BTreeSet<FolderId>,
     /// Why its release was refused, when it last tried to start or ended.
     pub refusal: Option<oncekv_types::Unsupported>,
     /// Another machine has been given its name. It may be running all the same.
@@ -88,6 +92,7 @@ impl Machine {
 
     fn name_folder(&mut self) {
         let id = FolderId(self.media().id);
+        self.folders.insert(id);
         self.settings.info.folder = Some(FolderTag { id, rank: Default::default() });
     }
 
@@ -129,6 +134,8 @@ impl Cluster {
             held_down: false,
             destroyed: false,
             forgotten: false,
+            may_be_dismissed: false,
+            folders: Default::default(),
             refusal: None,
             displaced: false,
             changed_at: Duration::ZERO,

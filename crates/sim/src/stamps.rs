@@ -22,17 +22,25 @@ pub(crate) struct Sightings {
     /// Those of format 5.
     of_keys: BTreeMap<Key, BTreeMap<Version, Sighting>>,
     /// A scan may show a value of these, or of a front end's batches, while it has the stamp of its intent, and has yet to get its last.
-    pub batched: std::collections::BTreeSet<Key>,
+    batched: std::collections::BTreeSet<Key>,
     /// The spans that a forced recovery has been asked for. Their keys may have gone back to earlier values.
     forced: Vec<Span>,
     has_purged: bool,
 }
 
 impl Sightings {
+    /// Others may see its effects before it is answered.
+    pub fn note_request(&mut self, request: &Request) {
+        match request {
+            Request::Batch(batch) => self.batched.extend(batch.operations.iter().map(|it| it.key.clone())),
+            Request::ForceRange { range, .. } => self.forced.push(range.span.clone()),
+            Request::DropBases(_) | Request::PurgeStep { .. } | Request::Purge { .. } => self.has_purged = true,
+            _ => {}
+        }
+    }
+
     pub fn add(&mut self, request: &Request, answer: &Answer, sent: Duration, answered: Duration) {
         match (request, answer) {
-            (Request::ForceRange { range, .. }, _) => self.forced.push(range.span.clone()),
-            (Request::DropBases(_) | Request::PurgeStep { .. } | Request::Purge { .. }, _) => self.has_purged = true,
             (Request::Get { key, .. }, Ok(Response::Found { item, .. })) => self.see(key, item, sent, answered),
             (_, Ok(Response::Page(page))) => {
                 // A later page shows an earlier moment than that of its request.

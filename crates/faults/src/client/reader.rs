@@ -11,12 +11,14 @@ pub struct Reader {
     prefix: String,
     values: bool,
     point: Option<String>,
+    /// When the scan that gave it was sent.
+    point_sent_us: u64,
     copy: BTreeMap<String, Entry>,
 }
 
 impl Reader {
     pub fn new(prefix: String, values: bool) -> Self {
-        Self { prefix, values, point: None, copy: BTreeMap::new() }
+        Self { prefix, values, point: None, point_sent_us: 0, copy: BTreeMap::new() }
     }
 
     /// Scans since its point, or else whole. Each page after the first is asked of the next node.
@@ -34,7 +36,12 @@ impl Reader {
         let allowed =
             if client.record.may_meet_format_4(first.during.start) { &[200, 409, 410][..] } else { &[200, 410] };
         let Some(reply) = client.accepted(&first, allowed).filter(|reply| reply.status != 409) else { return };
-        self.point.take_if(|_| reply.status == 410);
+        if reply.status == 410 {
+            if !client.record.may_have_ended_point(self.point_sent_us) {
+                client.record.wrong(format_args!("a point from {} us got 410 with no cause", self.point_sent_us));
+            }
+            self.point = None;
+        }
         let mut lines = Lines::default();
         let mut end = client.read_page(&first, self.values, &mut lines);
         while let PageEnd::More(cursor) = end {
@@ -42,6 +49,7 @@ impl Reader {
             end = client.read_page(&client.page(&plan, vec![("cursor", cursor)]), self.values, &mut lines);
         }
         let PageEnd::Done { point } = end else { return };
+        self.point_sent_us = first.during.start;
         match std::mem::replace(&mut self.point, point) {
             Some(_) => client.record.count_scan_of_changes(),
             None => self.copy.clear(),

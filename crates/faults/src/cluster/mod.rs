@@ -11,7 +11,7 @@ mod successor;
 
 pub use disk::FileSystem;
 
-use crate::{Access, Bench, client::Endpoint, output_of, record::Record};
+use crate::{Access, Bench, client::Endpoint, output_of, points::PointRisks, record::Record};
 use anyhow::{Context, Result, bail, ensure};
 use disk::Disk;
 use network::Network;
@@ -187,6 +187,9 @@ impl Cluster {
 
     pub fn start(&mut self, node: usize) -> Result<()> {
         let log = File::options().create(true).append(true).open(self.file(node, "log"))?;
+        if self.nodes.iter().all(|node| node.process.is_none()) {
+            self.record.note_point_risk(PointRisks::end_full_stop);
+        }
         self.nodes[node].starts += 1;
         let earlier = self.bench.beside.as_ref().filter(|_| !(node + self.nodes[node].starts).is_multiple_of(2));
         let mut command = Command::new(earlier.unwrap_or(&self.nodes[node].binary));

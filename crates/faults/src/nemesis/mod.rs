@@ -14,6 +14,7 @@ use crate::{
         name,
     },
     eventually,
+    points::PointRisks,
     trial::Trial,
 };
 use anyhow::{Context, Result};
@@ -225,7 +226,10 @@ impl Nemesis {
             trial.partition();
             trial.linger()?;
         }
+        let record = matches!(fault, Fault::Purge | Fault::Fill).then(|| trial.client.record.clone());
+        record.iter().for_each(|record| record.note_point_risk(PointRisks::begin));
         self.inflict(trial, fault, node, prefix)?;
+        record.iter().for_each(|record| record.note_point_risk(PointRisks::end));
         if trial.rng.random_bool(0.3) {
             trial.linger()?;
         }

@@ -4,6 +4,7 @@ use super::{
     PREFIX,
     client::{Client, Exchange},
     copies::{await_newest_format, once},
+    expiry::settle_clocks,
     large::url,
     objects::create_bucket,
     s3::Call,
@@ -50,8 +51,10 @@ pub(super) async fn remake_buckets(client: Client) {
         join(delete, reuse).await;
     }
     client.sleep(secs(if doomed.is_empty() { 3 } else { 25 })).await;
-    for bucket in doomed {
-        see_expire(client, &bucket).await;
+    if !doomed.is_empty() && settle_clocks(client).await {
+        for bucket in doomed {
+            see_expire(client, &bucket).await;
+        }
     }
     for key in spared {
         assert!(exists(client, &key).await, "expired early: {key} has gone by a deleted bucket's lifecycle");
