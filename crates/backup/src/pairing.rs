@@ -34,6 +34,11 @@ impl Pairing {
         self.place_of(record).map(|place| &self.lines[place])
     }
 
+    /// Such a record is never [unpaired](Self::unpaired).
+    pub fn has_id_of(&self, record: &Record) -> bool {
+        self.by_id.contains_key(Line::from(record).lasting_id())
+    }
+
     /// Gives it back if it has no line. Or gives an earlier record, which had only the date of this one's line.
     pub fn unpaired(&mut self, mut record: Record) -> Option<Record> {
         while let Some(place) = self.place_of(&record).or_else(|| self.weaker_guess(&record)) {

@@ -39,7 +39,7 @@ pub fn prune(
     let mut scanner = wait(scan.versions().modified_given().attributes().read_ahead())?;
     let (mut key, mut pairing, mut is_listed) = (None, Pairing::default(), false);
     // The line of that key's value in the backup, unless that is its value here too. A client or another restore may have replaced it.
-    let mut buried = None::<Line>;
+    let (mut buried, mut spares_newest) = (None::<Line>, false);
     // The last record's key, and that record if it is a marker from here, with whether it is its key's newest version.
     let (mut previous, mut own_marker) = (None, None::<(Record, bool)>);
     let rules = &wait(writer.client.call_json::<Present>(Method::GET, "/v1/mirror/records", None::<&()>))?.rules;
@@ -57,7 +57,7 @@ pub fn prune(
         // A lesser access key has given them no ids, and only counts them.
         let may_be_restored =
             was_restored(&record) || (record.modified_given && !writer.may_write_versions(&record.key)?);
-        if !may_be_restored || record.id.as_deref() == Some(UNDER_WAY) {
+        if (!may_be_restored && record.order.is_none()) || record.id.as_deref() == Some(UNDER_WAY) {
             continue;
         }
         values.retain(|value| is_among_versions(&record.key, &value.key));
@@ -73,9 +73,13 @@ pub fn prune(
             pairing = Pairing::new(lines);
             buried = line.filter(|line| value.is_none_or(|value| !is_copy(value, line))).cloned();
             // Release 0.5.0 lists no id or date for a value, and a listing of changes has no line for an unchanged one.
-            if value.is_none() && line.map_or(lacks_unchanged, |line| line.version.is_some() && line.date().is_none()) {
-                continue;
-            }
+            spares_newest =
+                value.is_none() && line.map_or(lacks_unchanged, |line| line.version.is_some() && line.date().is_none());
+        }
+        // A client's or a mirror's version stays, but takes its own line from any that has only its date.
+        let is_skipped = if may_be_restored { std::mem::take(&mut spares_newest) } else { !pairing.has_id_of(&record) };
+        if is_skipped {
+            continue;
         }
         if buried.take_if(|line| line.lasting_id() == Line::from(&record).lasting_id()).is_some() {
             continue;

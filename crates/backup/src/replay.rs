@@ -106,7 +106,9 @@ impl Replay<'_> {
             }
         }
         // The backup's list of deletes counts any other.
-        totals.deleted = u64::from(self.outlook.sequel == Sequel::Marker && found.value.is_some() && left < wanted);
+        if self.outlook.sequel == Sequel::Marker && found.value.is_some() && wanted > 0 {
+            (totals.deleted, totals.skipped) = if left < wanted { (1, 0) } else { (0, 1) };
+        }
         Ok(totals)
     }
 

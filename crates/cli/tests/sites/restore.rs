@@ -115,6 +115,9 @@ impl World {
             !self.is_orderly || (ran.ok && source.is_restored_as(copy.after)),
             "the standby differs from its source"
         );
+        for (key, it) in source.versions().filter(|it| self.is_orderly && !it.1.is_current) {
+            assert_eq!(copy.after.find(key, it).unwrap().id, it.id, "{} of {key:?} has another id", it.name);
+        }
         self.notes[site]
             .insert(into.into(), if ran.ok { vec![Some(last)] } else { [noted, vec![Some(last)]].concat() });
     }

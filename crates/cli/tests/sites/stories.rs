@@ -140,6 +140,29 @@ fn a_destroyed_version_does_not_pass_for_an_older_one_of_its_date_that_has_no_id
 }
 
 #[test]
+fn a_destroyed_version_does_not_pass_for_a_mirrored_one_of_its_date() {
+    let [source, standby] = sites();
+    put_dated(&source, "secret");
+    update(&source, &standby, "1.tar");
+    tell(&source, "rm a; rule set --all --history");
+    put_dated(&source, "mirrored");
+    tell(&standby, "rule set --all --history");
+    let mirror = format!("mirror '' --once --overwrite --to {}", standby.endpoint());
+    tell(&source, &format!("{mirror}; a=latest; {mirror}"));
+    update(&source, &standby, "2.tar --since 1.tar");
+    assert_eq!(history(&standby, "a"), "latest mirrored");
+}
+
+#[test]
+fn partial_does_not_accept_a_value_whose_key_the_backup_has_as_deleted() {
+    let [source, other] = sites();
+    tell(&source, "rule set --all --history; a=1; rm a; backup '' 1.tar");
+    tell(&other, "a=own");
+    restore(&source, &other, "1.tar --partial").fails_with("1 key had a value other than the backup's");
+    restore(&source, &other, "1.tar --keep-existing").text();
+}
+
+#[test]
 fn a_standby_destroys_a_version_beneath_a_value_that_a_client_has_put_there() {
     let [source, standby] = sites();
     tell(&source, "rule set --all --history; a=1; a=2");
