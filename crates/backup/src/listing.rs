@@ -33,7 +33,7 @@ pub struct Line {
     /// Its date if it is a null version's value, and otherwise its id, unless that is its version.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     id: Option<String>,
-    /// The other of those two, for a value. Release 0.5.0 lists none, and ignores it.
+    /// The other of those two, or a marker's version. Release 0.5.0 lists none, and ignores it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     alias: Option<String>,
     /// It is from a listing of changes, and so the value is in that archive.
@@ -86,7 +86,7 @@ impl From<&Record> for Line {
         let name = record.order.as_ref().map_or_else(|| record.key.clone(), |order| kept_name(&record.key, order));
         let id = record.id.as_deref().map(|id| id.trim_start_matches(NULL_ID)).filter(|id| *id != record.version);
         let names = match &record.id {
-            _ if record.deleted => [id, None],
+            _ if record.deleted => [id, Some(&*record.version)],
             Some(marked) if marked.starts_with(NULL_ID) => [Some(&*record.modified), id],
             _ => [id, Some(&*record.modified)],
         };

@@ -20,6 +20,8 @@ pub enum Omission {
     VersionsBeneathOthers,
     Destructions,
     Revocations,
+    /// It counts values whose lives a node of release 0.5.0 counts from their given dates, and not from their puts.
+    Lives,
 }
 
 #[derive(Default)]
@@ -41,6 +43,10 @@ impl Omission {
             Self::VersionsBehindValues => ("kept version", "their keys have values that must stay"),
             Self::VersionsBeneathOthers => ("kept version", "the cluster has later ones; --into brings them back"),
             Self::Revocations => ("revocation", "a restore makes none; see `oncekv key revoke`"),
+            Self::Lives => {
+                let values = counted(count, "value");
+                return format!("A node of release 0.5.0 would expire {values} early; upgrade it, and run this again");
+            }
             Self::Destructions => {
                 let versions = counted(count, "version");
                 return format!("Kept {versions} that the backup no longer has, as destroying needs an owner's key");

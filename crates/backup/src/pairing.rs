@@ -34,9 +34,9 @@ impl Pairing {
         self.place_of(record).map(|place| &self.lines[place])
     }
 
-    /// Such a record is never [unpaired](Self::unpaired).
-    pub fn has_id_of(&self, record: &Record) -> bool {
-        self.by_id.contains_key(Line::from(record).lasting_id())
+    /// A record that has one is never [unpaired](Self::unpaired).
+    pub fn line_with_id_of(&self, record: &Record) -> Option<&Line> {
+        self.by_id.get(Line::from(record).lasting_id()).map(|&place| &self.lines[place])
     }
 
     /// Gives it back if it has no line. Or gives an earlier record, which had only the date of this one's line.

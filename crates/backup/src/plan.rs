@@ -67,7 +67,8 @@ impl Plan {
         }
         let Some(point) = &self.point else { return Ok(false) };
         let is_unchanged = wait(async {
-            let mut changes = client.scan(&self.header.prefix).limit(1).since(point).await?;
+            // Erasing a version is no change. So this asks for versions, which a range that has kept any refuses.
+            let mut changes = client.scan(&self.header.prefix).versions().limit(1).since(point).await?;
             Ok(changes.next().await?.is_none() && changes.point().is_some())
         });
         Ok(unless_gone(is_unchanged)? == Some(true))

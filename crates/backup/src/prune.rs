@@ -77,7 +77,11 @@ pub fn prune(
                 value.is_none() && line.map_or(lacks_unchanged, |line| line.version.is_some() && line.date().is_none());
         }
         // A client's or a mirror's version stays, but takes its own line from any that has only its date.
-        let is_skipped = if may_be_restored { std::mem::take(&mut spares_newest) } else { !pairing.has_id_of(&record) };
+        let is_skipped = if may_be_restored {
+            std::mem::take(&mut spares_newest)
+        } else {
+            pairing.line_with_id_of(&record).is_none()
+        };
         if is_skipped {
             continue;
         }

@@ -37,12 +37,14 @@ pub struct Writer {
     pub existing: Existing,
     /// The cluster is a standby, and the options let the restore delete what earlier ones have stored.
     pub is_standby: bool,
+    /// That, and it has yet to finish a restore of the chain's last backup.
+    pub is_behind: bool,
     is_owner: Arc<OnceLock<bool>>,
 }
 
 impl Writer {
-    pub fn new(client: &Client, format: Format, existing: Existing, is_standby: bool) -> Self {
-        Self { client: client.clone(), format, existing, is_standby, is_owner: Arc::default() }
+    pub fn new(client: &Client, format: Format, existing: Existing, [is_standby, is_behind]: [bool; 2]) -> Self {
+        Self { client: client.clone(), format, existing, is_standby, is_behind, is_owner: Arc::default() }
     }
 
     /// Asks once, with a delete whose condition can't hold.

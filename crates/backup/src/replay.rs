@@ -48,6 +48,11 @@ struct Found {
 }
 
 impl Found {
+    /// The newest first.
+    fn records(&self) -> impl DoubleEndedIterator<Item = &Record> {
+        self.value.iter().chain(&self.kept)
+    }
+
     fn has_as_value(&self, saved: &Saved) -> bool {
         let copy = self.copies.get(&saved.version);
         self.value.as_ref().is_some_and(|value| value.id == saved.lineage.id || copy == Some(&value.version))
@@ -67,18 +72,20 @@ impl Found {
 impl Replay<'_> {
     pub fn run(&self, omissions: &Omissions) -> Result<Totals> {
         let (found, kept, current) = (self.find()?, self.history.kept(), self.history.current());
-        // Nothing can be put beneath a version that is there.
-        let missing = match self.has_later_version(&found) {
-            true => 0,
+        let is_restored = found.value.as_ref().is_some_and(|value| value.modified_given);
+        let is_past = kept.iter().any(|(saved, _)| found.has_as_value(saved));
+        let was_interrupted = found.mark().is_some() && is_restored && is_past;
+        let may_write = found.value.is_none() || was_interrupted || self.may_displace(is_restored);
+        // Nothing can be put beneath a version that is there. But a standby's own copies can be written again, on top.
+        let may_rewrite = self.writer.is_behind && may_write && found.records().all(was_restored);
+        let missing = match may_rewrite {
+            true => kept.len() - self.count_in_order(&found),
+            false if self.has_later_version(&found) => 0,
             false => kept.iter().take_while(|(saved, _)| !found.has(saved)).count(),
         };
         let beneath = kept[missing..].iter().filter(|(saved, _)| !found.has(saved)).count();
         omissions.add(Omission::VersionsBeneathOthers, beneath as u64);
 
-        let is_restored = found.value.as_ref().is_some_and(|value| value.modified_given);
-        let is_past = kept.iter().any(|(saved, _)| found.has_as_value(saved));
-        let was_interrupted = found.mark().is_some() && is_restored && is_past;
-        let may_write = found.value.is_none() || was_interrupted || self.may_displace(is_restored);
         let wanted = missing + usize::from(current.is_some());
         let (mut left, mut is_marked) = (wanted, found.mark().is_some());
         if may_write && (missing > 0 || is_past) {
@@ -165,6 +172,18 @@ impl Replay<'_> {
                 Existing::Update => is_restored,
                 Existing::Compare | Existing::Keep => false,
             }
+    }
+
+    /// How many of this archive's kept versions, from the oldest on, the cluster has in order, and above those of earlier archives.
+    fn count_in_order(&self, found: &Found) -> usize {
+        let own = self.history.kept().iter().rev().map(|(saved, _)| saved);
+        let oldest = own.clone().next().and_then(Saved::kept_name);
+        let is_earlier = |record| self.outlook.kept.line_with_id_of(record).map(|line| &line.key) > oldest.as_ref();
+        let mut above = found.records().take_while(|&record| !is_earlier(record)).collect_vec().into_iter().rev();
+        let is_copy = |it: &Record, saved: &Saved| {
+            it.id == saved.lineage.id || found.copies.get(&saved.version) == Some(&it.version)
+        };
+        own.take_while(|saved| above.any(|record| is_copy(record, saved))).count()
     }
 
     /// Whether the cluster's newest kept version that the backup has too is later than all of this archive's.

@@ -13,7 +13,7 @@ use crate::{
     put::{Existing, Marking, Writer, delete},
     replay::UNDER_WAY,
     revoked::name_revoked,
-    rules,
+    rules::{self, Policy},
     source::Settings,
     span::Span,
     threads::{for_each, retrying, run_blocking, wait},
@@ -30,7 +30,7 @@ use oncekv_command::{
     output::{counted, warn},
     transfer::{Meter, Totals, Uploads, is_zero},
 };
-use oncekv_types::{Format, Key, PIECES, PUT_AT, REPLICAS, Rules, S3_ETAG};
+use oncekv_types::{Format, Key, PIECES, PUT_AT, REPLICAS, S3_ETAG};
 use serde_json::json;
 use std::{collections::HashSet, num::NonZeroUsize, path::PathBuf, sync::Arc};
 
@@ -88,11 +88,32 @@ struct Job {
     writer: Writer,
     others: Option<OtherRestores>,
     deferred: Deferred,
-    /// These two are the cluster's, from format 6.
+    /// These two are the cluster's, if it is in format 6 or [ignores `PUT_AT`](rules::restore::Standing::ignores_put_at).
     buckets: HashSet<String>,
-    rules: Rules,
+    rules: rules::Table,
     omissions: Arc<Omissions>,
     meter: Meter,
+}
+
+impl Job {
+    /// For a value that has none. Most get none, as a range that has had one counts as keeping versions.
+    fn needs_id(&self, key: &str, Saved { attributes, .. }: &Saved) -> bool {
+        // S3 makes such an object's ETag from its first version.
+        let is_object = key.split_once('/').is_some_and(|(bucket, _)| self.buckets.contains(bucket));
+        // Or the value would pass for one that a client has put here.
+        let needs_mark = attributes.contains_key(PUT_AT);
+        // Or each restore over it would leave one more copy in its history.
+        let will_be_kept = !self.rules.is_empty() && Policy::of(&self.rules, key).keep().is_some();
+        needs_mark || will_be_kept || (is_object && !attributes.contains_key(S3_ETAG))
+    }
+
+    fn expires_sooner_by_date(&self, key: &str, saved: &Saved) -> bool {
+        let expiry = |without: &str| {
+            let attributes = saved.attributes.clone().into_iter().filter(|(name, _)| name != without);
+            Policy::of(&self.rules, key).expiry_unix_ms(saved.modified_unix_ms, attributes.collect())
+        };
+        saved.lineage.order.is_none() && saved.attributes.contains_key(PUT_AT) && expiry(PUT_AT) < expiry("")
+    }
 }
 
 impl Options {
@@ -112,12 +133,12 @@ impl Options {
         let deferred = Deferred::default();
         let (chain, mut note, is_standby) =
             self.open_checked(cluster, format, &deferred).context("nothing was restored")?;
-        // It would drop what it doesn't know of an access key, such as its expiry.
-        let has_node_of_format_4 = status.nodes.iter().any(|node| node.metrics.release.newest_format == Format::FOURTH);
+        let has_node_of = |format| status.nodes.iter().any(|node| node.metrics.release.newest_format == format);
         let saved = chain.last().header.as_ref().and_then(|header| header.registries.as_ref());
         let saved = saved.filter(|_| self.prefix.is_empty() && self.into.is_none()).cloned();
+        // It would drop what it doesn't know of an access key, such as its expiry.
         ensure!(
-            !has_node_of_format_4
+            !has_node_of(Format::FOURTH)
                 || saved.as_ref().is_none_or(|it| it.access_keys.is_none())
                 || self.access_keys == Some(AccessKeys::Skip),
             "nothing was restored, as a node runs release 0.4.0; upgrade that, or give `--access-keys skip`"
@@ -130,10 +151,13 @@ impl Options {
             (_, true) => Existing::Keep,
             _ => Existing::Compare,
         };
-        let writer = Writer::new(client, format, existing, is_standby);
+        let is_new =
+            note.as_ref().zip(chain.last().header.as_ref()).is_some_and(|(note, last)| note.next.backup != last.id);
+        let writer = Writer::new(client, format, existing, [is_standby, is_standby && is_new]);
+        let ignores_put_at = has_node_of(Format::FIFTH) && format == Format::FIFTH;
         let mut job = Job {
             buckets: HashSet::new(),
-            rules: Rules::default(),
+            rules: rules::Table::new(),
             chain,
             writer,
             others: note.as_ref().map(Note::other_restores),
@@ -144,7 +168,8 @@ impl Options {
         let chain = &job.chain;
         let (has_access_keys, mut registries) = (saved.as_ref().map(|it| it.access_keys.is_some()), saved);
         let is_continued = note.as_ref().is_some_and(|note| note.is_continued_by(chain));
-        let standing = rules::restore::Standing { is_standby: is_continued, may_delete_restored: is_standby };
+        let standing =
+            rules::restore::Standing { is_standby: is_continued, may_delete_restored: is_standby, ignores_put_at };
         let settle = |(registries, note)| rules::restore::settle(client, registries, note, standing, &job.omissions);
         let rules = registries.as_mut().zip(note.as_mut()).map_or(Ok(0), settle).context("no value was restored")?;
         let mut registries =
@@ -158,11 +183,10 @@ impl Options {
         if let Some((ids, note)) = ids.zip(note.as_mut()) {
             job.omissions.add(Omission::Revocations, name_revoked(client, &ids, note, chain)?);
         }
-        if format >= Format::SIXTH {
+        if format >= Format::SIXTH || ignores_put_at {
             let mut records: Records = wait(client.call_json(Method::GET, "/v1/mirror/records", None::<&()>))?;
             job.buckets = records.remove(BUCKETS).unwrap_or_default().into_keys().collect();
-            job.rules =
-                serde_json::from_value::<rules::Table>(json!(records.remove(RULES).unwrap_or_default()))?.into();
+            job.rules = serde_json::from_value(json!(records.remove(RULES).unwrap_or_default()))?;
         }
 
         // A key may have no room for its new versions beside those that are to go.
@@ -325,14 +349,10 @@ impl Options {
             }
             // That is only a hint, and nothing has looked ahead in a pipe.
             saved.lineage.is_followed |= job.chain.last().is_pipe() && saved.lineage.id.is_some();
-            // S3 makes such an object's ETag from its first version. Others get none, as a range that has had one counts as keeping versions.
-            let is_object = key.split_once('/').is_some_and(|(bucket, _)| job.buckets.contains(bucket));
-            // Or the value would pass for one that a client has put here.
-            let needs_mark = saved.attributes.contains_key(PUT_AT) && job.writer.format >= Format::SIXTH;
-            // Or each restore over it would leave one more copy in its history.
-            let will_be_kept = Key::user(&key).is_ok_and(|key| job.rules.keep(&key).is_some());
-            if needs_mark || will_be_kept || (is_object && !saved.attributes.contains_key(S3_ETAG)) {
-                saved.lineage.id.get_or_insert_with(|| format!("{NULL_ID}{}", saved.version));
+            if job.writer.format < Format::SIXTH {
+                job.omissions.add(Omission::Lives, job.expires_sooner_by_date(&key, &saved).into());
+            } else if saved.lineage.id.is_none() && job.needs_id(&key, &saved) {
+                saved.lineage.id = Some(format!("{NULL_ID}{}", saved.version));
             }
             puts.add(key, saved, value)
         });

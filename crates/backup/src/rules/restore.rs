@@ -11,7 +11,7 @@ use anyhow::Result;
 use oncekv_api::Registries;
 use oncekv_client::{Client, Entry, Error, Method};
 use oncekv_command::output::warn;
-use oncekv_types::{Rules, Span};
+use oncekv_types::{PUT_AT, Rules, Span};
 use std::collections::BTreeSet;
 
 /// Allows for this machine's clock, and for the time until a new rule holds.
@@ -22,6 +22,8 @@ pub struct Standing {
     /// The chain has the backup that was restored last, or follows it.
     pub is_standby: bool,
     pub may_delete_restored: bool,
+    /// A node of release 0.5.0 doesn't know [`PUT_AT`], so the source's rule would take such a value sooner here.
+    pub ignores_put_at: bool,
 }
 
 /// Leaves in `saved` only the rules that are yet to be added. Returns how many of the backup's the cluster has beside those.
@@ -29,7 +31,7 @@ pub fn settle(
     client: &Client,
     saved: &mut Registries,
     note: &mut Note,
-    Standing { is_standby, may_delete_restored }: Standing,
+    Standing { is_standby, may_delete_restored, ignores_put_at }: Standing,
     omissions: &Omissions,
 ) -> Result<u64> {
     let (noted, intended) = (note.next.rules.clone().unwrap_or_default(), note.next.intended_rules.clone());
@@ -59,7 +61,8 @@ pub fn settle(
         let mut scanner = client.scan(prefix).versions().modified_given().attributes().read_ahead().await?;
         while let Some(Entry::Key(record, _)) = scanner.next().await? {
             let is_copy = may_delete_restored && was_restored(&record) && !others.have(&record.key).await?;
-            if !(record.deleted || is_copy) {
+            let goes_sooner = ignores_put_at && record.attributes.is_some_and(|it| it.contains_key(PUT_AT));
+            if goes_sooner || !(record.deleted || is_copy) {
                 return Ok(true);
             }
         }

@@ -154,3 +154,15 @@ fn no_plan_is_shared_with_an_earlier_release() {
     });
     cluster.run("backup '' all/").fails_with("an earlier release began");
 }
+
+#[test]
+fn versions_that_are_destroyed_between_two_parts_are_in_neither() {
+    let ((relay, cluster), fresh) = (Relay::with_cluster(), Cluster::start("--nodes 1"));
+    cluster.run("rule set --all --history").text();
+    ["first", "later"].iter().for_each(|value| put(&cluster, "a z", value));
+    backup_around(&cluster, &relay, "all/ --part-size 12B", 1, || {
+        ["a", "z"].iter().for_each(|key| crate::versions::destroy(&cluster, key, 1));
+    });
+    fresh.run(&format!("restore {}", cluster.path("all").display())).text();
+    assert_eq!(histories(&fresh), histories(&cluster));
+}

@@ -154,6 +154,38 @@ fn a_destroyed_version_does_not_pass_for_a_mirrored_one_of_its_date() {
 }
 
 #[test]
+fn a_destroyed_version_with_no_id_does_not_pass_for_an_old_marker() {
+    let [source, standby] = sites();
+    let destroy = |place: usize| format!("rm a --version {}", Contents::read(source.node(1)).history("a")[place].etag);
+    tell(&source, "rule set --all --history; a=1; rm a");
+    tell(&source, &format!("{}; rule remove --all; a=secret", destroy(1)));
+    update(&source, &standby, "1.tar");
+    tell(&source, "a=secret");
+    update(&source, &standby, "2.tar --since 1.tar");
+    tell(&source, &format!("rule set --all --history; {}", destroy(0)));
+    update(&source, &standby, "3.tar --since 2.tar");
+    assert_eq!(history(&standby, "a"), "-");
+}
+
+#[test]
+fn a_standby_gets_back_the_versions_that_a_second_site_s_backup_lacked() {
+    let [east, west, standby] = sites();
+    tell(
+        &east,
+        &format!(
+            "rule set --all --history; a=1; a=2; mirror '' --once --to {0}; a=3; mirror '' --once --to {0}",
+            west.endpoint()
+        ),
+    );
+    update(&east, &standby, "1.tar");
+    update(&east, &standby, &format!("2.tar --since 1.tar --endpoint {}", west.endpoint()));
+    tell(&east, "backup '' 3.tar --since 2.tar");
+    restore(&east, &standby, "3.tar").fails_with("Left out 1 kept version");
+    restore(&east, &standby, "1.tar 2.tar 3.tar --overwrite").text();
+    assert_eq!(history(&standby, "a"), "3 2 1");
+}
+
+#[test]
 fn partial_does_not_accept_a_value_whose_key_the_backup_has_as_deleted() {
     let [source, other] = sites();
     tell(&source, "rule set --all --history; a=1; rm a; backup '' 1.tar");
