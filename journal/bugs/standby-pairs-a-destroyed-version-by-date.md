@@ -10,6 +10,9 @@
 
 **Tests.** `a_destroyed_version_does_not_pass_for_an_older_one_of_its_date_that_has_no_id`, and `a_standby_destroys_the_right_one_of_two_null_versions_with_one_date`.
 
+**A gap in that** (seeds 4133 and 4286). Only restored records were paired, so the line of a client's or a mirror's version stayed free for a guess. Those now take their lines too.
+The test is `a_destroyed_version_does_not_pass_for_a_mirrored_one_of_its_date`.
+
 **Not done.** Restoring every value with its source's id would end the guessing. But a range with an id counts as keeping versions, so each backup of changes there would list every key.
 
 **Cost.** None.
