@@ -19,10 +19,8 @@ are still copied, and a worker that takes over finds the same keys again.
 
 ## Cost, and what is left
 
-A delete arrives about 2 s later, and one part that is stuck holds up all deletes. A value that is moved twice within that time, or whose old name is put again at once, can still lack a name at the target for a moment.
-Ending that needs all parts to read one point of the source, and the target to apply it at once.
-
-We looked for a smaller fix, and built none of these:
+A delete arrives about 2 s later, and one part that is stuck holds up all deletes. A value that is moved twice within that time, or whose old name is put again at once,
+is [followed by its bytes](bugs/moved-value-loses-its-old-name-too-early.md). That is the second of the ideas below, which we had all set aside. Its objection doesn't count: such a save is within the lag, and the source has dropped the value before it.
 
 | Idea | Why not |
 |---|---|

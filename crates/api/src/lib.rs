@@ -146,6 +146,9 @@ pub struct Record {
     /// A mirror has stored it. It comes with `modified_given`, from release 0.6.0.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub mirrored: bool,
+    /// A batch may have moved or copied it here. This is its checksum, or empty if that is unknown. It comes as `mirrored` does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub moved: Option<String>,
     /// For a kept version: when it was overwritten or deleted, in RFC 3339.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaced: Option<String>,

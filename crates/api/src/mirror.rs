@@ -137,6 +137,9 @@ pub struct Part {
     /// So many of the last have keys that are neither copied nor conflicts yet. The points and the lag are from before those.
     #[serde(default)]
     pub unsettled_passes: u64,
+    /// Format 6. In the last, the target had no room for some value.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_room: bool,
     /// It has been compared in format 6. Release 0.5.0 took a key that only the target had expired for copied.
     #[serde(default)]
     pub is_rechecked: bool,

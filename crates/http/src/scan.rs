@@ -293,6 +293,8 @@ impl Writer {
                 modified_shared: stored.is_some() && item.stamped.is_some_and(|stamped| stamped.shares_date),
                 modified_given: self.modified_given && item.is_restored() && !is_client_s(&item),
                 mirrored: self.modified_given && item.mirrored().is_some(),
+                moved: (self.modified_given && item.may_have_moved())
+                    .then(|| oncekv_large::checksum(&item).map(|it| format!("{it:x}")).unwrap_or_default()),
                 replaced: item.replaced_unix_ms().map(rfc3339),
                 deleted: item.is_marker(),
                 id: crate::versions::lasting_id(&item).filter(|_| is_kept || self.modified_given || stored.is_some()),

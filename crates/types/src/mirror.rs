@@ -70,6 +70,11 @@ pub enum MirrorRefusal {
 }
 
 impl Item {
+    /// From format 6, it holds for every value that a batch has moved or copied to its key, until that is written again.
+    pub fn may_have_moved(&self) -> bool {
+        self.has_moved_base() || self.stamped.is_some_and(|it| it.origin.is_some() && it.mirrored.is_none())
+    }
+
     /// The blob that gives its value to somebody who has the earlier one that it keeps, if it needs any.
     pub fn blob_beside_base(&self) -> Option<crate::Blob> {
         Some(self.blob()).filter(|own| self.tail.is_none() || own.version != self.base_version())

@@ -6,6 +6,7 @@ use super::{
     link::Link,
     listing::{self, Forgotten, Listed, Reason},
     memory::Memory,
+    moves,
     versions::first_version,
 };
 use crate::{
@@ -28,6 +29,7 @@ use std::{
     sync::{Mutex, MutexGuard, atomic::Ordering::Relaxed},
     time::Duration,
 };
+use tokio::time::Instant;
 
 const BATCH_BYTES: u64 = 2 << 20;
 const BATCHES_AT_ONCE: usize = 16;
@@ -46,7 +48,8 @@ struct Wanted {
     /// The size up to which its value is read.
     room_bytes: u64,
     has_base: bool,
-    may_delete: bool,
+    /// With this, it may be deleted.
+    held_by: Option<u64>,
     /// The source has changed it since any `recover`.
     is_news: bool,
 }
@@ -55,12 +58,12 @@ impl Wanted {
     fn new((key, reason): (String, Reason)) -> Self {
         let (size, has_base) = match &reason {
             Reason::Changed(source) => (source.as_ref().map(|it| it.size), true),
-            Reason::Overtaken | Reason::Held | Reason::Written(_) => (None, false),
+            Reason::Overtaken | Reason::Held(_) | Reason::Written(_) => (None, false),
             Reason::Differs { source, .. } => (source.as_ref().map(|it| it.size), false),
         };
         Self {
             key,
-            may_delete: matches!(reason, Reason::Held),
+            held_by: if let Reason::Held(pass) = reason { Some(pass) } else { None },
             is_news: matches!(reason, Reason::Changed(_) | Reason::Overtaken),
             reason,
             room_bytes: size.map_or(0, room_for),
@@ -84,6 +87,8 @@ pub struct Copier<'a> {
     pub memory: &'a Mutex<Memory>,
     /// That of this pass, or of the last until its changes have been listed.
     pub source_point: &'a str,
+    /// By then, the scan of the source's changes had begun.
+    pub listed_at: Instant,
     pub is_bulk: bool,
 }
 
@@ -179,13 +184,16 @@ impl Copier<'_> {
         let may_lose = |it: &Wanted| {
             matches!(
                 it.reason,
-                Reason::Overtaken | Reason::Held | Reason::Written(Some(_)) | Reason::Differs { target: Some(_), .. }
+                Reason::Overtaken
+                    | Reason::Held(_)
+                    | Reason::Written(Some(_))
+                    | Reason::Differs { target: Some(_), .. }
             )
         };
         if batch.iter().any(may_lose) {
             self.check_source().await?;
         }
-        let (mut sent, mut body) = (Vec::new(), Vec::new());
+        let mut changes = Vec::new();
         for wanted in batch {
             let Some(stored) = found.get(&Key::user(&wanted.key)?).cloned() else {
                 round.fail(wanted, "the source can't read it".into());
@@ -193,9 +201,16 @@ impl Copier<'_> {
             };
             match &stored.item {
                 item if !self.is_to_send(&wanted, item.as_ref()) => {}
-                None if !wanted.may_delete && self.link.format >= Format::SIXTH => {
+                None if wanted.held_by.is_none() && self.link.format >= Format::SIXTH => {
                     self.memory().hold_delete(&wanted.key)?
                 }
+                _ => changes.push((wanted, stored)),
+            }
+        }
+        self.leave_out_waiting(&mut changes).await?;
+        let (mut sent, mut body) = (Vec::new(), Vec::new());
+        for (wanted, stored) in changes {
+            match &stored.item {
                 Some(item) if item.attributes.contains_key(PIECES) => {
                     let (written, size) = self.copy_pieces(&wanted.key, item.version.to_string()).await?;
                     self.account(wanted, Some((item.version.to_string(), size)), written, round);
@@ -220,6 +235,32 @@ impl Copier<'_> {
         Ok(())
     }
 
+    /// Leaves the keys whose present values are [on their way](moves) to others for a later pass.
+    async fn leave_out_waiting(&self, changes: &mut Vec<(Wanted, StoredKey)>) -> Result<()> {
+        // By then, the target's value had left its key at the source.
+        let left_by = |(wanted, _): &(Wanted, _)| match wanted.reason {
+            Reason::Written(None) | Reason::Differs { target: None, .. } => None,
+            Reason::Changed(_) => Some(self.listed_at),
+            _ => Some(Instant::now()),
+        };
+        let Some(time) = changes.iter().filter_map(left_by).max() else { return Ok(()) };
+        moves::catch_up(self.link, time).await;
+        if self.link.moves.arrivals().is_empty() {
+            return Ok(());
+        }
+        let present = self.at_target(changes.iter().map(|(wanted, _)| wanted.key.clone()).collect()).await?;
+        let (mut present, mut arrivals) = (present.into_iter(), self.link.moves.arrivals());
+        changes.retain(|(Wanted { key, held_by, .. }, _)| {
+            let old = present.next().flatten();
+            let waits = old.is_some_and(|old| arrivals.must_keep(key, (&old).into(), self.link.rounds.last_begun()));
+            if waits {
+                self.memory().note_waiting(key, *held_by);
+            }
+            !waits
+        });
+        Ok(())
+    }
+
     /// A change at the source says nothing of a value that the source has never seen again. So it is judged as a difference is.
     async fn compare_doubted(&self, batch: &mut [Wanted]) -> Result<()> {
         let is_doubted = |it: &&mut Wanted| {
@@ -238,10 +279,9 @@ impl Copier<'_> {
     }
 
     async fn at_target(&self, keys: Vec<String>) -> Result<Vec<Option<Item>>> {
-        let read = Read { keys: keys.iter().map(|key| (key.clone(), 0)).collect(), has_bases: true };
-        let found = read_stored(self.clients()[1], read).await.context(self.link.target.name)?;
+        let found = read_items(self.clients()[1], &keys).await.context(self.link.target.name)?;
         let item = |key: String| {
-            Ok(found.get(&Key::user(&key)?).with_context(|| format!("the target can't read {key:?}"))?.item.clone())
+            found.get(&Key::user(&key)?).cloned().with_context(|| format!("the target can't read {key:?}"))
         };
         keys.into_iter().map(item).collect()
     }
@@ -281,7 +321,7 @@ impl Copier<'_> {
                 self.memory().overtaken.insert(key.clone());
                 false
             }
-            Reason::Changed(_) | Reason::Overtaken | Reason::Held => true,
+            Reason::Changed(_) | Reason::Overtaken | Reason::Held(_) => true,
             // It may be one of the target's own last writes before a switch, which must become the mirror's.
             Reason::Written(Some(target)) if is(target) && self.permission.replaces.is_some() => true,
             Reason::Written(target) | Reason::Differs { target, .. } => match target {
@@ -365,6 +405,12 @@ impl Copier<'_> {
         };
         Ok((written, size))
     }
+}
+
+/// A key that the site can't read is left out.
+pub async fn read_items(client: &Client, keys: &[String]) -> Result<HashMap<Key, Option<Item>>> {
+    let read = Read { keys: keys.iter().map(|key| (key.clone(), 0)).collect(), has_bases: true };
+    Ok(read_stored(client, read).await?.into_iter().map(|(key, stored)| (key, stored.item)).collect())
 }
 
 async fn read_stored(client: &Client, read: Read) -> Result<HashMap<Key, StoredKey>> {

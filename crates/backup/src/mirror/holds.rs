@@ -43,12 +43,22 @@ impl Round {
 pub struct RoundNumbers {
     begun: AtomicU64,
     over: AtomicU64,
+    /// The last that was over with no part short of room.
+    with_room: AtomicU64,
 }
 
 impl RoundNumbers {
     /// Before the notes are read that it begins with.
     pub fn begin(&self) -> u64 {
         self.begun.fetch_add(1, SeqCst) + 1
+    }
+
+    pub fn last_begun(&self) -> u64 {
+        self.begun.load(SeqCst)
+    }
+
+    pub fn last_with_room(&self) -> u64 {
+        self.with_room.load(SeqCst)
     }
 }
 
@@ -62,6 +72,9 @@ impl OpenRounds {
         self.0.push((begun, Round::default()));
         for (number, _) in self.0.extract_if(.., |(_, round)| round.is_over(notes, |part| Some(part.passes))) {
             numbers.over.fetch_max(number, SeqCst);
+            if notes.spans().iter().all(|(_, note)| note.is_some_and(|(part, _)| !part.lacks_room)) {
+                numbers.with_room.fetch_max(number, SeqCst);
+            }
         }
     }
 }
@@ -84,7 +97,7 @@ impl Hold {
     }
 
     pub fn close(self, numbers: &RoundNumbers) -> Self {
-        Self { round: numbers.begun.load(SeqCst), ..self }
+        Self { round: numbers.last_begun(), ..self }
     }
 
     pub fn keys(&mut self) -> Result<impl Iterator<Item = Result<String>>> {

@@ -1,6 +1,6 @@
 //! The two sites, and what all the workers of one process share.
 
-use super::holds::RoundNumbers;
+use super::{holds::RoundNumbers, moves::Moves};
 use crate::span::Span;
 use anyhow::{Context, Result};
 use oncekv_api::{
@@ -122,6 +122,7 @@ pub struct Link {
     /// A digest of them, as they were last read.
     pub target_rules: AtomicU64,
     pub rounds: RoundNumbers,
+    pub moves: Moves,
     warned_at: Mutex<Option<Instant>>,
 }
 
@@ -135,8 +136,22 @@ impl Link {
         jobs: usize,
     ) -> Self {
         let (id, jobs) = (format!("{:016x}", rand::random::<u64>()), Semaphore::new(jobs));
-        let (copied, target_rules, rounds, warned_at) = Default::default();
-        Self { source, target, format, plan, planned, id, overwrites, jobs, copied, target_rules, rounds, warned_at }
+        let (copied, target_rules, rounds, moves, warned_at) = Default::default();
+        Self {
+            source,
+            target,
+            format,
+            plan,
+            planned,
+            id,
+            overwrites,
+            jobs,
+            copied,
+            target_rules,
+            rounds,
+            moves,
+            warned_at,
+        }
     }
 
     /// Whether the target still has the plan that this process works for.

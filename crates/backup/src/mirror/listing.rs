@@ -59,8 +59,8 @@ pub enum Reason {
     Changed(Option<Listed>),
     /// By the time that it was read, it had changed again, and not for a later value.
     Overtaken,
-    /// An earlier pass found it deleted, and has [held](super::holds) that back for long enough.
-    Held,
+    /// The pass with this number found it deleted, and has [held](super::holds) that back for long enough.
+    Held(u64),
     /// The target's changes have this, and this worker didn't write it.
     Written(Option<Listed>),
     /// A comparison found these.
@@ -78,8 +78,12 @@ pub enum Forgotten {
 
 /// Those that the site still knows.
 pub async fn changes(site: &Site, span: &Span, since: Option<&str>) -> Result<(Changes, Forgotten)> {
-    let since_point = since.map(|point| site.scan(span).read_ahead().since(point));
-    let without_deletes = since.map(|point| site.scan(span).read_ahead().since(point).may_miss_deletes());
+    changes_of(site, site.scan(span), since).await
+}
+
+pub async fn changes_of(site: &Site, scan: Scan, since: Option<&str>) -> Result<(Changes, Forgotten)> {
+    let since_point = since.map(|point| scan.clone().read_ahead().since(point));
+    let without_deletes = since.map(|point| scan.clone().read_ahead().since(point).may_miss_deletes());
     for (scan, forgotten) in [(since_point, Forgotten::Nothing), (without_deletes, Forgotten::Deletes)] {
         let Some(scan) = scan else { break };
         match scan.await {
@@ -87,7 +91,7 @@ pub async fn changes(site: &Site, span: &Span, since: Option<&str>) -> Result<(C
             opened => return Ok((opened.context(site.name)?, forgotten)),
         }
     }
-    Ok((site.scan(span).since(SINCE_NOW).await.context(site.name)?, Forgotten::All))
+    Ok((scan.since(SINCE_NOW).await.context(site.name)?, Forgotten::All))
 }
 
 /// Skips the rest of the changes.

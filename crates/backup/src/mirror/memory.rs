@@ -2,7 +2,7 @@
 //!
 //! Invariant: a key is *settled* only once the target has the source's version, or it has been counted as a conflict.
 
-use super::holds::Hold;
+use super::{holds::Hold, listing::Reason};
 use anyhow::Result;
 use oncekv_api::mirror::{Doubt, Part};
 use oncekv_command::output::warn;
@@ -52,6 +52,8 @@ pub struct Memory {
     expired: HashMap<String, Expired>,
     /// The rules by which such keys have become conflicts.
     expired_by: HashSet<u64>,
+    /// The keys that [wait for a move](super::moves), each with the pass that found it, and the reason for its next try.
+    waiting: HashMap<String, (u64, Reason)>,
     doubt: Doubt,
     /// The keys that have been equal since the doubt began, among those that have yet to be compared.
     cleared: HashSet<u64>,
@@ -90,6 +92,7 @@ impl Memory {
         self.written[0].insert(digest(key), version.map(digest));
         self.conflicts.remove(&digest(key));
         self.expired.remove(key);
+        self.waiting.remove(key);
         self.doubt.keys.remove(&digest(key));
         if self.doubts(key) {
             self.cleared.insert(digest(key));
@@ -111,6 +114,7 @@ impl Memory {
     fn add_conflict(&mut self, key: &str, text: impl FnOnce() -> String) {
         self.forget_written(key);
         self.expired.remove(key);
+        self.waiting.remove(key);
         if self.conflicts.insert(digest(key)) {
             warn(format_args!("Conflict: {}", text()));
         }
@@ -149,18 +153,26 @@ impl Memory {
         }
     }
 
-    /// The expired keys that are to be tried again now.
-    pub fn retries(&mut self) -> Vec<String> {
+    /// `held_by` is the pass that found it deleted, if that has been held back already.
+    pub fn note_waiting(&mut self, key: &str, held_by: Option<u64>) {
+        self.forget_written(key);
+        let pass = self.waiting.get(key).map_or(self.pass.0, |it| it.0).min(held_by.unwrap_or(u64::MAX));
+        self.waiting.insert(key.into(), (pass, held_by.map_or(Reason::Overtaken, Reason::Held)));
+    }
+
+    /// The expired and the waiting keys that are to be tried again now.
+    pub fn retries(&mut self) -> Vec<(String, Reason)> {
         let due = self.expired.iter_mut().filter(|(_, it)| it.since.elapsed() >= it.retry_after);
-        Vec::from_iter(due.map(|(key, expired)| {
+        let expired = due.map(|(key, expired)| {
             expired.retry_after *= 2;
-            key.clone()
-        }))
+            (key.clone(), Reason::Written(None))
+        });
+        expired.chain(self.waiting.iter().map(|(key, (_, reason))| (key.clone(), reason.clone()))).collect()
     }
 
     /// The number of the first pass that has such a key.
     pub fn first_unsettled(&self) -> Option<u64> {
-        self.expired.values().map(|expired| expired.pass).min()
+        self.expired.values().map(|expired| expired.pass).chain(self.waiting.values().map(|&(pass, _)| pass)).min()
     }
 }
 
@@ -185,7 +197,7 @@ mod tests {
         for _ in 0..64 {
             assert_eq!((memory.first_unsettled(), memory.conflicts.len()), (Some(7), 0));
             tokio::time::advance(Duration::from_secs(1)).await;
-            memory.retries().iter().for_each(|key| memory.note_expired(key));
+            memory.retries().iter().for_each(|(key, _)| memory.note_expired(key));
         }
         assert_eq!((memory.first_unsettled(), memory.conflicts.len()), (None, 1));
         assert_eq!([1, 2, 2].map(|rules| memory.begin_pass(8, rules)), [false, true, false]);

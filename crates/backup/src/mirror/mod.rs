@@ -9,9 +9,10 @@
 //! | No pass ends while a write of an earlier one, or of another worker, may still apply | `pass.rs` |
 //! | What `recover` has taken from the source stays at the target | `copy.rs`, `versions.rs` |
 //! | A note's points and lag pass no key that is neither copied nor a conflict | `memory.rs`, `pass.rs` |
-//! | A moved value has its new name at the target before it loses the old | `holds.rs` |
+//! | A moved value has its new name at the target before it loses the old | `holds.rs`, `moves.rs` |
 //! | Two sites never mirror to each other | `direction.rs` |
 
+mod arrivals;
 mod claims;
 mod copy;
 mod direction;
@@ -19,6 +20,7 @@ mod holds;
 mod link;
 mod listing;
 mod memory;
+mod moves;
 mod pass;
 mod records;
 mod routes;

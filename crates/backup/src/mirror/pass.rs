@@ -3,7 +3,7 @@
 //! 1. If any earlier write may still apply, it sets a fence.
 //! 2. It scans the target's changes. That shows what others wrote there, and its point is the pass's ticket.
 //! 3. It writes its note, on the condition that nobody has taken the part. So a later taker's fence voids the ticket.
-//! 4. It reads the source, and copies. It [holds](holds) the deletes back for a later pass.
+//! 4. It reads the source, and copies. It [holds](holds) the deletes back for a later pass, and so any change that [must wait](super::moves).
 
 use super::{
     copy::{Copier, Stale},
@@ -173,6 +173,7 @@ impl Worker {
             permission,
             memory,
             source_point: self.part.source_point.as_deref().unwrap_or_default(),
+            listed_at: Instant::now(),
             is_bulk: false,
         };
         let listed = stream::try_unfold(&mut changes, |changes| async move {
@@ -192,12 +193,11 @@ impl Worker {
 
         copier.source_point = &source_point;
         copier.copy_overtaken().await?;
-        copier
-            .copy(stream::iter(Vec::from_iter(retries.into_iter().map(|key| Ok((key, Reason::Written(None)))))))
-            .await?;
+        copier.copy(stream::iter(retries.into_iter().map(Ok))).await?;
         copier.copy(stream::iter(written.into_iter().map(Ok))).await?;
         while let Some(hold) = holds::next_due(&mut self.holds, &link.rounds) {
-            copier.copy(stream::iter(hold.keys()?).map_ok(|key| (key, Reason::Held)).boxed()).await?;
+            let pass = hold.pass;
+            copier.copy(stream::iter(hold.keys()?).map_ok(|key| (key, Reason::Held(pass))).boxed()).await?;
             self.holds.pop_front();
         }
         let (ahead, mut next) = (self.compared_ahead.take(), None);
@@ -211,10 +211,11 @@ impl Worker {
             let hold = self.memory().hold.take();
             self.holds.extend(hold.map(|hold| hold.close(&link.rounds)));
             (self.part.passes, self.compared_ahead) = (number, next);
+            self.part.lacks_room = link.format >= Format::SIXTH;
             anyhow::bail!("the target is full");
         }
         if ahead.is_none() {
-            self.part.compares_from = next;
+            (self.part.compares_from, self.part.lacks_room) = (next, false);
         }
         self.end_pass(source_point, ticket, began_unix_ms);
         Ok(())

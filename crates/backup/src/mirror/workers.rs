@@ -7,6 +7,7 @@ use super::{
     direction::unknown_part,
     holds::{OpenRounds, Round},
     link::Link,
+    moves,
     pass::{Order, Worker, is_fatal},
     records,
     routes::{MOST_PARTS, Routes},
@@ -65,6 +66,7 @@ impl<'a> Process<'a> {
         let stop = told_to_stop()?;
         let result = tokio::select! {
             result = self.copy_all() => result,
+            never = moves::keep_following(&link) => match never {},
             () = until_upgraded(&link), if link.format < Format::SIXTH => Err(Upgraded.into()),
             () = stop => if runs_once { Err(anyhow::anyhow!("interrupted")) } else { Ok(()) },
         };

@@ -5,7 +5,7 @@ use crate::{
     harness::{Cluster, until},
     mirror::{Running, lose_writes, mirror, values},
     relay::{Relay, Verdict},
-    restored_histories::{at_each, back_up, refusal, sites},
+    restored_histories::{back_up, sites},
 };
 
 #[test]
@@ -86,24 +86,6 @@ fn after_recover_neither_an_older_value_nor_a_delete_at_the_source_takes_a_last_
     let ran = mirror(&source, &target, "--once");
     assert_eq!(values(&target, ["deleted", "equal", "restored"]), ["lost", "-", "lost"]);
     ran.fails_with("2 conflicting values");
-}
-
-#[test]
-fn a_moved_value_keeps_its_old_name_at_the_target_until_it_has_the_new() {
-    let ([source], (relay, target)) = (sites(), Relay::with_cluster());
-    // These fill one request with deletes. The large value then travels in a put of its own.
-    (0..300).for_each(|number| put(&source, &format!("old/{number:03}"), "1"));
-    source.node(1).put("old/000", "1".repeat(oncekv_types::MAX_VALUE_BYTES + 1));
-    mirror(&source, &target, "--once").text();
-    source.run("mv -r old published").text();
-    let (node, (tell, told)) = (target.node(1), std::sync::mpsc::channel());
-    at_each(&relay, "PUT /v1/kv/published", move |number| {
-        tell.send(node.send("HEAD", "/v1/kv/old/000", &[], b"").status).unwrap();
-        if number < 3 { refusal() } else { Verdict::Pass }
-    });
-    mirror(&source, &target, "--once").text();
-    assert_eq!(Vec::from_iter(told.try_iter().take(3)), [200; 3]);
-    assert_eq!(source.run("ls").text(), target.run("ls").text());
 }
 
 #[test]
@@ -219,21 +201,4 @@ fn a_standby_s_restore_fails_while_it_has_an_access_key_that_its_source_has_revo
     run(&standby, &format!("{} --access-keys add", restore("live.tar"))).text();
     let [stranger] = sites();
     run(&standby, &format!("restore {}", back_up(&stranger, "1.tar"))).text();
-}
-
-/// A known issue: only deletes wait for the values of moves.
-#[test]
-#[should_panic(expected = "the moved value has neither name")]
-fn a_moved_value_keeps_a_name_at_the_target_though_its_old_one_is_put_again() {
-    let ([source], (relay, target)) = (sites(), Relay::with_cluster());
-    source.node(1).put("log", "1".repeat(oncekv_types::MAX_VALUE_BYTES + 1));
-    mirror(&source, &target, "--once").text();
-    source.run("mv log rotated").text();
-    put(&source, "log", "next");
-    // These keep the two names out of one request.
-    (0..300).for_each(|number| put(&source, &format!("other/{number}"), "1"));
-    at_each(&relay, "PUT /v1/kv/rotated", |_| refusal());
-    let _running = Running::start(&source, &target, "mirror.log");
-    until("a pass has failed", || source.read("mirror.err").contains("by the test"));
-    assert!(values(&target, ["log", "rotated"]) != ["next", "-"], "the moved value has neither name");
 }

@@ -30,6 +30,7 @@ mod listings;
 mod local_files;
 mod memory;
 mod mirror;
+mod mirrored_moves;
 mod mirrored_versions;
 mod on_call;
 mod pauses;

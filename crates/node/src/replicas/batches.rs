@@ -154,6 +154,7 @@ impl Applying<'_> {
         let stamps = &mut self.replicas.at(self.range).stamps;
         stamps.marks_all_bases |= clause.marks_base && !stamps.may_have_unmarked_bases();
         let (modified_unix_ms, stamped) = (item.modified_unix_ms, item.stamped.expect("it has just begun"));
+        let stamped = Stamped { origin: (clause.marks_base && clause.is_transfer).then_some(version), ..stamped };
         let is_shared = matches!(clause.deed, Deed::Share(_));
         Ok(Ok(Aim::Take(Taking { from, version, modified_unix_ms, stamped, is_shared })))
     }

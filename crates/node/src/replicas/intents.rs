@@ -68,7 +68,9 @@ impl Taking {
     /// What the `taken` item becomes. A copy or a move drops an expiry.
     pub fn item(&self, taken: &Item, stamp: Stamp, keeping: Option<&Keeping>) -> Item {
         let versioning = keeping.map(|keeping| keeping.next.into());
-        let origin = Some(taken.formed_version()).filter(|&origin| taken.tail.is_none() && origin != self.version);
+        // A move that writes its value anew has one too, so that a mirror can tell it from a put.
+        let is_needed = |&origin: &Version| origin != self.version || self.stamped.origin.is_some();
+        let origin = Some(taken.formed_version()).filter(|origin| taken.tail.is_none() && is_needed(origin));
         let stamped = Some(Stamped { stamp, origin, ..self.stamped });
         let mut taken = taken.clone();
         if !self.from.is_staged() {
