@@ -111,7 +111,7 @@ struct Present {
 }
 
 /// Whether the marker came once the value before it was due.
-fn has_expired(marker: &Record, value: &Record, rules: &Table) -> bool {
+pub fn has_expired(marker: &Record, value: &Record, rules: &Table) -> bool {
     let attributes = value.attributes.clone().into_iter().flatten().collect();
     let expiry = unix_ms(value).ok().and_then(|date| Policy::of(rules, &value.key).expiry_unix_ms(date, attributes));
     marker.key == value.key && !value.deleted && expiry.is_some() && expiry <= unix_ms(marker).ok()

@@ -200,6 +200,7 @@ impl Put {
             // It is the same after a restore that was interrupted.
             let is_same = match self.download_if_alike(&record, bytes.len() as u64).await? {
                 Some(mut found) => found.next_bytes().await?.unwrap_or_default() == bytes,
+                None if self.existing != Existing::Keep && self.look_up().await?.is_none() => continue,
                 None => false,
             };
             if !(is_same && self.lacks_mark(&record)) {

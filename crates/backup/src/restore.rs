@@ -9,7 +9,7 @@ use crate::{
     last_restore::{Note, OtherRestores, now_unix_ms},
     omissions::{Omission, Omissions},
     outlook::{Deferred, Outlooks},
-    prune::prune,
+    prune::{has_expired, prune},
     put::{Existing, Marking, Writer, delete},
     replay::UNDER_WAY,
     revoked::name_revoked,
@@ -19,12 +19,13 @@ use crate::{
     threads::{for_each, retrying, run_blocking, wait},
 };
 use anyhow::{Context, Result, ensure};
+use itertools::Itertools;
 use oncekv_access::Credentials;
 use oncekv_api::{
     NULL_ID, Registries, RegistriesRestored, RestoreRegistries,
     mirror::{BUCKETS, RULES, Records},
 };
-use oncekv_client::{Client, Entry, Error, Method, Scan};
+use oncekv_client::{Client, Entry, Error, Method, Record, Scan};
 use oncekv_command::{
     connect::Cluster,
     output::{counted, warn},
@@ -105,6 +106,24 @@ impl Job {
         // Or each restore over it would leave one more copy in its history.
         let will_be_kept = !self.rules.is_empty() && Policy::of(&self.rules, key).keep().is_some();
         needs_mark || will_be_kept || (is_object && !attributes.contains_key(S3_ETAG))
+    }
+
+    /// Whether the cluster has kept this current value as it expired. Another put would expire too, and leave a second marker.
+    fn has_expired_here(&self, key: &str, Saved { attributes, lineage, modified_unix_ms, .. }: &Saved) -> Result<bool> {
+        let expiry =
+            || Policy::of(&self.rules, key).expiry_unix_ms(*modified_unix_ms, attributes.clone().into_iter().collect());
+        if lineage.order.is_some()
+            || lineage.id.is_none()
+            || self.writer.format < Format::SIXTH
+            || expiry().is_none_or(|it| it > now_unix_ms())
+        {
+            return Ok(false);
+        }
+        let Some((marker, value)) = wait(self.writer.client.versions(key))?.into_iter().next_tuple() else {
+            return Ok(false);
+        };
+        let value = Record { attributes: Some(attributes.clone()), ..value };
+        Ok(marker.deleted && value.id == lineage.id && has_expired(&marker, &value, &self.rules))
     }
 
     fn expires_sooner_by_date(&self, key: &str, saved: &Saved) -> bool {
@@ -354,7 +373,7 @@ impl Options {
             } else if saved.lineage.id.is_none() && job.needs_id(&key, &saved) {
                 saved.lineage.id = Some(format!("{NULL_ID}{}", saved.version));
             }
-            puts.add(key, saved, value)
+            if job.has_expired_here(&key, &saved)? { Ok(()) } else { puts.add(key, saved, value) }
         });
         puts.finish(read)
     }

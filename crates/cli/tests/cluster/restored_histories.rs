@@ -274,3 +274,29 @@ fn a_standby_s_own_expiry_leaves_no_marker_beside_its_source_s() {
     standby.run(&format!("restore {}", back_up(&source, "2.tar --since 1.tar"))).text();
     assert_eq!(history(&standby.node(1), ""), ["expired=-", "expired=1"]);
 }
+
+#[test]
+fn a_value_that_has_expired_since_it_was_restored_gets_no_second_marker() {
+    let [source, standby] = sites();
+    source.run("rule set --all --history").text();
+    assert!(source.node(1).send("PUT", &kv("a"), &[("oncekv-expires", "3s")], b"1").status < 300);
+    let restore = format!("restore {}", back_up(&source, "1.tar"));
+    for _ in 0..2 {
+        standby.run(&restore).text();
+        until("it has expired", || standby.run("ls").text().is_empty());
+    }
+    assert_eq!(history(&standby.node(1), ""), ["a=-", "a=1"]);
+}
+
+#[test]
+fn a_value_that_goes_just_before_it_is_compared_is_restored() {
+    let (relay, cluster) = Relay::with_cluster();
+    put(&cluster, "a", "1");
+    let (node, archive) = (cluster.node(1), back_up(&cluster, "1.tar"));
+    at_each(&relay, "GET /v1/kv/a", move |_| {
+        node.send("DELETE", &kv("a"), &[], b"");
+        Verdict::Pass
+    });
+    cluster.run(&format!("restore {archive}")).text();
+    assert_eq!(node.get(&kv("a")).text(), "1");
+}
