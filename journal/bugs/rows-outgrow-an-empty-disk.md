@@ -10,8 +10,8 @@
 
 **What failed.** The first half alone passed that check's script, and not the story.
 
-**Left.** A delete under a history rule adds a marker, and is not charged for that. Expiry needs those deletes to free a full cluster. With long keys, their markers can still outgrow an empty disk.
+**Since then,** [delete markers](markers-outgrow-an-empty-disk.md) are charged too.
 
 **Cost.** On a full cluster such batches get 507 sooner. `moves_that_keep_long_rows_leave_room_for_checkpoints` now sends the same moves in batches of four, as none of eight fits.
 
-**Tests.** `long_rows_leave_the_room_that_an_empty_disk_needs_for_shared_values`. Expected to fail: `markers_leave_the_room_that_an_empty_disk_needs`.
+**Tests.** `long_rows_leave_the_room_that_an_empty_disk_needs_for_shared_values`.

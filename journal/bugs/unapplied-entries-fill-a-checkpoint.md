@@ -1,11 +1,15 @@
-# Entries that wait to be applied take a checkpoint's room
+# Entries that waited to be applied took a checkpoint's room
 
-**Found by** the simulator, in one seed of 900. It is open.
+**Found by** the simulator, in seed 830740. Seeds 101205 and 103884 of b6dc3840 also end in `no room`.
 
-**How it shows.** A full cluster with one node down gets 480 copies of 1,000-byte keys at once. A follower with 514 KB free promises 264 KB to their rows. It then writes a checkpoint of 246 KB, and has no room for the next, of 292 KB.
+**How it showed.** A full cluster with one node down got 480 copies of 1,000-byte keys at once. A follower with 514 KB free promised 264 KB to their rows. It then wrote a checkpoint of 246 KB, and had no room for the next, of 292 KB.
 
-**Cause,** from the figures and the code. A checkpoint saves each changed range's stored entries as one row, in `log/groups.rs`. The ledger charges only the rows that applying them writes.
+**Cause.** Each checkpoint saves all of a changed range's stored entries again, as one row. The ledger charged only the rows that applying them writes.
 
-**A fix** has to charge those entries too, for each checkpoint that they outlast, or bound their bytes while the index is short.
+**Fix.** The index's room leaves out the stored entries, as it does the changes in memory. That pays for one more copy of them. If a further one doesn't fit, the checkpoint waits for the merge that drops the earlier ones.
 
-**Test.** Seed 830740 fails with `no room` at d8aae378. Two stories that sent the same batches did not fail, so there is no expected failure yet.
+**What failed.** Two more stories that held back commits did not show it. The simulated index merges at each tick, so it probably takes two checkpoints within one.
+
+**Cost.** A nearly full node takes fewer long entries at once.
+
+**Test.** `entries_that_wait_to_be_applied_leave_room_for_checkpoints`, in the store's tests.

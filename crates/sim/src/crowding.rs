@@ -29,7 +29,9 @@ impl Shape {
         (settings.message_bytes, settings.waiting_bytes) = (64 << 10, 16 << 20);
         (settings.repair_after, settings.suspend_after) = (secs(3600), secs(50));
         settings.placement.heavy_load_bytes_per_s = 1 << 40;
-        (self.nodes, self.founders, self.keys, self.sizes) = (3, 3, 8, Vec::new());
+        (self.nodes, self.founders, self.keys) = (3, 3, 8);
+        // One disk stays small, so that it soon fills.
+        self.sizes.iter_mut().take(1).for_each(|size| *size = 1);
         (self.conditions, self.disk_time) = (Self::default().conditions, Self::default().disk_time);
     }
 }
@@ -49,15 +51,13 @@ fn erasure(key: Key, id: VersionId) -> Request {
 struct Crowding<'a> {
     cluster: &'a mut Cluster,
     key_bytes: usize,
-    /// A known issue: a full disk takes deletes under a rule, and with long keys their markers can outgrow an empty disk.
-    has_long_markers: bool,
 }
 
 impl Cluster {
     pub(crate) fn suffer_crowding(&mut self) {
         self.wait_until_healthy();
         self.keep_versions(&[(KEPT, Keep::default())]);
-        let mut run = Crowding { key_bytes: self.dice.pick(&[20, 20, 1000]), has_long_markers: false, cluster: self };
+        let mut run = Crowding { key_bytes: self.dice.pick(&[20, 20, 1000]), cluster: self };
         run.put_long_rows();
         run.save_drafts();
         let moved = run.use_account();
@@ -163,10 +163,7 @@ impl Crowding<'_> {
         }
         match self.cluster.dice.within(0..8) {
             0..3 => self.transfer(),
-            3 => {
-                self.has_long_markers |= folder.starts_with(KEPT) && self.key_bytes > 100;
-                delete_prefix(self.cluster, folder).ok();
-            }
+            3 => _ = delete_prefix(self.cluster, folder),
             4 | 5 => self.erase_versions(),
             _ => purges::begin_purge(self.cluster, node),
         }
@@ -206,7 +203,7 @@ impl Crowding<'_> {
     }
 
     fn replace_a_disk(&mut self) {
-        if self.cluster.dice.chance(50) && !self.has_long_markers {
+        if self.cluster.dice.chance(50) {
             self.cluster.eventually("not verified", Cluster::verify);
             let node = self.cluster.any_node();
             self.cluster.swap_disk(node, None);
@@ -238,11 +235,9 @@ impl Crowding<'_> {
 mod tests {
     use super::*;
 
-    /// An open bug: see `journal/bugs/small-disk-overfills.md`. Until it is fixed, the seeds' runs have equal disks.
     #[test]
-    #[should_panic(expected = "not verified")]
     fn a_small_disk_among_larger_ones_holds_all_that_was_accepted() {
-        for seed in 0..100 {
+        let run = |seed| {
             let mut dice = Dice::new(seed);
             let mut shape = Shape::draw(&mut dice);
             shape.suit_crowding(&mut dice);
@@ -250,6 +245,9 @@ mod tests {
             println!("seed {seed}");
             cluster.suffer_crowding();
             cluster.finish();
-        }
+        };
+        std::thread::scope(|scope| {
+            (0..4).for_each(|first| _ = scope.spawn(move || (first..100).step_by(4).for_each(run)))
+        });
     }
 }

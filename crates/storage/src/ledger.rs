@@ -22,8 +22,10 @@ pub struct Cost {
     pub row_bytes: u64,
     /// Whether some of those may outlast a merge.
     pub lasts: bool,
-    /// What copies, and moves that keep a version or have a longer name, add to the merged index.
+    /// What delete markers, copies, and moves that keep a version or have a longer name, add to the merged index.
     pub growth_bytes: u64,
+    /// If all of that is markers whose versions expire: about how long it takes until they have freed their room.
+    pub growth_life: Option<Duration>,
     /// Of the blobs that it gives to one more client's key. A node that copies the keys stores them again.
     pub borrowed_bytes: u64,
     /// The items that it may give to keys, and that a later entry may write again.
@@ -83,6 +85,8 @@ impl Account {
 pub struct Ledger {
     accounts: BTreeMap<RangeId, Account>,
     total: Promised,
+    /// By their life: what markers have taken without room, and when that will have come back.
+    advances: BTreeMap<Duration, (u64, Moment)>,
 }
 
 impl Ledger {
@@ -109,6 +113,14 @@ impl Ledger {
         self.accounts.get(&range).is_some_and(|Account { unapplied, held, .. }| {
             held.iter().map(|it| &it.1).chain(unapplied.iter().map(|it| &it.1)).any(|it| it.prepares == Some(batch))
         })
+    }
+
+    pub fn advanced_bytes(&self, life: Duration) -> u64 {
+        self.advances.get(&life).map_or(0, |(bytes, _)| *bytes)
+    }
+
+    pub(crate) fn advance(&mut self, bytes: u64, life: Duration, now: Moment) {
+        self.advances.entry(life).or_insert((0, now + life)).0 += bytes;
     }
 
     /// For an entry that is in the log by the next [`Ledger::settle`], or never will be.
@@ -147,6 +159,7 @@ impl Ledger {
     }
 
     pub(crate) fn tick(&mut self, now: Moment) {
+        self.advances.retain(|_, (_, until)| now < *until);
         self.accounts.retain(|_, account| {
             for (_, cost) in Vec::from_iter(account.held.extract_if(.., |(until, _)| *until <= now)) {
                 account.release(cost, &mut self.total);

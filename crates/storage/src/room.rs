@@ -3,7 +3,7 @@
 use crate::Settings;
 use oncekv_types::Moment;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Room {
     Now,
     /// A new file, a survey or a checkpoint is on its way. Ask again after the next job ends.

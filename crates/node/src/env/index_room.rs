@@ -1,4 +1,4 @@
-//! What a range's leader may add to its members' indexes. Every member applies each entry, so the fullest one counts.
+//! What a range's leader may add to its members' disks and indexes. Every member applies each entry, so the fullest one counts.
 //!
 //! A follower that is sent too much all the same protects itself, in `replicas/intake.rs`.
 
@@ -13,11 +13,13 @@ pub const RECEIPT_BYTES: usize = 64;
 const LEADERS: u64 = REPLICAS as u64;
 /// Several times what the largest entry can cost.
 const PLENTY_BYTES: u64 = 512 << 20;
+/// Enough for a restart.
+const BRIEF_ABSENCE_TICKS: u64 = 300;
 
 impl Env {
     /// Has this node's answers to pings say how its index stands now.
     pub fn publish_index_room(&mut self) {
-        self.peers.set_index_room(self.short_index(), self.store.row_prospects()[1]);
+        self.peers.set_index_room(self.short_index(), self.store.row_prospects()[1], self.store.room_level());
     }
 
     fn short_index(&self) -> Option<ShortIndex> {
@@ -66,9 +68,81 @@ impl Env {
         self.settings.storage.least_journal_bytes / 8
     }
 
+    /// The peer's room for puts. One that was nearly full keeps that limit through a brief absence, or it could not catch up.
+    /// Any other that is down sets none, since the majority must go on.
+    fn reported_spare_bytes(&self, node: NodeId) -> Option<u64> {
+        self.peers.vitals(node).map(|vitals| vitals.spare_bytes).or_else(|| {
+            self.peers
+                .recent_spare_bytes(node, BRIEF_ABSENCE_TICKS)
+                .filter(|&bytes| bytes < self.store.used_bytes() / 4)
+        })
+    }
+
+    /// See [`oncekv_storage::Store::growth_prospects`]. This node's own stand for those of a peer that is about as full. A
+    /// fuller one reports only its room for puts.
+    fn growth_prospects_at(&self, range: &Descriptor, node: NodeId) -> Option<[u64; 2]> {
+        let is_fuller = |one, other| one + self.settings.storage.least_journal_bytes < other;
+        let (own_bytes, unreported) = (self.store.spare_bytes(), self.peers.unreported(node));
+        let lost_bytes = unreported.lost_bytes(self.store.room_level());
+        let by_others_bytes = (LEADERS - 1) * unreported.sent_bytes().min(lost_bytes);
+        if node == self.id {
+            let [at_best, left] = self.store.growth_prospects();
+            let is_fullest =
+                range.voters().filter_map(|it| self.reported_spare_bytes(it)).any(|it| is_fuller(own_bytes, it));
+            return Some([at_best, left.saturating_sub(if is_fullest { by_others_bytes } else { 0 })]);
+        }
+        let bytes = self.reported_spare_bytes(node).filter(|&bytes| is_fuller(bytes, own_bytes))?;
+        Some([bytes, bytes.saturating_sub(lost_bytes + by_others_bytes)])
+    }
+
+    /// What markers may take without room, for each length of life. Expiry may be all that can free a full cluster.
+    fn most_advanced_bytes(&self) -> u64 {
+        self.settings.storage.log_reserve_bytes / 8 / LEADERS
+    }
+
+    /// What the markers of one step of a prefix delete should keep to.
+    pub fn spare_growth_bytes(&self, range: &Descriptor) -> u64 {
+        let least = range.voters().filter_map(|node| Some(self.growth_prospects_at(range, node)?[0])).min();
+        least.unwrap_or(0).max(self.most_advanced_bytes())
+    }
+
+    fn room_for_growth(&self, range: &Descriptor, bytes: u64) -> Room {
+        let at = |node| match self.growth_prospects_at(range, node) {
+            Some([at_best, _]) if bytes > at_best && !self.store.is_merging_for_room() => Room::Never,
+            Some([_, left]) if bytes > left => Room::Soon,
+            _ => Room::Now,
+        };
+        range.voters().filter(|_| bytes > 0).map(at).max().unwrap_or(Room::Now)
+    }
+
+    /// Whether each voter that is up has room for one more blob, be it stored or borrowed. `admitted_bytes` are of blobs that
+    /// this node has yet to append.
+    pub fn room_for_blob(&self, range: &Descriptor, bytes: u64, admitted_bytes: u64) -> Room {
+        let own_bytes = self.store.spare_bytes().saturating_sub(admitted_bytes);
+        let level = self.store.room_level() - admitted_bytes as i64;
+        let spare = |node| if node == self.id { Some(own_bytes) } else { self.reported_spare_bytes(node) };
+        let at = |node| {
+            let (Some(spare_bytes), unreported) = (spare(node), self.peers.unreported(node)) else { return Room::Now };
+            let lost_bytes = unreported.lost_bytes(level);
+            let (reported_bytes, others_bytes) = match node == self.id {
+                true => (own_bytes + lost_bytes, range.voters().filter_map(spare).fold(0, u64::max)),
+                false => (spare_bytes, own_bytes.saturating_add_signed(unreported.lost_since_report(level))),
+            };
+            // Roomier nodes commit what it can't store, and no leader sees what the others have on its way to it.
+            let is_fuller = reported_bytes + self.settings.storage.log_reserve_bytes / 8 < others_bytes;
+            let by_all_bytes = if is_fuller { LEADERS * unreported.sent_bytes().min(lost_bytes) } else { 0 };
+            match () {
+                () if spare_bytes <= bytes => Room::Never,
+                () if reported_bytes <= bytes + lost_bytes.max(by_all_bytes) => Room::Soon,
+                () => Room::Now,
+            }
+        };
+        range.voters().map(at).max().unwrap_or(Room::Now)
+    }
+
     /// Whether to propose an entry. With [`Room::Now`], [`Env::promise`] must come before it is.
     pub fn room_for(&mut self, range: &Descriptor, cost: &Cost) -> Room {
-        let &Cost { row_bytes, growth_bytes, borrowed_bytes, lasts, .. } = cost;
+        let &Cost { row_bytes, growth_bytes, growth_life, borrowed_bytes, lasts, .. } = cost;
         if range.id == RangeId::SYSTEM || row_bytes == 0 {
             return Room::Now;
         }
@@ -76,24 +150,22 @@ impl Env {
         let mut must_wait = false;
         for (node, vitals) in range.voters().filter_map(|node| Some((node, self.peers.vitals(node)?))) {
             let (unreported, is_own) = (self.peers.unreported(node), node == self.id);
-            // This node's own room for growth says nothing of a much fuller one's.
-            let is_fuller =
-                || vitals.spare_bytes + self.settings.storage.least_journal_bytes < self.store.spare_bytes();
-            let taken_bytes = borrowed_bytes + if growth_bytes > 0 && is_fuller() { growth_bytes } else { 0 };
-            if taken_bytes > 0 {
-                let spare_bytes = if is_own { self.store.spare_bytes() } else { vitals.spare_bytes };
-                if spare_bytes <= taken_bytes {
-                    return Room::Never;
-                }
-                must_wait |= !is_own && spare_bytes <= taken_bytes + unreported.borrowed_bytes();
-            }
             // Its report says nothing of the entries that it has not taken.
             let has_backlog = !is_own && !vitals.stalled && vitals.row_room_bytes.is_some_and(|it| it < promised_bytes);
             let fits = row_bytes <= self.row_share_at(node) && !has_backlog;
             let awaits_merge = vitals.short_index.is_some_and(|short| short.awaits_merge);
             must_wait |= !fits && (lasts || awaits_merge || unreported.row_bytes > self.least_step_bytes());
         }
-        match self.store.0.room_for_growth(growth_bytes) {
+        let may_advance = |life| self.store.ledger().advanced_bytes(life) + growth_bytes <= self.most_advanced_bytes();
+        let for_growth = match self.room_for_growth(range, growth_bytes) {
+            Room::Never if growth_life.is_some_and(may_advance) => Room::Now,
+            room => room,
+        };
+        if for_growth == Room::Soon {
+            self.store.0.settle_growth();
+        }
+        let for_blobs = if borrowed_bytes > 0 { self.room_for_blob(range, borrowed_bytes, 0) } else { Room::Now };
+        match for_growth.max(for_blobs) {
             _ if lasts && row_bytes > self.store.row_prospects()[0] / LEADERS => Room::Never,
             room @ (Room::Soon | Room::Never) => room,
             Room::Now if must_wait => Room::Soon,
@@ -103,9 +175,14 @@ impl Env {
 
     /// For an entry that this node proposes in this turn.
     pub fn promise(&mut self, range: &Descriptor, cost: Cost) {
-        range
-            .voters()
-            .for_each(|node| self.peers.note_sent(node, cost.row_bytes, cost.borrowed_bytes + cost.growth_bytes));
+        if let Some(life) = cost.growth_life
+            && self.room_for_growth(range, cost.growth_bytes) == Room::Never
+        {
+            self.store.0.advance(cost.growth_bytes, life);
+        }
+        let item_bytes: u64 = cost.items.iter().map(|(_, size)| size.row_bytes + size.disk_bytes).sum();
+        let lasting_bytes = item_bytes + cost.borrowed_bytes + cost.growth_bytes;
+        range.voters().for_each(|node| self.peers.note_sent(node, cost.row_bytes, lasting_bytes));
         self.store.0.promise(range.id, cost);
     }
 

@@ -188,9 +188,13 @@ impl Rebase<'_> {
     /// A thousand versions may share one base, and clients' puts must still find room if each becomes whole. Other leaders do the same meanwhile.
     fn check_room(self, growth_bytes: u64) -> Served<()> {
         self.cx.with(|replicas, env| {
-            let needed_bytes = REPLICAS as u64 * growth_bytes + env.store.metrics().capacity_bytes / 10;
+            // A peer's disk may be far smaller.
+            let capacity_bytes =
+                |spare_bytes| env.store.metrics().capacity_bytes.min(env.store.used_bytes() + spare_bytes);
+            let is_too_little =
+                |spare_bytes| spare_bytes < REPLICAS as u64 * growth_bytes + capacity_bytes(spare_bytes) / 10;
             let mut voters = replicas.owner(self.key).ok_or_else(|| env.elsewhere(self.key))?.range().voters();
-            let lacks_room = |node| env.peers.vitals(node).is_some_and(|vitals| vitals.spare_bytes < needed_bytes);
+            let lacks_room = |node| env.peers.vitals(node).is_some_and(|vitals| is_too_little(vitals.spare_bytes));
             if growth_bytes > 0 && voters.any(lacks_room) { Err(Error::NoSpace.into()) } else { Ok(()) }
         })
     }

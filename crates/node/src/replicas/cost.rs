@@ -9,9 +9,9 @@ use crate::{
 };
 use oncekv_replication::{BatchPhase, Command, Resolution, SpanDeletion, WriteCommand};
 use oncekv_storage::{Cost, Result, RowSize};
-use oncekv_types::{Form, Key, RangeId};
+use oncekv_types::{Form, Key, RangeId, VersionId};
 use oncekv_wire::{Clause, Deed, Holder, NewValue, Section};
-use std::cell::Cell;
+use std::{cell::Cell, time::Duration};
 
 /// What a row takes beyond its key and its contents, until a checkpoint has it.
 const ROW_BYTES: u64 = 120;
@@ -82,6 +82,11 @@ pub fn deletion_bytes(key: &Key, kept: Option<RowSize>) -> u64 {
     removal_bytes(key) + kept.map_or(0, |size| item_bytes(key, size) + row_bytes(key) + SHORT.row_bytes)
 }
 
+/// What a delete that keeps a version adds to the merged index: a marker, a tombstone, and a little in the version's own row.
+pub fn marker_bytes(key: &Key) -> u64 {
+    2 * row_bytes(key)
+}
+
 fn row_bytes(key: &Key) -> u64 {
     ROW_BYTES + key.raw().len() as u64
 }
@@ -143,8 +148,27 @@ impl<'a> Sum<'a> {
 
     fn delete(&mut self, key: &Key, keeps: bool) -> Result<()> {
         self.cost.row_bytes += deletion_bytes(key, keeps.then(|| self.size(key)).transpose()?);
-        self.cost.lasts |= keeps;
+        if keeps { self.mark(key) } else { Ok(()) }
+    }
+
+    fn mark(&mut self, key: &Key) -> Result<()> {
+        self.cost.lasts = true;
+        let may_destroy =
+            self.env.keep(key).is_some_and(|it| it.is_suspended) && !self.env.has_plenty_of_room(self.replica.range());
+        // The marker then takes the null version's place, which frees room.
+        if !may_destroy || self.env.store.replaced_by_entry(key)?.is_none_or(|old| old.item.id() != VersionId::Null) {
+            let life = self.env.rules.latest().end_of_version_unix_ms(key, 0, 0).map(Duration::from_millis);
+            self.grow(marker_bytes(key), life);
+        }
         Ok(())
+    }
+
+    fn grow(&mut self, bytes: u64, life: Option<Duration>) {
+        let Cost { growth_bytes, growth_life, .. } = &mut self.cost;
+        if bytes > 0 {
+            *growth_life = if *growth_bytes == 0 { life } else { growth_life.zip(life).map(|(a, b)| a.max(b)) };
+            *growth_bytes += bytes;
+        }
     }
 
     fn write(&mut self, write: &WriteCommand) -> Result<()> {
@@ -202,12 +226,13 @@ impl<'a> Sum<'a> {
                     self.store(key, size, false)?;
                 }
             }
-            self.cost.growth_bytes += match deed {
+            let growth_bytes = match deed {
                 Deed::Give(_) if keeps => item_bytes(key, self.size(key)?),
                 Deed::Share(from) => item_bytes(key, self.size(from)?),
                 Deed::Take(from) => 2 * key.raw().len().saturating_sub(from.raw().len()) as u64,
                 _ => 0,
             };
+            self.grow(growth_bytes, None);
             // A source that keeps a version lends as much as that of a copy. Only the leader can refuse it.
             let lends = matches!(deed, Deed::Lend(_)) || (keeps && matches!(deed, Deed::Give(_)));
             if lends && (self.replica.group().is_leader() || self.env.store.is_cached(key)) {
@@ -230,14 +255,15 @@ impl<'a> Sum<'a> {
     fn delete_span(&mut self, SpanDeletion { step, found, idempotency_key, keep }: &SpanDeletion) -> Result<()> {
         let Env { store, settings, .. } = self.env;
         self.row(step.start.raw().len() + step.end.raw().len() + idempotency_key.len() + RECEIPT_BYTES);
+        let range = self.range;
         let mut delete = |key: &Key, size| {
             self.cost.row_bytes += deletion_bytes(key, keep.map(|_| size));
-            self.cost.lasts = keep.is_some();
+            if keep.is_some() { self.mark(key) } else { Ok(()) }
         };
-        store.ledger().coming_items(self.range, found).for_each(|(key, size)| delete(key, size));
+        store.ledger().coming_items(range, found).try_for_each(|(key, size)| delete(key, size))?;
         for row in history::skipping(store.view(), found) {
             let (key, record) = row?;
-            record.iter().for_each(|record| delete(&key, RowSize::of(&record.item, &settings.storage)));
+            record.iter().try_for_each(|record| delete(&key, RowSize::of(&record.item, &settings.storage)))?;
         }
         Ok(())
     }

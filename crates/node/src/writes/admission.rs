@@ -394,21 +394,19 @@ impl Round {
                 false => Verdict::Wait(Limit::Space),
             };
         };
-        let spare = |node| match node == env.id {
-            true => Some(env.store.spare_bytes().saturating_sub(self.admitted_bytes)),
-            false => env.peers.vitals(node).map(|vitals| vitals.spare_bytes),
-        };
         let disk_bytes = blob.as_ref().map_or(0, |blob| env.store.bytes_on_disk(blob.fingerprint()));
         // The cluster's own small records are what lets an operator add a node or drain one.
         // A front end's are rewritten on the way to freeing space, and that must see its readers' keep-alives.
         let guides_cleanup =
             key.is_in(Space::Internal) && (condition.if_match.is_some() || key.name().starts_with(KEEP_ALIVES));
         let exempt = (*range == RangeId::SYSTEM || guides_cleanup) && disk_bytes == 0;
-        if !exempt && replica.range().voters().filter_map(spare).any(|spare_bytes| spare_bytes <= stored_bytes) {
+        let room =
+            if exempt { Room::Now } else { env.room_for_blob(replica.range(), stored_bytes, self.admitted_bytes) };
+        if room == Room::Never {
             return Verdict::End(Fate::Refused(Error::NoSpace));
         }
         // If that lasts, the node has nothing to spare.
-        if !exempt && short_index.is_some() {
+        if room == Room::Soon || (!exempt && short_index.is_some()) {
             return Verdict::Wait(Limit::Space);
         }
         if let Some(limit) = *self.ranges.entry(*range).or_insert_with(|| limit_on_puts(replica, env)) {

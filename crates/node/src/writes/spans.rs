@@ -195,6 +195,7 @@ fn fits_short_index(env: &mut Env, SpanDeletion { step, found, idempotency_key, 
 struct Limits {
     keys: usize,
     row_bytes: u64,
+    marker_bytes: u64,
     /// One of them is short of room.
     is_short: bool,
     storage: Settings,
@@ -210,7 +211,8 @@ async fn await_limits(cx: &Cx, start: &Key) -> Served<Limits> {
             let keys = env.settings.step_keys * if short.is_some() { 1 } else { STEP_KEYS_FACTOR };
             // The rest is for what is written until the step is proposed.
             let row_bytes = (env.spare_row_bytes(range) / 2).min(STEP_MEMORY_BYTES).max(env.least_step_bytes());
-            let limits = Limits { keys, row_bytes, is_short: short.is_some(), storage };
+            let marker_bytes = env.spare_growth_bytes(range) / 2;
+            let limits = Limits { keys, row_bytes, marker_bytes, is_short: short.is_some(), storage };
             Served::Ok(env.allows_step(range, 0).then_some(limits))
         })?;
         match allowed {
@@ -235,17 +237,18 @@ async fn await_followers(cx: &Cx, range: RangeId) -> Served<()> {
 
 /// The first step, and the part of it that has keys.
 fn measure(view: &View, mut step: Span, keeps: bool, limits: &Limits) -> Result<(Span, Span)> {
-    let (mut first, mut last, mut row_bytes) = (None, None, 0);
+    let (mut first, mut last, mut row_bytes, mut marker_bytes) = (None, None, 0, 0);
     for (number, row) in
         history::skipping(view, &step).filter(|row| !row.as_ref().is_ok_and(|(key, _)| key.is_staged())).enumerate()
     {
         let (key, record) = row?;
-        if number == limits.keys || row_bytes >= limits.row_bytes {
+        if number == limits.keys || row_bytes >= limits.row_bytes || marker_bytes > limits.marker_bytes {
             step.end = key;
             break;
         }
         if let Some(Record { item, .. }) = record {
             row_bytes += cost::deletion_bytes(&key, keeps.then(|| RowSize::of(&item, &limits.storage)));
+            marker_bytes += if keeps { cost::marker_bytes(&key) } else { 0 };
             first.get_or_insert_with(|| key.clone());
             last = Some(key);
         }

@@ -54,13 +54,16 @@ struct Wanted {
     bytes: u64,
     since: Moment,
     last_at: Moment,
+    is_recent: bool,
 }
 
 /// The index at one moment. Its changes count with what they take in memory, which is more than in a table.
 #[derive(Clone, Copy)]
 pub struct Figures {
-    /// What it may still grow by, once the changes in memory are in its tables.
+    /// What it may still grow by, once the changes in memory and the unapplied entries are in its tables.
     pub room_bytes: i64,
+    /// Those entries are many, and the file system has no room to save them once more.
+    pub lacks_room_for_entries: bool,
     pub reserve_bytes: i64,
     /// Of files that are being made. The room may count them already, so they only delay claims.
     pub growing_bytes: i64,
@@ -72,6 +75,8 @@ pub struct Figures {
     /// Of tables that have been replaced, and are still being read.
     pub replaced_bytes: u64,
     pub changed_bytes_total: u64,
+    /// Even markers and copies have hardly any room left.
+    pub has_outgrown: bool,
     pub has_missing_blobs: bool,
 }
 
@@ -147,20 +152,21 @@ pub struct Squeeze {
 impl Squeeze {
     pub fn tick(&mut self, now: Moment, index: Figures, checkpoints: &mut Checkpoints, jobs: &mut Jobs) {
         self.stepped_bytes = 0;
-        self.wanted.take_if(|wanted| now - wanted.last_at > WANTED_FOR);
+        // A leader sends a refused entry again only after a second or more, and that is still the same wait.
+        self.wanted.take_if(|wanted| now - wanted.last_at > WANTED_IN_VAIN_AFTER);
+        self.wanted.iter_mut().for_each(|wanted| wanted.is_recent = now - wanted.last_at <= WANTED_FOR);
         self.trickled_bytes = (self.trickled_bytes - index.trickle_bytes() / TRICKLE_TICKS).max(0);
         self.short_since = index.is_short().then(|| self.short_since.unwrap_or(now));
         if !index.is_short() {
             self.overdrawn_bytes = if index.spare_bytes() > 0 { 0 } else { self.overdrawn_bytes };
             self.changed_bytes_when_roomy = index.changed_bytes_total;
         }
-        // Its outdated rows may take the room that the last values of a full disk need.
-        if !(index.is_short() || (index.has_missing_blobs && index.put_room_bytes < 0)) {
+        if !self.needs_room(index) {
             self.relief.take_if(|relief| relief.awaited_checkpoint.is_some());
             return;
         }
-        let is_due = self.merged_bytes.is_none_or(|merged| index.has_changed_much_since(merged))
-            || self.retry_at.is_some_and(|at| at <= now);
+        let has_no_room = checkpoints.has_failed() || index.lacks_room_for_entries;
+        let is_due = self.is_worth_merging(index) || self.retry_at.is_some_and(|at| at <= now);
         match &mut self.relief {
             None if is_due => {
                 let (awaited_checkpoint, covers_changed_bytes) =
@@ -168,13 +174,34 @@ impl Squeeze {
                 self.relief = Some(Relief { awaited_checkpoint, covers_changed_bytes, has_failed: false });
             }
             Some(Relief { awaited_checkpoint: awaited @ Some(_), has_failed, .. })
-                if Some(checkpoints.last().number) >= *awaited || checkpoints.has_failed() =>
+                if Some(checkpoints.last().number) >= *awaited || has_no_room =>
             {
-                (*awaited, *has_failed) = (None, checkpoints.has_failed());
+                (*awaited, *has_failed) = (None, has_no_room);
                 jobs.start(Job::Compact, Task::Squeeze);
             }
             _ => {}
         }
+    }
+
+    /// Its outdated rows may also take the room that the last values of a full disk need, or its last markers.
+    fn needs_room(&self, index: Figures) -> bool {
+        index.is_short()
+            || (index.has_missing_blobs && index.put_room_bytes < 0)
+            || (index.has_outgrown && !self.is_index_copied)
+    }
+
+    /// Whether a merge is under way, or begins with the next tick.
+    pub fn is_merging(&self, index: Figures) -> bool {
+        self.relief.is_some() || (self.needs_room(index) && self.is_worth_merging(index))
+    }
+
+    fn is_worth_merging(&self, index: Figures) -> bool {
+        self.merged_bytes.is_none_or(|merged| index.has_changed_much_since(merged))
+    }
+
+    /// Whether a merge first has to drop the copies of the entries that earlier checkpoints saved.
+    pub fn holds_checkpoint(&self, index: Figures) -> bool {
+        index.lacks_room_for_entries && self.is_merging(index)
     }
 
     pub fn on_merge(&mut self, now: Moment, has_finished: bool) {
@@ -221,14 +248,15 @@ impl Squeeze {
         if bytes as i64 <= index.room_for(claim) + index.in_memory_bytes + index.growing_bytes {
             return Room::Soon;
         }
-        let wanted = self.wanted.get_or_insert(Wanted { bytes, since: now, last_at: now });
-        (wanted.bytes, wanted.last_at) = (wanted.bytes.max(bytes), now);
+        let wanted = self.wanted.get_or_insert(Wanted { bytes, since: now, last_at: now, is_recent: true });
+        let bytes = if wanted.is_recent { wanted.bytes.max(bytes) } else { bytes };
+        *wanted = Wanted { bytes, last_at: now, is_recent: true, ..*wanted };
         if now - wanted.since > WANTED_IN_VAIN_AFTER { Room::Never } else { Room::Soon }
     }
 
     /// What files of values must leave the index beyond its reserve. Negative by as much as they may take of that.
     pub fn owed_bytes(&self, index: Figures) -> i64 {
-        let wanted_bytes = self.wanted.map_or(0, |wanted| wanted.bytes as i64);
+        let wanted_bytes = self.wanted.filter(|wanted| wanted.is_recent).map_or(0, |wanted| wanted.bytes as i64);
         index.promised_bytes + index.in_memory_bytes + wanted_bytes - index.reserve_bytes / 2
     }
 

@@ -18,10 +18,17 @@ pub struct Groups {
     spares: Vec<Entry>,
     spares_changed: bool,
     held_bytes: u64,
+    row_bytes: u64,
 }
 
 fn extents<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Vec<Extent> {
     entries.into_iter().flat_map(Entry::extents).copied().collect()
+}
+
+fn row_bytes<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> u64 {
+    let inline = |entry: &'a Entry| entry.value.as_ref().filter(|_| entry.extents().is_empty());
+    let value_bytes = |entry| inline(entry).map_or(0, |value| u64::from(value.fingerprint.size_bytes));
+    entries.into_iter().map(|entry| entry.command.len() as u64 + value_bytes(entry)).sum()
 }
 
 impl Groups {
@@ -30,13 +37,15 @@ impl Groups {
         let logs = logs.map(|row| row.and_then(|(key, row)| Ok((RangeId(format::number(&key)), rows::group(&row)?))));
         let spares = view.get(Table::Spares, &[], rows::spares)?.unwrap_or_default();
         let groups = Self { logs: logs.collect::<Result<_>>()?, spares, ..Self::default() };
-        Ok(Self { held_bytes: total_bytes(&groups.held_extents()), ..groups })
+        let row_bytes = row_bytes(groups.logs.values().flat_map(|log| &log.entries));
+        Ok(Self { held_bytes: total_bytes(&groups.held_extents()), row_bytes, ..groups })
     }
 
     /// For rows that may be out of date, and so may name blocks that are no longer theirs. Ballots stay.
     pub fn forget_entries(&mut self) {
         self.logs.values_mut().for_each(|log| *log = GroupLog { ballot: log.ballot.clone(), ..GroupLog::default() });
         self.changed.extend(self.logs.keys());
+        self.row_bytes = 0;
         self.held_bytes = total_bytes(&self.held_extents());
     }
 
@@ -71,6 +80,11 @@ impl Groups {
         self.held_bytes
     }
 
+    /// What the entries take in the index. A checkpoint writes all of a group's again, if the group has changed at all.
+    pub fn row_bytes(&self) -> u64 {
+        self.row_bytes
+    }
+
     pub fn held_extents(&self) -> Vec<Extent> {
         extents(self.logs.values().flat_map(|log| &log.entries).chain(&self.spares))
     }
@@ -84,31 +98,37 @@ impl Groups {
     pub fn fold(&mut self, note: Note) -> Vec<Extent> {
         self.held_bytes += total_bytes(note.extents());
         let log = self.change(note.range());
-        let mut overwritten = Vec::new();
+        let (mut overwritten, mut added_bytes) = (Vec::new(), 0);
         match note {
             Note::Ballot { ballot, .. } => log.ballot = ballot,
             Note::Applied { index, .. } => log.commit = log.commit.max(index),
             Note::Entry { commit, entry, .. } => {
                 while let Some(old) = log.entries.pop_back_if(|old| old.position.index >= entry.position.index) {
-                    overwritten.extend(old.extents());
+                    overwritten.push(old);
                 }
+                added_bytes = row_bytes([&entry]);
                 log.entries.push_back(entry);
                 log.commit = log.commit.max(commit);
             }
         }
+        self.row_bytes = self.row_bytes + added_bytes - row_bytes(&overwritten);
+        let overwritten = extents(&overwritten);
         self.held_bytes -= total_bytes(&overwritten);
         overwritten
     }
 
     pub fn take(&mut self, range: RangeId, index: LogIndex) -> Place {
         let entry = self.change(range).entries.pop_front_if(|entry| entry.position.index == index);
+        self.row_bytes -= row_bytes(&entry);
         self.hand_over(entry.unwrap_or_else(|| panic!("entry {index} is not the first synced one of range {range}")))
     }
 
     pub fn drop_entries(&mut self, range: RangeId, index: LogIndex) {
         let log = self.change(range);
         let dropped = log.entries.partition_point(|entry| entry.position.index <= index);
-        let spares: Vec<_> = log.entries.drain(..dropped).filter(|entry| entry.value.is_some()).collect();
+        let mut spares = Vec::from_iter(log.entries.drain(..dropped));
+        self.row_bytes -= row_bytes(&spares);
+        spares.retain(|entry| entry.value.is_some());
         self.spares_changed |= !spares.is_empty();
         self.spares.extend(spares);
     }
@@ -126,6 +146,6 @@ impl Groups {
 
     pub fn remove(&mut self, range: RangeId) {
         self.changed.insert(range);
-        self.logs.remove(&range);
+        self.row_bytes -= self.logs.remove(&range).map_or(0, |log| row_bytes(&log.entries));
     }
 }

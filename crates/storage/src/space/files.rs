@@ -44,6 +44,8 @@ pub struct Files {
     usage: Usage,
     /// Beyond its reserve.
     pub owed_to_index_bytes: i64,
+    pub has_missing_blobs: bool,
+    pub merged_away_bytes_total: u64,
     next_number: u32,
     /// At most one makes a log file, one a sorted file, and one gives space back.
     resizing: Vec<(JobId, Resize)>,
@@ -64,6 +66,8 @@ impl Files {
             settings,
             usage: Usage::default(),
             owed_to_index_bytes: 0,
+            has_missing_blobs: false,
+            merged_away_bytes_total: 0,
             next_number: segments.iter().next_back().map_or(1, |(id, _)| id.number + 1).max(least_number),
             resizing: Vec::new(),
             unprimed: None,
@@ -79,6 +83,8 @@ impl Files {
     }
 
     pub fn set_usage(&mut self, usage: Usage) {
+        let current_bytes = |usage: Usage| usage.index_bytes.saturating_sub(usage.index_replaced_bytes);
+        self.merged_away_bytes_total += current_bytes(self.usage).saturating_sub(current_bytes(usage));
         self.usage = usage;
     }
 
@@ -89,7 +95,12 @@ impl Files {
     /// What new files may still take. Negative if the index's reserve has been eaten into.
     pub fn growable_bytes(&self, segments: &Segments) -> i64 {
         let allowed = self.settings.capacity_bytes as i64 - self.used_bytes(segments) as i64;
-        allowed.min(self.usage.free_bytes as i64) - self.index_reserve_bytes()
+        allowed.min(self.usage.free_bytes as i64) - self.index_reserve_bytes() + self.lent_bytes()
+    }
+
+    /// What repairs may take of the index's reserve. On the disk that they copy from, delete markers may have taken nearly as much.
+    pub fn lent_bytes(&self) -> i64 {
+        if self.has_missing_blobs { self.index_reserve_bytes() / 4 } else { 0 }
     }
 
     /// The same, as long as the index is owed what it is.

@@ -140,6 +140,25 @@ impl Space {
         self.files.owed_to_index_bytes
     }
 
+    /// The part of that reserve which counts as growable for now, though not for puts.
+    pub fn lent_bytes(&self) -> i64 {
+        self.files.lent_bytes()
+    }
+
+    /// What the index may grow by.
+    pub fn index_room_bytes(&self) -> i64 {
+        self.growable_bytes() + self.index_reserve_bytes() - self.lent_bytes()
+    }
+
+    /// What the index has shrunk by, since this start.
+    pub fn merged_away_bytes_total(&self) -> u64 {
+        self.files.merged_away_bytes_total
+    }
+
+    pub fn set_has_missing_blobs(&mut self, has_any: bool) {
+        self.files.has_missing_blobs = has_any;
+    }
+
     pub fn set_owed_to_index(&mut self, bytes: i64) {
         self.files.owed_to_index_bytes = bytes;
     }

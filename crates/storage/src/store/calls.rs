@@ -402,6 +402,14 @@ impl Store {
             }
         }
         self.keep_room_for_index();
+        // Small blobs count as whole blocks until they are packed, so the last chunk of a full disk may fit only in parts.
+        let most_bytes = self.space.available_bytes().saturating_sub(self.settings.log_reserve_bytes / 4);
+        if self.bytes_for(&large) + self.log.queued_bytes() > most_bytes {
+            let part_bytes = most_bytes.min(self.space.ready_bytes()).saturating_sub(self.log.queued_bytes());
+            while large.len() > 1 && self.bytes_for(&large) > part_bytes {
+                large.truncate(large.len() / 2);
+            }
+        }
         let bytes = self.bytes_for(&large);
         let target = match () {
             () if large.is_empty() => return Ok(None),
@@ -461,7 +469,11 @@ impl Store {
     pub(super) fn put_room_bytes(&self) -> i64 {
         // Entries that wait for a majority count too, or a range that can't commit would fill the disk with them.
         let taken_bytes = self.log.queued_bytes() + self.log.groups().held_bytes();
-        self.space.balance_bytes() - (taken_bytes + self.settings.log_reserve_bytes) as i64
+        self.space.balance_bytes() - self.space.lent_bytes() - (taken_bytes + self.settings.log_reserve_bytes) as i64
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.space.used_bytes()
     }
 
     /// How much new puts may take.

@@ -3,6 +3,7 @@
 use super::Store;
 use crate::{Claim, Cost, Ledger, Result, cleanup::squeeze::Figures, disk::DiskError, room::Room};
 use oncekv_types::{Key, LogIndex, Moment, RangeId, Span};
+use std::time::Duration;
 
 /// What a step is taken to need for each of its rows. Only those with very long keys take more.
 const STEP_ROW_BYTES: u64 = 512;
@@ -12,8 +13,12 @@ const TABLES_IN_RESERVE: u64 = 32;
 impl Store {
     fn index_figures(&self) -> Figures {
         let reserve_bytes = self.space.index_reserve_bytes();
+        let entry_bytes = self.log.groups().row_bytes();
+        let unsaved_bytes = self.index.footprint().bytes + entry_bytes;
         Figures {
-            room_bytes: self.space.growable_bytes() + reserve_bytes - self.index.footprint().bytes as i64,
+            room_bytes: self.space.index_room_bytes() - unsaved_bytes as i64,
+            lacks_room_for_entries: entry_bytes as i64 > reserve_bytes / 16
+                && unsaved_bytes > self.space.usage().free_bytes,
             reserve_bytes,
             growing_bytes: self.space.growing_bytes(),
             promised_bytes: self.ledger.total().row_bytes as i64,
@@ -21,6 +26,7 @@ impl Store {
             put_room_bytes: self.put_room_bytes(),
             replaced_bytes: self.space.usage().index_replaced_bytes,
             changed_bytes_total: self.index.changed_bytes_total(),
+            has_outgrown: self.lasting_room_bytes() < -self.beyond_puts_bytes() / 2,
             has_missing_blobs: self.health.missing_keys() > 0,
         }
     }
@@ -35,7 +41,12 @@ impl Store {
 
     /// Call it before any file can be made.
     pub(super) fn keep_room_for_index(&mut self) {
+        self.space.set_has_missing_blobs(self.is_missing_any());
         self.space.set_owed_to_index(self.cleanup.squeeze.owed_bytes(self.index_figures()));
+    }
+
+    pub(super) fn checkpoint_awaits_merge(&self) -> bool {
+        self.cleanup.squeeze.holds_checkpoint(self.index_figures())
     }
 
     /// For a checkpoint that has failed, and for the merge after it.
@@ -67,7 +78,7 @@ impl Store {
     /// What it could have once all free blocks had gone back to the file system: with nothing else under way, and as things are.
     pub fn row_prospects(&self) -> [u64; 2] {
         let figures = self.index_figures();
-        let free_bytes = figures.put_room_bytes + self.settings.log_reserve_bytes as i64;
+        let free_bytes = figures.put_room_bytes + self.space.lent_bytes() + self.settings.log_reserve_bytes as i64;
         let bytes =
             figures.room_for(Claim::Growth) + figures.growing_bytes + (free_bytes - self.space.growable_bytes()).max(0)
                 - self.borrowed_bytes();
@@ -79,27 +90,51 @@ impl Store {
         (self.health.borrowed_bytes() + self.ledger.total().borrowed_bytes) as i64
     }
 
-    /// What the merged index may grow by. That goes a little beyond puts, but not as far as repairs, or an empty disk could
-    /// not be filled again.
-    pub fn growth_prospect(&self) -> u64 {
-        let bytes = self.put_room_bytes() + self.settings.log_reserve_bytes as i64 / 8 * 3 - self.borrowed_bytes();
-        // Its reserve grows with it.
-        bytes.max(0) as u64 / 5 * 4
+    /// What an empty disk would have left for puts, if it copied all that this one has. It may be negative.
+    fn lasting_room_bytes(&self) -> i64 {
+        self.put_room_bytes() - self.borrowed_bytes() + self.space.usage().index_replaced_bytes as i64 / 4 * 5
     }
 
-    pub fn room_for_growth(&mut self, bytes: u64) -> Room {
-        let taken_bytes = self.ledger.total().growth_bytes + self.index.footprint().bytes;
-        match self.growth_prospect() {
-            room_bytes if bytes == 0 || bytes + taken_bytes <= room_bytes => Room::Now,
-            room_bytes if bytes > room_bytes => Room::Never,
-            _ => {
-                // It shows how much of the changes in memory lasts.
-                if self.index.fresh_bytes() > 0 {
-                    self.checkpoints.request();
-                }
-                Room::Soon
-            }
+    /// What may yet be added to the merged index, by entries that have been accepted.
+    fn coming_growth_bytes(&self) -> u64 {
+        self.ledger.total().growth_bytes + self.index.footprint().bytes
+    }
+
+    /// It falls as soon as a write is accepted, and rises as what that replaces dies. Only its changes mean anything.
+    pub fn room_level(&self) -> i64 {
+        // A merge here frees nothing on a peer.
+        let merged_bytes = self.space.merged_away_bytes_total() / 4 * 5;
+        self.lasting_room_bytes() - (self.log.in_flight_bytes() + self.coming_growth_bytes() + merged_bytes) as i64
+    }
+
+    /// How far rows may go where puts stop. Repairs go further into both reserves, or an empty disk could not be filled again.
+    fn beyond_puts_bytes(&self) -> i64 {
+        self.settings.log_reserve_bytes as i64 / 8 * 3 + self.space.index_reserve_bytes() / 16 * 3
+    }
+
+    /// What the merged index may grow by: with nothing else under way, and as things are.
+    pub fn growth_prospects(&self) -> [u64; 2] {
+        let bytes = self.lasting_room_bytes() + self.beyond_puts_bytes();
+        // Its reserve grows with it.
+        let bytes = bytes.max(0) as u64 / 5 * 4;
+        [bytes, bytes.saturating_sub(self.coming_growth_bytes())]
+    }
+
+    /// If so, those may rise in a moment.
+    pub fn is_merging_for_room(&self) -> bool {
+        self.cleanup.squeeze.is_merging(self.index_figures())
+    }
+
+    /// For growth that has to wait. A checkpoint shows how much of the changes in memory lasts.
+    pub fn settle_growth(&mut self) {
+        if self.index.fresh_bytes() > 0 {
+            self.checkpoints.request();
         }
+    }
+
+    /// For markers that are proposed without room.
+    pub fn advance(&mut self, bytes: u64, life: Duration) {
+        self.ledger.advance(bytes, life, self.now);
     }
 
     /// For an entry that is about to be appended. It lasts until [`Store::settle_promises`] says that this has been applied.
@@ -114,6 +149,8 @@ impl Store {
     /// A merge that fails leaves the index sound, and is tried again.
     pub(super) fn finish_squeeze(&mut self, result: Result<()>) -> Result<()> {
         self.cleanup.squeeze.on_merge(self.now, result.is_ok());
+        // Or the merge would seem to have freed nothing, until the next tick.
+        self.space.tick(self.disk.usage(), self.budget.thrift());
         match result {
             Err(DiskError::Full | DiskError::Io(_)) => Ok(()),
             result => result,

@@ -326,12 +326,14 @@ impl Store {
             dead_bytes: self.garbage.buried_bytes(),
             free_bytes: self.free_bytes(),
             // A node that is over its capacity needs no checkpoint for each change.
-            index_room_bytes: (self.space.growable_bytes() + self.space.index_reserve_bytes())
+            index_room_bytes: self
+                .space
+                .index_room_bytes()
                 .max(self.space.usage().free_bytes.min(self.settings.index_reserve_bytes / 2) as i64)
                 as u64,
             room_is_awaited: self.waiters.awaited_bytes() > 0 && self.needed_bytes() > self.space.totals().free as u64,
         };
-        self.checkpoints.is_due(self.now, pressure, &self.settings)
+        self.checkpoints.is_due(self.now, pressure, &self.settings) && !self.checkpoint_awaits_merge()
     }
 
     /// Whether puts wait for one, or soon will.

@@ -1,8 +1,8 @@
 //! An index that keeps its outdated rows until it is merged, on a disk with little room for them.
 
-use crate::rig::{MIB, Rig};
-use oncekv_storage::{NodeTable, Settings};
-use oncekv_types::Span;
+use crate::rig::{MIB, RANGE, Rig};
+use oncekv_storage::{Claim, Cost, NodeTable, Room, Settings, log::NewEntry};
+use oncekv_types::{LogIndex, Position, Span, Term};
 
 const CAPACITY_BYTES: u64 = 32 * MIB;
 const STEP_ROWS: u32 = 500;
@@ -44,6 +44,46 @@ fn every_row_can_be_written_again_and_again_within_the_capacity() {
         await_step(&mut rig);
         write_step(&mut rig, step);
     }
+}
+
+/// Each checkpoint saves them all again. Seed 830740 came to this, with batches of long keys.
+#[test]
+fn entries_that_wait_to_be_applied_leave_room_for_checkpoints() {
+    const ROOM_BYTES: u64 = 8 * MIB;
+    let mut rig = Rig::new(Settings::new(CAPACITY_BYTES));
+    rig.disk.image().index_bytes = Some(0);
+    rig.disk.image().room_bytes = Some(ROOM_BYTES);
+    rig.tick();
+    let mut position = Position { term: Term(1), index: LogIndex(0) };
+    while rig.store.room_for_rows(50_000, Claim::Owed) == Room::Now {
+        rig.store.promise(RANGE, Cost { row_bytes: 50_000, ..Cost::default() });
+        position.index = position.index + 1;
+        let (command, keys) = (vec![0; 50_000].into(), Default::default());
+        rig.store.append_entry(RANGE, NewEntry { position, commit: LogIndex(0), command, keys, value: None });
+        rig.settle();
+    }
+    assert!(position.index > LogIndex(20));
+    for ballot in 0..5 {
+        rig.store.append_ballot(RANGE, vec![ballot].into());
+        rig.settle();
+        let number = rig.store.request_checkpoint();
+        rig.settle();
+        (0..3).for_each(|_| rig.tick());
+        assert!(rig.store.checkpointed() >= number);
+    }
+    let most_bytes = rig.disk.image().most_index_bytes;
+    assert!(most_bytes <= ROOM_BYTES, "it took {most_bytes} bytes");
+}
+
+/// Only then does a follower begin the copy that gets it to the deletes behind the entry.
+#[test]
+fn an_entry_that_can_never_fit_is_refused_though_it_comes_only_every_two_seconds() {
+    let (mut rig, _) = full_of_rows();
+    let ask = |_| {
+        (0..20).for_each(|_| rig.tick());
+        rig.store.room_for_rows(CAPACITY_BYTES, Claim::Growth)
+    };
+    assert_eq!([(); 4].map(ask), [Room::Soon, Room::Soon, Room::Soon, Room::Never]);
 }
 
 #[test]

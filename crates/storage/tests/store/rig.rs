@@ -55,6 +55,8 @@ pub struct Image {
     /// If it is counted. It has the outdated rows too, until they are merged away.
     pub index_bytes: Option<u64>,
     pub most_index_bytes: u64,
+    /// What the file system has for the index, if that is little.
+    pub room_bytes: Option<u64>,
     pub replaced_bytes: u64,
     pub is_index_cramped: bool,
 }
@@ -130,9 +132,13 @@ impl Disk for Memory {
     }
 
     fn usage(&self) -> Usage {
-        let Image { is_full, index_bytes, replaced_bytes, .. } = *self.image();
+        let Image { is_full, index_bytes, replaced_bytes, room_bytes, .. } = *self.image();
         Usage {
-            free_bytes: if is_full { 0 } else { 1 << 40 },
+            free_bytes: if is_full {
+                0
+            } else {
+                room_bytes.unwrap_or(1 << 40).saturating_sub(index_bytes.unwrap_or(0))
+            },
             index_bytes: index_bytes.unwrap_or(0),
             index_replaced_bytes: replaced_bytes,
             ..Usage::default()

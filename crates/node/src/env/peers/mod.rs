@@ -81,6 +81,7 @@ pub struct Peers {
     own: Vitals,
     /// Of this node, since its last tick.
     unreported: Unreported,
+    room_level: Option<i64>,
     tick: u64,
     /// What its pings and pongs say.
     time: Option<ClusterTime>,
@@ -162,6 +163,7 @@ impl Peers {
             me,
             own,
             unreported: Unreported::default(),
+            room_level: None,
             tick: 1,
             time: None,
             left_by: None,
@@ -473,23 +475,33 @@ impl Peers {
         self.own.is_behind = is_behind;
     }
 
+    /// Its room for puts at its last report, if that is at most so many ticks old. It may be down by now.
+    pub(super) fn recent_spare_bytes(&self, node: NodeId, ticks: u64) -> Option<u64> {
+        let peer = self.all.get(&node).filter(|peer| peer.last_pong > 0 && self.tick - peer.last_pong <= ticks)?;
+        Some(peer.vitals.spare_bytes)
+    }
+
     pub(super) fn unreported(&self, node: NodeId) -> Unreported {
         if node == self.me { self.unreported } else { self.all.get(&node).map(|it| it.unreported).unwrap_or_default() }
     }
 
-    pub(super) fn note_sent(&mut self, node: NodeId, row_bytes: u64, borrowed_bytes: u64) {
+    pub(super) fn note_sent(&mut self, node: NodeId, row_bytes: u64, lasting_bytes: u64) {
         let peer = self.all.get_mut(&node).map(|peer| &mut peer.unreported);
         let unreported = if node == self.me { Some(&mut self.unreported) } else { peer };
-        unreported.into_iter().for_each(|it| it.add(row_bytes, borrowed_bytes));
+        unreported.into_iter().for_each(|it| it.add(row_bytes, lasting_bytes));
     }
 
-    pub fn set_index_room(&mut self, short_index: Option<ShortIndex>, row_room_bytes: u64) {
+    pub fn set_index_room(&mut self, short_index: Option<ShortIndex>, row_room_bytes: u64, level: i64) {
+        self.room_level = Some(level);
         (self.own.short_index, self.own.row_room_bytes) = (short_index, Some(row_room_bytes));
     }
 
     /// The arguments describe this node's disk.
     pub fn on_tick(&mut self, stalled: bool, spare_bytes: u64, entries_wait: bool) {
-        self.unreported.on_report();
+        self.unreported.row_bytes = 0;
+        if self.tick.is_multiple_of(PING_TICKS) {
+            self.unreported.on_report(self.room_level);
+        }
         self.tick += 1;
         // It takes several ticks either way, so one short stall of a busy disk doesn't count.
         self.pressure =
@@ -592,7 +604,7 @@ impl Peers {
             return;
         };
         let old = std::mem::replace(&mut peer.vitals, vitals);
-        peer.unreported.on_report();
+        peer.unreported.on_report(self.room_level);
         (peer.answered, peer.last_pong, peer.least_serial) = (id.serial, id.serial, id.serial + 1);
         if !vitals.stalled {
             (peer.able_at, peer.has_been_able) = (id.serial as i64, true);

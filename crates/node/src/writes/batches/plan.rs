@@ -232,9 +232,9 @@ impl Leader {
                 voters.for_each(|node| *needs.entry(node).or_default() += cost.row_bytes);
             }
             let only_removes = |it: &Section| it.values.is_empty() && it.clauses.iter().all(|it| !it.is_transfer);
-            let fits =
-                sections.iter().all(only_removes) || needs.iter().all(|(&node, &bytes)| env.may_hold_at(node, bytes));
-            if fits && growth_bytes <= env.store.growth_prospect() { Ok(()) } else { Err(Error::NoSpace.into()) }
+            let fits = needs.iter().all(|(&node, &bytes)| env.may_hold_at(node, bytes))
+                && growth_bytes <= env.store.growth_prospects()[0];
+            if fits || sections.iter().all(only_removes) { Ok(()) } else { Err(Error::NoSpace.into()) }
         })
     }
 

@@ -8,7 +8,11 @@ use crate::{
 };
 use oncekv_service::{Answer, Request, Response};
 use oncekv_sim::{Cluster, Load, Shape, secs};
-use oncekv_types::{Action, Change, Condition, DeleteSpan, Error, Keep, Operation, Outcome, Source, Span, Write};
+use oncekv_types::{
+    Action, BucketRules, Change, Condition, DeleteSpan, Error, Expire, History, Keep, Operation, Outcome, PrefixRules,
+    Rule, Source, Span, Versioning, Write,
+};
+use oncekv_wire::{Body, GroupMessage, Message};
 
 const ROWS: usize = 240;
 
@@ -149,20 +153,85 @@ fn assert_an_empty_disk_holds_it_all(cluster: &mut Cluster, answers: &[Answer]) 
     cluster.eventually("not verified", Cluster::verify);
 }
 
-/// An open bug: see `journal/bugs/rows-outgrow-an-empty-disk.md`.
+/// Returns the names of those with long keys.
+fn fill_disks_beside_long_keys(cluster: &mut Cluster) -> Vec<String> {
+    put_long_rows(cluster);
+    let names = Vec::from_iter((0..ROWS).map(|number| format!("{:x<1000}", name("long", number))));
+    names.iter().for_each(|name| _ = cluster.put(0, name, 8).unwrap());
+    fill_disks(cluster);
+    names
+}
+
 #[test]
-#[should_panic(expected = "not verified")]
 fn markers_leave_the_room_that_an_empty_disk_needs() {
     tell(shape(), |cluster| {
         cluster.keep_versions(&[("front-", Keep::default())]);
-        put_long_rows(cluster);
-        let names = Vec::from_iter((0..ROWS).map(|number| format!("{:x<1000}", name("long", number))));
-        names.iter().for_each(|name| _ = cluster.put(0, name, 8).unwrap());
-        fill_disks(cluster);
+        let names = fill_disks_beside_long_keys(cluster);
         let answers = Vec::from_iter(names.iter().map(|name| cluster.delete(0, name)));
         let answers = [answers, vec![cluster.put(0, "new", 30_000)]].concat();
         assert_an_empty_disk_holds_it_all(cluster, &answers);
     });
+}
+
+/// A full cluster, whose `front-long/` keys have left no room for one more marker.
+fn fill_disks_with_markers(cluster: &mut Cluster, other: PrefixRules) {
+    let history = Some(History { every_s: None, for_s: None });
+    let lasting = PrefixRules { rule: Some(Rule { history, expire: None }), bucket: None };
+    cluster.keep_versions(&[("front-long/", Keep::default())]);
+    cluster.sleep(secs(1));
+    cluster.set_rules(&[("front-long/", lasting), ("front-0/", other)]);
+    for number in 0..20 {
+        cluster.put(0, &format!("{:x<1000}", name("0", number)), 50_000).unwrap();
+    }
+    let names = fill_disks_beside_long_keys(cluster);
+    let refused = names.iter().filter(|name| {
+        cluster.sleep(secs(1) / 20);
+        cluster.delete(0, name) == Err(Error::NoSpace)
+    });
+    assert!(refused.count() > ROWS / 2);
+}
+
+#[test]
+fn expiry_frees_a_cluster_that_has_no_room_for_markers() {
+    for sizes in [vec![], vec![4, 4, 1], vec![1, 4, 4]] {
+        tell(Shape { sizes, ..shape() }, |cluster| {
+            let history = Some(History { every_s: None, for_s: Some(10) });
+            let expire = Some(Expire { after_s: 90, since_unix_ms: 0, since_serial: None });
+            fill_disks_with_markers(cluster, PrefixRules { rule: Some(Rule { history, expire }), bucket: None });
+            cluster.sleep(secs(120));
+            cluster.put(0, "new", 500_000).unwrap();
+            cluster.delete(0, "new").unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_delete_that_destroys_a_null_version_needs_no_room_for_its_marker() {
+    tell(shape(), |cluster| {
+        let bucket = Some(BucketRules { versioning: Some(Versioning::Suspended), ..BucketRules::default() });
+        fill_disks_with_markers(cluster, PrefixRules { rule: None, bucket });
+        (0..20).for_each(|number| _ = cluster.delete(0, &format!("{:x<1000}", name("0", number))).unwrap());
+    });
+}
+
+#[test]
+fn a_burst_of_puts_takes_no_more_than_the_smallest_disk_holds() {
+    for sizes in [[1, 4, 4], [4, 1, 4], [4, 4, 1]] {
+        let mut shape = Shape { sizes: sizes.into(), ..shape() };
+        shape.settings.range_max_bytes = 1 << 20;
+        tell(shape, |cluster| {
+            (0..100).for_each(|number| _ = cluster.put(0, &name(&number.to_string(), 0), 30_000).unwrap());
+            cluster.sleep(secs(20));
+            let is_refused = |burst: usize| {
+                let put = |number: usize| cluster.write(&name(&number.to_string(), burst), Some(20_000));
+                let puts = Vec::from_iter((0..400).map(put).map(Request::Write));
+                all_at_once(cluster, puts.into_iter()).contains(&Err(Error::NoSpace))
+            };
+            assert!((1..5).any(is_refused));
+            cluster.eventually("not verified", Cluster::verify);
+            (0..100).for_each(|number| _ = cluster.delete(0, &name(&number.to_string(), 0)).unwrap());
+        });
+    }
 }
 
 #[test]
@@ -256,7 +325,6 @@ fn deleting_the_copies_of_long_rows_leaves_room_for_checkpoints() {
 #[test]
 fn a_batch_whose_room_has_gone_with_a_restart_still_unlocks_its_keys() {
     use oncekv_replication::{Command, Proposal};
-    use oncekv_wire::{Body, GroupMessage, Message};
     tell(shape(), |cluster| {
         put_long_rows(cluster);
         let [leader, others @ ..] = crate::members(cluster, "front-");
