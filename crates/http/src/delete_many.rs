@@ -50,14 +50,14 @@ impl Api {
         call.caller().remark_deletes(keys.iter());
         let _under_way = self.gate.reserve(deletes.len() * WRITE_BYTES).await?;
         let answers = join_all(deletes.into_iter().map(|request| call.service.call(request))).await;
-        match answers.iter().find_map(|answer| answer.as_ref().err()) {
+        match keys.iter().zip(&answers).find_map(|(key, answer)| Some((key, *answer.as_ref().err()?))) {
             None => report(keys, &answers),
-            Some(&error) if answers.iter().all(|answer| *answer == Err(error)) => Err(error.into()),
+            Some((_, error)) if answers.iter().all(|answer| *answer == Err(error)) => Err(error.into()),
             // Any other status would promise that nothing changed.
-            Some(_) => Err(Failure::new(
+            Some((key, error)) => Err(Failure::new(
                 StatusCode::GATEWAY_TIMEOUT,
                 "outcome_unknown",
-                "only some of the keys may be deleted",
+                format!("only some of the keys may be deleted. For {key:?}: {error}"),
             )),
         }
     }

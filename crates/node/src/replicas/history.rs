@@ -17,6 +17,8 @@ use std::collections::BTreeMap;
 const STEPS_BEFORE_SEEK: usize = 8;
 /// A peer that is further behind asks under the version's own key, once it has that.
 const NEWEST_SEARCHED: usize = 64;
+/// S3's clients expect a marker even of an absent key's delete. With no bound, a job that repeats one would use up the key's versions.
+const MOST_MARKERS_IN_A_ROW: usize = 100;
 
 /// The span's kept versions, each with its hidden key.
 pub fn within<'a>(view: &'a View, span: &Span) -> impl Iterator<Item = Result<(Key, Item)>> + use<'a> {
@@ -59,6 +61,11 @@ pub(super) fn first_match(
     selector: Selector,
 ) -> Result<Option<(Key, Record)>> {
     rows.find(|row| !row.as_ref().is_ok_and(|(_, record)| !selector.matches(&record.item))).transpose()
+}
+
+fn has_enough_markers(view: &View, key: &Key) -> Result<bool> {
+    let newest = kept(view, key).take(MOST_MARKERS_IN_A_ROW);
+    newest.process_results(|rows| rows.take_while(|(_, it)| it.item.is_marker()).count() == MOST_MARKERS_IN_A_ROW)
 }
 
 /// Looks among the newest versions of the same client's key.
@@ -154,7 +161,7 @@ pub struct Keeping {
 impl Replacement<'_> {
     /// `None` if the key can keep no more. A range whose end has a zero byte may have no room for its history at all.
     pub fn plan(self, view: &View, (range, shape): (&Span, Unique), full: &mut FullKeys) -> Result<Option<Keeping>> {
-        let Self { key, old, keep, searched, marker, unix_ms } = self;
+        let Self { key, old, keep, searched, mut marker, unix_ms } = self;
         let namesake = keep.given_id().map(|id| select_after(view, key, id, searched)).transpose()?.flatten();
         let (is_old_namesake, erases) = match namesake {
             Some((found, _)) => (found == *key, found.is_kept().then_some(found)),
@@ -175,10 +182,18 @@ impl Replacement<'_> {
                 view.items(&key.history()).next().transpose()?.map_or(0, |it| it.1.item.versioning().most_older + 1)
             }
         };
-        // A value can always be deleted, or overwritten if it isn't kept.
-        if before as usize > most_before && (old.is_none() || (keeps_old && marker.is_none())) {
-            let Some(count) = full.count(view, shape, key, most_before)? else { return Ok(None) };
-            before = count as u32;
+        let deletes_nothing = keep.is_of_format_6 && old.is_none() && marker.is_some() && keep.restores.is_none();
+        // A value can always be deleted, or overwritten if it isn't kept. A marker can always replace the null version.
+        let needs_room =
+            if old.is_some() { keeps_old && marker.is_none() } else { !deletes_nothing || erases.is_none() };
+        if deletes_nothing && !keep.is_suspended && has_enough_markers(view, key)? {
+            marker = None;
+        } else if needs_room && before as usize > most_before {
+            match full.count(view, shape, key, most_before)? {
+                Some(count) => before = count as u32,
+                None if deletes_nothing => marker = None,
+                None => return Ok(None),
+            }
         }
         let next = VersionInfo {
             is_named: !keep.is_suspended,

@@ -209,8 +209,32 @@ fn a_key_with_10_000_versions_refuses_puts_but_can_be_deleted_and_takes_one_afte
     erase(cluster, "k", saved[0]).unwrap();
     version(cluster.put(0, "k", 8));
     cluster.delete(0, "k").unwrap();
-    assert_eq!(cluster.delete(0, "k"), Err(Error::TooManyVersions));
+    assert_eq!(cluster.delete(0, "k"), Ok(Response::Written(Outcome::Deleted)));
+    delete_in_batch(cluster, "k");
     assert_eq!(history(cluster, "k").len(), MAX_VERSIONS + 1);
+}
+
+fn delete_in_batch(cluster: &mut Cluster, name: &str) {
+    applied(cluster.call(1, batch(vec![oncekv_types::Operation::new(key(name), oncekv_types::Action::Delete)])));
+}
+
+#[test]
+fn from_format_6_deletes_of_an_absent_key_leave_at_most_100_markers_in_a_row() {
+    let mut in_format_5 = Shape::default();
+    in_format_5.settings.release.newest_format = oncekv_types::Format::FIFTH;
+    for (shape, markers) in [(Shape::default(), 100), (in_format_5, 120)] {
+        let cluster = &mut Cluster::new(0, shape);
+        cluster.keep_versions(&[("", Keep::default())]);
+        cluster.wait_until_healthy();
+        for round in 1..=2 {
+            for _ in 0..60 {
+                cluster.delete(0, "k").unwrap();
+                delete_in_batch(cluster, "k");
+            }
+            version(cluster.put(0, "k", 8));
+            assert_eq!(history(cluster, "k").len(), round * (markers + 1));
+        }
+    }
 }
 
 #[test]
