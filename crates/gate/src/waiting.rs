@@ -30,12 +30,20 @@ impl Wait {
         self.caller.link.give_up_seat();
         // Every look at a token takes its lock.
         let draining = self.gate.draining.child_token();
+        // These end a scan too, which takes seconds if a leader is cut off. The reader's point stays good.
+        tokio::select! {
+            biased;
+            () = sleep_until(self.until) => None,
+            () = draining.cancelled() => None,
+            () = self.caller.link.left.cancelled() => None,
+            scanned = self.scan_after_change(span, since, before) => scanned,
+        }
+    }
+
+    async fn scan_after_change<T>(&self, span: &Span, since: &Point, before: impl Fn() -> T) -> Option<(Pages, T)> {
         loop {
             let woken = tokio::select! {
                 biased;
-                () = sleep_until(self.until) => return None,
-                () = draining.cancelled() => return None,
-                () = self.caller.link.left.cancelled() => return None,
                 woken = self.until_change(span, since) => woken,
                 () = sleep(self.gate.limits.rescan_every.max(TRY_AGAIN)) => Ok(()),
             };

@@ -2,10 +2,10 @@
 
 use bytes::Bytes;
 use http_body_util::Full;
-use oncekv_gate::{Caller, Gate, Limits, Start};
-use oncekv_service::{Answer, Request, Service};
+use oncekv_gate::{Caller, Gate, Limits, Start, Wait};
+use oncekv_service::{Answer, Request, Response, Service};
 use oncekv_sim::Embedded;
-use oncekv_types::{Change, Key, Scan, Span, Value, Write};
+use oncekv_types::{Change, Error, Key, Point, Scan, Span, Value, Write};
 use std::{
     pin::Pin,
     sync::{
@@ -108,4 +108,28 @@ async fn a_scan_that_is_being_sent_is_used_every_second_however_slow_the_store()
     let uses = [crowded.1.lock().unwrap().clone(), vec![Instant::now()]].concat();
     let longest = uses.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
     assert!(longest < Duration::from_secs(1), "it was unused for {longest:?}");
+}
+
+/// It tells of a change, and then loses its links.
+struct CutOff;
+
+impl Service for CutOff {
+    fn call(&self, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
+        Box::pin(async move {
+            if matches!(request, Request::AwaitChange { .. }) {
+                return Ok(Response::Changed);
+            }
+            time::sleep(Duration::from_secs(8)).await;
+            Err(Error::Unavailable)
+        })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wait_ends_at_its_time_though_a_scan_is_under_way() {
+    let (gate, until) = (gate(), Instant::now() + Duration::from_secs(2));
+    let (service, seat) = (Arc::new(CutOff), gate.shares.waiting_reader().unwrap());
+    let wait = Wait { gate, service, caller: Caller::default(), values: false, limit: None, until, seat };
+    assert!(wait.next_scan(&Span::all(), &Point::default(), || ()).await.is_none());
+    assert!(Instant::now() >= until && until.elapsed() < Duration::from_millis(10), "{:?} late", until.elapsed());
 }
