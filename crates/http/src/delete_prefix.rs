@@ -22,10 +22,7 @@ const WORK_FOR: Duration = Duration::from_secs(1);
 impl Api {
     pub(crate) async fn delete_prefix(&self, mut call: Call, upload: Upload) -> Result<Reply, Failure> {
         let mut rest = span(&mut call)?;
-        // It might hold a bound, as `curl -d end=...` sends it.
-        if !matches!(self.receive(&call, upload).await?.0.trim_ascii(), b"" | b"{}") {
-            return Err(Failure::bad("bad_body", "this request takes no body; give its parameters in the query"));
-        }
+        self.refuse_body(&call, upload).await?;
         // Even without the client's, a step that reaches its leader twice must not delete twice.
         let idempotency_key = receive::idempotency_key(&call)?;
         let idempotency_key = idempotency_key.unwrap_or_else(|| format!("{:x}", oncekv_runtime::random::<u128>()));

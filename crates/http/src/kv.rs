@@ -40,8 +40,10 @@ impl Api {
         staged.commit(attributes, put, Failure::is_unknown).await?
     }
 
-    pub(crate) async fn delete(&self, call: &Call, path: &str) -> Result<Reply, Failure> {
-        commit(&self.large(call), self.write_with_id(call, path)?).await
+    pub(crate) async fn delete(&self, call: &Call, path: &str, upload: Upload) -> Result<Reply, Failure> {
+        let write = self.write_with_id(call, path)?;
+        self.refuse_body(call, upload).await?;
+        commit(&self.large(call), write).await
     }
 
     /// The key may select a version.

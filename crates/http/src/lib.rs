@@ -245,7 +245,7 @@ impl Api {
             }
             Handler::Put => self.put(&call, name, upload).await,
             Handler::Patch => self.patch(&call, name, upload).await,
-            Handler::Delete => self.delete(&call, name).await,
+            Handler::Delete => self.delete(&call, name, upload).await,
             _ => unreachable!("no other route names a key"),
         }
     }

@@ -152,6 +152,14 @@ impl Api {
         claimed_body(&self.large(call), call.route.body_bytes, upload, claims(&call.head.headers)?).await
     }
 
+    /// A delete's body might hold what was meant to narrow it, as `curl -d version=...` sends that.
+    pub(crate) async fn refuse_body(&self, call: &Call, upload: Upload) -> Result<(), Failure> {
+        if upload.is_end_stream() || matches!(Box::pin(self.receive(call, upload)).await?.0.trim_ascii(), b"" | b"{}") {
+            return Ok(());
+        }
+        Err(Failure::bad("bad_body", "this request takes no body; give its parameters in the query"))
+    }
+
     /// For a body that is too short to need counting once it is parsed.
     pub(crate) async fn read_json<T: DeserializeOwned>(&self, call: &Call, upload: Upload) -> Result<T, Failure> {
         json(&self.receive(call, upload).await?.0)

@@ -117,22 +117,31 @@ def delete_version(self: Base, key: str, version: str) -> Call[None]:
     return Call(self._native.delete_version(key, version), lambda _: None)
 
 
+def _check_rule_prefix(prefix: str, is_for_all: bool) -> None:
+    # As when a setting is missing.
+    if (prefix == "") != is_for_all:
+        raise ValueError("the rule for every key takes both an empty prefix and all=True")
+
+
 def set_rule(
     self: Base,
     prefix: str,
     *,
+    all: bool = False,
     history: bool = False,
     every: str | None = None,
     keep_for: str | None = None,
     expire: str | None = None,
 ) -> Call[None]:
-    """As `oncekv rule set`, with times such as `10m`. It needs an admin key."""
+    """As `oncekv rule set`, with times such as `10m`. It needs an admin key. An empty prefix needs `all=True`."""
+    _check_rule_prefix(prefix, all)
     history = history or every is not None or keep_for is not None
     return Call(self._native.set_rule(prefix, history, every, keep_for, expire), lambda _: None)
 
 
-def remove_rule(self: Base, prefix: str) -> Call[None]:
-    """As `oncekv rule remove`."""
+def remove_rule(self: Base, prefix: str, *, all: bool = False) -> Call[None]:
+    """As `oncekv rule remove`. An empty prefix needs `all=True`."""
+    _check_rule_prefix(prefix, all)
     return Call(self._native.remove_rule(prefix), lambda _: None)
 
 

@@ -44,6 +44,9 @@ def test_wrong_input_names_its_cause(client, settings, tmp_path):
         (FileNotFoundError, "No such file", lambda: client.put("a", tmp_path / "absent")),
         (ValueError, "cursor", lambda: client.resume(None)),
         (Refused, "empty", lambda: client.delete_prefix("")),
+        (ValueError, "all=True", lambda: client.set_rule("", expire="1h")),
+        (ValueError, "all=True", lambda: client.remove_rule("")),
+        (ValueError, "all=True", lambda: client.set_rule("a/", all=True)),
         (ValueError, "endpoint", lambda: Client("localhost:7400")),
     ]:
         with pytest.raises(error, match=words):
@@ -122,3 +125,12 @@ def test_a_deleted_value_comes_back_from_its_kept_version(client):
     with pytest.raises(ValueError, match="whole seconds"):
         client.put("kept/a", b"", expires="60")
     client.remove_rule("kept/")
+
+
+def test_a_rule_for_all_keys_holds_until_it_is_removed(client, folder):
+    client.put(folder, b"first")
+    client.set_rule("", all=True, history=True)
+    client.put(folder, b"second")
+    client.remove_rule("", all=True)
+    client.put(folder, b"third")
+    assert len(client.versions(folder)) == 2
