@@ -146,6 +146,7 @@ impl S3 {
         // hyper sends no `100 Continue` for an empty body. Many releases of botocore then take this answer's status
         // for that of the next put on the connection, so the connection must end here.
         let skips_continue = request.headers().contains_key(header::EXPECT) && request.body().is_end_stream();
+        let is_botocore = call::is_from(request.headers(), &["aws-cli/", "Botocore/"]);
         let mut cors = HeaderMap::new();
         let answer = oncekv_gate::in_time(request, |it| self.answer(it.map(Body::http_body_unsync), &mut cors)).await;
         let mut response = match answer.unwrap_or_else(|late| Err(error::failed(late))) {
@@ -158,7 +159,7 @@ impl S3 {
         }
         // Objects are streams, so this is XML.
         if let Some(xml) = response.body().bytes() {
-            let mut xml = escape_controls(xml);
+            let mut xml = escape_controls(if is_botocore { without_unreadable_keys(xml) } else { xml });
             if let Some(error) = xml.strip_suffix(b"</Error>") {
                 let (status, answer) = (response.status().as_u16(), String::from_utf8_lossy(error));
                 tracing::debug!(id, %method, status, ?answer, "an S3 request was refused");
@@ -234,6 +235,17 @@ async fn call_library(library: &S3Service, request: Request<Body>) -> S3Result<R
         tracing::error!(?error, "an S3 answer could not be written");
         s3s::s3_error!(InternalError)
     })
+}
+
+/// XML 1.0 has no way to write some characters. Botocore takes an answer with any of those for a 500, though its call was applied.
+fn without_unreadable_keys(xml: Bytes) -> Bytes {
+    let is_unreadable = |it| matches!(it, '\0'..' ' | '\u{fffe}' | '\u{ffff}') && !matches!(it, '\t' | '\n' | '\r');
+    let Some(text) = str::from_utf8(&xml).ok().filter(|text| text.contains(is_unreadable)) else { return xml };
+    let parts = text.split_inclusive("</Key>").map(|part| match part.rsplit_once("<Key>") {
+        Some((before, key)) if key.contains(is_unreadable) => before,
+        _ => part,
+    });
+    String::from_iter(parts).into()
 }
 
 /// The library writes a key's control characters as they are, and an XML parser would then read `\r` as `\n`.

@@ -204,3 +204,20 @@ def test_if_match_on_an_absent_object(s3, bucket):
         for tag in ('"tag"', "*"):
             with refused("NoSuchKey"):
                 call(Bucket=bucket, Key="absent", IfMatch=tag)
+
+
+def test_boto3_can_read_the_answers_for_a_name_that_xml_cannot_hold(s3, bucket):
+    names = ["a\x01", "b\uffff", "plain"]
+    ids = [s3.create_multipart_upload(Bucket=bucket, Key=name)["UploadId"] for name in names]
+    listed = s3.list_multipart_uploads(Bucket=bucket)["Uploads"]
+    assert [it.get("Key") for it in listed] == [None, None, "plain"]
+    listed = s3.list_multipart_uploads(Bucket=bucket, EncodingType="url")["Uploads"]
+    assert [it["Key"] for it in listed] == ["a%01", "b%EF%BF%BF", "plain"]
+    for name, upload_id in zip(names, ids, strict=True):
+        upload = {"Bucket": bucket, "Key": name, "UploadId": upload_id}
+        etag = s3.upload_part(**upload, PartNumber=1, Body=b"part")["ETag"]
+        assert len(s3.list_parts(**upload)["Parts"]) == 1
+        s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]})
+    deleted = s3.delete_objects(Bucket=bucket, Delete={"Objects": [{"Key": name} for name in names]})["Deleted"]
+    assert [it.get("Key") for it in deleted] == [None, None, "plain"]
+    assert s3.list_objects_v2(Bucket=bucket)["KeyCount"] == 0
