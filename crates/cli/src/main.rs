@@ -133,6 +133,11 @@ async fn run(Arguments { command, client }: Arguments) -> Result<()> {
     }
 }
 
+/// For arguments that parse, but are wrong whatever the cluster and the files hold.
+fn bad_command_line(problem: impl std::fmt::Display) -> clap::Error {
+    clap::Error::raw(clap::error::ErrorKind::InvalidValue, format!("{problem}\n"))
+}
+
 fn runtime(command: &Command) -> io::Result<Runtime> {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let several = cores.min(MAX_WORKERS);
@@ -166,6 +171,9 @@ fn main() -> ExitCode {
         outcome
     });
     let Err(error) = outcome else { return ExitCode::SUCCESS };
+    if let Some(error) = error.downcast_ref::<clap::Error>() {
+        error.exit();
+    }
     // As when our output goes to `head`.
     let unheard = error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe);
     if json && !unheard {

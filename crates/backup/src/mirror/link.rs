@@ -11,6 +11,7 @@ use oncekv_client::{Client, Error, Method, Scan};
 use oncekv_command::{connect::Cluster, output::warn};
 use oncekv_types::Format;
 use std::{
+    collections::HashSet,
     sync::{Mutex, atomic::AtomicU64},
     time::Duration,
 };
@@ -123,6 +124,8 @@ pub struct Link {
     pub target_rules: AtomicU64,
     pub rounds: RoundNumbers,
     pub moves: Moves,
+    /// Digests of the versions that it has named as conflicts.
+    named_versions: Mutex<HashSet<u64>>,
     warned_at: Mutex<Option<Instant>>,
 }
 
@@ -136,7 +139,7 @@ impl Link {
         jobs: usize,
     ) -> Self {
         let (id, jobs) = (format!("{:016x}", rand::random::<u64>()), Semaphore::new(jobs));
-        let (copied, target_rules, rounds, moves, warned_at) = Default::default();
+        let (copied, target_rules, rounds, moves, named_versions, warned_at) = Default::default();
         Self {
             source,
             target,
@@ -150,6 +153,7 @@ impl Link {
             target_rules,
             rounds,
             moves,
+            named_versions,
             warned_at,
         }
     }
@@ -157,6 +161,11 @@ impl Link {
     /// Whether the target still has the plan that this process works for.
     pub fn is_planned(&self, notes: &Notes) -> bool {
         notes.plan().is_some_and(|(_, noted)| noted.version == self.planned.version)
+    }
+
+    /// Notes that the version with this digest has been named. False if it had been already.
+    pub fn note_named(&self, digest: u64) -> bool {
+        self.named_versions.lock().expect("nothing panics under this lock").insert(digest)
     }
 
     /// An outage fails every pass of every part, so most failures go unsaid.

@@ -238,9 +238,9 @@ impl Sweep<'_> {
         if self.doubted.len() <= MOST_DOUBTED {
             self.doubted.insert(claims::digest(record));
         }
-        if self.conflicts == 0 && record.order.is_some() {
+        if record.order.is_some() && self.link.note_named(claims::digest(record)) {
             warn(format_args!(
-                "Conflict: the target keeps versions that the source may have lost or never kept, or has destroyed despite a rule of the target, such as {version} of {key:?}; see --overwrite"
+                "Conflict: the target keeps {version} of {key:?}, which the source may have lost or never kept, or has destroyed despite a rule of the target; see --overwrite"
             ));
         }
         self.conflicts += u64::from(record.order.is_some());

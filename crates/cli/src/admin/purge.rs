@@ -11,7 +11,7 @@ use indicatif::ProgressBar;
 use oncekv_client::Method;
 use oncekv_placement::purge::{self, Carrier, Nodes, Outcome, Problem};
 use oncekv_service::{NodeStatus, Request, Response};
-use oncekv_types::{Format, Key, PurgeProgress, Span, VersionsLeft, longest_purge};
+use oncekv_types::{Format, Key, PurgeProgress, Span, VersionsLeft, longest_purge, purged_with};
 use serde::Serialize;
 use std::{collections::BTreeSet, time::Duration};
 
@@ -103,7 +103,7 @@ pub async fn run(Options { prefix, accept_bounds, accept_versions }: Options, cl
         refused.map(|note| format!("{note}. Purge again once `oncekv status` is healthy, or give --accept-bounds")),
     );
 
-    let mut versions_note = describe_versions(left);
+    let mut versions_note = describe_versions(left, prefix.as_deref());
     let are_refused = prefix.is_some() && !accept_versions && left.is_some_and(|left| left.deleted_keys > 0);
     report
         .problems
@@ -131,7 +131,7 @@ pub async fn run(Options { prefix, accept_bounds, accept_versions }: Options, cl
     Ok(())
 }
 
-fn describe_versions(left: Option<VersionsLeft>) -> Option<String> {
+fn describe_versions(left: Option<VersionsLeft>, prefix: Option<&str>) -> Option<String> {
     let what = match left {
         None => "any kept versions".into(),
         Some(VersionsLeft { versions: 0, deleted_keys: 0 }) => return None,
@@ -140,9 +140,26 @@ fn describe_versions(left: Option<VersionsLeft>) -> Option<String> {
             format!("{}, and the names of {}", counted(versions, "kept version"), counted(deleted_keys, "deleted key"))
         }
     };
+    // No rule can name that key alone: one for `ada` would erase the versions of `adam` too.
+    let of_key = prefix.and_then(purged_with).filter(|key| !key.is_empty()).map_or_else(String::new, |key| {
+        let word = shell_word(Some(key), "KEY");
+        format!(
+            "  No such rule covers the key {key:?}. For each line of `oncekv versions {word}`, the last first, run `oncekv rm {word} --version VERSION`\n"
+        )
+    });
+    let prefix = shell_word(prefix, "PREFIX");
     Some(format!(
-        "Left: {what}. To erase those, run `oncekv rule set PREFIX --for 1s`, wait until they have gone, and purge again"
+        "Left: {what}. To erase all of a prefix's, those of live keys too:\n  \
+         Note what `oncekv rule show {prefix}` lists, since setting a rule replaces it\n  \
+         Run `oncekv rule set {prefix} --for 1s`, repeating any --expire. Do the same for each longer prefix that has a rule, and each versioned BUCKET/ under it\n\
+         {of_key}  Wait until they have gone, put the rules back, and purge again"
     ))
+}
+
+/// The name, if a shell and our own parser would take it as it is.
+fn shell_word<'a>(name: Option<&'a str>, placeholder: &'a str) -> &'a str {
+    let is_plain = |it: char| it.is_alphanumeric() || "/._-@:".contains(it);
+    name.filter(|name| !name.starts_with('-') && name.chars().all(is_plain)).unwrap_or(placeholder)
 }
 
 /// Every call of a purge may be repeated. One that is refused for good, as for a lack of rights, is not.

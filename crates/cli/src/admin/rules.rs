@@ -1,6 +1,6 @@
 //! `rule`: what the keys under a prefix keep of their past, and when they expire.
 
-use crate::{connect::Cluster, output::table};
+use crate::{bad_command_line, connect::Cluster, output::table};
 use anyhow::{Result, ensure};
 use oncekv_api::RuleList;
 use oncekv_client::{History, Method, Period, Rule};
@@ -58,7 +58,7 @@ pub struct Keys {
 impl Keys {
     fn prefix(self) -> Result<String> {
         // As when a script's variable is not set.
-        ensure!(self.prefix.as_deref() != Some(""), "the prefix is empty; for every key, give --all");
+        ensure!(self.prefix.as_deref() != Some(""), bad_command_line("the prefix is empty; for every key, give --all"));
         Ok(self.prefix.unwrap_or_default())
     }
 }

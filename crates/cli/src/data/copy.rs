@@ -7,6 +7,7 @@ use super::{
     transfer::{Meter, Totals, Uploads},
 };
 use crate::{
+    bad_command_line,
     connect::Cluster,
     output::{printable, warn},
 };
@@ -56,7 +57,9 @@ impl Options {
             }
             (None, Some(key)) => upload_file(client, from, key).await?,
             (Some(key), None) => download_file(client, key, to).await?,
-            _ => bail!("one of the two must be in the store, as in `oncekv cp -r photos {REMOTE}ada/photos`"),
+            _ => bail!(bad_command_line(format!(
+                "one of the two must be in the store, as in `oncekv cp -r photos {REMOTE}ada/photos`"
+            ))),
         };
         cluster.report(totals, format_args!("Copied {totals}"))?;
         ensure!(totals.skipped == 0, "not everything could be copied");

@@ -2,6 +2,7 @@
 
 use super::folder_prefix;
 use crate::{
+    bad_command_line,
     connect::Cluster,
     output::{counted, say},
 };
@@ -34,7 +35,7 @@ impl Options {
     pub async fn run(self, cluster: &Cluster) -> Result<()> {
         let (client, key) = (&cluster.client, &self.key.unwrap_or_default());
         // As when a script's variable is not set.
-        ensure!(self.all || !key.is_empty(), "the name is empty; `rm --all` deletes every key");
+        ensure!(self.all || !key.is_empty(), bad_command_line("the name is empty; `rm --all` deletes every key"));
         if !self.recursive && !self.prefix && !self.all {
             match (&self.version, &self.if_version) {
                 (Some(version), _) => client.delete_version(key, version).await?,

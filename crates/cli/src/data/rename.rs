@@ -1,7 +1,7 @@
 //! `mv`. Each key has exactly one of its names at every moment, so an `mv -r` that was interrupted can simply be run again.
 
 use super::folder_prefix;
-use crate::{connect::Cluster, output::counted};
+use crate::{bad_command_line, connect::Cluster, output::counted};
 use anyhow::{Context, Result, bail, ensure};
 use oncekv_client::{Client, Entry, Error, MAX_BATCH_OPERATIONS, Operation, Scan};
 use serde_json::json;
@@ -25,7 +25,7 @@ pub struct Options {
 impl Options {
     pub async fn run(self, cluster: &Cluster) -> Result<()> {
         // As when a script's variable is not set.
-        ensure!(!self.from.is_empty() && !self.to.is_empty(), "a name is empty");
+        ensure!(!self.from.is_empty() && !self.to.is_empty(), bad_command_line("a name is empty"));
         let mut moved = 0;
         let outcome = match self.recursive {
             true => self.move_folder(&cluster.client, &mut moved).await,
@@ -47,7 +47,7 @@ impl Options {
 
     async fn move_folder(&self, client: &Client, moved: &mut u64) -> Result<()> {
         let (from, to) = (folder_prefix(&self.from), folder_prefix(&self.to));
-        ensure!(!to.starts_with(&from), "{from:?} can't be moved into itself");
+        ensure!(!to.starts_with(&from), bad_command_line(format!("{from:?} can't be moved into itself")));
         if let Some(last) = from.strip_prefix(&to) {
             let inner = format!("{from}{last}");
             ensure!(

@@ -40,6 +40,8 @@ fn bad_requests_are_refused() {
     let copy = serde_json::json!({ "copy": "k", "to": "l", "version": version, "from_match": version });
     assert_eq!(refusal("POST", "/v1/batch", &[], copy.to_string().as_bytes()), "400 bad_body");
     assert_eq!(refusal("DELETE", "/v1/kv/k?recursive=true", &[], b""), "400 bad_query");
+    assert_eq!(node.raw("DELETE /v1/kv/k HTTP/1.1\r\nContent-Length: 12\r\n\r\nversion=v1.1"), 400);
+    assert_eq!(node.raw("DELETE /v1/kv/other HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}"), 204);
     assert_eq!(refusal("POST", "/v1/delete-prefix?prefix=k", &[], b"end=a"), "400 bad_body");
     assert_eq!(refusal("GET", "/v1/scan?cursor=AAAA", &[], b""), "400 bad_cursor");
     assert_eq!(refusal("POST", &kv("k"), &[], b"x"), "405 method_not_allowed");
@@ -95,6 +97,9 @@ fn commands_say_what_is_wrong() {
     cluster.run(&format!("put {} /dev/null", "k".repeat(1025))).fails_with("1024");
     cluster.run("rm -r ''").fails_with("empty");
     cluster.run("rm --prefix ''").fails_with("empty");
+    for line in ["cp a b", "cp kv:a kv:b", "rm ''", "mv a ''", "mv -r a a/b", "rule set ''"] {
+        assert_eq!(cluster.command(line).output().unwrap().status.code(), Some(2), "{line}");
+    }
     cluster.run("node drain n9").fails_with("no node");
     cluster.run("node drain n1").fails_with("add a node");
     cluster.run("node forget n1").fails_with("stopped");

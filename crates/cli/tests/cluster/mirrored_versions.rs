@@ -271,3 +271,17 @@ fn nor_does_a_switch_under_another_prefix() {
     west.run(&format!("mirror docs/ --once --overwrite --to {}", east.endpoint())).text();
     assert_eq!(history(&east.node(1), ""), ["docs/a=2", "docs/a=1"]);
 }
+
+#[test]
+fn a_mirror_names_each_conflicting_version_once() {
+    let [source, target] = sites();
+    target.run("rule set --all --history").text();
+    let etags = ["a", "b"].map(|key| source.node(1).put(key, "1"));
+    mirror(&source, &target, "--once").text();
+    save_each(&source, &target, "a b", &["2"]);
+    source.run("rule set --all --history").text();
+    let said = mirror(&source, &target, "--once").err;
+    for etag in etags {
+        assert_eq!(said.matches(&format!("{} of ", etag.trim_matches('"'))).count(), 1, "{said}");
+    }
+}

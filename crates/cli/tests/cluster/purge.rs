@@ -219,6 +219,30 @@ fn the_purge_of_a_prefix_fails_while_a_deleted_key_there_has_kept_versions() {
 }
 
 #[test]
+fn following_its_advice_lets_a_purge_succeed_and_spares_the_neighbours() {
+    let cluster = Cluster::start("--nodes 1");
+    for prefix in ["--all", "ada/drafts/"] {
+        cluster.run(&format!("rule set {prefix} --history")).text();
+    }
+    crate::backup_changes::put(&cluster, "ada ada/plan ada/drafts/plan adam adam", "1");
+    cluster.run("rm -r ada").text();
+    let said = String::from_utf8(cluster.run("purge --prefix ada/").out).unwrap();
+    let follow = |line: &str| {
+        assert!(said.contains(&format!("`oncekv {line}`")), "{said}");
+        cluster.run(line).text().to_owned()
+    };
+    for row in follow("rule show ada/").lines().skip(1).filter(|row| row.starts_with("\"ada/")) {
+        cluster.run(&format!("rule set {} --for 1s", row.split('"').nth(1).unwrap())).text();
+    }
+    follow("rule set ada/ --for 1s");
+    assert!(follow("versions ada").lines().count() >= 2 && said.contains("`oncekv rm ada --version VERSION`"));
+    [1, 0].into_iter().for_each(|place| crate::versions::destroy(&cluster, "ada", place));
+    until("they have gone", || cluster.node(1).get("/v1/scan?prefix=ada/&versions=true").lines().len() == 1);
+    cluster.run("purge --prefix ada/").text();
+    assert_eq!(crate::versions::history(&cluster.node(1), ""), ["adam=1", "adam=1"]);
+}
+
+#[test]
 fn a_purge_goes_by_the_room_that_the_disk_has_and_not_by_its_limit() {
     let mut cluster = Cluster::start("--nodes 1");
     cluster.run("rule set plan --history").text();
