@@ -24,7 +24,7 @@ A silence is noted only while the node takes part. Otherwise a copy that had wai
 The question now also goes in a call, which a peer passes on. `two_that_reboot_hear_a_stranger_s_judgement_across_broken_links` was seen to fail.
 
 **Tests.** `two_copies_wait_for_the_only_node_that_has_heard_them_since` and `two_copies_wait_for_a_node_that_they_know_as_long_silent_if_the_third_has_heard_it_since`, both seen to fail.
-Of 103 random runs with two old disks, 9 fail under the old rule.
+Of 103 random runs with two old disks, 9 fail under the old rule. The model has the rule too, and loses a commit with each half of the old one: `--flaw ask-only-members` and `judge-only-in-doubt`.
 
 **A changed test.** `a_cold_start_waits_for_no_single_stranger_of_five` demanded service while a node that had run to the end stayed down. No node can tell that from the loss above.
 That half now demands a refusal, and service after a vouch. The half with a long-dead node is as it was.

@@ -3,8 +3,8 @@
 use crate::{Access, AccessError, Grant, REFRESH_INTERVAL, Records, Role, barrier::pass_ranges, peers::Round};
 use oncekv_service::{Request, Response, Service};
 use oncekv_types::{
-    BucketRules, Change, Condition, Error, Expire, Format, History, Key, MAX_KEY_BYTES, NameHash, Outcome, PrefixRules,
-    RULES, ReceiptOptions, Rule, Rules, Space, Span, Write,
+    BucketRules, Change, Condition, Error, Expire, Format, History, Key, MAX_KEY_BYTES, NameHash, Outcome, PageSize,
+    PrefixRules, RULES, ReceiptOptions, Rule, Rules, Scan, ScanEntry, Space, Span, Write,
 };
 use serde_json::value::{RawValue, Value, to_raw_value};
 use std::{
@@ -16,6 +16,9 @@ use tokio::time::timeout;
 
 /// Every node parses all of them at each change.
 const MAX_TABLE_BYTES: usize = 2 << 20;
+
+/// Only a wrong clock or an inherited date puts a value further ahead, and it may be under any prefix.
+const FAR_AHEAD_MS: u64 = 10_000;
 
 const TOO_MUCH: AccessError = AccessError::Invalid("a cluster's rules may take 2 MiB in all");
 
@@ -63,7 +66,11 @@ impl Access {
         // Only restores and mirrors then go by it, and they too must spare the earlier values.
         if active >= Format::SIXTH && expire_after_s.is_some() {
             let nodes = Round::ask(&*self.service, NameHash::of(RULES), Some(u64::MAX)).await?;
-            now_unix_ms = now_unix_ms.max(nodes.latest_date_unix_ms() + 1);
+            let mut latest_unix_ms = nodes.latest_date_unix_ms();
+            if latest_unix_ms > now_unix_ms + FAR_AHEAD_MS {
+                latest_unix_ms = latest_unix_ms.min(self.latest_date_under(prefix).await.unwrap_or(u64::MAX));
+            }
+            now_unix_ms = now_unix_ms.max(latest_unix_ms + 1);
         }
         // No rule has had such a serial, unless its own call was under way too.
         let serial =
@@ -76,6 +83,19 @@ impl Access {
             table.entry(prefix.into()).or_default().rule = Some(Rule { history, expire });
         })
         .await
+    }
+
+    /// Of its values and kept versions. `None` unless one page has them all, since keys may move between two.
+    async fn latest_date_under(&self, prefix: &str) -> Option<u64> {
+        let scan = Scan { span: Span::prefix(Key::new(Space::User, prefix)), folders: None, versions: true };
+        let list = Request::List { scan, entries: PageSize::MAX_ENTRIES, room_bytes: Some(1 << 20) };
+        let Ok(Ok(Response::Page(page))) = timeout(REFRESH_INTERVAL, self.service.call(list)).await else {
+            return None;
+        };
+        let date =
+            |entry: &ScanEntry| if let ScanEntry::Item { item, .. } = entry { item.written_unix_ms() } else { 0 };
+        let is_whole = page.cursor.is_none() && page.entries.len() < PageSize::MAX_ENTRIES as usize;
+        is_whole.then(|| page.entries.iter().map(date).max().unwrap_or(0))
     }
 
     /// As the system range's leader dates a write. This node may have yet to learn that its clock is slow.

@@ -66,6 +66,7 @@ fn empty_disks_forget_no_commit() {
 #[test]
 fn copies_that_any_node_can_prove_old_forget_no_commit() {
     holds("--forks 0 --rollbacks 2", &[HELD_BY_GAPS]);
+    holds("--forks 0 --rollbacks 2 --copies 1 --elections 0", &[HELD_BY_GAPS]);
 }
 
 #[test]
@@ -107,6 +108,7 @@ fn the_model_finds_each_flaw() {
         "--flaw ignore-gaps --forks 0 --losses 2",
         "--flaw empty-without-gap --forks 0 --wipes 2",
         "--flaw ask-only-members --forks 0 --rollbacks 2",
+        "--flaw judge-only-in-doubt --forks 0 --rollbacks 2",
         "--flaw excuse-beside-gaps --forks 0 --losses 1 --excuses 1",
         "--flaw excuse-trustee --parkings 1 --excuses 1 --replica 1 --writes 0",
         "--flaw excuse-replaced-disk --bare --reboots 1 --excuses 1 --replica 1 --writes 0",

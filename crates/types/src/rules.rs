@@ -310,7 +310,7 @@ fn days_after(unix_ms: u64, days: u32) -> u64 {
 
 impl Item {
     /// From when a rule counts its life. An edit, a copy or a move may have kept [`PUT_AT`], and a date that was ahead.
-    fn written_unix_ms(&self) -> u64 {
+    pub fn written_unix_ms(&self) -> u64 {
         let is_own = |put: &u64| *put > self.modified_unix_ms || self.stamped.is_none_or(|it| it.is_date_given);
         put_unix_ms(&self.attributes, self.modified_unix_ms).filter(is_own).unwrap_or(self.modified_unix_ms)
     }

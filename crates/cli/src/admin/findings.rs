@@ -46,8 +46,10 @@ impl Findings {
         if let Some(seconds) =
             status.nodes.iter().filter(|node| node.up).filter_map(|node| node.metrics.expiry_lag_seconds).max()
         {
-            let problem =
-                format!("Things expire {} late, since the clocks have leapt or all nodes were down", time(seconds));
+            let problem = format!(
+                "Things expire {} late, since the clocks have leapt or most machines have rebooted",
+                time(seconds)
+            );
             findings
                 .add(problem, Some("check the nodes' clocks; if they are right, `oncekv rule accept-clocks`".into()));
         }

@@ -133,8 +133,9 @@ fn ask_for_confirmation_of_rules(replicas: &Replicas, env: &mut Env, as_of: AsOf
     let rules = env.store.view().item(&Key::new(Space::System, RULES))?;
     let serial = rules.iter().flat_map(|rules| rules.item.attributes.get(SERIAL));
     let attributes = Attributes::from_iter(serial.map(|serial| (SERIAL.into(), serial.into())));
-    // Release 0.5.0 puts no era into a serial.
-    let recovered = (env.formats.active() >= Format::SIXTH).then(recovered_rules_key);
+    // What an earlier recovery has undone stays so until it is confirmed. Release 0.5.0 puts no era into a serial.
+    let is_first = env.store.view().item(&recovered_rules_key())?.is_none();
+    let recovered = (env.formats.active() >= Format::SIXTH && is_first).then(recovered_rules_key);
     if env.store.view().item(&unconfirmed_rules_key())?.is_none() {
         for key in recovered.into_iter().chain(rules.map(|_| unconfirmed_rules_key())) {
             let (fingerprint, modified_unix_ms) = (Value::new(Default::default()).fingerprint(), env.today_unix_ms());

@@ -584,16 +584,45 @@ fn a_rule_is_dated_after_all_earlier_values_for_the_sake_of_their_copies() {
             cluster.sleep(secs(5));
             date_ahead(cluster);
             assert_eq!(cluster.http(0, None, http::Request::put("/v1/rules/front-"), r#"{"expire":"1s"}"#).0, 200);
-            let saved: serde_json::Value =
-                cluster.http(0, None, http::Request::get("/v1/registries"), "").1.parse().unwrap();
-            let rules: oncekv_types::Rules = serde_json::from_value(saved["rules"].clone()).unwrap();
-            let Ok(Response::Found { item, .. }) = cluster.get(0, "front-a") else {
-                panic!("it is from before the rule")
-            };
-            assert_eq!(rules.expiry_unix_ms(&Key::user("front-a").unwrap(), &item), None);
+            assert_eq!(expiry_in_a_copy(cluster, "front-a"), None);
             cluster.stop_servers();
         });
     }
+}
+
+fn expiry_in_a_copy(cluster: &mut Cluster, key: &str) -> Option<u64> {
+    let saved: serde_json::Value = cluster.http(0, None, http::Request::get("/v1/registries"), "").1.parse().unwrap();
+    let rules: oncekv_types::Rules = serde_json::from_value(saved["rules"].clone()).unwrap();
+    let Ok(Response::Found { item, .. }) = cluster.get(0, key) else { panic!("{key} has gone") };
+    rules.expiry_unix_ms(&Key::user(key).unwrap(), &item)
+}
+
+fn set_a_rule_after_a_leap_has_dated(key: &str) {
+    tell(Shape::default(), |cluster| {
+        cluster.start_servers();
+        cluster.sleep(secs(5));
+        set_clocks(cluster, DAY_MS);
+        cluster.sleep(secs(2));
+        version(cluster.put(0, key, 10));
+        set_clocks(cluster, 0);
+        cluster.sleep(secs(5));
+        assert_eq!(cluster.http(0, None, http::Request::put("/v1/rules/front-"), r#"{"expire":"1h"}"#).0, 200);
+        version(cluster.put(0, "front-later", 10));
+        assert!(expiry_in_a_copy(cluster, "front-later").is_some(), "its copy never expires");
+        cluster.stop_servers();
+    });
+}
+
+#[test]
+fn a_rule_holds_in_copies_though_a_leap_has_dated_a_key_of_another_prefix() {
+    set_a_rule_after_a_leap_has_dated("other");
+}
+
+/// An open bug: see `journal/bugs/rule-dated-ahead-after-a-leap.md`.
+#[test]
+#[should_panic(expected = "its copy never expires")]
+fn a_rule_holds_in_copies_though_a_leap_has_dated_one_of_its_own_keys() {
+    set_a_rule_after_a_leap_has_dated("front-earlier");
 }
 
 #[test]

@@ -120,3 +120,27 @@ fn restarted_nodes_take_no_write_by_stored_rules_that_lack_the_last_change() {
         cluster.script.censor = None;
     });
 }
+
+#[test]
+fn a_second_recovery_confirms_no_rule_that_the_first_has_undone() {
+    let cluster = &mut Cluster::new(0, Shape::default());
+    cluster.wait_until_healthy();
+    cluster.note_rules(1000);
+    cluster.sleep(secs(1));
+    [1, 2].into_iter().for_each(|node| cluster.destroy(node));
+    let recover = |cluster: &mut Cluster| {
+        cluster.sleep(secs(15));
+        for rescue in cluster.eventually("no preview", Cluster::preview_recovery) {
+            cluster.call(0, rescue.request()).unwrap();
+        }
+        cluster.sleep(secs(10));
+        assert_eq!(cluster.put(0, "front-a", 100), Err(oncekv_types::Error::Unavailable));
+    };
+    recover(cluster);
+    cluster.store_rules(0, &[("other", expiring(3600, 0))]);
+    [1, 2].into_iter().for_each(|node| cluster.take_over(node));
+    cluster.sleep(secs(60));
+    let others = Vec::from_iter(cluster.nodes().skip(1).filter(|&node| cluster.machines[node].is_up()));
+    others.into_iter().for_each(|node| cluster.destroy(node));
+    recover(cluster);
+}

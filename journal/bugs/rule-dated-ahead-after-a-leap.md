@@ -1,0 +1,18 @@
+# A new rule was dated ahead after a corrected leap (partly open)
+
+**Found by** reading, and shown in the simulator.
+
+**How it showed.** All clocks are a day fast for one put, and are set right. An expire rule on any prefix is then dated a day ahead. That day's values never expire in a restore or a mirror.
+
+**Cause.** Copies go by dates, and must spare what came before the rule. So a rule was dated after the latest value on any node.
+
+**Fix.** If that is over 10 s ahead, one listing of the prefix gives the date instead. It costs nothing otherwise.
+
+**Still open,** if the prefix has a value from the leap, or more than one page. No single date parts such values from the later ones, and keeping data is the safe side.
+
+| Option | Why not |
+|---|---|
+| Give the rule the stretch of dates that the leap covered, and spare only that | A target in format 5 drops the field, so the two sites' rules would differ for good |
+| Say in each value whether it is under the rule | Backups and mirrors carry only attributes, and those may be at their limit |
+
+**Tests.** `a_rule_holds_in_copies_though_a_leap_has_dated_a_key_of_another_prefix`, seen to fail. The story after it is expected to fail.
