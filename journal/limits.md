@@ -67,3 +67,10 @@ it had read all ahead, or takes `a` back.
 | A later part of the stream takes `a` back | `tar -x`, and a restore from a pipe, act on `a` as it comes. They have seen the same bytes in a history with no purge, where they must store it. With `--overwrite`, that has destroyed a value which the finished backup doesn't name |
 
 A failure is the only answer that keeps the other promises, and what was sent passes no check. [The backup goes on](bugs/backup-to-a-pipe-beside-purge.md) whenever nothing that it has sent has changed.
+
+## Clocks and dates
+
+| Issue | The two histories | Verdict |
+|---|---|---|
+| `rule accept-clocks` expires keys early, if the clocks missed one outage and were set right during a second reboot of all | The first outage took a day that the clocks missed, and the second a minute; or the first took a minute, and the second a day | Holds. Every disk and clock is the same in both. Nothing goes early unless an admin gives the command, and refusing it after two reboots would leave every expiry late for good |
+| After all disks are put back to copies, an undone value's date passes for the value before it | That; or a power cut, and a client that names a time at which it read the present value | Holds. The first needs 200 and the second 304. Each says whether the key has changed, so neither is a refusal. A client that sends ETags is safe. [After `recover`](bugs/date-passes-after-recover.md) the nodes know, and that is fixed |

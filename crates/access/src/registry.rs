@@ -375,7 +375,7 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         records: &Records<T>,
         vouchers: Option<Vouchers>,
     ) -> Result<Write, Error> {
-        let serial = serial_after(old.serial.max(self.least_serial().await?), oncekv_runtime::unix_time());
+        let serial = serial_after(old.serial.max(self.least_serial().await?));
         let value = Value::new(serde_json::to_vec(records).expect("records have text keys").into());
         let vouchers = vouchers.map(|it| (VOUCHERS.into(), serde_json::to_string(&it).expect("they are only lists")));
         let attributes = [(SERIAL.into(), serial.to_string())].into_iter().chain(vouchers).collect();
@@ -393,13 +393,6 @@ fn numbered(idempotency_key: &str, number: u32) -> String {
 }
 
 /// It goes by the time too, so that it passes those of changes that `recover` has undone. Some node may have their copy yet.
-fn serial_after(last: u64, unix_time: Duration) -> u64 {
-    // A serial of the next era would never count as undone. This leaves room for any number of changes.
-    let latest = first_serial_of(1) - (1 << 40);
-    (last + 1).max(unix_time.as_micros().min(latest.into()) as u64)
-}
-
-#[test]
-fn no_clock_takes_a_serial_into_the_next_era() {
-    assert!(serial_after(0, Duration::from_secs(200 * 365 * 86_400)) < first_serial_of(1));
+fn serial_after(last: u64) -> u64 {
+    (last + 1).max(oncekv_types::serial_at(oncekv_runtime::unix_time()))
 }

@@ -15,6 +15,11 @@ pub fn first_serial_of(era: u64) -> u64 {
     era.min(u64::MAX >> TIME_BITS) << TIME_BITS
 }
 
+/// The least serial of a change at this time. It leaves room in the first era, as one of the next would never count as undone.
+pub fn serial_at(unix_time: std::time::Duration) -> u64 {
+    unix_time.as_micros().min((first_serial_of(1) - (1 << 40)).into()) as u64
+}
+
 /// Stands for the name of a table, or of a record in one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode, CborLen)]
 #[cbor(transparent)]
@@ -140,4 +145,9 @@ pub struct ReportingProcess {
     /// Of the values that it has stored, for the date of a new rule. `None` from release 0.5.0.
     #[n(3)]
     pub latest_date_unix_ms: Option<u64>,
+}
+
+#[test]
+fn no_clock_takes_a_serial_into_the_next_era() {
+    assert!(serial_at(std::time::Duration::from_secs(200 * 365 * 86_400)) < first_serial_of(1));
 }
