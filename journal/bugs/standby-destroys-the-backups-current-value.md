@@ -17,6 +17,9 @@ The model's excuse is gone.
 **Wrong guesses.** That a scan gives a current value's id: it does so only with the value, or with `modified_given`. And that the copy was destroyed for no reason. If the source restores an old version over later ones,
 the standby's kept copy stood in the way of those. A standby's replay now passes over it.
 
+**A regression,** which a check of that fix found: a copy with no id was not known by its date once a client had brought it back. One function now says when a date counts, for both kinds of line.
+The test is `a_standby_keeps_a_buried_copy_with_no_id_that_a_client_had_brought_back`.
+
 **Its tests.** `a_standby_destroys_a_version_beneath_a_value_that_a_client_has_put_there`, `a_standby_keeps_a_buried_copy_of_a_value_that_its_source_had_brought_back` and
 `a_buried_copy_with_no_id_stays_for_just_as_long_as_its_source_has_the_value`. `a_standby_follows_a_source_that_has_restored_an_old_version_over_later_ones` guards what worked before.
 

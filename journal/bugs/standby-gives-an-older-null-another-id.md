@@ -12,4 +12,10 @@
 
 **Tests.** `a_value_that_was_restored_before_any_rule_gets_its_source_s_id_once_it_is_kept` and `a_value_from_before_its_rule_is_there_once_however_often_it_is_restored`.
 
-**Cost.** One more put of such a value, once. Restoring one into its own cluster under a rule now moves it to the top of its history, as with any other version, where it used to leave two.
+**Cost.** One more put of such a value, once. Under a rule that keeps versions, one scan before each.
+
+**The fix had two regressions,** which a check of it found. A client's version with the same date and bytes was taken for the first copy, and destroyed. It must now pass `was_restored`.
+And the id took a deleted original out of its history, so that the next put could drop it. A value now gets none if a kept version has it.
+The tests are `a_restore_spares_a_client_s_version_that_has_the_date_and_bytes_of_a_saved_one` and `a_restore_leaves_a_deleted_value_from_before_any_rule_in_its_history`.
+
+**Still open.** A value that was put under a rule has always been moved so, as one id names one version. `a_restore_leaves_a_deleted_version_in_its_history` is expected to fail.

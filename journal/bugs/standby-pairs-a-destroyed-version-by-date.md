@@ -13,6 +13,9 @@
 **A gap in that** (seeds 4133 and 4286). Only restored records were paired, so the line of a client's or a mirror's version stayed free for a guess. Those now take their lines too.
 The test is `a_destroyed_version_does_not_pass_for_a_mirrored_one_of_its_date`.
 
+So did the line of a version that was left out (seed 6053). A value that a client dated in format 6 is always restored with its id, so its date no longer counts.
+The test is `a_destroyed_version_does_not_pass_for_one_of_its_date_that_was_left_out`.
+
 **Not done.** Restoring every value with its source's id would end the guessing. But a range with an id counts as keeping versions, so each backup of changes there would list every key.
 
 **Cost.** None.

@@ -5,6 +5,7 @@
 use crate::listing::Line;
 use itertools::Itertools;
 use oncekv_client::Record;
+use oncekv_types::PUT_AT;
 use std::collections::{BTreeSet, HashMap};
 
 /// For one key.
@@ -55,11 +56,10 @@ impl Pairing {
         self.guesses.iter().filter(|(_, it)| is_weaker(it)).map(|(&place, _)| place).max()
     }
 
-    /// A date counts only if one of the two may have been restored with no id.
     fn place_of(&mut self, record: &Record) -> Option<usize> {
         let (own, lines) = (Line::from(record), &self.lines);
         let free = own.date().and_then(|date| self.by_date.get_mut(date));
-        let may_be = |&&place: &&usize| has_no_id(record) || own.is_null() || lines[place].is_null();
+        let may_be = |&&place: &&usize| date_counts(record, &lines[place]);
         let place = *self.by_id.get(own.lasting_id()).or_else(|| free.as_ref()?.iter().find(may_be))?;
         free.into_iter().for_each(|free| _ = free.remove(&place));
         self.undated.remove(&place);
@@ -69,7 +69,14 @@ impl Pairing {
 
 /// Whether the record is the value that has this line.
 pub fn is_copy(record: &Record, line: &Line) -> bool {
-    Line::from(record).lasting_id() == line.lasting_id() || (has_no_id(record) && line.date() == Some(&record.modified))
+    let own = Line::from(record);
+    own.lasting_id() == line.lasting_id() || (own.date() == line.date() && date_counts(record, line))
+}
+
+/// Whether one of the two may have been restored with no id. One whose date a client gave in format 6 always gets its own.
+fn date_counts(record: &Record, line: &Line) -> bool {
+    let got_id = record.attributes.as_ref().is_some_and(|attributes| attributes.contains_key(PUT_AT));
+    !record.deleted && (has_no_id(record) || (!got_id && (Line::from(record).is_null() || line.is_null())))
 }
 
 /// For a value that was restored.

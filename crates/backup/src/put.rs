@@ -2,11 +2,13 @@
 
 use crate::{
     archive::{self, Saved, Value},
+    listing::Line,
+    rules::{Policy, Table},
     threads::wait,
 };
 use anyhow::{Result, bail};
 use bytes::Bytes;
-use oncekv_api::{BY_RULE, NO_ID, UNVERSIONED};
+use oncekv_api::{BY_RULE, NO_ID, NULL_ID, UNVERSIONED};
 use oncekv_client::{Attributes, Client, Download, Entry, Error, Record, Scan, Write};
 use oncekv_command::stream::put_reader;
 use oncekv_types::{Format, Version};
@@ -39,12 +41,22 @@ pub struct Writer {
     pub is_standby: bool,
     /// That, and it has yet to finish a restore of the chain's last backup.
     pub is_behind: bool,
+    /// The cluster's, if it is in format 6 or [ignores `PUT_AT`](crate::rules::restore::Standing::ignores_put_at).
+    pub rules: Arc<Table>,
     is_owner: Arc<OnceLock<bool>>,
 }
 
 impl Writer {
     pub fn new(client: &Client, format: Format, existing: Existing, [is_standby, is_behind]: [bool; 2]) -> Self {
-        Self { client: client.clone(), format, existing, is_standby, is_behind, is_owner: Arc::default() }
+        Self {
+            client: client.clone(),
+            format,
+            existing,
+            is_standby,
+            is_behind,
+            rules: Arc::default(),
+            is_owner: Arc::default(),
+        }
     }
 
     /// Asks once, with a delete whose condition can't hold.
@@ -63,7 +75,7 @@ impl Writer {
 }
 
 /// A scan tells the attributes exactly. A get's headers don't: they always have a content type.
-async fn look_up(client: &Client, key: &str) -> Result<Option<Record>, Error> {
+pub async fn look_up(client: &Client, key: &str) -> Result<Option<Record>, Error> {
     only_record(client.scan(key).attributes(), key).await
 }
 
@@ -156,11 +168,15 @@ pub struct Put {
     outdated: Option<String>,
     /// That becomes a kept version, whatever the rules say.
     keeps_old: bool,
+    /// It has no id, and a rule keeps its key's versions.
+    wants_id: bool,
 }
 
 impl Put {
     pub fn new(writer: &Writer, saved: Saved) -> Self {
+        let has_no_id = saved.lineage.id.as_deref() == Some(UNVERSIONED) && writer.format >= Format::SIXTH;
         Self {
+            wants_id: has_no_id && !writer.rules.is_empty() && Policy::of(&writer.rules, &saved.key).keep().is_some(),
             client: writer.client.clone(),
             format: writer.format,
             saved,
@@ -170,7 +186,14 @@ impl Put {
         }
     }
 
-    async fn find_outdated(&mut self) -> Result<(), Error> {
+    async fn prepare(&mut self) -> Result<(), Error> {
+        // With no id, each restore over it would leave one more copy. With one, it would take a kept version out of the history.
+        if self.wants_id {
+            let is_kept_twin = |it: &Record| it.order.is_some() && Line::from(it).lasting_id() == self.saved.version;
+            if !self.client.versions(&self.saved.key).await?.iter().any(is_kept_twin) {
+                self.saved.lineage.id = Some(format!("{NULL_ID}{}", self.saved.version));
+            }
+        }
         if self.existing == Existing::Update {
             self.outdated = restored_version(&self.client, &self.saved.key).await?;
         }
@@ -185,7 +208,7 @@ impl Put {
     }
 
     pub async fn whole(mut self, bytes: Bytes) -> Result<bool, Error> {
-        self.find_outdated().await?;
+        self.prepare().await?;
         let list = self.take_long_list(&bytes);
         // The value that is in the way may expire at any moment.
         loop {
@@ -250,7 +273,7 @@ impl Put {
     /// The value can be read only once, so we look first.
     pub fn streamed(mut self, size: u64, source: &mut dyn Read) -> Result<bool> {
         let list = self.saved.take_list(size);
-        wait(self.find_outdated())?;
+        wait(self.prepare())?;
         let replaces = self.existing == Existing::Overwrite || self.outdated.is_some();
         let record = (!replaces).then(|| wait(self.look_up()));
         let Some(record) = record.transpose()?.flatten() else { return self.store(size, &list, source) };

@@ -11,7 +11,7 @@ use crate::{
     outlook::{Outlook, Sequel},
     pairing::has_no_id,
     prune::{destroy, was_restored},
-    put::{Existing, Put, Writer, has_same_bytes},
+    put::{Existing, Put, Writer, has_same_bytes, look_up},
     threads::wait,
 };
 use anyhow::{Context, Result, ensure};
@@ -209,6 +209,7 @@ impl Replay<'_> {
         // Which of the backup's versions the key's value is.
         let mut place = self.history.versions.iter().rposition(|(saved, _)| is_past && found.has_as_value(saved));
         if let Some(twin) = self.copy_without_id(wanted, found)
+            && self.is_restored(twin)?
             && let Some(written) = unless_overtaken(self.write_one(wanted, version.clone()))?
         {
             (version, place) = (written, Some(wanted));
@@ -251,6 +252,13 @@ impl Replay<'_> {
         let newest = found.value.iter().chain(kept).next()?;
         let is_copy = found.copies.get(&saved.version) == Some(&newest.version);
         (is_copy && has_no_id(newest) && bare(&with_id(saved).lineage.id) != Some(&newest.version)).then_some(newest)
+    }
+
+    /// Only its attributes tell a client's null version, which may have the backup's date and bytes too.
+    fn is_restored(&self, record: &Record) -> Result<bool> {
+        let value = wait(look_up(&self.writer.client, &record.key))?.filter(|it| it.version == record.version);
+        let is_known = value.is_some() || record.order.is_some();
+        Ok(is_known && was_restored(&Record { attributes: value.and_then(|it| it.attributes), ..record.clone() }))
     }
 
     /// Onto the value with this version, or onto none. Gives the version of the key's new value, if it has one.

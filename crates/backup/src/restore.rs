@@ -89,9 +89,8 @@ struct Job {
     writer: Writer,
     others: Option<OtherRestores>,
     deferred: Deferred,
-    /// These two are the cluster's, if it is in format 6 or [ignores `PUT_AT`](rules::restore::Standing::ignores_put_at).
+    /// The cluster's, from format 6.
     buckets: HashSet<String>,
-    rules: rules::Table,
     omissions: Arc<Omissions>,
     meter: Meter,
 }
@@ -103,15 +102,15 @@ impl Job {
         let is_object = key.split_once('/').is_some_and(|(bucket, _)| self.buckets.contains(bucket));
         // Or the value would pass for one that a client has put here.
         let needs_mark = attributes.contains_key(PUT_AT);
-        // Or each restore over it would leave one more copy in its history.
-        let will_be_kept = !self.rules.is_empty() && Policy::of(&self.rules, key).keep().is_some();
-        needs_mark || will_be_kept || (is_object && !attributes.contains_key(S3_ETAG))
+        needs_mark || (is_object && !attributes.contains_key(S3_ETAG))
     }
 
     /// Whether the cluster has kept this current value as it expired. Another put would expire too, and leave a second marker.
     fn has_expired_here(&self, key: &str, Saved { attributes, lineage, modified_unix_ms, .. }: &Saved) -> Result<bool> {
-        let expiry =
-            || Policy::of(&self.rules, key).expiry_unix_ms(*modified_unix_ms, attributes.clone().into_iter().collect());
+        let expiry = || {
+            Policy::of(&self.writer.rules, key)
+                .expiry_unix_ms(*modified_unix_ms, attributes.clone().into_iter().collect())
+        };
         if lineage.order.is_some()
             || lineage.id.is_none()
             || self.writer.format < Format::SIXTH
@@ -123,13 +122,13 @@ impl Job {
             return Ok(false);
         };
         let value = Record { attributes: Some(attributes.clone()), ..value };
-        Ok(marker.deleted && value.id == lineage.id && has_expired(&marker, &value, &self.rules))
+        Ok(marker.deleted && value.id == lineage.id && has_expired(&marker, &value, &self.writer.rules))
     }
 
     fn expires_sooner_by_date(&self, key: &str, saved: &Saved) -> bool {
         let expiry = |without: &str| {
             let attributes = saved.attributes.clone().into_iter().filter(|(name, _)| name != without);
-            Policy::of(&self.rules, key).expiry_unix_ms(saved.modified_unix_ms, attributes.collect())
+            Policy::of(&self.writer.rules, key).expiry_unix_ms(saved.modified_unix_ms, attributes.collect())
         };
         saved.lineage.order.is_none() && saved.attributes.contains_key(PUT_AT) && expiry(PUT_AT) < expiry("")
     }
@@ -176,7 +175,6 @@ impl Options {
         let ignores_put_at = has_node_of(Format::FIFTH) && format == Format::FIFTH;
         let mut job = Job {
             buckets: HashSet::new(),
-            rules: rules::Table::new(),
             chain,
             writer,
             others: note.as_ref().map(Note::other_restores),
@@ -205,7 +203,7 @@ impl Options {
         if format >= Format::SIXTH || ignores_put_at {
             let mut records: Records = wait(client.call_json(Method::GET, "/v1/mirror/records", None::<&()>))?;
             job.buckets = records.remove(BUCKETS).unwrap_or_default().into_keys().collect();
-            job.rules = serde_json::from_value(json!(records.remove(RULES).unwrap_or_default()))?;
+            job.writer.rules = Arc::new(serde_json::from_value(json!(records.remove(RULES).unwrap_or_default()))?);
         }
 
         // A key may have no room for its new versions beside those that are to go.

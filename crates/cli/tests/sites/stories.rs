@@ -186,6 +186,84 @@ fn a_standby_gets_back_the_versions_that_a_second_site_s_backup_lacked() {
 }
 
 #[test]
+fn a_restore_spares_a_client_s_version_that_has_the_date_and_bytes_of_a_saved_one() {
+    let [source, named, null] = sites();
+    [&source, &named].iter().for_each(|site| tell(site, "rule set --all --history"));
+    [&source, &named, &null].iter().for_each(|site| _ = put_dated(site, "file"));
+    tell(&source, "a=2; backup '' 1.tar");
+    for site in [&named, &null] {
+        let own = Contents::read(site.node(1)).history("a")[0].etag.clone();
+        restore(&source, site, "1.tar --overwrite").text();
+        assert_eq!(site.run(&format!("get a --version {own}")).text(), "file");
+    }
+}
+
+#[test]
+fn a_standby_keeps_a_buried_copy_with_no_id_that_a_client_had_brought_back() {
+    let [source, standby] = sites();
+    tell(&source, "a=1");
+    update(&source, &standby, "1.tar");
+    tell(&source, "rule set --all --history; b=1");
+    update(&source, &standby, "2.tar --since 1.tar");
+    tell(&standby, "rm a");
+    tell(&standby, &format!("rm a --version {}; a=own", Contents::read(standby.node(1)).history("a")[0].etag));
+    update(&source, &standby, "3.tar --since 2.tar");
+    assert_eq!(history(&standby, "a"), "own 1");
+}
+
+#[test]
+fn a_destroyed_version_does_not_pass_for_one_of_its_date_that_was_left_out() {
+    let [source, standby] = sites();
+    put_dated(&source, "secret");
+    update(&source, &standby, "1.tar");
+    tell(&standby, "rule set --all --history; a=own");
+    put_dated(&source, "other");
+    tell(&source, "rule set --all --history; a=latest; backup '' 2.tar --since 1.tar");
+    restore(&source, &standby, "2.tar --keep-existing").text();
+    assert_eq!(history(&standby, "a"), "own");
+}
+
+fn history_after_a_delete_is_restored(first: &str) -> String {
+    let [site] = sites();
+    tell(&site, &format!("{first}; backup '' 1.tar; rule set a --history --every 9000d; rm a; restore 1.tar; a=2"));
+    history(&site, "a")
+}
+
+#[test]
+fn a_restore_leaves_a_deleted_value_from_before_any_rule_in_its_history() {
+    assert_eq!(history_after_a_delete_is_restored("a=1"), "2 - 1");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it has gone")]
+fn a_restore_leaves_a_deleted_version_in_its_history() {
+    assert_eq!(history_after_a_delete_is_restored("rule set --all --history; a=1"), "2 - 1", "it has gone");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "they differ")]
+fn an_expiry_in_a_suspended_bucket_leaves_a_standby_like_its_source() {
+    // A slow machine needs longer to enable versioning again before the value is due.
+    let set_up = |life_s: u64| {
+        let [source, standby] = sites();
+        tell(&source, "bin/a=first");
+        assert!(bucket::set(source.node(1), VERSIONING, "Enabled"));
+        let began = std::time::Instant::now();
+        source.node(1).send("PUT", "/v1/kv/bin/a", &[("oncekv-expires", &format!("{life_s}s"))], b"brief");
+        assert!(bucket::set(source.node(1), VERSIONING, "Suspended"));
+        update(&source, &standby, "1.tar");
+        assert!(bucket::set(source.node(1), VERSIONING, "Enabled"));
+        (began.elapsed().as_secs() < life_s).then_some([source, standby])
+    };
+    let [source, standby] = [4, 12, 60].into_iter().find_map(set_up).unwrap();
+    crate::harness::until("it has expired", || [&source, &standby].iter().all(|it| it.run("ls").text().is_empty()));
+    update(&source, &standby, "2.tar --since 1.tar");
+    assert_eq!(history(&standby, "bin/a"), history(&source, "bin/a"), "they differ");
+}
+
+#[test]
 fn partial_does_not_accept_a_value_whose_key_the_backup_has_as_deleted() {
     let [source, other] = sites();
     tell(&source, "rule set --all --history; a=1; rm a; backup '' 1.tar");
