@@ -157,6 +157,10 @@ impl Store {
             _ if self.erasure.failure.is_some() => Stage::Ended,
             // A copy that waits its turn may be of a blob that has died.
             stage if !self.rewrites.copied.is_empty() => {
+                match self.has_room_to_repoint() {
+                    true => self.erasure.progress_at = self.now,
+                    false => self.put_off("the index has no room to note the values that have moved"),
+                }
                 self.await_index();
                 stage
             }
@@ -198,7 +202,7 @@ impl Store {
             Stage::Journal(from) => self.overwrite_journal(from),
             Stage::SyncFolder => {
                 // That makes the removal of files durable.
-                self.start_step(Job::Create { file: FileId::Journal, len_bytes: self.settings.journal_bytes });
+                self.reserve_journal();
                 // Cleanup may still be reading a blob that it located long ago, and must not get to copy it.
                 self.await_all_jobs();
                 Stage::Synced
@@ -233,6 +237,10 @@ impl Store {
 
     fn start_step(&mut self, job: Job) {
         self.erasure.job = Some(self.jobs.start(job, Task::Erase));
+    }
+
+    fn reserve_journal(&mut self) {
+        self.start_step(Job::Create { file: FileId::Journal, len_bytes: self.settings.journal_bytes });
     }
 
     fn await_index(&mut self) {
@@ -329,7 +337,11 @@ impl Store {
     }
 
     fn wipe_next_segment(&mut self) -> Stage {
-        let Some(id) = self.erasure.segments.pop_front() else { return Stage::Journal(0) };
+        let Some(id) = self.erasure.segments.pop_front() else {
+            // A start on a full file system may have left it with holes. Zeros would wait for room, and the log behind them.
+            self.reserve_journal();
+            return Stage::Journal(0);
+        };
         if self.space.segments().get(id).is_none_or(|segment| segment.is_clean) {
             return Stage::Choose;
         }

@@ -1,7 +1,7 @@
 //! An index that keeps its outdated rows until it is merged, on a disk with little room for them.
 
 use crate::rig::{MIB, RANGE, Rig};
-use oncekv_storage::{Claim, Cost, NodeTable, Room, Settings, log::NewEntry};
+use oncekv_storage::{Claim, Cost, Erasing, NodeTable, Room, Settings, disk::Scope, log::NewEntry};
 use oncekv_types::{LogIndex, Position, Span, Term};
 
 const CAPACITY_BYTES: u64 = 32 * MIB;
@@ -84,6 +84,19 @@ fn an_entry_that_can_never_fit_is_refused_though_it_comes_only_every_two_seconds
         rig.store.room_for_rows(CAPACITY_BYTES, Claim::Growth)
     };
     assert_eq!([(); 4].map(ask), [Room::Soon, Room::Soon, Room::Soon, Room::Never]);
+}
+
+/// The entry's range has no majority, so its room stays promised.
+#[test]
+fn an_erasure_fails_if_the_index_never_has_room_for_the_values_that_it_has_moved() {
+    let mut rig = Rig::new(Settings::new(CAPACITY_BYTES));
+    assert!(rig.put(0..8, 1500) && rig.put(2..3, 1500));
+    rig.store.promise(RANGE, Cost { row_bytes: CAPACITY_BYTES, ..Cost::default() });
+    rig.store.start_erasing(Scope::all());
+    rig.settle();
+    (0..400).for_each(|_| rig.tick());
+    let erasing = rig.store.erasing();
+    assert!(matches!(&erasing, Erasing::Failed(why) if why.contains("index has no room")), "{erasing:?}");
 }
 
 #[test]
