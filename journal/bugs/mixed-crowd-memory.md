@@ -96,3 +96,26 @@ In a crowd, a request with a very long head can wait, or get 429.
 ## Since then
 
 At 56615370, a release build on 32 cores held 436, 449 and 463 MiB, at 209,000, 154,000 and 197,000 answers. Those are the rates at which it used to fail, and more. The limits still add up to over 512 MiB.
+
+## A harder mix, which is still open
+
+The case passed, so it was made harder: attributes of 7,500 bytes, cookies of 7,000, texts of 16 MB, more listings, and 11,000 writers over three nodes. These are the largest node's peaks in MiB,
+each from one run of 25 s of a release build, on four cores of a busy machine.
+
+| During a shortage | 3,700 writers on one node | 11,000 on three |
+|---|---|---|
+| As before | 587 | 704 |
+| 768 requests at once, not 4,096, and a quarter of each share in `node/memory.rs` | 550 | 600 |
+| The same, and heads of over 8 KiB count as long | | 628 |
+| That too, with 24 MiB for the index's changes, not 64 | | 649 |
+| The second, with all marks 60 MiB lower | 494 | |
+| That too, and a new scan is closed after 0.3 s unused. Some scans broke off | | 495, and 574 with 24 MiB for changes |
+| The second, and after 460 MiB the bases go at once and the shortage lasts while the rest passes 348 | 494, 505 | 619, 684 |
+| **The same, but the bases go step by step, as `bases_settle_at_what_the_rest_leaves` demands** | 510, 491 | 551, in 30 s |
+
+The last was kept. What is left on the worst node is mostly attributes that came from peers, and values being rebuilt. The sixth row points to the snapshots of listings that were left.
+Refusing new scans while those cost memory was not tried: beside one backup, it would refuse nearly all.
+
+**Cost.** A load that once passes 460 MiB and stays over 348 beside the bases keeps paying for page faults, and its bases can't grow. Meanwhile 768 slow requests can shut out all others. Speed was not measured.
+
+**Tests.** `few_requests_are_under_way_while_the_node_is_short_of_memory`, seen to fail, `a_line_has_a_quarter_of_its_share_until_a_shortage_has_ended`, and `no_free_pages_are_kept_until_fifteen_seconds_after_the_load_has_gone`.

@@ -16,7 +16,7 @@ Every write of a table now has the era.
 Both now wait too, and a recovery of such a range keeps its serial.
 
 **It also brought an outage.** A restarted leader waited for that look, and so took no writes while the system range was down. A change of the present era now needs none.
-That has no test in the suites yet. A range whose last change of rules is from before the recovery still waits.
+Its test is `a_rule_that_was_set_after_a_recovery_makes_no_restarted_leader_wait_for_the_system_range`.
 
 **Test.** `a_range_whose_history_rule_a_recovery_has_undone_takes_no_write_until_the_rules_are_confirmed`, seen to fail. The simulator's operator now confirms after a recovery in runs that keep versions.
 

@@ -9,4 +9,4 @@ has its front end keep the refusal.
 
 **Cost.** Two variants and one field in format 6. A call that is to be judged anew needs a new idempotency key.
 
-**Test.** `a_repeat_of_a_put_that_found_too_many_versions_gets_that_answer`, seen to fail. It has a put and a batch. No test fills a history behind a front end.
+**Test.** `a_repeat_of_a_put_that_found_too_many_versions_gets_that_answer`, seen to fail. It has a put and a batch. No test fills a history behind a front end. Puts, copies, a completion and a batch were tried once on a real node.

@@ -4,7 +4,7 @@
 //! A base that is let go costs a read of the disk, and nothing else. See `journal/memory.md`.
 //!
 //! Over the goal, the allocator's free pages also go back, and far over it none are kept. If that and the bases are not enough, memory is *short*: bodies
-//! get less, and idle scans are closed. Both states outlast their cause, since large values come in bursts, and what is
+//! and work for peers get less, fewer requests are under way, and idle scans are closed. Both states outlast their cause, since large values come in bursts, and what is
 //! handed out between two would be there when the next one comes.
 
 mod free_pages;
@@ -26,6 +26,8 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 const GOAL_BYTES: u64 = 440 << 20;
 /// Above this, each page goes back as it is freed. That takes a quarter of a busy node's processor time.
 const SHORT_ABOVE_BYTES: u64 = 460 << 20;
+/// Once the count has been that far over, both states last for as long as all but the bases take more than this. The load is then still there, and its bursts take 130 MiB.
+const STAYS_OVER_ABOVE_BYTES: u64 = 348 << 20;
 /// What the bases fill up to. The swings of a steady load then stay under the goal, and cost it no page faults.
 const FILLED_BYTES: u64 = 420 << 20;
 const BASES_BYTES: RangeInclusive<u64> = 32 << 20..=128 << 20;
@@ -34,7 +36,6 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// Each look makes up this share of the difference, since freed memory takes a second to show.
 const STEPS: i64 = 20;
 /// Giving memory back ends the excess, but not the load that made it.
-const OVER_FOR: Duration = Duration::from_secs(5);
 const SHORT_FOR: Duration = Duration::from_secs(15);
 
 /// The goal is for the default sizes. An operator who has set one has divided the memory by hand.
@@ -94,10 +95,12 @@ impl Division {
 
     fn look(&mut self, resident_bytes: u64, now: Instant) {
         let (least_bytes, most_bytes) = BASES_BYTES.into_inner();
-        if resident_bytes > SHORT_ABOVE_BYTES {
-            self.over_until = now + OVER_FOR;
+        let stays_over = self.is_over(now) && resident_bytes > STAYS_OVER_ABOVE_BYTES + self.bases_bytes;
+        let is_over = stays_over || resident_bytes > SHORT_ABOVE_BYTES;
+        if is_over {
+            self.over_until = now + SHORT_FOR;
         }
-        if resident_bytes > if self.bases_bytes == least_bytes { GOAL_BYTES } else { SHORT_ABOVE_BYTES } {
+        if is_over || (self.bases_bytes == least_bytes && resident_bytes > GOAL_BYTES) {
             self.short_until = now + SHORT_FOR;
         }
         let most_bytes = if self.is_short(now) { self.bases_bytes } else { most_bytes };
@@ -156,16 +159,17 @@ mod tests {
     }
 
     #[test]
-    fn no_free_pages_are_kept_until_five_seconds_after_an_excess() {
+    fn no_free_pages_are_kept_until_fifteen_seconds_after_the_load_has_gone() {
         let start = Instant::now();
         let mut division = Division::new(90 << 20, start);
         division.look(SHORT_ABOVE_BYTES, start);
         assert!(!division.is_over(start));
         division.look(SHORT_ABOVE_BYTES + 1, start);
-        for (after_ms, is_over) in [(0, true), (4999, true), (5000, false)] {
+        division.look(STAYS_OVER_ABOVE_BYTES + division.bases_bytes + 1, start + Duration::from_secs(10));
+        for (after_ms, is_over) in [(10_000, true), (24_999, true), (25_000, false)] {
             let now = start + Duration::from_millis(after_ms);
             division.look(GOAL_BYTES / 2, now);
-            assert_eq!((division.is_over(now), division.is_short(now)), (is_over, true));
+            assert_eq!((division.is_over(now), division.is_short(now)), (is_over, is_over));
         }
     }
 

@@ -148,6 +148,7 @@ impl Core {
             Event::RoomForBases { bytes } => self.services.leader.make_room_for_bases(bytes),
             Event::MemoryIsShort => {
                 self.services.hot.clear();
+                self.services.memory.on_shortage(self.cx.now());
                 self.cx.env(|env| self.services.parts.free_memory(env));
             }
             Event::Tick => {

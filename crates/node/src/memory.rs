@@ -28,6 +28,10 @@ const UNSENT_TO_ONE_BYTES: u64 = 8 * MIB;
 const SILENCE: Duration = Duration::from_secs(1);
 /// A forwarder sends a refused put again, so a prompt refusal would only bring it back too soon.
 const REFUSAL_PAUSE: Duration = Duration::from_millis(500);
+/// While the node is short of memory, each line has this part of its share.
+const PART_WHILE_SHORT: u64 = 4;
+/// The node is told of a shortage again and again.
+const SHORT_FOR: Duration = Duration::from_secs(2);
 /// Below this, the buffers of the few threads that compress don't matter.
 const HUGE_BYTES: u64 = 4 * MIB;
 
@@ -183,6 +187,10 @@ impl Memory {
         }
     }
 
+    pub fn on_shortage(&self, now: Moment) {
+        self.ledger.with(|ledger| ledger.on_shortage(now));
+    }
+
     pub fn on_drained(&self, now: Moment, peer: NodeId, bytes: u64) {
         self.ledger.with(|ledger| ledger.on_drained(peer, bytes, now));
     }
@@ -238,13 +246,18 @@ struct Waiting {
 #[derive(Default)]
 struct Share {
     held_bytes: u64,
+    is_short: bool,
     /// Scans that have begun, and then all else.
     queues: [VecDeque<Waiting>; 2],
 }
 
 impl Share {
+    fn limit_bytes(&self, line: Line) -> u64 {
+        line.share_bytes() / if self.is_short { PART_WHILE_SHORT } else { 1 }
+    }
+
     fn try_take(&mut self, need: Need) -> bool {
-        let fits = self.held_bytes < need.line.share_bytes();
+        let fits = self.held_bytes < self.limit_bytes(need.line);
         self.held_bytes += if fits { need.bytes } else { 0 };
         fits
     }
@@ -282,9 +295,15 @@ impl Unsent {
 struct Ledger {
     lines: [Share; Line::ALL.len()],
     unsent: Unsent,
+    short_until: Moment,
 }
 
 impl Ledger {
+    fn on_shortage(&mut self, now: Moment) {
+        self.short_until = now + SHORT_FOR;
+        self.lines.iter_mut().for_each(|share| share.is_short = true);
+    }
+
     fn try_take(&mut self, need: Need) -> bool {
         let share = &mut self.lines[need.line as usize];
         share.queues.iter().all(VecDeque::is_empty)
@@ -302,10 +321,11 @@ impl Ledger {
 
     /// Oldest first, but nobody waits behind a caller that is slow to take its answers.
     fn serve(&mut self) {
-        for (line, Share { held_bytes, queues }) in Line::ALL.into_iter().zip(&mut self.lines) {
+        for (line, share) in Line::ALL.into_iter().zip(&mut self.lines) {
+            let (limit_bytes, Share { held_bytes, queues, .. }) = (share.limit_bytes(line), share);
             for queue in queues.iter_mut().filter(|queue| !queue.is_empty() && self.unsent.has_room(line)) {
                 let mut place = 0;
-                while *held_bytes < line.share_bytes() && place < queue.len() {
+                while *held_bytes < limit_bytes && place < queue.len() {
                     if self.unsent.has_room_for_caller(queue[place].need) {
                         let Waiting { need, turn, .. } = queue.remove(place).expect("it is within the queue");
                         *held_bytes += turn.send(()).map_or(0, |()| need.bytes);
@@ -329,6 +349,7 @@ impl Ledger {
     }
 
     fn on_tick(&mut self, now: Moment, mut is_up: impl FnMut(NodeId) -> bool) {
+        self.lines.iter_mut().for_each(|share| share.is_short = now < self.short_until);
         for queue in self.lines.iter_mut().flat_map(|share| &mut share.queues) {
             queue.retain(|waiting| now < waiting.until);
         }
@@ -380,5 +401,15 @@ mod tests {
         ledger.on_tick(now + SILENCE, |peer| peer != NodeId(1));
         ledger.serve();
         assert_eq!([deaf.try_recv(), other.try_recv()], [Ok(None), Ok(Some(()))]);
+    }
+
+    #[test]
+    fn a_line_has_a_quarter_of_its_share_until_a_shortage_has_ended() {
+        let mut ledger = Ledger::default();
+        let quarter = Need { bytes: Line::Edits.share_bytes() / 4, ..need(Line::Edits, 1) };
+        ledger.on_shortage(Moment::default());
+        assert!(ledger.try_take(quarter) && !ledger.try_take(quarter));
+        ledger.on_tick(Moment::default() + SHORT_FOR, |_| true);
+        assert!(ledger.try_take(quarter));
     }
 }

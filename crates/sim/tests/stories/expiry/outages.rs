@@ -144,3 +144,25 @@ fn a_second_recovery_confirms_no_rule_that_the_first_has_undone() {
     others.into_iter().for_each(|node| cluster.destroy(node));
     recover(cluster);
 }
+
+#[test]
+fn a_rule_that_was_set_after_a_recovery_makes_no_restarted_leader_wait_for_the_system_range() {
+    tell(Shape::default(), |cluster| {
+        crate::recover_on_n0_alone(cluster);
+        [1, 2].into_iter().for_each(|node| cluster.take_over(node));
+        cluster.wait_until_healthy();
+        let serial = oncekv_types::first_serial_of(1) + 1;
+        let copy = oncekv_types::TableCopy { serial, ..cluster.store_rules(0, &[("front-", expiring(3600, 0))]) };
+        let share = Request::ShareTable(copy.into(), Default::default());
+        cluster.nodes().for_each(|node| _ = cluster.call(node, share.clone()));
+        cluster.note_rules(serial);
+        cluster.script.censor =
+            Some(Box::new(|_, _, message| matches!(message, Message::Group(it) if it.range == RangeId::SYSTEM)));
+        cluster.nodes().for_each(|node| cluster.kill(node));
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.nodes().for_each(|node| _ = cluster.call(node, share.clone()));
+        let waited = crate::time_to_write(cluster, 0, "front-a");
+        assert!(waited < secs(3), "{waited:?}");
+        cluster.script.censor = None;
+    });
+}
