@@ -17,4 +17,5 @@ An empty page now takes too many objects for a quick test, so this one reaches i
 **A second fix.** Behind more deleted objects than a node passes in that time, pyarrow still missed the folder. Its question is a first page of one key, from the SDK for C++, and that now gets 503 in place of an empty page.
 `a_listing_that_runs_out_of_time_goes_on_by_its_token_and_tells_pyarrow_nothing_false` was seen to fail. It delays the store, and so reaches an empty page's token too.
 
-**A third fix.** That 503 came on every attempt. The answer to this question now begins after 2 s, as a slow copy's does, and the node looks until it finds a key or the client leaves. The same test now asks for the key, and failed on the 503.
+**A third fix.** That 503 came on every attempt. The answer to this question now begins after 2 s, as a slow copy's does, and the node looks until it finds a key or the client leaves. The same test now asks for the key.
+Its check found that pyarrow 14 to 20 took an error in that 200 for an empty page. So a failed listing always breaks off (`a_question_for_a_folder_that_fails_late_gets_no_whole_answer`).

@@ -7,6 +7,9 @@
 **Fix.** A node that sees a proxy's headers says so in `Oncekv-Proxied`. The client remembers that, since a node with no seat answers before it has read any header. It tries again as ever, and if it gives up, the outcome is unknown.
 Having the node answer 504 would have kept all clients from backing off.
 
+**What failed.** The first fix also doubted a mirror's writes. The check of the fix showed that a mirror behind a proxy then repeated a conflict or a 404 for ever. Those are now exempt, as are writes that give an id
+(`a_mirror_behind_a_proxy_hears_why_it_was_refused`).
+
 **Left.** A proxy that adds no header [can't be seen](../limits.md). Nor does it cover a key that is revoked between the two copies.
 
 **Cost.** Behind any such proxy, a write to a full or overloaded cluster ends in `OutcomeUnknown`, with the cause in its text.

@@ -5,7 +5,7 @@
 **Cause.** The refusal was an error, and only outcomes leave receipts.
 
 **Fix.** From format 6 it is an outcome, of a write, a batch or an erasure, which becomes the error as it leaves the node. A write that leaves no receipt unless it applies, such as an upload's completion,
-has its front end keep the refusal.
+has its front end keep the refusal. The check of the fix found that it had missed puts that give an id.
 
 **Cost.** Two variants and one field in format 6. A call that is to be judged anew needs a new idempotency key.
 

@@ -100,8 +100,11 @@ pub(crate) fn is_verdict(error: &Error, call: &Call) -> bool {
 
 /// Whether another copy of the same attempt may have been applied, though this one got that refusal.
 pub(crate) fn speaks_for_one_copy(status: StatusCode, call: &Call) -> bool {
+    // A mirror or a restore acts on why it was refused, and a second copy of such a write would only have done its work.
+    let is_of_copy = call.path.starts_with("/v1/mirror")
+        || [oncekv_api::mirror::HEADER, oncekv_api::RESTORE_ID].iter().any(|name| call.headers.contains_key(*name));
     match status.as_u16() {
-        _ if call.reads() => false,
+        _ if call.reads() || is_of_copy => false,
         408 | 429 | 503 | 507 => true,
         404 | 409 | 412 => call.key.is_some() && !call.headers.contains_key(IDEMPOTENCY_KEY),
         _ => false,
@@ -111,7 +114,8 @@ pub(crate) fn speaks_for_one_copy(status: StatusCode, call: &Call) -> bool {
 /// What a call's error comes to, after [such a refusal](speaks_for_one_copy) behind a proxy.
 pub(crate) fn behind_proxy(error: Error, call: &Call) -> Error {
     match error {
-        Error::OutcomeUnknown(_) => error,
+        // Every copy gets these.
+        Error::OutcomeUnknown(_) | Error::Refused { status: 400 | 403 | 413, .. } => error,
         _ if is_verdict(&error, call) => error,
         _ => Error::OutcomeUnknown(format!("a proxy may have sent the write twice, and one copy got: {error}")),
     }
@@ -134,5 +138,19 @@ impl Doubt {
 
     pub fn age(&self) -> Duration {
         self.0.elapsed().max(self.1.elapsed().unwrap_or_default())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mirror_behind_a_proxy_hears_why_it_was_refused() {
+        let mut call = Call::for_key(http::Method::DELETE, "k").unwrap();
+        let doubts = |call: &Call| [404, 409, 507].map(|status| speaks_for_one_copy(status.try_into().unwrap(), call));
+        assert_eq!(doubts(&call), [true; 3]);
+        call.headers.insert(oncekv_api::mirror::HEADER, "ticket".try_into().unwrap());
+        assert_eq!(doubts(&call), [false; 3]);
     }
 }

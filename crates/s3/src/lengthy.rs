@@ -46,6 +46,8 @@ impl Lengthy {
             let version = |text: &str| text.split('.').map_while(|number| number.parse().ok()).collect::<Vec<u32>>();
             let reads_errors = cpp.is_some_and(|text| *version(text) >= *CPP_READS_ERRORS_SINCE)
                 || is_from(headers, &["aws-cli/", "Botocore/"]);
+            // pyarrow 20 takes a listing's error for an empty page.
+            let reads_errors = reads_errors && request.method() == Method::PUT;
             Self { begin_after: if cpp.is_some() { BEGIN_FOR_CPP_AFTER } else { BEGIN_AFTER }, reads_errors }
         })
     }
@@ -91,7 +93,7 @@ impl Lengthy {
         }
         // A proxy may hide the break. Clients that don't parse the body search it for this code.
         let unclosed = "<Error><Code>InternalError</Code><Cause>";
-        vec![Ok(unclosed.into()), Ok(xml), Err(io::Error::other("the copy has failed"))]
+        vec![Ok(unclosed.into()), Ok(xml), Err(io::Error::other("the request has failed"))]
     }
 }
 

@@ -315,6 +315,11 @@ impl Item {
         put_unix_ms(&self.attributes, self.modified_unix_ms).filter(is_own).unwrap_or(self.modified_unix_ms)
     }
 
+    pub fn may_have_inherited_date(&self) -> bool {
+        self.modified_unix_ms.is_multiple_of(1000)
+            && self.stamped.is_some_and(|it| !it.is_date_given || it.mirrored.is_some())
+    }
+
     /// It was written no earlier. A date that was ahead passes to later values as a [whole second](Item::begin).
     pub fn earliest_written_unix_ms(&self) -> u64 {
         let is_given = self.stamped.is_some_and(|it| it.is_date_given);

@@ -52,7 +52,7 @@ impl Keep {
         match self.every_s {
             _ if self == Self::unversioned() => ruled,
             Some(Self::ENDLESS_S) => ruled.or(Some(self)),
-            _ => Some(self),
+            _ => Some(Self { is_of_format_6: rule.is_some_and(|rule| rule.is_of_format_6), ..self }),
         }
     }
 

@@ -169,11 +169,17 @@ impl Replacement<'_> {
         };
         let period = |unix_ms| keep.every_s.and_then(|every_s| u64::checked_div(unix_ms, u64::from(every_s) * 1000));
         let is_other_period = |then_unix_ms| period(unix_ms).is_none() || period(then_unix_ms) != period(unix_ms);
-        let ends_period = |old: &Item| {
-            is_other_period(old.modified_unix_ms)
-                || (keep.is_of_format_6 && is_other_period(old.earliest_written_unix_ms()))
+        let ends_period = match old {
+            None => false,
+            Some(old) if !keep.is_of_format_6 || period(unix_ms).is_none() => is_other_period(old.modified_unix_ms),
+            Some(old) => {
+                // It was written no earlier than the version before it was replaced.
+                let before = old.may_have_inherited_date().then(|| kept(view, key).next()).flatten().transpose()?;
+                before.and_then(|(_, before)| before.item.replaced_unix_ms()).is_none_or(is_other_period)
+                    && [old.modified_unix_ms, old.earliest_written_unix_ms()].into_iter().any(is_other_period)
+            }
         };
-        let keeps_old = !is_old_namesake && old.is_some_and(|old| marker.is_some() || ends_period(old));
+        let keeps_old = !is_old_namesake && old.is_some() && (marker.is_some() || ends_period);
         // The old value and the new one, or the marker.
         let most_before = MAX_VERSIONS - usize::from(keeps_old) - 1 + usize::from(erases.is_some());
         let mut before = match old.and_then(|old| old.versioning.as_deref()) {

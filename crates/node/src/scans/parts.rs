@@ -304,6 +304,10 @@ fn list(
     size: PageSize,
 ) -> Result<Listing> {
     let (mut entries, mut wanted) = (Vec::<ScanEntry>::new(), Vec::new());
+    // Nothing has changed since `Point::NOW`. A batch that has yet to be carried out here gets a later stamp than this scan's.
+    if since.is_some_and(|since| !since.is_empty() && since.iter().all(|(_, stamp)| *stamp == Stamp(u64::MAX))) {
+        return Ok((entries, wanted, None));
+    }
     let (mut value_bytes, mut listed_bytes, mut passed) = (0, 0, 0);
     'seek: loop {
         for row in batches::amend(rows(view, span.clone(), since, versions), decided, span.clone(), versions) {

@@ -63,3 +63,16 @@ async fn a_listing_that_runs_out_of_time_goes_on_by_its_token_and_tells_pyarrow_
     let next = server.get(&format!("/docs?continuation-token={token}&list-type=2&prefix=logs%2F")).await;
     assert_eq!(next.element("Key"), Some("logs/today"));
 }
+
+#[tokio::test]
+async fn a_question_for_a_folder_that_fails_late_gets_no_whole_answer() {
+    let server = Server::open().await;
+    server.store.delay(Duration::from_millis(2400));
+    server.store.fail_span(
+        oncekv_types::Span::prefix(oncekv_types::Key::user("docs/").unwrap()),
+        oncekv_types::Error::Unavailable,
+    );
+    let list = server.request("GET", "/docs?list-type=2&max-keys=1&prefix=logs%2F");
+    let answer = list.unsigned_header("user-agent", "aws-sdk-cpp/1.11").send().await;
+    assert!(answer.body.contains("<Cause>"), "{}", answer.body);
+}

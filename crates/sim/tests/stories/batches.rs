@@ -314,6 +314,21 @@ fn scans_of_all_ranges_succeed_under_a_stream_of_batches() {
 }
 
 #[test]
+fn a_scan_since_now_gives_no_key_under_a_stream_of_batches() {
+    tell_on_many_ranges(|cluster| {
+        let (gap, value_bytes) = (ms(2)..ms(10), 8..2000);
+        cluster.set_load(Some(Load { gap, keys: 0..KEYS, batch_percent: 100, value_bytes, ..Load::default() }));
+        for _ in 0..20 {
+            cluster.sleep(ms(20));
+            let scan = Scan { span: Span::prefix(key("")), folders: None, versions: false };
+            let page = PageSize { entries: 100, values: false, room_bytes: u32::MAX };
+            let answer = cluster.call(0, Request::ScanChanges { scan, since: Some(oncekv_types::Point::NOW), page });
+            assert!(matches!(&answer, Ok(Response::Page(page)) if page.entries.is_empty()), "{answer:?}");
+        }
+    });
+}
+
+#[test]
 fn a_key_takes_a_batch_though_its_range_ends_just_after_it() {
     tell(crate::versions::with_successors_as_bounds(), |cluster| {
         ["k", "k\0z"].iter().for_each(|name| _ = version(cluster.put(0, name, 40_000)));

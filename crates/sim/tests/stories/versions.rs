@@ -92,7 +92,9 @@ fn a_period_s_last_value_is_kept_though_its_date_is_in_the_next() {
             let put = || http::Request::put("/v1/kv/front-a");
             assert_eq!(cluster.http(0, None, put().header("oncekv-modified", ahead.to_string()), "given").0, 200);
             if inherits {
-                assert_eq!(cluster.http(0, None, put(), "inherited").0, 200);
+                for text in ["one", "two", "inherited"] {
+                    assert_eq!(cluster.http(0, None, put(), text).0, 200);
+                }
             }
             cluster.sleep(secs(20));
             ["dropped", "next"].into_iter().for_each(|text| assert_eq!(cluster.http(0, None, put(), text).0, 200));
@@ -101,6 +103,7 @@ fn a_period_s_last_value_is_kept_though_its_date_is_in_the_next() {
                 texts.ends_with(&[if inherits { "inherited" } else { "given" }, "next"].map(Bytes::from)),
                 "{texts:?}"
             );
+            assert!(texts.len() <= 3, "a date that is ahead keeps every save: {texts:?}");
             // The final count expects none under a rule that was set this way.
             ids.into_iter().rev().skip(1).for_each(|id| drop(erase(cluster, "front-a", id).unwrap()));
             cluster.stop_servers();
@@ -190,7 +193,9 @@ fn a_repeat_of_a_put_that_found_too_many_versions_gets_that_answer() {
         Request::Write(oncekv_types::Write { idempotency_key: Some("once".into()), ..cluster.write("k", Some(8)) });
     let batched = cluster.write("k", Some(8));
     let batched = Batch { idempotency_key: Some("batch".into()), ..Batch::new(vec![cluster.batched(batched)]) };
-    let calls = [put, Request::Batch(batched.into())];
+    let keep = Some(Keep { restores: Some(Version { serial: 1, ..Version::default() }), ..Keep::default() }.into());
+    let with_id = Write { idempotency_key: Some("id".into()), keep, ..cluster.write("k", Some(8)) };
+    let calls = [put, Request::Write(with_id), Request::Batch(batched.into())];
     calls.iter().for_each(|call| assert_eq!(cluster.call(0, call.clone()), Err(Error::TooManyVersions)));
     erase(cluster, "k", saved[0]).unwrap();
     for call in calls {
