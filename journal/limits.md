@@ -55,19 +55,6 @@ the fault model. The second history is beyond it, and with x left out it loses t
 So unlike the others, this one has a fix, at that price. It is also wider than the table suggests. *Long* is 50 s, and x need not be dead: the two wait only 2 s for it.
 In a cluster of four, "all other nodes" is just the range's third.
 
-## A backup to a pipe beside a purge
-
-A backup has sent `a`, and its reader stalls. Clients delete `a` and then overwrite `z`, and a purge says OK. Each point with `a` has the old `z`, which no node may still have. So the backup can succeed only if
-it had read all ahead, or takes `a` back.
-
-| Way out | What it breaks |
-|---|---|
-| Read ahead | It needs room for the whole backup, and a purge can always come before the reading has ended |
-| The purge waits | Any reader could keep deleted values on the disks. Nor does that help if a node fails |
-| A later part of the stream takes `a` back | `tar -x`, and a restore from a pipe, act on `a` as it comes. They have seen the same bytes in a history with no purge, where they must store it. With `--overwrite`, that has destroyed a value which the finished backup doesn't name |
-
-A failure is the only answer that keeps the other promises, and what was sent passes no check. [The backup goes on](bugs/backup-to-a-pipe-beside-purge.md) whenever nothing that it has sent has changed.
-
 ## Clocks and dates
 
 | Issue | The two histories | Verdict |

@@ -24,3 +24,8 @@ A seed of 90 steps takes about a minute, mostly in waits, and some 6 s of CPU.
 | A running mirror may drop a kept version that was the source's value meanwhile, under a rule of the target that doesn't keep all | It became the value again, and was then replaced. The model allows the same in two runs (seed 3101) |
 
 It used to excuse the newest restored version beneath a client's value too, which was [a bug](bugs/standby-destroys-the-backups-current-value.md).
+
+## Seeds that still fail
+
+Of 150 long seeds, five failed before the fixes to standbys' ids. Of 550 fresh ones after those, twelve failed. Five of them are fixed, and four met one regression of the client behind a proxy. One was a large null version that a mirror gave another id (4015).
+One is [pinned](bugs/mirror-names-a-restored-copy.md). In the last (6203), a rule was set at one site and restored to the other, and after switches the mirror and the model disagree on whose it is. We have not settled which is right.

@@ -10,7 +10,7 @@
 that, so the pipe gets exactly the last attempt's archive. This needs no rule for keys, large values, `--since` or buckets. It needs two attempts
 to write the same bytes: the archive's own files now have one time, and the salt of the sealed access keys comes from their text, and is no longer random.
 
-**Why the rest can't be fixed.** Say that `a` has been sent, `a` and then `z` are overwritten, and a purge erases the old `z`. Every point that has the old `a` has the old
+**What the rest would cost.** Say that `a` has been sent, `a` and then `z` are overwritten, and a purge erases the old `z`. Every point that has the old `a` has the old
 `z`, which is gone. Every point that has the new `z` has the new `a`, and the pipe can't take the old one back. So one of these would have to give:
 
 | Option | Why not |
@@ -19,6 +19,9 @@ to write the same bytes: the archive's own files now have one time, and the salt
 | Go on at a later point regardless | The archive would pass its check, and hold a state that never was |
 | Go on at a later point, and append corrections | `tar -x`, earlier releases and a restore from a pipe would bring back keys that were deleted and purged. It needs a new archive format |
 | Write the archive to a temporary file first | That is the backup to a file, and needs its room. In `/tmp` that is often memory |
+
+We argued that this has no fix, and a check showed that it doesn't follow. The third option works, at the price of a new format, and of a restore from a pipe that fails at a correction.
+The history above also needs a purge, and the backup fails in far milder ones: after a node's failure, if one sent key was overwritten, a new key sorts among the sent ones, or a bucket was made. So it stays a known issue.
 
 **Cost.** One more CRC-64 of what a pipe gets. A new attempt reads again all that was sent, and the pipe is idle meanwhile. Whoever has two backups can tell
 whether their access keys are the same. A node of 0.3.0 still seals with a random salt, so a whole backup with access keys through one can't go on.

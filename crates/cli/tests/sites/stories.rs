@@ -377,3 +377,16 @@ fn a_mirrored_delete_under_suspension_spares_the_target_s_own_null_version() {
     tell(&source, &format!("rm bin/a; {mirror}"));
     assert_eq!(history(&target, "bin/a"), "- 1 own");
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it stays")]
+fn a_standby_destroys_a_copy_with_no_id_that_a_mirror_has_replaced() {
+    let [source, standby] = sites();
+    tell(&source, "a=1");
+    update(&source, &standby, "1.tar");
+    tell(&standby, "rule set --all --history");
+    tell(&source, &format!("a=2; mirror '' --once --overwrite --to {}", standby.endpoint()));
+    update(&source, &standby, "2.tar --since 1.tar");
+    assert_eq!(history(&standby, "a"), "2", "it stays");
+}
