@@ -23,7 +23,7 @@ pub const BUGS: [Bug; 69] = [
         name: "write-under-old-rules",
         edit: (
             "crates/node/src/replicas/replica.rs",
-            "self.stamps().rules <= env.rules.serial() &&",
+            "env.rules.suffice_for(self.stamps().rules) &&",
             "env.rules.serial() < u64::MAX ||",
         ),
     },
@@ -333,7 +333,7 @@ pub const BUGS: [Bug; 69] = [
     },
     Bug {
         name: "forget-a-refusal",
-        edit: ("crates/s3/src/once/refusals.rs", "if is_open && KEPT", "if false && is_open && KEPT"),
+        edit: ("crates/s3/src/once/refusals.rs", "if is_open && is_kept", "if false && is_open && is_kept"),
     },
     Bug {
         name: "get-ignores-intent",
