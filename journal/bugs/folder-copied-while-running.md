@@ -18,3 +18,4 @@ rows too, and it misses other things that rest on a checkpoint, such as entries 
 false alarm. Such a copy may still fail to start if its index has lost rows too, or if it was made during a catch-up. Erase it then.
 
 **Tests.** `a_folder_that_was_copied_file_by_file_under_load_heals_from_its_peers`, and `an_index_that_is_older_than_the_journal_of_an_earlier_release_is_damage_and_a_current_one_is_not`. The simulator's old images are now often a mixture of two moments too.
+Expected to fail: `an_index_that_is_older_than_the_journal_of_an_earlier_release_is_damage_though_it_has_lost_rows`.

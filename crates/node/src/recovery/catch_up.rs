@@ -214,7 +214,22 @@ impl CatchUp {
         let items = differences.iter().flat_map(|(_, item)| item);
         self.cx.env(|env| items.for_each(|item| env.note_copied(item)));
         let mut needed = match &copy.put_off {
-            Some(put_off) => self.adopt_versions(copy, put_off, differences, next).await?,
+            // The old rows of each step go before the next adds its own. A full index has no room for both of a whole page.
+            Some(put_off) => {
+                let steps = match differences.iter().all(|(key, _)| key.is_kept()) {
+                    // No old row would go, and each step walks the history.
+                    true => vec![differences],
+                    false => in_steps(&self.cx, differences, |(key, item)| (key, item.as_ref())),
+                };
+                let mut steps = steps.into_iter().peekable();
+                let mut needed = Vec::new();
+                while let Some(step) = steps.next() {
+                    let following = steps.peek().map(|step| step[0].0.clone());
+                    needed.extend(self.adopt_versions(copy, put_off, step, following.as_ref().or(next)).await?);
+                }
+                needed.sort_by(|one, other| one.key.cmp(&other.key));
+                needed
+            }
             None => self.adopt_items(copy, differences).await?,
         };
         needed.retain(|_| !copy.is_keys_only);
@@ -254,7 +269,6 @@ impl CatchUp {
         });
         needed.extend(kin::share(&self.cx, self.adopt_items(copy, current).await?).await?);
         self.adopt_items(copy, removed).await?;
-        needed.sort_by(|one, other| one.key.cmp(&other.key));
         Ok(needed)
     }
 

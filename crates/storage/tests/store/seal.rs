@@ -1,7 +1,10 @@
 //! Damage to the journal that leaves no broken header behind.
 
 use crate::rig::{Image, MIB, Rig};
-use oncekv_storage::{Inspection, Settings, disk::FileId};
+use oncekv_storage::{
+    Inspection, Settings,
+    disk::{FileId, LostSpan},
+};
 use oncekv_types::checksum;
 
 /// The journal has all of its puts.
@@ -63,6 +66,24 @@ fn an_index_that_is_older_than_the_journal_of_an_earlier_release_is_damage_and_a
         assert_eq!(reboot(&mut rig), is_old);
         rig.store.audit().unwrap();
     }
+}
+
+/// A known issue: the rows that would show the index to be older are among the lost.
+#[test]
+#[should_panic(expected = "is held twice")]
+fn an_index_that_is_older_than_the_journal_of_an_earlier_release_is_damage_though_it_has_lost_rows() {
+    let mut rig = Rig::new(Settings { annex_above_bytes: u64::MAX, ..Settings::new(64 * MIB) });
+    assert!(rig.put(0..20, 50_000));
+    rig.checkpoint();
+    let lost = LostSpan { start: "x".into(), end: "y".into() };
+    let copied = rig.disk.image().rows.0.clone().into_iter().filter(|(row, _)| !row.starts_with(&lost.start));
+    for _ in 0..6 {
+        rig.checkpoint();
+        assert!(rig.put(0..20, 50_000));
+    }
+    rig.disk.image().rows.0 = copied.chain([(lost.key(), Default::default())]).collect();
+    damage(&rig, |journal| age_headers(journal));
+    assert!(reboot(&mut rig), "it has replayed batches that follow a later checkpoint");
 }
 
 #[test]

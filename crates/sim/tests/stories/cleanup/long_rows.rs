@@ -35,12 +35,14 @@ fn put_long_rows(cluster: &mut Cluster) {
 }
 
 fn put_long_rows_of(cluster: &mut Cluster, size_bytes: usize) {
-    for number in 0..ROWS {
-        let mut write = cluster.write(&name("a", number), Some(size_bytes));
-        let Change::Put { attributes, .. } = &mut write.change else { panic!("it has a value") };
-        attributes.insert("note".into(), "n".repeat(8000));
-        cluster.call(0, Request::Write(write)).unwrap();
-    }
+    (0..ROWS).for_each(|number| put_long_row(cluster, &name("a", number), size_bytes));
+}
+
+fn put_long_row(cluster: &mut Cluster, name: &str, size_bytes: usize) {
+    let mut write = cluster.write(name, Some(size_bytes));
+    let Change::Put { attributes, .. } = &mut write.change else { panic!("it has a value") };
+    attributes.insert("note".into(), "n".repeat(8000));
+    cluster.call(0, Request::Write(write)).unwrap();
 }
 
 /// Returns how many values that took.
@@ -123,6 +125,28 @@ fn a_follower_that_copies_moved_long_rows_leaves_room_for_checkpoints() {
     let mut shape = shape();
     shape.settings.retained_log_bytes = 0;
     miss_moves(shape);
+}
+
+/// Each version is kept under a new key before its old row goes.
+#[test]
+fn a_full_follower_copies_the_versions_that_missed_deletes_have_kept() {
+    for size_bytes in [8, 1500] {
+        let mut shape = shape();
+        shape.settings.retained_log_bytes = 0;
+        tell(shape, |cluster| {
+            cluster.keep_versions(&[("front-", Keep::default())]);
+            let names = Vec::from_iter((0..ROWS / 2).map(|number| format!("{:x<1000}", name("a", number))));
+            names.iter().for_each(|name| put_long_row(cluster, name, size_bytes));
+            let stored = fill_disks(cluster);
+            cluster.kill(2);
+            cluster.sleep(secs(3));
+            assert!(names.iter().filter(|name| cluster.delete(0, name).is_ok()).count() > 30);
+            cluster.start(2);
+            cluster.sleep(secs(3));
+            cluster.eventually("not verified", Cluster::verify);
+            assert_deletes_make_room(cluster, stored);
+        });
+    }
 }
 
 fn miss_moves(shape: Shape) {
