@@ -9,6 +9,8 @@
 
 **Rejected.** To have only the vouched node skip. Another may lead, or it may restart before an idle range logs an entry.
 
+**It brought a needless 410** (seed 2103007). One merge dropped a point's end for an earlier one of the same stop, and a second merge dropped that too. A dropped end now stands for its stop as well.
+
 **Tests.** `a_merge_after_another_stop_revives_no_point_that_a_fast_clock_had_dated` and `a_vouch_for_old_disks_ends_the_points_that_saw_what_they_lack_though_a_node_ran_throughout`, both seen to fail.
 
 **Cost.** 5 to 13 bytes in a pong. A vouch counts among the four stops that end a point.

@@ -87,15 +87,19 @@ pub async fn get(
     let cx = sources.cx;
     let mut response = get_stored(sources, caller, key.clone(), room_bytes, range).await?;
     if let Response::Found { item, .. } = &mut response {
-        cx.with(|replicas, _| replicas.owner(&key).into_iter().for_each(|own| allow_for_lost_values(own, item)));
+        cx.with(|replicas, env| {
+            replicas.owner(&key).into_iter().for_each(|own| allow_for_lost_values(own, env, &key, item))
+        });
     }
     Ok(response)
 }
 
 /// A forced recovery may have undone later values of the key, and clients may have their dates.
-fn allow_for_lost_values(own: &crate::replicas::Replica, item: &mut Item) {
+fn allow_for_lost_values(own: &crate::replicas::Replica, env: &crate::env::Env, key: &Key, item: &mut Item) {
     let (range, stamps) = (own.range(), own.stamps());
-    if oncekv_types::era(range.generation) > 0 && item.stamp() < range.recovered_at.unwrap_or(stamps.horizon) {
+    // After a merge, the range may have keys that were never recovered, and doesn't say when the others were.
+    let before_merge = || env.lasting_routes.recovered_within(&Span::only(key)).filter_map(|it| it.recovered_at).max();
+    if oncekv_types::era(range.generation) > 0 && Some(item.stamp()) < range.recovered_at.or_else(before_merge) {
         let unstamped = oncekv_types::Stamped { shares_date: item.shares_date(), ..Default::default() };
         let past = &mut item.stamped.get_or_insert(unstamped).past;
         past.read_unix_s = past.read_unix_s.max(stamps.erased.read_unix_s);

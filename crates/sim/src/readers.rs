@@ -32,6 +32,7 @@ pub(crate) struct Readers {
     by_request: BTreeMap<u64, usize>,
     /// Until then a leader may have taken some index to be short of room.
     index_short_until: Duration,
+    began_in_format_4: bool,
     /// When each ended.
     pub full_stops: Vec<Duration>,
 }
@@ -104,6 +105,7 @@ impl Cluster {
 
     /// From now on it makes passes whenever there is a load, and must end equal to a scan.
     pub fn add_reader(&mut self, span: Span) {
+        self.readers.began_in_format_4 |= self.shape.settings.release.newest_format < Format::FIFTH;
         self.readers.all.push(Reader::new(span));
         self.read_on(self.readers.all.len() - 1, false);
     }
@@ -133,8 +135,11 @@ impl Cluster {
     }
 
     /// Whether any cause that the manual lists has come about, for its point. A recovered range may merge with any other.
-    fn may_have_ended_point(&self, Reader { point_asked_at, .. }: &Reader) -> bool {
-        self.now - *point_asked_at >= self.shape.settings.keep_changes
+    fn may_have_ended_point(&self, Reader { point_asked_at, point, span, .. }: &Reader) -> bool {
+        // Such a range had no write since the upgrade, and could not commit one for the scan.
+        let lacks_stamps = point.iter().flat_map(|point| point.within(span)).any(|(_, stamp)| stamp.0 == 0);
+        (self.readers.began_in_format_4 && lacks_stamps)
+            || self.now - *point_asked_at >= self.shape.settings.keep_changes
             || self.readers.index_short_until > *point_asked_at
             || self.record.sightings.has_forced_or_purged()
             || self.readers.full_stops.iter().filter(|end| *end > point_asked_at).count() >= 4

@@ -42,6 +42,12 @@ impl RangeStamps {
         self.hidden_skip_end > self.last
     }
 
+    /// Whether a skip in its past may have ended there. One merge may drop an end, and the next the one that stood for it.
+    fn may_have_had(&self, end: Stamp) -> bool {
+        end <= self.hidden_skip_end
+            || self.skip_ends().chain([self.hidden_skip_end]).any(|own| own.ends_same_stop_as(end))
+    }
+
     /// Of the skips that it has stored.
     fn skip_ends(&self) -> impl Iterator<Item = Stamp> {
         self.skips.ends().filter(|&end| end <= self.last)
@@ -184,9 +190,7 @@ impl Point {
             Some(latest) => ranges.iter().any(|range| !rules_out(range, latest)),
             None => !ranges.iter().any(has_skipped),
         };
-        let has_had = |end| {
-            ranges.iter().any(|it| end <= it.hidden_skip_end || it.skip_ends().any(|own| own.ends_same_stop_as(end)))
-        };
+        let has_had = |end| ranges.iter().any(|range| range.may_have_had(end));
         has_own_stamps && self.skip_end.is_none_or(has_had)
     }
 }
@@ -258,6 +262,14 @@ mod tests {
         assert!(point.is_kept_by(&after_a_stop));
         assert!(!point.is_kept_by(&ranges(5000, skips)));
         assert!(Point::exact(&ranges(5000, skips)).fitted().is_kept_by(&ranges(5000, skips)));
+    }
+
+    #[test]
+    fn a_point_outlasts_merges_that_drop_its_skip_and_then_an_earlier_one_of_the_same_stop() {
+        let [first, second] = [2, 3].map(|ms| Stamp(ms << 16 | 0xf000));
+        let then = range(span(0, 2), 9 << 16, 0);
+        let point = Point::exact(&[RangeStamps { skips: Skips::between(Stamp(1), second), ..then.clone() }]);
+        assert!(point.is_kept_by(&[RangeStamps { hidden_skip_end: first, ..then }]));
     }
 
     #[test]
