@@ -10,7 +10,7 @@ use crate::{
     threads::{for_each, retrying, wait},
 };
 use anyhow::{Result, ensure};
-use oncekv_api::{Registries, RouteHint, RouteHints, SINCE_NOW, encode, unescape};
+use oncekv_api::{Registries, RouteHint, RouteHints, encode, unescape};
 use oncekv_client::{Change, Client, Entry, MAX_KEY_BYTES, Method, Scan};
 use oncekv_types::{Format, PrefixRules};
 use serde::{Deserialize, Serialize};
@@ -97,9 +97,7 @@ fn current_point(Job { client, header, .. }: &Job) -> Result<Option<String>> {
         if !client.has_format(Format::FIFTH).await? {
             return Ok(None);
         }
-        let mut changes = client.scan(&header.prefix).since(SINCE_NOW).await?;
-        changes.next().await?;
-        Ok(changes.point().map(String::from))
+        Ok(client.scan(&header.prefix).current_point().await?)
     })
 }
 
