@@ -213,6 +213,11 @@ fn format_5_opens_whole() {
     check_sample(5, include_bytes!("../formats/5.tar.gz"));
 }
 
+#[test]
+fn format_6_opens_whole() {
+    check_sample(6, include_bytes!("../formats/6.tar.gz"));
+}
+
 fn new_archive() -> tar::Builder<GzEncoder<Vec<u8>>> {
     let mut archive = tar::Builder::new(GzEncoder::new(Vec::new(), Compression::best()));
     archive.mode(tar::HeaderMode::Deterministic);
