@@ -1,0 +1,25 @@
+# The last checks of 0.6.0
+
+They count only on the last change to the product, so all of these must run again.
+
+| Check | Commit | Result |
+|---|---|---|
+| An hour's soak, with TLS and wrong clocks, seed 7001 | `b6dc3840` | It passed: 1,023,949 requests and 339 faults |
+| The record of plain requests under faults, eight seeds | `b6dc3840` | All passed |
+| The record of features, 14 runs | `b6dc3840` | Twelve passed. In one, a wait of 2 s took 17.8 s. In the other, the checker missed its own planted error, which nobody has traced |
+| An upgrade from `c0746829` with versions, rules, backups and a mirror, ten seeds | `b6dc3840` | No client got a wrong answer, and the source lost nothing. Only three passed whole; most others failed at the standby or the mirror |
+| 16,000 new seeds, from 2100000 | `b1958a91` | 37 failed: see below |
+| 4,000 new seeds, from 2200000 | `3dc83210` | 14 failed |
+
+| Seeds | Check | Outcome |
+|---|---|---|
+| 40 of them | `wrong stamp` | The fix for dates after `recover` had caused it. Fixed |
+| 2103007 | `point gone` | Fixed |
+| 2101535 | `point gone` | A cause that the manual lists, and the check lacked |
+| 2112218 | `point gone` | A known issue |
+| 2107982, 2109087 | `not verified` | A full node's catch-up of kept versions. Fixed |
+| 2100725 | `expired early` | [Open](bugs/late-commit-shortens-a-versions-life.md) |
+| 2107341 | `no progress` | A node that is cut off from a leader gets no write to it. The run stays in format 5, which passes nothing on, and the check doesn't allow for that. 2203502 looks the same |
+| 2106777 | `not healthy` | Beside a full disk. Not traced |
+| 2111712 | `pieces kept` | A listing got `Unavailable` minutes after a `node vouch` and a replaced disk. Not traced |
+| 2115938 | `long turn` | 27,863 rows, just after two nodes returned. Not traced |
