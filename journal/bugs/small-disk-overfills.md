@@ -13,12 +13,13 @@ keeps to a third of the report, the node itself included. A put beyond that wait
 
 **Rejected.** Counting all that was sent. That would slow overwrites on a nearly full disk, which take no room for good.
 
-The same test then showed four more causes.
+The same test then showed five more causes.
 
 | Cause | Fix |
 |---|---|
 | A full node set no limit while it restarted | One with less room than a quarter of what the leader stores keeps its last limit for 30 s |
 | A follower waited for ever for room for one committed entry. It gives up after 5 s, but that wait lapsed between the leader's resends | The wait outlasts gaps of 5 s, and the follower then copies |
+| A returning follower's room was held by prepared batches, whose resolutions were behind the entry that waited. It took a few entries every 30 s | It copies once a batch has held its room for 5 s |
 | Repair stored a chunk whole or not at all, and counted each small blob as a block | It stores the part that fits |
 | A purge wanted a tenth of the leader's capacity free on the small node | It goes by that node's size |
 

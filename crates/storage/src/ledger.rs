@@ -12,6 +12,7 @@ use std::{
 
 /// A batch that has been prepared ends long before this, unless its home has no majority.
 const HELD_FOR: Duration = Duration::from_secs(30);
+const USUALLY_HELD_FOR: Duration = Duration::from_secs(5);
 /// A resolution may take several entries, one after the other.
 const HELD_AFTER_RESOLUTION: Duration = Duration::from_millis(200);
 
@@ -115,6 +116,12 @@ impl Ledger {
         })
     }
 
+    /// Whether some batch has held its room for much longer than batches take.
+    pub fn awaits_resolution(&self, range: RangeId, now: Moment) -> bool {
+        let is_late = |until: Moment| now + HELD_AFTER_RESOLUTION < until && until + USUALLY_HELD_FOR < now + HELD_FOR;
+        self.accounts.get(&range).is_some_and(|account| account.held.iter().any(|(until, _)| is_late(*until)))
+    }
+
     pub fn advanced_bytes(&self, life: Duration) -> u64 {
         self.advances.get(&life).map_or(0, |(bytes, _)| *bytes)
     }
@@ -184,6 +191,7 @@ mod tests {
         ledger.settle(range, [7, 7].map(LogIndex), true, now);
         ledger.tick(now + HELD_FOR / 2);
         assert_eq!(ledger.total().row_bytes, 100);
+        assert!(!ledger.awaits_resolution(range, now) && ledger.awaits_resolution(range, now + HELD_FOR / 2));
         ledger.promise(range, Cost { resolves: batch, ..Cost::default() });
         ledger.settle(range, [8, 8].map(LogIndex), true, now);
         ledger.tick(now + HELD_AFTER_RESOLUTION);

@@ -44,5 +44,7 @@ pub(super) fn reserve(
         store.promise(range, cost);
         return Ok(Room::Now);
     }
-    Ok(if cost.lasts && store.room_in_index() == Room::Never { Room::Never } else { room })
+    // The resolutions that would give back their batches' room may be behind this very entry.
+    let is_blocked = is_committed && store.ledger().awaits_resolution(range, env.now.moment);
+    Ok(if cost.lasts && (is_blocked || store.room_in_index() == Room::Never) { Room::Never } else { room })
 }
