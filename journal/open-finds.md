@@ -1,0 +1,77 @@
+# Open finds
+
+The round's third checks showed each of these on real processes, with a control that passed. None has a fix or a test yet.
+A second reading also rejected both arguments under "Clocks and dates" in [the limits](limits.md): a refusal would be right in each case.
+
+## A running mirror never follows a lifted expiry, and its target goes on deleting every key (b6dc3840)
+
+**How bad:** the second site loses all current values of the prefix. Plain use: no fault, and nobody touches the target. It is not silent (conflicts are counted), but it never heals.
+The values stay there as kept versions, for the old `for`. After an unplanned switch they get 404, and the old rule goes on.
+
+**Promise:** MI2, MI6 (copies rules), VE1. docs/mirror.md: an expired key is a conflict "until the target's rules change".
+
+**What:** `trash/` has `--expire 10s --for 30d`, with steady puts. The operator runs `rule remove trash/`, or sets `--expire 1d --for 7d`: any change that lengthens
+the values' life and keeps fewer versions. 95 s later the target still has the old rule, and lacks 552 of 552 keys. The 10 s only saves time: any prefix whose keys fall due all the time will do.
+
+**Cause:** a circular wait in `backup/src/mirror/records.rs`, `has_own_data`. The change is `is_harsher` (for versions), so it waits until `lag_seconds < waited`.
+Meanwhile the old rule expires a key at the target. `Memory::note_expired` then leaves its pass unsettled, so the lag grows as fast as `waited`. After 60 s those keys are
+conflicts, and `conflicts > 0` withholds the rule for good. They end only when the target's rules change.
+A fix might copy the milder half of a rule at once, or not count such keys in `has_own_data`.
+Seen once in the fuzzer: the first `--once --overwrite` also failed with those conflicts.
+
+The wait is new: 0.5.0 copies the rule, and lacks 64 of 518 keys by its known bug.
+
+## A plain `rule accept-clocks` still expires keys early, in three histories (gaps in f8192e29)
+**How bad:** lost data, but each takes slow clocks on most nodes and a reboot of all. **Promise:** VE3; versions.md ("it leaves that part of the lag, and fails").
+In each, the command exits with 0 and all keys from the slow time go at once. Each control gets the 409 and keeps its keys.
+
+|---|---|---|
+
+The manual's caveat (set right in a second reboot) arguably covers 2, though the nodes had seen that leap. It covers neither 1 nor 3.
+An untried fix for 1 and 2: count any fall of the lag as `set_back_ms`.
+
+## After `recover`, a lost value's date still passes an S3 put's or delete's condition
+**How bad:** wrong answer, minor. The journal says "not covered", but the known issues don't, and s3.md:158 excuses only disks that are put back.
+**Promise:** R1 (a passed date condition proves the value unchanged).
+**History:** a client reads a value and its date. `recover` brings back the earlier value. With that date in `If-Unmodified-Since`, a get has 412, but a put 200 and a delete 204.
+**Cause:** `reads.rs` `allow_for_lost_values` is applied only in `get`, and not to a write's conditions.
+
+## Regression of d521eb19: after a long cut, all access keys get 503 though a majority has never stopped
+**How bad:** outage, of every stored access key, until the system range is back. It takes two faults.
+**Promise:** F1 (faults stop a range only while it has no majority); placement.md:6 (reads and writes go on while the system range is down).
+**History:** five nodes. n5 is cut off for 70 s. n1 and n2 die, and the cut ends. n3, n4 and n5 have run throughout, reach each other, and have a range's majority.
+20 s later, gets with an access key get 503 on all three. The admin key gets 200.
+**Cause:** `access/src/silence.rs` vacates n5's place after 40 s. Only a write to the system range gives it back, so `Round::vouches_for` counts 2 of 5.
+The journal names this as a cost. Neither security.md:60 nor the known issues say that a silent node leaves the list for leases.
+
+## Under suspension, a mirrored delete erases a null version that the source keeps (b877b810, b6dc3840 and 0.5.0)
+
+**How bad:** lost version at the target, low to medium. No conflict is counted. The first way is plain use with a running mirror, and nobody touches the target.
+
+**Promise:** MI2. docs/mirror.md: the mirror destroys the versions "that the source no longer has".
+
+1. Both sites have [mistake, marker, first(null)]. The source suspends the bucket, and then destroys `mistake`: [marker, first]. The target loses `first`.
+2. Both have [named, first(null)], and only the target is suspended. The source deletes the key: [marker, named, first]. The target gets [marker, named], and `--once` exits 0. (Not run on 0.5.0.)
+
+**Cause:** `node/src/writes/mirror.rs`: a mirrored delete doesn't say whether the source made a null marker, or any. So it goes by the target's rule, and takes the null id.
+357dcbc6's `keeps_own_null_version` spares no mirrored version. If a mirrored delete always spared a kept null version, the comparison would still destroy those that the source lacks.
+
+## After an orderly switch, a null version that a client replaced stays at the first site (b877b810; new in 357dcbc6)
+
+**How bad:** an erased value stays readable, low to medium. Plain use, no fault. `--once` and `--once --overwrite` exit 0 with no conflict.
+
+**Promise:** MI2, the sites are equal. docs/purge.md's and mirror.md's way to erase a value at both sites ("run it at both, once `--once` has succeeded") can't take it, as it is a kept version.
+
+**What:** east puts `secret` before versioning, enables that, puts `named`, and suspends it. Both sites have [named, secret]. They switch. A put at west replaces the null version,
+as in S3: [new, named]. East ends with [new, named, secret]. So it goes for each key with a kept null version from before the switch, and by the code for deletes too.
+
+**Cause:** `node/src/writes/mirror.rs`, `keeps_own_null_version`, takes any version with no `mirrored` mark for the target's own, even one that had reached the other site.
+The later comparison destroys such a version only if the source has a tombstone. `replicas/versions.rs` leaves one in `erase`, but not for `keeping.erases` in `extend_history`.
+A tombstone there would mend it, and keep the fix.
+
+## Two of three machines reboot, and expiry stays late though the third ran throughout
+**How bad:** minor (late expiry, manual). Nothing is lost. `status` shows the lag, with a cause that is untrue: "the clocks have leapt or all nodes were down".
+**Promise:** VE3, "On a healthy cluster it goes within a minute". docs/versions.md and the changelog except only a leap and "a reboot of all machines". The journal notes a like cost of 9e4321e2; the manual doesn't.
+**Shows:** all clocks are right. n1 and n2 are off for 90 s, boot (new boot ids), and reach each other 3 s before they reach n3. Under HEALTHY everything then expires 95 s late, until `rule accept-clocks`.
+**Cause:** node/src/env/calendar.rs `compare`: `may_have_stood_still` gives a rebooted calendar `SET_BACK_MS` of rank at its first comparison, so n3 takes over their stale time.
+**Possible fix:** say "most machines" in docs/versions.md, the changelog and the status line.
