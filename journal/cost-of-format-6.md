@@ -23,6 +23,15 @@ Each write now gets an entry in the ledger of room on every replica, and each HT
 | | Bytes on disk for a put | 3,050; 3,061; 3,072 | 3,094; 3,087; 3,047 | +1% |
 | `8KiB-memory` | 1,000 puts/s | 42.7, 53.5, 54.4 | 51.5, 45.2, 56.0 | -4% |
 
+`2a2c7c56` also counts each put against the fullest disk, and checks a get's range for a recovery.
+
+| Case | Unit | 0.5.0 | `2a2c7c56` | Change of the median |
+|---|---|---|---|---|
+| `documents` | MB/s | 103.9, 103.0, 102.5 | 102.3, 104.1, 102.4 | None |
+| | Written | 1.026, 1.026, 1.026 | 1.025, 1.026, 1.026 | None |
+| `autosave` | MB/s | 606, 637, 704 | 602, 602, 696 | -6% |
+| `8KiB-memory` | 1,000 puts/s | 39.6, 44.5, 53.3 | 38.1, 40.4, 47.7 | -9% |
+
 Not timed: writes through a proxy; S3, whose receipts now last three times as long; batches with a program's own idempotency key; the mirror; and overload.
 
 ## Method

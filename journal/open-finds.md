@@ -25,7 +25,11 @@ The wait is new: 0.5.0 copies the rule, and lacks 64 of 518 keys by its known bu
 **How bad:** lost data, but each takes slow clocks on most nodes and a reboot of all. **Promise:** VE3; versions.md ("it leaves that part of the lag, and fails").
 In each, the command exits with 0 and all keys from the slow time go at once. Each control gets the 409 and keeps its keys.
 
-|---|---|---|
+| History | Cause |
+|---|---|
+| 1. An outage of 2 h is not yet accepted. The clocks step back 1 h while the nodes run. A reboot sets them right | `Calendar::compare` counts `set_back_ms` only below the calendar, which already lags. The step that it saw just shrinks `outage_ms`, and the reboot grows that again |
+| 2. Machines boot slow and take puts, and the clocks are set right. The command rightly fails. They boot slow once more, and then boot right | `LagCauses::measure` drops a known `leap_ms` when the lag falls |
+| 3. Machines boot with clocks that missed the outage, and take puts at once. The processes are killed at once, and restarted with right clocks, in the same boot | By reading: `take_note` logs the calendar with `is_unmeasured` still set, so the leap counts as outage |
 
 The manual's caveat (set right in a second reboot) arguably covers 2, though the nodes had seen that leap. It covers neither 1 nor 3.
 An untried fix for 1 and 2: count any fall of the lag as `set_back_ms`.
@@ -74,4 +78,3 @@ A tombstone there would mend it, and keep the fix.
 **Promise:** VE3, "On a healthy cluster it goes within a minute". docs/versions.md and the changelog except only a leap and "a reboot of all machines". The journal notes a like cost of 9e4321e2; the manual doesn't.
 **Shows:** all clocks are right. n1 and n2 are off for 90 s, boot (new boot ids), and reach each other 3 s before they reach n3. Under HEALTHY everything then expires 95 s late, until `rule accept-clocks`.
 **Cause:** node/src/env/calendar.rs `compare`: `may_have_stood_still` gives a rebooted calendar `SET_BACK_MS` of rank at its first comparison, so n3 takes over their stale time.
-**Possible fix:** say "most machines" in docs/versions.md, the changelog and the status line.
