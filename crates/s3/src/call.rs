@@ -126,6 +126,10 @@ pub fn is_from(headers: &HeaderMap, clients: &[&str]) -> bool {
     agent_words(headers).any(|word| clients.iter().any(|start| word.starts_with(start)))
 }
 
+pub fn is_from_botocore(headers: &HeaderMap) -> bool {
+    is_from(headers, &["aws-cli/", "Botocore/"])
+}
+
 /// The bucket of an object's key.
 pub fn bucket_of(object: &Key) -> String {
     object.name().split('/').next().unwrap_or_default().into()

@@ -9,6 +9,8 @@ use oncekv_types::{Error, Format, Limit};
 use s3s::{S3Error, S3ErrorCode, S3Result, StdError, s3_error};
 use std::fmt::Display;
 
+pub const TOO_MANY_VERSIONS: &str = "MaxVersionsExceeded";
+
 /// For the codes that `s3s` doesn't know, or gives another status.
 pub fn custom(status: StatusCode, code: &'static str, message: impl ToString) -> S3Error {
     let mut error = S3Error::with_message(S3ErrorCode::Custom(code.into()), message.to_string());
@@ -40,7 +42,7 @@ pub fn failed(error: Error) -> S3Error {
         }
         Error::OutcomeUnknown | Error::OutcomeForgotten => (StatusCode::GATEWAY_TIMEOUT, "InternalError"),
         Error::NoSpace => (StatusCode::INSUFFICIENT_STORAGE, "InsufficientStorage"),
-        Error::TooManyVersions => (StatusCode::BAD_REQUEST, "MaxVersionsExceeded"),
+        Error::TooManyVersions => (StatusCode::BAD_REQUEST, TOO_MANY_VERSIONS),
         Error::Revoked => (StatusCode::FORBIDDEN, "InvalidAccessKeyId"),
     };
     custom(status, code, error)

@@ -4,7 +4,7 @@
 //! any 200 for success, and then delete the source of a move. So a failure is no whole answer: its XML and its body break off.
 
 use crate::{
-    call::{agent_words, is_from},
+    call::{agent_words, is_from, is_from_botocore},
     early_id::EarlyId,
     error::failed,
     screen,
@@ -44,8 +44,8 @@ impl Lengthy {
         ((request.method() == Method::PUT && names_source()) || asks_if_folder_exists(request)).then(|| {
             let cpp = agent_words(headers).find_map(|word| word.strip_prefix("aws-sdk-cpp/"));
             let version = |text: &str| text.split('.').map_while(|number| number.parse().ok()).collect::<Vec<u32>>();
-            let reads_errors = cpp.is_some_and(|text| *version(text) >= *CPP_READS_ERRORS_SINCE)
-                || is_from(headers, &["aws-cli/", "Botocore/"]);
+            let reads_errors =
+                cpp.is_some_and(|text| *version(text) >= *CPP_READS_ERRORS_SINCE) || is_from_botocore(headers);
             // pyarrow 20 takes a listing's error for an empty page.
             let reads_errors = reads_errors && request.method() == Method::PUT;
             Self { begin_after: if cpp.is_some() { BEGIN_FOR_CPP_AFTER } else { BEGIN_AFTER }, reads_errors }

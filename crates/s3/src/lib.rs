@@ -146,7 +146,7 @@ impl S3 {
         // hyper sends no `100 Continue` for an empty body. Many releases of botocore then take this answer's status
         // for that of the next put on the connection, so the connection must end here.
         let skips_continue = request.headers().contains_key(header::EXPECT) && request.body().is_end_stream();
-        let is_botocore = call::is_from(request.headers(), &["aws-cli/", "Botocore/"]);
+        let is_botocore = call::is_from_botocore(request.headers());
         let mut cors = HeaderMap::new();
         let answer = oncekv_gate::in_time(request, |it| self.answer(it.map(Body::http_body_unsync), &mut cors)).await;
         let mut response = match answer.unwrap_or_else(|late| Err(error::failed(late))) {

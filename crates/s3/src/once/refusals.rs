@@ -7,7 +7,7 @@ use super::{Target, is_passing, mismatch};
 use crate::{
     call::{Call, span},
     conditions::failed_on,
-    error::failed,
+    error::{TOO_MANY_VERSIONS, failed},
     format4,
 };
 use oncekv_types::{Error, FirstWrite, Outcome, ReceiptOptions, checksum};
@@ -44,7 +44,7 @@ impl Target {
             return Ok(None);
         }
         let is_open = self.large.receipt().await.map_err(failed)?.is_none();
-        let is_kept = KEPT.contains(error.code()) || error.code() == failed(Error::TooManyVersions).code();
+        let is_kept = KEPT.contains(error.code()) || error.code().as_str() == TOO_MANY_VERSIONS;
         if is_open && is_kept && format4::is_over(&self.gate) {
             Box::pin(self.take_chosen_key()).await?;
             self.keep(error.code()).await?;
@@ -65,9 +65,8 @@ impl Target {
 
     fn kept_refusal(&self, first: &FirstWrite) -> Option<S3Error> {
         let answer = first.answer.as_ref().filter(|_| first.outcome == Outcome::Unchanged);
-        let too_many = failed(Error::TooManyVersions);
-        if first.outcome.or_error().is_err() || answer.is_some_and(|answer| answer == too_many.code().as_str()) {
-            return Some(too_many);
+        if first.outcome.or_error().is_err() || answer.is_some_and(|answer| answer == TOO_MANY_VERSIONS) {
+            return Some(failed(Error::TooManyVersions));
         }
         let code = answer.and_then(|answer| S3ErrorCode::from_bytes(answer.as_bytes()));
         code.or_else(|| self.refusal_in_rounds(first)).map(refused_before)

@@ -112,6 +112,11 @@ impl Server {
         self.request("PUT", path).body(body).send().await
     }
 
+    pub async fn set_versioning(&self, status: &str) {
+        let body = format!("<VersioningConfiguration><Status>{status}</Status></VersioningConfiguration>");
+        assert_eq!(self.put("/docs?versioning=", &body).await.outcome(), "200");
+    }
+
     pub async fn get(&self, target: &str) -> Answer {
         self.request("GET", target).send().await
     }

@@ -7,9 +7,7 @@ use std::time::Duration;
 async fn a_version_is_listed_though_the_one_before_it_is_deleted_between_two_calls_of_its_page() {
     const CALL: Duration = Duration::from_millis(400);
     let server = Server::open().await;
-    server
-        .put("/docs?versioning=", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
-        .await;
+    server.set_versioning("Enabled").await;
     for calls in 0..3 {
         let put =
             async || server.put(&format!("/docs/{calls}"), "").await.header("x-amz-version-id").unwrap().to_owned();
@@ -38,9 +36,7 @@ async fn a_listing_that_runs_out_of_time_goes_on_by_its_token_and_tells_pyarrow_
     use oncekv_service::{Request, Service};
     use oncekv_types::{Action, Batch, Key, Operation};
     let server = Server::open().await;
-    server
-        .put("/docs?versioning=", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
-        .await;
+    server.set_versioning("Enabled").await;
     for batch in 0..41 {
         let delete =
             |number| Operation::new(Key::user(&format!("docs/logs/{batch}-{number}")).unwrap(), Action::Delete);

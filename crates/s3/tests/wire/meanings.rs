@@ -285,9 +285,7 @@ async fn the_versions_of_a_bucket_s_own_key_fill_no_page_and_keep_no_bucket() {
     use oncekv_service::{Request, Service};
     use oncekv_types::{Change, Key, Write};
     let server = Server::open().await;
-    server
-        .put("/docs?versioning=", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
-        .await;
+    server.set_versioning("Enabled").await;
     for change in [
         Change::Put { value: Default::default(), attributes: Default::default(), modified_unix_ms: None, guard: None },
         Change::Delete,

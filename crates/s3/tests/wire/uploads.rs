@@ -401,9 +401,7 @@ async fn a_part_that_has_lost_a_piece_must_be_sent_again() {
 #[tokio::test]
 async fn a_copy_whose_answer_begins_early_names_its_version_and_so_does_its_repeat() {
     let server = Server::open().await;
-    server
-        .put("/docs?versioning=", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
-        .await;
+    server.set_versioning("Enabled").await;
     server.put("/docs/a", &"1".repeat(17 << 20)).await;
     let copy = server.request("PUT", "/docs/b").header("x-amz-copy-source", "docs/a").header("idempotency-key", "one");
     let mut ids = Vec::new();
@@ -422,9 +420,7 @@ async fn a_copy_whose_answer_begins_early_names_its_version_and_so_does_its_repe
 #[tokio::test]
 async fn a_copy_whose_answer_has_begun_before_its_node_knew_of_versioning_makes_no_version_that_it_does_not_name() {
     let mut server = Server::open().await;
-    server
-        .put("/docs?versioning=", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
-        .await;
+    server.set_versioning("Enabled").await;
     server.put("/docs/a", "text").await;
     server.store.delay(Duration::from_millis(2400));
     server.restart_front_end().await;
@@ -464,9 +460,7 @@ async fn an_abort_and_a_completion_never_both_succeed() {
 #[tokio::test]
 async fn the_repeat_of_a_copy_names_the_same_version_though_that_has_been_destroyed() {
     let server = Server::open().await;
-    server
-        .put("/docs?versioning=", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
-        .await;
+    server.set_versioning("Enabled").await;
     server.put("/docs/a", "text").await;
     let copy = server.request("PUT", "/docs/b").header("x-amz-copy-source", "docs/a").call("one");
     let first = copy.clone().send().await;

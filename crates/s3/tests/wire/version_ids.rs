@@ -2,11 +2,6 @@
 
 use crate::client::Server;
 
-async fn set_versioning(server: &Server, status: &str) {
-    let body = format!("<VersioningConfiguration><Status>{status}</Status></VersioningConfiguration>");
-    assert_eq!(server.put("/docs?versioning=", &body).await.outcome(), "200");
-}
-
 #[tokio::test]
 async fn values_from_before_and_after_a_rule_are_listed_with_ids_of_their_own() {
     let server = Server::open().await;
@@ -20,7 +15,7 @@ async fn values_from_before_and_after_a_rule_are_listed_with_ids_of_their_own() 
     server.put("/docs/plan", "second").await;
     server.access.remove_rule(&admin, "docs/").await.unwrap();
     server.put("/docs/plan", "third").await;
-    set_versioning(&server, "Enabled").await;
+    server.set_versioning("Enabled").await;
 
     let (mut marker, mut values) = (Some(String::new()), Vec::new());
     while let Some(from) = marker.filter(|_| values.len() < 4) {
@@ -34,7 +29,7 @@ async fn values_from_before_and_after_a_rule_are_listed_with_ids_of_their_own() 
     assert_eq!(values, ["third", "first"]);
     assert_eq!(server.get("/docs?versions=").await.body.matches("<VersionId>null<").count(), 1);
 
-    set_versioning(&server, "Suspended").await;
+    server.set_versioning("Suspended").await;
     server.put("/docs/plan", "fourth").await;
     assert_eq!(server.request("DELETE", "/docs/plan?versionId=null").send().await.outcome(), "204");
     let first = server.get("/docs/plan").await;
@@ -50,7 +45,7 @@ async fn a_delete_of_the_null_version_applies_once_though_versioning_begins_betw
     let delete = || server.request("DELETE", "/docs/plan?versionId=null").call("one").send();
     assert_eq!(delete().await.outcome(), "204");
     server.put("/docs/plan", "later").await;
-    set_versioning(&server, "Enabled").await;
+    server.set_versioning("Enabled").await;
     assert_eq!(delete().await.outcome(), "204");
     assert_eq!(server.get("/docs/plan").await.body, "later");
 }
@@ -65,7 +60,7 @@ async fn a_copy_of_the_null_version_applies_once_though_versioning_begins_betwee
     };
     assert_eq!(copy().await.outcome(), "200");
     server.put("/docs/copy", "later").await;
-    set_versioning(&server, "Enabled").await;
+    server.set_versioning("Enabled").await;
     assert_eq!(copy().await.outcome(), "200");
     assert_eq!(server.get("/docs/copy").await.body, "later");
 }
@@ -79,10 +74,10 @@ async fn a_retried_put_names_the_version_that_its_first_attempt_did() {
         answer.header("x-amz-version-id").map(String::from)
     };
     assert_eq!(put("before").await, None);
-    set_versioning(&server, "Enabled").await;
+    server.set_versioning("Enabled").await;
     let id = put("during").await;
     assert_eq!((put("before").await, id.is_some()), (None, true));
-    set_versioning(&server, "Suspended").await;
+    server.set_versioning("Suspended").await;
     assert_eq!([put("during").await, put("after").await], [id, None]);
 }
 
@@ -90,7 +85,7 @@ async fn a_retried_put_names_the_version_that_its_first_attempt_did() {
 async fn a_repeated_delete_of_the_null_version_gets_its_answer_though_the_bucket_is_gone() {
     let server = Server::open().await;
     server.put("/docs/plan", "first").await;
-    set_versioning(&server, "Enabled").await;
+    server.set_versioning("Enabled").await;
     let delete = || server.request("DELETE", "/docs/plan?versionId=null").header("idempotency-key", "one");
     for request in [delete(), server.request("DELETE", "/docs"), delete()] {
         assert_eq!(request.send().await.outcome(), "204");
@@ -102,7 +97,7 @@ async fn an_object_that_a_copy_brings_back_does_not_count_its_life_from_the_firs
     use oncekv_service::{Request, Response, Service};
     use oncekv_types::{Change, Condition, Key, PUT_AT, Value, Write, put_now_for};
     let (server, key) = (Server::open().await, Key::user("docs/plan").unwrap());
-    set_versioning(&server, "Enabled").await;
+    server.set_versioning("Enabled").await;
     let attributes = [(PUT_AT.into(), put_now_for(5000))].into();
     let put = Change::Put { value: Value::new("text".into()), attributes, modified_unix_ms: None, guard: None };
     server.store.call(Request::Write(Write::new(key.clone(), put, Condition::default()))).await.unwrap();
