@@ -36,7 +36,7 @@ pub struct Permission {
     pub replaces: Option<BoundPoint>,
     /// Only on a put: the version that its value gets.
     pub version: Option<String>,
-    /// Only on a put: its value's id, unless that is the null version.
+    /// Only on a put: its value's id. That of a null version needs format 6.
     pub id: Option<String>,
 }
 

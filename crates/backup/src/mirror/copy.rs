@@ -381,7 +381,11 @@ impl Copier<'_> {
             _ => return Ok((Written::Failed("it keeps changing".into()), 0)),
         };
         let (size, mut saved) = (record.size, Saved::of(record)?);
-        let id = saved.lineage.id.take().filter(|id| !id.starts_with(oncekv_api::NULL_ID));
+        let id = saved
+            .lineage
+            .id
+            .take()
+            .filter(|id| self.link.format >= Format::SIXTH || !id.starts_with(oncekv_api::NULL_ID));
         let permission = Permission { version: Some(version), id, ..self.permission.clone() };
         let stream = move || {
             let list = saved.take_list(size);

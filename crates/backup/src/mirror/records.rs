@@ -211,6 +211,7 @@ impl Copier {
         };
         let mut verdict = rules::judge(&source.rules, &target.rules, origins, must_stay, has_own_data).await?;
         self.waiting = waiting;
+        verdict.lift_withheld_limits(&source.rules);
         if !link.plan.prefix.is_empty()
             && !verdict.endangered.is_empty()
             && link.source.format().await? == Format::FIFTH

@@ -7,6 +7,7 @@ use super::{
     policy::{Policy, bearing_on, spans_that_differ},
 };
 use anyhow::Result;
+use oncekv_types::{History, Rule};
 use std::collections::{BTreeSet, HashMap};
 
 pub struct Verdict {
@@ -19,6 +20,39 @@ pub struct Verdict {
     pub endangered: Vec<String>,
     /// The settings of `table` that the target has from the source, and that follow its later changes.
     pub copied: BTreeSet<Setting>,
+}
+
+impl Verdict {
+    /// A change may shorten one life and lengthen another. While it is withheld, the old setting must not go on deleting what the
+    /// source keeps. So that one loses its limits of time.
+    pub fn lift_withheld_limits(&mut self, source: &Table) {
+        let is_early = |one: &Table, other: &Table, span: &str| {
+            Policy::of(one, span).deletes_early(&Policy::of(other, span), 0).is_some()
+        };
+        for setting in &self.withheld {
+            let (mut lifted, mut record) =
+                (self.table.clone(), self.table.get(&setting.prefix).cloned().unwrap_or_default());
+            record.bucket.iter_mut().for_each(|bucket| bucket.lifecycle.clear());
+            if let Some(rule) = &mut record.rule {
+                rule.expire = None;
+                rule.history.iter_mut().for_each(|history| history.for_s = None);
+            } else {
+                // The source's is new, and hides a wider one.
+                let wider = bearing_on(&self.table, &setting.prefix).into_values().filter_map(|it| it.rule).next_back();
+                let history = wider.and_then(|rule| rule.history).map(|history| History { for_s: None, ..history });
+                record.rule = Some(Rule { history, expire: None });
+            }
+            setting.copy(&[(setting.prefix.clone(), record)].into(), &mut lifted);
+            let is_harsher = |span: &String| Policy::of(&lifted, span).is_harsher(&Policy::of(&self.table, span));
+            if self.endangered.iter().any(|span| is_early(&self.table, &lifted, span))
+                && !spans_that_differ(&self.table, &lifted).iter().any(is_harsher)
+            {
+                self.table = lifted;
+                self.copied.insert(setting.clone());
+                self.endangered.retain(|span| is_early(&self.table, source, span));
+            }
+        }
+    }
 }
 
 /// What a target has noted of where its settings came from.
@@ -81,7 +115,7 @@ fn culprit(new: &Table, old: &Table, span: &str) -> Setting {
 mod tests {
     use super::*;
     use futures_util::FutureExt;
-    use oncekv_types::{BucketRules, Expire, History, Item, Key, Lifecycle, PrefixRules, Rule, Rules, Versioning};
+    use oncekv_types::{BucketRules, Expire, Item, Key, Lifecycle, PrefixRules, Rules, Versioning};
     use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
     const KEYS: [&str; 5] = ["x", "b/x", "b/in/x", "b/in/cycle/x", "b/cycle/x"];

@@ -31,6 +31,7 @@ mod local_files;
 mod memory;
 mod mirror;
 mod mirrored_moves;
+mod mirrored_rules;
 mod mirrored_versions;
 mod on_call;
 mod pauses;

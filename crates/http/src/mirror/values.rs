@@ -12,7 +12,10 @@ use crate::{
 use futures_util::future::join_all;
 use http::{StatusCode, header};
 use oncekv_access::Role;
-use oncekv_api::mirror::{BoundPoint, HEADER, MAX_BYTES, MAX_KEYS, Permission, Read, Written};
+use oncekv_api::{
+    NULL_ID,
+    mirror::{BoundPoint, HEADER, MAX_BYTES, MAX_KEYS, Permission, Read, Written},
+};
 use oncekv_gate::{Upload, WRITE_BYTES};
 use oncekv_large::is_reserved;
 use oncekv_service::{Answer, Request, Response};
@@ -37,7 +40,7 @@ struct Tickets {
     seen: Point,
     replaces: Option<Point>,
     version: Option<Version>,
-    id: Option<Version>,
+    versioning: Option<VersionInfo>,
 }
 
 impl Tickets {
@@ -86,7 +89,10 @@ impl Api {
         if seen == Point::NOW || replaces.as_ref().is_some_and(|(wider, _)| !wider.covers(&span)) {
             return Err(bad());
         }
-        Ok(Tickets { span, seen, replaces: replaces.map(|(_, point)| point), version: parse(version)?, id: parse(id)? })
+        let is_named = id.as_ref().is_some_and(|id| !id.starts_with(NULL_ID));
+        let first_version = parse(id.map(|id| id.trim_start_matches(NULL_ID).into()))?;
+        let versioning = first_version.map(|_| VersionInfo { is_named, first_version, ..VersionInfo::default() });
+        Ok(Tickets { span, seen, replaces: replaces.map(|(_, point)| point), version: parse(version)?, versioning })
     }
 
     pub(crate) async fn read_stored(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
@@ -152,7 +158,6 @@ impl Api {
     pub(crate) async fn put_mirrored(&self, call: &Call, path: &str, upload: Upload) -> Result<Reply, Failure> {
         self.needs_format_5("a mirror")?;
         let (tickets, key, headers) = (self.tickets(call)?, kv::deletion(call, path)?.key, &call.head.headers);
-        let named = |id| VersionInfo { is_named: true, first_version: Some(id), ..VersionInfo::default() }.into();
         let (version, date) = tickets
             .version
             .zip(kv::given_date(headers, self.gate.format())?)
@@ -168,7 +173,7 @@ impl Api {
                 form: Default::default(),
                 tail: None,
                 stamped: Some(Stamped { shares_date: date.is_shared, is_date_given: true, ..Stamped::default() }),
-                versioning: tickets.id.map(named),
+                versioning: tickets.versioning.map(Into::into),
             });
             let (code, message) = match large
                 .write(tickets.write(key, |ticket| MirrorChange { item, blob, guard, ticket, erases: None })?)
