@@ -13,7 +13,7 @@ All of these begin with a life that was lengthened at the source, and has run ou
 | The mirror goes on | It copies the values again. Its lag and `--once` wait for that |
 | The standby gets its next backup | Each restore fails until the whole chain has brought the values back. Versions that can't be put back are counted, and fail it too |
 | The source is lost | The change of the rule is lost, as any write within the lag is. A copy that had waited would expire the same values by the same old rule as it took over |
-| The mirror goes on, and the life was that of kept versions | They stay at the source alone. A mirror copies no kept versions, and an outage also skips all that are written during it |
+| The mirror goes on, and the life was that of kept versions | They stay at the source alone, since a mirror copies no kept versions. It [counts them as conflicts](bugs/target-erases-versions-by-an-old-rule.md) |
 
 ## The choice
 

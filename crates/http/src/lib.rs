@@ -67,6 +67,8 @@ pub struct Api {
     collections: pieces::Collections,
     /// Held while a long record of a mirror is in memory, parsed.
     swapping: tokio::sync::Mutex<()>,
+    /// The prefixes that were being mirrored here when the metrics could last read that.
+    mirrored: std::sync::Mutex<std::collections::BTreeSet<String>>,
 }
 
 /// A request whose sender is known.
@@ -118,6 +120,7 @@ impl Api {
             scan_keep_alives,
             collections: pieces::Collections::new(sweep_parts),
             swapping: Default::default(),
+            mirrored: Default::default(),
         })
     }
 

@@ -10,8 +10,6 @@ use oncekv_service::{ClusterStatus, Health, NodeMetrics, NodeStatus};
 use oncekv_types::Limit;
 use prometheus::{CounterVec, Gauge, GaugeVec, IntCounter, Opts, TextEncoder, core::Collector};
 
-/// An outage of the mirrors' notes must not hold up the figures that tell of it.
-const MIRRORS_WITHIN: std::time::Duration = std::time::Duration::from_secs(2);
 const VALID: &str = "our metrics have valid names";
 
 #[derive(Default)]
@@ -121,14 +119,14 @@ impl Api {
     }
 
     pub(crate) async fn cluster_metrics_page(&self, call: &Call) -> Result<Reply, Failure> {
-        let (status, mirrors) = join(self.status(), tokio::time::timeout(MIRRORS_WITHIN, self.mirrors(call))).await;
+        let (status, mirrors) = join(self.status(), self.mirrors(call)).await;
         let page = cluster_page(&*status?);
         let gauge = |name, help| GaugeVec::new(Opts::new(name, help), &["prefix"]).expect(VALID);
         let lag =
             gauge("oncekv_mirror_lag_seconds", "This cluster has all that its source had acknowledged this long ago");
         let comparing = gauge("oncekv_mirror_parts_comparing", "Parts that are being copied or compared in full");
         let conflicts = gauge("oncekv_mirror_conflicts", "Keys that keep another value than the source's");
-        for (prefix, progress) in mirrors.into_iter().flatten().flatten() {
+        for (prefix, progress) in mirrors {
             lag.with_label_values(&[&prefix]).set(progress.lag_seconds);
             comparing.with_label_values(&[&prefix]).set(progress.parts_comparing as f64);
             conflicts.with_label_values(&[&prefix]).set(progress.conflicts as f64);

@@ -12,7 +12,10 @@ use oncekv_command::{connect::Cluster, output::warn};
 use oncekv_types::Format;
 use std::{
     collections::HashSet,
-    sync::{Mutex, atomic::AtomicU64},
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, AtomicU64},
+    },
     time::Duration,
 };
 use tokio::{sync::Semaphore, time::Instant};
@@ -122,6 +125,8 @@ pub struct Link {
     pub copied: Copied,
     /// A digest of them, as they were last read.
     pub target_rules: AtomicU64,
+    /// The target may have [erased](super::erased) versions that no sweep has looked for.
+    pub wants_sweep: AtomicBool,
     pub rounds: RoundNumbers,
     pub moves: Moves,
     /// Digests of the versions that it has named as conflicts.
@@ -139,7 +144,7 @@ impl Link {
         jobs: usize,
     ) -> Self {
         let (id, jobs) = (format!("{:016x}", rand::random::<u64>()), Semaphore::new(jobs));
-        let (copied, target_rules, rounds, moves, named_versions, warned_at) = Default::default();
+        let (copied, target_rules, wants_sweep, rounds, moves, named_versions, warned_at) = Default::default();
         Self {
             source,
             target,
@@ -151,6 +156,7 @@ impl Link {
             jobs,
             copied,
             target_rules,
+            wants_sweep,
             rounds,
             moves,
             named_versions,

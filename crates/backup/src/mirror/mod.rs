@@ -16,6 +16,7 @@ mod arrivals;
 mod claims;
 mod copy;
 mod direction;
+mod erased;
 mod holds;
 mod link;
 mod listing;

@@ -3,6 +3,7 @@
 
 use super::{
     claims::{Claim, Claims, came_by},
+    erased,
     link::{Link, Site},
     versions,
 };
@@ -112,7 +113,8 @@ fn intended(name: &str) -> Option<&str> {
 
 /// What the opposite mirror may take over of a note: the records that both sites have had.
 pub fn shared(noted: &BTreeMap<String, u64>) -> BTreeMap<String, u64> {
-    noted.clone().into_iter().filter(|(name, _)| name != CONFLICTS && intended(name).is_none()).collect()
+    let is_record = |name: &str| name != CONFLICTS && intended(name).is_none() && !erased::is_mark(name);
+    noted.clone().into_iter().filter(|(name, _)| is_record(name)).collect()
 }
 
 async fn has_any(site: &Site, scan: Scan, counts: impl Fn(&Record) -> bool) -> Result<bool> {
@@ -158,6 +160,8 @@ pub struct Copier {
     waiting: HashMap<String, (u64, Instant)>,
     /// The target's access key may set no rule.
     lacks_right: bool,
+    /// `--overwrite` settles only the [losses](erased) that were noted before.
+    has_written: bool,
 }
 
 impl Copier {
@@ -231,7 +235,7 @@ impl Copier {
             }
         }
         let records = [&source, &target, &Records { buckets, rules, unconfirmed: None }];
-        Ok(self.write(link, &notes, records, &verdict.copied, conflicts).await? && is_known)
+        Ok(self.write(link, (&notes, began), records, &verdict.copied, conflicts).await? && is_known)
     }
 
     /// Returns how many are conflicts. What was set at the target is one only if it deletes what the source keeps.
@@ -274,7 +278,7 @@ impl Copier {
     async fn write(
         &mut self,
         link: &Link,
-        notes: &Notes,
+        (notes, read_at): (&Notes, Instant),
         [source, target, wanted]: [&Records; 3],
         copied_settings: &BTreeSet<Setting>,
         mut conflicts: Option<u64>,
@@ -299,9 +303,18 @@ impl Copier {
         });
         // Or after a crash a record would seem to have been set at the target.
         note.extend(new.iter().filter(|&(id, it)| old.get(id) != Some(it)).map(|(id, &it)| (intent(id, it), it)));
+        if link.overwrites && !self.has_written {
+            note.retain(|name, _| !erased::is_mark(name));
+        }
+        let mark = |note: &mut _| {
+            let unix_ms = notes.now_unix_ms + read_at.elapsed().as_millis() as u64;
+            erased::mark(note, [&target.rules, &wanted.rules], unix_ms)
+        };
+        mark(&mut note);
         if !save(&note).await? {
             return Ok(false);
         }
+        self.has_written = true;
 
         let names = BTreeSet::from_iter(target.buckets.keys().chain(wanted.buckets.keys()));
         let of_bucket = |name: &String| {
@@ -336,7 +349,10 @@ impl Copier {
         let intents = Vec::from_iter(note.clone().into_iter().filter(|(name, _)| is_open(name)));
         conflicts = conflicts.or(note.get(CONFLICTS).copied()).filter(|&count| count > 0);
         new.extend(intents.into_iter().chain(conflicts.map(|count| (CONFLICTS.into(), count))));
-        save(&new).await
+        new.extend(note.into_iter().filter(|(name, _)| erased::is_mark(name)));
+        let (may_have_erased, is_saved) = (mark(&mut new), save(&new).await);
+        link.wants_sweep.fetch_or(may_have_erased, Relaxed);
+        Ok(is_saved? && (!may_have_erased || self.lacks_right))
     }
 }
 

@@ -6,6 +6,7 @@
 
 use super::{
     claims::{self, Claim, Claims},
+    erased::Erased,
     link::{Link, Site},
     listing,
     records::Records,
@@ -29,8 +30,10 @@ use oncekv_client::{Entry, Error, Record, Scanner};
 use oncekv_command::output::warn;
 use oncekv_types::{Format, Version};
 use std::{
+    cell::LazyCell,
     collections::{BTreeSet, HashSet},
     convert::Infallible,
+    sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
 use xxhash_rust::xxh3::xxh3_64;
@@ -42,16 +45,17 @@ const ERASURES_AT_ONCE: usize = 256;
 /// In a note. With more, the next sweep doubts all.
 const MOST_DOUBTED: usize = 4096;
 
-/// Whether the source may have lost versions that no sweep has looked for.
+/// Whether a site may have lost versions that no sweep has looked for.
 pub fn is_wanted(link: &Link, notes: &Notes) -> bool {
     let is_outdated = |last: &Swept| last.source_point.is_none() && last.doubted.len() <= MOST_DOUBTED;
-    link.format >= Format::SIXTH && notes.swept().is_none_or(|(last, _)| is_outdated(last))
+    link.format >= Format::SIXTH
+        && (link.wants_sweep.load(Relaxed) || notes.swept().is_none_or(|(last, _)| is_outdated(last)))
 }
 
 pub async fn keep_sweeping(link: &Link) -> Infallible {
     loop {
         tokio::time::sleep(LOOKS_EVERY).await;
-        let is_due = |last: &Swept, age_ms| age_ms >= REST_FACTOR * last.took_ms;
+        let is_due = |last: &Swept, age_ms| age_ms >= REST_FACTOR * last.took_ms || link.wants_sweep.load(Relaxed);
         sweep(link, is_due).await.map(drop).unwrap_or_else(|error| link.warn_of(&error));
     }
 }
@@ -81,15 +85,17 @@ pub async fn sweep(link: &Link, is_due: impl Fn(&Swept, u64) -> bool) -> Result<
         return Ok(notes.swept().map_or(0, |(last, _)| last.conflicts));
     }
     let point = listing::point_now(&link.source, &Span::default()).await?;
+    link.wants_sweep.store(false, Relaxed);
     let (records, notes) = Records::read_with_notes(&link.target).await?;
     let claims = Claims::new(&notes, &Records::read(&link.source).await?, &records);
     let (trusted_since, (destroyed, doomed, doubted, conflicts)) =
         (claims.last.source_point.clone(), Default::default());
-    let mut sweep = Sweep { link, claims, trusted_since, destroyed, doomed, doubted, conflicts };
+    let erased = Erased::new(&notes, &link.plan);
+    let mut sweep = Sweep { link, claims, erased, trusted_since, destroyed, doomed, doubted, conflicts };
     sweep.check_source().await?;
     let was_trusted = sweep.is_trusted();
     let may_keep_last_copies = !was_trusted && !sweep.claims.rules.is_empty();
-    if may_keep_last_copies || has_kept_any(link.target.scan(&Span::default())).await? {
+    if may_keep_last_copies || !sweep.erased.is_empty() || has_kept_any(link.target.scan(&Span::default())).await? {
         sweep.compare().await?;
     }
     let knows_all_doubted = sweep.is_trusted() == was_trusted && sweep.doubted.len() <= MOST_DOUBTED;
@@ -155,6 +161,7 @@ pub fn first_version(record: &Record) -> &str {
 struct Sweep<'a> {
     link: &'a Link,
     claims: Claims,
+    erased: Erased,
     /// That of the last sweep, if the source has lost nothing since.
     trusted_since: Option<String>,
     /// A digest of each version that the source remembers to have destroyed.
@@ -180,15 +187,35 @@ impl Sweep<'_> {
             (Histories::open(&self.link.target).await?, Histories::open(&self.link.source).await?);
         let mut there = source.next().await?;
         while let Some(here) = target.next().await? {
-            while there.as_ref().is_some_and(|there| place(there) < place(&here)) {
+            while let Some(only_there) = there.take_if(|there| place(there) < place(&here)) {
+                self.count_erased(&only_there, &[]);
                 there = source.next().await?;
             }
-            self.judge(there.as_deref().filter(|there| there[0].key == here[0].key).unwrap_or_default(), here);
+            let same = there.take_if(|there| there[0].key == here[0].key).unwrap_or_default();
+            if !same.is_empty() {
+                there = source.next().await?;
+            }
+            self.count_erased(&same, &here);
+            self.judge(&same, here);
             if self.doomed.len() >= ERASURES_AT_ONCE {
                 self.erase().await?;
             }
         }
+        while let Some(only_there) = there.filter(|_| !self.erased.is_empty()) {
+            self.count_erased(&only_there, &[]);
+            there = source.next().await?;
+        }
         self.erase().await
+    }
+
+    fn count_erased(&mut self, source: &[Record], target: &[Record]) {
+        let here = LazyCell::new(|| HashSet::<_>::from_iter(target.iter().map(first_version)));
+        let mut lacking = source.iter().filter(|it| self.erased.covers(it) && !here.contains(first_version(it)));
+        let Some(Record { key, version, .. }) = lacking.next() else { return };
+        warn(format_args!(
+            "Conflict: the target lacks versions of {key:?}, such as {version}, that its rule would have erased before the source's longer one arrived; back up the source, and see --overwrite"
+        ));
+        self.conflicts += 1 + lacking.count() as u64;
     }
 
     fn judge(&mut self, source: &[Record], target: Vec<Record>) {

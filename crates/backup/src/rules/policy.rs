@@ -78,6 +78,13 @@ impl Policy {
         self.expires_early(other).into_iter().chain(self.erases_early(other, replaced_unix_ms)).min()
     }
 
+    /// The latest time at which a version was replaced that it has erased by now, and that the other would keep for longer.
+    pub fn erased_early_up_to(&self, other: &Self, now_unix_ms: u64) -> Option<u64> {
+        let is_gone = |&replaced: &u64| self.erases_early(other, replaced).is_some_and(|end| end <= now_unix_ms);
+        let bits = (0..=now_unix_ms.checked_ilog2()?).rev();
+        Some(bits.fold(0, |found, bit| Some(found | 1 << bit).filter(is_gone).unwrap_or(found))).filter(is_gone)
+    }
+
     /// Whether it drops or erases a version that the other would still keep.
     pub fn keeps_fewer_versions(&self, other: &Self) -> bool {
         let drops_more = match [self, other].map(Self::keep) {

@@ -35,11 +35,13 @@ fn a_value_that_comes_again_after_a_drill_replaces_its_kept_twin() {
 fn a_null_version_that_was_brought_back_keeps_its_first_version_and_so_its_etag_in_s3() {
     let [source, target] = sites();
     put(&source, "a", "1");
+    source.node(1).put("large", "1".repeat(oncekv_types::MAX_VALUE_BYTES + 1));
     source.run("rule set --all --history").text();
-    remove(&source, "a");
-    destroy(&source, "a", 0);
+    remove(&source, "a large");
+    ["a", "large"].iter().for_each(|key| destroy(&source, key, 0));
     mirror(&source, &target, "--once").text();
-    let id = |site: &Cluster| site.node(1).get("/v1/scan?modified_given=true").lines()[0]["id"].clone();
+    let id =
+        |site: &Cluster| [0, 1].map(|at| site.node(1).get("/v1/scan?modified_given=true").lines()[at]["id"].clone());
     assert_eq!(id(&target), id(&source));
 }
 
@@ -284,4 +286,23 @@ fn a_mirror_names_each_conflicting_version_once() {
     for etag in etags {
         assert_eq!(said.matches(&format!("{} of ", etag.trim_matches('"'))).count(), 1, "{said}");
     }
+}
+
+#[test]
+fn versions_that_the_target_erased_before_a_longer_rule_arrived_are_conflicts_until_overwrite() {
+    let [source, target] = sites();
+    source.run("rule set --all --history").text();
+    put(&source, "a", "never copied");
+    save_each(&source, &target, "a z", &["1"]);
+    put(&source, "a", "2");
+    remove(&source, "z");
+    mirror(&source, &target, "--once").text();
+    // A source with so short a rule could erase them before that was lengthened. So it gets that last, beneath the longer ones.
+    target.run("rule set --all --for 1s").text();
+    until("they are erased", || target.node(1).get("/v1/scan?versions=true").lines().len() == 2);
+    ["a --for 9d", "z --for 9d", "--all --for 1s"]
+        .iter()
+        .for_each(|it| _ = source.run(&format!("rule set {it}")).text());
+    ["--once --overwrite", "--once"].iter().for_each(|it| mirror(&source, &target, it).fails_with("2 conflicts among"));
+    ["--once --overwrite", "--once"].iter().for_each(|it| _ = mirror(&source, &target, it).text());
 }

@@ -15,10 +15,16 @@ use oncekv_types::{
     Change, Condition, Error, Format, GivenDate, Item, Key, Limit, MAX_VALUE_BYTES, Outcome, Scan, ScanEntry, Space,
     Span, Value, Write,
 };
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 /// They lie together, so that the metrics find all mirrors.
 const PLANS: &str = "mirror/plan/";
+/// An outage of the mirrors' notes must not hold up the figures that tell of it.
+const MIRRORS_WITHIN: Duration = Duration::from_secs(2);
 /// A cluster's id is far shorter.
 const MAX_ID_BYTES: usize = 128;
 /// The note of records, and those of as many parts as a mirror makes. A prefix that has more gets no listing.
@@ -123,16 +129,25 @@ impl Api {
         self.counted_json(&call, list).await
     }
 
-    /// Of each prefix that is being mirrored here, and that the caller may read. One whose notes can't be read is infinitely far behind.
-    pub(crate) async fn mirrors(&self, call: &Call) -> Result<Vec<(String, Progress)>, Error> {
-        let (mut prefixes, mut mirrors) = (BTreeSet::new(), Vec::new());
+    /// Of each prefix that is being mirrored here, and that the caller may read. One whose notes can't be read in time is infinitely far behind.
+    pub(crate) async fn mirrors(&self, call: &Call) -> Vec<(String, Progress)> {
+        let mut known = BTreeMap::new();
         let is_allowed = |prefix: &String| prefix.starts_with(&call.grant.prefix);
-        self.each_running_plan(call, |plan| prefixes.extend(Some(plan.prefix).filter(is_allowed))).await?;
-        for prefix in prefixes {
-            let progress = self.notes(call, &prefix).await.ok().and_then(|notes| notes.progress());
-            mirrors.push((prefix, progress.unwrap_or(Progress { lag_seconds: f64::INFINITY, ..Progress::default() })));
-        }
-        Ok(mirrors)
+        let read = async {
+            let mut prefixes = BTreeSet::new();
+            self.each_running_plan(call, |plan| _ = prefixes.insert(plan.prefix)).await?;
+            self.mirrored.lock().expect("nothing panics under this lock").clone_from(&prefixes);
+            prefixes.retain(is_allowed);
+            for prefix in prefixes {
+                let progress = self.notes(call, &prefix).await.ok().and_then(|notes| notes.progress());
+                known.extend(progress.map(|progress| (prefix, progress)));
+            }
+            Ok::<_, Error>(())
+        };
+        let _the_rest_are_unknown = tokio::time::timeout(MIRRORS_WITHIN, read).await;
+        let unknown = Progress { lag_seconds: f64::INFINITY, ..Progress::default() };
+        let prefixes = self.mirrored.lock().expect("nothing panics under this lock").clone();
+        prefixes.into_iter().filter(is_allowed).map(|it| (it.clone(), known.remove(&it).unwrap_or(unknown))).collect()
     }
 
     async fn notes(&self, call: &Call, prefix: &str) -> Result<Notes, Failure> {
