@@ -9,3 +9,6 @@ emptied a history that only the target keeps. So the former one gets an id.
 At first that let a read-write key destroy any version, by giving a value its id. Now only an owner gives an earlier id.
 
 **Test.** `a_value_keeps_its_id_whatever_rule_the_target_has_when_it_arrives`.
+
+**Cases.** A mirror's target now needs an owner's key. Five scripts gave it a read-write one, and so failed or tested nothing: `reverse-mirror-removes-own-rules`, `mirror-write-of-many-edits-hangs`, `mirror-requests-memory`,
+`notes-of-another-prefix` and `mirror-changes-ids-of-restored-objects`. Each passes with an owner's key. The first then also expects `--once` to fail for the rules that it may not copy.

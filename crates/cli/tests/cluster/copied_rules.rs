@@ -346,3 +346,37 @@ fn a_value_waits_for_the_history_rule_that_was_set_before_it() {
     until("the second value has arrived", || target.node(1).get("/v1/kv/a").text() == "2");
     assert_eq!(crate::versions::history(&target.node(1), ""), ["a=2", "a=1"], "the value has overtaken its rule");
 }
+
+fn suspend(site: &Cluster) {
+    let body = "<VersioningConfiguration><Status>Suspended</Status></VersioningConfiguration>";
+    assert_eq!(versioning(site, Some(body)), "");
+}
+
+/// Each has a named version of `docs/a`, above a null one.
+fn sites_with_a_kept_null_version() -> [Cluster; 2] {
+    let [source, target] = sites();
+    put(&source, "docs/a", "null");
+    make_versioned_bucket(&source);
+    mirror(&source, &target, "--once").text();
+    save_each(&source, &target, "docs/a", &["named"]);
+    [source, target]
+}
+
+#[test]
+fn a_null_version_that_is_replaced_after_a_switch_goes_at_the_site_where_it_was_written() {
+    let [east, west] = sites_with_a_kept_null_version();
+    suspend(&east);
+    ["--once", "--promote"].iter().for_each(|option| _ = mirror(&east, &west, option).text());
+    put(&west, "docs/a", "new");
+    mirror(&west, &east, "--once").text();
+    assert_eq!(crate::versions::history(&east.node(1), ""), ["docs/a=new", "docs/a=named"]);
+}
+
+#[test]
+fn a_mirrored_delete_under_suspension_spares_a_null_version_that_the_source_keeps() {
+    let [source, target] = sites_with_a_kept_null_version();
+    suspend(&target);
+    remove(&source, "docs/a");
+    mirror(&source, &target, "--once").text();
+    assert_eq!(crate::versions::history(&target.node(1), "").last().unwrap(), "docs/a=null");
+}

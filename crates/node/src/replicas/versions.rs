@@ -158,6 +158,16 @@ impl Applying<'_> {
         Ok(Outcome::Erased { was_marker })
     }
 
+    /// Before a write replaces a kept null version. That counts as destroyed, so that it goes at the other site too.
+    pub fn note_replaced_null(&mut self, keep: &Keep, keeping: &Keeping) -> Result<()> {
+        if let Some(hidden) = keeping.erases.as_ref().filter(|_| keep.is_of_format_6 && keep.restores.is_none())
+            && let Some(null) = self.env.store.view().item(hidden)?.filter(|null| !null.item.is_marker())
+        {
+            self.note_destroyed(&hidden.client_key().destroyed(null.item.first_version().digest()));
+        }
+        Ok(())
+    }
+
     fn note_destroyed(&mut self, name: &Key) {
         let replica = self.replicas.at(self.range);
         if let Some(time) = self.time.filter(|time| !time.skips_tombstones && replica.range().span.contains(name)) {

@@ -35,7 +35,8 @@ impl Leader {
         MirrorChange { item, blob, ticket, .. }: MirrorChange,
     ) -> Served<Result<Mirroring, Outcome>> {
         let rule = self.cx.env(|env| env.keep(key));
-        let spares_null = rule.is_some_and(|rule| rule.is_suspended) && self.keeps_own_null_version(key).await?;
+        let spares_null =
+            rule.is_some_and(|rule| rule.is_suspended) && self.spares_null_version(key, item.is_none()).await?;
         let Some(item) = item else {
             let keep = rule.filter(|_| spares_null).map(|rule| Keep { restores: Some(id), ..rule });
             return Ok(Ok(Mirroring { command: MirrorCommand { ticket, stores: None }, put: None, keep }));
@@ -80,15 +81,17 @@ impl Leader {
         Ok(Ok(Mirroring { command, put: Some((put, blob)), keep }))
     }
 
-    /// Whether the key's null version is a kept value that no mirror has stored. A client's write under suspension would erase that.
-    async fn keeps_own_null_version(&self, key: &Key) -> Served<bool> {
+    /// A client's write under suspension erases a kept null version. A mirror's spares one that no mirror has stored.
+    /// Its delete doesn't say whether the source has erased any, and so leaves that to the comparison of versions.
+    async fn spares_null_version(&self, key: &Key, deletes: bool) -> Served<bool> {
         let null = Selector::Version(VersionId::Null);
         self.cx.warm([key]).await?;
         if self.cx.env(|env| env.store.view().item(key))?.is_some_and(|current| null.matches(&current.item)) {
             return Ok(false);
         }
         let (found, _) = reads::find_kept(&self.cx, key, null).await?;
-        Ok(found.is_some_and(|(_, kept)| kept.item.mirrored().is_none() && !kept.item.is_marker()))
+        let spares_any = deletes && self.cx.env(|env| env.formats.active()) >= Format::SIXTH;
+        Ok(found.is_some_and(|(_, kept)| (spares_any || kept.item.mirrored().is_none()) && !kept.item.is_marker()))
     }
 
     /// Or the mirror would bring it back again and again, until it has expired at the source too.
