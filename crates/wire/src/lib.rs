@@ -88,6 +88,9 @@ pub struct Vitals {
     /// How many ticks this run has had. It tells two nodes which of them has heard the later pong.
     #[n(14)]
     pub tick: Option<u64>,
+    /// Format 6. What markers and copies may add to its merged index.
+    #[n(16)]
+    pub growth_room_bytes: Option<u64>,
 }
 
 /// The cluster's life since its disks may last have gone back to copies: since all its nodes were down, or an admin vouched for one.

@@ -4,8 +4,8 @@
 
 use super::Env;
 use oncekv_storage::{Claim, Cost, Room};
-use oncekv_types::{Descriptor, NodeId, REPLICAS, RangeId};
-use oncekv_wire::ShortIndex;
+use oncekv_types::{Descriptor, Format, NodeId, REPLICAS, RangeId};
+use oncekv_wire::{ShortIndex, Vitals};
 
 /// What a receipt takes beyond its key and its idempotency key.
 pub const RECEIPT_BYTES: usize = 64;
@@ -19,6 +19,7 @@ const BRIEF_ABSENCE_TICKS: u64 = 300;
 impl Env {
     /// Has this node's answers to pings say how its index stands now.
     pub fn publish_index_room(&mut self) {
+        self.peers.set_growth_room((self.formats.active() >= Format::SIXTH).then(|| self.store.growth_prospects()[0]));
         self.peers.set_index_room(self.short_index(), self.store.row_prospects()[1], self.store.room_level());
     }
 
@@ -59,6 +60,11 @@ impl Env {
         room_bytes.is_none_or(|bytes| row_bytes <= bytes / LEADERS)
     }
 
+    /// A large disk that takes no more puts still has plenty of room for rows, but not for these.
+    pub fn has_plenty_for_markers(&self, range: &Descriptor) -> bool {
+        self.spare_growth_bytes(range) >= PLENTY_BYTES
+    }
+
     pub fn has_plenty_of_room(&self, range: &Descriptor) -> bool {
         self.spare_row_bytes(range) >= PLENTY_BYTES
     }
@@ -68,18 +74,23 @@ impl Env {
         self.settings.storage.least_journal_bytes / 8
     }
 
-    /// The peer's room for puts. One that was nearly full keeps that limit through a brief absence, or it could not catch up.
-    /// Any other that is down sets none, since the majority must go on.
-    fn reported_spare_bytes(&self, node: NodeId) -> Option<u64> {
-        self.peers.vitals(node).map(|vitals| vitals.spare_bytes).or_else(|| {
+    /// The report whose room counts. A peer that was nearly full keeps that limit through a brief absence, or it could not
+    /// catch up. Any other that is down sets none, since the majority must go on.
+    fn limiting_report(&self, node: NodeId) -> Option<&Vitals> {
+        self.peers.vitals(node).or_else(|| {
             self.peers
-                .recent_spare_bytes(node, BRIEF_ABSENCE_TICKS)
-                .filter(|&bytes| bytes < self.store.used_bytes() / 4)
+                .recent_vitals(node, BRIEF_ABSENCE_TICKS)
+                .filter(|vitals| vitals.spare_bytes < self.store.used_bytes() / 4)
         })
     }
 
+    /// The peer's room for puts.
+    fn reported_spare_bytes(&self, node: NodeId) -> Option<u64> {
+        self.limiting_report(node).map(|vitals| vitals.spare_bytes)
+    }
+
     /// See [`oncekv_storage::Store::growth_prospects`]. This node's own stand for those of a peer that is about as full. A
-    /// fuller one reports only its room for puts.
+    /// fuller one reports only its room for puts before format 6.
     fn growth_prospects_at(&self, range: &Descriptor, node: NodeId) -> Option<[u64; 2]> {
         let is_fuller = |one, other| one + self.settings.storage.least_journal_bytes < other;
         let (own_bytes, unreported) = (self.store.spare_bytes(), self.peers.unreported(node));
@@ -91,7 +102,8 @@ impl Env {
                 range.voters().filter_map(|it| self.reported_spare_bytes(it)).any(|it| is_fuller(own_bytes, it));
             return Some([at_best, left.saturating_sub(if is_fullest { by_others_bytes } else { 0 })]);
         }
-        let bytes = self.reported_spare_bytes(node).filter(|&bytes| is_fuller(bytes, own_bytes))?;
+        let report = self.limiting_report(node).filter(|it| is_fuller(it.spare_bytes, own_bytes))?;
+        let bytes = report.growth_room_bytes.unwrap_or(report.spare_bytes);
         Some([bytes, bytes.saturating_sub(lost_bytes + by_others_bytes)])
     }
 

@@ -153,8 +153,8 @@ impl<'a> Sum<'a> {
 
     fn mark(&mut self, key: &Key) -> Result<()> {
         self.cost.lasts = true;
-        let may_destroy =
-            self.env.keep(key).is_some_and(|it| it.is_suspended) && !self.env.has_plenty_of_room(self.replica.range());
+        let may_destroy = self.env.keep(key).is_some_and(|it| it.is_suspended)
+            && !self.env.has_plenty_for_markers(self.replica.range());
         // The marker then takes the null version's place, which frees room.
         if !may_destroy || self.env.store.replaced_by_entry(key)?.is_none_or(|old| old.item.id() != VersionId::Null) {
             let life = self.env.rules.latest().end_of_version_unix_ms(key, 0, 0).map(Duration::from_millis);

@@ -20,6 +20,13 @@ fn room_for_rows_and_reasons_to_expire_late() {
 }
 
 #[test]
+fn room_for_growth() {
+    let mut golden = Golden::default();
+    golden.record(Vitals { growth_room_bytes: Some(1), ..Vitals::default() });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
 fn purged_folders() {
     let (mut golden, folders) = (Golden::default(), vec![(Stamp(2), FolderDigest::around(&span()))]);
     let purged = format::decode::<PurgedFolders>(&format::encode(&(Stamp(1), folders))).unwrap();

@@ -475,10 +475,10 @@ impl Peers {
         self.own.is_behind = is_behind;
     }
 
-    /// Its room for puts at its last report, if that is at most so many ticks old. It may be down by now.
-    pub(super) fn recent_spare_bytes(&self, node: NodeId, ticks: u64) -> Option<u64> {
+    /// Its last report, if that is at most so many ticks old. It may be down by now.
+    pub(super) fn recent_vitals(&self, node: NodeId, ticks: u64) -> Option<&Vitals> {
         let peer = self.all.get(&node).filter(|peer| peer.last_pong > 0 && self.tick - peer.last_pong <= ticks)?;
-        Some(peer.vitals.spare_bytes)
+        Some(&peer.vitals)
     }
 
     pub(super) fn unreported(&self, node: NodeId) -> Unreported {
@@ -489,6 +489,10 @@ impl Peers {
         let peer = self.all.get_mut(&node).map(|peer| &mut peer.unreported);
         let unreported = if node == self.me { Some(&mut self.unreported) } else { peer };
         unreported.into_iter().for_each(|it| it.add(row_bytes, lasting_bytes));
+    }
+
+    pub fn set_growth_room(&mut self, bytes: Option<u64>) {
+        self.own.growth_room_bytes = bytes;
     }
 
     pub fn set_index_room(&mut self, short_index: Option<ShortIndex>, row_room_bytes: u64, level: i64) {

@@ -239,6 +239,33 @@ fn a_delete_that_destroys_a_null_version_needs_no_room_for_its_marker() {
 }
 
 #[test]
+fn a_full_node_among_larger_ones_takes_some_markers_and_no_more_than_it_holds() {
+    for sizes in [[1, 4, 4], [4, 1, 4], [4, 4, 1]] {
+        tell(Shape { sizes: sizes.into(), ..shape() }, |cluster| {
+            cluster.keep_versions(&[("front-", Keep::default())]);
+            let names = fill_disks_beside_long_keys(cluster);
+            let answers = Vec::from_iter(names.iter().map(|name| cluster.delete(0, name)));
+            assert!(answers[..20].iter().all(Result::is_ok), "{answers:?}");
+            assert_an_empty_disk_holds_it_all(cluster, &answers);
+        });
+    }
+}
+
+#[test]
+fn markers_go_on_as_a_full_node_among_larger_ones_restarts() {
+    tell(Shape { sizes: vec![4, 4, 1], ..shape() }, |cluster| {
+        cluster.keep_versions(&[("front-", Keep::default())]);
+        let names = fill_disks_beside_long_keys(cluster);
+        cluster.kill(2);
+        cluster.sleep(secs(3));
+        names[..4].iter().for_each(|name| _ = cluster.delete(0, name).unwrap());
+        cluster.start(2);
+        cluster.sleep(secs(3));
+        cluster.eventually("not verified", Cluster::verify);
+    });
+}
+
+#[test]
 fn a_burst_of_puts_takes_no_more_than_the_smallest_disk_holds() {
     for sizes in [[1, 4, 4], [4, 1, 4], [4, 4, 1]] {
         let mut shape = Shape { sizes: sizes.into(), ..shape() };
