@@ -40,14 +40,6 @@ An untried fix for 1 and 2: count any fall of the lag as `set_back_ms`.
 **History:** a client reads a value and its date. `recover` brings back the earlier value. With that date in `If-Unmodified-Since`, a get has 412, but a put 200 and a delete 204.
 **Cause:** `reads.rs` `allow_for_lost_values` is applied only in `get`, and not to a write's conditions.
 
-## Regression of d521eb19: after a long cut, all access keys get 503 though a majority has never stopped
-**How bad:** outage, of every stored access key, until the system range is back. It takes two faults.
-**Promise:** F1 (faults stop a range only while it has no majority); placement.md:6 (reads and writes go on while the system range is down).
-**History:** five nodes. n5 is cut off for 70 s. n1 and n2 die, and the cut ends. n3, n4 and n5 have run throughout, reach each other, and have a range's majority.
-20 s later, gets with an access key get 503 on all three. The admin key gets 200.
-**Cause:** `access/src/silence.rs` vacates n5's place after 40 s. Only a write to the system range gives it back, so `Round::vouches_for` counts 2 of 5.
-The journal names this as a cost. Neither security.md:60 nor the known issues say that a silent node leaves the list for leases.
-
 ## Under suspension, a mirrored delete erases a null version that the source keeps (b877b810, b6dc3840 and 0.5.0)
 
 **How bad:** lost version at the target, low to medium. No conflict is counted. The first way is plain use with a running mirror, and nobody touches the target.

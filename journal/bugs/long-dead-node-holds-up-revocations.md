@@ -13,4 +13,4 @@ The node takes it again on its return. Each node watches the next in the list, a
 
 **Tests.** `a_node_that_reboots_beside_a_long_dead_one_still_counts_for_a_revocation`, which was expected to fail, and `a_node_that_has_long_been_silent_vouches_for_nobody_beyond_a_cut`.
 
-**Cost.** One small call for each table, node and a second or more. A node that returns from a long cut while the system range is down helps to renew no lease.
+**Cost.** One small call for each table, node and a second or more. A node that returns from a long cut while the system range is down helps to renew no lease, so a place is [now given up only where it must be](returned-node-vouches-for-no-key.md).

@@ -4,7 +4,7 @@
 //! members and their epochs in two changes. The first keeps the old list beside the new, and meanwhile a change must settle in
 //! both. The second drops the old list, once it can no longer vouch for any copy that names it as current.
 //!
-//! A node that has long been silent leaves its place vacant. A change then needs no word from it.
+//! A node that has long been silent [may leave](crate::silence) its place vacant. A change then needs no word from it.
 
 use crate::{peers::Round, silence::Silence};
 use oncekv_service::{Request, Response, Service};

@@ -2,7 +2,8 @@
 
 use crate::{in_format_4, tell};
 use http::Request;
-use oncekv_sim::{Cluster, Cut, Shape, ms, secs};
+use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
+use oncekv_types::RangeId;
 use oncekv_wire::{Message, Op};
 
 /// No node can probe a caller's namesake, so neither of the two is ended.
@@ -173,6 +174,48 @@ fn a_node_that_has_long_been_silent_vouches_for_nobody_beyond_a_cut() {
         cluster.sleep(secs(15));
         assert_eq!(revoke(cluster, &token), 204);
         assert!(!takes_key(cluster, 0, &token) && !takes_key(cluster, 1, &token));
+        cluster.stop_servers();
+    });
+}
+
+#[test]
+fn a_node_that_returns_from_a_long_cut_vouches_while_the_system_range_is_down() {
+    tell(Shape { nodes: 5, ..Shape::tiny() }, |cluster| {
+        (0..40).for_each(|number| _ = cluster.put(0, &Load::key(number), 30_000).unwrap());
+        let token = create_key(cluster);
+        cluster.sleep(secs(20));
+        cluster.isolate(4, Cut::Drop);
+        cluster.sleep(secs(70));
+        let ranges = Vec::from_iter(cluster.routes(0).into_iter().map(|route| route.range));
+        let system = ranges.iter().find(|range| range.id == RangeId::SYSTEM).unwrap();
+        let stops_the_system_range_but_not_all = |dead: &[usize; 2]| {
+            let is_up = |node| !dead.contains(&cluster.number(node));
+            !system.has_quorum(is_up) && ranges.iter().any(|range| range.has_quorum(is_up))
+        };
+        let mut pairs = (0..4).flat_map(|one| (0..one).map(move |other| [one, other]));
+        let dead = pairs.find(stops_the_system_range_but_not_all).unwrap();
+        dead.into_iter().for_each(|node| cluster.kill(node));
+        cluster.heal_network();
+        cluster.sleep(secs(10));
+        for node in cluster.nodes().filter(|node| !dead.contains(node)) {
+            assert!(takes_key(cluster, node, &token), "n{node} has no lease");
+        }
+        cluster.stop_servers();
+    });
+}
+
+#[test]
+fn a_node_that_reboots_beside_two_long_dead_ones_of_five_still_counts_for_a_revocation() {
+    tell(Shape { nodes: 5, ..Shape::default() }, |cluster| {
+        let token = create_key(cluster);
+        for node in [3, 4] {
+            cluster.kill(node);
+            cluster.sleep(secs(100));
+        }
+        cluster.cut_power(1);
+        cluster.start(1);
+        cluster.sleep(secs(15));
+        assert_eq!(revoke(cluster, &token), 204);
         cluster.stop_servers();
     });
 }
