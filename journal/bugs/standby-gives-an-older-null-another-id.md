@@ -18,4 +18,4 @@
 And the id took a deleted original out of its history, so that the next put could drop it. A value now gets none if a kept version has it.
 The tests are `a_restore_spares_a_client_s_version_that_has_the_date_and_bytes_of_a_saved_one` and `a_restore_leaves_a_deleted_value_from_before_any_rule_in_its_history`.
 
-**Still open.** A value that was put under a rule has always been moved so, as one id names one version. `a_restore_leaves_a_deleted_version_in_its_history` is expected to fail.
+A value that was put under a rule had always been moved so. [One rule](restore-moves-a-kept-version.md) now serves both.

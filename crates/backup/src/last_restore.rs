@@ -3,7 +3,8 @@
 //! Invariant: unless the note says otherwise, no restore has written anything since, and the cluster has lost nothing of that backup.
 
 use crate::{
-    archive::Header, chain::Chain, rules::prefixes_of, source::Backup, span::is_recovered_since, threads::wait,
+    archive::Header, chain::Chain, prune::has_kept_any, rules::prefixes_of, source::Backup, span::is_recovered_since,
+    threads::wait,
 };
 use anyhow::Result;
 use oncekv_api::{LastRestore, encode};
@@ -58,6 +59,11 @@ impl Note {
         self.next.point = unless_absent(wait(self.client.scan(&self.into).current_point()))?.flatten();
         self.next.begun.extend(backup.header.iter().map(|it| it.id.clone()).filter(|id| *id != self.next.backup));
         self.save()
+    }
+
+    /// False if none of the cluster's keys that it is about has a kept version.
+    pub fn may_have_kept(&self) -> Result<bool> {
+        Ok(unless_absent(wait(has_kept_any(self.client.scan(&self.into))))?.unwrap_or(true))
     }
 
     pub fn other_restores(&self) -> OtherRestores {

@@ -11,6 +11,7 @@ pub mod create;
 mod earlier;
 mod foreign;
 mod history;
+mod ids;
 mod input;
 mod last_restore;
 mod listing;

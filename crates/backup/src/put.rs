@@ -2,7 +2,7 @@
 
 use crate::{
     archive::{self, Saved, Value},
-    listing::Line,
+    ids,
     rules::{Policy, Table},
     threads::wait,
 };
@@ -41,6 +41,8 @@ pub struct Writer {
     pub is_standby: bool,
     /// That, and it has yet to finish a restore of the chain's last backup.
     pub is_behind: bool,
+    /// Unless so, it had no kept version among the restore's keys when that began.
+    pub has_kept: bool,
     /// The cluster's, if it is in format 6 or [ignores `PUT_AT`](crate::rules::restore::Standing::ignores_put_at).
     pub rules: Arc<Table>,
     is_owner: Arc<OnceLock<bool>>,
@@ -54,6 +56,7 @@ impl Writer {
             existing,
             is_standby,
             is_behind,
+            has_kept: false,
             rules: Arc::default(),
             is_owner: Arc::default(),
         }
@@ -168,15 +171,22 @@ pub struct Put {
     outdated: Option<String>,
     /// That becomes a kept version, whatever the rules say.
     keeps_old: bool,
-    /// It has no id, and a rule keeps its key's versions.
-    wants_id: bool,
+    /// A kept version may have its id.
+    may_be_kept: bool,
+    is_behind: bool,
 }
 
 impl Put {
-    pub fn new(writer: &Writer, saved: Saved) -> Self {
+    pub fn new(writer: &Writer, mut saved: Saved) -> Self {
         let has_no_id = saved.lineage.id.as_deref() == Some(UNVERSIONED) && writer.format >= Format::SIXTH;
+        // With no id, each restore over it would leave one more kept version.
+        let wants_id = has_no_id && !writer.rules.is_empty() && Policy::of(&writer.rules, &saved.key).keep().is_some();
+        if wants_id {
+            saved.lineage.id = Some(format!("{NULL_ID}{}", saved.version));
+        }
         Self {
-            wants_id: has_no_id && !writer.rules.is_empty() && Policy::of(&writer.rules, &saved.key).keep().is_some(),
+            may_be_kept: wants_id || writer.has_kept,
+            is_behind: writer.is_behind,
             client: writer.client.clone(),
             format: writer.format,
             saved,
@@ -187,12 +197,8 @@ impl Put {
     }
 
     async fn prepare(&mut self) -> Result<(), Error> {
-        // With no id, each restore over it would leave one more copy. With one, it would take a kept version out of the history.
-        if self.wants_id {
-            let is_kept_twin = |it: &Record| it.order.is_some() && Line::from(it).lasting_id() == self.saved.version;
-            if !self.client.versions(&self.saved.key).await?.iter().any(is_kept_twin) {
-                self.saved.lineage.id = Some(format!("{NULL_ID}{}", self.saved.version));
-            }
+        if let Some(id) = self.saved.lineage.id.as_mut().filter(|id| self.may_be_kept && *id != UNVERSIONED) {
+            *id = ids::unless_kept(id, self.client.versions(&self.saved.key).await?.iter(), self.is_behind);
         }
         if self.existing == Existing::Update {
             self.outdated = restored_version(&self.client, &self.saved.key).await?;

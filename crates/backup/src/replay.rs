@@ -6,6 +6,7 @@
 use crate::{
     archive::{self, Saved, Value},
     history::History,
+    ids,
     listing::Line,
     omissions::{Omission, Omissions},
     outlook::{Outlook, Sequel},
@@ -49,7 +50,7 @@ struct Found {
 
 impl Found {
     /// The newest first.
-    fn records(&self) -> impl DoubleEndedIterator<Item = &Record> {
+    fn records(&self) -> impl DoubleEndedIterator<Item = &Record> + Clone {
         self.value.iter().chain(&self.kept)
     }
 
@@ -210,7 +211,7 @@ impl Replay<'_> {
         let mut place = self.history.versions.iter().rposition(|(saved, _)| is_past && found.has_as_value(saved));
         if let Some(twin) = self.copy_without_id(wanted, found)
             && self.is_restored(twin)?
-            && let Some(written) = unless_overtaken(self.write_one(wanted, version.clone()))?
+            && let Some(written) = unless_overtaken(self.write_one(wanted, version.clone(), found))?
         {
             (version, place) = (written, Some(wanted));
             // A standby's pruning takes one that has expired, with its marker.
@@ -225,7 +226,9 @@ impl Replay<'_> {
                 Some(version) if place.is_none() => self.delete(UNVERSIONED, Some(version)).map(|()| None),
                 // It could expire again while the next is on its way.
                 Some(version) if left == 0 || !setbacks.is_empty() => self.delete(NO_ID, Some(version)).map(|()| None),
-                _ => self.write_one(left - 1, version.take()).inspect(|_| (left, place) = (left - 1, Some(left - 1))),
+                _ => self
+                    .write_one(left - 1, version.take(), found)
+                    .inspect(|_| (left, place) = (left - 1, Some(left - 1))),
             };
             version = match step {
                 Err(error) if matches!(error.downcast_ref(), Some(Error::ConditionFailed { current: None })) => {
@@ -262,13 +265,17 @@ impl Replay<'_> {
     }
 
     /// Onto the value with this version, or onto none. Gives the version of the key's new value, if it has one.
-    fn write_one(&self, place: usize, version: Option<String>) -> Result<Option<String>> {
+    fn write_one(&self, place: usize, version: Option<String>, found: &Found) -> Result<Option<String>> {
         let (saved, held) = &self.history.versions[place];
         if saved.lineage.is_marker {
             let id = saved.lineage.id.as_deref().context("a kept version has no id")?;
             return self.delete(id, version.as_deref()).map(|()| None);
         }
-        self.history.read(held, |value| Ok(Some(Put::new(self.writer, with_id(saved)).succeed(version, value)??)))
+        let mut saved = with_id(saved);
+        if let Some(id) = saved.lineage.id.as_mut().filter(|_| saved.lineage.order.is_none()) {
+            *id = ids::unless_kept(id, found.records(), self.writer.is_behind);
+        }
+        self.history.read(held, |value| Ok(Some(Put::new(self.writer, saved).succeed(version, value)??)))
     }
 
     fn delete(&self, id: &str, version: Option<&str>) -> Result<()> {

@@ -6,6 +6,7 @@ use crate::{
     check::{check, check_storable},
     foreign::Naming,
     history::Restorer,
+    ids,
     last_restore::{Note, OtherRestores, now_unix_ms},
     omissions::{Omission, Omissions},
     outlook::{Deferred, Outlooks},
@@ -118,11 +119,12 @@ impl Job {
         {
             return Ok(false);
         }
-        let Some((marker, value)) = wait(self.writer.client.versions(key))?.into_iter().next_tuple() else {
-            return Ok(false);
-        };
+        let found = wait(self.writer.client.versions(key))?;
+        let mut ids = lineage.id.iter().flat_map(|id| ids::with_copies(id)).take(found.len());
+        let Some((marker, value)) = found.into_iter().next_tuple() else { return Ok(false) };
+        let is_its_own = ids.any(|id| Some(id) == value.id);
         let value = Record { attributes: Some(attributes.clone()), ..value };
-        Ok(marker.deleted && value.id == lineage.id && has_expired(&marker, &value, &self.writer.rules))
+        Ok(marker.deleted && is_its_own && has_expired(&marker, &value, &self.writer.rules))
     }
 
     fn expires_sooner_by_date(&self, key: &str, saved: &Saved) -> bool {
@@ -171,7 +173,10 @@ impl Options {
         };
         let is_new =
             note.as_ref().zip(chain.last().header.as_ref()).is_some_and(|(note, last)| note.next.backup != last.id);
-        let writer = Writer::new(client, format, existing, [is_standby, is_standby && is_new]);
+        let mut writer = Writer::new(client, format, existing, [is_standby, is_standby && is_new]);
+        if let Some(note) = &note {
+            writer.has_kept = note.may_have_kept().context("nothing was restored")?;
+        }
         let ignores_put_at = has_node_of(Format::FIFTH) && format == Format::FIFTH;
         let mut job = Job {
             buckets: HashSet::new(),

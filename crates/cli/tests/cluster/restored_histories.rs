@@ -122,7 +122,7 @@ fn no_version_is_restored_on_top_of_a_later_one() {
     remove(&cluster, "a b");
     cluster.run("restore 1.tar 2.tar").fails_with("the cluster has later ones");
     cluster.run("restore 1.tar 2.tar --partial").text();
-    assert_eq!(history(&cluster.node(1), ""), ["a=2", "a=-", "b=3", "b=-", "b=2"]);
+    assert_eq!(history(&cluster.node(1), ""), ["a=2", "a=-", "a=2", "b=3", "b=-", "b=3", "b=2"]);
 }
 
 #[test]

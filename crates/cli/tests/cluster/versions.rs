@@ -225,10 +225,10 @@ fn a_standby_loses_the_versions_that_its_source_has_lost_and_none_that_a_client_
     standby.run(&format!("restore {} --keep-existing", ["1.tar", "2.tar", "3/", "4.tar"].map(path).join(" "))).text();
     assert_eq!(history(&standby.node(1), "prefix=dated"), ["dated=b", "dated=a"]);
 
-    // Going back to an older backup is no step of a standby's.
+    // Going back to an older backup is no step of a standby's. `null` and `spared` each lack one beneath a kept version.
     standby
         .run(&format!("restore {} {} --overwrite", path("1.tar"), path("2.tar")))
-        .fails_with("Left out 1 kept version, as the cluster has later ones");
+        .fails_with("Left out 2 kept versions, as the cluster has later ones");
     assert!(history(&standby.node(1), "").contains(&"current=3".into()));
 }
 

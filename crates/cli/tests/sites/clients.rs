@@ -46,7 +46,10 @@ impl World {
             ("destroy", Some(it)) => {
                 let path = format!("{}?version={}", kv(key), it.etag);
                 self.destroyed.push((key, it.name.clone()));
+                let was_newest = self.sites[site].contents.history(key)[0] == it;
                 self.send(site, format!("destroy {} of {key:?}", it.name), "DELETE", &path, &[], "");
+                let value = self.sites[site].contents.current(key).filter(|_| was_newest);
+                self.brought_back.extend(value.map(|it| (key, it.id.clone())));
             }
             _ => self.put(site, key),
         }

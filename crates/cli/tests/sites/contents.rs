@@ -25,8 +25,8 @@ pub enum Writer {
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Version {
-    /// A value's first word, or a marker's id. It is the same at every site. A key has it twice only if a value that was
-    /// written under no rule is restored over itself.
+    /// A value's first word, or a marker's id. It is the same at every site. A key has it twice only if a value is
+    /// restored over itself under no rule, or beside its kept version.
     pub name: String,
     pub is_marker: bool,
     pub is_current: bool,

@@ -135,9 +135,10 @@ impl World {
             assert!(after.value(key) == Some(&it.name), "{key:?} has lost the target's own value");
         }
         for (key, it) in copy.gone().filter(|(key, it)| !it.is_marker && !copy.may_drop(key, it)) {
-            // A kept version that is mirrored again leaves the history, and the target's rule decides on it anew.
-            let was_current =
-                !it.is_current && moments.iter().any(|then| then.current(key).is_some_and(|then| then.id == it.id));
+            // A client that destroys the newest version takes the one before it out of the history, at both sites.
+            let was_current = !it.is_current
+                && self.brought_back.contains(&(key, it.id.clone()))
+                && moments.iter().any(|then| then.current(key).is_some_and(|then| then.id == it.id));
             if (it.is_current && moments.iter().any(|then| !then.keeps_versions(key)))
                 || (was_current && copy.may_drop(key, &Version { is_current: true, ..it.clone() }))
             {

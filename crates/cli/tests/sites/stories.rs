@@ -234,11 +234,46 @@ fn a_restore_leaves_a_deleted_value_from_before_any_rule_in_its_history() {
     assert_eq!(history_after_a_delete_is_restored("a=1"), "2 - 1");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "it has gone")]
 fn a_restore_leaves_a_deleted_version_in_its_history() {
-    assert_eq!(history_after_a_delete_is_restored("rule set --all --history; a=1"), "2 - 1", "it has gone");
+    assert_eq!(history_after_a_delete_is_restored("rule set --all --history; a=1"), "2 - 1");
+}
+
+#[test]
+fn repeated_restores_add_one_copy_of_a_kept_version_and_leave_that_where_it_is() {
+    let [source, rebuilt] = sites();
+    tell(&source, "rule set --all --history; a=1");
+    update(&source, &rebuilt, "1.tar");
+
+    for site in [&source, &rebuilt] {
+        tell(site, "a=2");
+        for words in ["1.tar --overwrite", "1.tar --overwrite", "1.tar"] {
+            restore(&source, site, words).text();
+        }
+        assert_eq!(history(site, "a"), "1 2 1");
+        tell(site, "rule remove --all; a=3");
+        assert_eq!(history(site, "a"), "3 2 1");
+    }
+}
+
+#[test]
+fn a_mirror_spares_a_kept_version_whose_value_a_restore_has_brought_back_at_the_source() {
+    let [source, target] = sites();
+    let mirror = format!("mirror '' --once --to {}", target.endpoint());
+    tell(&target, "rule set a --history --every 9000d");
+    tell(&source, &format!("rule set --all --history; a=1; backup '' 1.tar; {mirror}; rm a; {mirror}"));
+    tell(&source, &format!("restore 1.tar; {mirror}; a=2; {mirror}"));
+    assert_eq!(history(&target, "a"), "2 - 1");
+}
+
+#[test]
+fn a_standby_follows_a_source_that_has_undone_a_delete() {
+    let [source, standby] = sites();
+    tell(&source, "rule set --all --history; a=1; rm a");
+    update(&source, &standby, "1.tar");
+    tell(&source, &format!("rm a --version {}", Contents::read(source.node(1)).history("a")[0].etag));
+    update(&source, &standby, "2.tar --since 1.tar");
+    assert_eq!(history(&standby, "a"), "1");
 }
 
 /// A known issue.
@@ -328,6 +363,22 @@ fn a_standby_follows_a_source_that_has_restored_an_old_version_over_later_ones()
     tell(&source, "rule set --all --history; a=1; b=1; backup '' old.tar; a=2; rm b");
     update(&source, &standby, "1.tar");
     tell(&source, "a=3; b=3; restore old.tar --overwrite");
+    update(&source, &standby, "2.tar --since 1.tar");
+    assert_eq!(["a", "b"].map(|key| history(&standby, key)), ["1 3 2 1", "1 3 - 1"]);
+}
+
+/// As the restores of release 0.5.0 did.
+#[test]
+fn a_standby_follows_a_source_that_has_moved_an_old_version_over_later_ones() {
+    let [source, standby] = sites();
+    tell(&source, "rule set --all --history; a=1; b=1; a=2; rm b");
+    update(&source, &standby, "1.tar");
+    tell(&source, "a=3; b=3");
+    for key in ["a", "b"] {
+        let old = Contents::read(source.node(1)).history(key)[2].clone();
+        let headers = [("oncekv-modified", old.date.as_str()), (oncekv_api::RESTORE_ID, &old.id)];
+        source.node(1).send("PUT", &format!("/v1/kv/{key}"), &headers, b"1");
+    }
     update(&source, &standby, "2.tar --since 1.tar");
     assert_eq!(["a", "b"].map(|key| history(&standby, key)), ["1 3 2", "1 3 -"]);
 }

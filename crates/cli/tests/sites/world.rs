@@ -29,6 +29,8 @@ pub struct World {
     pub is_orderly: bool,
     /// The key and name of each version that a client has destroyed.
     pub destroyed: Vec<(&'static str, String)>,
+    /// The key and id of each kept version that has become current by that.
+    pub brought_back: Vec<(&'static str, String)>,
     pub transcript: Vec<String>,
     /// What the last copy read, and what its target held before.
     pub last_copy: [Contents; 2],
@@ -48,6 +50,7 @@ impl World {
             folder: TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
             is_orderly: seed % 6 < 2,
             destroyed: Vec::new(),
+            brought_back: Vec::new(),
             transcript: Vec::new(),
             last_copy: Default::default(),
         }

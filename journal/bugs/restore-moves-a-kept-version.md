@@ -1,0 +1,20 @@
+# A restore took a kept version out of its history
+
+**Who found it.** The check of the fixes to standbys, and the model of two sites (seed 3101).
+
+**How it showed.** A key was deleted, restored and put again, under `--every` or no rule. The version that the delete had kept was then gone. A mirror's target with such a rule lost it too, though its source kept all.
+
+**Cause.** A restore puts each value under its old id, and one id names one version. So the put erased the kept one.
+
+**Fix.** A value whose id a kept version has is restored as a copy (`backup/ids.rs`). The copy's id is a digest of the first, so a repeated restore replaces the copy and adds none.
+Only a standby that is given a new backup still moves a version, if all above it were restored: its source has brought that one back.
+
+**Not done.** The node could mark such a value, and keep it at any later write. But under no rule a write says nothing of histories, and catch-up and the count of room go by what it says.
+So the restore looks first, and a client's write in the moment between that look and the put can still have the version moved.
+
+**Cost.** One scan before each value with an id, if the cluster has ever kept a version. An S3 ETag that is made from the id is new for the copy.
+
+**Checks that changed.** Three tests expected the moved version, and now expect it in its place. A new one moves it as release 0.5.0 did, and has the old result.
+The model excused any kept version that had been current at a mirror's source. It now excuses only one that a client has brought back by destroying the newest, which takes it out of the source's history too.
+
+**Tests.** `a_restore_leaves_a_deleted_version_in_its_history`, `repeated_restores_add_one_copy_of_a_kept_version_and_leave_that_where_it_is` and `a_mirror_spares_a_kept_version_whose_value_a_restore_has_brought_back_at_the_source`.
