@@ -113,9 +113,9 @@ each from one run of 25 s of a release build, on four cores of a busy machine.
 | The second, and after 460 MiB the bases go at once and the shortage lasts while the rest passes 348 | 494, 505 | 619, 684 |
 | **The same, but the bases go step by step, as `bases_settle_at_what_the_rest_leaves` demands** | 510, 491 | 551, in 30 s |
 
-The last was kept. What is left on the worst node is mostly attributes that came from peers, and values being rebuilt. The sixth row points to the snapshots of listings that were left.
+The last was kept, but its limit of 768 requests [was undone](slow-clients-shut-a-node.md). What is left on the worst node is mostly attributes that came from peers, and values being rebuilt. The sixth row points to the snapshots of listings that were left.
 Refusing new scans while those cost memory was not tried: beside one backup, it would refuse nearly all.
 
-**Cost.** A load that once passes 460 MiB and stays over 348 beside the bases keeps paying for page faults, and its bases can't grow. Meanwhile 768 slow requests can shut out all others. Speed was not measured.
+**Cost.** A load that once passes 460 MiB and stays over 348 beside the bases keeps paying for page faults, and its bases can't grow. Speed was not measured.
 
-**Tests.** `few_requests_are_under_way_while_the_node_is_short_of_memory`, seen to fail, `a_line_has_a_quarter_of_its_share_until_a_shortage_has_ended`, and `no_free_pages_are_kept_until_fifteen_seconds_after_the_load_has_gone`.
+**Tests.** `a_line_has_a_quarter_of_its_share_until_a_shortage_has_ended`, and `no_free_pages_are_kept_until_fifteen_seconds_after_the_load_has_gone`.

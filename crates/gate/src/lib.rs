@@ -174,19 +174,14 @@ impl Gate {
         self.turned_away.swap(0, Ordering::Relaxed)
     }
 
-    /// While the whole node is short of memory, bodies get the least that they can do with, and few requests are under way.
-    pub fn give_way(self: &Arc<Self>, mut is_short: watch::Receiver<bool>) {
-        let gate = self.clone();
+    /// While the whole node is short of memory, bodies get the least that they can do with.
+    pub fn give_way(&self, mut is_short: watch::Receiver<bool>) {
+        let (budget, shares, usual_bytes) = (self.budget.clone(), self.shares.clone(), self.limits.memory_bytes);
+        is_short.mark_changed();
         tokio::spawn(async move {
-            loop {
-                let gives_way = *is_short.borrow_and_update();
-                gate.shares.set_memory_short(gives_way);
-                gate.budget.resize(if gives_way { 0 } else { gate.limits.memory_bytes });
-                tokio::select! {
-                    biased;
-                    changed = is_short.changed() => if changed.is_err() { return },
-                    () = gate.seats.withhold(), if gives_way => {}
-                }
+            while is_short.changed().await.is_ok() {
+                shares.set_memory_short(*is_short.borrow());
+                budget.resize(if *is_short.borrow() { 0 } else { usual_bytes });
             }
         });
     }

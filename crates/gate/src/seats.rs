@@ -22,8 +22,6 @@ const LOOK_AGAIN: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(3);
 /// A quarter of the connections may be busy, or this many.
 const LEAST_BUSY: usize = 4096;
-/// The same while the node is short of memory. A request takes up to 100 KB that no budget counts, in buffers and copies of its head.
-const BUSY_WHILE_SHORT: usize = 768;
 /// So many of those may have a long head, beside the connections that keep their buffers.
 const LONG_HEADS: usize = 256;
 
@@ -36,7 +34,6 @@ enum Kind {
 pub(crate) struct Seats {
     open_limit: usize,
     open: Semaphore,
-    busy_limit: usize,
     busy: Semaphore,
     long_heads: Semaphore,
     state: Mutex<State>,
@@ -77,12 +74,11 @@ impl Drop for Waiting<'_> {
 
 impl Seats {
     pub fn new(open_limit: usize) -> Self {
-        let busy_limit = LEAST_BUSY.max(open_limit / 4);
+        let busy = Semaphore::new(LEAST_BUSY.max(open_limit / 4));
         Self {
             open_limit,
             open: Semaphore::new(open_limit),
-            busy_limit,
-            busy: Semaphore::new(busy_limit),
+            busy,
             long_heads: Semaphore::new(LONG_HEADS),
             state: Mutex::default(),
         }
@@ -116,13 +112,6 @@ impl Seats {
 
     pub async fn busy(&self, link: &Link) -> Option<SemaphorePermit<'_>> {
         self.take(&self.busy, Kind::Busy, link).await
-    }
-
-    /// Takes busy seats as they come free, until only those for a shortage are left to others. It never ends.
-    pub async fn withhold(&self) {
-        let count = (self.busy_limit - BUSY_WHILE_SHORT).try_into().unwrap_or(u32::MAX);
-        let _withheld = self.busy.acquire_many(count).await;
-        std::future::pending().await
     }
 
     /// The wait is ours, so the connection does not count as idle meanwhile.

@@ -4,7 +4,7 @@
 //! A base that is let go costs a read of the disk, and nothing else. See `journal/memory.md`.
 //!
 //! Over the goal, the allocator's free pages also go back, and far over it none are kept. If that and the bases are not enough, memory is *short*: bodies
-//! and work for peers get less, fewer requests are under way, and idle scans are closed. Both states outlast their cause, since large values come in bursts, and what is
+//! and work for peers get less, and idle scans are closed. Both states outlast their cause, since large values come in bursts, and what is
 //! handed out between two would be there when the next one comes.
 
 mod free_pages;

@@ -237,17 +237,16 @@ async fn only_so_many_requests_with_long_heads_are_under_way_and_others_go_on() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn few_requests_are_under_way_while_the_node_is_short_of_memory() {
+async fn slow_uploads_shut_nobody_out_while_the_node_is_short_of_memory() {
     let (server, is_short) = (Server::start(Limits::default()).await, tokio::sync::watch::Sender::new(true));
     server.gate.give_way(is_short.subscribe());
     let mut unfinished = Vec::new();
-    for _ in 0..768 {
+    for _ in 0..800 {
         unfinished.push(server.begin("PUT /v1/kv/a", 1).await);
     }
     until(|| server.gate.body_bytes() == unfinished.len()).await;
-    assert_eq!(status(&server.ask("PUT /v1/kv/a", b"x").await), "429");
-    is_short.send_replace(false);
     assert_eq!(status(&server.ask("PUT /v1/kv/a", b"x").await), "200");
+    assert_eq!(status(&server.ask("GET /healthz", b"").await), "200");
 }
 
 #[tokio::test]
