@@ -15,7 +15,10 @@ already found by their checksums, and missing tables of the index are salvaged.
 rows too, and it misses other things that rest on a checkpoint, such as entries that follow a catch-up.
 
 **Headers of 0.4.0 and older** name no checkpoint, so for those alone replay does check the extents (`storage/log/taken.rs`). Run on every batch of 600 seeds, that raised no
-false alarm. Such a copy may still fail to start if its index has lost rows too, or if it was made during a catch-up. Erase it then.
+false alarm. At first that check was left out if the index had lost rows too, and such a copy still stopped at each start. Now it goes by the rows outside the lost spans,
+and by the items where the list of extents is among those. That one start then walks all items. Rows inside a span are ignored, since one from the past would make a current index look old.
+
+Nothing shows such a copy if it was made during a catch-up and reused no block, or if both rows of each reused block are lost. Neither has been seen. Erase it then.
 
 **Tests.** `a_folder_that_was_copied_file_by_file_under_load_heals_from_its_peers`, and `an_index_that_is_older_than_the_journal_of_an_earlier_release_is_damage_and_a_current_one_is_not`. The simulator's old images are now often a mixture of two moments too.
-Expected to fail: `an_index_that_is_older_than_the_journal_of_an_earlier_release_is_damage_though_it_has_lost_rows`.
+`an_index_that_is_older_than_the_journal_of_an_earlier_release_is_damage_though_it_has_lost_rows` was expected to fail, and now also has a current index with the same losses.

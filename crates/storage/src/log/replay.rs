@@ -11,6 +11,7 @@ use crate::{
     index::Index,
     model::{Batch, Checkpoint, Extent, Note},
     read,
+    salvage::Loss,
 };
 use bytes::Bytes;
 use itertools::Itertools;
@@ -37,20 +38,19 @@ pub fn replay(
     last: &Checkpoint,
     files: &[FileInfo],
     witnessed: u64,
-    sound_index: Option<&Index>,
+    (index, loss): (&Index, &Loss),
     groups: &mut Groups,
 ) -> Result<Replayed> {
     let Found { batches: found, synced, headers: mut still_needed, lacks_annex, .. } = find_batches(disk, last, files)?;
     let mut synced = synced.max(witnessed);
-    let mut taken = sound_index.map(|index| Taken::new(index, groups.held_extents()));
+    let of_earlier_releases = found.values().filter(|batch| batch.checkpoint.is_none());
+    let mut taken = Taken::load(index, loss, groups.held_extents(), of_earlier_releases)?;
     let mut replayed = last.replay_from.batch;
     for batch in found.into_values() {
         if batch.number != replayed + 1 || (batch.number > synced && !sync_values(disk, &batch, last.salt)?) {
             break;
         }
-        if let Some(taken) = taken.as_mut().filter(|_| batch.checkpoint.is_none())
-            && !taken.take(&batch)?
-        {
+        if batch.checkpoint.is_none() && !taken.take(&batch) {
             synced = synced.max(batch.number);
             break;
         }

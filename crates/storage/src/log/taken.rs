@@ -1,45 +1,63 @@
 //! Shows that a batch came after a later checkpoint than the index has, where its header is too old to name one.
 //!
 //! Blocks are given to another blob only once a checkpoint has let go of them. So a batch that may follow this
-//! checkpoint uses none that it has, and none that an earlier batch has.
+//! checkpoint uses none that it has, and none that an earlier batch has. A row that damage may have outdated proves nothing.
 
 use crate::{
     Result,
     disk::SegmentId,
     index::Index,
     model::{Batch, Extent, Note},
+    salvage::Loss,
 };
-use std::collections::{BTreeMap, btree_map::Entry};
+use oncekv_types::Span;
+use std::collections::BTreeMap;
 
-pub struct Taken<'a> {
-    index: &'a Index,
-    /// Those of the checkpoint's unapplied entries.
-    held: Vec<Extent>,
-    /// For each segment that a batch has used: where its extents begin and end.
-    by_segment: BTreeMap<SegmentId, BTreeMap<u32, u32>>,
-}
+/// For each segment that one of the batches uses: where its extents begin and end.
+pub struct Taken(BTreeMap<SegmentId, BTreeMap<u32, u32>>);
 
-impl<'a> Taken<'a> {
-    pub fn new(index: &'a Index, held: Vec<Extent>) -> Self {
-        Self { index, held, by_segment: BTreeMap::new() }
+impl Taken {
+    /// What the checkpoint has where those batches write. `held` are the extents of its unapplied entries. Blocks.
+    pub fn load<'a>(
+        index: &Index,
+        loss: &Loss,
+        held: Vec<Extent>,
+        batches: impl Iterator<Item = &'a Batch>,
+    ) -> Result<Self> {
+        let used = batches.flat_map(|batch| &batch.notes).flat_map(Note::extents);
+        let mut taken = Self(used.map(|extent| (extent.segment, BTreeMap::new())).collect());
+        let segments = Vec::from_iter(taken.0.keys().copied());
+        held.into_iter().for_each(|extent| taken.note(extent));
+        for &segment in &segments {
+            let live = index.segment(segment).live_extents()?.into_iter().map(|(extent, _)| extent);
+            live.filter(|&extent| !loss.touches_extent(extent)).for_each(|extent| taken.note(extent));
+        }
+        if segments.iter().any(|&segment| loss.touches_extents_of(segment)) {
+            for row in index.view().items(&Span::all()) {
+                let (key, record) = row?;
+                if !loss.touches_item(&key) {
+                    record.slots().flat_map(|slot| slot.place.extents()).for_each(|&extent| taken.note(extent));
+                }
+            }
+        }
+        Ok(taken)
     }
 
-    /// Returns whether all of the batch's extents were free. Blocks.
-    pub fn take(&mut self, batch: &Batch) -> Result<bool> {
-        for extent in batch.notes.iter().flat_map(Note::extents) {
-            let taken = match self.by_segment.entry(extent.segment) {
-                Entry::Occupied(known) => known.into_mut(),
-                Entry::Vacant(unknown) => {
-                    let live = self.index.segment(extent.segment).live_extents()?.into_iter().map(|(live, _)| live);
-                    let held = self.held.iter().copied().filter(|held| held.segment == extent.segment);
-                    unknown.insert(live.chain(held).map(|it| (it.offset_bytes, it.end_bytes())).collect())
-                }
-            };
-            if taken.range(..extent.end_bytes()).next_back().is_some_and(|(_, &end)| end > extent.offset_bytes) {
-                return Ok(false);
-            }
+    fn note(&mut self, extent: Extent) {
+        if let Some(taken) = self.0.get_mut(&extent.segment) {
             taken.insert(extent.offset_bytes, extent.end_bytes());
         }
-        Ok(true)
+    }
+
+    /// Returns whether all of the batch's extents were free.
+    pub fn take(&mut self, batch: &Batch) -> bool {
+        for &extent in batch.notes.iter().flat_map(Note::extents) {
+            let before_its_end = self.0[&extent.segment].range(..extent.end_bytes()).next_back();
+            if before_its_end.is_some_and(|(_, &end)| end > extent.offset_bytes) {
+                return false;
+            }
+            self.note(extent);
+        }
+        true
     }
 }

@@ -134,8 +134,7 @@ impl Mender {
 
     /// Whether a wrong row may name it.
     pub fn keeps(&self, id: SegmentId) -> bool {
-        let [first, last] = [0, u32::MAX].map(|offset_bytes| format::extent_key(id, offset_bytes));
-        id.number < self.doubt.first_new_segment && self.doubt.list().is_none_or(|list| list.overlaps(&first, &last))
+        id.number < self.doubt.first_new_segment && self.doubt.list().is_none_or(|list| list.overlaps_extents_of(id))
     }
 
     /// Takes the keys whose items lack nothing off the list of missing blobs. Returns how many are left. Blocks.

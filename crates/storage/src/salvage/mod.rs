@@ -17,9 +17,10 @@ mod walk;
 
 use crate::{
     Result,
-    disk::LostSpan,
+    disk::{LostSpan, SegmentId},
     format::{self, NodeTable, Table},
     index::{Index, View},
+    model::Extent,
 };
 use bytes::Bytes;
 pub use compare::{Finding, has_extent};
@@ -107,6 +108,15 @@ impl Loss {
         self.0.iter().any(|span| (&span.start..&span.end).contains(&&Table::Items.key(key.raw())))
     }
 
+    /// Its row in the list of extents.
+    pub(crate) fn touches_extent(&self, extent: Extent) -> bool {
+        self.within(Table::Extents).contains(&format::extent_key(extent.segment, extent.offset_bytes))
+    }
+
+    pub(crate) fn touches_extents_of(&self, id: SegmentId) -> bool {
+        self.within(Table::Extents).overlaps_extents_of(id)
+    }
+
     fn within(&self, table: Table) -> Spans {
         // The record of a loss that was still being mended may be gone.
         if self.touches_table(Table::Lost) {
@@ -163,6 +173,12 @@ impl Spans {
 
     fn contains(&self, key: &[u8]) -> bool {
         self.overlaps(key, key)
+    }
+
+    /// For spans of the list of extents.
+    fn overlaps_extents_of(&self, id: SegmentId) -> bool {
+        let [first, last] = [0, u32::MAX].map(|offset_bytes| format::extent_key(id, offset_bytes));
+        self.overlaps(&first, &last)
     }
 
     /// With any key from `first` to `last`.

@@ -93,7 +93,7 @@ impl Store {
             groups.forget_entries();
             Replayed { batch: last.replay_from.batch, damaged: true, lacks_annex: false, still_needed: Vec::new() }
         } else {
-            replay(&*disk, &last, &files, witnessed, loss.is_empty().then_some(&index), &mut groups)?
+            replay(&*disk, &last, &files, witnessed, (&index, &loss), &mut groups)?
         };
         // With no witness, nothing else shows what a journal that is zeroed or cut short, or such an annex, had held.
         // One from before there were seals had its full length if a checkpoint has seen it in use.

@@ -68,22 +68,28 @@ fn an_index_that_is_older_than_the_journal_of_an_earlier_release_is_damage_and_a
     }
 }
 
-/// A known issue: the rows that would show the index to be older are among the lost.
+/// In the lost span, the rows are gone or from the past.
 #[test]
-#[should_panic(expected = "is held twice")]
 fn an_index_that_is_older_than_the_journal_of_an_earlier_release_is_damage_though_it_has_lost_rows() {
-    let mut rig = Rig::new(Settings { annex_above_bytes: u64::MAX, ..Settings::new(64 * MIB) });
-    assert!(rig.put(0..20, 50_000));
-    rig.checkpoint();
-    let lost = LostSpan { start: "x".into(), end: "y".into() };
-    let copied = rig.disk.image().rows.0.clone().into_iter().filter(|(row, _)| !row.starts_with(&lost.start));
-    for _ in 0..6 {
-        rig.checkpoint();
+    let tables = [("x", "y"), ("k", "l"), ("s", "t")];
+    for ((start, end), is_old, has_past_rows) in itertools::iproduct!(tables, [false, true], [false, true]) {
+        let mut rig = Rig::new(Settings { annex_above_bytes: u64::MAX, ..Settings::new(64 * MIB) });
         assert!(rig.put(0..20, 50_000));
+        rig.checkpoint();
+        let past = rig.disk.image().rows.0.clone();
+        for _ in 0..6 {
+            rig.checkpoint();
+            assert!(rig.put(0..20, 50_000));
+        }
+        let lost = LostSpan { start: start.into(), end: end.into() };
+        let mut rows = if is_old { past.clone() } else { rig.disk.image().rows.0.clone() };
+        rows = rows.into_iter().filter(|(row, _)| !row.starts_with(&lost.start)).collect();
+        rows.extend(past.into_iter().filter(|(row, _)| has_past_rows && row.starts_with(&lost.start)));
+        rows.insert(lost.key(), Default::default());
+        rig.disk.image().rows.0 = rows;
+        damage(&rig, |journal| age_headers(journal));
+        assert_eq!(reboot(&mut rig), is_old, "{lost:?}, {has_past_rows}");
     }
-    rig.disk.image().rows.0 = copied.chain([(lost.key(), Default::default())]).collect();
-    damage(&rig, |journal| age_headers(journal));
-    assert!(reboot(&mut rig), "it has replayed batches that follow a later checkpoint");
 }
 
 #[test]
