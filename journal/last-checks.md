@@ -16,10 +16,10 @@ They count only on the last change to the product, so all of these must run agai
 | 40 of them | `wrong stamp` | The fix for dates after `recover` had caused it. Fixed |
 | 2103007 | `point gone` | Fixed |
 | 2101535 | `point gone` | A cause that the manual lists, and the check lacked |
-| 2112218 | `point gone` | A known issue |
+| 2112218 | `point gone` | [Fixed](bugs/frozen-range-of-format-4-ends-a-point.md) |
 | 2107982, 2109087 | `not verified` | A full node's catch-up of kept versions. Fixed |
 | 2100725 | `expired early` | [Open](bugs/late-commit-shortens-a-versions-life.md) |
-| 2107341 | `no progress` | A node that is cut off from a leader gets no write to it. The run stays in format 5, which passes nothing on, and the check doesn't allow for that. 2203502 looks the same |
+| 2107341 | `no progress` | With 2203502, [a limit of format 5](bugs/lasting-check-lacked-a-limit-of-format-5.md) that the check lacked |
 | 2106777 | `not healthy` | Beside a full disk. Not traced |
-| 2111712 | `pieces kept` | A listing got `Unavailable` minutes after a `node vouch` and a replaced disk. Not traced |
-| 2115938 | `long turn` | 27,863 rows, just after two nodes returned. Not traced |
+| 2111712 | `pieces kept` | [Fixed](bugs/kill-as-format-6-begins-passes-for-an-old-disk.md) |
+| 2115938 | `long turn` | [Fixed](bugs/feed-searches-histories-in-one-turn.md) |

@@ -22,6 +22,6 @@ Its test is `a_rule_that_was_set_after_a_recovery_makes_no_restarted_leader_wait
 
 **Cost.** One comparison for each write. In a cluster that has ever been recovered, a node's ranges with rules wait for up to a second more after its start.
 
-**Not covered.** A range that is itself recovered from a copy which missed the change knows nothing of it. That is one of the writes that `recover` says it may lose.
+**Not covered.** A change that [no survivor has heard of](recovered-range-lacks-the-note-of-an-undone-rule.md). That is one of the writes that `recover` says it may lose.
 
 **A lead that was none.** A revived lifecycle's `abort_upload_days` aborts nothing: uploads go only by `s3.upload_lifetime`.

@@ -15,4 +15,4 @@ Neither costs anything.
 - `stamps_after_loss` might replace an undone note with the node's later serial. It keeps any note that is undone, or that the node has yet to judge. A serial of the next era comes from a read of the recovered system range,
   whose route gives the era. Two halves of one range can't bring different notes, since a held range doesn't merge.
 
-**Still open.** A range that is recovered where no replica has its record has no note at all. The survivors' pages don't carry theirs.
+A range that is recovered where no replica has its record had [no note at all](recovered-range-lacks-the-note-of-an-undone-rule.md).

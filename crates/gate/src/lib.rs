@@ -124,6 +124,8 @@ pub struct Gate {
     /// When the node's last absence ended.
     back_at: watch::Sender<oncekv_types::Moment>,
     outlook: std::sync::OnceLock<watch::Receiver<oncekv_types::Outlook>>,
+    /// A `watch` wakes several waiters in a random order, which no simulation could replay.
+    awaits_format: tokio::sync::Mutex<()>,
 }
 
 impl Gate {
@@ -149,6 +151,7 @@ impl Gate {
             tasks: TaskTracker::new(),
             back_at: watch::Sender::default(),
             outlook: Default::default(),
+            awaits_format: Default::default(),
         })
     }
 

@@ -20,7 +20,11 @@ impl Gate {
     pub async fn await_format(&self) -> Result<(), Error> {
         let is_known = |outlook: &Outlook| outlook.certainty != Certainty::Unknown;
         let Some(mut outlook) = self.outlook.get().filter(|it| !is_known(&it.borrow())).cloned() else { return Ok(()) };
-        let waited = Box::pin(timeout(OPEN_WITHIN, async { outlook.wait_for(is_known).await.is_ok() })).await;
+        let in_turn = async {
+            let _turn = self.awaits_format.lock().await;
+            outlook.wait_for(is_known).await.is_ok()
+        };
+        let waited = Box::pin(timeout(OPEN_WITHIN, in_turn)).await;
         if waited == Ok(true) { Ok(()) } else { Err(Error::Unavailable) }
     }
 

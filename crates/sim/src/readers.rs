@@ -13,6 +13,8 @@ pub struct Reader {
     pub point: Option<Point>,
     /// When the scan that gave it was sent.
     point_asked_at: Duration,
+    /// Until that scan's first page.
+    point_took: Duration,
     copy: BTreeMap<Key, ScanEntry>,
     pass: Option<Pass>,
 }
@@ -46,7 +48,14 @@ impl Readers {
 
 impl Reader {
     pub fn new(span: Span) -> Self {
-        Self { span, point: None, point_asked_at: Duration::ZERO, copy: BTreeMap::new(), pass: None }
+        Self {
+            span,
+            point: None,
+            point_asked_at: Duration::ZERO,
+            point_took: Duration::ZERO,
+            copy: BTreeMap::new(),
+            pass: None,
+        }
     }
 
     /// It must have made a pass.
@@ -75,7 +84,7 @@ impl Reader {
         }
         let is_sorted = pass.entries.is_sorted_by(|one, next| one.key() < next.key());
         assert!(is_sorted, "wrong answer: changes came out of order: {:?}", pass.entries);
-        self.point_asked_at = pass.sent;
+        (self.point_asked_at, self.point_took) = (pass.sent, pass.answered - pass.sent);
         if std::mem::replace(&mut self.point, page.point).is_none() {
             self.copy.clear();
         }
@@ -135,10 +144,10 @@ impl Cluster {
     }
 
     /// Whether any cause that the manual lists has come about, for its point. A recovered range may merge with any other.
-    fn may_have_ended_point(&self, Reader { point_asked_at, point, span, .. }: &Reader) -> bool {
-        // Such a range had no write since the upgrade, and could not commit one for the scan.
+    fn may_have_ended_point(&self, Reader { point_asked_at, point_took, point, span, .. }: &Reader) -> bool {
+        // Such a range had no write since the upgrade, and could not commit one in the scan's first 3 s, which end with a pause.
         let lacks_stamps = point.iter().flat_map(|point| point.within(span)).any(|(_, stamp)| stamp.0 == 0);
-        (self.readers.began_in_format_4 && lacks_stamps)
+        (self.readers.began_in_format_4 && lacks_stamps && *point_took >= ms(2800))
             || self.now - *point_asked_at >= self.shape.settings.keep_changes
             || self.readers.index_short_until > *point_asked_at
             || self.record.sightings.has_forced_or_purged()

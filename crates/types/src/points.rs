@@ -81,6 +81,10 @@ pub struct Point {
     #[cbor(n(6), default, skip_if = "format::is_default")]
     #[serde(default)]
     pub is_never_gone: bool,
+    /// Format 6. Stamps that these keys' ranges gave [after the scan](Self::resting_on), and that must not have been undone either.
+    #[cbor(n(7), default, skip_if = "Vec::is_empty")]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    rests_on: Vec<(Key, Stamp)>,
 }
 
 impl Point {
@@ -96,6 +100,7 @@ impl Point {
         latest: None,
         skip_end: None,
         is_never_gone: false,
+        rests_on: Vec::new(),
     };
 
     /// A scan of versions since it gives the later changes that the ranges still know of, with the [destroyed](Key::destroyed) versions.
@@ -109,6 +114,13 @@ impl Point {
         let steps = runs.map(|run| (run[0].span.start.clone(), run[0].stamp())).collect();
         let skip_end = ranges.iter().flat_map(RangeStamps::skip_ends).max();
         Self { eras: digest_of_eras(ranges), first: ranges[0].stamp(), steps, skip_end, ..Self::default() }
+    }
+
+    /// For a scan that showed batches which its ranges had yet to carry out. `later` are those ranges once they have.
+    pub fn resting_on(self, later: &[RangeStamps]) -> Self {
+        let has_moved_on = |range: &&RangeStamps| self.within(&range.span).iter().any(|&(_, own)| own < range.last);
+        let rests_on = later.iter().filter(has_moved_on).map(|range| (range.span.start.clone(), range.last)).collect();
+        Self { rests_on, ..self }
     }
 
     pub fn fits(&self) -> bool {
@@ -133,6 +145,7 @@ impl Point {
             latest: Some(first),
             skip_end: Some(first),
             is_never_gone: false,
+            rests_on: Vec::new(),
         };
         let mut bytes = minicbor::len(longest) + size_of::<u16>();
         kept.retain(|&at| {
@@ -140,8 +153,9 @@ impl Point {
             bytes <= Self::MAX_BYTES
         });
         kept.sort_unstable();
-        let latest = Some(self.steps.iter().map(|&(_, stamp)| stamp).fold(self.first, Stamp::max));
-        let mut fitted = Self { steps: Vec::new(), latest, ..self };
+        let stamps = self.steps.iter().chain(&self.rests_on).map(|&(_, stamp)| stamp);
+        let latest = Some(stamps.fold(self.first, Stamp::max));
+        let mut fitted = Self { steps: Vec::new(), latest, rests_on: Vec::new(), ..self };
         for (at, (key, stamp)) in self.steps.into_iter().enumerate() {
             if kept.binary_search(&at).is_ok() {
                 fitted.steps.push((key, stamp));
@@ -184,8 +198,10 @@ impl Point {
     /// Whether they have had all that it has seen. They haven't if their folders were put back to earlier copies.
     fn is_in_history_of(&self, ranges: &[RangeStamps]) -> bool {
         let rules_out = |range: &RangeStamps, stamp| range.skips.rules_out(stamp, self.skip_end);
-        let has_skipped =
-            |range: &RangeStamps| self.within(&range.span).iter().any(|&(_, stamp)| rules_out(range, stamp));
+        let has_skipped = |range: &RangeStamps| {
+            self.within(&range.span).iter().any(|&(_, stamp)| rules_out(range, stamp))
+                || self.rests_on.iter().any(|(key, stamp)| range.span.contains(key) && rules_out(range, *stamp))
+        };
         let has_own_stamps = match self.latest {
             Some(latest) => ranges.iter().any(|range| !rules_out(range, latest)),
             None => !ranges.iter().any(has_skipped),
@@ -270,6 +286,19 @@ mod tests {
         let then = range(span(0, 2), 9 << 16, 0);
         let point = Point::exact(&[RangeStamps { skips: Skips::between(Stamp(1), second), ..then.clone() }]);
         assert!(point.is_kept_by(&[RangeStamps { hidden_skip_end: first, ..then }]));
+    }
+
+    #[test]
+    fn a_point_is_lost_to_a_skip_of_a_later_stamp_that_it_rests_on() {
+        for count in [1, 1000] {
+            let ranges = |last: u64, skips| {
+                Vec::from_iter((0..count).map(|at| RangeStamps { skips, ..range(span(at, at + 1), last, 0) }))
+            };
+            let (then, later) = (ranges(10, Skips::default()), ranges(12, Skips::default()));
+            let point = Point::exact(&then).resting_on(&later).fitted();
+            let is_kept = [11, 12].map(|last| point.is_kept_by(&ranges(20, Skips::between(Stamp(last), Stamp(20)))));
+            assert_eq!(is_kept, [false, true]);
+        }
     }
 
     #[test]

@@ -73,7 +73,7 @@ pub struct EntryTime {
     /// Format 6. The [`Stamped::rules`](crate::Stamped::rules) of the values that it writes.
     #[n(5)]
     pub rules: Option<std::num::NonZeroU64>,
-    /// Format 6. With `resumed`, a random number that the nodes share from then on.
+    /// Format 6. With `resumed`, a random number that the nodes share from then on. A merge with a range that has no stamps has it too.
     #[n(6)]
     pub run: Option<u16>,
 }
@@ -154,13 +154,24 @@ impl Stamps {
                 .min(self.last);
             self.skips = self.skips.and(Skips::between(before, end));
         }
+        self.cover_format_4(time, before, self.last);
+    }
+
+    /// For a range that an entry with this time and stamp absorbs. If it froze in format 4, it has had no entry to do that.
+    pub fn cover_format_4_in_merge(&mut self, time: &EntryTime, stamp: Stamp) {
+        if !self.have_begun() && time.run.is_some() {
+            self.cover_format_4(time, Stamp(0), stamp);
+        }
+    }
+
+    fn cover_format_4(&mut self, time: &EntryTime, before: Stamp, now: Stamp) {
         if let Some(past) = time.format_4.filter(|_| !self.covers_format_4) {
             // Points have zero for a range with no stamps. A later horizon would end its neighbour's too, in a merge.
             let has_no_points = before == Stamp(0) && time.run.is_some();
-            let stamp = if has_no_points { Stamp(1) } else { self.last };
+            let stamp = if has_no_points { Stamp(1) } else { now };
             self.erase(&Tombstone { stamp, past, ..Tombstone::default() });
             if has_no_points {
-                self.mirror_fence = self.last;
+                self.mirror_fence = now;
             }
             self.covers_format_4 = true;
         }

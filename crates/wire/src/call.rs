@@ -224,6 +224,9 @@ pub enum Op {
     /// `Contacts`. Format 6. It may have a node's question about its disk, for when no ping gets through.
     #[n(140)]
     Contacts(#[n(0)] Option<(oncekv_types::NodeId, crate::Progress)>),
+    /// `Serial`: of the last change of the rules that the callee has heard of, among those below this serial. Format 6.
+    #[n(23)]
+    LastRulesChange(#[n(0)] u64),
     /// `Rows`: each is a key of the span whose value the callee has kept, after its index lost the row. Format 6.
     #[n(22)]
     ListUnlisted {
@@ -487,6 +490,9 @@ pub enum Reply {
     Ruling(#[n(0)] crate::Ruling),
     #[n(93)]
     Keys(#[n(0)] Vec<Key>),
+    /// Format 6.
+    #[n(23)]
+    Serial(#[n(0)] u64),
     /// Format 6. A call that was [passed on](crate::Message::PassOn) got no answer, and may have been served.
     #[n(130)]
     Lost,

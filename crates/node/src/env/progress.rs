@@ -179,6 +179,8 @@ impl OwnProgress {
                 SettledEpoch { epoch: store.epoch(), parent, last_batch: None, number }
             }),
         };
+        // Peers that have heard an epoch only from before format 6 can't tell it from a copy's, should it ask them again.
+        let settles = self.settled.is_none() && unsaved.is_some();
         if let Some(settled) = unsaved {
             records::save_settled_epoch(store, &settled);
             self.settled = Some((settled, store.request_checkpoint()));
@@ -187,7 +189,7 @@ impl OwnProgress {
         if closes {
             self.open.clear();
         }
-        if (closes || unsaved.is_some()) && format >= Format::SIXTH {
+        if (closes || settles) && format >= Format::SIXTH {
             records::save_open_epochs(store, &self.open);
         }
         self.update_reached(store);

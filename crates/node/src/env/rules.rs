@@ -7,8 +7,8 @@ use super::Env;
 use crate::records;
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
-use oncekv_types::{Format, Moment, NameHash, RULES, Rules, TableCopy};
-use std::{sync::Arc, time::Duration};
+use oncekv_types::{Format, Moment, NameHash, RULES, Rules, TableCopy, first_serial_of};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// Changes of the rules cause a checkpoint no more often.
 const SAVE_EVERY: Duration = Duration::from_secs(10);
@@ -43,11 +43,24 @@ pub struct RulesCopy {
     confirmed_era: u64,
     /// An era of the system range, and the serial that its recovery kept, until an admin has confirmed that.
     kept_by_recovery: (u64, Option<u64>),
+    /// By era, the greatest serial with which it has seen them change. It outlasts a recovery that undoes that.
+    last_changes: BTreeMap<u64, u64>,
 }
 
 impl RulesCopy {
     pub(super) fn new(saved: Option<SavedRules>) -> Self {
-        Self { saved, ..Self::default() }
+        let mut copy = Self::default();
+        saved.iter().for_each(|saved| copy.note_change(saved.serial));
+        Self { saved, ..copy }
+    }
+
+    fn note_change(&mut self, serial: u64) {
+        let last = self.last_changes.entry(serial / first_serial_of(1)).or_default();
+        *last = serial.max(*last);
+    }
+
+    pub fn last_changes(&self) -> impl Iterator<Item = u64> {
+        self.last_changes.values().copied()
     }
 
     /// Call it when the system range, which is in this era, has given no answer.
@@ -79,6 +92,10 @@ impl RulesCopy {
     }
 
     pub fn replace(&mut self, serial: u64, table: &[u8]) {
+        // A table's serial also rises with its vouchers, which are no rule.
+        if self.table.as_deref().unwrap_or(b"{}") != table {
+            self.note_change(serial);
+        }
         (self.serial, self.rules) = (serial, parse(table));
         (self.table, self.stand_in_serial) = (Some(Bytes::copy_from_slice(table)), 0);
     }

@@ -27,4 +27,4 @@ pub use preview::{fill_gaps_in_routes, replica_states};
 pub use rejoin::{ask_about_leaderless_forever, awaited, awaited_keepers, later_routes, notice_pause, rejoin_forever};
 pub use repair::ValueRepair;
 pub use snapshots::Snapshots;
-pub use traces::list_unlisted;
+pub use traces::{last_rules_change, list_unlisted};

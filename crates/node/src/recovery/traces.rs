@@ -1,4 +1,4 @@
-//! Finds the survivors' traces of writes that a forced recovery can't keep, so that it can name their keys.
+//! Finds the survivors' traces of writes that a forced recovery can't keep, so that it can name their keys, and of changes of the rules.
 
 use super::ValueRepair;
 use crate::{
@@ -6,10 +6,11 @@ use crate::{
     records::page,
     replicas::remains::Remains,
     task::{Fail, Served},
+    writes::revived_rules::system_era,
 };
 use bytes::Bytes;
 use oncekv_storage::{View, unlisted_keys};
-use oncekv_types::{Format, NodeId, Span, Stamp};
+use oncekv_types::{Format, NodeId, Span, Stamp, first_serial_of};
 use oncekv_wire::{Op, RawRow, Reply};
 
 /// Call it before any row is merged, since that may give up the values whose rows were lost here.
@@ -35,7 +36,21 @@ pub(super) async fn gather(
     if complete_up_to.is_none() {
         note_unlisted(repair, own_id, span, remains).await?;
     }
+    // The range may have lost its note of a change that a recovery of the system range has undone.
+    let below = first_serial_of(cx.env(|env| system_era(env)));
+    for &node in others.iter().chain([&own_id]).filter(|_| format >= Format::SIXTH && below > 0) {
+        let Reply::Serial(serial) = cx.ask(node, Op::LastRulesChange(below)).await? else { return Err(Fail::Lost) };
+        remains.note_rules(serial);
+    }
     Ok(())
+}
+
+/// Serves [`Op::LastRulesChange`].
+pub fn last_rules_change(cx: &Cx, below: u64) -> u64 {
+    cx.with(|replicas, env| {
+        let noted = replicas.iter().map(|own| own.stamps().rules);
+        noted.chain(env.rules.last_changes()).filter(|&serial| serial < below).max().unwrap_or(0)
+    })
 }
 
 /// A copy that was cut short has rows from beyond its own log.

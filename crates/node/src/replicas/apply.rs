@@ -123,7 +123,7 @@ pub(super) fn apply(
         | Command::Intend { .. }
         | Command::Freeze { .. }
         | Command::Absorb { .. }
-        | Command::Abandon { .. } => apply_change(replicas, env, range, position, command)?,
+        | Command::Abandon { .. } => apply_change(replicas, env, range, position, command, time)?,
     }
     Ok(Fate::Applied)
 }
@@ -154,6 +154,7 @@ fn apply_change(
     range: RangeId,
     position: Position,
     command: Command,
+    time: Option<oncekv_types::EntryTime>,
 ) -> Result<()> {
     let (replica, now) = (replicas.at(range), env.now.moment);
     let free = *replica.merge() == Merge::None;
@@ -172,7 +173,7 @@ fn apply_change(
                 upper.group.on_synced(env.store.synced());
                 apply_committed(replicas, env, right.id)?;
             }
-            merge::absorb(replicas, env, range, &right, frozen)?;
+            merge::absorb(replicas, env, range, &right, frozen, time)?;
         }
         (Command::Abandon { .. }, Merge::Absorbing(_)) => {
             // A new generation, so that a late `Absorb` or `Abandon` can't meet a later intent.

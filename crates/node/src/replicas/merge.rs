@@ -2,13 +2,13 @@
 //! it, and the lower one's then absorbs it.
 
 use super::{
-    dirty, receipts,
+    Replica, dirty, receipts,
     table::{NEVER_AGAIN, Replicas},
 };
-use crate::{env::Env, records};
+use crate::{env::Env, format4::past_dates, records};
 use oncekv_replication::Command;
 use oncekv_storage::Result;
-use oncekv_types::{Descriptor, Generation, Position, RangeId, Span, era};
+use oncekv_types::{Descriptor, EntryTime, Format, Generation, Position, RangeId, Span, era};
 use oncekv_wire::{Merge, Op};
 use std::time::Duration;
 
@@ -38,6 +38,17 @@ pub(super) fn next_command(
             env.call(route.leader?, Op::Freeze { range: right.id, generation: right.generation });
             None
         }
+    }
+}
+
+/// For an entry that absorbs the upper range, which may have frozen in format 4.
+pub(super) fn time_of_absorption(replicas: &Replicas, env: &Env, lower: &Replica, time: EntryTime) -> EntryTime {
+    let lacks_stamps = |right: &Descriptor| replicas.get(right.id).is_some_and(|upper| !upper.stamps().have_begun());
+    match lower.merge() {
+        Merge::Absorbing(right) if lacks_stamps(right) && env.formats.active() >= Format::SIXTH => {
+            EntryTime { format_4: Some(past_dates::of_deleted(env, lower)), run: Some(env.uptime.run().id), ..time }
+        }
+        _ => time,
     }
 }
 
@@ -75,10 +86,11 @@ pub(super) fn absorb(
     range: RangeId,
     right: &Descriptor,
     frozen: Position,
+    time: Option<EntryTime>,
 ) -> Result<()> {
     let upper = replicas.get(right.id);
     let upper = upper.filter(|upper| upper.phase().is_complete() && *upper.merge() == Merge::Frozen(frozen));
-    let Some((upper_count, upper_aged_at, upper_stamps)) =
+    let Some((upper_count, upper_aged_at, mut upper_stamps)) =
         upper.map(|it| (it.count(), it.aged_at(), it.stamps.clone()))
     else {
         replicas.await_copy(env, range);
@@ -93,6 +105,7 @@ pub(super) fn absorb(
     }
     let (span, generation) =
         (Span { end: right.span.end.clone(), ..old.span }, old.generation.max(right.generation).next());
+    time.iter().for_each(|time| upper_stamps.cover_format_4_in_merge(time, lower.stamps.last));
     lower.stamps = lower.stamps.clone().and(upper_stamps);
     dirty::take_over(store, &span, lower.stamps.last)?;
     // It must hold for every key, and the half from the earlier era has lawfully gone on since.

@@ -81,6 +81,11 @@ impl Remains {
         Self { stopgaps: Stopgaps::new(env.rules.latest().clone()), ..Self::default() }
     }
 
+    /// The range counts as having noted this change, since it may have.
+    pub fn note_rules(&mut self, serial: u64) {
+        self.stamps.rules = self.stamps.rules.max(serial);
+    }
+
     /// Takes those of another copy's intact rows that are missing or older here. Returns the blobs that are needed.
     pub fn adopt(
         &mut self,

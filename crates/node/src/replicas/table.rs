@@ -285,8 +285,12 @@ impl Replicas {
 
     /// The same, under an id that no other entry has or will have.
     pub fn propose_as(&mut self, env: &Env, range: RangeId, command: Command, id: Unique) -> Option<Receiver<Fate>> {
-        let replica = self.by_range.get_mut(&range).filter(|replica| replica.group.takes_proposals())?;
-        let time = settle::entry_time(replica, env);
+        let replica = self.get(range).filter(|replica| replica.group.takes_proposals())?;
+        let time = settle::entry_time(replica, env).map(|time| match command {
+            Command::Absorb { .. } => super::merge::time_of_absorption(self, env, replica, time),
+            _ => time,
+        });
+        let replica = self.by_range.get_mut(&range)?;
         replica.group.propose(vec![Proposal { command, id, time }.encode(env.formats.active())]);
         self.dirty.insert(range);
         Some(replica.watchers.watch(id, replica.group.term(), env.now.moment + ANSWER_WITHIN))

@@ -10,6 +10,7 @@ use crate::{
     cx::Cx,
     env::Env,
     memory::{Line, Memory, Need},
+    reads::locks,
     routing::{Router, Who},
     task::{FIND_WITHIN, Fail, Served, Shared},
 };
@@ -21,7 +22,7 @@ use oncekv_types::{
     Space, Span, Unique,
 };
 use oncekv_wire::{Op, Refusal, Reply};
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// A page that has met only empty stretches is sent after this many.
 const STRETCHES_PER_PAGE: usize = 64;
@@ -172,8 +173,35 @@ impl Scans {
             }
             self.cx.sleep(points::AGAIN_AFTER).await;
         }
-        let points = Points { since, own: Some(Point::exact(&cut.1).fitted()) };
+        let later = match self.outlast_batches(&scan.span, &cut.0).await {
+            Ok(later) => later,
+            Err(fail) => {
+                self.cx.env(|env| cut.0.release(env));
+                return Err(fail);
+            }
+        };
+        let points = Points { since, own: Some(Point::exact(&cut.1).resting_on(&later).fitted()) };
         self.answer_first(caller, self.keep_open(scan, points, cut.0), size).await
+    }
+
+    /// The span's ranges, once they have carried out the batches that the cut shows early and whose homes lie beyond it.
+    ///
+    /// No stamp of the cut stands for such a commit, so its point would outlive a rollback that undid that.
+    async fn outlast_batches(&self, span: &Span, cut: &Cut) -> Served<Vec<RangeStamps>> {
+        let awaited = Vec::from_iter(cut.shown_early.iter().filter(|holder| !span.contains(&holder.home)));
+        if awaited.is_empty() || self.cx.env(|env| env.formats.active()) < Format::SIXTH {
+            return Ok(Vec::new());
+        }
+        let began = self.cx.now();
+        loop {
+            locks::pause(&self.cx, began).await.ok_or(Error::Unavailable)?;
+            let (later, ranges) = self.cutter.cut(span).await?;
+            let is_done = !awaited.iter().any(|holder| later.shown_early.contains(holder));
+            self.cx.env(|env| later.release(env));
+            if is_done {
+                return Ok(ranges);
+            }
+        }
     }
 
     /// The cut, if it has all that has changed since the point. Otherwise it is released.
@@ -267,7 +295,7 @@ impl Scans {
         let alone = if who == Who::Reader { self.parts.open_alone(span).await? } else { None };
         let Some((part, ranges)) = alone else { return self.cutter.cut(span).await };
         let stretches = [Stretch { end: span.end.clone(), node: own_id }].into();
-        Ok((Arc::new(Cut { stretches, parts: vec![(own_id, part)] }), ranges))
+        Ok((Arc::new(Cut { stretches, parts: vec![(own_id, part)], shown_early: BTreeSet::new() }), ranges))
     }
 
     fn keep_open(&self, scan: Scan, points: Points, cut: Arc<Cut>) -> Cursor {

@@ -2,8 +2,11 @@
 
 use crate::env::Env;
 use oncekv_types::{Key, NodeId, Span, Unique};
-use oncekv_wire::Op;
-use std::{collections::BTreeMap, sync::Arc};
+use oncekv_wire::{Holder, Op};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// Keys that one node serves. They begin where the stretch before ends.
 #[derive(Clone, PartialEq, Eq)]
@@ -17,6 +20,8 @@ pub struct Cut {
     pub stretches: Arc<[Stretch]>,
     /// Each node's snapshot.
     pub parts: Vec<(NodeId, Unique)>,
+    /// The batches that it shows, though snapshots still have their intents.
+    pub shown_early: BTreeSet<Holder>,
 }
 
 impl Cut {

@@ -183,7 +183,7 @@ impl Cutter {
             }
         }
         let took = self.cx.now() - began;
-        let confirmed = if cover.gap().is_none() { self.confirm(&parts, batches).await? } else { None };
+        let confirmed = if cover.gap().is_none() { self.confirm(&parts, &mut batches).await? } else { None };
         if confirmed != Some(false) {
             *held += took;
         }
@@ -191,16 +191,18 @@ impl Cutter {
             self.cx.env(|env| tell(env, &parts, Op::ClosePart));
             return Ok(None);
         }
-        let cut = Cut { stretches: self.share(cover.into_stretches()), parts };
+        let cut = Cut { stretches: self.share(cover.into_stretches()), parts, shown_early: batches };
         ranges.sort_by(|one, other| one.span.start.cmp(&other.span.start));
         Ok(Some((Arc::new(cut), ranges)))
     }
 
-    /// If all are confirmed: whether writes waited for any.
-    async fn confirm(&self, parts: &[(NodeId, Unique)], batches: BTreeSet<Holder>) -> Served<Option<bool>> {
-        let Some(committed) = survive(rulings::committed_at_once(&self.cx, &self.router, batches).await)? else {
+    /// If all are confirmed: whether writes waited for any. It keeps the batches that have committed.
+    async fn confirm(&self, parts: &[(NodeId, Unique)], batches: &mut BTreeSet<Holder>) -> Served<Option<bool>> {
+        let Some(committed) = survive(rulings::committed_at_once(&self.cx, &self.router, batches.clone()).await)?
+        else {
             return Ok(None);
         };
+        batches.retain(|holder| committed.contains(&holder.batch));
         let committed = Some(committed).filter(|committed| !committed.is_empty());
         let ask = |&(node, part): &_| self.call(node, Op::ConfirmPart(part, committed.clone()));
         let (mut answers, mut any_waited) = (parts.iter().map(ask).collect::<FuturesUnordered<_>>(), false);

@@ -15,6 +15,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// How many messages' worth may be read or on the way to the network at once.
 const WINDOW_MESSAGES: u64 = 4;
+/// The value of an applied put may be looked for among its key's kept versions. One that isn't found takes nothing of the
+/// window. So a message has only so many such puts, and after as many the feed waits until something has left.
+const MOST_SEARCHES: usize = 64;
 
 struct Parcel {
     message: GroupMessage,
@@ -33,6 +36,7 @@ pub struct Feed {
     /// The sizes of the values or blobs that the follower has kept. Each is left out once.
     kept: BTreeMap<Version, u64>,
     sent_bytes: u64,
+    searches: usize,
 }
 
 impl Feed {
@@ -56,7 +60,9 @@ impl Feed {
         let (mut after, commit, mut rest) = (*after, *commit, std::mem::take(entries).into_iter().peekable());
         loop {
             let (mut entries, mut puts, mut bytes) = (Vec::new(), Vec::new(), 0);
-            while let Some(mut entry) = rest.next_if(|_| bytes < message_bytes) {
+            let may_search = replica.stamps().has_kept && after.index < replica.group().applied().index;
+            let most_puts = if may_search { MOST_SEARCHES } else { usize::MAX };
+            while let Some(mut entry) = rest.next_if(|_| bytes < message_bytes && puts.len() < most_puts) {
                 let position = Position { term: entry.term, index: after.index + 1 + entries.len() as u64 };
                 if let Some(Proposal { command, id, .. }) = replica.decoded().get(position, &entry.command).as_deref()
                     && let Some((key, put)) = command.footprint().blob
@@ -90,14 +96,15 @@ impl Feed {
                 }
             }
             let open_bytes = self.sent_bytes + self.loading.iter().map(|parcel| parcel.bytes).sum::<u64>();
-            let Some(mut parcel) = self.waiting.pop_front_if(|_| open_bytes < window_bytes) else {
+            let has_room = open_bytes < window_bytes && (self.searches < MOST_SEARCHES || open_bytes == 0);
+            let Some(mut parcel) = self.waiting.pop_front_if(|_| has_room) else {
                 env.peers.set_awaits_read(to, !self.loading.is_empty());
                 return Ok(());
             };
             if !matches!(parcel.message.body, Body::Append { .. }) {
                 self.heartbeats.remove(&parcel.message.range);
             }
-            parcel.load(replicas, env)?;
+            self.searches += parcel.load(replicas, env)?;
             self.loading.push_back(parcel);
         }
     }
@@ -109,7 +116,7 @@ impl Feed {
     }
 
     pub fn on_drained(&mut self, bytes: u64) {
-        self.sent_bytes -= bytes;
+        (self.sent_bytes, self.searches) = (self.sent_bytes - bytes, 0);
     }
 
     /// Drops what waits. What has been sent is still reported as drained.
@@ -119,22 +126,19 @@ impl Feed {
 }
 
 impl Parcel {
-    /// Fills in the values that are in memory, and starts reading the others.
-    fn load(&mut self, replicas: &Replicas, env: &mut Env) -> Result<()> {
-        let Body::Append { after, entries, .. } = &mut self.message.body else { return Ok(()) };
+    /// Fills in the values that are in memory, and starts reading the others. Returns how many it may have searched for.
+    fn load(&mut self, replicas: &Replicas, env: &mut Env) -> Result<usize> {
+        let Body::Append { after, entries, .. } = &mut self.message.body else { return Ok(0) };
         let (mut wanted, mut unread, store) = (Vec::new(), Vec::new(), &mut env.store);
         let range = self.message.range;
         let applied = replicas.get(range).map_or(LogIndex(0), |replica| replica.group().applied().index);
+        let (has_kept, mut searches) = (replicas.get(range).is_some_and(|own| own.stamps().has_kept), 0);
         for (at, key, version) in self.puts.drain(..) {
             let index = after.index + 1 + at as u64;
             // Once an entry has been applied, the index decides: memory also holds values that are dead.
             let located = if index <= applied {
-                intents::locate(
-                    store.view(),
-                    &key,
-                    version,
-                    replicas.get(range).is_some_and(|own| own.stamps().has_kept),
-                )?
+                searches += usize::from(has_kept);
+                intents::locate(store.view(), &key, version, has_kept)?
             } else {
                 entries[at].value = store.recent(version).cloned();
                 entries[at].value.is_none().then(|| store.locate_entry(range, index, &key, version)).flatten()
@@ -149,7 +153,7 @@ impl Parcel {
             Reading::Ready(values) => self.fill(values),
             Reading::Started(job) => self.reading = Some(job),
         }
-        Ok(())
+        Ok(searches)
     }
 
     fn fill(&mut self, values: Vec<Option<Value>>) {

@@ -16,7 +16,7 @@ use oncekv_types::{Key, SERIAL, Span, era, first_serial_of, recovered_rules_key,
 use oncekv_wire::Op;
 
 /// A node that has read the recovered rules has heard of the range that it read them from.
-pub(super) fn system_era(env: &Env) -> u64 {
+pub fn system_era(env: &Env) -> u64 {
     env.lasting_routes.recovered_within(&Span::system()).map(|range| era(range.generation)).max().unwrap_or(0)
 }
 

@@ -1,12 +1,16 @@
 //! Every node's disk is put back to a copy, and readers keep their points.
 
 use crate::{
+    batches::{applied, batch, rename},
     fill,
-    reshaping::{HIGH, LOW, order, range_of, split},
+    reshaping::{HIGH, LOW, carries, order, range_of, split},
     time_to_write,
 };
-use oncekv_sim::{Cluster, Reader, Shape, secs};
+use oncekv_replication::Command;
+use oncekv_sim::{Cluster, Reader, Shape, ms, secs};
 use oncekv_types::{Error, Key, Space, Span};
+use oncekv_wire::{Message, Reply};
+use std::{cell::Cell, rc::Rc};
 
 fn reader(cluster: &mut Cluster) -> Reader {
     let mut reader = Reader::new(Span::prefix(Key::new(Space::User, "")));
@@ -215,4 +219,71 @@ fn a_point_from_just_after_format_4_outlasts_a_merge_with_a_range_that_had_no_st
         merge(cluster);
         assert_eq!(cluster.pass(0, &mut reader), Ok(Vec::new()));
     });
+}
+
+#[test]
+fn a_point_from_just_after_format_4_outlasts_a_merge_with_a_range_that_froze_before() {
+    crate::tell(crate::in_format_4(Shape::default()), |cluster| {
+        let (merge, upper) = split(cluster);
+        cluster.nodes().for_each(|node| cluster.upgrade(node));
+        cluster.wait_until_healthy();
+        let is_freezing = Rc::new(Cell::new(false));
+        let seen = is_freezing.clone();
+        cluster.script.censor = Some(Box::new(move |_, _, message| {
+            seen.set(seen.get() || carries(message, |command| matches!(command, Command::Freeze { .. })));
+            seen.get() && matches!(message, Message::Group(it) if it.range == upper)
+        }));
+        order(cluster, merge, |_| is_freezing.get());
+        cluster.finish_upgrade();
+        let mut reader = Reader::new(Span::prefix(Key::new(Space::User, LOW)));
+        cluster.pass(0, &mut reader).unwrap();
+        cluster.script.censor = None;
+        cluster.sleep(secs(5));
+        assert_ne!(range_of(cluster, HIGH).id, upper);
+        assert_eq!(cluster.pass(0, &mut reader), Ok(Vec::new()));
+    });
+}
+
+/// The disks are copied between a batch's two steps. Its home lies outside the reader's span, whose range has yet to carry it out.
+#[test]
+fn a_point_that_saw_a_batch_early_ends_with_a_rollback_that_undoes_it_and_outlasts_a_plain_stop() {
+    for (seed, goes_back) in (0..4).zip([true, false].into_iter().cycle()) {
+        let cluster = &mut Cluster::new(seed, Shape::default());
+        cluster.wait_until_healthy();
+        split(cluster);
+        let [home, via] = cluster.eventually("one leader", |cluster| {
+            let [home, other] = [HIGH, LOW].map(|key| crate::members(cluster, key)[0]);
+            if home != other {
+                return Ok([home, other]);
+            }
+            cluster.kill(home);
+            cluster.start(home);
+            cluster.wait_until_healthy();
+            Err("it leads both ranges".into())
+        });
+        write_to_both_halves(cluster);
+        let moved = batch(vec![rename(cluster, LOW, HIGH)]);
+        let is_prepared = Rc::new(Cell::new(false));
+        let seen = is_prepared.clone();
+        cluster.script.censor = Some(Box::new(move |_, _, message| {
+            seen.set(seen.get() || matches!(message, Message::Return { result: Ok(Reply::Prepared(_)), .. }));
+            carries(message, |command| matches!(command, Command::Resolve(_)))
+        }));
+        let sent = cluster.submit(home, moved);
+        assert!(cluster.run_until(secs(1), |_| is_prepared.get()));
+        let images = Vec::from_iter(cluster.nodes().map(|node| cluster.image(node)));
+        assert!(cluster.run_until(secs(5), |cluster| cluster.answer(sent).is_some()));
+        applied(cluster.answer(sent).unwrap().clone());
+        cluster.after(ms(300), |cluster| cluster.script.censor = None);
+        let mut reader = Reader::new(Span::only(&Key::new(Space::User, LOW)));
+        assert_eq!(cluster.pass(via, &mut reader), Ok(Vec::new()));
+        cluster.script.censor = None;
+
+        restart_all(cluster, |cluster, node| {
+            goes_back.then(|| cluster.swap_disk(node, Some(images[node].clone())));
+        });
+        cluster.sleep(secs(5));
+        assert_eq!(matches!(cluster.get(via, LOW), Ok(oncekv_service::Response::Found { .. })), goes_back);
+        assert_eq!(cluster.pass(via, &mut reader).err(), goes_back.then_some(Error::PointGone), "seed {seed}");
+    }
 }

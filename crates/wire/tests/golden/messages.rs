@@ -134,6 +134,7 @@ fn calls() {
             Progress { epoch: Epoch(2), batch: 3, parent: None, number: None },
         ))),
         Op::ListRemains(span()),
+        Op::LastRulesChange(1),
         Op::ListUnlisted { span: span(), from: "a".into() },
         Op::ListUnapplied { range, after: LogIndex(generation.0) },
         Op::ListRemainingRows { span: span(), from: "from".into(), kind: None },
@@ -232,6 +233,7 @@ fn replies() {
         Reply::Lacking([UNIQUE].into()),
         Reply::Ruling(oncekv_wire::Ruling::Open),
         Reply::Keys(vec![key()]),
+        Reply::Serial(1),
         Reply::Encoded { blob: value(), form: oncekv_types::Form::Compressed { stored: value().fingerprint() } },
     ]);
     golden.variants([Merge::None, Merge::Absorbing(descriptor()), Merge::Frozen(POSITION)]);

@@ -190,6 +190,13 @@ fn point() -> Point {
 }
 
 #[test]
+fn a_point_that_rests_on_later_stamps() {
+    let mut golden = Golden::default();
+    golden.record(Point::exact(&[range_stamps(3)]).resting_on(&[RangeStamps { last: Stamp(9), ..range_stamps(3) }]));
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
 fn a_point_after_a_skip() {
     let mut golden = Golden::default();
     let range = RangeStamps { skips: Skips::between(Stamp(3), Stamp(4)), hidden_skip_end: Stamp(5), ..range_stamps(6) };

@@ -234,3 +234,44 @@ fn two_previews_at_an_emptied_node_agree() {
     cluster.sleep(secs(8));
     assert_eq!([(); 2].map(|()| cluster.preview_recovery_at(0).unwrap().len()), [ranges; 2]);
 }
+
+#[test]
+fn a_range_with_no_record_takes_no_write_if_any_survivor_knows_of_an_undone_rule() {
+    for witness in [0, 3] {
+        let cluster = &mut healthy(Shape { nodes: 4, ..uncached() });
+        cluster.script.orders = Some(Vec::new());
+        version(cluster.put(0, "doc", 100));
+        cluster.sleep(secs(5));
+        cluster.script.censor = Some(Box::new(move |from, to, message| {
+            matches!(message, Message::Group(it) if to == 0 && it.range == RangeId::SYSTEM)
+                || [from, to].contains(&(3 - witness))
+        }));
+        cluster.kill(0);
+        cluster.sleep(secs(2));
+        cluster.start(0);
+        let rule = Some(Rule { history: Some(History::default()), ..Rule::default() });
+        let rules = [("doc", PrefixRules { rule, bucket: None })];
+        let (copy, span) = (cluster.store_rules(1, &rules), Span::prefix(Key::new(Space::User, "doc")));
+        cluster.call(1, Request::NoteRules { span, serial: copy.serial }).unwrap();
+        cluster.call(witness, Request::ShareTable(copy.into(), Default::default())).unwrap();
+        time_to_write(cluster, 1, "doc");
+        cluster.sleep(secs(15));
+        [1, 2].into_iter().for_each(|node| cluster.destroy(node));
+        cluster.script.censor = None;
+        lose_rows(cluster, 0, LostSpan { start: "nr".into(), end: "ns".into() });
+        cluster.sleep(secs(15));
+        for rescue in cluster.eventually("no preview", Cluster::preview_recovery) {
+            cluster.call(0, rescue.request()).unwrap();
+            cluster.sleep(secs(3));
+        }
+        assert_eq!(cluster.put(0, "doc", 100), Err(Error::Unavailable), "n{witness} knew");
+        assert!(cluster.status(0).unwrap().has_undone_rules());
+
+        cluster.store_rules(0, &rules);
+        let confirm = Write::new(recovered_rules_key(), Change::Delete, Condition::default());
+        cluster.call(0, Request::Write(confirm)).unwrap();
+        cluster.sleep(secs(3));
+        version(cluster.put(0, "doc", 100));
+        assert!(matches!(cluster.get(0, "doc"), Ok(Response::Found { item, .. }) if item.versioning.is_some()));
+    }
+}

@@ -47,3 +47,17 @@ fn a_version_is_found_all_the_while_that_the_newer_ones_are_destroyed() {
         assert!(gets.into_iter().all(|id| matches!(cluster.wait(id), Ok(Response::Found { .. }))));
     });
 }
+
+/// The leader looks for each entry's value among the key's newest versions.
+#[test]
+fn a_follower_that_has_missed_many_versions_costs_its_leader_no_long_turn() {
+    let mut shape = Shape::default();
+    (shape.settings.retained_log_bytes, shape.settings.step_keys) = (1 << 20, 5);
+    tell_keeping_all(shape, |cluster| {
+        let [leader, _, away] = crate::members(cluster, NAME);
+        cluster.kill(away);
+        (0..700).for_each(|_| _ = version(cluster.put(leader, NAME, 10)));
+        cluster.start(away);
+        cluster.wait_until_healthy();
+    });
+}

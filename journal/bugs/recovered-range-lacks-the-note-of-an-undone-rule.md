@@ -1,0 +1,15 @@
+# A recovered range didn't know of an undone rule, and kept no versions
+
+**Found by** the round's third check of the core, by reading [the hold on such ranges](recover-undoes-a-history-rule.md). A story then showed it.
+
+**Cause.** The hold goes by the serial that a range has noted. A range that `recover` builds without its record, or from a copy that missed the note, had none.
+
+**Fix.** In format 6, the forcing node asks each survivor for the last change of the rules that it has heard of from before the system range's recovery (`Op::LastRulesChange`).
+That covers its replicas' notes, its saved rules, and every copy that its process has had. The range counts as having noted that, and so waits for `rule confirm` if it was undone.
+
+**Rejected.** To hold every range with no record. Most recoveries undo no rule, and a cluster that never had one would have to confirm its rules before it could write.
+If no survivor has heard of the change, it is one of the writes that `recover` says it may lose, and `rule show` agrees with what writes then do.
+
+**Test.** `a_range_with_no_record_takes_no_write_if_any_survivor_knows_of_an_undone_rule`, seen to fail.
+
+**Cost.** One call to each survivor for each forced range. If a change is known to be undone, every range that is recovered with the system range waits, even under another prefix.
