@@ -3,7 +3,7 @@
 use super::{
     file::{Contents, content_type, put_large},
     folder_prefix, is_plain_path,
-    target::{NewFile, save_download},
+    target::{NewFile, leads_to, save_download},
     transfer::{Meter, Totals, Uploads},
 };
 use crate::{
@@ -56,6 +56,10 @@ impl Options {
                 unless_interrupted(download_folder(client, &folder_prefix(folder), to)).await?
             }
             (None, Some(key)) => upload_file(client, from, key).await?,
+            // A report would become part of the value.
+            (Some(key), None) if leads_to(to, std::io::stdout()) => {
+                return download_file(client, key, to).await.map(drop);
+            }
             (Some(key), None) => download_file(client, key, to).await?,
             _ => bail!(bad_command_line(format!(
                 "one of the two must be in the store, as in `oncekv cp -r photos {REMOTE}ada/photos`"

@@ -18,7 +18,10 @@ use std::{
     ffi::{OsStr, OsString},
     fs::{self, File},
     io::{self, Seek, Write},
-    os::{fd::OwnedFd, unix::fs::MetadataExt},
+    os::{
+        fd::{AsFd, OwnedFd},
+        unix::fs::MetadataExt,
+    },
     path::Path,
 };
 
@@ -147,13 +150,17 @@ impl Drop for NewFile {
 
 /// `path` is the user's own choice, so it may be a link, a pipe or a device.
 pub async fn save_download(download: &mut Download, path: &Path) -> Result<()> {
-    // To open these again would empty a file that the shell appends to.
-    match path.to_str() {
-        Some("/dev/stdout" | "/dev/fd/1") => return copy_download(download, io::stdout()).await,
-        Some("/dev/stderr" | "/dev/fd/2") => return copy_download(download, io::stderr()).await,
-        _ => {}
+    // To open these anew would empty a file that the shell appends to.
+    if leads_to(path, io::stdout()) {
+        return copy_download(download, io::stdout()).await;
+    }
+    if leads_to(path, io::stderr()) {
+        return copy_download(download, io::stderr()).await;
     }
     let is_stream = STREAMS.iter().any(|stream| path.starts_with(stream));
+    if is_stream && path.is_symlink() {
+        return copy_download(download, File::options().append(true).open(path)?).await;
+    }
     let names_folder = ["/", "/."].iter().any(|end| path.to_string_lossy().ends_with(end));
     let is_replaceable = path.is_file() || (path.symlink_metadata().is_err() && !names_folder);
     if is_stream || !is_replaceable {
@@ -163,6 +170,12 @@ pub async fn save_download(download: &mut Download, path: &Path) -> Result<()> {
     let (folder, name) = path.parent().zip(path.file_name()).ok_or(Errno::ISDIR)?;
     let folder = rustix::fs::open(folder, OFlags::PATH | OFlags::DIRECTORY, Mode::empty())?;
     NewFile::begin(folder, name).await?.fill_with(download).await
+}
+
+/// Whether `path` is a link to what this process has open, as `/dev/stdout` is.
+pub fn leads_to(path: &Path, open: impl AsFd) -> bool {
+    let both = rustix::fs::stat(path).ok().zip(rustix::fs::fstat(open).ok());
+    path.is_symlink() && both.is_some_and(|(one, other)| (one.st_dev, one.st_ino) == (other.st_dev, other.st_ino))
 }
 
 pub async fn copy_download(download: &mut Download, mut out: impl Write) -> Result<()> {

@@ -114,9 +114,17 @@ fn a_download_replaces_only_the_name_that_it_is_given() {
     cluster.run("get ada/plan latest").text();
     assert!(cluster.path("latest").is_symlink() && cluster.read("monday/plan") == "tuesday's");
     assert_eq!(cluster.run("get ada/plan /dev/stdout").text(), "tuesday's");
-    let appended = std::fs::File::options().append(true).open(cluster.path("latest")).unwrap();
-    assert!(cluster.command("get ada/plan /dev/stdout").stdout(appended).status().unwrap().success());
-    assert_eq!(cluster.read("latest"), "tuesday's".repeat(2));
+    std::os::unix::fs::symlink("/dev/stdout", cluster.path("output")).unwrap();
+    let lines =
+        ["get ada/plan /dev/stdout", "get ada/plan /proc/self/fd/1", "get ada/plan output", "cp kv:ada/plan output"];
+    for line in lines.into_iter().chain(["get ada/plan /dev/fd/0"]) {
+        let appended = || std::fs::File::options().append(true).open(cluster.path("monday/plan")).unwrap();
+        let mut command = cluster.command(line);
+        let command = if lines.contains(&line) { command.stdout(appended()) } else { command.stdin(appended()) };
+        let before = cluster.read("latest");
+        assert!(command.status().unwrap().success());
+        assert_eq!(cluster.read("latest"), before + "tuesday's", "{line}");
+    }
 
     cluster.run("get ada/plan new/.").fails_with("No such file");
     assert!(!cluster.path("new").exists());
