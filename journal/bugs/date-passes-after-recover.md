@@ -9,11 +9,20 @@
 **Fix.** A get gives an item from before its range's recovery that past too. Its own `Last-Modified` still passes. Rewriting each row would have taken time and room in the middle of a disaster.
 
 **A fix that failed.** The first went by the range's era, and so doubted the dates of sound keys once their range had merged with a recovered one. The simulator's check of stamps caught that in 17 of 10,000 seeds.
-It now goes by the recovery's own descriptor, which nodes keep until a purge.
+The second went by the recovery's own descriptor, which a node that joins after a merge lacks, and a purge erases. It also left out writes, as the third check showed: a get had 412, but a put 200 and a delete 204.
 
-**Not covered.** A recovery in format 5, or a merged range on a node that lacks that descriptor. A lost value from the same second. A write's condition still passes, and replaces a value that is older than the one that its client knew.
-A rollback of all disks can't be told from a power cut, and the manual says so.
+**The present fix.**
 
-**Test.** `the_date_of_a_value_that_a_recovery_has_undone_does_not_hold_for_the_one_before`, seen to fail.
+- A merged range goes by its era again, and by the mirrors' fence, which each recovery raises and each merge keeps. Sound keys there are doubted too, which is safe.
+- An item from before the cluster's present run counts as modified until that began. We had argued that a rollback can't be told from a power cut. That is true, but a needless 200 or 412 is right in both.
+- A leader reads the key before it proposes a write with a date. If the date fails there, it proposes one that fails for every value. So no replica needs the rule, and a repeat still finds its receipt.
+- A recovery marks the items of its range's last seconds, and those that it names, as sharing their dates.
 
-**Cost.** One more look-up of the key's replica for each get.
+The simulator's check of stamps now lets a get, and only a get, doubt more dates than the row does. It judges by the least that it has seen.
+
+**Still open.** A rollback of all disks, to copies that were made between two puts of one key in one second. The fix would deny each range's last objects their own `Last-Modified` after every restart of a single node,
+until they are put again. Their downloads could then never resume by date. We judged that worse, since a rollback of all disks is beyond the promises.
+
+**Tests.** The stories in `dates/undone.rs`. The last is expected to fail.
+
+**Cost.** One more look-up of the key's replica for each get, and one read for each write with a date. After a restart of all nodes, a date between an object's own and that restart gets a needless 200 or 412.

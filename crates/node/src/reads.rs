@@ -87,22 +87,25 @@ pub async fn get(
     let cx = sources.cx;
     let mut response = get_stored(sources, caller, key.clone(), room_bytes, range).await?;
     if let Response::Found { item, .. } = &mut response {
-        cx.with(|replicas, env| {
-            replicas.owner(&key).into_iter().for_each(|own| allow_for_lost_values(own, env, &key, item))
-        });
+        cx.with(|replicas, env| replicas.owner(&key).into_iter().for_each(|own| allow_for_lost_values(own, env, item)));
     }
     Ok(response)
 }
 
-/// A forced recovery may have undone later values of the key, and clients may have their dates.
-fn allow_for_lost_values(own: &crate::replicas::Replica, env: &crate::env::Env, key: &Key, item: &mut Item) {
+/// A forced recovery, or a stop in which the disks were put back, may have undone later values of the key. Clients may have their dates.
+fn allow_for_lost_values(own: &crate::replicas::Replica, env: &crate::env::Env, item: &mut Item) {
     let (range, stamps) = (own.range(), own.stamps());
-    // After a merge, the range may have keys that were never recovered, and doesn't say when the others were.
-    let before_merge = || env.lasting_routes.recovered_within(&Span::only(key)).filter_map(|it| it.recovered_at).max();
-    if oncekv_types::era(range.generation) > 0 && Some(item.stamp()) < range.recovered_at.or_else(before_merge) {
+    // A merged range doesn't say which keys were recovered, or when. But each recovery raises the fence.
+    let is_recovered =
+        oncekv_types::era(range.generation) > 0 && item.stamp() < range.recovered_at.unwrap_or(stamps.mirror_fence);
+    let until_recovery = is_recovered.then_some(stamps.erased.read_unix_s);
+    let until_stop = env.resumed_after(item.stamp()).map(|resumed| {
+        env.today_unix_ms().saturating_sub(env.clock.time().0.saturating_sub(resumed.0)).div_ceil(1000) + 1
+    });
+    let unix_s = until_recovery.max(until_stop).unwrap_or(0);
+    if unix_s > item.modified_unix_ms / 1000 && item.is_unmodified_since(unix_s) {
         let unstamped = oncekv_types::Stamped { shares_date: item.shares_date(), ..Default::default() };
-        let past = &mut item.stamped.get_or_insert(unstamped).past;
-        past.read_unix_s = past.read_unix_s.max(stamps.erased.read_unix_s);
+        item.stamped.get_or_insert(unstamped).past.read_unix_s = unix_s;
     }
 }
 

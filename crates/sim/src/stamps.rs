@@ -13,6 +13,8 @@ struct Sighting {
     item: Item,
     /// A batch's value may be seen with its intent's stamp, and with its last.
     other_stamp: Option<Stamp>,
+    /// Only gets have shown it. Those may doubt more dates than its row does, after a stop or a recovery.
+    is_get: bool,
     sent: Duration,
     answered: Duration,
 }
@@ -41,13 +43,13 @@ impl Sightings {
 
     pub fn add(&mut self, request: &Request, answer: &Answer, sent: Duration, answered: Duration) {
         match (request, answer) {
-            (Request::Get { key, .. }, Ok(Response::Found { item, .. })) => self.see(key, item, sent, answered),
+            (Request::Get { key, .. }, Ok(Response::Found { item, .. })) => self.see(key, item, true, sent, answered),
             (_, Ok(Response::Page(page))) => {
                 // A later page shows an earlier moment than that of its request.
                 let sent = if matches!(request, Request::NextPage { .. }) { Duration::ZERO } else { sent };
                 for entry in &page.entries {
                     if let ScanEntry::Item { key, item, .. } = entry {
-                        self.see(key, item, sent, answered);
+                        self.see(key, item, false, sent, answered);
                     }
                 }
             }
@@ -63,7 +65,7 @@ impl Sightings {
         self.forced.iter().any(|span| span.contains(key))
     }
 
-    fn see(&mut self, key: &Key, item: &Item, sent: Duration, answered: Duration) {
+    fn see(&mut self, key: &Key, item: &Item, is_get: bool, sent: Duration, answered: Duration) {
         if item.stamped.is_none()
             || key.selector().is_some()
             || item.replaced_unix_ms().is_some()
@@ -74,14 +76,20 @@ impl Sightings {
         }
         match self.of_keys.entry(key.clone()).or_default().entry(item.version) {
             Entry::Vacant(first) => {
-                _ = first.insert(Sighting { item: item.clone(), other_stamp: None, sent, answered })
+                _ = first.insert(Sighting { item: item.clone(), other_stamp: None, is_get, sent, answered })
             }
             Entry::Occupied(mut sighting) => {
-                let [mut first, now] =
+                let [mut first, mut now] =
                     [&sighting.get().item, item].map(|item| (item.stamped.unwrap_or_default(), item.modified_unix_ms));
                 if first.0.stamp != now.0.stamp && (self.batched.contains(key) || crate::front::is_batched(key)) {
                     first.0.stamp = *sighting.get_mut().other_stamp.get_or_insert(now.0.stamp);
                 }
+                let (was_get, least) = (sighting.get().is_get, first.0.past.read_unix_s.min(now.0.past.read_unix_s));
+                for (seen, _) in [(&mut first, was_get), (&mut now, is_get)].into_iter().filter(|it| it.1) {
+                    seen.0.past.read_unix_s = least;
+                }
+                sighting.get_mut().is_get &= is_get;
+                sighting.get_mut().item.stamped.iter_mut().for_each(|it| it.past.read_unix_s = least);
                 assert!(first == now, "wrong stamp: {key:?} had {first:?}, and has {item:?}");
             }
         }

@@ -5,7 +5,7 @@ use super::{
     editor::{Asked, Editor},
     encoder::Encoder,
     permits::Permits,
-    preconditions::{Unflushed, check_guard},
+    preconditions::{Unflushed, check_dates, check_guard},
     turns::Turns,
     verdicts,
 };
@@ -101,8 +101,11 @@ impl Leader {
         verdicts::settle(&self.cx, own_id, attempt, deadline, lead).await
     }
 
-    async fn lead(self: &Arc<Self>, attempt: Box<Attempt>) -> Served<Outcome> {
-        let version = attempt.version;
+    async fn lead(self: &Arc<Self>, mut attempt: Box<Attempt>) -> Served<Outcome> {
+        let Attempt { version, ref mut write, .. } = *attempt;
+        if write.condition.unmodified_since_unix_s.is_some() || matches!(write.change, Change::Batch(_)) {
+            Box::pin(check_dates(&self.cx, &self.router, write)).await?;
+        }
         if let Some(permit) = attempt.write.permit {
             super::permits::begin(&self.cx, &self.permits, version, permit).await?;
         }

@@ -11,7 +11,7 @@ use crate::{
     task::{FIND_WITHIN, Fail, Served},
 };
 use oncekv_service::{Request, Response};
-use oncekv_types::{ClusterTime, Error, Generation, Guard};
+use oncekv_types::{Action, Change, ClusterTime, Condition, Error, Generation, Guard, Item, Key, Write};
 use oncekv_wire::Op;
 
 /// A leader's state just before it read a guard's key.
@@ -28,10 +28,44 @@ pub fn has_expired(env: &Env, expiry: Option<ClusterTime>) -> bool {
 
 /// Refuses the write unless the guard holds at some moment during the call.
 pub async fn check_guard(cx: &Cx, router: &Router, guard: &Guard) -> Served<()> {
-    let get = Op::Client(Request::Get { key: guard.key.clone(), value: false });
-    let answer = router.call(&guard.key, Who::Reader, cx.now() + FIND_WITHIN / 2, get).await;
+    match head(cx, router, &guard.key).await? {
+        Some(item) if item.fingerprint == guard.fingerprint => Ok(()),
+        _ => Err(Error::Unavailable.into()),
+    }
+}
+
+/// Only a get allows for values that were undone. A date that fails there gives way to one that fails for every value, so
+/// that the log still decides, and a repeat still finds its receipt.
+pub async fn check_dates(cx: &Cx, router: &Router, write: &mut Write) -> Served<()> {
+    let check = async |key: &Key, condition: &mut Condition| {
+        if let Some(unix_s) = &mut condition.unmodified_since_unix_s
+            && head(cx, router, key).await?.is_some_and(|item| !item.is_unmodified_since(*unix_s))
+        {
+            *unix_s = 0;
+        }
+        Served::Ok(())
+    };
+    match &mut write.change {
+        Change::Batch(batch) => {
+            for operation in &mut batch.operations {
+                check(&operation.key, &mut operation.condition).await?;
+                if let Action::Copy(source) | Action::Move(source) = &mut operation.action {
+                    check(&source.key, &mut source.condition).await?;
+                }
+            }
+            Ok(())
+        }
+        Change::Erase(id) => check(&write.key.at(*id), &mut write.condition).await,
+        _ => check(&write.key, &mut write.condition).await,
+    }
+}
+
+async fn head(cx: &Cx, router: &Router, key: &Key) -> Served<Option<Item>> {
+    let get = Op::Client(Request::Get { key: key.clone(), value: false });
+    let answer = router.call(&key.client_key(), Who::Reader, cx.now() + FIND_WITHIN / 2, get).await;
     match answer.and_then(|(_, reply)| response(reply)) {
-        Ok(Response::Found { item, .. }) if item.fingerprint == guard.fingerprint => Ok(()),
+        Ok(Response::Found { item, .. }) => Ok(Some(item)),
+        Ok(_) => Ok(None),
         Err(fatal @ Fail::Disk(_)) => Err(fatal),
         _ => Err(Error::Unavailable.into()),
     }

@@ -1,5 +1,7 @@
 //! A date that a client got with one value never holds for a later one.
 
+mod undone;
+
 use crate::{members, tell, tell_in_every_format, version};
 use oncekv_service::{Answer, Request, Response};
 use oncekv_sim::{Cluster, Shape, ms, secs};
@@ -294,21 +296,4 @@ fn a_new_leader_dates_a_put_after_one_that_it_has_yet_to_apply() {
             assert!(date_of(cluster.wait(put)) >= first_unix_ms);
         }
     });
-}
-
-#[test]
-fn the_date_of_a_value_that_a_recovery_has_undone_does_not_hold_for_the_one_before() {
-    let cluster = &mut Cluster::new(0, Shape::default());
-    cluster.wait_until_healthy();
-    let kept = version(cluster.put(0, "k", 100));
-    cluster.sleep(secs(20));
-    cluster.kill(0);
-    crate::time_to_write(cluster, 1, "k");
-    let lost = read(cluster, 1);
-    [1, 2].into_iter().for_each(|node| cluster.kill(node));
-    cluster.start(0);
-    crate::recover_on_n0_alone(cluster);
-    let item = read(cluster, 0);
-    assert_eq!(item.version, kept);
-    assert!(item.is_unmodified_since(second(&item)) && !item.is_unmodified_since(second(&lost)));
 }
