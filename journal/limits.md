@@ -62,4 +62,7 @@ In a cluster of four, "all other nodes" is just the range's third.
 | `rule accept-clocks` expires keys early, if the clocks missed one outage and were set right during a second reboot of all | The first outage took a day that the clocks missed, and the second a minute; or the first took a minute, and the second a day | Holds. Every disk and clock is the same in both. Nothing goes early unless an admin gives the command, and refusing it after two reboots would leave every expiry late for good |
 | After all disks are put back to copies, an undone value's date passes for the value before it | That; or a power cut, and a client that names a time at which it read the present value | Holds. The first needs 200 and the second 304. Each says whether the key has changed, so neither is a refusal. A client that sends ETags is safe. [After `recover`](bugs/date-passes-after-recover.md) the nodes know, and that is fixed |
 
-**Neither verdict holds.** A refusal is right in both histories: `--early` exists, and a needless 200 or 412 is safe. After `recover`, only reads are fixed. All three are open bugs.
+**Neither verdict holds.** A refusal is right in both histories: `--early` exists, and a needless 200 or 412 is safe. [The first](bugs/accepted-outage-hides-slow-clocks.md) and [the second](bugs/date-passes-after-recover.md) now refuse.
+
+One history is left: clocks that have been slow ever since the founding or the last acceptance, and are set right during the first reboot of all. It looks just like right clocks and a longer outage, which is
+the one history that the plain command is for. To refuse it is to remove that command, and leave only `--early`.

@@ -1,7 +1,6 @@
 # Open finds
 
 The round's third checks showed each of these on real processes, with a control that passed. None has a fix or a test yet.
-A second reading also rejected both arguments under "Clocks and dates" in [the limits](limits.md): a refusal would be right in each case.
 
 ## A running mirror never follows a lifted expiry, and its target goes on deleting every key (b6dc3840)
 
@@ -20,25 +19,6 @@ A fix might copy the milder half of a rule at once, or not count such keys in `h
 Seen once in the fuzzer: the first `--once --overwrite` also failed with those conflicts.
 
 The wait is new: 0.5.0 copies the rule, and lacks 64 of 518 keys by its known bug.
-
-## A plain `rule accept-clocks` still expires keys early, in three histories (gaps in f8192e29)
-**How bad:** lost data, but each takes slow clocks on most nodes and a reboot of all. **Promise:** VE3; versions.md ("it leaves that part of the lag, and fails").
-In each, the command exits with 0 and all keys from the slow time go at once. Each control gets the 409 and keeps its keys.
-
-| History | Cause |
-|---|---|
-| 1. An outage of 2 h is not yet accepted. The clocks step back 1 h while the nodes run. A reboot sets them right | `Calendar::compare` counts `set_back_ms` only below the calendar, which already lags. The step that it saw just shrinks `outage_ms`, and the reboot grows that again |
-| 2. Machines boot slow and take puts, and the clocks are set right. The command rightly fails. They boot slow once more, and then boot right | `LagCauses::measure` drops a known `leap_ms` when the lag falls |
-| 3. Machines boot with clocks that missed the outage, and take puts at once. The processes are killed at once, and restarted with right clocks, in the same boot | By reading: `take_note` logs the calendar with `is_unmeasured` still set, so the leap counts as outage |
-
-The manual's caveat (set right in a second reboot) arguably covers 2, though the nodes had seen that leap. It covers neither 1 nor 3.
-An untried fix for 1 and 2: count any fall of the lag as `set_back_ms`.
-
-## After `recover`, a lost value's date still passes an S3 put's or delete's condition
-**How bad:** wrong answer, minor. The journal says "not covered", but the known issues don't, and s3.md:158 excuses only disks that are put back.
-**Promise:** R1 (a passed date condition proves the value unchanged).
-**History:** a client reads a value and its date. `recover` brings back the earlier value. With that date in `If-Unmodified-Since`, a get has 412, but a put 200 and a delete 204.
-**Cause:** `reads.rs` `allow_for_lost_values` is applied only in `get`, and not to a write's conditions.
 
 ## Under suspension, a mirrored delete erases a null version that the source keeps (b877b810, b6dc3840 and 0.5.0)
 
@@ -64,9 +44,3 @@ as in S3: [new, named]. East ends with [new, named, secret]. So it goes for each
 **Cause:** `node/src/writes/mirror.rs`, `keeps_own_null_version`, takes any version with no `mirrored` mark for the target's own, even one that had reached the other site.
 The later comparison destroys such a version only if the source has a tombstone. `replicas/versions.rs` leaves one in `erase`, but not for `keeping.erases` in `extend_history`.
 A tombstone there would mend it, and keep the fix.
-
-## Two of three machines reboot, and expiry stays late though the third ran throughout
-**How bad:** minor (late expiry, manual). Nothing is lost. `status` shows the lag, with a cause that is untrue: "the clocks have leapt or all nodes were down".
-**Promise:** VE3, "On a healthy cluster it goes within a minute". docs/versions.md and the changelog except only a leap and "a reboot of all machines". The journal notes a like cost of 9e4321e2; the manual doesn't.
-**Shows:** all clocks are right. n1 and n2 are off for 90 s, boot (new boot ids), and reach each other 3 s before they reach n3. Under HEALTHY everything then expires 95 s late, until `rule accept-clocks`.
-**Cause:** node/src/env/calendar.rs `compare`: `may_have_stood_still` gives a rebooted calendar `SET_BACK_MS` of rank at its first comparison, so n3 takes over their stale time.

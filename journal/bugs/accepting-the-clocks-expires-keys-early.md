@@ -10,7 +10,7 @@
 
 **Rejected.** To let each value keep the lag of its time, by its stamp. A moved value has a new stamp and its old deadline.
 
-**Not covered.** Clocks that miss one outage, and are set right during another. Every node sees the same as if the first had been short and the second long.
+**Not covered.** Four histories, which [a later fix](accepted-outage-hides-slow-clocks.md) has.
 
 **Test.** `accepting_the_clocks_makes_up_for_an_outage_but_not_for_a_time_in_which_they_were_slow`, seen to fail. The stories that accept a leap, and the simulator's operator, now use `--early`.
 

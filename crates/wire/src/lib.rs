@@ -119,36 +119,21 @@ pub struct TrustedTime {
     pub lag: LagCauses,
 }
 
-/// Why a [`TrustedTime`] is behind most clocks.
+/// Why a [`TrustedTime`] is behind most clocks, since an admin last accepted those.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct LagCauses {
-    /// It has not been compared with them since a reboot.
+    /// It has stood still through a reboot. The clocks may have missed that outage too, and be set right in the next.
     #[n(0)]
-    pub is_unmeasured: bool,
-    /// All nodes were down for this long, so no deadline counts from that time.
+    pub has_rebooted: bool,
+    /// The least lag since the first such reboot, less `leap_ms`. No deadline counts from that time.
     #[n(1)]
     pub outage_ms: u64,
-    /// The rest of the lag.
+    /// Until that reboot, the clocks may have been this slow: it is how far their latest time has been ahead.
     #[n(2)]
     pub leap_ms: u64,
-    /// How far it has followed them back. They may be set right during an outage.
+    /// The lag after the last reboot, or zero once there has been other news of the clocks.
     #[n(3)]
-    pub set_back_ms: u64,
-}
-
-impl LagCauses {
-    /// If the clocks are right now, they may have been this slow as they dated a write.
-    pub fn slowness_ms(self) -> u64 {
-        self.leap_ms.max(self.set_back_ms)
-    }
-
-    pub fn measure(&mut self, lag_ms: u64) {
-        self.outage_ms = match std::mem::take(&mut self.is_unmeasured) {
-            true => lag_ms.saturating_sub(self.slowness_ms()),
-            false => lag_ms.min(self.outage_ms),
-        };
-        self.leap_ms = lag_ms - self.outage_ms;
-    }
+    pub missed_ms: u64,
 }
 
 /// How far a node's disk has got.

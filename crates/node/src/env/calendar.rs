@@ -4,6 +4,11 @@
 //!
 //! Each node keeps it going by its monotonic clock, and takes over any peer's that has been kept for longer. So a node that has
 //! been down or paused learns of a leap from those that saw it. While all nodes are down, only a machine's uptime keeps it going.
+//!
+//! Its lag protects what slow clocks have dated. So an outage is made up for only as far as the clocks have been ahead ever since.
+
+#[cfg(test)]
+mod tests;
 
 use super::time_of_day::DATING_SLACK_MS;
 use crate::MachineTime;
@@ -73,7 +78,7 @@ pub struct Calendar {
     /// Of the values that this node has stored, but for dates that clients gave.
     latest_date_unix_ms: u64,
     /// When it last asked to be saved, and what it showed then.
-    last_save: Option<(Moment, u64)>,
+    last_save: Option<(Moment, TrustedTime)>,
 }
 
 impl Calendar {
@@ -82,16 +87,12 @@ impl Calendar {
         let kept = saved.map(|SavedCalendar { time, .. }| {
             let resumed = match gap_ms {
                 Some(gap_ms) => TrustedTime { unix_ms: time.unix_ms + gap_ms, ..time },
-                None => TrustedTime {
-                    kept_ms: time.kept_ms.saturating_sub(REBOOTED_MS),
-                    has_missed_outage: true,
-                    lag: LagCauses { is_unmeasured: true, ..time.lag },
-                    unix_ms: time.unix_ms,
-                },
+                None => {
+                    TrustedTime { kept_ms: time.kept_ms.saturating_sub(REBOOTED_MS), has_missed_outage: true, ..time }
+                }
             };
             (Moment::default(), resumed)
         });
-        let last_save = kept.map(|(at, time)| (at, time.unix_ms));
         let latest_date_unix_ms = saved.map_or(0, SavedCalendar::latest_date_unix_ms);
         Self {
             began,
@@ -104,7 +105,7 @@ impl Calendar {
             has_compared: false,
             has_heard: false,
             noted_kept_ms: kept.map_or(FIRST_KEPT_MS, |(_, time)| time.kept_ms),
-            last_save,
+            last_save: kept,
         }
     }
 
@@ -119,11 +120,12 @@ impl Calendar {
     }
 
     /// What the log needs before its next entry, whose deadline may count from slow clocks. A checkpoint may come too late.
-    pub fn take_note(&mut self, now: Moment) -> Option<SavedCalendar> {
-        let (_, time) = self.kept.as_mut()?;
+    pub fn take_note(&mut self, now: Moment, date_unix_ms: u64) -> Option<SavedCalendar> {
+        let (at, time) = self.kept.as_mut()?;
+        let passed_ms = (now - *at).as_millis() as u64;
         // A lone rebooted node may get an entry before any pong, and must not set back those that ran on.
-        if self.has_heard && std::mem::take(&mut time.has_missed_outage) {
-            time.kept_ms += SET_BACK_MS;
+        if self.has_heard || self.clocks.is_some() {
+            allow_for(time, date_unix_ms.saturating_sub(time.unix_ms + passed_ms), passed_ms);
         }
         self.noted_kept_ms = Some(time.kept_ms).filter(|&kept_ms| kept_ms > self.noted_kept_ms + SET_BACK_MS / 2)?;
         self.to_save(now)
@@ -149,7 +151,10 @@ impl Calendar {
     }
 
     pub(super) fn hear(&mut self, now: Moment, theirs: TrustedTime) {
-        if self.trusted(now).is_none_or(|own| own.kept_ms < theirs.kept_ms) {
+        let own = self.trusted(now);
+        if let Some(time) = own.and_then(|own| made_up_by(own, theirs).or(made_up_by(theirs, own))) {
+            self.kept = Some((now, time));
+        } else if own.is_none_or(|own| own.kept_ms < theirs.kept_ms) {
             self.kept = Some((now, theirs));
         }
         self.has_heard = true;
@@ -166,16 +171,15 @@ impl Calendar {
         let lag_ms = least.saturating_sub(time.unix_ms);
         // After a pause, its own clock is the likelier to be wrong.
         self.set_back_ms += if passed_ms < DATING_SLACK_MS { time.unix_ms.saturating_sub(most) } else { 0 };
-        // Clocks that have missed an outage, as it has, are slow though they were never behind it.
         let has_leapt = std::mem::replace(&mut self.has_compared, true) && lag_ms > self.lag_ms + MOST_DRIFT_MS;
-        let may_have_stood_still = std::mem::take(&mut time.has_missed_outage) || time.lag.is_unmeasured;
-        time.lag.set_back_ms += Some(time.unix_ms.saturating_sub(most)).filter(|&ms| ms > MOST_DRIFT_MS).unwrap_or(0);
-        time.lag.measure(lag_ms);
-        if self.set_back_ms > MOST_DRIFT_MS || has_leapt || may_have_stood_still {
-            (time.kept_ms, self.set_back_ms, self.last_save) = (time.kept_ms + SET_BACK_MS, 0, None);
+        let has_gone_back = self.set_back_ms > MOST_DRIFT_MS;
+        self.set_back_ms = if has_gone_back { 0 } else { self.set_back_ms };
+        if (has_gone_back || has_leapt) && !time.has_missed_outage {
+            (time.kept_ms, time.lag.missed_ms) = (time.kept_ms + SET_BACK_MS, 0);
         }
+        observe(&mut time, least..=most, passed_ms);
         if lag_ms <= MOST_DRIFT_MS {
-            time.unix_ms = most.min(time.unix_ms + lag_ms.min(passed_ms / DRIFT_DIVISOR));
+            time.unix_ms += lag_ms.min(passed_ms / DRIFT_DIVISOR);
         } else if self.lag_ms <= NEAR_MS && lag_ms > NEAR_MS {
             let seconds = lag_ms / 1000;
             tracing::warn!(
@@ -189,11 +193,13 @@ impl Calendar {
     /// Call it after a comparison, and save it if it says so.
     pub(super) fn take_need_to_save(&mut self) -> bool {
         let Some((now, time)) = self.kept else { return false };
-        let is_due = self.last_save.is_none_or(|(at, unix_ms)| {
-            now - at >= SAVE_EVERY || time.unix_ms.abs_diff(unix_ms + (now - at).as_millis() as u64) > MOST_DRIFT_MS
+        let is_due = self.last_save.is_none_or(|(at, saved)| {
+            now - at >= SAVE_EVERY
+                || time.unix_ms.abs_diff(saved.unix_ms + (now - at).as_millis() as u64) > MOST_DRIFT_MS
+                || time.kept_ms > saved.kept_ms + SET_BACK_MS / 2
         });
         if is_due {
-            self.last_save = Some((now, time.unix_ms));
+            self.last_save = self.kept;
         }
         is_due
     }
@@ -204,13 +210,13 @@ impl Calendar {
 
     /// An admin says that the clocks are right. `None` unless most of them agree.
     ///
-    /// If they have leapt, they were slow before. To follow that too expires early what they dated then.
+    /// If they have leapt, they were slow before. To follow that too expires early what they dated then. A second reboot may hide a leap.
     pub fn accept(&mut self, follows_leap: bool) -> Option<()> {
         let (clocks_unix_ms, (_, mut old)) = (self.agreed_unix_ms()?, self.kept?);
         let lag_ms = clocks_unix_ms.saturating_sub(old.unix_ms);
         // It may have come from a peer since the last comparison.
-        old.lag.measure(lag_ms);
-        let left_ms = if follows_leap { 0 } else { old.lag.slowness_ms().min(lag_ms) };
+        allow_for(&mut old, lag_ms, 0);
+        let left_ms = if follows_leap { 0 } else { lag_ms - old.lag.outage_ms };
         let lag = LagCauses { leap_ms: left_ms, ..LagCauses::default() };
         let time = TrustedTime {
             unix_ms: clocks_unix_ms - left_ms,
@@ -238,61 +244,44 @@ impl Calendar {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+/// Takes in what most clocks show, and follows them back. It last did so `passed_ms` ago.
+fn observe(time: &mut TrustedTime, clocks: RangeInclusive<u64>, passed_ms: u64) {
+    let (lag_ms, back_ms) = (clocks.start().saturating_sub(time.unix_ms), time.unix_ms.saturating_sub(*clocks.end()));
+    allow_for(time, lag_ms, passed_ms);
+    time.unix_ms -= back_ms;
+    if !time.lag.has_rebooted {
+        time.lag.leap_ms = lag_ms.max(time.lag.leap_ms + if back_ms > MOST_DRIFT_MS { back_ms } else { 0 });
+    }
+}
 
-    #[test]
-    fn a_peer_that_has_measured_an_outage_undoes_no_doubt_of_a_leap_after_it() {
-        let (at, outage_ms) = (|seconds| Moment(Duration::from_secs(seconds)), 3_600_000);
-        let time = TrustedTime { unix_ms: 1_000_000, kept_ms: FIRST_KEPT_MS, ..TrustedTime::default() };
-        // The clocks have missed all of the outage, and leap during a restart. Or they have missed a part.
-        for (counted_ms, restarts) in [(0, true), (60_000, false)] {
-            let began = Some(MachineTime { boot: 1, uptime_ms: 0 });
-            let mut calendar = Calendar::new(Some(SavedCalendar { time, at: None, latest_date_unix_ms: None }), began);
-            let [slow, right] = [counted_ms, outage_ms].map(|ms| time.unix_ms + ms);
-            calendar.compare(at(0), Some(slow..=slow));
-            if restarts {
-                calendar = Calendar::new(calendar.to_save(at(0)), began);
-            }
-            calendar.compare(at(1), Some(right..=right));
-            calendar.hear(at(1), TrustedTime { unix_ms: right, ..time });
-            assert!(calendar.due_unix_ms() < Some(slow));
+/// Something may be dated only `lag_ms` ahead of it, and so it can make up no more than that.
+fn allow_for(time: &mut TrustedTime, lag_ms: u64, passed_ms: u64) {
+    let (old, outage_ms) = (time.lag, lag_ms.saturating_sub(time.lag.leap_ms));
+    // Clocks that have missed an outage, as it has, are slow though they were never behind it.
+    let is_new = std::mem::take(&mut time.has_missed_outage);
+    let lag = &mut time.lag;
+    lag.outage_ms = if is_new && !old.has_rebooted { outage_ms } else { outage_ms.min(old.outage_ms) };
+    lag.missed_ms = if is_new { lag_ms } else { lag_ms.min(old.missed_ms) };
+    lag.has_rebooted |= is_new;
+    let fall_ms = old.outage_ms.saturating_sub(lag.outage_ms).max(old.missed_ms.saturating_sub(lag.missed_ms));
+    if is_new || (fall_ms > DATING_SLACK_MS && passed_ms < DATING_SLACK_MS) {
+        time.kept_ms += SET_BACK_MS;
+        lag.missed_ms = if is_new { lag_ms } else { 0 };
+    }
+}
+
+/// What `witness` would be had it seen the clocks after the others' reboot, if it has run through that and missed nothing else.
+fn made_up_by(mut witness: TrustedTime, rebooted: TrustedTime) -> Option<TrustedTime> {
+    let clocks_unix_ms = rebooted.unix_ms + rebooted.lag.missed_ms;
+    let has_missed_one_event = (rebooted.kept_ms.checked_sub(witness.kept_ms)? + SET_BACK_MS / 2) / SET_BACK_MS == 1;
+    let is_later = witness.unix_ms.min(clocks_unix_ms) > rebooted.unix_ms + MOST_DRIFT_MS;
+    (has_missed_one_event && is_later && !witness.has_missed_outage && !rebooted.has_missed_outage).then(|| {
+        observe(&mut witness, clocks_unix_ms..=clocks_unix_ms, 0);
+        // Any news of the clocks still outranks it.
+        TrustedTime {
+            kept_ms: rebooted.kept_ms + REBOOTED_MS,
+            lag: LagCauses { missed_ms: 0, ..witness.lag },
+            ..witness
         }
-    }
-
-    #[test]
-    fn a_saved_calendar_keeps_its_bytes() {
-        let time = TrustedTime { unix_ms: 1, kept_ms: 2, ..TrustedTime::default() };
-        let mut golden = oncekv_golden::Golden::default();
-        golden.record(SavedCalendar { time, at: None, latest_date_unix_ms: None });
-        let (time, at) = (TrustedTime { has_missed_outage: true, ..time }, Some(MachineTime { boot: 3, uptime_ms: 4 }));
-        golden.record(SavedCalendar { time, at, latest_date_unix_ms: Some(5) });
-        insta::assert_snapshot!(golden);
-    }
-
-    #[test]
-    fn a_time_from_a_rebooted_peer_has_missed_the_outage_too() {
-        let (now, right) = (Moment::default(), 9_000_000);
-        let time = TrustedTime { unix_ms: 1_000_000, kept_ms: FIRST_KEPT_MS, ..TrustedTime::default() };
-        let rebooted = |time| Calendar::new(Some(SavedCalendar { time, at: None, latest_date_unix_ms: None }), None);
-        let mut calendar = rebooted(time);
-        calendar.hear(now, rebooted(TrustedTime { kept_ms: time.kept_ms + 1, ..time }).trusted(now).unwrap());
-        calendar.compare(now, Some(time.unix_ms..=time.unix_ms));
-        calendar.hear(now, TrustedTime { unix_ms: right, ..time });
-        calendar.compare(now, Some(right..=right));
-        assert!(calendar.due_unix_ms() < Some(time.unix_ms));
-    }
-
-    #[test]
-    fn nor_does_it_if_its_own_clock_makes_most_leap() {
-        let (now, time) =
-            (Moment::default(), TrustedTime { unix_ms: 1_000_000, kept_ms: FIRST_KEPT_MS, ..TrustedTime::default() });
-        let mut calendar = Calendar::new(Some(SavedCalendar { time, at: None, latest_date_unix_ms: None }), None);
-        let [slow, right] = [60_000, 3_600_000].map(|ms| time.unix_ms + ms);
-        calendar.compare(now, Some(slow..=slow));
-        calendar.hear(now, TrustedTime { unix_ms: right, ..time });
-        calendar.compare(now, Some(right..=right));
-        assert!(calendar.due_unix_ms() < Some(slow));
-    }
+    })
 }

@@ -156,11 +156,12 @@ fn note_synced(replicas: &mut Replicas, env: &mut Env, range: RangeId) {
 
 /// Appends the group's new records to the log. `offered` has its writes, in the same order.
 pub(super) fn persist(replicas: &mut Replicas, env: &mut Env, range: RangeId, mut offered: VecDeque<Offered>) {
-    let store = env.store.writable(replicas.custody);
-    let Replica { group, decoded, .. } = replicas.at(range);
-    if !group.has_news() {
+    if !replicas.at(range).group.has_news() {
         return;
     }
+    let date_unix_ms = env.late_unix_ms();
+    let store = env.store.writable(replicas.custody);
+    let Replica { group, decoded, .. } = replicas.at(range);
     group.persist(|record| match record {
         Durable::Ballot(ballot) => records::append_ballot(store, range, &ballot),
         Durable::Entry { position, commit, command } => {
@@ -173,7 +174,10 @@ pub(super) fn persist(replicas: &mut Replicas, env: &mut Env, range: RangeId, mu
             decoded.note(position, proposal);
             env.clock.take_note().into_iter().for_each(|time| records::append_time(store, time));
             if env.formats.active() >= Format::SIXTH {
-                env.calendar.take_note(env.now.moment).into_iter().for_each(|it| records::append_calendar(store, it));
+                env.calendar
+                    .take_note(env.now.moment, date_unix_ms)
+                    .into_iter()
+                    .for_each(|it| records::append_calendar(store, it));
             }
             store.append_entry(range, NewEntry { position, commit, command, keys, value })
         }

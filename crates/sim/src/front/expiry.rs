@@ -213,7 +213,11 @@ pub(super) async fn settle_clocks(client: &Client) -> bool {
     }
     let status = client.insist_on(&Exchange::http(Request::get("/v1/status"), Bytes::new())).await;
     if status.is_some_and(|status| status.text().contains("expiry_lag_seconds")) {
-        client.insist_on(&Exchange::http(Request::post("/v1/accept-clocks?early=true"), Bytes::new())).await;
+        let accept = async |url| client.insist_on(&Exchange::http(Request::post(url), Bytes::new())).await;
+        if accept("/v1/accept-clocks").await.is_some_and(|answer| answer.text().contains("clocks_leapt")) {
+            client.hit("expiry: a leap was accepted");
+            accept("/v1/accept-clocks?early=true").await;
+        }
     }
     true
 }

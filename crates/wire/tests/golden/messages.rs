@@ -483,7 +483,7 @@ fn skipped_stamps() {
 #[test]
 fn the_time_by_which_things_expire() {
     let mut golden = Golden::default();
-    let lag = oncekv_wire::LagCauses { is_unmeasured: false, outage_ms: 3, leap_ms: 4, set_back_ms: 5 };
+    let lag = oncekv_wire::LagCauses { has_rebooted: false, outage_ms: 3, leap_ms: 4, missed_ms: 5 };
     for has_missed_outage in [false, true] {
         let trusted_time = Some(oncekv_wire::TrustedTime { unix_ms: 1, kept_ms: 2, has_missed_outage, lag });
         golden.record(Vitals { trusted_time, ..Vitals::default() });

@@ -28,15 +28,17 @@ fn a_node_that_never_rebooted_expires_nothing_early_after_slow_clocks_were_set_r
     }
 }
 
+/// Of all machines, which are off for ten minutes.
+fn reboot(cluster: &mut Cluster, skew_ms: i64) {
+    cluster.nodes().for_each(|node| cluster.cut_power(node));
+    cluster.sleep(secs(600));
+    set_clocks(cluster, skew_ms);
+    cluster.nodes().for_each(|node| cluster.start(node));
+    cluster.wait_until_healthy();
+}
+
 #[test]
 fn accepting_the_clocks_makes_up_for_an_outage_but_not_for_a_time_in_which_they_were_slow() {
-    let reboot = |cluster: &mut Cluster, skew_ms| {
-        cluster.nodes().for_each(|node| cluster.cut_power(node));
-        cluster.sleep(secs(600));
-        set_clocks(cluster, skew_ms);
-        cluster.nodes().for_each(|node| cluster.start(node));
-        cluster.wait_until_healthy();
-    };
     let changes: [fn(&mut Cluster, i64); 2] = [set_clocks, reboot];
     for [set_back, set_right] in [[0, 0], [0, 1], [1, 0]].map(|it| it.map(|at| changes[at])) {
         tell(Shape::default(), |cluster| {
@@ -54,12 +56,110 @@ fn accepting_the_clocks_makes_up_for_an_outage_but_not_for_a_time_in_which_they_
             put_expiring(cluster, "front-later", expiry_in(86_400));
             set_right(cluster, 0);
             cluster.sleep(secs(5));
+            assert_accepting_leaves(cluster, "later");
             reboot(cluster, 0);
             cluster.sleep(secs(5));
             let answer = cluster.call(0, Request::AcceptClocks);
             cluster.sleep(secs(5));
             assert_eq!(left(cluster), ["later"]);
             assert!(matches!(answer, Ok(Response::ClocksLeapt(_))), "{answer:?}");
+        });
+    }
+}
+
+fn assert_accepting_leaves(cluster: &mut Cluster, key: &str) {
+    cluster.sleep(secs(5));
+    let answer = cluster.call(0, Request::AcceptClocks);
+    cluster.sleep(secs(5));
+    assert!(left(cluster).contains(&key.into()), "{key} has expired early");
+    assert!(matches!(answer, Ok(Response::ClocksLeapt(_))), "{answer:?}");
+}
+
+/// Nodes save their time only once something can expire.
+fn save_the_time(cluster: &mut Cluster) {
+    put_expiring(cluster, "front-first", expiry_in(86_400));
+    cluster.sleep(secs(5));
+}
+
+#[test]
+fn accepting_the_clocks_spares_a_key_from_a_step_back_that_was_shorter_than_an_outage_before_it() {
+    for (slow_for, set_right) in [(secs(5), reboot as fn(&mut Cluster, i64)), (ms(700), set_clocks)] {
+        tell(Shape::default(), |cluster| {
+            save_the_time(cluster);
+            reboot(cluster, 0);
+            cluster.sleep(secs(5));
+            set_clocks(cluster, -550_000);
+            cluster.sleep(slow_for);
+            put_expiring(cluster, "front-a", expiry_in(if slow_for < secs(1) { 500 } else { 1000 }));
+            set_right(cluster, 0);
+            assert_accepting_leaves(cluster, "a");
+        });
+    }
+}
+
+#[test]
+fn accepting_the_clocks_spares_a_key_from_a_slow_boot_whatever_boots_follow() {
+    for boots_slow_again in [false, true] {
+        tell(Shape::default(), |cluster| {
+            save_the_time(cluster);
+            cluster.nodes().for_each(|node| cluster.cut_power(node));
+            cluster.sleep(secs(7200));
+            reboot(cluster, -7_800_000);
+            put_expiring(cluster, "front-a", expiry_in(3600));
+            if boots_slow_again {
+                set_clocks(cluster, 0);
+                assert_accepting_leaves(cluster, "a");
+                reboot(cluster, -8_400_000);
+                cluster.sleep(secs(5));
+            }
+            reboot(cluster, 0);
+            assert_accepting_leaves(cluster, "a");
+        });
+    }
+}
+
+#[test]
+fn accepting_the_clocks_spares_a_key_that_was_put_between_a_slow_boot_and_a_crash_in_its_first_second() {
+    tell(Shape::default(), |cluster| {
+        save_the_time(cluster);
+        cluster.nodes().for_each(|node| cluster.cut_power(node));
+        cluster.sleep(secs(7200));
+        set_clocks(cluster, -7_200_000);
+        cluster.nodes().for_each(|node| cluster.start(node));
+        crate::time_to_write(cluster, 0, "other");
+        put_expiring(cluster, "front-a", expiry_in(3600));
+        cluster.nodes().for_each(|node| cluster.kill(node));
+        set_clocks(cluster, 0);
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.wait_until_healthy();
+        assert_accepting_leaves(cluster, "a");
+    });
+}
+
+#[test]
+fn a_node_that_ran_on_makes_up_for_the_outage_of_two_that_met_first_as_far_as_their_clocks_had_counted_it() {
+    for (skew_ms, lag_seconds) in [(0, 0..30), (-300_000, 270..330)] {
+        tell(Shape::default(), |cluster| {
+            save_the_time(cluster);
+            reboot(cluster, 0);
+            cluster.sleep(secs(5));
+            assert_eq!(cluster.call(0, Request::AcceptClocks), Ok(Response::Done));
+            put_expiring(cluster, "front-due", expiry_in(200));
+            cluster.sleep(secs(5));
+            (0..2).for_each(|node| cluster.cut_power(node));
+            cluster.sleep(secs(600));
+            cluster.isolate(2, oncekv_sim::Cut::Drop);
+            (0..2).for_each(|node| cluster.machines[node].wall_skew_ms = skew_ms);
+            (0..2).for_each(|node| cluster.start(node));
+            cluster.sleep(secs(3));
+            set_clocks(cluster, skew_ms);
+            cluster.heal_network();
+            cluster.wait_until_healthy();
+            put_expiring(cluster, "front-later", expiry_in(200));
+            set_clocks(cluster, 0);
+            cluster.sleep(secs(15));
+            assert_eq!(left(cluster), ["first", "later"]);
+            assert!(lag_seconds.contains(&cluster.metrics(0).expiry_lag_seconds.unwrap_or(0)));
         });
     }
 }
