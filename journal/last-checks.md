@@ -20,6 +20,6 @@ They count only on the last change to the product, so all of these must run agai
 | 2107982, 2109087 | `not verified` | A full node's catch-up of kept versions. Fixed |
 | 2100725 | `expired early` | [Open](bugs/late-commit-shortens-a-versions-life.md) |
 | 2107341 | `no progress` | With 2203502, [a limit of format 5](bugs/lasting-check-lacked-a-limit-of-format-5.md) that the check lacked |
-| 2106777 | `not healthy` | Beside a full disk. Not traced |
+| 2106777 | `not healthy` | [The check was wrong](bugs/check-asked-health-of-disks-full-of-versions.md) |
 | 2111712 | `pieces kept` | [Fixed](bugs/kill-as-format-6-begins-passes-for-an-old-disk.md) |
 | 2115938 | `long turn` | [Fixed](bugs/feed-searches-histories-in-one-turn.md) |

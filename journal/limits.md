@@ -55,6 +55,9 @@ the fault model. The second history is beyond it, and with x left out it loses t
 So unlike the others, this one has a fix, at that price. It is also wider than the table suggests. *Long* is 50 s, and x need not be dead: the two wait only 2 s for it.
 In a cluster of four, "all other nodes" is just the range's third.
 
+We tried that fix: `judges` then passes over nobody. The expected failure passes, and three stories of service beside one dead node fail. After a power cut of all, or two reboots together, ranges wait for
+an operator. A longer wait for x only moves the line. To spare x only if a node has stayed up leaves the second history as it is.
+
 ## Clocks and dates
 
 | Issue | The two histories | Verdict |

@@ -263,6 +263,11 @@ impl Cluster {
         while self.healthy_status().is_err() && self.now < deadline {
             self.sleep(ms(300));
         }
+        if self.now >= deadline
+            && self.nodes().any(|node| self.machines[node].is_up() && self.metrics(node).disk.refuses_puts())
+        {
+            self.destroy_past_versions();
+        }
         if self.now >= deadline && self.is_short_of_space() {
             self.coverage.hit("operator: data deleted to make room");
             self.eventually("no progress", |cluster| {

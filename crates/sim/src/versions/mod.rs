@@ -6,7 +6,7 @@ mod model;
 use crate::{Cluster, front::is_front_key, ms, secs};
 use oncekv_node::RequestId;
 use oncekv_service::{Answer, Request, Response};
-use oncekv_types::{Change, Item, Keep, Key, PageSize, Scan, ScanEntry, Space, Span, Value};
+use oncekv_types::{Change, Item, Keep, Key, PageSize, Scan, ScanEntry, Space, Span, Value, VersionId, Write};
 use std::{collections::BTreeMap, time::Duration};
 
 /// One of a key's versions, as a scan gives it.
@@ -82,6 +82,27 @@ impl Cluster {
             self.versions.ledger.begin(Span::prefix(Key::new(Space::User, "000/")));
             self.review_histories();
             (0..2).for_each(|_| self.follow_model(model::Model::default()));
+        }
+    }
+
+    /// Of the load's keys, once they have been read and checked. No delete makes room under a rule that keeps all.
+    pub(crate) fn destroy_past_versions(&mut self) {
+        if self.versions.rules.is_none() {
+            return;
+        }
+        self.coverage.hit("operator: versions destroyed to make room");
+        let span = Span::prefix(Key::new(Space::User, "00"));
+        let (sent, listed) = self.eventually("no progress", |cluster| {
+            let node = cluster.any_node();
+            Ok((cluster.now, cluster.scan_versions(node, span.clone())?))
+        });
+        self.check_listed(&span, &listed, sent);
+        for (key, item, _) in listed.chunk_by(|one, next| one.0 == next.0).flat_map(|history| &history[1..]) {
+            let erase = Write::new(key.clone(), Change::Erase(VersionId::Named(item.version)), Default::default());
+            self.eventually("no progress", |cluster| {
+                let node = cluster.any_node();
+                cluster.call(node, Request::Write(erase.clone())).map_err(|error| format!("an erasure got {error:?}"))
+            });
         }
     }
 

@@ -61,3 +61,18 @@ fn a_follower_that_has_missed_many_versions_costs_its_leader_no_long_turn() {
         cluster.wait_until_healthy();
     });
 }
+
+#[test]
+fn a_cluster_that_is_full_of_versions_says_so_and_is_healthy_once_the_run_s_end_has_destroyed_them() {
+    let mut shape = Shape::tiny();
+    shape.settings.storage.capacity_bytes = 4 << 20;
+    tell_keeping_all(shape, |cluster| {
+        let is_full = |cluster: &Cluster| cluster.nodes().any(|node| cluster.metrics(node).disk.refuses_puts());
+        cluster.eventually("never full", |cluster| {
+            while !is_full(cluster) && cluster.put(0, "000/0", 20_000).is_ok() {}
+            cluster.sleep(oncekv_sim::secs(5));
+            is_full(cluster).then_some(()).ok_or("there is room".into())
+        });
+        assert_eq!(cluster.status(0).unwrap().health, oncekv_service::Health::Degraded);
+    });
+}
