@@ -145,7 +145,8 @@ impl Planner<'_> {
         // A sole replica hands over to its successor.
         let leader_stays = range.footprint.homes.len() > 1 && range.footprint.homes.iter().all(is_swamped);
         let movable = move |&&from: &&Slot| {
-            range.pairing(self.now).is_none()
+            // Its neighbour can't come to a full node, so that pairing would only keep the range from taking puts.
+            (range.pairing(self.now).is_none() || self.must_shed(self.node(from), range))
                 && self.has_right_of_way(from)
                 && (settled || self.haste(from) == Haste::Brisk)
                 && !(leader_stays && from == self.leader)

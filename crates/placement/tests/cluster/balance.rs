@@ -84,6 +84,22 @@ fn a_full_node_sheds_and_takes_nothing() {
 }
 
 #[test]
+fn a_full_node_sheds_ranges_that_wait_to_merge() {
+    for seed in 0..10 {
+        let (mut cluster, id) = (Layout { seed, ..Layout::new(6, 60) }.build(), NodeId::of("n0"));
+        cluster.settle(100);
+        // Its ranges are the larger of their pairs, and no neighbour can move to it.
+        cluster.node(id).recovering = 1;
+        for range in cluster.ranges.values_mut().skip(1) {
+            range.bytes = if range.route.range.nodes().any(|node| node == id) { MIB / 50 } else { MIB / 100 };
+        }
+        cluster.run(10);
+        (cluster.node(id).capacity_bytes, cluster.node(id).recovering) = (1000, 0);
+        cluster.run_until(30, |cluster| cluster.nodes[&id].bytes == 0);
+    }
+}
+
+#[test]
 fn leaders_return_to_a_node_within_seconds_once_it_has_recovered() {
     let (mut cluster, id) = (Layout::new(3, 300).build(), NodeId::of("n2"));
     cluster.stop(|info| info.name == "n2");
