@@ -13,3 +13,6 @@
 
 **Tests.** `limit_pairs.rs` in the command's `cluster` tests. The stories `the_oldest_versions_are_read_and_destroyed_without_a_walk_for_each` and
 `a_batch_of_many_entries_that_can_never_fit_is_refused_at_once`.
+
+At first `limit_pairs.rs` passed without either fix, only more slowly, since its client insists. It now compares the nodes' CPU time for the oldest versions with that for the newest,
+and wants the 507 within two tries.

@@ -42,9 +42,13 @@ fn post(node: Node, path: &str, body: &str) -> u16 {
     insist(node, "POST", path, &[("Idempotency-Key", &once)], body.as_bytes()).status
 }
 
+fn most_operations(operation: impl Fn(usize) -> String) -> String {
+    (0..MAX_BATCH_OPERATIONS).map(|number| operation(number) + "\n").collect()
+}
+
 #[track_caller]
 fn largest_batch(node: Node, operation: impl Fn(usize) -> String) -> u16 {
-    post(node, "/v1/batch", &String::from_iter((0..MAX_BATCH_OPERATIONS).map(|number| operation(number) + "\n")))
+    post(node, "/v1/batch", &most_operations(operation))
 }
 
 fn transfer(how: &str, from: &str, to: &str) -> impl Fn(usize) -> String {
@@ -80,6 +84,13 @@ fn beside_a_reader(cluster: &Cluster, work: impl FnOnce(Node) + Send) {
     });
 }
 
+/// Of all nodes. Unlike the time that passes, it hardly depends on what else the machine does.
+fn cpu_ticks(cluster: &Cluster) -> u64 {
+    let stats = [1, 2, 3].map(|node| fs::read_to_string(format!("/proc/{}/stat", cluster.pid(node))).unwrap());
+    let user_and_system = stats.iter().flat_map(|stat| stat.split_whitespace().skip(13).take(2));
+    user_and_system.map(|ticks| ticks.parse::<u64>().unwrap()).sum()
+}
+
 fn assert_refilled_and_resumed(cluster: &Cluster) {
     (1..=3).for_each(|node| cluster.check_memory(node));
     cluster.kill(3);
@@ -105,6 +116,11 @@ fn the_largest_batches_of_the_longest_keys_with_the_most_attributes_leave_a_full
         assert_eq!(largest_batch(node, transfer("copy", "a", "kept/a")), 200);
         let mut fillers = fill_disks(node);
         assert_eq!(largest_batch(node, put), 507);
+        // Each of its entries fits, but not all. If they were let in, they would wait for each other until it got 429.
+        delete_some(node, &mut fillers);
+        let moves = most_operations(transfer("move", "a", "b"));
+        let is_refused_for_good = |_| node.send("POST", "/v1/batch", &[], moves.as_bytes()).status == 507;
+        assert!((0..2).any(is_refused_for_good));
         for operation in [transfer("move", "a", "b"), transfer("move", "kept/a", "kept/b")] {
             until("there is just room for it", || {
                 delete_some(node, &mut fillers);
@@ -135,10 +151,13 @@ fn the_largest_batches_on_the_longest_history_of_the_longest_rows_leave_a_full_c
             let path = format!("{}?version={}", kv(&key), version.as_str().unwrap());
             insist(node, "DELETE", &path, &[("Idempotency-Key", &version.to_string())], b"").status
         };
-        for first in [0, MAX_VERSIONS - MAX_BATCH_OPERATIONS] {
+        let [oldest, newest] = [0, MAX_VERSIONS - MAX_BATCH_OPERATIONS].map(|first| {
+            let before = cpu_ticks(&cluster);
             let versions = &oldest_first[first..first + MAX_BATCH_OPERATIONS];
             as_a_crowd(|own| versions[own..].iter().step_by(CLIENTS).for_each(|it| assert_eq!(destroy(it), 204)));
-        }
+            cpu_ticks(&cluster) - before
+        });
+        assert!(oldest < 5 * newest, "the oldest versions took {oldest} ticks to destroy, and the newest {newest}");
     });
     assert_refilled_and_resumed(&cluster);
 }
