@@ -60,7 +60,7 @@ an operator. A longer wait for x only moves the line. To spare x only if a node 
 
 ## Clocks and dates
 
-| Issue | The two histories | Verdict |
+| Issue | The two histories | Our first verdict |
 |---|---|---|
 | `rule accept-clocks` expires keys early, if the clocks missed one outage and were set right during a second reboot of all | The first outage took a day that the clocks missed, and the second a minute; or the first took a minute, and the second a day | Holds. Every disk and clock is the same in both. Nothing goes early unless an admin gives the command, and refusing it after two reboots would leave every expiry late for good |
 | After all disks are put back to copies, an undone value's date passes for the value before it | That; or a power cut, and a client that names a time at which it read the present value | Holds. The first needs 200 and the second 304. Each says whether the key has changed, so neither is a refusal. A client that sends ETags is safe. [After `recover`](bugs/date-passes-after-recover.md) the nodes know, and that is fixed |
