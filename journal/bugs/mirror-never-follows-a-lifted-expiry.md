@@ -1,13 +1,14 @@
 # A mirror never followed a lifted expiry
 
-**Who found it.** The round's third check of the operator's tools. It was a regression of the wait for harsher rules.
+**Found by** the round's third check of the operator's tools.
 
-**How it showed.** One change lengthened the life of values and shortened that of versions. The target kept the old rule for good, and expired all 552 keys.
+**How it showed.** `trash/` had `--expire 10s --for 30d` and steady puts, and its rule was removed. 95 s later the target still had the old rule, and lacked 552 of 552 keys.
 
-**Cause.** The change waited for a settled pass. No pass settled while the old rule expired keys that the source kept.
+**Cause.** A circular wait, which one of our fixes had brought. The change keeps fewer versions, so it waited for a whole pass. Meanwhile the old rule expired keys at the target, which left each pass unsettled.
+After a minute those keys were conflicts, and the rule waited for those.
 
-**Fix.** While a change waits, an old setting that deletes what the source keeps loses its limits of time. The keys are then copied again, and the change follows.
+**Fix.** While a change waits, the target gets a setting that keeps what either would, with no limits of time (`Verdict::bridge_withheld`).
 
 **Test.** `a_lifted_expiry_ends_at_the_target_though_the_rest_of_the_change_waits`.
 
-**Cost.** Meanwhile the target has a rule that the source never had, which keeps more than either. It stays if the target takes over just then.
+**Cost.** Under a change that waits for conflicts, the target keeps versions without end, until those are settled.

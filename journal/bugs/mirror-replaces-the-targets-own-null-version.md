@@ -12,7 +12,4 @@
 
 **Cost.** One more search of the history, for a mirrored change in a suspended bucket whose key has no current null version.
 
-**What the fix broke.** After a switch, a null version that a client replaced stayed at the site where it was written. The round's third check of histories found that.
-Such a write now leaves a tombstone, as destroying the version does. A prefix delete and a batch across ranges leave none yet.
-The same check found that a mirrored delete erased a mirrored null version that the source kept. From format 6 it spares any, and the sweep decides.
-The tests are `a_null_version_that_is_replaced_after_a_switch_goes_at_the_site_where_it_was_written`, and the one after it.
+**What the fix broke.** After a switch, [a replaced null version stayed](replaced-null-version-stays-after-a-switch.md) at the site where it was written.

@@ -16,5 +16,13 @@ That orders a rotation of logs by itself, and lets a full target have just the d
 **Cost.** Each process lists all the prefix's changes once more. While a move is on its way, each changed key is also read at the target. Such a move's item is about 12 bytes longer.
 A target with no room for even one moved value now stays behind, where it used to delete the old names.
 
+**Gaps in that fix.** The round's third check of moves found three by reading:
+
+| Gap | Fix |
+|---|---|
+| What was left of a chain after 128 steps passed for a circle | Chains of any length are followed. Each link takes a pass or two |
+| After any failed or slow scan, nobody waited | The batch fails, unless the source's status says that a range is down (`latest.rs`) |
+| An edit under the new name changed the value's size, and took the mark from a value that had been stored whole | The edit keeps the mark. While the target lacks that name, all puts wait for it. A prefix purge now rewrites such values too |
+
 **Left.** Keys that change places would wait for each other, so they don't wait. That needs an atomic write at the target. Nor does an overwrite wait while a range of the source is down, since the scan then fails,
-and to stop copying all other ranges would lose more.
+and to stop copying all other ranges would lose more. An edit that is folded at once still takes the mark. And under a name that the target has, an edited move looks like any edit of a key that was moved long ago.

@@ -115,6 +115,15 @@ pub struct Doubt {
     pub from: Option<String>,
 }
 
+/// After a change of direction: the keys that the target may have deleted as the source, though the other site never heard of that.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct UnsentDeletes {
+    /// By the present source's cluster time. What its clients have written since is later than such a delete.
+    pub before_unix_ms: u64,
+    /// Their digests. With `None`, any.
+    pub keys: Option<BTreeSet<u64>>,
+}
+
 /// A span that one worker at a time copies.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Part {
@@ -132,6 +141,9 @@ pub struct Part {
     pub doubt: Option<Doubt>,
     /// After a change of direction: the target's own writes up to here had reached the source, and so may be replaced.
     pub shared: Option<BoundPoint>,
+    /// Format 6.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unsent_deletes: Option<UnsentDeletes>,
     pub conflicts: u64,
     pub passes: u64,
     /// So many of the last have keys that are neither copied nor conflicts yet. The points and the lag are from before those.
@@ -160,6 +172,9 @@ pub struct Swept {
     /// For a digest of each prefix under a rule that was set at the target: whether that kept more than the source's.
     #[serde(default)]
     pub own_rules: BTreeMap<u64, bool>,
+    /// After a change of direction: the source's tombstones of destroyed versions have been dealt with up to these points.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub destroyed_up_to: Vec<BoundPoint>,
     pub conflicts: u64,
     pub took_ms: u64,
 }

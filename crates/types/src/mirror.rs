@@ -70,7 +70,7 @@ pub enum MirrorRefusal {
 }
 
 impl Item {
-    /// From format 6, it holds for every value that a batch has moved or copied to its key, until that is written again.
+    /// From format 6, it holds for every value that a batch has moved or copied to its key, until that is stored whole again.
     pub fn may_have_moved(&self) -> bool {
         self.has_moved_base() || self.stamped.is_some_and(|it| it.origin.is_some() && it.mirrored.is_none())
     }

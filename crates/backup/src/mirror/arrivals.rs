@@ -4,12 +4,10 @@
 //! Times are the numbers of [rounds](super::holds).
 
 use oncekv_types::Item;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 /// Of moves, and of keys that wait. Further ones are guarded only by the holds.
 const MOST: usize = 100_000;
-/// Of keys that each wait for the next, as after a rotation of logs. Each takes a pass or two.
-const LONGEST_CHAIN: usize = 128;
 /// Another process sees within this many that a key need wait no longer.
 const SLACK_ROUNDS: u64 = 4;
 
@@ -18,6 +16,11 @@ pub struct Bytes {
     pub size: u64,
     /// An edited value has none, and may then be any of its size.
     pub checksum: Option<u64>,
+}
+
+impl Bytes {
+    /// Of a value that may have been edited since its move, to a name that the target lacks. So it waits for no other.
+    pub const ANY: Self = Self { size: u64::MAX, checksum: None };
 }
 
 impl From<&Item> for Bytes {
@@ -39,6 +42,11 @@ impl Index {
             return from(bytes).take_while(|it| it.0.size == bytes.size).any(|it| it.1 <= known_by);
         }
         [bytes, any_of_its_size].iter().any(|&its| from(its).next().is_some_and(|it| it.0 == its && it.1 <= known_by))
+    }
+
+    /// The same, or any bytes may be. A delete doesn't wait for those: it is [held](super::holds), and a full target needs it.
+    fn holds_up_put(&self, key: &str, bytes: Bytes, known_by: u64) -> bool {
+        [bytes, Bytes::ANY].iter().any(|&bytes| self.holds_up(key, bytes, known_by))
     }
 }
 
@@ -76,7 +84,7 @@ impl Arrivals {
     }
 
     pub fn expect(&mut self, key: &str, version: &str, bytes: Bytes, now: u64) {
-        let is_known = self.moves.get(key).is_some_and(|moves| moves.iter().any(|it| it.version == version));
+        let is_known = self.moves.get(key).into_iter().flatten().any(|it| it.version == version && it.bytes == bytes);
         if !is_known && self.index.0.len() < MOST {
             let version = version.into();
             let new = Move { version, bytes, known_since: now, replaces: None, free_since: now, is_outdated: false };
@@ -91,9 +99,10 @@ impl Arrivals {
     }
 
     /// Whether the target's key must keep these bytes for now.
-    pub fn must_keep(&mut self, key: &str, bytes: Bytes, now: u64) -> bool {
+    pub fn must_keep(&mut self, key: &str, bytes: Bytes, is_put: bool, now: u64) -> bool {
         let since = self.waiting_since.remove(key).unwrap_or(now);
-        let waits = self.waiting_since.len() < MOST && self.index.holds_up(key, bytes, since);
+        let holds_up = if is_put { Index::holds_up_put } else { Index::holds_up };
+        let waits = self.waiting_since.len() < MOST && holds_up(&self.index, key, bytes, since);
         self.waiting_since.extend(waits.then(|| (key.into(), since)));
         waits
     }
@@ -105,11 +114,11 @@ impl Arrivals {
         self.retain(|key, it| {
             let Some(present) = at_target(key) else { return true };
             let (version, replaces) = present.unzip();
-            if version.as_ref() == Some(&it.version) {
+            if version.is_some_and(|version| version == it.version || it.bytes == Bytes::ANY) {
                 return false;
             }
             it.replaces = replaces;
-            if replaces.is_some_and(|bytes| index.holds_up(key, bytes, u64::MAX)) {
+            if replaces.is_some_and(|bytes| index.holds_up_put(key, bytes, u64::MAX)) {
                 it.free_since = now;
             }
             outdated.extend(it.is_outdated.then(|| (it.bytes.size, it.known_since, it.bytes.checksum, key.to_owned())));
@@ -136,16 +145,30 @@ impl Arrivals {
 
     /// Keys that have changed places would wait for each other for ever.
     fn break_circles(&mut self) {
-        let mut stuck = Vec::from_iter(self.moves.iter().flat_map(|(key, all)| all.iter().map(move |it| (key, it))));
-        let mut index = self.index.clone();
-        for _ in 0..LONGEST_CHAIN {
-            stuck.retain(|&(key, it)| {
-                let waits = it.replaces.is_some_and(|bytes| index.holds_up(key, bytes, u64::MAX));
-                if !waits {
-                    index.0.remove(&(it.bytes, it.known_since, key.clone()));
+        // By the bytes that they replace.
+        let (mut stuck, mut index) = (BTreeMap::<_, Vec<_>>::new(), self.index.clone());
+        for (key, it) in self.moves.iter().flat_map(|(key, all)| all.iter().map(move |it| (key, it))) {
+            stuck.entry(it.replaces).or_default().push((key, it));
+        }
+        let mut may_be_free = BTreeSet::from_iter(stuck.keys().copied());
+        while let Some(replaces) = may_be_free.pop_first() {
+            let Some(moves) = stuck.get_mut(&replaces) else { continue };
+            let is_free =
+                |&mut (key, _): &mut (&String, _)| replaces.is_none_or(|it| !index.holds_up(key, it, u64::MAX));
+            for (key, it) in Vec::from_iter(moves.extract_if(.., is_free)) {
+                index.0.remove(&(it.bytes, it.known_since, key.clone()));
+                let [first, last] = [None, Some(u64::MAX)].map(|checksum| Some(Bytes { checksum, ..it.bytes }));
+                match it.bytes.checksum {
+                    Some(_) => may_be_free.extend([Some(it.bytes), first]),
+                    // While two such are left, the keys of their size go on waiting.
+                    None if index
+                        .0
+                        .range((it.bytes, 0, String::new())..)
+                        .nth(1)
+                        .is_some_and(|next| next.0 == it.bytes) => {}
+                    None => may_be_free.extend(stuck.range(first..=last).map(|(&replaces, _)| replaces)),
                 }
-                waits
-            });
+            }
         }
         self.retain(|key, it| !index.0.contains(&(it.bytes, it.known_since, key.into())));
     }
@@ -172,14 +195,26 @@ mod tests {
     fn a_key_follows_its_value_from_move_to_move_but_waits_for_no_later_move_of_equal_bytes() {
         let mut arrivals = Arrivals::default();
         arrivals.expect("second", "v2", A, 1);
-        assert_eq!([B, A].map(|bytes| arrivals.must_keep("first", bytes, 1)), [false, true]);
+        assert_eq!([B, A].map(|bytes| arrivals.must_keep("first", bytes, true, 1)), [false, true]);
         arrivals.expect("third", "v3", A, 2);
         arrivals.note_change("second", None);
         arrivals.settle(|_| Some(None), 2, 0);
-        assert!(arrivals.must_keep("first", A, 2));
+        assert!(arrivals.must_keep("first", A, true, 2));
         arrivals.expect("other", "v4", A, 3);
         arrivals.settle(|key| Some((key == "third").then(|| ("v3".into(), A))), 3, 0);
-        assert!(!arrivals.must_keep("first", A, 3));
+        assert!(!arrivals.must_keep("first", A, true, 3));
+    }
+
+    #[test]
+    fn a_long_rotation_is_no_circle() {
+        let bytes = |number| Bytes { size: 5, checksum: Some(number) };
+        for (is_circle, left) in [(false, 20_000), (true, 0)] {
+            let mut arrivals = Arrivals::default();
+            (0..20_000).for_each(|old| arrivals.expect(&(old + 1).to_string(), "v1", bytes(old), 1));
+            let old = |key: &str| key.parse::<u64>().ok().filter(|&key| key < 20_000 || is_circle);
+            arrivals.settle(|key| Some(old(key).map(|key| ("v0".into(), bytes(key % 20_000)))), 1, 0);
+            assert_eq!(arrivals.keys().len(), left);
+        }
     }
 
     #[test]

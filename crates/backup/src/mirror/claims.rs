@@ -7,10 +7,7 @@ use crate::rules::{Policy, Table, prefixes_of, spans_that_differ};
 use oncekv_api::mirror::{Notes, Plan, Swept};
 use oncekv_client::Record;
 use oncekv_types::{Rule, Versioning};
-use std::{
-    collections::BTreeMap,
-    time::{Duration, UNIX_EPOCH},
-};
+use std::{collections::BTreeMap, time::UNIX_EPOCH};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Which site decides when a mirrored version goes.
@@ -29,10 +26,15 @@ pub fn digest(record: &Record) -> u64 {
     xxh3_64_with_seed(record.key.as_bytes(), xxh3_64(first_version(record).as_bytes()))
 }
 
+/// `None` for a key's present value.
+pub fn replaced_unix_ms(record: &Record) -> Option<u64> {
+    let time = humantime::parse_rfc3339(record.replaced.as_ref()?).ok()?;
+    Some(time.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64)
+}
+
 /// Whether the plan's source has had it. One that was kept before may be from a site that this source has replaced.
 pub fn came_by(record: &Record, plan: &Plan) -> bool {
-    let replaced = record.replaced.as_deref().and_then(|text| humantime::parse_rfc3339(text).ok());
-    record.mirrored && replaced.is_none_or(|time| time >= UNIX_EPOCH + Duration::from_millis(plan.began_unix_ms))
+    record.mirrored && replaced_unix_ms(record).is_none_or(|unix_ms| unix_ms >= plan.began_unix_ms)
 }
 
 pub struct Claims {

@@ -5,16 +5,17 @@
 use super::{
     link::Link,
     listing::{self, Forgotten, Listed, Reason},
-    memory::Memory,
+    memory::{EXPIRES_WITHIN, Memory},
     moves,
     versions::first_version,
 };
 use crate::{
     archive::{Saved, unix_ms},
     put::restoring,
+    rules::Policy,
 };
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use futures_util::{Stream, StreamExt, stream::FuturesUnordered};
+use futures_util::{Stream, StreamExt, future::try_join, stream::FuturesUnordered};
 use oncekv_api::mirror::{MAX_KEYS, Permission, Read, Written};
 use oncekv_client::{Client, Entry, Error, Record};
 use oncekv_command::{
@@ -27,7 +28,7 @@ use std::{
     io::Read as _,
     pin::pin,
     sync::{Mutex, MutexGuard, atomic::Ordering::Relaxed},
-    time::Duration,
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 use tokio::time::Instant;
 
@@ -37,7 +38,7 @@ const BATCHES_AT_ONCE: usize = 16;
 const ROUNDS: usize = 6;
 const AFTER_FAILURE: Duration = Duration::from_millis(100);
 
-/// Some change was refused for its ticket. That is no fault: a neighbour's fence is enough.
+/// Some change was refused for its ticket, or waits for a rule. That is no fault: a neighbour's fence is enough.
 #[derive(Debug, thiserror::Error)]
 #[error("the target has changed since the pass began")]
 pub struct Stale;
@@ -87,8 +88,8 @@ pub struct Copier<'a> {
     pub memory: &'a Mutex<Memory>,
     /// That of this pass, or of the last until its changes have been listed.
     pub source_point: &'a str,
-    /// By then, the scan of the source's changes had begun.
-    pub listed_at: Instant,
+    /// By then, the scan of the source's changes had begun. `None` if the target may have some of those unknown to this worker.
+    pub listed_at: Option<Instant>,
     pub is_bulk: bool,
 }
 
@@ -207,7 +208,8 @@ impl Copier<'_> {
                 _ => changes.push((wanted, stored)),
             }
         }
-        self.leave_out_waiting(&mut changes).await?;
+        self.leave_out_deleted(&mut changes).await?;
+        self.leave_out_waiting(&mut changes, round).await?;
         let (mut sent, mut body) = (Vec::new(), Vec::new());
         for (wanted, stored) in changes {
             match &stored.item {
@@ -235,24 +237,53 @@ impl Copier<'_> {
         Ok(())
     }
 
-    /// Leaves the keys whose present values are [on their way](moves) to others for a later pass.
-    async fn leave_out_waiting(&self, changes: &mut Vec<(Wanted, StoredKey)>) -> Result<()> {
+    /// A delete that the target made before a switch, and that never reached the other site, is a conflict.
+    async fn leave_out_deleted(&self, changes: &mut Vec<(Wanted, StoredKey)>) -> Result<()> {
+        let is_from_before = |(wanted, stored): &&(Wanted, StoredKey)| {
+            let before_unix_ms = self.memory().may_have_unsent_delete(&wanted.key);
+            stored.item.as_ref().zip(before_unix_ms).is_some_and(|(item, before_unix_ms)| {
+                let is_old = !wanted.is_news && Listed::from(item).written_unix_ms < before_unix_ms;
+                (is_old || item.mirrored().is_some()) && !self.link.overwrites && !self.is_due(&wanted.key, item)
+            })
+        };
+        let keys = Vec::from_iter(changes.iter().filter(is_from_before).map(|(wanted, _)| wanted.key.clone()));
+        for (item, key) in self.at_target(keys.clone()).await?.into_iter().zip(keys) {
+            if item.is_none() {
+                self.memory().note_unsent_delete(&key);
+                changes.retain(|(wanted, _)| wanted.key != key);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the source is about to expire it.
+    fn is_due(&self, key: &str, item: &Item) -> bool {
+        let policy = Policy::of(&self.link.source_rules.latest(), key);
+        let expiry = policy.expiry_unix_ms(item.modified_unix_ms, item.attributes.clone());
+        expiry.is_some_and(|unix_ms| UNIX_EPOCH + Duration::from_millis(unix_ms) <= SystemTime::now() + EXPIRES_WITHIN)
+    }
+
+    /// Leaves the keys that wait for [a rule](super::source_rules), or whose present values are [on their way](moves) to others, for a later pass.
+    async fn leave_out_waiting(&self, changes: &mut Vec<(Wanted, StoredKey)>, round: &mut Round) -> Result<()> {
         // By then, the target's value had left its key at the source.
         let left_by = |(wanted, _): &(Wanted, _)| match wanted.reason {
             Reason::Written(None) | Reason::Differs { target: None, .. } => None,
-            Reason::Changed(_) => Some(self.listed_at),
+            Reason::Changed(_) if self.listed_at.is_some() => self.listed_at,
             _ => Some(Instant::now()),
         };
         let Some(time) = changes.iter().filter_map(left_by).max() else { return Ok(()) };
-        moves::catch_up(self.link, time).await;
+        let Link { source, source_rules, .. } = self.link;
+        let (lacks_rule, ()) = try_join(source_rules.hold_up(source, time), moves::catch_up(self.link, time)).await?;
+        // This pass must count for no round, as it may leave out a value's new name.
+        round.is_stale |= changes.extract_if(.., |(wanted, _)| lacks_rule(&wanted.key)).count() > 0;
         if self.link.moves.arrivals().is_empty() {
             return Ok(());
         }
         let present = self.at_target(changes.iter().map(|(wanted, _)| wanted.key.clone()).collect()).await?;
         let (mut present, mut arrivals) = (present.into_iter(), self.link.moves.arrivals());
-        changes.retain(|(Wanted { key, held_by, .. }, _)| {
-            let old = present.next().flatten();
-            let waits = old.is_some_and(|old| arrivals.must_keep(key, (&old).into(), self.link.rounds.last_begun()));
+        changes.retain(|(Wanted { key, held_by, .. }, new)| {
+            let (old, now) = (present.next().flatten(), self.link.rounds.last_begun());
+            let waits = old.is_some_and(|old| arrivals.must_keep(key, (&old).into(), new.item.is_some(), now));
             if waits {
                 self.memory().note_waiting(key, *held_by);
             }

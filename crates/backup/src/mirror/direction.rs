@@ -3,7 +3,8 @@
 use super::{link::Site, records, routes::Routes};
 use crate::span::Span;
 use anyhow::{Context, Result, ensure};
-use oncekv_api::mirror::{BoundPoint, Content, Noted, Notes, Part, Plan, Progress, Swept};
+use oncekv_api::mirror::{BoundPoint, Content, Noted, Notes, Part, Plan, Progress, Swept, UnsentDeletes};
+use oncekv_types::Format;
 
 /// What `--resume` may undo: only a promotion that whoever gave it can have known of.
 pub struct Resume {
@@ -114,13 +115,18 @@ async fn turn_round(opposite: &Notes, target: &Site, generation: u64) -> Result<
             }
             None => unknown_part(generation, span),
         };
-        target.note(Content::Part(part.into()), None, None).await?;
+        let unsent = UnsentDeletes { before_unix_ms: part.current_unix_ms.unwrap_or(0), keys: None };
+        target.note(Content::Part(Part { unsent_deletes: Some(unsent), ..part }.into()), None, None).await?;
     }
     let here = target.notes().await?;
-    // The other site has been a target since that sweep, and may have destroyed versions only for itself.
-    if let Some((last, noted)) = here.swept() {
-        let swept = Content::Swept(Swept { source_point: None, ..last.clone() });
-        target.note(swept, Some(noted), None).await?;
+    if target.format().await? >= Format::SIXTH {
+        let parts = opposite.spans().into_iter().filter_map(|(_, note)| note);
+        let bound = |part: &Part| Some(BoundPoint { span: part.span.clone(), point: part.target_point.clone()? });
+        let (destroyed_up_to, (last, noted)) =
+            (parts.filter_map(|(part, _)| bound(part)).collect(), here.swept().unzip());
+        // The other site has been a target since that sweep, and may have destroyed versions only for itself.
+        let swept = Swept { source_point: None, destroyed_up_to, ..last.cloned().unwrap_or_default() };
+        target.note(Content::Swept(swept), noted, None).await?;
     }
     if let Some((digests, _)) = opposite.records() {
         target.note(Content::Records(records::shared(digests)), here.records().map(|(_, noted)| noted), None).await?;

@@ -3,10 +3,11 @@
 //!
 //! Invariant: the note of records has such a rule's mark before the target loses that rule.
 
+use super::claims::replaced_unix_ms;
 use crate::rules::{Policy, Table, prefixes_of, spans_that_differ};
 use oncekv_api::mirror::{Notes, Plan};
 use oncekv_client::Record;
-use std::{collections::BTreeMap, time::UNIX_EPOCH};
+use std::collections::BTreeMap;
 
 /// With a prefix, it names the time up to which that one's replaced versions may be gone.
 const MARK: &str = "erased/";
@@ -48,10 +49,8 @@ impl Erased {
 
     /// For one of the source's.
     pub fn covers(&self, record: &Record) -> bool {
-        let replaced = || humantime::parse_rfc3339(record.replaced.as_ref()?).ok()?.duration_since(UNIX_EPOCH).ok();
         let mut marks = prefixes_of(&record.key).filter_map(|prefix| self.up_to.get(prefix));
-        let is_within =
-            |&up_to| replaced().is_some_and(|it| (self.from_unix_ms..=up_to).contains(&(it.as_millis() as u64)));
+        let is_within = |&up_to| replaced_unix_ms(record).is_some_and(|it| (self.from_unix_ms..=up_to).contains(&it));
         !record.deleted && marks.any(is_within)
     }
 }

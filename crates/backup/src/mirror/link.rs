@@ -1,6 +1,6 @@
 //! The two sites, and what all the workers of one process share.
 
-use super::{holds::RoundNumbers, moves::Moves};
+use super::{holds::RoundNumbers, moves::Moves, source_rules::SourceRules};
 use crate::span::Span;
 use anyhow::{Context, Result};
 use oncekv_api::{
@@ -47,6 +47,11 @@ impl Site {
 
     pub async fn format(&self) -> Result<Format> {
         Ok(self.client.status().await.context(self.name)?.formats().active)
+    }
+
+    /// Only if it says so.
+    pub async fn has_range_down(&self) -> bool {
+        self.client.status().await.is_ok_and(|status| !status.complete || status.ranges_unavailable > 0)
     }
 
     fn notes_path(&self) -> String {
@@ -129,6 +134,7 @@ pub struct Link {
     pub wants_sweep: AtomicBool,
     pub rounds: RoundNumbers,
     pub moves: Moves,
+    pub source_rules: SourceRules,
     /// Digests of the versions that it has named as conflicts.
     named_versions: Mutex<HashSet<u64>>,
     warned_at: Mutex<Option<Instant>>,
@@ -144,7 +150,8 @@ impl Link {
         jobs: usize,
     ) -> Self {
         let (id, jobs) = (format!("{:016x}", rand::random::<u64>()), Semaphore::new(jobs));
-        let (copied, target_rules, wants_sweep, rounds, moves, named_versions, warned_at) = Default::default();
+        let (copied, target_rules, wants_sweep, rounds, moves, source_rules, named_versions, warned_at) =
+            Default::default();
         Self {
             source,
             target,
@@ -159,6 +166,7 @@ impl Link {
             wants_sweep,
             rounds,
             moves,
+            source_rules,
             named_versions,
             warned_at,
         }

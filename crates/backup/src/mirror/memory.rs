@@ -4,10 +4,10 @@
 
 use super::{holds::Hold, listing::Reason};
 use anyhow::Result;
-use oncekv_api::mirror::{Doubt, Part};
+use oncekv_api::mirror::{Doubt, Part, UnsentDeletes};
 use oncekv_command::output::warn;
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     time::Duration,
 };
 use tokio::time::Instant;
@@ -16,9 +16,9 @@ use xxhash_rust::xxh3::xxh3_64;
 /// A key that only the target has expired is first tried again after this long, and then each time that its wait has doubled.
 const FIRST_RETRY: Duration = Duration::from_secs(2);
 /// A source would have expired it too by then.
-const EXPIRES_WITHIN: Duration = Duration::from_secs(60);
+pub const EXPIRES_WITHIN: Duration = Duration::from_secs(60);
 const MOST_EXPIRED: usize = 100_000;
-/// In a note. With more, the next worker doubts every key until it has compared that.
+/// In a note. With more, the next worker doubts every key until it has compared that. The same goes for unsent deletes.
 const MOST_NOTED_DOUBTS: usize = 128;
 
 fn digest(text: &str) -> u64 {
@@ -57,11 +57,15 @@ pub struct Memory {
     doubt: Doubt,
     /// The keys that have been equal since the doubt began, among those that have yet to be compared.
     cleared: HashSet<u64>,
+    unsent: Option<UnsentDeletes>,
+    /// The conflicts that are such deletes.
+    kept_deleted: BTreeSet<u64>,
 }
 
 impl Memory {
     pub fn new(part: &Part) -> Self {
         let mut memory = Self { needs_fence: true, doubt: part.doubt.clone().unwrap_or_default(), ..Self::default() };
+        memory.unsent = part.unsent_deletes.clone();
         if part.doubts_source && part.doubt.is_none() {
             memory.doubt_all();
         }
@@ -81,6 +85,9 @@ impl Memory {
         if compares_from.is_none() {
             self.doubt.keys.retain(|key| self.conflicts.contains(key));
             self.cleared = HashSet::new();
+            self.kept_deleted.retain(|key| self.conflicts.contains(key));
+            self.unsent.take_if(|_| self.kept_deleted.is_empty());
+            self.unsent.iter_mut().for_each(|unsent| unsent.keys = Some(self.kept_deleted.clone()));
         }
     }
 
@@ -139,6 +146,26 @@ impl Memory {
     /// For a note.
     pub fn doubt(&self) -> Option<Doubt> {
         (self.doubt.keys.len() <= MOST_NOTED_DOUBTS).then(|| self.doubt.clone())
+    }
+
+    /// The time before which the source's value must have been written, if the target may have deleted that before a switch.
+    pub fn may_have_unsent_delete(&self, key: &str) -> Option<u64> {
+        let unsent = self.unsent.as_ref()?;
+        unsent.keys.as_ref().is_none_or(|keys| keys.contains(&digest(key))).then_some(unsent.before_unix_ms)
+    }
+
+    pub fn note_unsent_delete(&mut self, key: &str) {
+        self.kept_deleted.insert(digest(key));
+        self.add_conflict(key, || {
+            format!("{key:?} was deleted at the target, and the source never heard of that; delete it there, or see --overwrite")
+        });
+    }
+
+    /// For a note.
+    pub fn unsent_deletes(&self) -> Option<UnsentDeletes> {
+        let mut unsent = self.unsent.clone()?;
+        unsent.keys.take_if(|keys| keys.len() > MOST_NOTED_DOUBTS);
+        Some(unsent)
     }
 
     /// The source may be about to expire it too, or its rule may have been lengthened there.

@@ -10,6 +10,7 @@
 //! | What `recover` has taken from the source stays at the target | `copy.rs`, `versions.rs` |
 //! | A note's points and lag pass no key that is neither copied nor a conflict | `memory.rs`, `pass.rs` |
 //! | A moved value has its new name at the target before it loses the old | `holds.rs`, `moves.rs` |
+//! | No value overtakes a rule that would keep the one before it | `source_rules.rs` |
 //! | Two sites never mirror to each other | `direction.rs` |
 
 mod arrivals;
@@ -18,6 +19,7 @@ mod copy;
 mod direction;
 mod erased;
 mod holds;
+mod latest;
 mod link;
 mod listing;
 mod memory;
@@ -25,6 +27,7 @@ mod moves;
 mod pass;
 mod records;
 mod routes;
+mod source_rules;
 mod versions;
 mod workers;
 

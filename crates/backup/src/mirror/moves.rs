@@ -7,6 +7,7 @@
 use super::{
     arrivals::{Arrivals, Bytes},
     copy::read_items,
+    latest::Latest,
     link::Link,
     listing,
 };
@@ -15,29 +16,22 @@ use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
 use oncekv_api::mirror::MAX_KEYS;
 use oncekv_client::Change;
-use oncekv_types::{Format, Key};
+use oncekv_types::{Format, Item, Key};
 use std::{
     collections::HashMap,
     convert::Infallible,
-    sync::{
-        Mutex, MutexGuard,
-        atomic::{AtomicBool, Ordering::SeqCst},
-    },
+    sync::{Mutex, MutexGuard},
     time::Duration,
 };
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 const LOOKS_EVERY: Duration = Duration::from_millis(500);
-/// Longer than a failover takes.
-const ANSWERS_WITHIN: Duration = Duration::from_secs(5);
 const READS_AT_ONCE: usize = 4;
 
 #[derive(Default)]
 pub struct Moves {
-    /// The point of the last scan, and when that began.
-    scanned: tokio::sync::Mutex<Option<(String, Instant)>>,
-    /// As when a range of the source is down. To hold up all other ranges' saves would then risk far more, so nobody waits.
-    is_failing: AtomicBool,
+    /// The point of the last scan.
+    scanned: Latest<String>,
     arrivals: Mutex<Arrivals>,
 }
 
@@ -48,23 +42,17 @@ impl Moves {
 }
 
 /// Learns of the moves that were made before this time.
-pub async fn catch_up(link: &Link, time: Instant) {
-    if !link.moves.is_failing.load(SeqCst) {
-        scan_unless(link, |began| began >= Some(time) || link.moves.is_failing.load(SeqCst)).await;
-    }
+pub async fn catch_up(link: &Link, time: Instant) -> Result<()> {
+    if link.format < Format::SIXTH { Ok(()) } else { link.moves.scanned.catch_up(&link.source, time, scan(link)).await }
 }
 
 pub async fn keep_following(link: &Link) -> Infallible {
     loop {
         let time = Instant::now();
         tokio::time::sleep(LOOKS_EVERY).await;
-        scan_unless(link, |began| began >= Some(time)).await;
+        link.moves.scanned.refresh(&link.source, time, scan(link)).await.unwrap_or_else(|error| link.warn_of(&error));
         let (awaited, mut found) = (link.moves.arrivals().keys(), HashMap::new());
-        let reads = Vec::from_iter(awaited.chunks(MAX_KEYS).map(|keys| read_items(&link.target.client, keys)));
-        let mut answers = stream::iter(reads).buffer_unordered(READS_AT_ONCE);
-        while let Some(answer) = answers.next().await {
-            found.extend(answer.context(link.target.name).inspect_err(|error| link.warn_of(error)).unwrap_or_default());
-        }
+        read_target(link, &awaited, &mut found).await.unwrap_or_else(|error| link.warn_of(&error));
         let at_target = |key: &str| {
             let item = found.get(&Key::user(key).ok()?)?;
             Some(item.as_ref().map(|item| (item.version.to_string(), Bytes::from(item))))
@@ -73,24 +61,19 @@ pub async fn keep_following(link: &Link) -> Infallible {
     }
 }
 
-/// `is_needless` is told when the last one began.
-async fn scan_unless(link: &Link, is_needless: impl Fn(Option<Instant>) -> bool) {
-    let mut scanned = link.moves.scanned.lock().await;
-    if link.format < Format::SIXTH || is_needless(scanned.as_ref().map(|&(_, began)| began)) {
-        return;
+/// A failure leaves out only its own keys.
+async fn read_target(link: &Link, keys: &[String], found: &mut HashMap<Key, Option<Item>>) -> Result<()> {
+    let reads = Vec::from_iter(keys.chunks(MAX_KEYS).map(|keys| read_items(&link.target.client, keys)));
+    let (mut answers, mut result) = (stream::iter(reads).buffer_unordered(READS_AT_ONCE), Ok(()));
+    while let Some(answer) = answers.next().await {
+        result = result.and(answer.map(|items| found.extend(items)));
     }
-    let began = Instant::now();
-    let result = scan(link, scanned.as_ref().map(|(point, _)| point.clone())).await;
-    link.moves.is_failing.store(result.is_err(), SeqCst);
-    match result {
-        Ok(point) => *scanned = Some((point, began)),
-        Err(error) => link.warn_of(&error),
-    }
+    result.context(link.target.name)
 }
 
 /// The first goes on from the parts' own points.
-async fn scan(link: &Link, mut since: Option<String>) -> Result<String> {
-    let all = Span::default();
+async fn scan(link: &Link) -> Result<String> {
+    let (all, mut since) = (Span::default(), link.moves.scanned.get());
     if since.is_none() {
         since = Some(scan_span(link, &all, None).await?);
         let notes = link.target.notes().await?;
@@ -103,10 +86,9 @@ async fn scan(link: &Link, mut since: Option<String>) -> Result<String> {
 }
 
 async fn scan_span(link: &Link, span: &Span, since: Option<&str>) -> Result<String> {
-    let (site, mut replaced) = (&link.source, Vec::new());
-    let open = listing::changes_of(site, site.scan(span).modified_given(), since);
-    let (mut changes, _) = timeout(ANSWERS_WITHIN, open).await.context(site.name)??;
-    while let Some(change) = timeout(ANSWERS_WITHIN, changes.next()).await.context(site.name)?.context(site.name)? {
+    let (site, mut replaced, mut edited) = (&link.source, Vec::new(), HashMap::new());
+    let (mut changes, _) = listing::changes_of(site, site.scan(span).modified_given(), since).await?;
+    while let Some(change) = changes.next().await.context(site.name)? {
         let mut arrivals = link.moves.arrivals();
         let (key, version) = match change {
             Change::Deleted(key) => (key, None),
@@ -114,12 +96,21 @@ async fn scan_span(link: &Link, span: &Span, since: Option<&str>) -> Result<Stri
                 if let Some(checksum) = &record.moved {
                     let bytes = Bytes { size: record.size, checksum: u64::from_str_radix(checksum, 16).ok() };
                     arrivals.expect(&record.key, &record.version, bytes, link.rounds.last_begun());
+                    edited.extend(bytes.checksum.is_none().then(|| (record.key.clone(), record.version.clone())));
                 }
                 (record.key, Some(record.version))
             }
         };
         if arrivals.expects(&key) {
             replaced.push((key, version));
+        }
+    }
+    // A key goes on counting as moved for as long as it is only edited. So only one that the target lacks holds up all others.
+    let mut found = HashMap::new();
+    read_target(link, &Vec::from_iter(edited.keys().cloned()), &mut found).await.unwrap_or_else(|it| link.warn_of(&it));
+    for (key, version) in edited {
+        if found.get(&Key::user(&key)?).is_some_and(Option::is_none) {
+            link.moves.arrivals().expect(&key, &version, Bytes::ANY, link.rounds.last_begun());
         }
     }
     // Only now, as a later key of the scan may have taken such a value.

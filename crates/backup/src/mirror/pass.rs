@@ -71,6 +71,7 @@ impl Worker {
                 (part.doubts_source, part.doubt) = (true, None);
             }
         }
+        part.unsent_deletes.take_if(|_| link.format < Format::SIXTH);
         let memory = Memory::new(&part);
         let settled = Part { passes: part.passes.saturating_sub(part.unsettled_passes), ..part.clone() };
         Self {
@@ -130,7 +131,8 @@ impl Worker {
 
     async fn pass(&mut self) -> Result<()> {
         let (link, span) = (&*self.link.clone(), self.part.span.clone());
-        if self.memory().needs_fence {
+        let needs_fence = self.memory().needs_fence;
+        if needs_fence {
             self.save().await?;
             link.target.fence(&span).await?;
             self.memory().needs_fence = false;
@@ -173,7 +175,7 @@ impl Worker {
             permission,
             memory,
             source_point: self.part.source_point.as_deref().unwrap_or_default(),
-            listed_at: Instant::now(),
+            listed_at: (!needs_fence).then(Instant::now),
             is_bulk: false,
         };
         let listed = stream::try_unfold(&mut changes, |changes| async move {
@@ -231,6 +233,7 @@ impl Worker {
         if part.compares_from.is_none() {
             (part.conflicts, part.current_unix_ms) = (conflicts, Some(began_unix_ms));
             part.doubts_source &= conflicts > 0;
+            part.unsent_deletes = memory.unsent_deletes();
         }
         self.passed.push_back(part.clone());
         self.holds.extend(memory.hold.take().map(|hold| hold.close(&self.link.rounds)));

@@ -10,8 +10,10 @@ use super::{
 use crate::{
     rules::{self, Origins, Setting, Table, Verdict},
     span::Span,
+    threads::may_pass,
 };
 use anyhow::{Context, Result};
+use futures_util::future::join;
 use oncekv_api::{
     encode_pairs,
     mirror::{BUCKETS, CONFLICTS, Content, Notes, RULES, SwapRecord},
@@ -168,7 +170,12 @@ impl Copier {
     pub async fn keep_copying(&mut self, link: &Link) -> Infallible {
         loop {
             tokio::time::sleep(COPIES_EVERY).await;
-            self.copy(link).await.map(drop).unwrap_or_else(|error| link.warn_of(&error));
+            let (refreshed, copied) = join(link.source_rules.refresh(&link.source), self.copy(link)).await;
+            if copied.as_ref().is_err_and(|error| !may_pass(error)) {
+                // A rule that the target refuses must not hold the values up for ever.
+                link.source_rules.note_copied(link.source_rules.latest());
+            }
+            copied.and(refreshed).unwrap_or_else(|error| link.warn_of(&error));
         }
     }
 
@@ -215,7 +222,7 @@ impl Copier {
         };
         let mut verdict = rules::judge(&source.rules, &target.rules, origins, must_stay, has_own_data).await?;
         self.waiting = waiting;
-        verdict.lift_withheld_limits(&source.rules);
+        verdict.bridge_withheld(&source.rules);
         if !link.plan.prefix.is_empty()
             && !verdict.endangered.is_empty()
             && link.source.format().await? == Format::FIFTH
@@ -343,6 +350,7 @@ impl Copier {
                 swapped => swapped.context(link.target.name)?,
             }
         }
+        link.source_rules.note_copied(source.rules.clone().into());
 
         // An intent is void once its record has changed, since its swap names the one before.
         let is_open = |name: &str| intended(name).is_some_and(|id| note.get(id) == new.get(id));

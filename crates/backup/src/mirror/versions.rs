@@ -2,13 +2,13 @@
 //!
 //! Invariant: a version that the source lacks goes only if it is [the source's](super::claims), and `recover` has not run there since the
 //! last sweep. Otherwise it is a conflict, unless a rule of the target's own keeps it. One that the source has a tombstone for needs no such
-//! trust, and may have been written at the target before a switch.
+//! trust, and may have been written at the target before a switch. If such tombstones have gone unread, each version that may have had one is a conflict.
 
 use super::{
     claims::{self, Claim, Claims},
     erased::Erased,
     link::{Link, Site},
-    listing,
+    listing::{self, Forgotten},
     records::Records,
     workers::Replanned,
 };
@@ -91,19 +91,36 @@ pub async fn sweep(link: &Link, is_due: impl Fn(&Swept, u64) -> bool) -> Result<
     let (trusted_since, (destroyed, doomed, doubted, conflicts)) =
         (claims.last.source_point.clone(), Default::default());
     let erased = Erased::new(&notes, &link.plan);
-    let mut sweep = Sweep { link, claims, erased, trusted_since, destroyed, doomed, doubted, conflicts };
+    let mut sweep = Sweep {
+        link,
+        claims,
+        erased,
+        trusted_since,
+        destroyed,
+        forgotten_from_ms: None,
+        has_unexplained: false,
+        doomed,
+        doubted,
+        conflicts,
+    };
     sweep.check_source().await?;
     let was_trusted = sweep.is_trusted();
     let may_keep_last_copies = !was_trusted && !sweep.claims.rules.is_empty();
     if may_keep_last_copies || !sweep.erased.is_empty() || has_kept_any(link.target.scan(&Span::default())).await? {
-        sweep.compare().await?;
+        sweep.compare(&notes.cluster).await?;
     }
     let knows_all_doubted = sweep.is_trusted() == was_trusted && sweep.doubted.len() <= MOST_DOUBTED;
-    let Sweep { claims, doubted, conflicts, .. } = sweep;
+    let Sweep { claims, doubted, conflicts, has_unexplained, .. } = sweep;
+    let destroyed_up_to = match &claims.last.destroyed_up_to {
+        // They stay gone, and so the conflicts stay.
+        points if points.is_empty() || has_unexplained => points.clone(),
+        _ => vec![BoundPoint { span: Span::default(), point: point.clone() }],
+    };
     let swept = Swept {
         source_point: knows_all_doubted.then_some(point),
         doubted,
         own_rules: claims.own_rules(),
+        destroyed_up_to,
         conflicts,
         took_ms: began.elapsed().as_millis() as u64,
     };
@@ -158,6 +175,11 @@ pub fn first_version(record: &Record) -> &str {
     record.id.as_deref().map_or(&record.version, |id| id.trim_start_matches(NULL_ID))
 }
 
+/// All that the other site may know them by.
+fn names(versions: &[Record]) -> HashSet<&str> {
+    versions.iter().flat_map(|record| [first_version(record), &record.version]).collect()
+}
+
 struct Sweep<'a> {
     link: &'a Link,
     claims: Claims,
@@ -166,21 +188,33 @@ struct Sweep<'a> {
     trusted_since: Option<String>,
     /// A digest of each version that the source remembers to have destroyed.
     destroyed: HashSet<u64>,
+    /// If it may have forgotten some since a switch: the time from which the target's own versions could reach it.
+    forgotten_from_ms: Option<u64>,
+    /// It lacks some of those.
+    has_unexplained: bool,
     doomed: Vec<Record>,
     doubted: BTreeSet<u64>,
     conflicts: u64,
 }
 
 impl Sweep<'_> {
-    async fn compare(&mut self) -> Result<()> {
+    async fn compare(&mut self, target_id: &str) -> Result<()> {
         let site = &self.link.source;
         if site.format().await? >= Format::SIXTH {
             // What it destroyed as a target, or in a drill that was undone, was never meant for both sites.
-            let promoted_ms = site.notes().await?.plan().filter(|it| it.0.is_promoted).map(|it| it.1.unix_ms);
+            let notes = site.notes().await?;
+            let promoted = notes.plan().filter(|(plan, _)| plan.is_promoted);
             // It may have taken over under another prefix, at any time before this mirror began.
-            let after_ms = promoted_ms.unwrap_or(self.link.plan.began_unix_ms);
+            let after_ms = promoted.map_or(self.link.plan.began_unix_ms, |(_, noted)| noted.unix_ms);
             let add = |name: String| _ = self.destroyed.insert(xxh3_64(name.as_bytes()));
             site.bulk.scan(&site.prefix).each_destroyed(after_ms, add).await.context(site.name)?;
+            let opposite = promoted.filter(|(plan, _)| plan.source == target_id && !self.link.overwrites);
+            for BoundPoint { span, point } in self.claims.last.destroyed_up_to.iter().filter(|_| opposite.is_some()) {
+                if listing::changes_of(site, site.scan(span).limit(1), Some(point)).await?.1 != Forgotten::Nothing {
+                    self.forgotten_from_ms = opposite.map(|(plan, _)| plan.began_unix_ms);
+                    break;
+                }
+            }
         }
         // In this order, so that the source has had whatever the target has.
         let (mut target, mut source) =
@@ -196,6 +230,7 @@ impl Sweep<'_> {
                 there = source.next().await?;
             }
             self.count_erased(&same, &here);
+            self.count_unexplained(&same, &here);
             self.judge(&same, here);
             if self.doomed.len() >= ERASURES_AT_ONCE {
                 self.erase().await?;
@@ -218,8 +253,26 @@ impl Sweep<'_> {
         self.conflicts += 1 + lacking.count() as u64;
     }
 
+    /// With no tombstone, one that the source has destroyed looks like one that never reached it.
+    fn count_unexplained(&mut self, source: &[Record], target: &[Record]) {
+        let Some(from_ms) = self.forgotten_from_ms else { return };
+        let there = names(source);
+        for record @ Record { key, version, .. } in target {
+            let may_have_arrived = !record.deleted && claims::replaced_unix_ms(record).is_some_and(|it| it >= from_ms);
+            let is_judged = claims::came_by(record, &self.link.plan) || self.was_destroyed(record);
+            if may_have_arrived && !is_judged && !there.contains(first_version(record)) {
+                (self.has_unexplained, self.conflicts) = (true, self.conflicts + 1);
+                if self.link.note_named(claims::digest(record)) {
+                    warn(format_args!(
+                        "Conflict: the target keeps {version} of {key:?}, which the source never had, or has destroyed and forgotten; destroy it at the target, or keep it with --overwrite"
+                    ));
+                }
+            }
+        }
+    }
+
     fn judge(&mut self, source: &[Record], target: Vec<Record>) {
-        let there = HashSet::<_>::from_iter(source.iter().flat_map(|record| [first_version(record), &record.version]));
+        let there = names(source);
         let is_extra = |record: &Record| {
             !there.contains(first_version(record))
                 && (claims::came_by(record, &self.link.plan) || self.was_destroyed(record))

@@ -66,7 +66,7 @@ impl<'a> Process<'a> {
         let stop = told_to_stop()?;
         let result = tokio::select! {
             result = self.copy_all() => result,
-            never = moves::keep_following(&link) => match never {},
+            never = moves::keep_following(&link), if link.format >= Format::SIXTH => match never {},
             () = until_upgraded(&link), if link.format < Format::SIXTH => Err(Upgraded.into()),
             () = stop => if runs_once { Err(anyhow::anyhow!("interrupted")) } else { Ok(()) },
         };

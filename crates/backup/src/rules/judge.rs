@@ -7,7 +7,7 @@ use super::{
     policy::{Policy, bearing_on, spans_that_differ},
 };
 use anyhow::Result;
-use oncekv_types::{History, Rule};
+use oncekv_types::{BucketRules, History, PrefixRules, Rule, Versioning};
 use std::collections::{BTreeSet, HashMap};
 
 pub struct Verdict {
@@ -23,35 +23,41 @@ pub struct Verdict {
 }
 
 impl Verdict {
-    /// A change may shorten one life and lengthen another. While it is withheld, the old setting must not go on deleting what the
-    /// source keeps. So that one loses its limits of time.
-    pub fn lift_withheld_limits(&mut self, source: &Table) {
+    /// A change may shorten one life and lengthen another. While it is withheld, the target must not go on deleting or dropping what
+    /// the source keeps. So it gets a setting that keeps the versions of both, with no limits of time.
+    pub fn bridge_withheld(&mut self, source: &Table) {
         let is_early = |one: &Table, other: &Table, span: &str| {
             Policy::of(one, span).deletes_early(&Policy::of(other, span), 0).is_some()
         };
         for setting in &self.withheld {
-            let (mut lifted, mut record) =
-                (self.table.clone(), self.table.get(&setting.prefix).cloned().unwrap_or_default());
-            record.bucket.iter_mut().for_each(|bucket| bucket.lifecycle.clear());
-            if let Some(rule) = &mut record.rule {
-                rule.expire = None;
-                rule.history.iter_mut().for_each(|history| history.for_s = None);
-            } else {
-                // The source's is new, and hides a wider one.
-                let wider = bearing_on(&self.table, &setting.prefix).into_values().filter_map(|it| it.rule).next_back();
-                let history = wider.and_then(|rule| rule.history).map(|history| History { for_s: None, ..history });
-                record.rule = Some(Rule { history, expire: None });
+            let mut bridged = self.table.clone();
+            setting
+                .copy(&[(setting.prefix.clone(), bridge(&self.table, source, &setting.prefix))].into(), &mut bridged);
+            let (mut helps, mut harms) = (false, false);
+            for span in spans_that_differ(&self.table, &bridged) {
+                let [old, new, wanted] = [&self.table, &bridged, source].map(|table| Policy::of(table, &span));
+                helps |= old.drops_more(&wanted) && !new.drops_more(&wanted);
+                harms |= new.is_harsher(&old);
             }
-            setting.copy(&[(setting.prefix.clone(), record)].into(), &mut lifted);
-            let is_harsher = |span: &String| Policy::of(&lifted, span).is_harsher(&Policy::of(&self.table, span));
-            if self.endangered.iter().any(|span| is_early(&self.table, &lifted, span))
-                && !spans_that_differ(&self.table, &lifted).iter().any(is_harsher)
-            {
-                self.table = lifted;
+            if !harms && (helps || self.endangered.iter().any(|span| is_early(&self.table, &bridged, span))) {
+                self.table = bridged;
                 self.copied.insert(setting.clone());
                 self.endangered.retain(|span| is_early(&self.table, source, span));
             }
         }
+    }
+}
+
+/// The prefix's record between two tables. Its rule hides any wider one.
+fn bridge(old: &Table, new: &Table, prefix: &str) -> PrefixRules {
+    let history = |table| bearing_on(table, prefix).into_values().filter_map(|it| it.rule).next_back()?.history;
+    let periods = [old, new].into_iter().filter_map(history).map(|it| it.every_s);
+    let every_s = periods.reduce(|one, other| one.filter(|_| one == other));
+    let buckets = [new, old].into_iter().filter_map(|table| table.get(prefix)?.bucket.clone());
+    let bucket = buckets.max_by_key(|it| (it.versioning == Some(Versioning::Enabled), it.versioning.is_some()));
+    PrefixRules {
+        rule: Some(Rule { history: every_s.map(|every_s| History { every_s, for_s: None }), expire: None }),
+        bucket: bucket.map(|bucket| BucketRules { lifecycle: Vec::new(), ..bucket }),
     }
 }
 
@@ -115,7 +121,7 @@ fn culprit(new: &Table, old: &Table, span: &str) -> Setting {
 mod tests {
     use super::*;
     use futures_util::FutureExt;
-    use oncekv_types::{BucketRules, Expire, Item, Key, Lifecycle, PrefixRules, Rules, Versioning};
+    use oncekv_types::{Expire, Item, Key, Lifecycle, Rules};
     use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
     const KEYS: [&str; 5] = ["x", "b/x", "b/in/x", "b/in/cycle/x", "b/cycle/x"];

@@ -85,13 +85,17 @@ impl Policy {
         Some(bits.fold(0, |found, bit| Some(found | 1 << bit).filter(is_gone).unwrap_or(found))).filter(is_gone)
     }
 
-    /// Whether it drops or erases a version that the other would still keep.
-    pub fn keeps_fewer_versions(&self, other: &Self) -> bool {
-        let drops_more = match [self, other].map(Self::keep) {
+    /// Whether a write drops a value that the other would keep as a version.
+    pub fn drops_more(&self, other: &Self) -> bool {
+        match [self, other].map(Self::keep) {
             [_, None] => false,
             [own, other] => own != other && own != Some(Keep::default()),
-        };
-        drops_more || self.erases_early(other, 0).is_some()
+        }
+    }
+
+    /// Whether it drops or erases a version that the other would still keep.
+    pub fn keeps_fewer_versions(&self, other: &Self) -> bool {
+        self.drops_more(other) || self.erases_early(other, 0).is_some()
     }
 
     /// Whether any value or version goes by it that the other would still keep.

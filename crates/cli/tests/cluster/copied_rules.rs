@@ -329,24 +329,6 @@ fn a_deleted_bucket_comes_back_with_its_versioning() {
     assert!(is_versioned(&new));
 }
 
-#[test]
-#[should_panic(expected = "the value has overtaken its rule")]
-fn a_value_waits_for_the_history_rule_that_was_set_before_it() {
-    let ([source], (relay, target)) = (sites(), Relay::with_cluster());
-    put(&source, "a", "1");
-    let _running = Running::start(&source, &target, "mirror.log");
-    until("the first value has arrived", || target.node(1).get("/v1/kv/a").text() == "1");
-    let (_release, released) = mpsc::channel::<()>();
-    before_next(&relay, "PUT /v1/mirror/records", move || {
-        released.recv_timeout(Duration::from_secs(30)).unwrap_or(());
-        Verdict::Pass
-    });
-    rule(&source, "set --all --history");
-    put(&source, "a", "2");
-    until("the second value has arrived", || target.node(1).get("/v1/kv/a").text() == "2");
-    assert_eq!(crate::versions::history(&target.node(1), ""), ["a=2", "a=1"], "the value has overtaken its rule");
-}
-
 fn suspend(site: &Cluster) {
     let body = "<VersioningConfiguration><Status>Suspended</Status></VersioningConfiguration>";
     assert_eq!(versioning(site, Some(body)), "");

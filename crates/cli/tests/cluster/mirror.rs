@@ -337,6 +337,27 @@ fn after_a_disaster_the_old_site_keeps_the_writes_that_never_left_it() {
 }
 
 #[test]
+fn after_a_disaster_a_delete_that_never_left_the_old_site_is_a_conflict() {
+    let [east, west] = sites();
+    put(&east, "agreed later other refused rewritten", "first");
+    mirror(&east, &west, "--once").text();
+    remove(&east, "agreed refused rewritten");
+    mirror(&east, &west, "--promote").text();
+    put(&west, "new rewritten", "second");
+    mirror(&west, &east, "--once").fails_with("was deleted at the target");
+    // From now on, a key that is deleted at the target is copied again.
+    remove(&east, "later");
+    remove(&west, "agreed");
+    mirror(&west, &east, "--once").fails_with("1 conflicting value");
+    let keys = ["agreed", "later", "new", "refused", "rewritten"];
+    assert_eq!(values(&east, keys), ["-", "first", "second", "-", "second"]);
+    mirror(&west, &east, "--once --overwrite").text();
+    remove(&east, "refused");
+    mirror(&west, &east, "--once").text();
+    assert_equal(&west, &east);
+}
+
+#[test]
 fn a_target_has_one_source_and_a_drill_ends_with_resume() {
     let ([source, target], other) = (sites(), Cluster::start("--nodes 1"));
     put(&source, "a", "first");

@@ -9,7 +9,10 @@ use crate::{
     restored_histories::{at_each, refusal, sites},
 };
 use oncekv_types::MAX_VALUE_BYTES;
-use std::sync::mpsc;
+use std::sync::{
+    atomic::{AtomicUsize, Ordering::Relaxed},
+    mpsc,
+};
 
 #[test]
 fn a_moved_value_keeps_its_old_name_at_the_target_until_it_has_the_new() {
@@ -114,4 +117,41 @@ fn a_move_onto_a_conflict_does_not_hold_the_mirror_up() {
     put(&target, "new", "own");
     source.run("mv old new").text();
     mirror(&source, &target, "--once").fails_with("1 conflicting value");
+}
+
+/// `log` is moved, and then gets a large value. That travels in a put of its own, before the write with the new name.
+fn is_replaced_only_after_its_move(meanwhile: impl FnOnce(&Cluster, &Relay)) {
+    let [(of_source, source), (of_target, target)] = [(); 2].map(|()| Relay::with_cluster());
+    put(&source, "log", "moved");
+    mirror(&source, &target, "--once").text();
+    source.run("mv log rotated").text();
+    source.node(1).put("log", "1".repeat(MAX_VALUE_BYTES + 1));
+    meanwhile(&source, &of_source);
+    let (node, (tell, told)) = (target.node(1), mpsc::channel());
+    at_each(&of_target, "PUT /v1/kv/log", move |_| {
+        tell.send(size(node, "rotated").is_some()).unwrap();
+        Verdict::Pass
+    });
+    mirror(&source, &target, "--once").text();
+    assert_eq!(source.run("ls --json").text(), target.run("ls --json").text());
+    assert_eq!(told.try_recv(), Ok(true), "the moved value has neither name");
+}
+
+#[test]
+fn a_moved_value_keeps_a_name_at_the_target_though_its_new_one_is_edited_at_once() {
+    is_replaced_only_after_its_move(|source, _| {
+        let headers = [("content-type", "application/vnd.oncekv.edits")];
+        assert_eq!(source.node(1).send("PATCH", "/v1/kv/rotated", &headers, b"end 0 1\n!").status, 200);
+    });
+}
+
+#[test]
+fn a_moved_value_keeps_a_name_at_the_target_though_the_scans_for_moves_fail_for_a_while() {
+    is_replaced_only_after_its_move(|_, relay| {
+        let count = AtomicUsize::new(0);
+        let is_for_moves = |line: &str| line.contains("modified_given") && line.contains("since=");
+        relay.set(
+            move |line| if is_for_moves(line) && count.fetch_add(1, Relaxed) < 6 { refusal() } else { Verdict::Pass },
+        );
+    });
 }

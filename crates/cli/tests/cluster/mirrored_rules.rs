@@ -2,13 +2,15 @@
 
 use crate::{
     backup_changes::{put, remove},
-    harness::Cluster,
-    mirror::mirror,
+    harness::{Cluster, until},
+    mirror::{Running, before_next, mirror},
     mirrored_versions::save_each,
+    relay::{Relay, Verdict},
     restored_histories::sites,
-    versions::destroy,
+    versions::{destroy, history},
 };
 use serde_json::Value;
+use std::{sync::mpsc, time::Duration};
 
 fn rules(site: &Cluster) -> Value {
     site.node(1).get("/v1/rules").json()["rules"].take()
@@ -31,4 +33,32 @@ fn a_lifted_expiry_ends_at_the_target_though_the_rest_of_the_change_waits() {
     [1, 0].into_iter().for_each(|place| destroy(&target, "trash/own", place));
     mirror(&source, &target, "--once").text();
     assert_eq!(rules(&target), rules(&source));
+}
+
+/// The rule's write at the target takes longer than several passes.
+fn history_after(rule: &str) -> Vec<String> {
+    let ([source], (relay, target)) = (sites(), Relay::with_cluster());
+    put(&source, "a", "1");
+    let _running = Running::start(&source, &target, "mirror.log");
+    until("the first value has arrived", || target.node(1).get("/v1/kv/a").text() == "1");
+    let (_release, released) = mpsc::channel::<()>();
+    before_next(&relay, "PUT /v1/mirror/records", move || {
+        released.recv_timeout(Duration::from_secs(3)).unwrap_or(());
+        Verdict::Pass
+    });
+    source.run(&format!("rule set --all {rule}")).text();
+    put(&source, "a", "2");
+    until("the second value has arrived", || target.node(1).get("/v1/kv/a").text() == "2");
+    until("so has the rule", || rules(&target)[""]["history"] == rules(&source)[""]["history"]);
+    history(&target.node(1), "")
+}
+
+#[test]
+fn a_value_waits_for_the_history_rule_that_was_set_before_it() {
+    assert_eq!(history_after("--history"), ["a=2", "a=1"]);
+}
+
+#[test]
+fn a_new_rule_that_also_shortens_a_life_keeps_versions_at_the_target_while_it_waits_for_a_pass() {
+    assert_eq!(history_after("--for 9d --expire 9d"), ["a=2", "a=1"]);
 }

@@ -307,16 +307,25 @@ fn versions_that_the_target_erased_before_a_longer_rule_arrived_are_conflicts_un
     ["--once --overwrite", "--once"].iter().for_each(|it| _ = mirror(&source, &target, it).text());
 }
 
-/// A known issue: without its tombstone, it looks like a version that never reached the other site.
 #[test]
-#[should_panic(expected = "it stays")]
-fn a_version_that_is_destroyed_after_a_switch_goes_though_a_purge_has_taken_its_tombstone() {
+fn a_version_that_is_destroyed_after_a_switch_is_a_conflict_if_a_purge_has_taken_its_tombstone() {
     let [east, west] = sites();
     east.run("rule set --all --history").text();
-    save_each(&east, &west, "a", &["1", "2"]);
+    put(&east, "a", "before the mirror");
+    save_each(&east, &west, "a", &["1"]);
+    put(&east, "a", "skipped");
+    save_each(&east, &west, "a", &["2"]);
     mirror(&east, &west, "--promote").text();
     destroy(&west, "a", 1);
     west.run("purge").text();
-    let ran = mirror(&west, &east, "--once");
-    assert!(!ran.ok || history(&east.node(1), "") == ["a=2"], "it stays");
+    mirror(&west, &east, "--once").fails_with("2 conflicts among");
+    destroy(&east, "a", 2);
+    mirror(&west, &east, "--once").fails_with("1 conflict among");
+    mirror(&west, &east, "--once --overwrite").text();
+    // A purge after the mirror has read the tombstones makes no conflict.
+    remove(&west, "a");
+    mirror(&west, &east, "--once").text();
+    west.run("purge").text();
+    mirror(&west, &east, "--once").text();
+    assert_eq!(history(&east.node(1), "")[1..], ["a=2", "a=skipped", "a=before the mirror"]);
 }

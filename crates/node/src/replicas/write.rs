@@ -166,7 +166,10 @@ impl Applying<'_> {
                 let given = if write.mirror.is_some() { given } else { given.map(GivenDate::of_any_format) };
                 self.date(key, old, &mut item, given)?;
                 self.time.iter().for_each(|time| item.mark_own_date(keep, time.unix_ms));
-                let marked = old.map(|old| &old.item).filter(|old| old.has_moved_base());
+                // An edit makes a moved value into a base. A mirror must still see that move. Only format 6 marks all bases.
+                let marks_edit = item.tail.is_some() && self.replicas.at(self.range).stamps.marks_all_bases;
+                let marked =
+                    old.map(|old| &old.item).filter(|old| old.has_moved_base() || (marks_edit && old.may_have_moved()));
                 item.set_has_moved_base(marked.is_some_and(|old| old.base_version() == item.base_version()));
                 write.mirror.iter().for_each(|command| mirror::adopt(&mut item, command));
             }
