@@ -4,7 +4,7 @@ use crate::{
     backup_changes::{put, remove},
     harness::{Cluster, until},
     http::Node,
-    mirror::{Running, before_next, mirror},
+    mirror::{Running, before_next, fill_several_ranges, mirror},
     mirrored_versions::save_each,
     relay::{Relay, Verdict},
     restored_histories::{at_each, back_up, refusal, sites},
@@ -334,29 +334,38 @@ fn suspend(site: &Cluster) {
     assert_eq!(versioning(site, Some(body)), "");
 }
 
-/// Each has a named version of `docs/a`, above a null one.
-fn sites_with_a_kept_null_version() -> [Cluster; 2] {
-    let [source, target] = sites();
-    put(&source, "docs/a", "null");
-    make_versioned_bucket(&source);
-    mirror(&source, &target, "--once").text();
-    save_each(&source, &target, "docs/a", &["named"]);
-    [source, target]
+/// Afterwards each site has a named version of these keys, above a null one.
+fn keep_null_versions(source: &Cluster, target: &Cluster, keys: &str) {
+    put(source, keys, "null");
+    make_versioned_bucket(source);
+    mirror(source, target, "--once").text();
+    save_each(source, target, keys, &["named"]);
 }
 
 #[test]
 fn a_null_version_that_is_replaced_after_a_switch_goes_at_the_site_where_it_was_written() {
-    let [east, west] = sites_with_a_kept_null_version();
+    let (keys, [east, west]) = (
+        "docs/a/batch docs/a/folder/1 docs/a/put docs/z",
+        [(); 2].map(|()| Cluster::start("--nodes 1 --set range.max_size=1MiB")),
+    );
+    keep_null_versions(&east, &west, keys);
     suspend(&east);
     ["--once", "--promote"].iter().for_each(|option| _ = mirror(&east, &west, option).text());
-    put(&west, "docs/a", "new");
+    put(&west, "docs/a/put", "new");
+    west.run("rm -r docs/a/folder/").text();
+    // These part the batch's keys.
+    fill_several_ranges(&west, "docs/m/");
+    let lines = "{\"delete\":\"docs/a/batch\"}\n{\"delete\":\"docs/z\"}\n";
+    assert_eq!(west.node(1).send("POST", "/v1/batch", &[], lines.as_bytes()).status, 200);
     mirror(&west, &east, "--once").text();
-    assert_eq!(crate::versions::history(&east.node(1), ""), ["docs/a=new", "docs/a=named"]);
+    let history = ["prefix=docs/a/", "prefix=docs/z"].map(|it| crate::versions::history(&east.node(1), it)).concat();
+    assert!(history.len() == 8 && !history.iter().any(|it| it.ends_with("=null")), "{history:?}");
 }
 
 #[test]
 fn a_mirrored_delete_under_suspension_spares_a_null_version_that_the_source_keeps() {
-    let [source, target] = sites_with_a_kept_null_version();
+    let [source, target] = sites();
+    keep_null_versions(&source, &target, "docs/a");
     suspend(&target);
     remove(&source, "docs/a");
     mirror(&source, &target, "--once").text();

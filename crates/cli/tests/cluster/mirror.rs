@@ -485,8 +485,8 @@ fn a_key_that_is_deleted_between_its_listing_and_its_read_is_deleted_before_that
     assert_eq!(told.try_recv(), Ok(404));
 }
 
-fn fill_several_ranges(source: &Cluster) {
-    source.run("bench --size 40KB --load 8MB --steady 0 --prefix b/ --keep").text();
+pub fn fill_several_ranges(source: &Cluster, prefix: &str) {
+    source.run(&format!("bench --size 40KB --load 8MB --steady 0 --prefix {prefix} --keep")).text();
     source.until_status("there are several ranges", |status| status["ranges"].as_u64() > Some(4));
 }
 
@@ -494,7 +494,7 @@ fn fill_several_ranges(source: &Cluster) {
 fn processes_share_the_parts_as_the_source_grows_and_take_over_from_one_that_dies() {
     let [source, target] = [(); 2].map(|()| Cluster::start("--nodes 1 --set range.max_size=1MiB"));
     mirror(&source, &target, "--once").text();
-    fill_several_ranges(&source);
+    fill_several_ranges(&source, "b/");
     let logs = ["one.log", "other.log"];
     let [one, _other] = logs.map(|log| Running::start(&source, &target, log));
     until("each has a part", || logs.iter().all(|log| last_report(&source, log)["own_parts"].as_u64() > Some(0)));
@@ -519,7 +519,7 @@ fn a_date_whose_milliseconds_would_mark_it_as_shared_in_format_4_stays_unshared(
 #[test]
 fn a_new_mirror_of_several_ranges_begins_with_several_parts() {
     let (source, target) = (Cluster::start("--nodes 1 --set range.max_size=1MiB"), Cluster::start("--nodes 1"));
-    fill_several_ranges(&source);
+    fill_several_ranges(&source, "b/");
     let ran = mirror(&source, &target, "--once");
     let first: Value = serde_json::from_str(ran.text().lines().next().unwrap()).unwrap();
     assert!(first["parts"].as_u64() > Some(1) && first["keys"] == 0, "{first}");
@@ -530,7 +530,7 @@ fn a_new_mirror_of_several_ranges_begins_with_several_parts() {
 fn a_split_that_has_noted_only_its_lower_half_makes_no_conflicts() {
     let [source, target] = [(); 2].map(|()| Cluster::start("--nodes 1 --set range.max_size=1MiB"));
     mirror(&source, &target, "--once").text();
-    fill_several_ranges(&source);
+    fill_several_ranges(&source, "b/");
     let (agent, url) = (
         ureq::Agent::config_builder().proxy(None).build().new_agent(),
         format!("http://127.0.0.1:{}/v1/mirror?prefix=", target.port),

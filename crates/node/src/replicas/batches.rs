@@ -47,10 +47,7 @@ impl Applying<'_> {
                 intents.into_iter().try_for_each(|(key, intent)| self.lock(key, intent))?;
             }
             BatchPhase::Commit { prepared, .. } => {
-                for ((key, intent), clause) in intents.into_iter().zip(&clauses) {
-                    if let Some((keep, keeping)) = clause.keep.zip(intent.keeping.as_ref()) {
-                        self.note_replaced_null(&keep, keeping)?;
-                    }
+                for (key, intent) in intents {
                     self.unlock(key, holder.batch)?;
                     self.carry_out(key, &intent, &as_of)?;
                 }

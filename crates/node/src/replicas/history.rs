@@ -153,6 +153,9 @@ pub struct Keeping {
     /// The kept version whose id the new one takes.
     #[n(5)]
     pub erases: Option<Key>,
+    /// Format 6. That counts as destroyed, so that it goes at a mirror's other site too.
+    #[cbor(n(6), default, skip_if = "std::ops::Not::not")]
+    pub leaves_tombstone: bool,
     /// A mirror's null version takes that id from the old value, which gets one of its own. No batch does, so it is never stored.
     #[cbor(skip)]
     pub names_old: bool,
@@ -214,6 +217,7 @@ impl Replacement<'_> {
             next,
             marker,
             unix_ms,
+            leaves_tombstone: erases.is_some() && keep.is_of_format_6 && keep.restores.is_none(),
             erases,
             names_old: false,
         };
@@ -225,11 +229,17 @@ impl Replacement<'_> {
 pub fn kept_by(old: &Item, new: &Item) -> Option<Item> {
     let (next, unix_ms) = (new.versioning(), new.modified_unix_ms);
     let keeps_old = next.is_named && next.most_older == old.versioning().most_older + 1 && old.stamp() < new.stamp();
-    Keeping { keeps_old, keeps_all: false, next, marker: None, unix_ms, erases: None, names_old: false }.kept(
-        old,
-        Some(new),
-        new.stamp(),
-    )
+    Keeping {
+        keeps_old,
+        keeps_all: false,
+        next,
+        marker: None,
+        unix_ms,
+        erases: None,
+        leaves_tombstone: false,
+        names_old: false,
+    }
+    .kept(old, Some(new), new.stamp())
 }
 
 impl Keeping {
@@ -264,5 +274,29 @@ impl Keeping {
 
     pub fn marker_id(&self) -> Option<VersionId> {
         Some(self.marker(Stamp(0))?.id())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use oncekv_golden::{Golden, samples::*};
+
+    #[test]
+    fn a_keeping_keeps_its_bytes() {
+        let mut golden = Golden::default();
+        for leaves_tombstone in [false, true] {
+            golden.record(Keeping {
+                keeps_old: true,
+                keeps_all: true,
+                next: VersionInfo::default(),
+                marker: Some(UNIQUE),
+                unix_ms: 1,
+                erases: Some(key()),
+                leaves_tombstone,
+                names_old: false,
+            });
+        }
+        insta::assert_snapshot!(golden);
     }
 }

@@ -82,6 +82,11 @@ impl Applying<'_> {
         stamps.has_kept = true;
         let (kept, marker) =
             (old.and_then(|old| keeping.kept(&old.item, new, stamps.last)), keeping.marker(stamps.last));
+        if let Some(hidden) = keeping.erases.as_ref().filter(|_| keeping.leaves_tombstone)
+            && let Some(null) = self.env.store.view().item(hidden)?.filter(|null| !null.item.is_marker())
+        {
+            self.note_destroyed(&key.destroyed(null.item.first_version().digest()));
+        }
         keeping.erases.iter().try_for_each(|hidden| self.erase_if_any(hidden))?;
         for item in kept.iter().chain(&marker) {
             // A forced recovery may apply an entry again.
@@ -156,16 +161,6 @@ impl Applying<'_> {
             self.rename((&hidden, &before), key, None, item, as_of(&erased));
         }
         Ok(Outcome::Erased { was_marker })
-    }
-
-    /// Before a write replaces a kept null version. That counts as destroyed, so that it goes at the other site too.
-    pub fn note_replaced_null(&mut self, keep: &Keep, keeping: &Keeping) -> Result<()> {
-        if let Some(hidden) = keeping.erases.as_ref().filter(|_| keep.is_of_format_6 && keep.restores.is_none())
-            && let Some(null) = self.env.store.view().item(hidden)?.filter(|null| !null.item.is_marker())
-        {
-            self.note_destroyed(&hidden.client_key().destroyed(null.item.first_version().digest()));
-        }
-        Ok(())
     }
 
     fn note_destroyed(&mut self, name: &Key) {

@@ -144,7 +144,6 @@ impl Applying<'_> {
                 return Ok(self.refuse(place, too_many_versions(Some(keep), Outcome::TooManyVersions)));
             };
             keeping.names_old = write.mirror.is_some() && !keeping.next.is_named;
-            self.note_replaced_null(&keep, keeping)?;
         }
         let Some(mut item) = new else {
             match &keeping {
