@@ -36,7 +36,6 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Expiry at copies](expiry-at-copies.md) | A mirror's target and a standby go on expiring |
 | [The caveats of 0.5.0](caveats.md) | What became of each |
 | [The last checks of 0.6.0](last-checks.md) | What has run, and on which commit |
-| [Open finds](open-finds.md) | Bugs that repeat, and have neither a fix nor a test |
 | [Holders](holders.md) | Several keys share a large value's pieces, so that a copy or a move writes none |
 | [Dirty bundles](dirty-bundles.md) | An entry flags the bundle whose pieces it may leave unused, so that collectors walk no others |
 | [Commands and rows](commands-and-rows.md) | One description of a command, and one walk over a key's rows |

@@ -99,6 +99,8 @@ impl Written {
             Some((HistoryChange::Extends, time)) => {
                 self.kept_from = self.kept_from.min(Stamp::at(time.cluster));
                 keys.iter().filter(|key| !key.is_hidden()).for_each(|key| self.note_key(&key.history().start));
+                // A resolution names each version that it erases, but not its tombstone.
+                keys.iter().filter(|key| key.is_kept()).for_each(|key| self.note_span(key.client_key().with_history()));
             }
             Some((HistoryChange::Any, _)) => {
                 keys.iter().filter(|key| !key.is_hidden()).for_each(|key| self.note_span(key.with_history()))
