@@ -1,6 +1,6 @@
 # A merge that had begun in format 4 ended a point
 
-**Found by** the simulator's check that each 410 has a cause (seed 2112218).
+**Found by** the simulator's check that each 410 has a cause (seeds 2112218 and 3014623).
 
 **Cause.** [The earlier fix](merge-ends-a-point-after-format-4.md) works in a range's first stamped entry. A range that froze just before the upgrade ended has none. The merged range then counted as not covering format 4, and ended all its points.
 

@@ -14,6 +14,9 @@ A point that is too large keeps only the greatest, as it does of its own.
 
 **A first story that failed.** It dropped the calls that resolve the batch, so the scan waited out their timeouts and got 503. It now drops the entries.
 
+**A fault of the fix,** found by reading it. A range may store a skip between the two cuts. The later stamp then seemed to be from another history, so the point now takes the later cut's skips as seen.
+`a_point_outlasts_a_skip_that_its_range_stored_before_the_stamp_that_it_rests_on` was seen to fail.
+
 **Test.** `a_point_that_saw_a_batch_early_ends_with_a_rollback_that_undoes_it_and_outlasts_a_plain_stop`, seen to fail.
 
 **Cost.** One more field in such a point, and at least one more cut for its scan. That gets 503 if a range can't carry out the batch for some seconds, as a get of its keys does.

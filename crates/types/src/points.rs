@@ -120,7 +120,8 @@ impl Point {
     pub fn resting_on(self, later: &[RangeStamps]) -> Self {
         let has_moved_on = |range: &&RangeStamps| self.within(&range.span).iter().any(|&(_, own)| own < range.last);
         let rests_on = later.iter().filter(has_moved_on).map(|range| (range.span.start.clone(), range.last)).collect();
-        Self { rests_on, ..self }
+        let skip_end = later.iter().flat_map(RangeStamps::skip_ends).chain(self.skip_end).max();
+        Self { rests_on, skip_end, ..self }
     }
 
     pub fn fits(&self) -> bool {
@@ -299,6 +300,14 @@ mod tests {
             let is_kept = [11, 12].map(|last| point.is_kept_by(&ranges(20, Skips::between(Stamp(last), Stamp(20)))));
             assert_eq!(is_kept, [false, true]);
         }
+    }
+
+    #[test]
+    fn a_point_outlasts_a_skip_that_its_range_stored_before_the_stamp_that_it_rests_on() {
+        let [first, second] = [(1, 5), (10, 15)].map(|(after, before)| Skips::between(Stamp(after), Stamp(before)));
+        let later = [RangeStamps { skips: first.and(second), ..range(span(0, 1), 16, 0) }];
+        let point = Point::exact(&[RangeStamps { skips: first, ..range(span(0, 1), 10, 0) }]).resting_on(&later);
+        assert!(point.is_kept_by(&later));
     }
 
     #[test]
