@@ -16,3 +16,6 @@ A range's noted serial tells whether it is recent enough, as for any copy. Nothi
 
 **Cost.** A row of up to 2 MiB, and a checkpoint after a change of a range's rules, at most every 10 s. A node whose index has no room stores none.
 A node that is killed before that checkpoint still waits.
+
+**Still open.** `nodes_that_crash_just_after_a_change_of_rules_take_writes_while_the_system_range_is_down` is expected to fail. More checkpoints would only shorten that time.
+To end it, a follower would have to store the table before it acknowledges the note, which changes the protocol. That was not tried.

@@ -207,16 +207,32 @@ fn restarted_nodes_keep_history_while_a_system_range_that_was_once_recovered_is_
     });
 }
 
+/// They have stored only the rules from before it, and the system range stays down.
+fn restart_just_after_a_change_of_rules(cluster: &mut Cluster) {
+    cluster.set_rules(&[("other", expiring(3600, 0))]);
+    cluster.sleep(secs(3));
+    keep_history(cluster);
+    cluster.script.censor =
+        Some(Box::new(|_, _, message| matches!(message, Message::Group(it) if it.range == RangeId::SYSTEM)));
+    restart(cluster, &[0, 1, 2]);
+}
+
 #[test]
 fn restarted_nodes_take_no_write_by_stored_rules_that_lack_the_last_change() {
     tell(Shape::default(), |cluster| {
-        cluster.set_rules(&[("other", expiring(3600, 0))]);
-        cluster.sleep(secs(3));
-        keep_history(cluster);
-        cluster.script.censor =
-            Some(Box::new(|_, _, message| matches!(message, Message::Group(it) if it.range == RangeId::SYSTEM)));
-        restart(cluster, &[0, 1, 2]);
+        restart_just_after_a_change_of_rules(cluster);
         cluster.put(0, "front-a", 100).unwrap_err();
+        cluster.script.censor = None;
+    });
+}
+
+/// An open bug: see `journal/bugs/restarted-leader-needs-the-system-range.md`.
+#[test]
+#[should_panic(expected = "no put succeeded")]
+fn nodes_that_crash_just_after_a_change_of_rules_take_writes_while_the_system_range_is_down() {
+    tell(Shape::default(), |cluster| {
+        restart_just_after_a_change_of_rules(cluster);
+        crate::time_to_write(cluster, 0, "front-a");
         cluster.script.censor = None;
     });
 }
