@@ -3,12 +3,18 @@
 //! Invariant: unless the note says otherwise, no restore has written anything since, and the cluster has lost nothing of that backup.
 
 use crate::{
-    archive::Header, chain::Chain, prune::has_kept_any, rules::prefixes_of, source::Backup, span::is_recovered_since,
+    archive::Header,
+    chain::Chain,
+    prune::{has_kept_any, is_unmarked},
+    rules::prefixes_of,
+    source::Backup,
+    span::is_recovered_since,
     threads::wait,
 };
 use anyhow::Result;
 use oncekv_api::{LastRestore, encode};
-use oncekv_client::{Client, Error, Method};
+use oncekv_client::{Client, Entry, Error, Method};
+use oncekv_types::Format;
 use std::time::SystemTime;
 
 pub struct Note {
@@ -51,7 +57,10 @@ impl Note {
     }
 
     /// Before anything of the backup is written.
-    pub fn begin(&mut self, backup: &Backup) -> Result<()> {
+    pub fn begin(&mut self, backup: &Backup, format: Format) -> Result<()> {
+        let is_first = self.next.backup.is_empty() && self.next.begun.is_empty();
+        self.next.may_have_unmarked |=
+            format < Format::SIXTH || self.next.rules.is_none() || (is_first && wait(self.has_unmarked())?);
         // It may have lost restored keys, and left the note.
         if let Some(point) = &self.next.point {
             self.next.may_lack_values |= wait(is_recovered_since(self.client.scan(&self.into), point))?;
@@ -59,6 +68,18 @@ impl Note {
         self.next.point = unless_absent(wait(self.client.scan(&self.into).current_point()))?.flatten();
         self.next.begun.extend(backup.header.iter().map(|it| it.id.clone()).filter(|id| *id != self.next.backup));
         self.save()
+    }
+
+    async fn has_unmarked(&self) -> Result<bool> {
+        let scan = self.client.scan(&self.into).versions().modified_given().attributes().read_ahead();
+        let Some(mut scanner) = unless_absent(scan.await)? else { return Ok(false) };
+        let mut others = self.other_restores();
+        while let Some(Entry::Key(record, _)) = scanner.next().await? {
+            if is_unmarked(&record) && !others.have(&record.key).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// False if none of the cluster's keys that it is about has a kept version.

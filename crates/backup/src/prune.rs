@@ -10,7 +10,7 @@ use crate::{
     last_restore::OtherRestores,
     listing::{Line, Lookup},
     omissions::{Omission, Omissions},
-    pairing::{Pairing, is_copy},
+    pairing::{Pairing, has_no_id, is_copy},
     put::Writer,
     replay::UNDER_WAY,
     rules::{Policy, Table},
@@ -21,6 +21,7 @@ use oncekv_api::{NO_ID, NULL_ID, SINCE_NOW};
 use oncekv_client::{Client, Entry, Error, Method, Record, Scan};
 use oncekv_command::transfer::Uploads;
 use oncekv_types::PUT_AT;
+use std::collections::HashSet;
 
 /// For an archive of the last backup. `source_key` gives a scanned key's name there. Returns how many versions it destroyed.
 pub fn prune(
@@ -43,6 +44,8 @@ pub fn prune(
     // The last record's key, and that record if it is a marker from here, with whether it is its key's newest version.
     let (mut previous, mut own_marker) = (None, None::<(Record, bool)>);
     let rules = &wait(writer.client.call_json::<Present>(Method::GET, "/v1/mirror/records", None::<&()>))?.rules;
+    // Whether the last record was written here, and the versions that such a write has replaced, which may be a client's too.
+    let (mut was_own, mut doubted) = (false, HashSet::new());
     // The current values that were restored, and whose keys' kept versions may still come.
     let mut values = Vec::<Record>::new();
     while let Some(Entry::Key(record, _)) = wait(scanner.next())? {
@@ -50,6 +53,11 @@ pub fn prune(
         let expiry =
             own_marker.take().filter(|(marker, _)| was_restored(&record) && has_expired(marker, &record, rules));
         let is_newest = previous.replace(record.key.clone()).as_ref() != Some(&record.key);
+        let is_beneath_own = std::mem::replace(&mut was_own, !was_restored(&record)) && !is_newest && expiry.is_none();
+        doubted.retain(|(key, _): &(String, _)| is_among_versions(&record.key, key));
+        if writer.may_have_unmarked && is_beneath_own && is_unmarked(&record) {
+            doubted.insert((record.key.clone(), record.version.clone()));
+        }
         if record.deleted && !was_restored(&record) {
             own_marker = Some((record, is_newest));
             continue;
@@ -93,6 +101,11 @@ pub fn prune(
         if gone.is_some() && !is_listed && wait(others.have(&record.key))? {
             gone = None;
         }
+        if let Some(Record { key, version, .. }) =
+            gone.take_if(|it| doubted.remove(&(it.key.clone(), it.version.clone())))
+        {
+            omissions.doubt(format!("{version} of {key:?}"));
+        }
         let is_gone = gone.as_ref().is_some_and(|it| it.version == record.version);
         let marker = expiry.filter(|&(_, is_newest)| is_gone || !is_newest).map(|(marker, _)| marker);
         for record in marker.into_iter().chain(gone) {
@@ -133,6 +146,11 @@ pub fn was_restored(record: &Record) -> bool {
         Some(id) if !id.ends_with(&record.version) => record.modified_given || record.deleted,
         id => record.modified_given && !is_new && id.as_ref().is_none_or(|id| id.starts_with(NULL_ID)),
     }
+}
+
+/// Whether it passes for restored only by its date. Format 5 stored just the same for a client that gave one.
+pub fn is_unmarked(record: &Record) -> bool {
+    !record.deleted && was_restored(record) && has_no_id(record)
 }
 
 /// No older value comes back.

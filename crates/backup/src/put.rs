@@ -43,6 +43,8 @@ pub struct Writer {
     pub is_behind: bool,
     /// Unless so, it had no kept version among the restore's keys when that began.
     pub has_kept: bool,
+    /// As in its [note](oncekv_api::LastRestore::may_have_unmarked).
+    pub may_have_unmarked: bool,
     /// The cluster's, if it is in format 6 or [ignores `PUT_AT`](crate::rules::restore::Standing::ignores_put_at).
     pub rules: Arc<Table>,
     is_owner: Arc<OnceLock<bool>>,
@@ -57,6 +59,7 @@ impl Writer {
             is_standby,
             is_behind,
             has_kept: false,
+            may_have_unmarked: false,
             rules: Arc::default(),
             is_owner: Arc::default(),
         }

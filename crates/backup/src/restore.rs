@@ -164,7 +164,7 @@ impl Options {
             "nothing was restored, as a node runs release 0.4.0; upgrade that, or give `--access-keys skip`"
         );
         let began_unix_ms = now_unix_ms();
-        note.iter_mut().try_for_each(|note| note.begin(chain.last())).context("nothing was restored")?;
+        note.iter_mut().try_for_each(|note| note.begin(chain.last(), format)).context("nothing was restored")?;
         let existing = match (self.overwrite, self.keep_existing) {
             (true, _) => Existing::Overwrite,
             _ if !chain.begins_with_full_backup() => Existing::Update,
@@ -176,6 +176,7 @@ impl Options {
         let mut writer = Writer::new(client, format, existing, [is_standby, is_standby && is_new]);
         if let Some(note) = &note {
             writer.has_kept = note.may_have_kept().context("nothing was restored")?;
+            writer.may_have_unmarked = note.next.may_have_unmarked;
         }
         let ignores_put_at = has_node_of(Format::FIFTH) && format == Format::FIFTH;
         let mut job = Job {
@@ -218,6 +219,7 @@ impl Options {
         destroyed += self.prune(&job, jobs, &job.omissions)?;
         let is_whole = job.omissions.report(|omission| match omission {
             Omission::VersionsBehindValues | Omission::Rules => self.keep_existing || self.partial,
+            Omission::Doubts => true,
             _ => self.partial,
         });
         report(cluster, totals, destroyed, registries)?;
