@@ -118,6 +118,9 @@ pub enum Command {
     /// Format 5. Raises [`oncekv_types::Stamps::rules`].
     #[n(20)]
     NoteRules(#[n(0)] u64),
+    /// Format 6. Adds to [`oncekv_types::Stamps::delays`].
+    #[n(21)]
+    NoteDelays(#[n(0)] oncekv_types::CommitDelays),
     /// Format 5. Raises [`oncekv_types::Stamps::mirror_fence`] to its own stamp.
     #[n(30)]
     FenceMirrors {
@@ -435,6 +438,13 @@ impl Proposal {
     /// The same for a [`Command::NoteRules`].
     pub fn notes_rules(bytes: &[u8]) -> bool {
         Self::command_number(bytes) == Some(20)
+    }
+
+    /// Those of a [`Command::NoteDelays`]. It decodes no other.
+    pub fn noted_delays(bytes: &[u8]) -> Option<oncekv_types::CommitDelays> {
+        Self::command_number(bytes).filter(|&number| number == 21)?;
+        let Command::NoteDelays(delays) = Self::check(bytes).ok()??.command else { return None };
+        Some(delays)
     }
 
     fn command_number(bytes: &[u8]) -> Option<u32> {

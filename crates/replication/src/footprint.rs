@@ -86,9 +86,12 @@ impl Command {
             Self::EraseTombstones { keys, .. } | Self::EraseKept(keys) => {
                 keys.iter().all(|key| range.span.contains(key))
             }
-            Self::Barrier | Self::Check(_) | Self::CleanBundles(_) | Self::KeepBasesInPlace(_) | Self::NoteRules(_) => {
-                true
-            }
+            Self::Barrier
+            | Self::Check(_)
+            | Self::CleanBundles(_)
+            | Self::KeepBasesInPlace(_)
+            | Self::NoteRules(_)
+            | Self::NoteDelays(_) => true,
             Self::Age { generation, .. }
             | Self::FenceMirrors { generation }
             | Self::NoteBasesMarked { generation }
@@ -131,6 +134,7 @@ impl Command {
             | Self::KeepBasesInPlace(_)
             | Self::FenceMirrors { .. }
             | Self::NoteBasesMarked { .. }
+            | Self::NoteDelays(_)
             | Self::NoteRules(_) => nothing,
             Self::Reconfigure { .. } | Self::Intend { .. } | Self::Freeze { .. } | Self::Abandon { .. } => {
                 Footprint { reshapes: Some(Reshape::KeepsKeys), ..nothing }

@@ -285,6 +285,14 @@ fn a_rewrite_on_the_base_of_another_version() {
 }
 
 #[test]
+fn the_delays_of_writes() {
+    let (mut golden, delays) = (Golden::default(), oncekv_types::CommitDelays::between(3, 7));
+    golden.record(Command::NoteDelays(delays.clone()));
+    golden.record(oncekv_types::Stamps { delays: Some(delays), ..Default::default() });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
 fn the_purge_of_a_folder() {
     let (mut golden, mut stamps) = (Golden::default(), oncekv_types::Stamps::default());
     let span = oncekv_types::Span::prefix(oncekv_types::Key::user("users/ada/").unwrap());

@@ -123,6 +123,9 @@ pub struct Stamps {
     /// Format 6. Each of its bases that has come from another key is [marked](crate::Item::has_moved_base).
     #[cbor(n(14), default, skip_if = "is_default")]
     pub marks_all_bases: bool,
+    /// Format 6.
+    #[n(16)]
+    pub delays: Option<crate::CommitDelays>,
     /// Format 6. The latest end of a skip that a merge has dropped, with none of the same stop left.
     #[cbor(n(20), default, skip_if = "is_default")]
     pub dropped_skip_end: Stamp,
@@ -215,7 +218,9 @@ impl Stamps {
             .ends()
             .chain(other.skips.ends())
             .filter(|&end| skips.ends().all(|kept| !kept.ends_same_stop_as(end)));
+        other.delays.iter().for_each(|delays| self.delays.get_or_insert_default().add(delays));
         Self {
+            delays: self.delays.take(),
             last: self.last.max(other.last),
             horizon: self.horizon.max(other.horizon),
             purged: (!purged.is_empty()).then_some(purged),

@@ -246,7 +246,8 @@ fn null_version_of_format_5(is_upgraded_first: bool, replace: impl Fn(&Cluster, 
     standby.run(&format!("restore {first} --prefix new/")).text();
     standby.run("rule set new/ --history").text();
     replace(&source, &standby);
-    let ran = standby.run(&format!("restore {first} {} --prefix new/ --overwrite", back_up(&source, "2.tar --since 1.tar")));
+    let ran =
+        standby.run(&format!("restore {first} {} --prefix new/ --overwrite", back_up(&source, "2.tar --since 1.tar")));
     assert!(ran.ok, "{}", ran.err);
     (history(&standby.node(1), "prefix=new/"), ran.err)
 }

@@ -102,6 +102,7 @@ pub(super) fn apply(
         }
         Command::NoteBasesMarked { .. } => replica.stamps.marks_all_bases = true,
         Command::NoteRules(serial) => replica.stamps.rules = replica.stamps.rules.max(serial),
+        Command::NoteDelays(delays) => replica.stamps.delays.get_or_insert_default().add(&delays),
         Command::FenceMirrors { .. } => replica.stamps.mirror_fence = replica.stamps.last,
         Command::Barrier => {}
         // A start replays it before this replica goes back to copying. Its digest would be one of damaged rows.

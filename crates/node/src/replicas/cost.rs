@@ -48,6 +48,7 @@ pub fn of(env: &Env, replica: &Replica, command: &Command) -> Result<Cost> {
         | Command::NoteBasesMarked { .. }
         | Command::FenceMirrors { .. }
         | Command::NoteRules(_)
+        | Command::NoteDelays(_)
         | Command::Reconfigure { .. }
         | Command::Split { .. }
         | Command::Intend { .. }

@@ -181,6 +181,7 @@ fn stamps_after_loss(env: &Env, span: &Span, known: Stamps) -> Result<Stamps> {
         },
         latest_brief_ms: known.latest_brief_ms.max(now_unix_ms),
         intents: known.intents,
+        delays: known.delays,
         skips: skipped.into_iter().fold(known.skips, Skips::and),
         dropped_skip_end: known.dropped_skip_end,
         // A purge that was under way has to be run again anyway, since deleted keys may be back.
@@ -286,7 +287,7 @@ fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, rem
                     false
                 }
             }
-            Command::DeleteSpan(_) | Command::EraseDecision(_) | Command::NoteRules(_) => true,
+            Command::DeleteSpan(_) | Command::EraseDecision(_) | Command::NoteRules(_) | Command::NoteDelays(_) => true,
             // The writes after it did nothing.
             Command::Freeze { .. } => break,
             // No client was told of these, and the new range starts afresh.

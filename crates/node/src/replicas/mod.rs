@@ -16,6 +16,7 @@ pub mod cost;
 mod count;
 pub mod decide;
 mod decoded;
+mod delays;
 mod directories;
 pub mod dirty;
 pub mod disowned;

@@ -68,6 +68,8 @@ pub struct Replica {
     pub(super) changes: Changes,
     pub(super) coming_locks: super::intents::ComingLocks,
     pub(super) full_keys: super::history::FullKeys,
+    /// Those that it has seen as the leader.
+    pub(super) seen_delays: oncekv_types::CommitDelays,
     pub(super) missed: MissedBytes,
     pub(super) decoded: Decoded,
     pub(super) meter: Meter,
@@ -114,6 +116,7 @@ impl Replica {
             changes: Changes::default(),
             coming_locks: Default::default(),
             full_keys: Default::default(),
+            seen_delays: Default::default(),
             missed: MissedBytes::default(),
             decoded: Decoded::default(),
             meter: Meter::default(),

@@ -93,6 +93,9 @@ impl Applying<'_> {
             self.erase_if_any(&item.position(key))?;
             self.note_stored(&item.position(key), None, item);
         }
+        if let Some(unix_ms) = kept.iter().chain(&marker).find_map(Item::replaced_unix_ms) {
+            self.note_if_late(unix_ms);
+        }
         if let Some(marker) = marker {
             self.env.store.writable(self.replicas.custody).put_empty(&marker.position(key), marker, self.as_of);
         }

@@ -355,21 +355,26 @@ fn a_purge_spares_kept_versions_and_their_deltas_but_leaves_no_erased_one_inside
     });
 }
 
-/// An open bug: see `journal/bugs/late-commit-shortens-a-versions-life.md`.
 #[test]
-#[should_panic(expected = "it went early")]
 fn a_version_is_kept_for_its_time_though_the_write_that_replaced_it_committed_late() {
     use oncekv_types::{History, PrefixRules, Rule};
     tell(Shape::default(), |cluster| {
         let rule = Rule { history: Some(History { every_s: None, for_s: Some(60) }), expire: None };
         cluster.set_rules(&[("", PrefixRules { rule: Some(rule), bucket: None })]);
         let ((first, _), [leader, one, other]) = (save(cluster, "k", Some(100)), crate::members(cluster, "k"));
+        let committed = cluster.now + secs(55);
         for follower in [one, other] {
-            cluster.machines[follower].stalled_until = cluster.now + secs(55);
+            cluster.machines[follower].stalled_until = committed;
         }
         assert_eq!(cluster.put(leader, "k", 100), Err(Error::OutcomeUnknown));
-        cluster.sleep(secs(90));
-        let kept = history(cluster, "k");
-        assert!(kept.iter().any(|(version, _)| *version == first), "it went early");
+        let is_kept = |cluster: &mut Cluster| history(cluster, "k").iter().any(|(version, _)| *version == first);
+        cluster.sleep(committed + secs(15) - cluster.now);
+        assert!(is_kept(cluster), "it went early");
+        let [leader, ..] = crate::members(cluster, "k");
+        cluster.kill(leader);
+        cluster.sleep(committed + secs(55) - cluster.now);
+        assert!(is_kept(cluster), "the next leader has erased it early");
+        cluster.sleep(secs(30));
+        assert!(!is_kept(cluster), "it stays");
     });
 }

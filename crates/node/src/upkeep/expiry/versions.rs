@@ -9,7 +9,7 @@ use crate::{
 use itertools::Itertools;
 use oncekv_replication::Command;
 use oncekv_storage::{Result, View};
-use oncekv_types::{Key, Rules, Span};
+use oncekv_types::{CommitDelays, Key, Rules, Span};
 use std::{ops::Range, time::Duration};
 
 /// So a version outlives its time by up to this part of it.
@@ -31,21 +31,28 @@ impl Sweep {
 
     /// Returns whether there is more to do at once.
     pub async fn step(&mut self, cx: &Cx, today_unix_ms: u64) -> Served<bool> {
+        let (range, start) = (self.basis.range, &self.basis.span.start);
+        if let Some(note) = cx.with(|replicas, _| replicas.get(range)?.unnoted_delays()) {
+            commit(cx, start, note).await?;
+        }
         if self.rest_unix_ms.contains(&today_unix_ms) {
             return Ok(false);
         }
         let (Basis { span, rules, .. }, step_keys) = (&self.basis, cx.env(|env| env.settings.step_keys));
         let (rest, its_rules) = (span.from(&self.next), rules.clone());
-        let read = move |view: &View| list(view, rest, &its_rules, today_unix_ms, step_keys);
-        let (due, next) = cx.unless_stalled(cx.read_index(&cx.env(|env| env.store.view().clone()), read)).await??;
+        let seen = cx.with(|replicas, env| Some((env.store.view().clone(), replicas.get(range)?.delays())));
+        let (view, delays) = seen.ok_or_else(|| cx.elsewhere(start))?;
+        let read = move |view: &View| list(view, rest, (&its_rules, &delays), today_unix_ms, step_keys);
+        let (due, next) = cx.unless_stalled(cx.read_index(&view, read)).await??;
+        drop(view);
         let longest_bytes = due.iter().map(|key| key.raw().len()).max().unwrap_or(1);
         // The oldest go first, so that no marker goes before the versions behind it.
         for keys in due.rchunks(step_keys.min(ENTRY_BYTES / longest_bytes)) {
-            await_room(cx, &span.start, keys.len()).await?;
+            await_room(cx, start, keys.len()).await?;
             if self.basis.confirm(cx).is_none() {
                 return Ok(false);
             }
-            commit(cx, &span.start, Command::EraseKept(keys.into())).await?;
+            commit(cx, start, Command::EraseKept(keys.into())).await?;
         }
         let pause = LONGEST_REST.min(rules.least_life_in(span).unwrap_or(Duration::MAX) / WALKS_IN_A_LIFE);
         let has_more = next < span.end;
@@ -56,7 +63,13 @@ impl Sweep {
 }
 
 /// The hidden keys that are due among the span's first rows, and where to go on. It takes each history whole.
-fn list(view: &View, span: Span, rules: &Rules, today_unix_ms: u64, step_keys: usize) -> Result<(Vec<Key>, Key)> {
+fn list(
+    view: &View,
+    span: Span,
+    lives: (&Rules, &CommitDelays),
+    today_unix_ms: u64,
+    step_keys: usize,
+) -> Result<(Vec<Key>, Key)> {
     let (mut due, mut judged_until) = (Vec::new(), Key::default());
     for (number, row) in view.keys(&span).enumerate() {
         let row = row?;
@@ -65,7 +78,7 @@ fn list(view: &View, span: Span, rules: &Rules, today_unix_ms: u64, step_keys: u
         }
         if row >= judged_until && row.is_kept() {
             let key = row.client_key();
-            due.extend(due_of(view, &key, rules, today_unix_ms)?);
+            due.extend(due_of(view, &key, lives, today_unix_ms)?);
             judged_until = key.history().end;
         }
     }
@@ -73,10 +86,10 @@ fn list(view: &View, span: Span, rules: &Rules, today_unix_ms: u64, step_keys: u
 }
 
 /// The newest first.
-fn due_of(view: &View, key: &Key, rules: &Rules, today_unix_ms: u64) -> Result<Vec<Key>> {
+fn due_of(view: &View, key: &Key, (rules, delays): (&Rules, &CommitDelays), today_unix_ms: u64) -> Result<Vec<Key>> {
     let has_come = |end: Option<u64>| end.is_some_and(|end| end <= today_unix_ms);
     let rows = view.items(&key.history()).map_ok(|(hidden, record)| {
-        (hidden, record.item.replaced_unix_ms().expect("it is kept"), record.item.is_marker())
+        (hidden, delays.commit_unix_ms(record.item.replaced_unix_ms().expect("it is kept")), record.item.is_marker())
     });
     let mut rows: Vec<_> = rows.try_collect()?;
     let is_deleted = matches!(rows[..], [(_, _, true), ..]) && view.item(key)?.is_none();

@@ -1,0 +1,76 @@
+//! The times in which a range's writes took long to commit. Format 6.
+//!
+//! A kept version has the time at which the write that replaced it was proposed, but it stayed current until that committed.
+
+use minicbor::{CborLen, Decode, Encode};
+
+const MOST: usize = 4;
+
+/// A write with a time between the two has committed by the second, and at most `most_ms` after its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode, CborLen)]
+struct Delay {
+    #[n(0)]
+    first_unix_ms: u64,
+    #[n(1)]
+    last_unix_ms: u64,
+    #[n(2)]
+    most_ms: u64,
+}
+
+impl Delay {
+    fn and(self, other: Self) -> Self {
+        Self {
+            first_unix_ms: self.first_unix_ms.min(other.first_unix_ms),
+            last_unix_ms: self.last_unix_ms.max(other.last_unix_ms),
+            most_ms: self.most_ms.max(other.most_ms),
+        }
+    }
+}
+
+/// In order. None is ever forgotten.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
+#[cbor(transparent)]
+pub struct CommitDelays(#[n(0)] Vec<Delay>);
+
+impl CommitDelays {
+    pub fn between(first_unix_ms: u64, last_unix_ms: u64) -> Self {
+        Self(vec![Delay { first_unix_ms, last_unix_ms, most_ms: last_unix_ms - first_unix_ms }])
+    }
+
+    /// By when a write with this time had committed.
+    pub fn commit_unix_ms(&self, unix_ms: u64) -> u64 {
+        let begun = self.0.iter().filter(|it| it.first_unix_ms <= unix_ms);
+        begun.map(|it| it.last_unix_ms.min(unix_ms.saturating_add(it.most_ms))).fold(unix_ms, u64::max)
+    }
+
+    pub fn covers(&self, other: &Self) -> bool {
+        other.0.iter().all(|&delay| self.has(delay))
+    }
+
+    fn has(&self, delay: Delay) -> bool {
+        self.0.iter().any(|&own| own.and(delay) == own)
+    }
+
+    /// If they are too many, two become one. That delays the versions between them too, so it takes the two for which that is least.
+    pub fn add(&mut self, other: &Self) {
+        for &delay in &other.0 {
+            if !self.has(delay) {
+                self.0.insert(self.0.partition_point(|own| *own < delay), delay);
+            }
+            let pairs = self.0.windows(2).map(|pair| pair[0].and(pair[1])).enumerate().filter(|_| self.0.len() > MOST);
+            let harm = |it: &Delay| u128::from(it.last_unix_ms - it.first_unix_ms) * u128::from(it.most_ms);
+            if let Some((place, both)) = pairs.min_by_key(|(_, both)| harm(both)) {
+                self.0.splice(place..place + 2, [both]);
+            }
+        }
+    }
+}
+
+#[test]
+fn many_short_delays_neither_shorten_a_long_one_nor_take_its_length() {
+    let mut delays = CommitDelays::between(100, 1100);
+    (2..20).for_each(|at| delays.add(&CommitDelays::between(at * 1000, at * 1000 + 5)));
+    assert_eq!([99, 100, 1000, 1101].map(|it| delays.commit_unix_ms(it)), [99, 1100, 1100, 1101]);
+    assert!((2..20).all(|at| delays.commit_unix_ms(at * 1000) == at * 1000 + 5));
+    assert!(delays.0.len() == MOST && delays.covers(&CommitDelays::between(2000, 2005)));
+}
