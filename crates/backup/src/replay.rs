@@ -289,7 +289,8 @@ impl Replay<'_> {
     /// An old value is often past its expiry. Under a rule, that has kept it and left a marker.
     fn undo_expiry(&self) -> Result<Found> {
         let found = self.find()?;
-        if let Some(marker) = found.kept.first().filter(|it| found.value.is_none() && it.deleted && !was_restored(it)) {
+        let is_from_here = |it: &Record| has_no_id(it) || !was_restored(it);
+        if let Some(marker) = found.kept.first().filter(|it| found.value.is_none() && it.deleted && is_from_here(it)) {
             wait(destroy(self.writer.client.clone(), marker.clone()))?;
         }
         Ok(found)

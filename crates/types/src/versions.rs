@@ -37,6 +37,10 @@ pub struct Keep {
     #[cbor(n(3), default, skip_if = "std::ops::Not::not")]
     #[serde(default)]
     pub is_of_format_6: bool,
+    /// Format 6. It is the delete of a value that has expired, under suspension.
+    #[cbor(n(4), default, skip_if = "std::ops::Not::not")]
+    #[serde(skip)]
+    pub is_expiry: bool,
 }
 
 impl Keep {
@@ -51,6 +55,7 @@ impl Keep {
         let ruled = rule.map(|rule| Self { every_s: rule.every_s, is_of_format_6: rule.is_of_format_6, ..self });
         match self.every_s {
             _ if self == Self::unversioned() => ruled,
+            _ if self.is_expiry => rule.map(|rule| Self { is_expiry: rule.is_suspended, ..rule }),
             Some(Self::ENDLESS_S) => ruled.or(Some(self)),
             _ => Some(Self { is_of_format_6: rule.is_some_and(|rule| rule.is_of_format_6), ..self }),
         }
@@ -127,6 +132,18 @@ impl Item {
 
     pub fn is_marker(&self) -> bool {
         self.versioning().is_marker
+    }
+
+    /// With a name of its own, it would pass for a client's, and a standby would keep it for ever.
+    pub fn is_restored_without_id(&self) -> bool {
+        self.is_restored() && self.versioning().first_version.is_none() && !self.attributes.contains_key(crate::PUT_AT)
+    }
+
+    /// Whether a restore or a mirror has stored it.
+    pub fn is_copy(&self) -> bool {
+        let VersionInfo { first_version, is_client_s, .. } = self.versioning();
+        let has_given_id = self.is_restored() && first_version.is_some() && !is_client_s;
+        has_given_id || self.is_restored_without_id() || self.mirrored().is_some()
     }
 
     /// `None` for a key's current value. A marker has its own date.

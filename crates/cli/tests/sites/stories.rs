@@ -276,26 +276,37 @@ fn a_standby_follows_a_source_that_has_undone_a_delete() {
     assert_eq!(history(&standby, "a"), "1");
 }
 
-/// A known issue.
-#[test]
-#[should_panic(expected = "they differ")]
-fn an_expiry_in_a_suspended_bucket_leaves_a_standby_like_its_source() {
-    // A slow machine needs longer to enable versioning again before the value is due.
+/// `bin/named` expires above a kept null version, and `bin/null` is one itself. The source has `versioning` by then.
+fn expire_at_a_suspended_standby(versioning: &str) {
+    // A slow machine needs longer to get there before the values are due.
     let set_up = |life_s: u64| {
         let [source, standby] = sites();
-        tell(&source, "bin/a=first");
+        let expires = [("oncekv-expires", &*format!("{life_s}s"))];
+        tell(&source, "bin/named=first");
         assert!(bucket::set(source.node(1), VERSIONING, "Enabled"));
         let began = std::time::Instant::now();
-        source.node(1).send("PUT", "/v1/kv/bin/a", &[("oncekv-expires", &format!("{life_s}s"))], b"brief");
+        source.node(1).send("PUT", "/v1/kv/bin/named", &expires, b"brief");
         assert!(bucket::set(source.node(1), VERSIONING, "Suspended"));
+        source.node(1).send("PUT", "/v1/kv/bin/null", &expires, b"brief");
         update(&source, &standby, "1.tar");
-        assert!(bucket::set(source.node(1), VERSIONING, "Enabled"));
+        assert!(bucket::set(source.node(1), VERSIONING, versioning));
         (began.elapsed().as_secs() < life_s).then_some([source, standby])
     };
-    let [source, standby] = [4, 12, 60].into_iter().find_map(set_up).unwrap();
-    crate::harness::until("it has expired", || [&source, &standby].iter().all(|it| it.run("ls").text().is_empty()));
+    let [source, standby] = [6, 18, 60].into_iter().find_map(set_up).unwrap();
+    crate::harness::until("they expire", || [&source, &standby].iter().all(|it| it.run("ls").text().is_empty()));
     update(&source, &standby, "2.tar --since 1.tar");
-    assert_eq!(history(&standby, "bin/a"), history(&source, "bin/a"), "they differ");
+    let histories = |site| ["bin/named", "bin/null"].map(|key| history(site, key));
+    assert_eq!(histories(&standby), histories(&source));
+}
+
+#[test]
+fn an_expiry_in_a_suspended_bucket_leaves_a_standby_like_its_source() {
+    expire_at_a_suspended_standby("Enabled");
+}
+
+#[test]
+fn an_expiry_that_erases_a_null_version_at_the_source_does_so_at_its_standby() {
+    expire_at_a_suspended_standby("Suspended");
 }
 
 #[test]
@@ -429,9 +440,7 @@ fn a_mirrored_delete_under_suspension_spares_the_target_s_own_null_version() {
     assert_eq!(history(&target, "bin/a"), "- 1 own");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "it stays")]
 fn a_standby_destroys_a_copy_with_no_id_that_a_mirror_has_replaced() {
     let [source, standby] = sites();
     tell(&source, "a=1");

@@ -159,6 +159,9 @@ pub struct Keeping {
     /// A mirror's null version takes that id from the old value, which gets one of its own. No batch does, so it is never stored.
     #[cbor(skip)]
     pub names_old: bool,
+    /// The marker is all that is left of a restored value that has expired, and so counts as restored. No batch makes one.
+    #[cbor(skip)]
+    marks_restored: bool,
 }
 
 impl Replacement<'_> {
@@ -166,7 +169,11 @@ impl Replacement<'_> {
     pub fn plan(self, view: &View, (range, shape): (&Span, Unique), full: &mut FullKeys) -> Result<Option<Keeping>> {
         let Self { key, old, keep, searched, mut marker, unix_ms } = self;
         let namesake = keep.given_id().map(|id| select_after(view, key, id, searched)).transpose()?.flatten();
-        let (is_old_namesake, erases) = match namesake {
+        // A copy's source may no longer be suspended, and keep its null version. If not, the next restore or comparison destroys that.
+        let expires_copy = keep.is_expiry && old.is_some_and(Item::is_copy);
+        let spares_null =
+            expires_copy && namesake.as_ref().is_some_and(|(found, null)| found.is_kept() && !null.item.is_marker());
+        let (is_old_namesake, erases) = match namesake.filter(|_| !spares_null) {
             Some((found, _)) => (found == *key, found.is_kept().then_some(found)),
             None => (false, None),
         };
@@ -205,7 +212,7 @@ impl Replacement<'_> {
             }
         }
         let next = VersionInfo {
-            is_named: !keep.is_suspended,
+            is_named: !keep.is_suspended || spares_null,
             most_older: before + u32::from(keeps_old),
             first_version: keep.first_version(),
             ..VersionInfo::default()
@@ -220,6 +227,7 @@ impl Replacement<'_> {
             leaves_tombstone: erases.is_some() && keep.is_of_format_6 && keep.restores.is_none(),
             erases,
             names_old: false,
+            marks_restored: expires_copy && is_old_namesake && old.is_some_and(Item::is_restored),
         };
         Ok(range.covers(&key.history()).then_some(keeping))
     }
@@ -238,6 +246,7 @@ pub fn kept_by(old: &Item, new: &Item) -> Option<Item> {
         erases: None,
         leaves_tombstone: false,
         names_old: false,
+        marks_restored: false,
     }
     .kept(old, Some(new), new.stamp())
 }
@@ -267,7 +276,7 @@ impl Keeping {
             attributes: Default::default(),
             form: Default::default(),
             tail: None,
-            stamped: Some(Stamped { stamp, ..Stamped::default() }),
+            stamped: Some(Stamped { stamp, is_date_given: self.marks_restored, ..Stamped::default() }),
             versioning: Some(versioning.into()),
         })
     }

@@ -177,12 +177,9 @@ impl Applying<'_> {
     }
 
     /// S3 has shown it by that name, while a newer version was `null`.
-    /// A copy's erasure leaves one that was restored with no id, or that would pass for a client's and stay for ever.
+    /// A copy's erasure leaves one that was [restored with no id](Item::is_restored_without_id).
     fn name(&mut self, hidden: &Key, is_by_copy: bool, as_of: impl Fn(&Record) -> Option<AsOf>) -> Result<()> {
-        let stays = |item: &Item| {
-            let is_client_s = item.attributes.contains_key(oncekv_types::PUT_AT);
-            is_by_copy && item.is_restored() && item.versioning().first_version.is_none() && !is_client_s
-        };
+        let stays = |item: &Item| is_by_copy && item.is_restored_without_id();
         let old = self.env.store.view().item(hidden)?;
         if let Some(old) = old.filter(|old| old.item.id() == VersionId::Null && !stays(&old.item)) {
             let versioning = Some(VersionInfo { is_named: true, ..old.item.versioning() }.into());

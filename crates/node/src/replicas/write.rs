@@ -143,7 +143,8 @@ impl Applying<'_> {
             let Some(keeping) = &mut keeping else {
                 return Ok(self.refuse(place, too_many_versions(Some(keep), Outcome::TooManyVersions)));
             };
-            keeping.names_old = write.mirror.is_some() && !keeping.next.is_named;
+            let stays_unnamed = keep.is_of_format_6 && old.is_some_and(|old| old.item.is_restored_without_id());
+            keeping.names_old = write.mirror.is_some() && !keeping.next.is_named && !stays_unnamed;
         }
         let Some(mut item) = new else {
             match &keeping {

@@ -317,7 +317,9 @@ impl Leader {
         due: Version,
         rules: Arc<Rules>,
     ) -> Served<Outcome> {
-        let command = WriteCommand { condition: Condition::version(due), ..WriteCommand::deletion(key.clone()) };
+        let suspended = self.cx.env(|env| env.keep(key)).filter(|keep| keep.is_suspended && keep.is_of_format_6);
+        let keep = suspended.map(|keep| oncekv_types::Keep { is_expiry: true, ..keep }.into());
+        let command = WriteCommand { condition: Condition::version(due), keep, ..WriteCommand::deletion(key.clone()) };
         let write = self.upkeep(range, term, self.cx.env(|env| env.unique()), command.into());
         let _turn = self.turns.share(key).await;
         self.submit(Ready { due_by: Some(rules), ..write }.into()).await

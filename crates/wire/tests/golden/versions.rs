@@ -18,7 +18,7 @@ fn versions() {
         first_version: Some(UNIQUE),
     };
     let kept = Item { versioning: Some(info.into()), ..item() };
-    let keep = Some(Keep { every_s: Some(600), is_suspended: true, restores: Some(UNIQUE), is_of_format_6: false });
+    let keep = Some(Keep { every_s: Some(600), is_suspended: true, restores: Some(UNIQUE), ..Keep::default() });
     golden.record(kept.position(&key())).record(kept).record(key().at(VersionId::Named(UNIQUE)));
     golden.record(Clause { read_version: Some((key(), UNIQUE)), keep, is_transfer: true, ..Clause::new(key()) });
     golden.record(Scan { span: span(), folders: None, versions: true });
@@ -45,6 +45,13 @@ fn the_mark_of_a_client_s_version_keeps_its_bytes() {
 fn what_a_rule_keeps_in_format_6() {
     let mut golden = Golden::default();
     golden.record(Keep { is_of_format_6: true, ..Keep::default() });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn an_expiry_under_suspension() {
+    let mut golden = Golden::default();
+    golden.record(Keep { is_suspended: true, is_of_format_6: true, is_expiry: true, ..Keep::default() });
     insta::assert_snapshot!(golden);
 }
 
