@@ -1,4 +1,4 @@
-# A write that commits late shortens the life of the version that it replaces (open)
+# A write that committed late shortened the life of the version that it replaced
 
 **Found by.** Seed 2100725 of `b1958a91`, as `expired early`.
 
@@ -7,6 +7,13 @@
 **Cause.** `for` counts from the time in the log entry that replaced the value. That entry had 23.4 s, and took over four seconds to commit, on slow links.
 If a range has no majority for longer than `for`, and such an entry then commits, the version goes at once.
 
-**No fix has been tried.** Replicas must agree on the time, and none is in the log for the commit. The sweep could spare a range's versions by as long as its last entries took to commit, which needs a stored field.
+**Fix.** A leader that keeps a version over a second after its write's time proposes `NoteDelays` in the same turn. So the note reaches the others with the news of the commit, and one that has not had that news sees the delay itself.
+A range stores up to four such times, and joins the two nearest if it gets more. The sweep counts each version that was replaced in one from its end. The leader also remembers what it has seen, and notes that again if a split or a freeze took the first note.
 
-**Test.** `a_version_is_kept_for_its_time_though_the_write_that_replaced_it_committed_late`, which is expected to fail.
+**Not done.** Replicas could each remember what they applied late, with no new entry. But a follower that catches up applies everything late, and a restart forgets.
+One delay for a whole range would have put off all its later versions by the longest outage that it has ever had.
+
+**Cost.** A command and a stored field of format 6, and one look at the clock for each write that keeps a version. While commits take over a second, one more entry a second.
+A leader that starts can't tell when its last entries committed, so their versions count from then. A scan's `replaced` still has the write's time.
+
+**Test.** `a_version_is_kept_for_its_time_though_the_write_that_replaced_it_committed_late`.
