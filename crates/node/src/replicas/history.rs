@@ -304,6 +304,7 @@ mod tests {
                 erases: Some(key()),
                 leaves_tombstone,
                 names_old: false,
+                marks_restored: false,
             });
         }
         insta::assert_snapshot!(golden);
