@@ -71,9 +71,9 @@ impl Naming {
 }
 
 /// The part of `span` that comes after `marker`, and after the folder that it is in.
-pub fn after(span: &Span, folders: Option<&Folders>, marker: &Key) -> Span {
+pub fn after(span: &Span, folders: Option<&Folders>, marker: &Key, versions: bool) -> Span {
     let folder = folders.filter(|_| span.contains(marker)).and_then(|folders| folders.folder_of(marker));
-    span.from(&folder.map_or_else(|| marker.successor(), |folder| folder.prefix_end()))
+    span.from(&folder.map_or_else(|| marker.successor(), |folder| Folders::end_of(&folder, versions)))
 }
 
 pub fn folders(whole_prefix: &str, delimiter: &Option<String>) -> Option<Folders> {
@@ -154,7 +154,7 @@ impl Call<'_> {
         let span = self.objects(Role::ReadOnly, &input.bucket, prefix).await?;
         let naming = Naming::new(&start, &input.encoding_type)?;
         let folders = folders(&format!("{start}{prefix}"), &input.delimiter);
-        let span = after(&span, folders.as_ref(), &Key::new(Space::User, &format!("{start}{marker}")));
+        let span = after(&span, folders.as_ref(), &Key::new(Space::User, &format!("{start}{marker}")), false);
         Ok((Scan { span, folders, versions: false }, naming))
     }
 }

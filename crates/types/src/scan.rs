@@ -35,6 +35,14 @@ impl Folders {
         let found = key.raw().get(skipped..)?.windows(delimiter.len().max(1)).position(|part| part == delimiter)?;
         Some(Key::from_raw(&key.raw()[..skipped + found + delimiter.len()]))
     }
+
+    /// Where a scan goes on after that subfolder. The kept versions of `k` lie at the end of `k\0`, and are not in it.
+    pub fn end_of(folder: &Key, versions: bool) -> Key {
+        match folder.raw() {
+            [key @ .., 0] if versions => Key::from_raw(key).history().start,
+            _ => folder.prefix_end(),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]

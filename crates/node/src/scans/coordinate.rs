@@ -18,8 +18,8 @@ use futures_util::future::try_join_all;
 use lru::LruCache;
 use oncekv_service::Request;
 use oncekv_types::{
-    Cursor, Error, Format, Key, MAX_VALUE_BYTES, Moment, NodeId, Page, PageSize, Point, RangeStamps, Scan, ScanEntry,
-    Space, Span, Unique,
+    Cursor, Error, Folders, Format, Key, MAX_VALUE_BYTES, Moment, NodeId, Page, PageSize, Point, RangeStamps, Scan,
+    ScanEntry, Space, Span, Unique,
 };
 use oncekv_wire::{Op, Refusal, Reply};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -364,7 +364,7 @@ impl Scans {
             };
             // A folder may go on in the next stretches.
             let after_folder = match more.last() {
-                Some(ScanEntry::Folder(folder)) => folder.prefix_end(),
+                Some(ScanEntry::Folder(folder)) => Folders::end_of(folder, versions),
                 _ => Key::default(),
             };
             listed_bytes += memory_bytes(&more);

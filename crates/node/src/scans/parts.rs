@@ -328,7 +328,7 @@ fn list(
                 return Ok((entries, wanted, Some(key)));
             }
             if let Some(folder) = folders.as_ref().and_then(|folders| folders.folder_of(&key.client_key())) {
-                span.start = folder.prefix_end();
+                span.start = Folders::end_of(&folder, versions);
                 entries.push(ScanEntry::Folder(folder));
                 continue 'seek;
             }

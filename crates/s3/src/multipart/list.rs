@@ -79,7 +79,7 @@ impl Call<'_> {
         if let Some(name) = input.key_marker.as_ref().filter(|name| !name.is_empty()) {
             // With no id, all of the name's uploads are passed over. `z` is above every digit.
             let id = input.upload_id_marker.as_deref().filter(|id| !id.is_empty()).unwrap_or("z");
-            span = list::after(&span, folders.as_ref(), &key(&format!("{name}\0{id}")));
+            span = list::after(&span, folders.as_ref(), &key(&format!("{name}\0{id}")), false);
         }
         let (naming, limit) =
             (Naming::new(&start, &input.encoding_type)?, list::limit(input.max_uploads, MAX_ENTRIES)?);

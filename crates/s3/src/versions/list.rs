@@ -19,7 +19,7 @@ impl Call<'_> {
             (Naming::new(&start, &input.encoding_type)?, self.versioning(&input.bucket).await?.is_some());
         let folders = folders(&format!("{start}{prefix}"), &input.delimiter);
         let marker = Key::new(Space::User, &format!("{start}{}", input.key_marker.as_deref().unwrap_or_default()));
-        let later_keys = after(&objects, folders.as_ref(), &marker);
+        let later_keys = after(&objects, folders.as_ref(), &marker, versions);
         let find_place = async || {
             S3Result::<_>::Ok(
                 self.place_within(&marker, &input)
@@ -49,7 +49,13 @@ impl Call<'_> {
                 true => VersionId::Null,
                 false => lasting_id(item),
             }));
-            let is_latest = Some(begun.insert(key) && (item.is_marker() || item.replaced_unix_ms().is_none()));
+            let is_latest = Some(match item.is_marker() {
+                _ if !begun.insert(key) => false,
+                // Keys that go on from it with a zero byte lie before its history, so an earlier page may have had its value.
+                true if *key < marker => self.store.head(key).await?.is_none(),
+                true => true,
+                false => item.replaced_unix_ms().is_none(),
+            });
             let (key, last_modified) = (Some(naming.encode(naming.plain(key))), timestamp(item.modified_unix_ms));
             match item.is_marker() {
                 true => markers.push(DeleteMarkerEntry { is_latest, key, last_modified, owner: owner(), version_id }),

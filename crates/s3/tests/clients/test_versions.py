@@ -47,6 +47,27 @@ def test_a_deleted_object_comes_back_when_its_marker_is_deleted(cluster, s3, buc
         s3.get_object(**where, VersionId="null")
 
 
+@pytest.mark.parametrize("page_size", [1, 2, 1000])
+@pytest.mark.parametrize("delimiter", ["", "\0"])
+def test_a_key_is_listed_whole_though_another_goes_on_from_it_with_a_zero_byte(s3, bucket, page_size, delimiter):
+    set_versioning(s3, bucket, "Enabled")
+    for key in ["j", "j\0x", "k", "k\0x"] * 2:
+        s3.put_object(Bucket=bucket, Key=key, Body=b"x")
+        s3.delete_object(Bucket=bucket, Key=key)
+    s3.put_object(Bucket=bucket, Key="k", Body=b"x")
+    pages = s3.get_paginator("list_object_versions").paginate(Bucket=bucket, MaxKeys=page_size, Delimiter=delimiter)
+    listed = [it for page in pages for it in page.get("Versions", []) + page.get("DeleteMarkers", [])]
+    for key, count in [("j", 4), ("k", 5)]:
+        assert sorted(it["IsLatest"] for it in listed if it["Key"] == key) == [False] * (count - 1) + [True]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_versions_after_a_key_include_those_of_keys_that_go_on_from_it_with_a_zero_byte(s3, bucket):
+    set_versioning(s3, bucket, "Enabled")
+    s3.put_object(Bucket=bucket, Key="k\0x", Body=b"x")
+    assert "Versions" in s3.list_object_versions(Bucket=bucket, KeyMarker="k")
+
+
 def test_a_suspended_bucket_replaces_only_the_null_version(s3, bucket):
     for status, body in [("Suspended", b"1"), ("Enabled", b"22"), ("Suspended", b"333"), ("Suspended", b"4444")]:
         set_versioning(s3, bucket, status)
