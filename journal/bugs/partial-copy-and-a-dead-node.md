@@ -29,6 +29,9 @@ A delete has to be durable on two nodes, and n3 is the only second one. We thoug
 | n2 becomes the only voter | That change needs a commit too, and one disk would then hold every write |
 | A [stand-in](../keys-first.md) for n1 | Adding it needs a commit too. And n3 lacks room for the keys themselves |
 
+A last look for a small fix found none. The third option is the only safe one: n3 would move its log to the snapshot's index, and store entries without applying them. Its log would then claim entries whose rows it
+lacks, so each rule that goes by a log's end would need checking again, in the model too. A mistake there loses data, and this bug only refuses.
+
 Where there is a spare node, the state no longer lasts: placement moves such a replica as in a drain. Before, it mostly left because its node was taken for slow, but not on every seed of the story.
 
 **Cost.** While one member is down and another is catching up, a delete gets 429 after 3 s, as a put does. It used to wait longer, and might then get 504.

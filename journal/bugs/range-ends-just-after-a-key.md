@@ -18,3 +18,11 @@ with a zero byte, and that third key is then refused under a rule.
 `an_upgrade_gives_a_key_that_its_range_ends_just_after_room_for_its_history`. Two stories that need such a bound now run in format 5.
 
 **Cost.** After the upgrade, one range may be moved for each such bound.
+
+**Why the rest stays open.** `k`'s history lies after all keys that begin with `k\0`, and must be in `k`'s range. So either those keys are never split, or `k` has no room. We weighed three ways, and built none:
+
+| Option | Verdict |
+|---|---|
+| Prefer bounds with no zero byte | A split by size already takes the shortest bound in the middle fifth, and none parts a history that exists. What is left is a group of keys that is large or hot by itself, and must split |
+| Merge across the bound when `k` is refused | It needs a new message to placement, and one put of `app` would merge all of `app\0…` into a range that can never split again |
+| Keep a history just after its key | That is the fix, but it moves every kept version: a new format, with a conversion |

@@ -10,4 +10,7 @@
 
 **Left.** Another program may take this room too, or the journal may be too full of headers to make room for their rows. Starting with no checkpoint would mean going on in the old journal, behind which torn batches with its salt may lie.
 
+A later look found no smaller way. The expected failure gives the start not one byte, so it can make neither a new epoch nor a new salt durable, and may not vote or acknowledge. A node that only
+serves reads without those would be a new standing for every replica. It waits and loses nothing, and its peers serve meanwhile.
+
 **Test.** `a_node_with_no_dead_block_left_starts_though_its_journal_is_the_shortest`, which was expected to fail. Now `a_node_starts_though_another_program_takes_all_that_it_frees` is.
