@@ -109,6 +109,7 @@ pub fn refound(
     let intents = adopt_intents(replicas, env, &lost.span, remains, is_merged)?;
     let members = vec![Member { node: env.id, replica, role: Role::Voter, born: env.store.epoch(), stand_in: None }];
     let stamps = stamps_after_loss(env, &lost.span, Stamps { intents, ..remains.stamps.clone() })?;
+    remains.mark_shared_dates(env.store.writable(replicas.custody), &lost.span)?;
     env.forget_saved_rules();
     let recovered_at = (env.formats.active() >= Format::SIXTH).then_some(stamps.last);
     let state = RangeState {

@@ -10,6 +10,8 @@
 //! Invariant: an intact row gives way to an earlier one only if it is *refuted*: a certain receipt shows that its write did
 //! not store it. So every copy's receipts are read before any item. A key that ends up behind any receipt or tombstone is named.
 
+mod undone_dates;
+
 use super::{
     absences::Absences,
     history,

@@ -118,7 +118,6 @@ fn put_just_now() -> Cluster {
 }
 
 #[test]
-#[should_panic(expected = "a read passes")]
 fn a_date_that_a_value_shares_with_one_that_a_recovery_has_undone_does_not_hold() {
     let cluster = &mut put_just_now();
     let kept = second(&read(cluster, 0));

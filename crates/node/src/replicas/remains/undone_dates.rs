@@ -1,0 +1,37 @@
+//! A value that a forced recovery has undone may have had the same `Last-Modified` as the one that is left.
+//!
+//! Later dates need no mark, since [a get](crate::reads::get) allows for those.
+
+use super::Remains;
+use oncekv_storage::{Place, Result, Store};
+use oncekv_types::{MOST_AHEAD_S, Span, Stamp};
+
+/// A date has only seconds, and leaders' clocks differ.
+const SLACK_MS: u64 = 3000;
+
+impl Remains {
+    /// For the span's last values, and those of keys that are known to have lost a write.
+    pub fn mark_shared_dates(&self, store: &mut Store, span: &Span) -> Result<()> {
+        let (view, mut last, mut doubted) = (store.view().clone(), self.stamps.last, Vec::new());
+        let ms = |stamp: Stamp| stamp.reached_at().0;
+        for row in view.items(span) {
+            let (key, record) = row?;
+            let item = &record.item;
+            last = last.max(item.stamp());
+            // A date that was ahead passes to later values as a whole second.
+            let ahead_ms = if item.modified_unix_ms.is_multiple_of(1000) { 1000 * MOST_AHEAD_S } else { 0 };
+            let shared_until_ms =
+                if self.setbacks.contains_key(&key) { u64::MAX } else { ms(item.stamp()) + SLACK_MS + ahead_ms };
+            if shared_until_ms >= ms(last) && item.stamped.is_some_and(|it| !it.shares_date) && !key.is_hidden() {
+                doubted.push((key, shared_until_ms));
+            }
+        }
+        for (key, _) in doubted.into_iter().filter(|&(_, shared_until_ms)| shared_until_ms >= ms(last)) {
+            let Some(old) = view.item(&key)? else { continue };
+            let mut item = old.item.clone();
+            item.stamped.iter_mut().for_each(|stamped| stamped.shares_date = true);
+            store.put(&key, Some(&old), item, old.as_of, Place::default());
+        }
+        Ok(())
+    }
+}
