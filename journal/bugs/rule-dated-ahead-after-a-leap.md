@@ -6,13 +6,15 @@
 
 **Cause.** Copies go by dates, and must spare what came before the rule. So a rule was dated after the latest value on any node.
 
-**Fix.** If that is over 10 s ahead, one listing of the prefix gives the date instead. It costs nothing otherwise.
+**Fix.** If that is over 10 s ahead, a scan of the prefix gives the date instead. It costs nothing otherwise. At first it read only one page, so a prefix of 1,000 keys had the bug still.
 
-**Still open,** if the prefix has a value from the leap, or more than one page. No single date parts such values from the later ones, and keeping data is the safe side.
+**Still open,** if the prefix has a value from the leap, or takes over 3 s to scan. No single date parts such values from the later ones, and keeping data is the safe side.
 
 | Option | Why not |
 |---|---|
 | Give the rule the stretch of dates that the leap covered, and spare only that | A target in format 5 drops the field, so the two sites' rules would differ for good |
 | Say in each value whether it is under the rule | Backups and mirrors carry only attributes, and those may be at their limit |
+| Refuse the rule until that date | A wrong year would then keep the source from expiring too, where now only its copies are late |
+| Mark the later values by their dates' milliseconds | One in 1,000 of the leap's values would have the mark, and go early |
 
 **Tests.** `a_rule_holds_in_copies_though_a_leap_has_dated_a_key_of_another_prefix`, seen to fail. The story after it is expected to fail.

@@ -11,6 +11,7 @@ use std::{
     collections::BTreeSet,
     num::NonZeroU64,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
 };
 use tokio::time::timeout;
 
@@ -19,6 +20,9 @@ const MAX_TABLE_BYTES: usize = 2 << 20;
 
 /// Only a wrong clock or an inherited date puts a value further ahead, and it may be under any prefix.
 const FAR_AHEAD_MS: u64 = 10_000;
+
+/// How long a new rule may look for that value under its own prefix.
+const SCAN_FOR: Duration = Duration::from_secs(3);
 
 const TOO_MUCH: AccessError = AccessError::Invalid("a cluster's rules may take 2 MiB in all");
 
@@ -85,17 +89,27 @@ impl Access {
         .await
     }
 
-    /// Of its values and kept versions. `None` unless one page has them all, since keys may move between two.
+    /// Of its values and kept versions, at one moment. `None` if a scan of them takes too long.
     async fn latest_date_under(&self, prefix: &str) -> Option<u64> {
         let scan = Scan { span: Span::prefix(Key::new(Space::User, prefix)), folders: None, versions: true };
-        let list = Request::List { scan, entries: PageSize::MAX_ENTRIES, room_bytes: Some(1 << 20) };
-        let Ok(Ok(Response::Page(page))) = timeout(REFRESH_INTERVAL, self.service.call(list)).await else {
-            return None;
-        };
+        let page = PageSize { entries: PageSize::MAX_ENTRIES, values: false, room_bytes: PageSize::VALUE_BYTES as u32 };
         let date =
             |entry: &ScanEntry| if let ScanEntry::Item { item, .. } = entry { item.written_unix_ms() } else { 0 };
-        let is_whole = page.cursor.is_none() && page.entries.len() < PageSize::MAX_ENTRIES as usize;
-        is_whole.then(|| page.entries.iter().map(date).max().unwrap_or(0))
+        let mut open = None;
+        let read_all = async {
+            let (mut request, mut latest_unix_ms) = (Request::Scan { scan, page }, 0);
+            loop {
+                let Ok(Response::Page(found)) = self.service.call(request).await else { return None };
+                (latest_unix_ms, open) = (found.entries.iter().map(date).fold(latest_unix_ms, u64::max), found.cursor);
+                let Some(cursor) = open.clone() else { return Some(latest_unix_ms) };
+                request = Request::NextPage { cursor, page };
+            }
+        };
+        let latest_unix_ms = timeout(SCAN_FOR, read_all).await.ok().flatten();
+        if let Some(cursor) = open {
+            timeout(REFRESH_INTERVAL, self.service.call(Request::CloseScan(cursor))).await.ok();
+        }
+        latest_unix_ms
     }
 
     /// As the system range's leader dates a write. This node may have yet to learn that its clock is slow.

@@ -597,8 +597,9 @@ fn expiry_in_a_copy(cluster: &mut Cluster, key: &str) -> Option<u64> {
     rules.expiry_unix_ms(&Key::user(key).unwrap(), &item)
 }
 
-fn set_a_rule_after_a_leap_has_dated(key: &str) {
+fn set_a_rule_after_a_leap_has_dated(key: &str, other_keys: usize) {
     tell(Shape::default(), |cluster| {
+        (0..other_keys).for_each(|number| _ = version(cluster.put(0, &format!("front-{number}"), 10)));
         cluster.start_servers();
         cluster.sleep(secs(5));
         set_clocks(cluster, DAY_MS);
@@ -615,14 +616,14 @@ fn set_a_rule_after_a_leap_has_dated(key: &str) {
 
 #[test]
 fn a_rule_holds_in_copies_though_a_leap_has_dated_a_key_of_another_prefix() {
-    set_a_rule_after_a_leap_has_dated("other");
+    set_a_rule_after_a_leap_has_dated("other", 1100);
 }
 
 /// An open bug: see `journal/bugs/rule-dated-ahead-after-a-leap.md`.
 #[test]
 #[should_panic(expected = "its copy never expires")]
 fn a_rule_holds_in_copies_though_a_leap_has_dated_one_of_its_own_keys() {
-    set_a_rule_after_a_leap_has_dated("front-earlier");
+    set_a_rule_after_a_leap_has_dated("front-earlier", 0);
 }
 
 #[test]
