@@ -10,11 +10,11 @@
 Only a standby that is given a new backup still moves a version, if all above it were restored: its source has brought that one back.
 
 **Not done.** The node could mark such a value, and keep it at any later write. But under no rule a write says nothing of histories, and catch-up and the count of room go by what it says.
-So the restore looks first, and a client's write in the moment between that look and the put can still have the version moved.
+So the restore looks first. A client may have the value kept just after that, so a put under a current value's id is conditional on that value. If it fails, a copy follows, or for a large value the command fails.
 
 **Cost.** One scan before each value with an id, if the cluster has ever kept a version. An S3 ETag that is made from the id is new for the copy.
 
 **Checks that changed.** Three tests expected the moved version, and now expect it in its place. A new one moves it as release 0.5.0 did, and has the old result.
 The model excused any kept version that had been current at a mirror's source. It now excuses only one that a client has brought back by destroying the newest, which takes it out of the source's history too.
 
-**Tests.** `a_restore_leaves_a_deleted_version_in_its_history`, `repeated_restores_add_one_copy_of_a_kept_version_and_leave_that_where_it_is` and `a_mirror_spares_a_kept_version_whose_value_a_restore_has_brought_back_at_the_source`.
+**Tests.** `a_restore_leaves_a_version_in_its_history_though_a_client_has_it_kept_just_before_the_put`, `a_restore_leaves_a_deleted_version_in_its_history`, `repeated_restores_add_one_copy_of_a_kept_version_and_leave_that_where_it_is` and `a_mirror_spares_a_kept_version_whose_value_a_restore_has_brought_back_at_the_source`.

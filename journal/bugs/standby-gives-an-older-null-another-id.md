@@ -8,7 +8,7 @@
 
 **Fix.** It gets its id at once if the cluster's rules keep its key's versions, as the range then counts so anyway. Otherwise the replay that first keeps it puts it again with its id, and destroys the first copy.
 
-**Not done.** Giving every value its id would make each backup of a restored cluster's changes list all keys. A copy that a client has replaced at the standby, or that release 0.5.0 has kept, can't be put again in its place, and keeps the standby's id.
+**Not done.** Giving every value its id would make each backup of a restored cluster's changes list all keys. A copy that a client has replaced at the standby, or that release 0.5.0 has kept, can't be put again in its place, and keeps the standby's id. That needs a write that renames a kept version, so `a_value_from_before_any_rule_has_its_source_s_id_though_a_client_at_the_standby_has_replaced_it` is expected to fail.
 
 **Tests.** `a_value_that_was_restored_before_any_rule_gets_its_source_s_id_once_it_is_kept` and `a_value_from_before_its_rule_is_there_once_however_often_it_is_restored`.
 

@@ -293,6 +293,9 @@ pub struct LastRestore {
     /// For each of those that a restore was about to change: until when it could take nothing that the source kept.
     #[serde(default)]
     pub outgoing_rules: std::collections::BTreeMap<u64, u64>,
+    /// A restore has left out versions that only the whole chain can put in their places.
+    #[serde(default)]
+    pub lacks_versions: bool,
     /// Clients may have put values here with their own dates in format 5, which left no mark on those.
     #[serde(default)]
     pub may_have_unmarked: bool,
@@ -326,8 +329,8 @@ fn a_restore_s_note_keeps_its_fields_and_needs_only_those_of_release_0_5_0() {
     assert_eq!(old, LastRestore { backup: "b".into(), from: "f".into(), ..LastRestore::default() });
     let text = concat!(
         r#"{"backup":"b","checksum":"c","from":"f","begun":["n"],"point":"p","first_unix_ms":1,"may_lack_values":true,"#,
-        r#""rules":[2],"intended_rules":[3],"deleting_rules":[4],"outgoing_rules":{"4":5},"may_have_unmarked":true,"#,
-        r#""cluster":"d","access_keys":[6]}"#
+        r#""rules":[2],"intended_rules":[3],"deleting_rules":[4],"outgoing_rules":{"4":5},"lacks_versions":true,"#,
+        r#""may_have_unmarked":true,"cluster":"d","access_keys":[6]}"#
     );
     assert_eq!(serde_json::to_string(&serde_json::from_str::<LastRestore>(text).unwrap()).unwrap(), text);
 }

@@ -15,13 +15,15 @@ use anyhow::Result;
 use oncekv_api::{LastRestore, encode};
 use oncekv_client::{Client, Entry, Error, Method};
 use oncekv_types::Format;
-use std::time::SystemTime;
+use std::{collections::BTreeSet, time::SystemTime};
 
 pub struct Note {
     client: Client,
     into: String,
     from: String,
     prefix_lengths: Vec<usize>,
+    /// Those of `begun` that count only if this restore stops among its values.
+    needed: BTreeSet<String>,
     /// What it will say when it is next saved. It names no backup if there has been none.
     pub next: LastRestore,
 }
@@ -36,7 +38,8 @@ impl Note {
         let from = format!("{:016x}", oncekv_types::checksum(from.as_bytes()));
         let first = LastRestore { rules: Some([].into()), access_keys: Some([].into()), ..LastRestore::default() };
         let mut next = wait(get(client, &into))?.unwrap_or(first);
-        Ok(Self { client: client.clone(), into, from, prefix_lengths: std::mem::take(&mut next.prefix_lengths), next })
+        let prefix_lengths = std::mem::take(&mut next.prefix_lengths);
+        Ok(Self { client: client.clone(), into, from, prefix_lengths, needed: [].into(), next })
     }
 
     /// Whether the cluster is a standby for the chain. One that has been restored already, or in part, may be again.
@@ -68,6 +71,20 @@ impl Note {
         self.next.point = unless_absent(wait(self.client.scan(&self.into).current_point()))?.flatten();
         self.next.begun.extend(backup.header.iter().map(|it| it.id.clone()).filter(|id| *id != self.next.backup));
         self.save()
+    }
+
+    /// A replay takes a key's value away for a while, and any archive of the chain may be the one to put that back.
+    pub fn begin_replays(&mut self, chain: &Chain) -> Result<()> {
+        let ids = chain.backups().iter().flat_map(|backup| &backup.header).map(|it| it.id.clone());
+        self.needed = &ids.collect() - &self.next.begun;
+        self.next.begun.extend(self.needed.iter().cloned());
+        if self.needed.is_empty() { Ok(()) } else { self.save() }
+    }
+
+    /// Once each key that was under way has its value, even if the restore is to fail.
+    pub fn end_replays(&mut self) -> Result<()> {
+        self.next.begun = &self.next.begun - &self.needed;
+        if self.needed.is_empty() { Ok(()) } else { self.save() }
     }
 
     async fn has_unmarked(&self) -> Result<bool> {

@@ -39,7 +39,7 @@ pub struct Writer {
     pub existing: Existing,
     /// The cluster is a standby, and the options let the restore delete what earlier ones have stored.
     pub is_standby: bool,
-    /// That, and it has yet to finish a restore of the chain's last backup.
+    /// That, and it has yet to finish a restore of the chain's last backup with all its versions.
     pub is_behind: bool,
     /// Unless so, it had no kept version among the restore's keys when that began.
     pub has_kept: bool,
@@ -177,6 +177,8 @@ pub struct Put {
     /// A kept version may have its id.
     may_be_kept: bool,
     is_behind: bool,
+    /// The version of the value that has its id, and the id that it takes in place of any other. A write since may have kept that one.
+    twin: Option<(String, String)>,
 }
 
 impl Put {
@@ -190,6 +192,7 @@ impl Put {
         Self {
             may_be_kept: wants_id || writer.has_kept,
             is_behind: writer.is_behind,
+            twin: None,
             client: writer.client.clone(),
             format: writer.format,
             saved,
@@ -201,7 +204,18 @@ impl Put {
 
     async fn prepare(&mut self) -> Result<(), Error> {
         if let Some(id) = self.saved.lineage.id.as_mut().filter(|id| self.may_be_kept && *id != UNVERSIONED) {
-            *id = ids::unless_kept(id, self.client.versions(&self.saved.key).await?.iter(), self.is_behind);
+            let mut found = self.client.versions(&self.saved.key).await?;
+            let chosen = ids::unless_kept(id, found.iter(), self.is_behind);
+            if let Some(value) = found.first_mut().filter(|it| it.order.is_none()) {
+                let version = value.version.clone();
+                value.order = Some(String::new());
+                let once_kept = ids::unless_kept(id, found.iter(), self.is_behind);
+                self.twin = (once_kept != chosen).then_some((version, once_kept));
+            }
+            *id = chosen;
+        }
+        if self.existing == Existing::Overwrite {
+            self.outdated = self.twin.clone().map(|(version, _)| version);
         }
         if self.existing == Existing::Update {
             self.outdated = restored_version(&self.client, &self.saved.key).await?;
@@ -224,6 +238,10 @@ impl Put {
             match self.send_whole(&bytes, &list).await {
                 Err(Error::ConditionFailed { current: Some(_) }) if self.existing == Existing::Keep => {
                     return Ok(false);
+                }
+                Err(Error::ConditionFailed { .. }) if self.existing == Existing::Overwrite => {
+                    self.outdated = None;
+                    continue;
                 }
                 Err(Error::ConditionFailed { .. }) => self.outdated = None,
                 answer => return answer.map(|_| true),
@@ -304,14 +322,17 @@ impl Put {
 
     fn store(&self, size: u64, list: &[u8], source: &mut dyn Read) -> Result<bool> {
         match self.send_stream(size, list, source)? {
-            Err(Error::ConditionFailed { current: None }) => bail!("its old value went meanwhile; run it again"),
+            Err(Error::ConditionFailed { current }) if current.is_none() || self.existing == Existing::Overwrite => {
+                bail!("its old value went meanwhile; run it again")
+            }
             Err(Error::ConditionFailed { .. }) => Ok(false),
             answer => Ok(answer.map(|_| true)?),
         }
     }
 
     fn options(&self, put: Write<String>, list: &[u8]) -> Write<String> {
-        let put = match (restoring(put, &self.saved, list), &self.saved.lineage.id) {
+        let other_id = self.twin.as_ref().filter(|it| Some(&it.0) != self.outdated.as_ref()).map(|it| &it.1);
+        let put = match (restoring(put, &self.saved, list), other_id.or(self.saved.lineage.id.as_ref())) {
             (put, None) => put,
             (put, Some(id)) if self.keeps_old || id == UNVERSIONED || self.format < Format::SIXTH => {
                 put.restoring_id(id)
@@ -319,6 +340,7 @@ impl Put {
             (put, Some(id)) => put.restoring_id(&format!("{BY_RULE}{id}")),
         };
         match &self.outdated {
+            Some(version) if self.existing == Existing::Overwrite => put.if_version(version).exactly_once(),
             Some(version) => put.if_version(version),
             None if self.existing == Existing::Overwrite => put.exactly_once(),
             None => put.if_absent(),

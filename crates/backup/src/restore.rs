@@ -132,7 +132,9 @@ impl Job {
             let attributes = saved.attributes.clone().into_iter().filter(|(name, _)| name != without);
             Policy::of(&self.writer.rules, key).expiry_unix_ms(saved.modified_unix_ms, attributes.collect())
         };
-        saved.lineage.order.is_none() && saved.attributes.contains_key(PUT_AT) && expiry(PUT_AT) < expiry("")
+        saved.lineage.order.is_none()
+            && saved.attributes.contains_key(PUT_AT)
+            && rules::if_sooner([PUT_AT, ""].map(expiry)).is_some()
     }
 }
 
@@ -171,8 +173,9 @@ impl Options {
             (_, true) => Existing::Keep,
             _ => Existing::Compare,
         };
-        let is_new =
-            note.as_ref().zip(chain.last().header.as_ref()).is_some_and(|(note, last)| note.next.backup != last.id);
+        let is_new = note.as_ref().zip(chain.last().header.as_ref()).is_some_and(|(note, last)| {
+            note.next.backup != last.id || (note.next.lacks_versions && chain.begins_with_full_backup())
+        });
         let mut writer = Writer::new(client, format, existing, [is_standby, is_standby && is_new]);
         if let Some(note) = &note {
             writer.has_kept = note.may_have_kept().context("nothing was restored")?;
@@ -215,6 +218,7 @@ impl Options {
         // A key may have no room for its new versions beside those that are to go.
         let mut destroyed =
             if chain.last().lists_versions() { self.prune(&job, jobs, &Omissions::default())? } else { 0 };
+        note.iter_mut().filter(|_| chain.last().lists_versions()).try_for_each(|note| note.begin_replays(chain))?;
         let totals = self.restore_values(&job, jobs)?;
         destroyed += self.prune(&job, jobs, &job.omissions)?;
         let is_whole = job.omissions.report(|omission| match omission {
@@ -224,6 +228,8 @@ impl Options {
         });
         report(cluster, totals, destroyed, registries)?;
         let misnamed = chain.last().foreign_names().map_or(0, |names| names.misnamed);
+        let is_done = misnamed == 0 && (totals.skipped == 0 || self.keep_existing) && is_whole.is_ok();
+        note.iter_mut().filter(|_| !is_done).try_for_each(Note::end_replays)?;
         ensure!(misnamed == 0, "left out {}, since a key must be UTF-8", counted(misnamed, "file"));
         ensure!(
             totals.skipped == 0 || self.keep_existing,
@@ -232,6 +238,10 @@ impl Options {
         );
         is_whole?;
         let Some(mut note) = note else { return Ok(()) };
+        if job.writer.is_behind {
+            note.next.lacks_versions &= !chain.begins_with_full_backup();
+            note.next.lacks_versions |= job.omissions.has(Omission::VersionsBeneathOthers);
+        }
         note.finish(chain, began_unix_ms)
             .context("all is restored, but the cluster could not note that; run it again")?;
         ensure!(

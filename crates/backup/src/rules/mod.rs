@@ -7,7 +7,7 @@ mod policy;
 pub mod restore;
 
 pub use judge::{Origins, Verdict, judge};
-pub use policy::{Policy, prefixes_of, spans_that_differ};
+pub use policy::{Policy, if_sooner, prefixes_of, spans_that_differ};
 
 use oncekv_api::mirror::{RULES, SwapRecord};
 use oncekv_types::{BucketRules, PrefixRules};

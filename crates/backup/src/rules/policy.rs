@@ -37,7 +37,7 @@ pub struct Policy {
 }
 
 /// The first of two times, if that is the earlier. `None` is never.
-fn if_sooner([own, other]: [Option<u64>; 2]) -> Option<u64> {
+pub fn if_sooner([own, other]: [Option<u64>; 2]) -> Option<u64> {
     own.filter(|&own| other.is_none_or(|other| own < other))
 }
 

@@ -276,7 +276,12 @@ fn a_restore_fails_if_a_node_of_release_0_5_0_would_expire_an_imported_value_ear
     let (relay, mut status) = (Relay::to(standby.port), standby.node(1).get("/v1/status").json());
     status["nodes"][0]["metrics"]["release"]["newest_format"] = 5.into();
     rule(&standby, "set new/ --expire 30d");
-    source.node(1).send("PUT", "/v1/kv/new/a", &[("oncekv-modified", "2020-01-01T00:00:00Z")], b"imported");
+    // That release spares a value whose date is before the rule.
+    std::thread::sleep(Duration::from_secs(5));
+    let later = humantime::format_rfc3339_seconds(std::time::SystemTime::now() - Duration::from_secs(1)).to_string();
+    for (key, date) in [("a", later.as_str()), ("spared", "2020-01-01T00:00:00Z")] {
+        source.node(1).send("PUT", &format!("/v1/kv/new/{key}"), &[("oncekv-modified", date)], b"imported");
+    }
     let restore = format!("restore {} --prefix new/", back_up(&source, "1.tar"));
     standby.stop();
     standby.try_start(&format!("--nodes 1 --set http.advertise={}", &relay.url["http://".len()..])).unwrap();

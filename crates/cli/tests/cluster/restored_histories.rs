@@ -126,6 +126,43 @@ fn no_version_is_restored_on_top_of_a_later_one() {
 }
 
 #[test]
+fn a_standby_takes_no_changes_alone_after_a_restore_has_stopped_with_a_value_taken_away() {
+    let ([source], (relay, standby)) = (sites(), Relay::with_cluster());
+    source.run("rule set --all --history").text();
+    ["1", "2"].iter().for_each(|value| put(&source, "a", value));
+    let first = back_up(&source, "1.tar");
+    put(&source, "a", "3");
+    let second = back_up(&source, "2.tar --since 1.tar");
+    standby.run(&format!("restore {first} {second}")).text();
+    destroy(&standby, "a", 2);
+    let third = back_up(&source, "3.tar --since 2.tar");
+    let whole = format!("restore {first} {second} {third} --overwrite");
+    at_each(&relay, "PUT /v1/kv/a", |number| if number > 1 { refusal() } else { Verdict::Pass });
+    standby.run(&whole).fails_with("by the test");
+    relay.set(|_| Verdict::Pass);
+    standby.run(&format!("restore {third}")).fails_with("never finished");
+    standby.run(&whole).text();
+    assert_eq!(history(&standby.node(1), ""), ["a=3", "a=2", "a=1"]);
+}
+
+#[test]
+fn a_restore_leaves_a_version_in_its_history_though_a_client_has_it_kept_just_before_the_put() {
+    let (relay, cluster) = Relay::with_cluster();
+    cluster.run("rule set --all --history").text();
+    for (key, options) in [("a", ""), ("b", "--overwrite")] {
+        put(&cluster, key, "1");
+        let (node, backup) = (cluster.node(1), back_up(&cluster, &format!("{key}.tar")));
+        at_each(&relay, "PUT /v1/kv/", move |number| {
+            assert!(number > 1 || node.send("DELETE", &kv(key), &[], b"").status < 300);
+            Verdict::Pass
+        });
+        cluster.run(&format!("restore {backup} --prefix {key} {options}")).text();
+        relay.set(|_| Verdict::Pass);
+    }
+    assert_eq!(history(&cluster.node(1), ""), ["a=1", "a=-", "a=1", "b=1", "b=-", "b=1"]);
+}
+
+#[test]
 fn a_restore_ends_though_an_old_version_expires_whenever_the_next_is_on_its_way() {
     let (relay, cluster) = Relay::with_cluster();
     let node = cluster.node(1);

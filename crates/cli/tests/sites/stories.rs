@@ -169,6 +169,15 @@ fn a_destroyed_version_with_no_id_does_not_pass_for_an_old_marker() {
 
 #[test]
 fn a_standby_gets_back_the_versions_that_a_second_site_s_backup_lacked() {
+    mend_a_standby_that_lacks_a_version(false);
+}
+
+#[test]
+fn the_whole_chain_gives_a_standby_the_versions_that_it_has_accepted_to_lack() {
+    mend_a_standby_that_lacks_a_version(true);
+}
+
+fn mend_a_standby_that_lacks_a_version(accepts: bool) {
     let [east, west, standby] = sites();
     tell(
         &east,
@@ -181,6 +190,9 @@ fn a_standby_gets_back_the_versions_that_a_second_site_s_backup_lacked() {
     update(&east, &standby, &format!("2.tar --since 1.tar --endpoint {}", west.endpoint()));
     tell(&east, "backup '' 3.tar --since 2.tar");
     restore(&east, &standby, "3.tar").fails_with("Left out 1 kept version");
+    if accepts {
+        restore(&east, &standby, "3.tar --partial").text();
+    }
     restore(&east, &standby, "1.tar 2.tar 3.tar --overwrite").text();
     assert_eq!(history(&standby, "a"), "3 2 1");
 }
@@ -413,6 +425,20 @@ fn a_value_that_was_restored_before_any_rule_gets_its_source_s_id_once_it_is_kep
     ["1.tar", "full.tar --overwrite"].iter().for_each(|words| _ = restore(&source, &other, words).text());
     let ids = |site: &Cluster| Vec::from_iter(Contents::read(site.node(1)).versions().map(|(_, it)| it.id.clone()));
     assert_eq!([&standby, &other].map(ids), [&source; 2].map(ids));
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it has another")]
+fn a_value_from_before_any_rule_has_its_source_s_id_though_a_client_at_the_standby_has_replaced_it() {
+    let [source, standby] = sites();
+    tell(&source, "a=1");
+    update(&source, &standby, "1.tar");
+    tell(&standby, "rule set --all --history; a=own");
+    tell(&source, "rule set --all --history; a=2; backup '' 2.tar --since 1.tar");
+    restore(&source, &standby, "2.tar --overwrite").text();
+    let [there, here] = [source, standby].map(|it| Contents::read(it.node(1)).history("a").last().unwrap().id.clone());
+    assert_eq!(here, there, "it has another");
 }
 
 #[test]
