@@ -10,7 +10,7 @@ Each had to be fixed, listed as a known issue, or [shown to have no fix](limits.
 | [Two S3 attempts across `finish-upgrade`](bugs/s3-attempts-straddle-finish-upgrade.md) | Gone with format 3, by reading |
 | A relay of several messages | Shown by a story, and [fixed](bugs/long-relay-is-judged-in-pieces.md) |
 | [Receipts in a short index](bugs/grown-rows-fill-the-disk.md), [a purge that left no byte free](bugs/purge-fills-the-disk.md) | See those entries |
-| A purge of over six days | The command fails once it has taken too long. Its clock misses a suspension of its own machine, which is open |
+| A purge of over six days | The command fails once it has taken too long, [also if its machine was suspended](bugs/purge-outlasts-a-suspension.md) |
 | A change of timing failed four stories, which nobody traced | Their names were not kept. The same change failed five of 676 on `009e6d76`: see below |
 
 | Story | Verdict |
