@@ -24,6 +24,7 @@ use oncekv_large::{
 use oncekv_service::Request;
 use oncekv_types::{Error, Folders, Format, Item, Key, Point, Scan, ScanEntry, Space, Span};
 use std::{mem::take, num::NonZeroU64, sync::Arc, time::Duration};
+use tokio::time::timeout_at;
 
 /// A smaller value is copied in among the lines, which costs less than a chunk of its own.
 const OWN_CHUNK_BYTES: usize = 4 << 10;
@@ -255,13 +256,32 @@ impl Writer {
 
     /// Goes on with a later scan, or ends with the point, which is as true as it was.
     async fn wait(&mut self, wait: Wait, point: Point) -> (Vec<Chunk>, Next) {
-        let Some((pages, cohort)) = wait.next_scan(&self.span, &point, Cohort::now).await else {
-            return (vec![Chunk::Ready(end_line(0, None, Some(self.scope.encode(&point))))], Next::End);
+        let later = match wait.next_scan(&self.span, &point, Cohort::now).await {
+            Some((pages, cohort)) => {
+                timeout_at(wait.until, Box::pin(self.begin_later(&wait, pages, cohort))).await.ok()
+            }
+            None => None,
         };
+        let end = || (vec![Chunk::Ready(end_line(0, None, Some(self.scope.encode(&point))))], Next::End);
+        later.and_then(Result::ok).unwrap_or_else(end)
+    }
+
+    /// Reads a later scan up to its first change. It has sent nothing until then, so it may be given up.
+    async fn begin_later(
+        &mut self,
+        wait: &Wait,
+        mut pages: Pages,
+        cohort: Cohort,
+    ) -> Result<(Vec<Chunk>, Next), Error> {
         let scan = pages.scan().filter(|_| wait.values);
         self.page_keep_alive = scan.map(|scan| self.keep_alives.begin(scan, cohort, self.span.clone()));
         self.cohort = cohort;
-        (Vec::new(), Next::Send(pages.into()))
+        loop {
+            match self.send(pages).await? {
+                (_, Next::Send(rest)) if self.count == 0 => pages = *rest,
+                step => return Ok(step),
+            }
+        }
     }
 
     fn chunks(&mut self, mut batch: Batch) -> Result<Vec<Chunk>, Error> {

@@ -1,0 +1,61 @@
+//! A wait that has found no change ends with its point, whatever becomes of its later scans.
+
+mod common;
+
+use common::{answer, serve};
+use futures_util::future::BoxFuture;
+use oncekv_access::Access;
+use oncekv_gate::{Gate, Limits};
+use oncekv_service::*;
+use oncekv_sim::Embedded;
+use oncekv_types::{Cursor, Error, Key, NodeId, Page};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+use tokio::{io::AsyncWriteExt, net::TcpStream, time::timeout};
+
+/// It tells of a change. The scan for that then gets an empty first page, and this error for the next.
+struct Cluster {
+    store: Arc<Embedded>,
+    has_woken: AtomicBool,
+    error: Error,
+}
+
+impl Service for Cluster {
+    fn call(&self, request: Request) -> BoxFuture<'static, Answer> {
+        let answer = match request {
+            Request::AwaitChange { .. } => {
+                self.has_woken.store(true, SeqCst);
+                Ok(Response::Changed)
+            }
+            Request::ScanChanges { .. } if self.has_woken.load(SeqCst) => {
+                let cursor = Cursor { node: NodeId(1), scan: Default::default(), next: Key::END };
+                Ok(Response::Page(Page { entries: Vec::new(), cursor: Some(cursor), point: None }))
+            }
+            Request::NextPage { .. } => Err(self.error),
+            _ => return self.store.call(request),
+        };
+        Box::pin(async { answer })
+    }
+}
+
+#[tokio::test]
+async fn a_wait_ends_in_time_with_its_point_though_a_later_page_fails() {
+    for error in [Error::Unavailable, Error::ScanGone] {
+        let cluster = Arc::new(Cluster { store: Embedded::new(), has_woken: false.into(), error });
+        let gate = Gate::new(Limits::default(), env!("CARGO_TARGET_TMPDIR").into());
+        let address = serve(cluster.clone(), &gate, Access::open(cluster.clone(), Vec::new())).await;
+        let mut socket = TcpStream::connect(address).await.unwrap();
+        let request =
+            "GET /v1/scan?prefix=a/&since=now&wait=2s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+        socket.write_all(request.as_bytes()).await.unwrap();
+        // A page is tried for 20 s.
+        let answer = timeout(Duration::from_secs(15), answer(socket)).await.expect("it outlasted its wait");
+        assert!(answer.contains(r#"{"done":true,"count":0,"point":"#), "{answer}");
+        assert!(cluster.has_woken.load(SeqCst));
+    }
+}
