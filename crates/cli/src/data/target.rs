@@ -158,7 +158,7 @@ pub async fn save_download(download: &mut Download, path: &Path) -> Result<()> {
         return copy_download(download, io::stderr()).await;
     }
     let is_stream = STREAMS.iter().any(|stream| path.starts_with(stream));
-    if is_stream && path.is_symlink() {
+    if is_stream && path.is_symlink() && path.parent().is_some_and(|folder| folder.ends_with("fd")) {
         return copy_download(download, File::options().append(true).open(path)?).await;
     }
     let names_folder = ["/", "/."].iter().any(|end| path.to_string_lossy().ends_with(end));

@@ -126,6 +126,9 @@ fn a_download_replaces_only_the_name_that_it_is_given() {
         assert_eq!(cluster.read("latest"), before + "tuesday's", "{line}");
     }
 
+    cluster.run("get ada/plan /proc/self/cwd/latest").text();
+    assert_eq!(cluster.read("latest"), "tuesday's");
+
     cluster.run("get ada/plan new/.").fails_with("No such file");
     assert!(!cluster.path("new").exists());
 }
