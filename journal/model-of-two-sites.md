@@ -28,4 +28,5 @@ It used to excuse the newest restored version beneath a client's value too, whic
 ## Seeds that still fail
 
 Of 150 long seeds, five failed before the fixes to standbys' ids. Of 550 fresh ones after those, twelve failed. Five of them are fixed, and four met one regression of the client behind a proxy. One was a large null version that a mirror gave another id (4015).
-One is [pinned](bugs/mirror-names-a-restored-copy.md). In the last (6203), a rule was set at one site and restored to the other, and after switches the mirror and the model disagree on whose it is. We have not settled which is right.
+One is [pinned](bugs/mirror-names-a-restored-copy.md). The last (6203) was the model's fault. It counted the target's own rules as adopted after an `--overwrite` that had been refused before it began. Such a run must now change nothing of the target's own, and `a_rule_of_the_target_s_own_follows_the_source_s_only_after_an_overwrite_that_has_begun` pins the story.
+Seed 4015 was the product's: a large value's put left out a null version's id. `a_null_version_that_was_brought_back_keeps_its_first_version_and_so_its_etag_in_s3` pins it.

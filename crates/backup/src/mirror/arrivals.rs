@@ -3,59 +3,26 @@
 //! A value is known by its bytes, which many may share. So a key waits only for the moves that were known when it began to wait.
 //! Times are the numbers of [rounds](super::holds).
 
-use oncekv_types::Item;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use super::circles::{Bytes, Index, Replacing, stuck};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 /// Of moves, and of keys that wait. Further ones are guarded only by the holds.
 const MOST: usize = 100_000;
 /// Another process sees within this many that a key need wait no longer.
 const SLACK_ROUNDS: u64 = 4;
+/// An arrival is remembered for longer than its old name's delete is held.
+const ARRIVED_ROUNDS: u64 = 40;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Bytes {
-    pub size: u64,
-    /// An edited value has none, and may then be any of its size.
-    pub checksum: Option<u64>,
-}
-
-impl Bytes {
-    /// Of a value that may have been edited since its move, to a name that the target lacks. So it waits for no other.
-    pub const ANY: Self = Self { size: u64::MAX, checksum: None };
-}
-
-impl From<&Item> for Bytes {
-    fn from(item: &Item) -> Self {
-        Self { size: oncekv_large::size_bytes(item), checksum: oncekv_large::checksum(item) }
-    }
-}
-
-/// Each move's bytes, since when it has been known, and its new name.
-#[derive(Clone, Default)]
-struct Index(BTreeSet<(Bytes, u64, String)>);
-
-impl Index {
-    /// Whether these bytes may be on their way to another key, by a move that was known by then.
-    fn holds_up(&self, key: &str, bytes: Bytes, known_by: u64) -> bool {
-        let from = |bytes| self.0.range((bytes, 0, String::new())..).filter(|it| it.2 != key);
-        let any_of_its_size = Bytes { checksum: None, ..bytes };
-        if bytes == any_of_its_size {
-            return from(bytes).take_while(|it| it.0.size == bytes.size).any(|it| it.1 <= known_by);
-        }
-        [bytes, any_of_its_size].iter().any(|&its| from(its).next().is_some_and(|it| it.0 == its && it.1 <= known_by))
-    }
-
-    /// The same, or any bytes may be. A delete doesn't wait for those: it is [held](super::holds), and a full target needs it.
-    fn holds_up_put(&self, key: &str, bytes: Bytes, known_by: u64) -> bool {
-        [bytes, Bytes::ANY].iter().any(|&bytes| self.holds_up(key, bytes, known_by))
-    }
-}
+/// A key's version and bytes at the target.
+pub type Present = (String, Bytes);
 
 struct Move {
     version: String,
     bytes: Bytes,
+    /// Its date at the source.
+    unix_ms: u64,
     known_since: u64,
-    /// What its key has at the target.
-    replaces: Option<Bytes>,
+    replaces: Option<Present>,
     /// Since then, its key has had to wait for no other.
     free_since: u64,
     /// Its key has changed again at the source.
@@ -67,7 +34,12 @@ pub struct Arrivals {
     /// By their new names.
     moves: HashMap<String, Vec<Move>>,
     index: Index,
-    waiting_since: HashMap<String, u64>,
+    /// The moves that have lately arrived, each with that time.
+    arrived: Index,
+    /// With the version that waits. Another process may have replaced that.
+    waiting_since: HashMap<String, (String, u64)>,
+    /// The keys that only seem to be in a circle, and so wait no longer with these versions.
+    excused: HashMap<String, String>,
 }
 
 impl Arrivals {
@@ -83,11 +55,12 @@ impl Arrivals {
         self.moves.keys().cloned().collect()
     }
 
-    pub fn expect(&mut self, key: &str, version: &str, bytes: Bytes, now: u64) {
+    pub fn expect(&mut self, key: &str, version: &str, bytes: Bytes, unix_ms: u64, now: u64) {
         let is_known = self.moves.get(key).into_iter().flatten().any(|it| it.version == version && it.bytes == bytes);
         if !is_known && self.index.0.len() < MOST {
             let version = version.into();
-            let new = Move { version, bytes, known_since: now, replaces: None, free_since: now, is_outdated: false };
+            let new =
+                Move { version, bytes, unix_ms, known_since: now, replaces: None, free_since: now, is_outdated: false };
             self.moves.entry(key.into()).or_default().push(new);
             self.index.0.insert((bytes, now, key.into()));
         }
@@ -98,40 +71,51 @@ impl Arrivals {
         self.moves.get_mut(key).into_iter().flatten().for_each(|it| it.is_outdated = Some(&*it.version) != version);
     }
 
-    /// Whether the target's key must keep these bytes for now.
-    pub fn must_keep(&mut self, key: &str, bytes: Bytes, is_put: bool, now: u64) -> bool {
-        let since = self.waiting_since.remove(key).unwrap_or(now);
+    /// Whether the target's key must keep this value for now. The source's key no longer has it.
+    pub fn must_keep(&mut self, key: &str, (version, bytes): Present, is_put: bool, now: u64) -> bool {
+        let since = self.waiting_since.remove(key).filter(|it| it.0 == version).map_or(now, |it| it.1);
         let holds_up = if is_put { Index::holds_up_put } else { Index::holds_up };
-        let waits = self.waiting_since.len() < MOST && holds_up(&self.index, key, bytes, since);
-        self.waiting_since.extend(waits.then(|| (key.into(), since)));
+        let waits = self.waiting_since.len() < MOST
+            && self.excused.get(key) != Some(&version)
+            && holds_up(&self.index, key, bytes, since);
+        self.waiting_since.extend(waits.then(|| (key.into(), (version, since))));
         waits
     }
 
-    /// Forgets the moves that have arrived, or never will. `at_target` gives a key's version and bytes, or `None` if it can't tell.
+    /// Forgets the moves that have arrived, or never will. `at_target` gives `None` if it can't tell.
     /// `copied` is the last round in which every part has copied all that needn't wait.
-    pub fn settle(&mut self, at_target: impl Fn(&str) -> Option<Option<(String, Bytes)>>, now: u64, copied: u64) {
+    pub fn settle(&mut self, at_target: impl Fn(&str) -> Option<Option<Present>>, now: u64, copied: u64) {
         let (index, mut outdated) = (std::mem::take(&mut self.index), BTreeSet::new());
+        let (mut arrived, excused) = (std::mem::take(&mut self.arrived), std::mem::take(&mut self.excused));
+        arrived.0.retain(|it| now <= it.1 + ARRIVED_ROUNDS);
         self.retain(|key, it| {
             let Some(present) = at_target(key) else { return true };
-            let (version, replaces) = present.unzip();
-            if version.is_some_and(|version| version == it.version || it.bytes == Bytes::ANY) {
-                return false;
+            if let Some((version, bytes)) = &present {
+                if *version == it.version || it.bytes == Bytes::ANY || (*bytes == it.bytes && bytes.checksum.is_some())
+                {
+                    arrived.0.extend((arrived.0.len() < MOST).then(|| (it.bytes, now, key.into())));
+                    return false;
+                }
+                if index.holds_up_put(key, *bytes, u64::MAX) && excused.get(key) != Some(version) {
+                    it.free_since = now;
+                }
             }
-            it.replaces = replaces;
-            if replaces.is_some_and(|bytes| index.holds_up_put(key, bytes, u64::MAX)) {
-                it.free_since = now;
-            }
+            it.replaces = present;
             outdated.extend(it.is_outdated.then(|| (it.bytes.size, it.known_since, it.bytes.checksum, key.to_owned())));
             // One that a whole round has left out is a conflict, or has expired at the target.
             !it.is_outdated && copied <= it.free_since + SLACK_ROUNDS
         });
+        self.arrived = arrived;
         // An outdated value may have been moved on. Whoever waited for it then waits for that move.
-        let mut moves = Vec::from_iter(self.moves.values_mut().flatten());
-        moves.sort_by_key(|it| std::cmp::Reverse(it.known_since));
-        for it in moves {
+        let mut moves =
+            Vec::from_iter(self.moves.iter_mut().flat_map(|(key, all)| all.iter_mut().map(move |it| (key, it))));
+        moves.sort_by_key(|(_, it)| std::cmp::Reverse(it.known_since));
+        for (key, it) in moves {
             let first = |since| (it.bytes.size, since, None, String::new());
             let mut earlier = outdated.range(first(0)..first(it.known_since));
-            if let Some(same) = earlier.find(|old| old.2.zip(it.bytes.checksum).is_none_or(|(old, new)| old == new)) {
+            let is_same = |old: Option<u64>| old.zip(it.bytes.checksum).is_none_or(|(old, new)| old == new);
+            // A later move to the same key has replaced it.
+            if let Some(same) = earlier.find(|old| is_same(old.2) && (old.3 != *key || it.bytes == Bytes::ANY)) {
                 it.known_since = same.1;
                 outdated.remove(&same.clone());
             }
@@ -143,34 +127,32 @@ impl Arrivals {
         }
     }
 
-    /// Keys that have changed places would wait for each other for ever.
+    /// Keys that have changed places would wait for each other for ever. So would those between two equal values of a rotation.
     fn break_circles(&mut self) {
-        // By the bytes that they replace.
-        let (mut stuck, mut index) = (BTreeMap::<_, Vec<_>>::new(), self.index.clone());
-        for (key, it) in self.moves.iter().flat_map(|(key, all)| all.iter().map(move |it| (key, it))) {
-            stuck.entry(it.replaces).or_default().push((key, it));
+        let replacing = |key: &String, it: &Move| {
+            let entry = (it.bytes, it.known_since, key.clone());
+            Some(Replacing { entry, replaces: it.replaces.as_ref()?.1, unix_ms: it.unix_ms })
+        };
+        let moves = self.moves.iter().flat_map(|(key, all)| all.iter().filter_map(|it| replacing(key, it)));
+        let mut waiting = stuck(moves.collect(), None);
+        if waiting.is_empty() {
+            return;
         }
-        let mut may_be_free = BTreeSet::from_iter(stuck.keys().copied());
-        while let Some(replaces) = may_be_free.pop_first() {
-            let Some(moves) = stuck.get_mut(&replaces) else { continue };
-            let is_free =
-                |&mut (key, _): &mut (&String, _)| replaces.is_none_or(|it| !index.holds_up(key, it, u64::MAX));
-            for (key, it) in Vec::from_iter(moves.extract_if(.., is_free)) {
-                index.0.remove(&(it.bytes, it.known_since, key.clone()));
-                let [first, last] = [None, Some(u64::MAX)].map(|checksum| Some(Bytes { checksum, ..it.bytes }));
-                match it.bytes.checksum {
-                    Some(_) => may_be_free.extend([Some(it.bytes), first]),
-                    // While two such are left, the keys of their size go on waiting.
-                    None if index
-                        .0
-                        .range((it.bytes, 0, String::new())..)
-                        .nth(1)
-                        .is_some_and(|next| next.0 == it.bytes) => {}
-                    None => may_be_free.extend(stuck.range(first..=last).map(|(&replaces, _)| replaces)),
-                }
+        let mut free = self.index.clone();
+        waiting.iter().for_each(|it| _ = free.0.remove(&it.entry));
+        // A key's value has left before the next one comes. So of those with one size, the earliest waits for none of the others.
+        waiting.sort_by_key(|it| it.unix_ms);
+        let mut sizes = HashSet::new();
+        for Replacing { entry: (_, _, key), replaces, .. } in &waiting {
+            let has_left = self.arrived.holds_up(key, *replaces, u64::MAX) && !free.holds_up(key, *replaces, u64::MAX);
+            if has_left && (self.arrived.has(*replaces) || sizes.insert(replaces.size)) {
+                let versions = self.moves[key].iter().filter_map(|it| it.replaces.clone());
+                self.excused.extend(versions.map(|(version, _)| (key.clone(), version)));
             }
         }
-        self.retain(|key, it| !index.0.contains(&(it.bytes, it.known_since, key.into())));
+        free.0.extend(self.arrived.0.iter().cloned());
+        let circles = BTreeSet::from_iter(stuck(waiting, Some(free)).into_iter().map(|it| it.entry));
+        self.retain(|key, it| !circles.contains(&(it.bytes, it.known_since, key.into())));
     }
 
     /// It makes the index anew.
@@ -191,18 +173,68 @@ mod tests {
     const A: Bytes = Bytes { size: 5, checksum: Some(1) };
     const B: Bytes = Bytes { size: 5, checksum: Some(2) };
 
+    fn at(version: &str, bytes: Bytes) -> Present {
+        (version.into(), bytes)
+    }
+
+    #[test]
+    fn a_key_s_next_value_waits_for_its_own_move_though_another_process_has_ended_the_last_wait() {
+        let mut arrivals = Arrivals::default();
+        arrivals.expect("log.1", "v2", A, 0, 1);
+        assert!(arrivals.must_keep("log", at("v1", A), true, 1));
+        arrivals.expect("log.1", "v4", B, 0, 9);
+        assert!(arrivals.must_keep("log", at("v3", B), true, 9));
+    }
+
+    #[test]
+    fn a_key_that_is_saved_by_one_move_after_another_holds_up_no_other_for_long() {
+        for bytes in [A, Bytes { checksum: None, ..A }] {
+            let mut arrivals = Arrivals::default();
+            arrivals.expect("alive", "v2", bytes, 0, 1);
+            assert!(arrivals.must_keep("other", at("v1", A), true, 1));
+            arrivals.expect("alive", "v3", bytes, 0, 2);
+            arrivals.note_change("alive", Some("v3"));
+            arrivals.settle(|_| Some(Some(at("v0", A))), 2, 0);
+            assert!(!arrivals.must_keep("other", at("v1", A), true, 2));
+        }
+    }
+
+    #[test]
+    fn a_rotation_goes_in_its_order_though_every_other_value_has_one_size() {
+        let old = [1, 2, 1, 3, 1].map(|size| Bytes { size, checksum: Some(size) });
+        for (is_edited, mut arrivals) in [false, true].map(|is_edited| (is_edited, Arrivals::default())) {
+            for (key, &bytes) in (1..).zip(&old) {
+                let checksum = bytes.checksum.filter(|_| !is_edited);
+                arrivals.expect(&key.to_string(), "new", Bytes { checksum, ..bytes }, 10 - key, 1);
+            }
+            let (mut target, mut order) = (Vec::from_iter(old.map(|it| Some(at("old", it)))), Vec::new());
+            target.push(None);
+            for round in 1..12 {
+                arrivals.settle(|key| Some(target[key.parse::<usize>().unwrap()].clone()), round, round);
+                for key in (1..6).filter(|key| !order.contains(key)).collect::<Vec<_>>() {
+                    if target[key].clone().is_none_or(|it| !arrivals.must_keep(&key.to_string(), it, true, round)) {
+                        target[key] = Some(at("new", old[key - 1]));
+                        order.push(key);
+                    }
+                }
+            }
+            // Equal bytes need only one name.
+            assert_eq!(order, if is_edited { [5, 4, 3, 2, 1] } else { [5, 2, 4, 1, 3] });
+        }
+    }
+
     #[test]
     fn a_key_follows_its_value_from_move_to_move_but_waits_for_no_later_move_of_equal_bytes() {
         let mut arrivals = Arrivals::default();
-        arrivals.expect("second", "v2", A, 1);
-        assert_eq!([B, A].map(|bytes| arrivals.must_keep("first", bytes, true, 1)), [false, true]);
-        arrivals.expect("third", "v3", A, 2);
+        arrivals.expect("second", "v2", A, 0, 1);
+        assert_eq!([B, A].map(|bytes| arrivals.must_keep("first", at("v1", bytes), true, 1)), [false, true]);
+        arrivals.expect("third", "v3", A, 0, 2);
         arrivals.note_change("second", None);
         arrivals.settle(|_| Some(None), 2, 0);
-        assert!(arrivals.must_keep("first", A, true, 2));
-        arrivals.expect("other", "v4", A, 3);
+        assert!(arrivals.must_keep("first", at("v1", A), true, 2));
+        arrivals.expect("other", "v4", A, 0, 3);
         arrivals.settle(|key| Some((key == "third").then(|| ("v3".into(), A))), 3, 0);
-        assert!(!arrivals.must_keep("first", A, true, 3));
+        assert!(!arrivals.must_keep("first", at("v1", A), true, 3));
     }
 
     #[test]
@@ -210,7 +242,7 @@ mod tests {
         let bytes = |number| Bytes { size: 5, checksum: Some(number) };
         for (is_circle, left) in [(false, 20_000), (true, 0)] {
             let mut arrivals = Arrivals::default();
-            (0..20_000).for_each(|old| arrivals.expect(&(old + 1).to_string(), "v1", bytes(old), 1));
+            (0..20_000).for_each(|old| arrivals.expect(&(old + 1).to_string(), "v1", bytes(old), 0, 1));
             let old = |key: &str| key.parse::<u64>().ok().filter(|&key| key < 20_000 || is_circle);
             arrivals.settle(|key| Some(old(key).map(|key| ("v0".into(), bytes(key % 20_000)))), 1, 0);
             assert_eq!(arrivals.keys().len(), left);
@@ -220,8 +252,8 @@ mod tests {
     #[test]
     fn a_move_is_given_up_after_a_round_with_room_unless_its_key_has_had_to_wait() {
         let mut arrivals = Arrivals::default();
-        arrivals.expect("log.1", "v1", A, 1);
-        arrivals.expect("log.2", "v2", Bytes { checksum: None, ..B }, 1);
+        arrivals.expect("log.1", "v1", A, 0, 1);
+        arrivals.expect("log.2", "v2", Bytes { checksum: None, ..B }, 0, 1);
         let at_target = |key: &str| Some((key == "log.1").then(|| ("v0".into(), B)));
         arrivals.settle(at_target, 50, 0);
         assert_eq!(arrivals.keys().len(), 2);

@@ -282,8 +282,11 @@ impl Copier<'_> {
         let present = self.at_target(changes.iter().map(|(wanted, _)| wanted.key.clone()).collect()).await?;
         let (mut present, mut arrivals) = (present.into_iter(), self.link.moves.arrivals());
         changes.retain(|(Wanted { key, held_by, .. }, new)| {
-            let (old, now) = (present.next().flatten(), self.link.rounds.last_begun());
-            let waits = old.is_some_and(|old| arrivals.must_keep(key, (&old).into(), new.item.is_some(), now));
+            let (new, now) = (new.item.as_ref().map(|it| it.version), self.link.rounds.last_begun());
+            let old = present.next().flatten().filter(|old| Some(old.version) != new);
+            let waits = old.is_some_and(|old| {
+                arrivals.must_keep(key, (old.version.to_string(), (&old).into()), new.is_some(), now)
+            });
             if waits {
                 self.memory().note_waiting(key, *held_by);
             }
@@ -294,6 +297,9 @@ impl Copier<'_> {
 
     /// A change at the source says nothing of a value that the source has never seen again. So it is judged as a difference is.
     async fn compare_doubted(&self, batch: &mut [Wanted]) -> Result<()> {
+        for Wanted { key, .. } in batch.iter().filter(|it| matches!(it.reason, Reason::Changed(None))) {
+            self.memory().note_listed_delete(key);
+        }
         let is_doubted = |it: &&mut Wanted| {
             !matches!(it.reason, Reason::Written(None) | Reason::Differs { target: None, .. })
                 && self.memory().doubts(&it.key)

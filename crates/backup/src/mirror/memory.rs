@@ -57,6 +57,8 @@ pub struct Memory {
     doubt: Doubt,
     /// The keys that have been equal since the doubt began, among those that have yet to be compared.
     cleared: HashSet<u64>,
+    /// The source has lost no write. It may only lack keys that it never got.
+    pub trusts_deletes: bool,
     unsent: Option<UnsentDeletes>,
     /// The conflicts that are such deletes.
     kept_deleted: BTreeSet<u64>,
@@ -100,6 +102,17 @@ impl Memory {
         self.conflicts.remove(&digest(key));
         self.expired.remove(key);
         self.waiting.remove(key);
+        self.end_doubt(key);
+    }
+
+    /// The source has had the key, then.
+    pub fn note_listed_delete(&mut self, key: &str) {
+        if self.trusts_deletes {
+            self.end_doubt(key);
+        }
+    }
+
+    fn end_doubt(&mut self, key: &str) {
         self.doubt.keys.remove(&digest(key));
         if self.doubts(key) {
             self.cleared.insert(digest(key));
@@ -129,7 +142,7 @@ impl Memory {
 
     /// The source may have lost writes.
     pub fn doubt_all(&mut self) {
-        (self.doubt.from, self.cleared) = (Some(String::new()), HashSet::new());
+        (self.doubt.from, self.cleared, self.trusts_deletes) = (Some(String::new()), HashSet::new(), false);
     }
 
     /// Whether the target's value of the key may be the last copy.

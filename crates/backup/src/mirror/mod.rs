@@ -14,6 +14,7 @@
 //! | Two sites never mirror to each other | `direction.rs` |
 
 mod arrivals;
+mod circles;
 mod claims;
 mod copy;
 mod direction;

@@ -4,14 +4,8 @@
 //!
 //! A move may cross parts. So each process scans the changes of the whole prefix, which show every value at one point in time.
 
-use super::{
-    arrivals::{Arrivals, Bytes},
-    copy::read_items,
-    latest::Latest,
-    link::Link,
-    listing,
-};
-use crate::span::Span;
+use super::{arrivals::Arrivals, circles::Bytes, copy::read_items, latest::Latest, link::Link, listing};
+use crate::{archive::unix_ms, span::Span};
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
 use oncekv_api::mirror::MAX_KEYS;
@@ -95,7 +89,7 @@ async fn scan_span(link: &Link, span: &Span, since: Option<&str>) -> Result<Stri
             Change::Stored(record, _) => {
                 if let Some(checksum) = &record.moved {
                     let bytes = Bytes { size: record.size, checksum: u64::from_str_radix(checksum, 16).ok() };
-                    arrivals.expect(&record.key, &record.version, bytes, link.rounds.last_begun());
+                    arrivals.expect(&record.key, &record.version, bytes, unix_ms(&record)?, link.rounds.last_begun());
                     edited.extend(bytes.checksum.is_none().then(|| (record.key.clone(), record.version.clone())));
                 }
                 (record.key, Some(record.version))
@@ -110,7 +104,7 @@ async fn scan_span(link: &Link, span: &Span, since: Option<&str>) -> Result<Stri
     read_target(link, &Vec::from_iter(edited.keys().cloned()), &mut found).await.unwrap_or_else(|it| link.warn_of(&it));
     for (key, version) in edited {
         if found.get(&Key::user(&key)?).is_some_and(Option::is_none) {
-            link.moves.arrivals().expect(&key, &version, Bytes::ANY, link.rounds.last_begun());
+            link.moves.arrivals().expect(&key, &version, Bytes::ANY, 0, link.rounds.last_begun());
         }
     }
     // Only now, as a later key of the scan may have taken such a value.

@@ -64,6 +64,7 @@ impl Worker {
         if part.conflicts > 0 || part.doubt.as_ref().is_some_and(|doubt| !doubt.keys.is_empty()) {
             part.compares_from = Some(part.span.start.clone());
         }
+        let trusts_deletes = !part.doubts_source;
         if !part.is_rechecked && link.format >= Format::SIXTH {
             (part.compares_from, part.is_rechecked) = (Some(part.span.start.clone()), true);
             // After a switch, it is the source that lacks those keys.
@@ -72,7 +73,8 @@ impl Worker {
             }
         }
         part.unsent_deletes.take_if(|_| link.format < Format::SIXTH);
-        let memory = Memory::new(&part);
+        let mut memory = Memory::new(&part);
+        memory.trusts_deletes = trusts_deletes;
         let settled = Part { passes: part.passes.saturating_sub(part.unsettled_passes), ..part.clone() };
         Self {
             link,

@@ -8,7 +8,7 @@ use crate::{
     http::{Node, kv},
     relay::{Relay, Verdict},
 };
-use oncekv_api::mirror::{Content, Notes, WriteNote};
+use oncekv_api::mirror::{Content, Notes, Part, WriteNote};
 use oncekv_service::{Request, Response};
 use oncekv_types::NodeId;
 use rustix::process::{Pid, Signal, kill_process};
@@ -353,6 +353,24 @@ fn after_a_disaster_a_delete_that_never_left_the_old_site_is_a_conflict() {
     assert_eq!(values(&east, keys), ["-", "first", "second", "-", "second"]);
     mirror(&west, &east, "--once --overwrite").text();
     remove(&east, "refused");
+    mirror(&west, &east, "--once").text();
+    assert_equal(&west, &east);
+}
+
+#[test]
+fn a_delete_reaches_a_target_that_is_being_compared_once_more_after_an_upgrade() {
+    let [east, west] = sites();
+    put(&east, "a", "1");
+    ["--once", "--promote"].iter().for_each(|option| _ = mirror(&east, &west, option).text());
+    put(&west, "b", "1");
+    mirror(&west, &east, "--once").text();
+    // As release 0.5.0 leaves it.
+    let notes: Notes = serde_json::from_slice(&east.node(1).get("/v1/mirror?prefix=").body).unwrap();
+    let (part, noted) = notes.spans()[0].1.unwrap();
+    let content = Content::Part(Part { is_rechecked: false, ..part.clone() }.into());
+    let write = WriteNote { content, replaces: Some(noted.version.clone()), plan: None, deletes: false };
+    assert_eq!(east.node(1).send("PUT", "/v1/mirror?prefix=", &[], &serde_json::to_vec(&write).unwrap()).status, 200);
+    remove(&west, "b");
     mirror(&west, &east, "--once").text();
     assert_equal(&west, &east);
 }

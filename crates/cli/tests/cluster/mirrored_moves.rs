@@ -120,16 +120,17 @@ fn a_move_onto_a_conflict_does_not_hold_the_mirror_up() {
 }
 
 /// `log` is moved, and then gets a large value. That travels in a put of its own, before the write with the new name.
-fn is_replaced_only_after_its_move(meanwhile: impl FnOnce(&Cluster, &Relay)) {
+fn is_replaced_only_after_its_move(others: &str, meanwhile: impl FnOnce(&Cluster, &Relay)) {
     let [(of_source, source), (of_target, target)] = [(); 2].map(|()| Relay::with_cluster());
     put(&source, "log", "moved");
+    put(&source, others, "other value");
     mirror(&source, &target, "--once").text();
-    source.run("mv log rotated").text();
+    source.run("mv log rotated --force").text();
     source.node(1).put("log", "1".repeat(MAX_VALUE_BYTES + 1));
     meanwhile(&source, &of_source);
     let (node, (tell, told)) = (target.node(1), mpsc::channel());
     at_each(&of_target, "PUT /v1/kv/log", move |_| {
-        tell.send(size(node, "rotated").is_some()).unwrap();
+        tell.send(node.get("/v1/kv/rotated").text().starts_with("moved")).unwrap();
         Verdict::Pass
     });
     mirror(&source, &target, "--once").text();
@@ -137,17 +138,26 @@ fn is_replaced_only_after_its_move(meanwhile: impl FnOnce(&Cluster, &Relay)) {
     assert_eq!(told.try_recv(), Ok(true), "the moved value has neither name");
 }
 
+fn append_to_new_name(source: &Cluster, _: &Relay) {
+    let headers = [("content-type", "application/vnd.oncekv.edits")];
+    assert_eq!(source.node(1).send("PATCH", "/v1/kv/rotated", &headers, b"end 0 1\n!").status, 200);
+}
+
 #[test]
 fn a_moved_value_keeps_a_name_at_the_target_though_its_new_one_is_edited_at_once() {
-    is_replaced_only_after_its_move(|source, _| {
-        let headers = [("content-type", "application/vnd.oncekv.edits")];
-        assert_eq!(source.node(1).send("PATCH", "/v1/kv/rotated", &headers, b"end 0 1\n!").status, 200);
-    });
+    is_replaced_only_after_its_move("other", append_to_new_name);
+}
+
+/// A known issue: it looks like any edit of a key that was moved long ago.
+#[test]
+#[should_panic(expected = "the moved value has neither name")]
+fn a_moved_value_keeps_a_name_at_the_target_though_it_replaces_another_and_is_edited_at_once() {
+    is_replaced_only_after_its_move("rotated", append_to_new_name);
 }
 
 #[test]
 fn a_moved_value_keeps_a_name_at_the_target_though_the_scans_for_moves_fail_for_a_while() {
-    is_replaced_only_after_its_move(|_, relay| {
+    is_replaced_only_after_its_move("other", |_, relay| {
         let count = AtomicUsize::new(0);
         let is_for_moves = |line: &str| line.contains("modified_given") && line.contains("since=");
         relay.set(

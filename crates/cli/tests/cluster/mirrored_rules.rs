@@ -62,3 +62,15 @@ fn a_value_waits_for_the_history_rule_that_was_set_before_it() {
 fn a_new_rule_that_also_shortens_a_life_keeps_versions_at_the_target_while_it_waits_for_a_pass() {
     assert_eq!(history_after("--for 9d --expire 9d"), ["a=2", "a=1"]);
 }
+
+#[test]
+fn a_rule_of_the_target_s_own_follows_the_source_s_only_after_an_overwrite_that_has_begun() {
+    let [east, west] = sites();
+    [&east, &west].iter().for_each(|site| _ = site.run("rule set a/ --history").text());
+    mirror(&west, &east, "--once").text();
+    mirror(&east, &west, "--once --overwrite").fails_with("the source is a mirror of the target");
+    mirror(&west, &east, "--promote").text();
+    east.run("rule remove a/").text();
+    mirror(&east, &west, "--once --overwrite").text();
+    assert!(rules(&west)["a/"].is_object());
+}

@@ -26,7 +26,9 @@ impl World {
 
     fn catch_up(&mut self, flags: &str, fault: Fault) -> bool {
         let ran = self.command(1 - self.first, &self.mirror_line(&format!("--once {flags}")), fault);
-        self.judge_mirror(flags.contains("--overwrite"), ran.ok, &[]);
+        // One that may not begin overwrites nothing, and adopts no rule.
+        let is_refused = ran.err.contains("the source is a mirror of the target");
+        self.judge_mirror(flags.contains("--overwrite") && !is_refused, ran.ok, &[]);
         let was_first = self.sites[1 - self.first].contents.versions().any(|it| it.1.writer == Writer::Client);
         // A shorter rule waits for the versions that were written at the target before a switch.
         let needs_choice = ran.err.contains("waits until") || (ran.err.contains("never kept") && self.has_last_copy());
