@@ -3,10 +3,10 @@
 use super::*;
 use crate::{
     recover_on_n0_alone,
-    reshaping::{HIGH, order, range_of, split},
+    reshaping::{LOW, movement, order, range_of, split},
     time_to_write,
 };
-use oncekv_types::{Action, Batch, BatchOutcome, Change, Operation};
+use oncekv_types::{Action, Batch, BatchOutcome, Change, Epoch, Operation, era};
 
 fn since(unix_s: u64) -> Condition {
     Condition { unmodified_since_unix_s: Some(unix_s), ..Condition::default() }
@@ -67,20 +67,23 @@ fn the_date_of_a_value_that_a_recovery_has_undone_does_not_hold_for_the_one_befo
 }
 
 #[test]
-fn the_date_of_an_undone_value_does_not_hold_on_a_node_that_joins_after_its_range_has_merged() {
+fn the_date_of_an_undone_value_does_not_hold_after_a_merge_with_a_sound_range_and_a_purge() {
     let cluster = &mut put_long_ago();
+    split(cluster);
+    cluster.join();
+    cluster.sleep(secs(5));
+    let away = movement(cluster, Some((3, Epoch::default())), Some(2));
+    let leaver = cluster.id(2);
+    order(cluster, away, |cluster| range_of(cluster, LOW).member(leaver).is_none());
     let lost = lose_a_put(cluster);
-    [1, 2].into_iter().for_each(|node| cluster.take_over(node));
-    cluster.wait_until_healthy();
-    let (merge, right) = split(cluster);
-    order(cluster, merge, |cluster| range_of(cluster, HIGH).id != right);
+    assert_eq!([LOW, "k"].map(|key| era(range_of(cluster, key).generation)), [0, 1]);
     cluster.script.orders = None;
-    for node in cluster.nodes().filter(|&node| cluster.machines[node].is_up()).collect::<Vec<_>>() {
-        cluster.swap_disk(node, None);
-        cluster.start(node);
-        cluster.sleep(secs(5));
-        cluster.wait_until_healthy();
-    }
+    [1, 2].into_iter().for_each(|node| cluster.take_over(node));
+    cluster.eventually("not merged", |cluster| {
+        (cluster.wait_until_healthy().ranges == 2).then_some(()).ok_or("there are more ranges".into())
+    });
+    cluster.sleep(secs(5));
+    cluster.purge(None);
     assert_fails(cluster, lost);
 }
 
