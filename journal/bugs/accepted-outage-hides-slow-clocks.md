@@ -13,9 +13,11 @@
 
 **Fix.** One rule: the command makes up for the least lag since the first reboot, less the greatest before it. A node lowers that for each entry that it logs, as well as each second, and logs a fall ahead of the entry.
 
+A check of this fix then let the clocks fall behind in steps of under a second, which were not counted. Now every step back counts, less what is made up again.
+
 **Rejected.** To count any fall of the lag as a step back. That misses the last two histories.
 
-**Tests.** The three stories `accepting_the_clocks_spares_a_key_...`, seen to fail, and a unit test of all histories of six steps. The simulator's operator now sends the plain command first.
+**Tests.** The three stories `accepting_the_clocks_spares_a_key_...`, seen to fail, and unit tests of small steps and of all histories of six steps. The simulator's operator now sends the plain command first.
 The first fix's story now accepts the clocks before its last reboot too, since a second outage is no longer made up for.
 
 **Cost.** After two reboots of all machines with no acceptance between, or a corrected leap and then a reboot, the command needs `--early`. Each entry costs a few more comparisons. The record has the same bytes.

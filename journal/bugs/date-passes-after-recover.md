@@ -18,11 +18,17 @@ The second went by the recovery's own descriptor, which a node that joins after 
 - A leader reads the key before it proposes a write with a date. If the date fails there, it proposes one that fails for every value. So no replica needs the rule, and a repeat still finds its receipt.
 - A recovery marks the items of its range's last seconds, and those that it names, as sharing their dates.
 
+Two mistakes in it were found at once. A batch that ends after the loss has a new stamp and an old date, so an item's date now counts as well as its stamp.
+And the marks could take the room that the recovery's checkpoint needs. They now stop at half of the spare room, or 64 MiB, which leaves the rest unmarked.
+
 The simulator's check of stamps now lets a get, and only a get, doubt more dates than the row does. It judges by the least that it has seen.
 
 **Still open.** A rollback of all disks, to copies that were made between two puts of one key in one second. The fix would deny each range's last objects their own `Last-Modified` after every restart of a single node,
 until they are put again. Their downloads could then never resume by date. We judged that worse, since a rollback of all disks is beyond the promises.
 
-**Tests.** The stories in `dates/undone.rs`. The last is expected to fail.
+An undone date that is ahead of the clocks still passes too: one that a client gave, or from clocks that have since been set back. No survivor has a bound on it. The safe rule is to pass only an item's own date,
+but a write never passes with that. So no write with a date would pass for any object from before a restart.
+
+**Tests.** The stories in `dates/undone.rs`. Three are expected to fail. The others were seen to fail, but for the first, whose writes were seen to pass wrongly only on real processes.
 
 **Cost.** One more look-up of the key's replica for each get, and one read for each write with a date. After a restart of all nodes, a date between an object's own and that restart gets a needless 200 or 412.

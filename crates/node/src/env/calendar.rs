@@ -179,7 +179,10 @@ impl Calendar {
         }
         observe(&mut time, least..=most, passed_ms);
         if lag_ms <= MOST_DRIFT_MS {
-            time.unix_ms += lag_ms.min(passed_ms / DRIFT_DIVISOR);
+            let made_up_ms = lag_ms.min(passed_ms / DRIFT_DIVISOR);
+            time.unix_ms += made_up_ms;
+            // Or its steps back and forth would add up.
+            time.lag.leap_ms -= if time.lag.has_rebooted { 0 } else { made_up_ms };
         } else if self.lag_ms <= NEAR_MS && lag_ms > NEAR_MS {
             let seconds = lag_ms / 1000;
             tracing::warn!(
@@ -250,7 +253,7 @@ fn observe(time: &mut TrustedTime, clocks: RangeInclusive<u64>, passed_ms: u64) 
     allow_for(time, lag_ms, passed_ms);
     time.unix_ms -= back_ms;
     if !time.lag.has_rebooted {
-        time.lag.leap_ms = lag_ms.max(time.lag.leap_ms + if back_ms > MOST_DRIFT_MS { back_ms } else { 0 });
+        time.lag.leap_ms = lag_ms.max(time.lag.leap_ms + back_ms);
     }
 }
 

@@ -54,6 +54,17 @@ fn nor_does_it_if_its_own_clock_makes_most_leap() {
     assert!(calendar.due_unix_ms() < Some(slow));
 }
 
+#[test]
+fn clocks_that_have_fallen_behind_in_small_steps_pass_for_no_outage() {
+    let (at, right_ms) = (|seconds| Moment(Duration::from_secs(seconds)), 1_000_000);
+    let mut calendar = Calendar::new(None, None);
+    (0..=150).for_each(|second| calendar.compare(at(second), Some(right_ms + 600 * second..=right_ms + 600 * second)));
+    let mut calendar = Calendar::new(calendar.to_save(at(150)), None);
+    calendar.compare(at(0), Some(right_ms + 152_000..=right_ms + 152_000));
+    calendar.accept(false).unwrap();
+    assert_eq!(calendar.lag_seconds(), Some(60));
+}
+
 /// The clocks are right at first and at each acceptance.
 #[test]
 fn no_six_steps_reboots_and_acceptances_bring_it_past_a_date_early() {

@@ -8,9 +8,12 @@ use oncekv_types::{MOST_AHEAD_S, Span, Stamp};
 
 /// A date has only seconds, and leaders' clocks differ.
 const SLACK_MS: u64 = 3000;
+/// Of rows, which are all in memory until the next checkpoint.
+const MOST_BYTES: u64 = 64 << 20;
 
 impl Remains {
-    /// For the span's last values, and those of keys that are known to have lost a write.
+    /// For the span's last values, and those of keys that are known to have lost a write. The likeliest go first, and
+    /// it leaves room for the checkpoint that ends the recovery.
     pub fn mark_shared_dates(&self, store: &mut Store, span: &Span) -> Result<()> {
         let (view, mut last, mut doubted) = (store.view().clone(), self.stamps.last, Vec::new());
         let ms = |stamp: Stamp| stamp.reached_at().0;
@@ -23,10 +26,14 @@ impl Remains {
             let shared_until_ms =
                 if self.setbacks.contains_key(&key) { u64::MAX } else { ms(item.stamp()) + SLACK_MS + ahead_ms };
             if shared_until_ms >= ms(last) && item.stamped.is_some_and(|it| !it.shares_date) && !key.is_hidden() {
-                doubted.push((key, shared_until_ms));
+                doubted.push((shared_until_ms, key));
             }
         }
-        for (key, _) in doubted.into_iter().filter(|&(_, shared_until_ms)| shared_until_ms >= ms(last)) {
+        doubted.retain(|&(shared_until_ms, _)| shared_until_ms >= ms(last));
+        doubted.sort_unstable();
+        let spare_bytes = store.spare_row_bytes();
+        let kept_bytes = spare_bytes - MOST_BYTES.min(spare_bytes / 2);
+        while let Some((_, key)) = doubted.pop().filter(|_| store.spare_row_bytes() > kept_bytes) {
             let Some(old) = view.item(&key)? else { continue };
             let mut item = old.item.clone();
             item.stamped.iter_mut().for_each(|stamped| stamped.shares_date = true);

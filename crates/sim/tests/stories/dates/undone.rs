@@ -2,11 +2,14 @@
 
 use super::*;
 use crate::{
+    batches::{applied, batch},
     recover_on_n0_alone,
-    reshaping::{LOW, movement, order, range_of, split},
+    reshaping::{HIGH, LOW, movement, order, range_of, split},
     time_to_write,
 };
 use oncekv_types::{Action, Batch, BatchOutcome, Change, Epoch, Operation, era};
+use oncekv_wire::Reply;
+use std::cell::Cell;
 
 fn since(unix_s: u64) -> Condition {
     Condition { unmodified_since_unix_s: Some(unix_s), ..Condition::default() }
@@ -87,16 +90,20 @@ fn the_date_of_an_undone_value_does_not_hold_after_a_merge_with_a_sound_range_an
     assert_fails(cluster, lost);
 }
 
-/// Returns the lost value's date.
-fn put_all_disks_back(cluster: &mut Cluster) -> u64 {
-    let images = Vec::from_iter(cluster.nodes().map(|node| cluster.image(node)));
-    version(cluster.put(0, "k", 100));
-    let lost = read(cluster, 0);
+fn go_back_to(cluster: &mut Cluster, images: Vec<oncekv_sim::Media>) {
     cluster.nodes().for_each(|node| cluster.cut_power(node));
     images.into_iter().enumerate().for_each(|(node, image)| drop(cluster.swap_disk(node, Some(image))));
     cluster.sleep(secs(5));
     cluster.nodes().for_each(|node| cluster.start(node));
     cluster.wait_until_healthy();
+}
+
+/// Returns the lost value's date.
+fn put_all_disks_back(cluster: &mut Cluster) -> u64 {
+    let images = Vec::from_iter(cluster.nodes().map(|node| cluster.image(node)));
+    version(cluster.put(0, "k", 100));
+    let lost = read(cluster, 0);
+    go_back_to(cluster, images);
     assert_ne!(read(cluster, 0).version, lost.version);
     second(&lost)
 }
@@ -136,4 +143,76 @@ fn a_date_that_a_value_shares_with_one_that_a_rollback_has_undone_does_not_hold(
     let kept = second(&read(cluster, 0));
     assert_eq!(put_all_disks_back(cluster), kept);
     assert_fails(cluster, kept);
+}
+
+/// An open bug too. The recovery itself must succeed, though n0's index has no room to mark all of the last writes.
+#[test]
+#[should_panic(expected = "a read passes")]
+fn a_recovery_with_a_short_index_doubts_the_dates_of_all_its_last_writes() {
+    let mut shape = Shape { sizes: vec![1, 4, 4], ..Shape::tiny() };
+    let storage = &mut shape.settings.storage;
+    (storage.capacity_bytes, storage.memtable_bytes, storage.journal_bytes) = (8 << 20, 16 << 20, 1 << 20);
+    (shape.settings.range_max_bytes, shape.settings.placement.heavy_load_bytes_per_s) = (1 << 30, 1 << 40);
+    let mut cluster = Cluster::new(0, shape);
+    cluster.wait_until_healthy();
+    version(cluster.put(0, "k", 100));
+    let kept = second(&read(&mut cluster, 0));
+    for number in 0..240 {
+        let mut write = cluster.write(&format!("front-{number}"), Some(5000));
+        let Change::Put { attributes, .. } = &mut write.change else { panic!("it has a value") };
+        attributes.insert("note".into(), "n".repeat(8000));
+        version(cluster.call(0, Request::Write(write)));
+    }
+    cluster.sleep(ms(100));
+    recover_on_n0_alone(&mut cluster);
+    assert_fails(&mut cluster, kept);
+}
+
+/// An open bug too.
+#[test]
+#[should_panic(expected = "a read passes")]
+fn an_undone_date_that_is_ahead_of_the_clocks_does_not_hold_for_the_value_before() {
+    let cluster = &mut put_long_ago();
+    cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 60_000);
+    cluster.sleep(secs(2));
+    let lost = put_all_disks_back(cluster);
+    cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 0);
+    cluster.sleep(secs(2));
+    assert_fails(cluster, lost);
+}
+
+#[test]
+fn an_undone_date_does_not_hold_for_the_value_of_a_batch_that_ends_after_the_rollback() {
+    let cluster = &mut put_long_ago();
+    split(cluster);
+    let home = leaders_apart(cluster)[0];
+    let writes = ["000", HIGH].map(|key| cluster.write(key, Some(100)));
+    let puts = batch(writes.map(|write| cluster.batched(write)).into());
+    let is_prepared = Cell::new(false);
+    cluster.script.censor = Some(Box::new(move |_, _, message| {
+        is_prepared.set(is_prepared.get() || matches!(message, Message::Return { result: Ok(Reply::Prepared(_)), .. }));
+        is_prepared.get() && matches!(message, Message::Call { .. })
+    }));
+    let sent = cluster.submit(home, puts);
+    cluster.sleep(ms(100));
+    let images = Vec::from_iter(cluster.nodes().map(|node| cluster.image(node)));
+    cluster.script.censor = None;
+    let kept = applied(cluster.wait(sent)).version(0);
+    cluster.sleep(secs(20));
+    let Ok(Response::Written(Outcome::Stored { modified_unix_ms, .. })) = cluster.put(0, "000", 10) else { panic!() };
+    go_back_to(cluster, images);
+    let Ok(Response::Found { item, .. }) = cluster.get(0, "000") else { panic!("the batch has committed") };
+    assert!(item.version == kept && !item.is_unmodified_since(modified_unix_ms / 1000), "{item:?}");
+}
+
+fn leaders_apart(cluster: &mut Cluster) -> [usize; 2] {
+    cluster.eventually("one leader", |cluster| {
+        let [home, other] = [HIGH, LOW].map(|key| members(cluster, key)[0]);
+        if home == other {
+            cluster.kill(home);
+            cluster.start(home);
+            cluster.wait_until_healthy();
+        }
+        (home != other).then_some([home, other]).ok_or("it leads both ranges".into())
+    })
 }
