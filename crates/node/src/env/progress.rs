@@ -168,7 +168,9 @@ impl OwnProgress {
     ) {
         let clear = if self.is_closed() || store.has_lost_batches() { OutOfDoubt::None } else { replicas() };
         let is_late = format >= Format::SIXTH && tick >= JUDGED_WITHIN_TICKS;
-        let may_settle = clear >= if is_late { OutOfDoubt::Some } else { OutOfDoubt::All };
+        // A restart forgets the peers' numbers. With neither those nor the time, a copy's would stay below its original's.
+        let can_number = format < Format::SIXTH || time.is_some() || !self.judges.is_empty();
+        let may_settle = can_number && clear >= if is_late { OutOfDoubt::Some } else { OutOfDoubt::All };
         let earlier = self.earlier_number.max((format >= Format::SIXTH).then_some(0));
         // The time puts a copy that has caught up ahead of its original, even for a peer that it has yet to ask.
         let number = earlier.map(|earlier| time.map_or(0, |time| time.0).max(earlier + 1));

@@ -67,3 +67,32 @@ fn a_leader_that_commits_nothing_serves_only_the_keys_that_it_is_sure_of() {
         assert_eq!(version(cluster.get(follower, "unsure")), acknowledged);
     });
 }
+
+/// An open bug: see `journal/bugs/restarted-node-s-room-is-spent-twice.md`.
+#[test]
+#[should_panic(expected = "not caught up")]
+fn a_nearly_full_node_that_restarts_is_sent_no_more_than_it_can_hold() {
+    let mut shape = Shape { sizes: vec![1, 4, 4], ..Shape::tiny() };
+    (shape.settings.storage.capacity_bytes, shape.settings.range_max_bytes) = (8 << 20, 1 << 30);
+    (shape.settings.suspend_after, shape.settings.repair_after) = (secs(50), secs(3600));
+    tell(shape, |cluster| {
+        let put_until_refused = |cluster: &mut oncekv_sim::Cluster, folder: &str| {
+            (0..).take_while(|number| cluster.put(1, &format!("front-{folder}/{number}"), 60_000).is_ok()).count()
+        };
+        assert!(put_until_refused(cluster, "a") > 20);
+        (0..20).for_each(|number| _ = cluster.delete(1, &format!("front-a/{number}")).unwrap());
+        cluster.sleep(secs(5));
+        cluster.kill(0);
+        crate::time_to_write(cluster, 1, "other");
+        put_until_refused(cluster, "b");
+        // It reports its room before it has taken what it missed.
+        cluster.script.censor = Some(Box::new(|_, to, message| to == 0 && matches!(message, Message::Group(_))));
+        cluster.start(0);
+        for folder in ["c", "d", "e"] {
+            cluster.sleep(secs(1));
+            put_until_refused(cluster, folder);
+        }
+        cluster.script.censor = None;
+        cluster.eventually("not caught up", oncekv_sim::Cluster::verify);
+    });
+}

@@ -205,3 +205,27 @@ fn two_copies_wait_for_a_long_silent_node_that_has_returned_to_them_alone() {
         expect_wait_for(cluster, copies, stranger);
     });
 }
+
+/// All are killed just as the copy has caught up, and it then runs alone for a moment.
+#[test]
+fn a_copy_that_has_caught_up_is_not_outnumbered_by_its_original_after_two_kills() {
+    for delay_ms in (0..600).step_by(15) {
+        let cluster = &mut Cluster::new(0, Shape::default());
+        cluster.wait_until_healthy();
+        cluster.sleep(secs(2));
+        let copy = cluster.image(0);
+        reboot(cluster, 0);
+        time_to_write(cluster, 1, "k");
+        cluster.sleep(secs(2));
+        cluster.swap_disk(0, Some(copy));
+        cluster.cut_power(0);
+        cluster.start(0);
+        cluster.sleep(ms(delay_ms));
+        cluster.nodes().for_each(|node| cluster.kill(node));
+        cluster.start(0);
+        cluster.sleep(ms(500));
+        cluster.kill(0);
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.wait_until_healthy();
+    }
+}
