@@ -7,7 +7,11 @@ use crate::{listing::Line, pairing::has_no_id, prune::was_restored};
 use oncekv_api::NULL_ID;
 use oncekv_client::Record;
 use oncekv_types::{BootId, Version};
-use std::collections::HashSet;
+use std::{
+    collections::HashSet,
+    sync::{Arc, Mutex, MutexGuard},
+};
+use xxhash_rust::xxh3::xxh3_128;
 
 /// The id, and then those of its copies.
 pub fn with_copies(id: &str) -> impl Iterator<Item = String> + use<> {
@@ -17,14 +21,47 @@ pub fn with_copies(id: &str) -> impl Iterator<Item = String> + use<> {
     })
 }
 
-/// `found` are the key's versions in the cluster, the newest first. A standby that `is_behind` follows a source that has
-/// brought a version back, unless a client has written the key since.
-pub fn unless_kept<'a>(id: &str, found: impl Iterator<Item = &'a Record> + Clone, is_behind: bool) -> String {
-    let lasting_id = |record: &Record| Line::from(record).lasting_id().to_owned();
-    let is_own_copy = |record: &Record| !has_no_id(record) && lasting_id(record) == id.trim_start_matches(NULL_ID);
-    if is_behind && found.clone().take_while(|record| was_restored(record)).any(is_own_copy) {
-        return id.into();
+/// For a standby's version. Its restores destroy each copy that has been replaced, so few ids are taken.
+pub fn is_copy_of(record: &Record, id: &str) -> bool {
+    with_copies(id).skip(1).take(16).any(|id| Some(id) == record.id)
+}
+
+/// For one restore.
+#[derive(Clone)]
+pub struct Ids {
+    /// The cluster is a standby, and this backup is new to it.
+    is_behind: bool,
+    /// A digest of each value that a replay has taken away, to put older versions beneath it.
+    displaced: Arc<Mutex<HashSet<u128>>>,
+}
+
+fn digest(record: &Record) -> u128 {
+    xxh3_128(format!("{} {}", record.version, record.key).as_bytes())
+}
+
+impl Ids {
+    pub fn new(is_behind: bool) -> Self {
+        Self { is_behind, displaced: Arc::default() }
     }
-    let kept = HashSet::<_>::from_iter(found.filter(|record| record.order.is_some()).map(lasting_id));
-    with_copies(id).find(|id| !kept.contains(id.trim_start_matches(NULL_ID))).unwrap_or_else(|| id.into())
+
+    fn displaced(&self) -> MutexGuard<'_, HashSet<u128>> {
+        self.displaced.lock().expect("nothing panics under this lock")
+    }
+
+    pub fn note_displaced(&self, value: &Record) {
+        self.displaced().insert(digest(value));
+    }
+
+    /// `found` are the key's versions in the cluster, the newest first. One still moves if this restore has had it kept. So it does
+    /// at a standby whose source has brought it back, unless a client has written the key since.
+    pub fn unless_kept<'a>(&self, id: &str, found: impl Iterator<Item = &'a Record> + Clone) -> String {
+        let lasting_id = |record: &Record| Line::from(record).lasting_id().to_owned();
+        let is_own_copy = |record: &Record| !has_no_id(record) && lasting_id(record) == id.trim_start_matches(NULL_ID);
+        if self.is_behind && found.clone().take_while(|record| was_restored(record)).any(is_own_copy) {
+            return id.into();
+        }
+        let kept = found.filter(|record| record.order.is_some() && !self.displaced().contains(&digest(record)));
+        let kept = HashSet::<_>::from_iter(kept.map(lasting_id));
+        with_copies(id).find(|id| !kept.contains(id.trim_start_matches(NULL_ID))).unwrap_or_else(|| id.into())
+    }
 }

@@ -40,6 +40,10 @@ impl Pairing {
         self.by_id.get(Line::from(record).lasting_id()).map(|&place| &self.lines[place])
     }
 
+    pub fn has_original_of(&self, record: &Record) -> bool {
+        self.by_id.keys().any(|id| crate::ids::is_copy_of(record, id))
+    }
+
     /// Gives it back if it has no line. Or gives an earlier record, which had only the date of this one's line.
     pub fn unpaired(&mut self, mut record: Record) -> Option<Record> {
         while let Some(place) = self.place_of(&record).or_else(|| self.weaker_guess(&record)) {

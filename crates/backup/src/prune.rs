@@ -25,7 +25,7 @@ use std::collections::HashSet;
 
 /// For an archive of the last backup. `source_key` gives a scanned key's name there. Returns how many versions it destroyed.
 pub fn prune(
-    (writer, omissions): (&Writer, &Omissions),
+    (writer, omissions, is_before_replays): (&Writer, &Omissions, bool),
     (chain, place): (&Chain, Place),
     (scan, mut others): (Scan, OtherRestores),
     source_key: impl Fn(&str) -> String,
@@ -41,6 +41,7 @@ pub fn prune(
     let (mut key, mut pairing, mut is_listed) = (None, Pairing::default(), false);
     // The line of that key's value in the backup, unless that is its value here too. A client or another restore may have replaced it.
     let (mut buried, mut spares_newest) = (None::<Line>, false);
+    let mut has_copy_on_top = false;
     // The last record's key, and that record if it is a marker from here, with whether it is its key's newest version.
     let (mut previous, mut own_marker) = (None, None::<(Record, bool)>);
     let rules = &wait(writer.client.call_json::<Present>(Method::GET, "/v1/mirror/records", None::<&()>))?.rules;
@@ -80,6 +81,8 @@ pub fn prune(
             is_listed = line.is_some() || !lines.is_empty();
             pairing = Pairing::new(lines);
             buried = line.filter(|line| value.is_none_or(|value| !is_copy(value, line))).cloned();
+            // A replay needs to see it, and writes the original again in its place.
+            has_copy_on_top = is_before_replays && value.is_none() && pairing.has_original_of(&record);
             // Release 0.5.0 lists no id or date for a value, and a listing of changes has no line for an unchanged one.
             spares_newest =
                 value.is_none() && line.map_or(lacks_unchanged, |line| line.version.is_some() && line.date().is_none());
@@ -90,7 +93,7 @@ pub fn prune(
         } else {
             pairing.line_with_id_of(&record).is_none()
         };
-        if is_skipped {
+        if std::mem::take(&mut has_copy_on_top) || is_skipped {
             continue;
         }
         if buried.take_if(|line| line.lasting_id() == Line::from(&record).lasting_id()).is_some() {

@@ -2,7 +2,7 @@
 
 use crate::{
     archive::{self, Saved, Value},
-    ids,
+    ids::Ids,
     rules::{Policy, Table},
     threads::wait,
 };
@@ -47,6 +47,7 @@ pub struct Writer {
     pub may_have_unmarked: bool,
     /// The cluster's, if it is in format 6 or [ignores `PUT_AT`](crate::rules::restore::Standing::ignores_put_at).
     pub rules: Arc<Table>,
+    pub ids: Ids,
     is_owner: Arc<OnceLock<bool>>,
 }
 
@@ -61,6 +62,7 @@ impl Writer {
             has_kept: false,
             may_have_unmarked: false,
             rules: Arc::default(),
+            ids: Ids::new(is_behind),
             is_owner: Arc::default(),
         }
     }
@@ -176,7 +178,7 @@ pub struct Put {
     keeps_old: bool,
     /// A kept version may have its id.
     may_be_kept: bool,
-    is_behind: bool,
+    ids: Ids,
     /// The version of the value that has its id, and the id that it takes in place of any other. A write since may have kept that one.
     twin: Option<(String, String)>,
 }
@@ -191,7 +193,7 @@ impl Put {
         }
         Self {
             may_be_kept: wants_id || writer.has_kept,
-            is_behind: writer.is_behind,
+            ids: writer.ids.clone(),
             twin: None,
             client: writer.client.clone(),
             format: writer.format,
@@ -205,11 +207,11 @@ impl Put {
     async fn prepare(&mut self) -> Result<(), Error> {
         if let Some(id) = self.saved.lineage.id.as_mut().filter(|id| self.may_be_kept && *id != UNVERSIONED) {
             let mut found = self.client.versions(&self.saved.key).await?;
-            let chosen = ids::unless_kept(id, found.iter(), self.is_behind);
+            let chosen = self.ids.unless_kept(id, found.iter());
             if let Some(value) = found.first_mut().filter(|it| it.order.is_none()) {
                 let version = value.version.clone();
                 value.order = Some(String::new());
-                let once_kept = ids::unless_kept(id, found.iter(), self.is_behind);
+                let once_kept = self.ids.unless_kept(id, found.iter());
                 self.twin = (once_kept != chosen).then_some((version, once_kept));
             }
             *id = chosen;

@@ -46,6 +46,8 @@ struct Found {
     kept_ids: HashSet<Option<String>>,
     /// A value that no rule had touched when it was saved is restored with no id. This has its version here, by that in the backup.
     copies: HashMap<String, String>,
+    /// The newest value, kept or not, is one of those, as a [copy](ids) with another id.
+    has_copy_on_top: bool,
 }
 
 impl Found {
@@ -150,7 +152,24 @@ impl Replay<'_> {
             copies.extend(copy.map(|record| (saved.version.clone(), record.version.clone())));
             *twins += 1;
         }
-        Ok(Found { value, kept_ids: kept.iter().map(|record| record.id.clone()).collect(), kept, copies })
+        let newest = value.iter().chain(&kept).find(|it| !it.deleted);
+        let copied = newest.and_then(|value| Some((self.original_of(value)?, value.version.clone())));
+        let (has_copy_on_top, kept_ids) = (copied.is_some(), kept.iter().map(|record| record.id.clone()).collect());
+        copies.extend(copied);
+        Ok(Found { value, kept_ids, kept, copies, has_copy_on_top })
+    }
+
+    /// The kept version of the backup for which a standby's newest value stands, since a write or an expiry here had that one kept first.
+    fn original_of(&self, value: &Record) -> Option<String> {
+        let is_listed = self.history.versions.iter().any(|(saved, _)| saved.lineage.id == value.id)
+            || self.outlook.kept.line_with_id_of(value).is_some()
+            || self.outlook.value.as_deref() == Some(Line::from(value).lasting_id());
+        if !self.writer.is_standby || is_listed {
+            return None;
+        }
+        let is_original = |id: &str| ids::is_copy_of(value, id);
+        let (saved, _) = self.history.kept().iter().find(|it| it.0.lineage.id.as_deref().is_some_and(is_original))?;
+        Some(saved.version.clone())
     }
 
     /// For one of the same size.
@@ -219,6 +238,7 @@ impl Replay<'_> {
                 wait(destroy(self.writer.client.clone(), twin.clone()))?;
             }
         }
+        found.value.iter().for_each(|value| self.writer.ids.note_displaced(value));
         let mut setbacks = Vec::new();
         while left > 0 || (version.is_some() && self.history.current().is_none()) {
             let step = match &version {
@@ -248,13 +268,17 @@ impl Replay<'_> {
         Ok(left.min(wanted))
     }
 
-    /// The key's newest value, if it is that version's copy from before any rule. It must be put again, or its source's id won't find it.
+    /// The key's newest value, if it is that version's copy from before any rule, or under another id. It must be put again, or its
+    /// source's id won't find it, or will find one that goes too soon.
     fn copy_without_id<'a>(&self, place: usize, found: &'a Found) -> Option<&'a Record> {
         let (saved, _) = self.history.versions.get(place)?;
         let kept = found.kept.iter().filter(|it| self.writer.is_standby && !it.deleted);
         let newest = found.value.iter().chain(kept).next()?;
         let is_copy = found.copies.get(&saved.version) == Some(&newest.version);
-        (is_copy && has_no_id(newest) && bare(&with_id(saved).lineage.id) != Some(&newest.version)).then_some(newest)
+        (is_copy
+            && (has_no_id(newest) || found.has_copy_on_top)
+            && bare(&with_id(saved).lineage.id) != Some(&newest.version))
+        .then_some(newest)
     }
 
     /// Only its attributes tell a client's null version, which may have the backup's date and bytes too.
@@ -273,7 +297,7 @@ impl Replay<'_> {
         }
         let mut saved = with_id(saved);
         if let Some(id) = saved.lineage.id.as_mut().filter(|_| saved.lineage.order.is_none()) {
-            *id = ids::unless_kept(id, found.records(), self.writer.is_behind);
+            *id = self.writer.ids.unless_kept(id, found.records());
         }
         self.history.read(held, |value| Ok(Some(Put::new(self.writer, saved).succeed(version, value)??)))
     }

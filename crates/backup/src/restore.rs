@@ -216,11 +216,10 @@ impl Options {
         }
 
         // A key may have no room for its new versions beside those that are to go.
-        let mut destroyed =
-            if chain.last().lists_versions() { self.prune(&job, jobs, &Omissions::default())? } else { 0 };
+        let mut destroyed = if chain.last().lists_versions() { self.prune(&job, jobs, None)? } else { 0 };
         note.iter_mut().filter(|_| chain.last().lists_versions()).try_for_each(|note| note.begin_replays(chain))?;
         let totals = self.restore_values(&job, jobs)?;
-        destroyed += self.prune(&job, jobs, &job.omissions)?;
+        destroyed += self.prune(&job, jobs, Some(&job.omissions))?;
         let is_whole = job.omissions.report(|omission| match omission {
             Omission::VersionsBehindValues | Omission::Rules => self.keep_existing || self.partial,
             Omission::Doubts => true,
@@ -423,8 +422,8 @@ impl Options {
         Some((crate::span::scan(&span, client, &into), move |key: &str| format!("{from}{}", &key[into.len()..])))
     }
 
-    /// Returns how many versions it destroyed.
-    fn prune(&self, job: &Job, jobs: usize, omissions: &Omissions) -> Result<u64> {
+    /// Returns how many versions it destroyed. Before the replays, it notes no `omissions`.
+    fn prune(&self, job: &Job, jobs: usize, omissions: Option<&Omissions>) -> Result<u64> {
         let (chain, mut places) = (&job.chain, job.chain.places(&self.prefix));
         places.retain(|place| {
             job.writer.is_standby && chain.last().has_listing() && place.backup + 1 == chain.backups().len()
@@ -435,7 +434,7 @@ impl Options {
             };
             let others = job.others.clone().expect("a standby has a note");
             prune(
-                (&job.writer, omissions),
+                (&job.writer, omissions.unwrap_or(&Omissions::default()), omissions.is_none()),
                 (chain, place),
                 (scan, others),
                 source_key,

@@ -279,6 +279,31 @@ fn a_mirror_spares_a_kept_version_whose_value_a_restore_has_brought_back_at_the_
 }
 
 #[test]
+fn a_chain_puts_versions_beneath_a_mirrored_value_and_leaves_that_there_once() {
+    let [source, target] = sites();
+    tell(&source, "rule set --all --history; a=1; a=2; backup '' 1.tar; a=3; backup '' 2.tar --since 1.tar");
+    tell(&source, &format!("mirror '' --once --to {}", target.endpoint()));
+    restore(&source, &target, "1.tar 2.tar --overwrite").text();
+    assert_eq!(history(&target, "a"), "3 2 1");
+}
+
+#[test]
+fn a_version_that_a_standby_had_kept_too_soon_is_kept_anew_once_its_source_replaces_it() {
+    let [source, standby] = sites();
+    tell(&source, "rule set --all --history; a=1; b=1");
+    update(&source, &standby, "1.tar");
+    tell(&standby, "rm a; rm b");
+    restore(&source, &standby, "1.tar").text();
+    tell(&standby, "rm b");
+    tell(&source, "a=2; rm b");
+    update(&source, &standby, "2.tar --since 1.tar");
+    let histories = ["a", "b"].map(|key| history(&standby, key));
+    assert_eq!(histories, ["2 1 -", "- 1 - -"], "beneath the standby's markers, its time counts from those");
+    let [there, here] = [source, standby].map(|it| Contents::read(it.node(1)).history("a")[1].id.clone());
+    assert_eq!(here, there);
+}
+
+#[test]
 fn a_standby_follows_a_source_that_has_undone_a_delete() {
     let [source, standby] = sites();
     tell(&source, "rule set --all --history; a=1; rm a");
