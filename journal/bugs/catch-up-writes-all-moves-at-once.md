@@ -12,7 +12,7 @@ It asked for no room.
 **Fix.** `node/recovery/moved.rs` keeps only the blobs' holders in memory, and writes a page of the listing at a time, as the index has room. The replica keeps its old span until that is done, so
 a crash or a leader's death loses no blob that has moved across a split. A key whose own blob another may take is replaced last.
 
-If the index stays short, each new row takes the place of its holder's. The leader may still have that key, so the copy first starts again as one that compares all keys.
+If the index stays short, each new row takes the place of its holder's, [if that key is gone](full-node-trades-originals-for-copies.md). The copy first starts again as one that compares all keys.
 
 **Cost.** The changed keys are listed once more. A short index hands nothing on to a row that would be much longer than its holder's, and fetches that blob instead. The holders still take about 100 bytes
 and a key for each changed value of the range.

@@ -22,13 +22,15 @@ use crate::{
     },
     task::{Fail, Served},
 };
+use futures_util::{StreamExt, TryStreamExt, stream};
 use oncekv_storage::View;
 use oncekv_types::{AsOf, Descriptor, Item, Key, NodeId, Span, Stamp, Unique, Version};
 use oncekv_wire::{Basis, Op, RangeState, Reply};
 use rustc_hash::FxHashMap;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 const KEYS_PER_STEP: usize = 4096;
+const QUESTIONS_AT_ONCE: usize = 16;
 
 /// A key that has each blob here intact.
 type Holders = FxHashMap<Version, Key>;
@@ -51,7 +53,7 @@ struct Handover<'a> {
     /// Their keys hold blobs that others may yet take.
     put_off: BTreeMap<Key, Moved>,
     has_begun: bool,
-    /// From then on each new row takes the place of its holder's.
+    /// From then on each new row takes the place of its holder's, if that key is gone.
     has_lacked_room: bool,
 }
 
@@ -219,10 +221,26 @@ impl Handover<'_> {
         if !std::mem::replace(&mut self.has_begun, true) {
             self.begin(self.source.since)?;
         }
-        self.cx.with(|replicas, env| match self.has_lacked_room {
-            true => self.target.hand_over(replicas, env, step),
-            false => self.target.hand_on(replicas, env, step),
-        })
+        if !self.has_lacked_room {
+            return self.cx.with(|replicas, env| self.target.hand_on(replicas, env, step));
+        }
+        let gone = self.gone_holders(&step).await?;
+        self.cx.with(|replicas, env| self.target.hand_over(replicas, env, step, &gone))
+    }
+
+    /// Those that the snapshot lacks. Any other has only been copied, or put again. If its row went, there might be no room to
+    /// bring it back, and `recover` would not know that the key had existed.
+    async fn gone_holders(&self, step: &[Moved]) -> Served<BTreeSet<Key>> {
+        let Source { leader, id: source, state, .. } = self.source;
+        let holders = BTreeSet::from_iter(step.iter().map(|moved| moved.blobs[0].0.clone()));
+        let if_gone = |holder: Key| async move {
+            let op = Op::ListItems { source, from: holder.clone(), end: Some(holder.successor()), after: None };
+            let Reply::Items { items, .. } = self.repair.ask(leader, op, 0).await? else { return Err(Fail::Lost) };
+            Ok(items.is_empty().then_some(holder))
+        };
+        let answers = stream::iter(holders.into_iter().filter(|it| state.range.span.contains(it)).map(if_gone));
+        let gone: Vec<_> = answers.buffered(QUESTIONS_AT_ONCE).try_collect().await?;
+        Ok(gone.into_iter().flatten().collect())
     }
 
     /// Has the replica own the keys of both its own span and the snapshot's.

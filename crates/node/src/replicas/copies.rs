@@ -42,8 +42,9 @@ impl Target {
         Ok(&replica.range().span)
     }
 
-    /// For an index with no room to grow. It hands on only where the holder's row can go instead.
-    pub fn hand_over(&self, replicas: &Replicas, env: &mut Env, moved: Vec<Moved>) -> Served<()> {
+    /// For an index with no room to grow. It hands on only where the holder's row can go instead: the leader's
+    /// snapshot has that key `gone`, or it gets another of these items.
+    pub fn hand_over(&self, replicas: &Replicas, env: &mut Env, moved: Vec<Moved>, gone: &BTreeSet<Key>) -> Served<()> {
         let (span, targets) = (self.span(replicas)?, BTreeSet::from_iter(moved.iter().map(|it| it.key.clone())));
         let (mut holders, mut fitting) = (BTreeSet::new(), Vec::new());
         for moved in moved {
@@ -53,7 +54,8 @@ impl Target {
                     && new_bytes <= minicbor::len((holder, &old.item)) + MOVE_GROWS_BYTES
             };
             let are_own = span.contains(holder) && span.contains(&moved.key);
-            if are_own && env.store.view().item(holder)?.is_some_and(replaces) && holders.insert(holder.clone()) {
+            let may_go = are_own && (gone.contains(holder) || targets.contains(holder));
+            if may_go && env.store.view().item(holder)?.is_some_and(replaces) && holders.insert(holder.clone()) {
                 fitting.push(moved);
             }
         }

@@ -149,6 +149,35 @@ fn a_full_follower_copies_the_versions_that_missed_deletes_have_kept() {
     }
 }
 
+#[test]
+fn a_follower_with_no_room_for_missed_copies_keeps_their_originals_for_a_recovery() {
+    let mut shape = Shape { sizes: vec![4, 4, 1], ..shape() };
+    shape.settings.retained_log_bytes = 0;
+    let cluster = &mut Cluster::new(0, shape);
+    cluster.wait_until_healthy();
+    put_long_rows_of(cluster, 5000);
+    cluster.eventually("not verified", Cluster::verify);
+    cluster.kill(2);
+    cluster.sleep(secs(35));
+    // These come first, and so take any room that the originals give up.
+    for to in ["0", "1", "2", "3"] {
+        for first in (0..ROWS).step_by(8) {
+            applied(cluster.call(0, transfers(Action::Copy, "a", to, first..first + 8)));
+        }
+    }
+    cluster.start(2);
+    cluster.sleep(secs(20));
+    assert!(cluster.metrics(2).replicas_recovering > 0, "it had room");
+
+    [0, 1].into_iter().for_each(|node| cluster.destroy(node));
+    cluster.sleep(secs(15));
+    for rescue in cluster.eventually("no preview", Cluster::preview_recovery) {
+        cluster.call(2, rescue.request()).unwrap();
+    }
+    cluster.sleep(secs(10));
+    (0..ROWS).for_each(|number| _ = crate::version(cluster.get(2, &name("a", number))));
+}
+
 fn miss_moves(shape: Shape) {
     tell(shape, |cluster| {
         put_long_rows(cluster);
