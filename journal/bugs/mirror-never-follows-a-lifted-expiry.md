@@ -9,6 +9,10 @@ After a minute those keys were conflicts, and the rule waited for those.
 
 **Fix.** While a change waits, the target gets a setting that keeps what either would, with no limits of time (`Verdict::bridge_withheld`).
 
+A bucket's versioning comes without its lifecycle in the same way; our first fix had left that out.
+
+**What the fix broke.** [It could hide a rule of the target's own](bridge-hides-the-targets-own-rule.md).
+
 **Test.** `a_lifted_expiry_ends_at_the_target_though_the_rest_of_the_change_waits`.
 
 **Cost.** Under a change that waits for conflicts, the target keeps versions without end, until those are settled.

@@ -32,6 +32,8 @@ use std::{
 
 const PATH: &str = "/v1/mirror/records";
 const COPIES_EVERY: Duration = Duration::from_secs(2);
+/// A rule that arrives within this long is not late.
+const LATELY: Duration = Duration::from_secs(10);
 
 type Buckets = BTreeMap<String, Value>;
 
@@ -164,6 +166,8 @@ pub struct Copier {
     lacks_right: bool,
     /// `--overwrite` settles only the [losses](erased) that were noted before.
     has_written: bool,
+    /// The source's rules at the last whole copy, and when that began.
+    last: Option<(Table, Instant)>,
 }
 
 impl Copier {
@@ -313,9 +317,11 @@ impl Copier {
         if link.overwrites && !self.has_written {
             note.retain(|name, _| !erased::is_mark(name));
         }
+        let last = self.last.clone();
         let mark = |note: &mut _| {
+            let lately = last.as_ref().filter(|(_, began)| began.elapsed() < LATELY).map(|(rules, _)| rules);
             let unix_ms = notes.now_unix_ms + read_at.elapsed().as_millis() as u64;
-            erased::mark(note, [&target.rules, &wanted.rules], unix_ms)
+            erased::mark(note, [&target.rules, &wanted.rules], lately, unix_ms)
         };
         mark(&mut note);
         if !save(&note).await? {
@@ -359,6 +365,7 @@ impl Copier {
         new.extend(intents.into_iter().chain(conflicts.map(|count| (CONFLICTS.into(), count))));
         new.extend(note.into_iter().filter(|(name, _)| erased::is_mark(name)));
         let (may_have_erased, is_saved) = (mark(&mut new), save(&new).await);
+        self.last = Some((source.rules.clone(), read_at));
         link.wants_sweep.fetch_or(may_have_erased, Relaxed);
         Ok(is_saved? && (!may_have_erased || self.lacks_right))
     }

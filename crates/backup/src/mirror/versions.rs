@@ -175,6 +175,15 @@ pub fn first_version(record: &Record) -> &str {
     record.id.as_deref().map_or(&record.version, |id| id.trim_start_matches(NULL_ID))
 }
 
+/// Under `every`, each site may keep another value of the same period.
+fn period(policy: &Policy, record: &Record) -> Option<u64> {
+    unix_ms(record).ok()?.checked_div(1000 * u64::from(policy.keep()?.every_s?))
+}
+
+fn periods(policy: &Policy, versions: &[Record]) -> HashSet<u64> {
+    versions.iter().filter(|it| !it.deleted).filter_map(|it| period(policy, it)).collect()
+}
+
 /// All that the other site may know them by.
 fn names(versions: &[Record]) -> HashSet<&str> {
     versions.iter().flat_map(|record| [first_version(record), &record.version]).collect()
@@ -245,7 +254,11 @@ impl Sweep<'_> {
 
     fn count_erased(&mut self, source: &[Record], target: &[Record]) {
         let here = LazyCell::new(|| HashSet::<_>::from_iter(target.iter().map(first_version)));
-        let mut lacking = source.iter().filter(|it| self.erased.covers(it) && !here.contains(first_version(it)));
+        let policy = LazyCell::new(|| Policy::of(&self.claims.rules, &source[0].key));
+        let kept = LazyCell::new(|| periods(&policy, target));
+        let has_other = |it: &Record| period(&policy, it).is_some_and(|period| kept.contains(&period));
+        let mut lacking =
+            source.iter().filter(|it| self.erased.covers(it) && !here.contains(first_version(it)) && !has_other(it));
         let Some(Record { key, version, .. }) = lacking.next() else { return };
         warn(format_args!(
             "Conflict: the target lacks versions of {key:?}, such as {version}, that its rule would have erased before the source's longer one arrived; back up the source, and see --overwrite"
@@ -287,11 +300,9 @@ impl Sweep<'_> {
         let is_extra = |it: &Record| {
             is_extra(it) && (claim != Claim::Both || self.was_destroyed(it) || self.claims.was_doubted(it))
         };
-        // Under `every`, each site may keep another value of the same period.
-        let period = |record: &Record| unix_ms(record).ok()?.checked_div(1000 * u64::from(policy.keep()?.every_s?));
-        let periods = HashSet::<_>::from_iter(source.iter().filter(|it| !it.deleted).filter_map(period));
+        let periods = periods(&policy, source);
         let (extra, others): (Vec<_>, Vec<_>) = target.into_iter().partition(|it| {
-            is_extra(it) && (self.was_destroyed(it) || period(it).is_none_or(|it| !periods.contains(&it)))
+            is_extra(it) && (self.was_destroyed(it) || period(&policy, it).is_none_or(|it| !periods.contains(&it)))
         });
         let is_doubted = |it: &Record| match self.was_destroyed(it) {
             _ if self.link.overwrites => false,

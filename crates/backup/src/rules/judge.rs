@@ -30,6 +30,13 @@ impl Verdict {
             Policy::of(one, span).deletes_early(&Policy::of(other, span), 0).is_some()
         };
         for setting in &self.withheld {
+            // It would hide a rule of the target's own, whose versions would then pass for the source's.
+            let nearest = bearing_on(&self.table, &setting.prefix).into_iter().rfind(|(_, it)| it.rule.is_some());
+            if let Some((prefix, PrefixRules { rule: Some(Rule { history: Some(_), .. }), .. })) = nearest
+                && !self.copied.contains(&Setting { prefix, is_of_bucket: false })
+            {
+                continue;
+            }
             let mut bridged = self.table.clone();
             setting
                 .copy(&[(setting.prefix.clone(), bridge(&self.table, source, &setting.prefix))].into(), &mut bridged);

@@ -74,3 +74,18 @@ fn a_rule_of_the_target_s_own_follows_the_source_s_only_after_an_overwrite_that_
     mirror(&east, &west, "--once --overwrite").text();
     assert!(rules(&west)["a/"].is_object());
 }
+
+#[test]
+fn a_rule_that_waits_leaves_the_target_s_own_wider_rule_in_force() {
+    let [source, target] = sites();
+    source.run("rule set --all --every 9000d --for 7d").text();
+    target.run("rule set --all --for 30d").text();
+    save_each(&source, &target, "a/doc", &["1", "2"]);
+    source.run("rule set a/ --expire 365d").text();
+    for value in ["3", "4"] {
+        put(&source, "a/doc", value);
+        mirror(&source, &target, "--once").fails_with("waits until the conflicts are settled");
+    }
+    assert_eq!(history(&target.node(1), ""), ["a/doc=4", "a/doc=3", "a/doc=2", "a/doc=1"]);
+    assert!(rules(&target)["a/"].is_null());
+}
