@@ -12,7 +12,7 @@ use oncekv_storage::{
     rows_visited,
 };
 use oncekv_types::{BootId, Moment, NodeId, NodeInfo};
-use oncekv_wire::Lane;
+use oncekv_wire::{Body, Lane, Message};
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
@@ -138,7 +138,11 @@ impl Cluster {
         // Each message may look up a row. A link here can hold ten minutes of them, where a host gives up within seconds.
         let messages = self.process(life).map_or(0, |process| process.unread.len() as u64);
         let (rows_before, effects) = (rows_visited(), self.turn(life));
-        self.check_turn(life.node, (rows_visited() - rows_before).saturating_sub(messages));
+        // An inquiry about a replica that is gone looks up a second.
+        let is_gone =
+            |it: &&Effect| matches!(it, Effect::Send { message: Message::Group(it), .. } if it.body == Body::Gone);
+        let gone = effects.iter().flatten().filter(is_gone).count() as u64;
+        self.check_turn(life.node, (rows_visited() - rows_before).saturating_sub(messages + gone));
         drop(span);
         match effects {
             Ok(effects) => effects.into_iter().for_each(|effect| self.carry_out(life, effect)),
