@@ -11,6 +11,7 @@ Only a standby that is given a new backup still moves a version, if all above it
 
 **The fix had two regressions,** which the round's fourth check found. A chain displaced a value to put versions beneath it, and a later archive took that for a kept version, and made a copy. A restore now remembers what it has displaced, and moves that. If it is interrupted in between, the next one still makes a copy.
 And a standby that had expired or deleted a value, and got a copy, let the original stand for its source's later kept version. That one's `for` had begun too soon. The replay now writes the version again in the copy's place.
+That first took a copy that the source had made for the standby's own, which `a_standby_takes_its_source_s_copy_of_a_version_for_a_value_like_any_other` shows.
 The tests are `a_chain_puts_versions_beneath_a_mirrored_value_and_leaves_that_there_once` and `a_version_that_a_standby_had_kept_too_soon_is_kept_anew_once_its_source_replaces_it`.
 
 **Not done.** The node could mark such a value, and keep it at any later write. But under no rule a write says nothing of histories, and catch-up and the count of room go by what it says.

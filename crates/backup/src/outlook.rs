@@ -35,6 +35,8 @@ pub struct Outlook {
     /// The versions that the last backup lists: that of the key's value, and the kept ones.
     pub value: Option<String>,
     pub kept: Pairing,
+    /// That value's, which differs if it was restored or brought back.
+    pub value_id: Option<String>,
     /// The name of this archive's newest kept one.
     pub newest: String,
     /// How many values of each date are listed beneath this archive's.
@@ -125,6 +127,8 @@ impl<'a> Outlooks<'a> {
         let lines = self.listed.as_mut().map_or(Ok(Vec::new()), |(_, versions)| versions.kept_of(key))?;
         let [newest, oldest] = [newest, oldest].map(|it| kept_name(key, it.order.as_deref().unwrap_or_default()));
         let beneath = lines.iter().filter(|line| line.key > oldest).filter_map(Line::date).counts_by(String::from);
-        Ok(Outlook { sequel, value: last.flatten(), kept: Pairing::new(lines), newest, beneath })
+        let line = self.listed.as_mut().map_or(Ok(None), |([_, last], _)| last.line_of(key))?;
+        let value_id = line.map(|line| line.lasting_id().into());
+        Ok(Outlook { sequel, value_id, value: last.flatten(), kept: Pairing::new(lines), newest, beneath })
     }
 }

@@ -163,7 +163,7 @@ impl Replay<'_> {
     fn original_of(&self, value: &Record) -> Option<String> {
         let is_listed = self.history.versions.iter().any(|(saved, _)| saved.lineage.id == value.id)
             || self.outlook.kept.line_with_id_of(value).is_some()
-            || self.outlook.value.as_deref() == Some(Line::from(value).lasting_id());
+            || self.outlook.value_id.as_deref() == Some(Line::from(value).lasting_id());
         if !self.writer.is_standby || is_listed {
             return None;
         }

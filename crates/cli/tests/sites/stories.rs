@@ -304,6 +304,17 @@ fn a_version_that_a_standby_had_kept_too_soon_is_kept_anew_once_its_source_repla
 }
 
 #[test]
+fn a_standby_takes_its_source_s_copy_of_a_version_for_a_value_like_any_other() {
+    let [source, standby] = sites();
+    tell(&source, "rule set --all --history; a=1; backup '' old.tar; a=2; backup '' 1.tar");
+    tell(&source, "restore old.tar --overwrite; backup '' 2.tar --since 1.tar");
+    for _ in 0..2 {
+        restore(&source, &standby, "1.tar 2.tar --overwrite").text();
+        assert_eq!(history(&standby, "a"), "1 2 1");
+    }
+}
+
+#[test]
 fn a_standby_follows_a_source_that_has_undone_a_delete() {
     let [source, standby] = sites();
     tell(&source, "rule set --all --history; a=1; rm a");
