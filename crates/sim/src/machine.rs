@@ -262,6 +262,21 @@ impl Cluster {
         });
     }
 
+    /// A host whose link keeps failing asks for the members' addresses again, at least every 30 s (`host/discovery.rs`).
+    pub(crate) fn find_moved_peers(&mut self) {
+        for (node, moved) in self.pairs() {
+            let (Some(life), id) = (self.life(node), self.id(moved)) else { continue };
+            let calls_in_vain = |old: usize| {
+                let is_called = self.machines[node].process.as_ref().is_some_and(|it| it.is_linked_to(id, old));
+                is_called && !self.machines[old].is_up()
+            };
+            let is_found = self.machines[moved].is_up() && !self.machines[moved].displaced && !self.is_cut(node, moved);
+            if is_found && self.nodes().any(calls_in_vain) {
+                self.tell(life, Event::Met(self.machines[moved].settings.info.clone()));
+            }
+        }
+    }
+
     /// Does what the host and its supervisor would.
     pub(crate) fn on_fatal(&mut self, node: usize, error: &DiskError) {
         tracing::info!("n{node} fails: {error}");

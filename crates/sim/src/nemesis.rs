@@ -327,5 +327,6 @@ impl Cluster {
                 self.start(node);
             }
         }
+        self.after(secs(30), Self::find_moved_peers);
     }
 }

@@ -319,3 +319,24 @@ fn the_status_names_the_node_whose_time_of_day_is_wrong() {
         assert!(matches!(Vec::from_iter(errors)[..], [None, Some(-361..=-358), None]));
     });
 }
+
+/// An open bug: see `journal/bugs/calendars-set-each-other-back.md`.
+#[test]
+#[should_panic(expected = "checkpoints in a minute")]
+fn disks_come_to_rest_though_two_of_a_range_s_clocks_are_slow() {
+    tell(Shape { nodes: 4, ..Shape::default() }, |cluster| {
+        cluster.script.orders = Some(Vec::new());
+        crate::expiry::put_expiring(cluster, "front-a", oncekv_types::expiry_in(86_400));
+        // Then n1 compares its clock only with those of n0 and n2.
+        let born = cluster.epoch(3);
+        let movement = crate::reshaping::movement(cluster, Some((3, born)), Some(1));
+        crate::reshaping::order(cluster, movement, |cluster| cluster.metrics(1).replicas == 1);
+        (cluster.machines[1].wall_skew_ms, cluster.machines[2].wall_skew_ms) = (-50_000, -450);
+        [(1, 3), (3, 1)].into_iter().for_each(|(from, to)| cluster.set_cut(from, to, Some(Cut::Drop)));
+        cluster.sleep(secs(70));
+        let before = cluster.metrics(0).disk.checkpoints_total;
+        cluster.sleep(secs(60));
+        let checkpoints = cluster.metrics(0).disk.checkpoints_total - before;
+        assert!(checkpoints < 10, "an idle node has made {checkpoints} checkpoints in a minute");
+    });
+}

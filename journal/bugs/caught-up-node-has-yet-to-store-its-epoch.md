@@ -1,0 +1,8 @@
+# A node that has just mended its index may pass for an old copy (open)
+
+**Found by** the simulator (seed 3108038, `not healthy`). Each node's index was damaged in turn, after a passing `verify`, and then all lost power. Two had gaps, and the system range waited for `recover`.
+
+**Cause.** The damage brought back an outdated row of the node's settled epoch. Once it had caught up, one tick forgot its lost batches, and `verify` made that durable. Only the next tick would have stored its present epoch.
+After the power cut it asked about the outdated one, and a peer proved it old.
+
+**Not tried.** `gaps::tick` could forget the lost batches first, so that one checkpoint has both.
