@@ -91,3 +91,20 @@ fn no_six_steps_reboots_and_acceptances_bring_it_past_a_date_early() {
         }
     }
 }
+
+/// A known issue. Each node goes by the clocks of its own ranges' voters. One draws the calendar ahead, and the other sets it back.
+#[test]
+#[should_panic(expected = "it was saved")]
+fn calendars_come_to_rest_though_their_clocks_are_half_a_second_apart() {
+    let (mut calendars, mut saves) = ([None, None].map(|saved| Calendar::new(saved, None)), 0);
+    for (second, own) in (0..120).flat_map(|second| [(second, 0), (second, 1)]) {
+        let now = Moment(Duration::from_millis(1000 * second + 500 * own as u64));
+        let clock = 1_000_000 + now.0.as_millis() as u64 - 500 * own as u64;
+        calendars[own].compare(now, Some(clock..=clock));
+        saves += u32::from(calendars[own].take_need_to_save() && second >= 60);
+        // Whoever has kept it a moment longer is followed.
+        let time = calendars[own].trusted(now).unwrap();
+        calendars[1 - own].hear(now, TrustedTime { kept_ms: time.kept_ms + u64::from(own == 0), ..time });
+    }
+    assert!(saves == 0, "it was saved {saves} times in a minute");
+}

@@ -1,0 +1,14 @@
+# Idle nodes wrote a checkpoint every few seconds (open)
+
+**Found by** seed 3108288 on `ab7276d6`, as `never quiet`.
+
+**How it shows.** After the faults, three of six nodes write a checkpoint of 280 bytes every one to five seconds, for good. No entry is proposed, and no disk is full. Each time, the calendar's `kept_ms` has risen by `SET_BACK_MS`.
+
+**Cause.** Each node compares the calendar with the clocks of its own ranges' voters. Here one clock is half a second slow, and another 51 s, so the nodes differ on what most clocks show. Those that are ahead
+draw the calendar forward by an eighth of a second each second, and the others take it over and set it back. Those steps add up in `set_back_ms`, and each second of them counts as slow clocks, which must be saved.
+
+**Wrong guesses.** The two changes to room on disk that came just before, which act only on a full node. Then cleanup, which asks for a checkpoint when it has emptied a file.
+
+**Why it is open.** Small steps back add up on purpose, or clocks that fall behind slowly would expire keys early. No fix was tried: this only costs writes, and a wrong one would lose data.
+
+**Test.** `calendars_come_to_rest_though_their_clocks_are_half_a_second_apart` is expected to fail.
