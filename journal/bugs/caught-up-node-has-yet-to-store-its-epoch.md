@@ -6,3 +6,5 @@
 After the power cut it asked about the outdated one, and a peer proved it old.
 
 **Not tried.** `gaps::tick` could forget the lost batches first, so that one checkpoint has both.
+
+**No test.** Five stories lost or reverted those rows and cut the power after `verify`, and none hit that tick. In the seed, the last gap closed while `verify` ran. So the cause is read from its trace and the code.
