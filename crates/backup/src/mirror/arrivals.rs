@@ -10,6 +10,8 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 const MOST: usize = 100_000;
 /// Another process sees within this many that a key need wait no longer.
 const SLACK_ROUNDS: u64 = 4;
+/// A move of [any bytes](Bytes::ANY) holds up all puts, so it is given up after this many.
+const ANY_ROUNDS: u64 = 8;
 /// An arrival is remembered for longer than its old name's delete is held.
 const ARRIVED_ROUNDS: u64 = 40;
 
@@ -89,14 +91,18 @@ impl Arrivals {
         let (mut arrived, excused) = (std::mem::take(&mut self.arrived), std::mem::take(&mut self.excused));
         arrived.0.retain(|it| now <= it.1 + ARRIVED_ROUNDS);
         self.retain(|key, it| {
+            if it.bytes == Bytes::ANY {
+                return now <= it.known_since + ANY_ROUNDS && at_target(key).flatten().is_none();
+            }
             let Some(present) = at_target(key) else { return true };
             if let Some((version, bytes)) = &present {
-                if *version == it.version || it.bytes == Bytes::ANY || (*bytes == it.bytes && bytes.checksum.is_some())
-                {
+                if *version == it.version || (*bytes == it.bytes && bytes.checksum.is_some()) {
                     arrived.0.extend((arrived.0.len() < MOST).then(|| (it.bytes, now, key.into())));
                     return false;
                 }
-                if index.holds_up_put(key, *bytes, u64::MAX) && excused.get(key) != Some(version) {
+                let waits = index.holds_up(key, *bytes, u64::MAX)
+                    || index.holds_up(key, Bytes::ANY, it.known_since + SLACK_ROUNDS);
+                if waits && excused.get(key) != Some(version) {
                     it.free_since = now;
                 }
             }
@@ -115,7 +121,7 @@ impl Arrivals {
             let mut earlier = outdated.range(first(0)..first(it.known_since));
             let is_same = |old: Option<u64>| old.zip(it.bytes.checksum).is_none_or(|(old, new)| old == new);
             // A later move to the same key has replaced it.
-            if let Some(same) = earlier.find(|old| is_same(old.2) && (old.3 != *key || it.bytes == Bytes::ANY)) {
+            if let Some(same) = earlier.find(|old| is_same(old.2) && old.3 != *key) {
                 it.known_since = same.1;
                 outdated.remove(&same.clone());
             }
@@ -184,6 +190,18 @@ mod tests {
         assert!(arrivals.must_keep("log", at("v1", A), true, 1));
         arrivals.expect("log.1", "v4", B, 0, 9);
         assert!(arrivals.must_keep("log", at("v3", B), true, 9));
+    }
+
+    #[test]
+    fn an_edited_value_that_is_moved_again_and_again_holds_up_a_put_for_only_some_rounds() {
+        let mut arrivals = Arrivals::default();
+        let waits = |&round: &u64| {
+            arrivals.expect(&round.to_string(), "v", Bytes::ANY, 0, round);
+            arrivals.note_change(&(round - 1).to_string(), None);
+            arrivals.settle(|_| Some(None), round, 0);
+            arrivals.must_keep("other", at("v1", A), true, round)
+        };
+        assert_eq!((1..99).take_while(waits).last(), Some(1 + ANY_ROUNDS));
     }
 
     #[test]

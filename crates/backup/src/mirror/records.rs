@@ -2,13 +2,13 @@
 //! target is left alone.
 
 use super::{
-    claims::{Claim, Claims, came_by},
+    claims::{Claim, Claims, came_by, replaced_unix_ms},
     erased,
     link::{Link, Site},
     versions,
 };
 use crate::{
-    rules::{self, Origins, Setting, Table, Verdict},
+    rules::{self, Origins, Policy, Setting, Table, Verdict},
     span::Span,
     threads::may_pass,
 };
@@ -32,6 +32,8 @@ use std::{
 
 const PATH: &str = "/v1/mirror/records";
 const COPIES_EVERY: Duration = Duration::from_secs(2);
+/// In the note, with a span: the time from which the target has kept versions there, for a rule that still waits.
+const BRIDGED: &str = "bridged/";
 /// A rule that arrives within this long is not late.
 const LATELY: Duration = Duration::from_secs(10);
 
@@ -117,7 +119,8 @@ fn intended(name: &str) -> Option<&str> {
 
 /// What the opposite mirror may take over of a note: the records that both sites have had.
 pub fn shared(noted: &BTreeMap<String, u64>) -> BTreeMap<String, u64> {
-    let is_record = |name: &str| name != CONFLICTS && intended(name).is_none() && !erased::is_mark(name);
+    let is_mark = |name: &str| erased::is_mark(name) || name.starts_with(BRIDGED);
+    let is_record = |name: &str| name != CONFLICTS && intended(name).is_none() && !is_mark(name);
     noted.clone().into_iter().filter(|(name, _)| is_record(name)).collect()
 }
 
@@ -246,7 +249,8 @@ impl Copier {
             }
         }
         let records = [&source, &target, &Records { buckets, rules, unconfirmed: None }];
-        Ok(self.write(link, (&notes, began), records, &verdict.copied, conflicts).await? && is_known)
+        Ok(self.write(link, (&notes, began), records, [&verdict.copied, &verdict.withheld], conflicts).await?
+            && is_known)
     }
 
     /// Returns how many are conflicts. What was set at the target is one only if it deletes what the source keeps.
@@ -291,7 +295,7 @@ impl Copier {
         link: &Link,
         (notes, read_at): (&Notes, Instant),
         [source, target, wanted]: [&Records; 3],
-        copied_settings: &BTreeSet<Setting>,
+        [copied_settings, withheld]: [&BTreeSet<Setting>; 2],
         mut conflicts: Option<u64>,
     ) -> Result<bool> {
         let (before, noted) = notes.records().unzip();
@@ -324,6 +328,12 @@ impl Copier {
             erased::mark(note, [&target.rules, &wanted.rules], lately, unix_ms)
         };
         mark(&mut note);
+        let waits = |span: &str| withheld.iter().any(|it| span.starts_with(&it.prefix));
+        for span in rules::spans_that_differ(&target.rules, &source.rules).into_iter().filter(|span| waits(span)) {
+            if [target, wanted].map(|it| Policy::of(&it.rules, &span).keep().is_some()) == [false, true] {
+                note.insert(format!("{BRIDGED}{span}"), notes.now_unix_ms);
+            }
+        }
         if !save(&note).await? {
             return Ok(false);
         }
@@ -363,7 +373,9 @@ impl Copier {
         let intents = Vec::from_iter(note.clone().into_iter().filter(|(name, _)| is_open(name)));
         conflicts = conflicts.or(note.get(CONFLICTS).copied()).filter(|&count| count > 0);
         new.extend(intents.into_iter().chain(conflicts.map(|count| (CONFLICTS.into(), count))));
-        new.extend(note.into_iter().filter(|(name, _)| erased::is_mark(name)));
+        new.extend(
+            note.into_iter().filter(|(name, _)| erased::is_mark(name) || name.strip_prefix(BRIDGED).is_some_and(waits)),
+        );
         let (may_have_erased, is_saved) = (mark(&mut new), save(&new).await);
         self.last = Some((source.rules.clone(), read_at));
         link.wants_sweep.fetch_or(may_have_erased, Relaxed);
@@ -398,5 +410,10 @@ async fn has_own_data(
     let doubts_all = claims.last.source_point.is_none() && !claims.last.doubted.is_empty();
     let is_source_s =
         |it: &Record| came_by(it, &link.plan) && !claims.was_doubted(it) && claims.of_key(&it.key) == Claim::Source;
-    has_any(site, scan, |it| it.order.is_some() && !it.deleted && (doubts_all || !is_source_s(it))).await.map(Some)
+    // Without the waiting rule, the target would not have kept those.
+    let bridged = notes.records().and_then(|(note, _)| note.get(&format!("{BRIDGED}{keys}")).copied());
+    let is_older = |it: &Record| bridged.is_none() || replaced_unix_ms(it) < bridged;
+    has_any(site, scan, |it| it.order.is_some() && !it.deleted && is_older(it) && (doubts_all || !is_source_s(it)))
+        .await
+        .map(Some)
 }

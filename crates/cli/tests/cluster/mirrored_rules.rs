@@ -89,3 +89,17 @@ fn a_rule_that_waits_leaves_the_target_s_own_wider_rule_in_force() {
     assert_eq!(history(&target.node(1), ""), ["a/doc=4", "a/doc=3", "a/doc=2", "a/doc=1"]);
     assert!(rules(&target)["a/"].is_null());
 }
+
+#[test]
+fn after_a_switch_a_first_rule_does_not_wait_for_the_versions_that_it_has_made_the_target_keep() {
+    let [east, west] = sites();
+    put(&east, "a/doc b/doc", "1");
+    ["--once", "--promote"].iter().for_each(|option| _ = mirror(&east, &west, option).text());
+    ["a/ --for 1d", "b/ --history --expire 1d"]
+        .iter()
+        .for_each(|rule| _ = west.run(&format!("rule set {rule}")).text());
+    put(&west, "a/doc b/doc", "2");
+    mirror(&west, &east, "--once").text();
+    assert_eq!(rules(&east), rules(&west));
+    assert_eq!(history(&east.node(1), ""), ["a/doc=2", "a/doc=1", "b/doc=2", "b/doc=1"]);
+}

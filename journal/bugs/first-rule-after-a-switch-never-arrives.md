@@ -1,0 +1,13 @@
+# After a switch, a prefix's first rule never arrived
+
+**Found by** the round's fourth check of the latest fixes.
+
+**How it showed.** After a planned switch, the second site set `--for 1d` and saved an older key. The rule waited for good, as a conflict.
+
+**Cause.** [The bridge](values-overtake-rules-at-a-mirror.md) made the target keep a value that its own clients had written. The whole rule then waited for that version.
+
+**Fix.** The note of records says since when a bridge has made the target keep versions, where it kept none. Those that were replaced since then don't hold that rule up. The mark goes with the wait.
+
+**Test.** `after_a_switch_a_first_rule_does_not_wait_for_the_versions_that_it_has_made_the_target_keep`.
+
+**Cost.** None.
