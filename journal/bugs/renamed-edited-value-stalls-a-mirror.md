@@ -6,8 +6,10 @@
 
 **Cause.** [Our guard for edited moves](moved-value-loses-its-old-name-too-early.md) holds up all puts until the new name arrives. A short-lived name never does, and each such move handed its place to the next.
 
-**Fix.** Such a guard hands nothing on, and ends after about 4 s.
+**Fix.** Such a guard hands nothing on, and ends after about 4 s. That was not enough: a key whose wait had ended was read again for its size, and that try began a new wait. So the size now comes first.
 
-**Test.** `an_edited_value_that_is_moved_again_and_again_holds_up_a_put_for_only_some_rounds`.
+**Test.** `an_overwrite_arrives_while_an_edited_value_is_renamed_again_and_again`.
+
+**Left.** The renamed value's own first name waits for as long as the renames go on, and the lag says so.
 
 **Cost.** Beside such moves, overwrites arrive up to 4 s later. A value that is edited after its move is unguarded if its new name takes longer than that.

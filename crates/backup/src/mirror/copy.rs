@@ -205,6 +205,10 @@ impl Copier<'_> {
                 None if wanted.held_by.is_none() && self.link.format >= Format::SIXTH => {
                     self.memory().hold_delete(&wanted.key)?
                 }
+                // Before it is asked whether it must wait. After a wait has ended, a second try would begin another.
+                Some(item) if stored.blob.is_none() && !item.attributes.contains_key(PIECES) => {
+                    round.again.push(Wanted { room_bytes: room_for(item.size_bytes()), ..wanted })
+                }
                 _ => changes.push((wanted, stored)),
             }
         }
@@ -216,9 +220,6 @@ impl Copier<'_> {
                 Some(item) if item.attributes.contains_key(PIECES) => {
                     let (written, size) = self.copy_pieces(&wanted.key, item.version.to_string()).await?;
                     self.account(wanted, Some((item.version.to_string(), size)), written, round);
-                }
-                Some(item) if stored.blob.is_none() => {
-                    round.again.push(Wanted { room_bytes: room_for(item.size_bytes()), ..wanted })
                 }
                 item => {
                     stored.encode_onto(&mut body);

@@ -2,16 +2,20 @@
 
 use crate::{
     backup_changes::put,
-    harness::Cluster,
+    harness::{Cluster, until},
     http::Node,
-    mirror::{mirror, values},
+    mirror::{Running, mirror, values},
     relay::{Relay, Verdict},
     restored_histories::{at_each, refusal, sites},
 };
 use oncekv_types::MAX_VALUE_BYTES;
-use std::sync::{
-    atomic::{AtomicUsize, Ordering::Relaxed},
-    mpsc,
+use std::{
+    sync::{
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        mpsc,
+    },
+    thread,
+    time::{Duration, Instant},
 };
 
 #[test]
@@ -138,21 +142,21 @@ fn is_replaced_only_after_its_move(others: &str, meanwhile: impl FnOnce(&Cluster
     assert_eq!(told.try_recv(), Ok(true), "the moved value has neither name");
 }
 
-fn append_to_new_name(source: &Cluster, _: &Relay) {
+fn append_to_new_name(source: &Cluster) {
     let headers = [("content-type", "application/vnd.oncekv.edits")];
     assert_eq!(source.node(1).send("PATCH", "/v1/kv/rotated", &headers, b"end 0 1\n!").status, 200);
 }
 
 #[test]
 fn a_moved_value_keeps_a_name_at_the_target_though_its_new_one_is_edited_at_once() {
-    is_replaced_only_after_its_move("other", append_to_new_name);
+    is_replaced_only_after_its_move("other", |source, _| append_to_new_name(source));
 }
 
 /// A known issue: it looks like any edit of a key that was moved long ago.
 #[test]
 #[should_panic(expected = "the moved value has neither name")]
 fn a_moved_value_keeps_a_name_at_the_target_though_it_replaces_another_and_is_edited_at_once() {
-    is_replaced_only_after_its_move("rotated", append_to_new_name);
+    is_replaced_only_after_its_move("rotated", |source, _| append_to_new_name(source));
 }
 
 #[test]
@@ -163,5 +167,30 @@ fn a_moved_value_keeps_a_name_at_the_target_though_the_scans_for_moves_fail_for_
         relay.set(
             move |line| if is_for_moves(line) && count.fetch_add(1, Relaxed) < 6 { refusal() } else { Verdict::Pass },
         );
+    });
+}
+
+#[test]
+fn an_overwrite_arrives_while_an_edited_value_is_renamed_again_and_again() {
+    let [source, target] = sites();
+    put(&source, "other rotated", "1");
+    append_to_new_name(&source);
+    source.run("mv rotated 0").text();
+    let _running = Running::start(&source, &target, "mirror.log");
+    until("the first copy is there", || values(&target, ["other"]) == ["1"]);
+    let (node, done) = (source.node(1), AtomicBool::new(false));
+    thread::scope(|scope| {
+        let (began, done) = (Instant::now(), &done);
+        scope.spawn(move || {
+            for number in (0..).take_while(|_| !done.load(Relaxed) && began.elapsed().as_secs() < 50) {
+                let batch = serde_json::json!({ "move": number.to_string(), "to": (number + 1).to_string() });
+                assert_eq!(node.send("POST", "/v1/batch", &[], format!("{batch}\n").as_bytes()).status, 200);
+                thread::sleep(Duration::from_millis(20));
+            }
+            assert!(done.load(Relaxed), "the overwrite still waits");
+        });
+        put(&source, "other", "22");
+        until("the overwrite has arrived", || values(&target, ["other"]) == ["22"]);
+        done.store(true, Relaxed);
     });
 }
