@@ -10,4 +10,4 @@
 
 **Test.** `after_a_switch_a_first_rule_does_not_wait_for_the_versions_that_it_has_made_the_target_keep`.
 
-**Cost.** None.
+**Cost.** A save from just before the rule may be kept at the target alone, until `for` ends.

@@ -10,6 +10,4 @@
 
 **Test.** `an_overwrite_arrives_while_an_edited_value_is_renamed_again_and_again`.
 
-**Left.** The renamed value's own first name waits for as long as the renames go on, and the lag says so.
-
 **Cost.** Beside such moves, overwrites arrive up to 4 s later. A value that is edited after its move is unguarded if its new name takes longer than that.
