@@ -32,7 +32,16 @@ Each write now gets an entry in the ledger of room on every replica, and each HT
 | `autosave` | MB/s | 606, 637, 704 | 602, 602, 696 | -6% |
 | `8KiB-memory` | 1,000 puts/s | 39.6, 44.5, 53.3 | 38.1, 40.4, 47.7 | -9% |
 
-Not timed: writes through a proxy; S3, whose receipts now last three times as long; batches with a program's own idempotency key; the mirror; and overload.
+`65c9a0cf` also has a leader read the clock once more for a write that keeps a version, and a get doubt dates from before a full stop.
+
+| Case | Unit | 0.5.0 | `65c9a0cf` | Change of the median |
+|---|---|---|---|---|
+| `documents` | MB/s | 103.0, 102.4, 104.2 | 103.0, 103.9, 104.3 | +1%, within the spread |
+| | Written | 1.025, 1.024, 1.026 | 1.026, 1.026, 1.025 | None |
+| `autosave` | MB/s | 738, 755, 712 | 686, 708, 656 | -7%, and the runs don't overlap |
+| `8KiB-memory` | 1,000 puts/s | 52.6, 55.3, 55.5 | 52.6, 53.5, 48.6 | -5% |
+
+Not timed: writes under a history rule, or with a date condition; writes through a proxy; S3, whose receipts now last three times as long; batches with a program's own idempotency key; the mirror; and overload.
 
 ## Method
 

@@ -230,7 +230,10 @@ impl Writer {
     async fn send(&mut self, mut pages: Pages) -> Result<(Vec<Chunk>, Next), Error> {
         if let Some(mut batch) = pages.next().await? {
             // A bound with a zero byte can lie between a key and its kept versions.
-            batch.entries.retain(|entry| matches!(entry, ScanEntry::Folder(_)) || self.span.contains(entry.key()));
+            batch.entries.retain(|entry| match entry {
+                ScanEntry::Folder(folder) => *folder < self.span.end,
+                _ => self.span.contains(entry.key()),
+            });
             batch.entries.iter().try_for_each(|entry| confine(&self.allowed, entry.key()))?;
             let retained = self.large.retain(&batch.entries).await;
             self.retained = pages.close_if_gone(retained).await?;

@@ -64,6 +64,9 @@ fn a_bound_with_a_zero_byte_gives_the_versions_of_just_its_own_keys() {
     }
     assert_eq!(history(&node, "end=a%00"), ["a=2", "a=1"]);
     assert_eq!(history(&node, "start=a%00"), ["a\0=2", "a\0=1"]);
+    node.put("a\0b/c", "1");
+    let folders = |prefix| node.get(&format!("/v1/scan?versions=true&delimiter=/&prefix={prefix}")).lines().len() - 1;
+    assert_eq!([folders("a%00%00"), folders("a%00b")], [0, 1]);
 }
 
 #[test]
