@@ -274,9 +274,12 @@ impl Copier<'_> {
         };
         let Some(time) = changes.iter().filter_map(left_by).max() else { return Ok(()) };
         let Link { source, source_rules, .. } = self.link;
-        let (lacks_rule, ()) = try_join(source_rules.hold_up(source, time), moves::catch_up(self.link, time)).await?;
+        let hold_up =
+            source_rules.hold_up(source, time, changes.iter().map(|(wanted, _)| wanted.key.clone()).collect());
+        let (without_rule, ()) = try_join(hold_up, moves::catch_up(self.link, time)).await?;
         // This pass must count for no round, as it may leave out a value's new name.
-        round.is_stale |= changes.extract_if(.., |(wanted, _)| lacks_rule(&wanted.key)).count() > 0;
+        round.is_stale |= !without_rule.is_empty();
+        changes.retain(|(wanted, _)| !without_rule.contains(&wanted.key));
         if self.link.moves.arrivals().is_empty() {
             return Ok(());
         }

@@ -6,8 +6,15 @@
 use super::{latest::Latest, link::Site, records::Records};
 use crate::rules::{Policy, Table};
 use anyhow::Result;
-use std::sync::{Arc, Mutex};
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 use tokio::time::Instant;
+
+/// A pass waits this long before it begins anew. If it did that at once, each try could meet a newer rule.
+const COPIED_WITHIN: Duration = Duration::from_secs(10);
+const LOOKS_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct SourceRules {
@@ -37,12 +44,19 @@ impl SourceRules {
         self.latest.refresh(source, Instant::now(), read(source)).await
     }
 
-    /// Tells whether a key must wait, if the target's value had left it at the source by this time.
-    pub async fn hold_up(&self, source: &Site, time: Instant) -> Result<impl Fn(&str) -> bool + use<>> {
+    /// Waits a while for the rules of keys whose values at the target had left them at the source by this time. Gives those that must wait on.
+    pub async fn hold_up(&self, source: &Site, time: Instant, mut keys: Vec<String>) -> Result<Vec<String>> {
         self.latest.catch_up(source, time, read(source)).await?;
-        let (latest, copied) = (self.latest(), self.copied());
-        // No rule is copied while the system range is down.
-        let may_wait = latest != copied && !self.latest.is_down();
-        Ok(move |key: &str| may_wait && Policy::of(&copied, key).drops_more(&Policy::of(&latest, key)))
+        let (latest, deadline) = (self.latest(), Instant::now() + COPIED_WITHIN);
+        loop {
+            let copied = self.copied();
+            // No rule is copied while the system range is down.
+            let may_wait = latest != copied && !self.latest.is_down();
+            keys.retain(|key| may_wait && Policy::of(&copied, key).drops_more(&Policy::of(&latest, key)));
+            if keys.is_empty() || Instant::now() >= deadline {
+                return Ok(keys);
+            }
+            tokio::time::sleep(LOOKS_EVERY).await;
+        }
     }
 }

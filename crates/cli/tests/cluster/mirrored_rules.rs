@@ -103,3 +103,22 @@ fn after_a_switch_a_first_rule_does_not_wait_for_the_versions_that_it_has_made_t
     assert_eq!(rules(&east), rules(&west));
     assert_eq!(history(&east.node(1), ""), ["a/doc=2", "a/doc=1", "b/doc=2", "b/doc=1"]);
 }
+
+#[test]
+fn a_delete_arrives_while_new_history_rules_keep_coming() {
+    let [source, target] = sites();
+    put(&source, "other", "1");
+    let _running = Running::start(&source, &target, "mirror.log");
+    let is_there = || target.node(1).get("/v1/kv/other").status == 200;
+    until("the first copy is there", is_there);
+    let add_tenant = |number: usize| {
+        let rule = source.node(1).send("PUT", &format!("/v1/rules/t{number}/"), &[], br#"{"history":{}}"#);
+        assert_eq!(rule.status, 200);
+        put(&source, &format!("t{number}/a"), "1");
+        std::thread::sleep(Duration::from_millis(100));
+    };
+    (0..10).for_each(add_tenant);
+    remove(&source, "other");
+    (10..500).take_while(|_| is_there()).for_each(add_tenant);
+    assert!(!is_there(), "the delete still waits");
+}

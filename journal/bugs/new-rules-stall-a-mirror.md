@@ -1,0 +1,13 @@
+# While new history rules kept coming, a mirror finished no pass
+
+**Found by** the round's fourth check of the latest fixes.
+
+**How it showed.** Tenants got history rules, several a second, and saved. No delete reached the target, and the lag grew.
+
+**Cause.** [A key that waited for its rule](values-overtake-rules-at-a-mirror.md) made its pass begin anew, and each try met a newer rule.
+
+**Fix.** The batch waits in place for the rules that it has read. Only after 10 s does its pass begin anew.
+
+**Test.** `a_delete_arrives_while_new_history_rules_keep_coming`.
+
+**Cost.** Meanwhile each such pass takes about 2 s, and holds one of the jobs.
