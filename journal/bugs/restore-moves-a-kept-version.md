@@ -9,7 +9,7 @@
 **Fix.** A value whose id a kept version has is restored as a copy (`backup/ids.rs`). The copy's id is a digest of the first, so a repeated restore replaces the copy and adds none.
 Only a standby that is given a new backup still moves a version, if all above it were restored: its source has brought that one back.
 
-**The fix had two regressions,** which the round's fourth check found. A chain displaced a value to put versions beneath it, and a later archive took that for a kept version, and made a copy. A restore now remembers what it has displaced, and moves that. If it is interrupted in between, the next one still makes a copy.
+**The fix had two regressions,** which the round's fourth check found. A chain displaced a value to put versions beneath it, and a later archive took that for a kept version, and made a copy. A restore now remembers what it has displaced, and moves that.
 And a standby that had expired or deleted a value, and got a copy, let the original stand for its source's later kept version. That one's `for` had begun too soon. The replay now writes the version again in the copy's place.
 That first took a copy that the source had made for the standby's own, which `a_standby_takes_its_source_s_copy_of_a_version_for_a_value_like_any_other` shows.
 The tests are `a_chain_puts_versions_beneath_a_mirrored_value_and_leaves_that_there_once` and `a_version_that_a_standby_had_kept_too_soon_is_kept_anew_once_its_source_replaces_it`.

@@ -52,6 +52,10 @@ impl Ids {
         self.displaced().insert(digest(value));
     }
 
+    pub fn is_displaced(&self, kept: &Record) -> bool {
+        self.displaced().contains(&digest(kept))
+    }
+
     /// `found` are the key's versions in the cluster, the newest first. One still moves if this restore has had it kept. So it does
     /// at a standby whose source has brought it back, unless a client has written the key since.
     pub fn unless_kept<'a>(&self, id: &str, found: impl Iterator<Item = &'a Record> + Clone) -> String {
@@ -60,7 +64,7 @@ impl Ids {
         if self.is_behind && found.clone().take_while(|record| was_restored(record)).any(is_own_copy) {
             return id.into();
         }
-        let kept = found.filter(|record| record.order.is_some() && !self.displaced().contains(&digest(record)));
+        let kept = found.filter(|record| record.order.is_some() && !self.is_displaced(record));
         let kept = HashSet::<_>::from_iter(kept.map(lasting_id));
         with_copies(id).find(|id| !kept.contains(id.trim_start_matches(NULL_ID))).unwrap_or_else(|| id.into())
     }

@@ -59,6 +59,11 @@ impl Note {
         self.next.begun.iter().all(has)
     }
 
+    /// Whether a restore of the chain has [begun its replays](Self::begin_replays), and may not have ended them.
+    pub fn is_resumed_by(&self, chain: &Chain) -> bool {
+        chain.backups().iter().flat_map(|backup| &backup.header).all(|it| self.next.begun.contains(&it.id))
+    }
+
     /// Before anything of the backup is written.
     pub fn begin(&mut self, backup: &Backup, format: Format) -> Result<()> {
         let is_first = self.next.backup.is_empty() && self.next.begun.is_empty();

@@ -41,6 +41,8 @@ pub struct Writer {
     pub is_standby: bool,
     /// That, and it has yet to finish a restore of the chain's last backup with all its versions.
     pub is_behind: bool,
+    /// An earlier restore of this chain was interrupted, perhaps among its replays.
+    pub is_resumed: bool,
     /// Unless so, it had no kept version among the restore's keys when that began.
     pub has_kept: bool,
     /// As in its [note](oncekv_api::LastRestore::may_have_unmarked).
@@ -59,6 +61,7 @@ impl Writer {
             existing,
             is_standby,
             is_behind,
+            is_resumed: false,
             has_kept: false,
             may_have_unmarked: false,
             rules: Arc::default(),

@@ -75,6 +75,7 @@ impl Found {
 impl Replay<'_> {
     pub fn run(&self, omissions: &Omissions) -> Result<Totals> {
         let (found, kept, current) = (self.find()?, self.history.kept(), self.history.current());
+        self.displaced_earlier(&found).inspect(|value| self.writer.ids.note_displaced(value));
         let is_restored = found.value.as_ref().is_some_and(|value| value.modified_given);
         let is_past = kept.iter().any(|(saved, _)| found.has_as_value(saved));
         let was_interrupted = found.mark().is_some() && is_restored && is_past;
@@ -159,6 +160,18 @@ impl Replay<'_> {
         Ok(Found { value, kept_ids, kept, copies, has_copy_on_top })
     }
 
+    /// The backup's own value, if an interrupted restore has taken it away. All that is above it then belongs beneath it.
+    fn displaced_earlier<'a>(&self, found: &'a Found) -> Option<&'a Record> {
+        let belongs_beneath = |record: &Record| {
+            let is_own = self.history.kept().iter().any(|(saved, _)| saved.lineage.id == record.id);
+            was_restored(record) && (is_own || self.outlook.kept.line_with_id_of(record).is_some())
+        };
+        let record = found.records().find(|record| !belongs_beneath(record))?;
+        let current = self.history.current().map(|(saved, _)| with_id(saved).lineage.id);
+        let id = self.outlook.value_id.as_deref().or(current.as_ref().and_then(bare))?;
+        (self.writer.is_resumed && record.order.is_some() && Line::from(record).lasting_id() == id).then_some(record)
+    }
+
     /// The kept version of the backup for which a standby's newest value stands, since a write or an expiry here had that one kept first.
     fn original_of(&self, value: &Record) -> Option<String> {
         let is_listed = self.history.versions.iter().any(|(saved, _)| saved.lineage.id == value.id)
@@ -220,7 +233,7 @@ impl Replay<'_> {
             _ if self.outlook.value.as_deref() == Some(Line::from(record).lasting_id()) => Some(true),
             _ => listed.line_of(record).map(|line| line.key < self.outlook.newest),
         };
-        found.kept.iter().find_map(is_later) == Some(true)
+        found.kept.iter().filter(|record| !self.writer.ids.is_displaced(record)).find_map(is_later) == Some(true)
     }
 
     /// Writes the newest `left` versions. Returns how many are left, since a client has written the key meanwhile.

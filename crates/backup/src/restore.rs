@@ -165,6 +165,7 @@ impl Options {
                 || self.access_keys == Some(AccessKeys::Skip),
             "nothing was restored, as a node runs release 0.4.0; upgrade that, or give `--access-keys skip`"
         );
+        let is_resumed = note.as_ref().is_some_and(|note| note.is_resumed_by(&chain));
         let began_unix_ms = now_unix_ms();
         note.iter_mut().try_for_each(|note| note.begin(chain.last(), format)).context("nothing was restored")?;
         let existing = match (self.overwrite, self.keep_existing) {
@@ -177,6 +178,7 @@ impl Options {
             note.next.backup != last.id || (note.next.lacks_versions && chain.begins_with_full_backup())
         });
         let mut writer = Writer::new(client, format, existing, [is_standby, is_standby && is_new]);
+        writer.is_resumed = is_resumed;
         if let Some(note) = &note {
             writer.has_kept = note.may_have_kept().context("nothing was restored")?;
             writer.may_have_unmarked = note.next.may_have_unmarked;

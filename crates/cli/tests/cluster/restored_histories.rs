@@ -126,6 +126,25 @@ fn no_version_is_restored_on_top_of_a_later_one() {
 }
 
 #[test]
+fn a_chain_that_is_run_again_puts_back_the_value_that_it_had_taken_away() {
+    let ([source], (relay, target)) = (sites(), Relay::with_cluster());
+    source.run("rule set --all --history").text();
+    ["1", "2"].iter().for_each(|value| put(&source, "a b c", value));
+    let first = back_up(&source, "1.tar");
+    put(&source, "a b c", "3");
+    let second = back_up(&source, "2.tar --since 1.tar");
+    source.run(&format!("mirror '' --once --to http://127.0.0.1:{}", target.port)).text();
+    for (key, puts) in [("a", 0), ("b", 1), ("c", 2)] {
+        let line = format!("restore {first} {second} --overwrite --prefix {key}");
+        at_each(&relay, "PUT /v1/kv/", move |number| if number > puts { refusal() } else { Verdict::Pass });
+        target.run(&line).fails_with("by the test");
+        relay.set(|_| Verdict::Pass);
+        target.run(&line).text();
+    }
+    assert_eq!(history(&target.node(1), ""), history(&source.node(1), ""));
+}
+
+#[test]
 fn a_standby_takes_no_changes_alone_after_a_restore_has_stopped_with_a_value_taken_away() {
     let ([source], (relay, standby)) = (sites(), Relay::with_cluster());
     source.run("rule set --all --history").text();
