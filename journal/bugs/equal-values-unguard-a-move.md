@@ -10,6 +10,6 @@
 
 **Test.** `a_rotation_goes_in_its_order_though_every_other_value_has_one_size`.
 
-**Left.** Under load, with many edited values of one size, 2 of 470 were still nameless for a moment, down from 13. We have not traced those. An exact answer needs each move's old name, which the source doesn't keep.
+**Left.** A rotation that replaces its oldest value still passes for a swap, if that equals the newest. With half of all values equal, a tenth were nameless for a moment. Under load, with many edited values of one size, 2 of 470 were still nameless for a moment, down from 13. We have not traced those. An exact answer needs each move's old name, which the source doesn't keep.
 
 **Cost.** Each process remembers the arrivals of the last 20 s.

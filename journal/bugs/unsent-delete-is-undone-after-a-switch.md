@@ -9,7 +9,7 @@
 **Fix.** A reverse mirror's part begins with `unsent_deletes`. Until it has seen all of the target's earlier changes, a key that the target lacks is a conflict, if the source's value is from before the switch.
 From then on the note names just those keys, so that other deletes at the target are undone as before.
 
-**Traps.** The old mirror's last writes come back as changes of the source, and undid such a delete with no warning at all. A key that the new source has written since is no conflict, nor is one that it is about to expire.
+**Traps.** A part that had a conflict needs the old part's time too. The old mirror's last writes come back as changes of the source, and undid such a delete with no warning at all. A key that the new source has written since is no conflict, nor is one that it is about to expire.
 
 **Test.** `after_a_disaster_a_delete_that_never_left_the_old_site_is_a_conflict`.
 

@@ -129,7 +129,8 @@ impl Arrivals {
         self.retain(|_, _| true);
         self.break_circles();
         if self.moves.is_empty() {
-            self.waiting_since = HashMap::new();
+            // A key whose wait is over may not have had its next try yet.
+            self.waiting_since.retain(|_, (_, since)| now <= *since + ARRIVED_ROUNDS);
         }
     }
 

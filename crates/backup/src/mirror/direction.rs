@@ -115,7 +115,8 @@ async fn turn_round(opposite: &Notes, target: &Site, generation: u64) -> Result<
             }
             None => unknown_part(generation, span),
         };
-        let unsent = UnsentDeletes { before_unix_ms: part.current_unix_ms.unwrap_or(0), keys: None };
+        let before_unix_ms = note.and_then(|(old, _)| old.current_unix_ms).unwrap_or(0);
+        let unsent = UnsentDeletes { before_unix_ms, keys: None };
         target.note(Content::Part(Part { unsent_deletes: Some(unsent), ..part }.into()), None, None).await?;
     }
     let here = target.notes().await?;

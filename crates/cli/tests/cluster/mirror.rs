@@ -374,6 +374,19 @@ fn after_a_disaster_a_delete_that_never_left_the_old_site_is_a_conflict() {
 }
 
 #[test]
+fn a_delete_that_never_left_is_a_conflict_in_a_part_that_had_another() {
+    let [east, west] = sites();
+    put(&west, "a", "1");
+    ["--once", "--promote"].iter().for_each(|option| _ = mirror(&west, &east, option).text());
+    put(&west, "b", "own");
+    mirror(&east, &west, "--once").fails_with("1 conflicting value");
+    remove(&east, "a");
+    mirror(&east, &west, "--promote").text();
+    mirror(&west, &east, "--once").fails_with("was deleted at the target");
+    assert_eq!(values(&east, ["a"]), ["-"]);
+}
+
+#[test]
 fn a_delete_reaches_a_target_that_is_being_compared_once_more_after_an_upgrade() {
     let [east, west] = sites();
     put(&east, "a", "1");
