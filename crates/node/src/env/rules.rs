@@ -43,24 +43,27 @@ pub struct RulesCopy {
     confirmed_era: u64,
     /// An era of the system range, and the serial that its recovery kept, until an admin has confirmed that.
     kept_by_recovery: (u64, Option<u64>),
-    /// By era, the greatest serial with which it has seen them change. It outlasts a recovery that undoes that.
-    last_changes: BTreeMap<u64, u64>,
+    /// By era, the greatest serial with which it has seen them change, and the table. It outlasts a recovery that undoes that.
+    last_changes: BTreeMap<u64, (u64, Bytes)>,
 }
 
 impl RulesCopy {
     pub(super) fn new(saved: Option<SavedRules>) -> Self {
         let mut copy = Self::default();
-        saved.iter().for_each(|saved| copy.note_change(saved.serial));
+        saved.iter().for_each(|saved| copy.note_change(saved.serial, &saved.table));
         Self { saved, ..copy }
     }
 
-    fn note_change(&mut self, serial: u64) {
+    fn note_change(&mut self, serial: u64, table: &Bytes) {
         let last = self.last_changes.entry(serial / first_serial_of(1)).or_default();
-        *last = serial.max(*last);
+        if last.0 <= serial {
+            *last = (serial, table.clone());
+        }
     }
 
-    pub fn last_changes(&self) -> impl Iterator<Item = u64> {
-        self.last_changes.values().copied()
+    /// A process's first copy counts as one, though only the table's vouchers may have changed.
+    pub fn last_changes(&self) -> impl Iterator<Item = &(u64, Bytes)> {
+        self.last_changes.values()
     }
 
     /// Call it when the system range, which is in this era, has given no answer.
@@ -92,12 +95,13 @@ impl RulesCopy {
     }
 
     pub fn replace(&mut self, serial: u64, table: &[u8]) {
+        let table = Bytes::copy_from_slice(table);
         // A table's serial also rises with its vouchers, which are no rule.
         if self.table.as_deref().unwrap_or(b"{}") != table {
-            self.note_change(serial);
+            self.note_change(serial, &table);
         }
-        (self.serial, self.rules) = (serial, parse(table));
-        (self.table, self.stand_in_serial) = (Some(Bytes::copy_from_slice(table)), 0);
+        (self.serial, self.rules) = (serial, parse(&table));
+        (self.table, self.stand_in_serial) = (Some(table), 0);
     }
 
     /// Ask [`Replica::knows_rules`](crate::replicas::Replica::knows_rules) before acting on them.

@@ -5,13 +5,19 @@ use crate::{
     cx::Cx,
     records::page,
     replicas::remains::Remains,
+    routing::Router,
     task::{Fail, Served},
-    writes::revived_rules::system_era,
+    writes::{revived_rules::system_era, rules},
 };
 use bytes::Bytes;
+use futures_util::future::try_join_all;
 use oncekv_storage::{View, unlisted_keys};
 use oncekv_types::{Format, NodeId, Span, Stamp, first_serial_of};
 use oncekv_wire::{Op, RawRow, Reply};
+use std::time::Duration;
+
+/// The system range may be lost too, or have only just been recovered.
+const RULES_WITHIN: Duration = Duration::from_secs(2);
 
 /// Call it before any row is merged, since that may give up the values whose rows were lost here.
 pub(super) async fn gather(
@@ -38,19 +44,22 @@ pub(super) async fn gather(
     }
     // The range may have lost its note of a change that a recovery of the system range has undone.
     let below = first_serial_of(cx.env(|env| system_era(env)));
-    for &node in others.iter().chain([&own_id]).filter(|_| format >= Format::SIXTH && below > 0) {
-        let Reply::Serial(serial) = cx.ask(node, Op::LastRulesChange(below)).await? else { return Err(Fail::Lost) };
+    let asked = others.iter().chain([&own_id]).filter(|_| format >= Format::SIXTH && below > 0);
+    for reply in try_join_all(Vec::from_iter(asked.map(|&node| cx.ask(node, Op::LastRulesChange(below))))).await? {
+        let Reply::Serial(serial) = reply else { return Err(Fail::Lost) };
         remains.note_rules(serial);
     }
     Ok(())
 }
 
-/// Serves [`Op::LastRulesChange`].
-pub fn last_rules_change(cx: &Cx, below: u64) -> u64 {
-    cx.with(|replicas, env| {
+/// Serves [`Op::LastRulesChange`]. A copy that equals the system range's present table shows nothing to be undone.
+pub async fn last_rules_change(cx: &Cx, router: &Router, below: u64) -> Served<Reply> {
+    let present = rules::read_table(cx, router, RULES_WITHIN).await?;
+    Ok(Reply::Serial(cx.with(|replicas, env| {
         let noted = replicas.iter().map(|own| own.stamps().rules);
-        noted.chain(env.rules.last_changes()).filter(|&serial| serial < below).max().unwrap_or(0)
-    })
+        let seen = env.rules.last_changes().filter(|(_, table)| Some(table) != present.as_ref()).map(|it| it.0);
+        noted.chain(seen).filter(|&serial| serial < below).max().unwrap_or(0)
+    })))
 }
 
 /// A copy that was cut short has rows from beyond its own log.

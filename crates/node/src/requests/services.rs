@@ -322,7 +322,7 @@ impl Services {
                 let judgement = question.and_then(|(asker, progress)| env.heard_progress.on_ping(asker, progress));
                 env.roll.contacts.describe(&env.peers, judgement)
             })),
-            Op::LastRulesChange(below) => Ok(Reply::Serial(recovery::last_rules_change(&self.cx, below))),
+            Op::LastRulesChange(below) => recovery::last_rules_change(&self.cx, &self.router, below).await,
             Op::ListUnlisted { span, from } => recovery::list_unlisted(&self.cx, span, from).await,
             Op::ListUnapplied { range, after } => {
                 Ok(self.cx.with(|replicas, env| other_logs::list(replicas, env, range, after)))

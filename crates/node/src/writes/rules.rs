@@ -8,6 +8,7 @@ use crate::{
     routing::{Router, Who, response},
     task::{FIND_WITHIN, Served, survive},
 };
+use bytes::Bytes;
 use oncekv_replication::{Command, Proposal};
 use oncekv_service::{Request, Response};
 use oncekv_types::{Key, RULES, Rules, Space, Span, Step};
@@ -72,16 +73,24 @@ pub async fn catch_up_forever(cx: Cx, router: Arc<Router>) -> Served<()> {
 async fn catch_up(cx: &Cx, router: &Router, noted: u64, within: Duration) -> Served<()> {
     let is_behind = || cx.env(|env| env.rules.serial()) < noted;
     if is_behind() {
-        let key = Key::new(Space::System, RULES);
-        let get = Op::Client(Request::Get { key: key.clone(), value: true });
-        let answer = router.call(&key, Who::Reader, cx.now() + within, get).await;
-        match survive(answer.and_then(|(_, reply)| response(reply)))?.filter(|_| is_behind()) {
-            Some(Response::Found { value: Some(table), .. }) => cx.env(|env| env.rules.replace(noted, table.bytes())),
-            Some(Response::Absent) => cx.env(|env| env.rules.replace(noted, b"{}")),
-            _ => cx.env(revived_rules::fall_back),
+        match read_table(cx, router, within).await?.filter(|_| is_behind()) {
+            Some(table) => cx.env(|env| env.rules.replace(noted, &table)),
+            None => cx.env(revived_rules::fall_back),
         }
     }
     Ok(())
+}
+
+/// `None` if the system range gives no answer.
+pub async fn read_table(cx: &Cx, router: &Router, within: Duration) -> Served<Option<Bytes>> {
+    let key = Key::new(Space::System, RULES);
+    let get = Op::Client(Request::Get { key: key.clone(), value: true });
+    let answer = router.call(&key, Who::Reader, cx.now() + within, get).await;
+    Ok(match survive(answer.and_then(|(_, reply)| response(reply)))? {
+        Some(Response::Found { value: Some(table), .. }) => Some(table.bytes().clone()),
+        Some(Response::Absent) => Some(Bytes::from_static(b"{}")),
+        _ => None,
+    })
 }
 
 /// False if none of the replica's values and kept versions can expire.

@@ -275,3 +275,25 @@ fn a_range_with_no_record_takes_no_write_if_any_survivor_knows_of_an_undone_rule
         assert!(matches!(cluster.get(0, "doc"), Ok(Response::Found { item, .. }) if item.versioning.is_some()));
     }
 }
+
+/// A table's serial also rises with its vouchers, and a node that has just started can't tell that from a change.
+#[test]
+fn a_recovery_that_keeps_the_rules_holds_no_range_though_a_survivor_has_them_under_a_later_serial() {
+    let cluster = &mut healthy(Shape { nodes: 4, ..uncached() });
+    cluster.script.orders = Some(Vec::new());
+    let rule = Some(Rule { history: Some(History::default()), ..Rule::default() });
+    let copy = cluster.store_rules(1, &[("doc", PrefixRules { rule, bucket: None })]);
+    cluster
+        .call(1, Request::NoteRules { span: Span::prefix(Key::new(Space::User, "doc")), serial: copy.serial })
+        .unwrap();
+    cluster.sleep(secs(2));
+    let later = oncekv_types::TableCopy { serial: copy.serial + 1, ..copy };
+    cluster.call(3, Request::ShareTable(later.into(), Default::default())).unwrap();
+    [1, 2].into_iter().for_each(|node| cluster.destroy(node));
+    cluster.sleep(secs(15));
+    for rescue in cluster.eventually("no preview", Cluster::preview_recovery) {
+        cluster.call(0, rescue.request()).unwrap();
+    }
+    cluster.sleep(secs(5));
+    version(cluster.put(0, "doc", 100));
+}
