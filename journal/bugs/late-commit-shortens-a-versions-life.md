@@ -8,7 +8,7 @@
 If a range has no majority for longer than `for`, and such an entry then commits, the version goes at once.
 
 **Fix.** A leader that keeps a version over a second after its write's time proposes `NoteDelays` in the same turn. So the note reaches the others with the news of the commit, and one that has not had that news sees the delay itself.
-A range stores up to four such times, and joins the two nearest if it gets more. The sweep counts each version that was replaced in one from its end. The leader also remembers what it has seen, and notes that again if a split or a freeze took the first note.
+A range stores up to four such times, and joins the two nearest if it gets more. The sweep adds its delay to each version that was replaced in one. The leader also remembers what it has seen, and notes that again if a split or a freeze took the first note.
 
 **Not done.** Replicas could each remember what they applied late, with no new entry. But a follower that catches up applies everything late, and a restart forgets.
 One delay for a whole range would have put off all its later versions by the longest outage that it has ever had.

@@ -70,7 +70,7 @@ fn commands() {
         Command::NoteBasesMarked { generation: oncekv_types::Generation(3) },
         Command::EraseKept(vec![key()]),
         Command::NoteRules(1),
-        Command::NoteDelays(oncekv_types::CommitDelays::between(3, 7)),
+        Command::NoteDelays(oncekv_types::CommitDelays::of(3..=7, 4)),
     ]);
     golden.record(Proposal { command: Command::Barrier, id: UNIQUE, time: None });
     insta::assert_snapshot!(golden);
@@ -287,7 +287,7 @@ fn a_rewrite_on_the_base_of_another_version() {
 
 #[test]
 fn the_delays_of_writes() {
-    let (mut golden, delays) = (Golden::default(), oncekv_types::CommitDelays::between(3, 7));
+    let (mut golden, delays) = (Golden::default(), oncekv_types::CommitDelays::of(3..=7, 4));
     golden.record(oncekv_types::Stamps { delays: Some(delays), ..Default::default() });
     insta::assert_snapshot!(golden);
 }

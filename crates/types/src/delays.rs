@@ -3,10 +3,11 @@
 //! A kept version has the time at which the write that replaced it was proposed, but it stayed current until that committed.
 
 use minicbor::{CborLen, Decode, Encode};
+use std::ops::RangeInclusive;
 
 const MOST: usize = 4;
 
-/// A write with a time between the two has committed by the second, and at most `most_ms` after its own.
+/// A write with a time between the two has committed at most `most_ms` after its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode, CborLen)]
 struct Delay {
     #[n(0)]
@@ -33,14 +34,15 @@ impl Delay {
 pub struct CommitDelays(#[n(0)] Vec<Delay>);
 
 impl CommitDelays {
-    pub fn between(first_unix_ms: u64, last_unix_ms: u64) -> Self {
-        Self(vec![Delay { first_unix_ms, last_unix_ms, most_ms: last_unix_ms - first_unix_ms }])
+    pub fn of(writes_unix_ms: RangeInclusive<u64>, most_ms: u64) -> Self {
+        let (first_unix_ms, last_unix_ms) = writes_unix_ms.into_inner();
+        Self(vec![Delay { first_unix_ms, last_unix_ms, most_ms }])
     }
 
     /// By when a write with this time had committed.
     pub fn commit_unix_ms(&self, unix_ms: u64) -> u64 {
-        let begun = self.0.iter().filter(|it| it.first_unix_ms <= unix_ms);
-        begun.map(|it| it.last_unix_ms.min(unix_ms.saturating_add(it.most_ms))).fold(unix_ms, u64::max)
+        let own = self.0.iter().filter(|it| (it.first_unix_ms..=it.last_unix_ms).contains(&unix_ms));
+        unix_ms.saturating_add(own.map(|it| it.most_ms).max().unwrap_or(0))
     }
 
     pub fn covers(&self, other: &Self) -> bool {
@@ -68,9 +70,9 @@ impl CommitDelays {
 
 #[test]
 fn many_short_delays_neither_shorten_a_long_one_nor_take_its_length() {
-    let mut delays = CommitDelays::between(100, 1100);
-    (2..20).for_each(|at| delays.add(&CommitDelays::between(at * 1000, at * 1000 + 5)));
-    assert_eq!([99, 100, 1000, 1101].map(|it| delays.commit_unix_ms(it)), [99, 1100, 1100, 1101]);
+    let mut delays = CommitDelays::of(100..=200, 1000);
+    (2..20).for_each(|at| delays.add(&CommitDelays::of(at * 1000..=at * 1000 + 1, 5)));
+    assert_eq!([99, 100, 200, 201].map(|it| delays.commit_unix_ms(it)), [99, 1100, 1200, 201]);
     assert!((2..20).all(|at| delays.commit_unix_ms(at * 1000) == at * 1000 + 5));
-    assert!(delays.0.len() == MOST && delays.covers(&CommitDelays::between(2000, 2005)));
+    assert!(delays.0.len() == MOST && delays.covers(&CommitDelays::of(2000..=2001, 5)));
 }

@@ -8,6 +8,9 @@ use oncekv_types::{CommitDelays, Format};
 
 /// Expiry waits this long anyway, as a put may be dated to the second.
 const HARMLESS_MS: u64 = 1000;
+/// Of the writes that follow, so that each needs no note of its own. It must not reach to the commit: that time may
+/// be from clocks that have leapt, and writes would go on getting earlier ones once they are set right.
+const NOTE_COVERS_MS: u64 = 1000;
 
 impl Applying<'_> {
     /// For a write with this time that has just kept a version.
@@ -18,7 +21,7 @@ impl Applying<'_> {
         }
         let now_unix_ms = self.env.late_unix_ms();
         if now_unix_ms > replica.seen_delays.commit_unix_ms(unix_ms) + HARMLESS_MS {
-            replica.seen_delays.add(&CommitDelays::between(unix_ms, now_unix_ms));
+            replica.seen_delays.add(&CommitDelays::of(unix_ms..=unix_ms + NOTE_COVERS_MS, now_unix_ms - unix_ms));
             let note = Command::NoteDelays(replica.seen_delays.clone());
             self.replicas.propose(self.env, self.range, note);
         }

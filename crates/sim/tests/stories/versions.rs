@@ -378,3 +378,27 @@ fn a_version_is_kept_for_its_time_though_the_write_that_replaced_it_committed_la
         assert!(!is_kept(cluster), "it stays");
     });
 }
+
+#[test]
+fn a_start_with_fast_clocks_delays_no_version_that_is_replaced_once_they_are_right() {
+    tell(Shape::default(), |cluster| {
+        let rule = Rule { history: Some(History { every_s: None, for_s: Some(8) }), expire: None };
+        cluster.set_rules(&[("", PrefixRules { rule: Some(rule), bucket: None })]);
+        let (first, _) = autosave(cluster, "k", 1).remove(0);
+        let (last, _) = save(cluster, "k", Some(100));
+        cluster.nodes().for_each(|node| cluster.kill(node));
+        cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 120_000);
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.wait_until_healthy();
+        cluster.sleep(secs(2));
+        cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 0);
+        cluster.sleep(secs(15));
+        save(cluster, "k", Some(100));
+        cluster.sleep(secs(30));
+        let left = Vec::from_iter(history(cluster, "k").into_iter().map(|(version, _)| version));
+        assert!(left.contains(&first), "its end was not seen to commit late, so the story shows nothing");
+        assert!(!left.contains(&last), "it stays");
+        cluster.sleep(secs(100));
+        assert_eq!(history(cluster, "k").len(), 1);
+    });
+}
