@@ -21,6 +21,8 @@ The second went by the recovery's own descriptor, which a node that joins after 
 Two mistakes in it were found at once. A batch that ends after the loss has a new stamp and an old date, so an item's date now counts as well as its stamp.
 And the marks could take the room that the recovery's checkpoint needs. They now stop at half of the spare room, or 64 MiB, which leaves the rest unmarked.
 
+The round's last check of the core found a third: the marks left out a value that an open batch had yet to give its key. A recovery now marks the intents too, however old, since the lost replicas may have ended them at any time.
+
 The simulator's check of stamps now lets a get, and only a get, doubt more dates than the row does. It judges by the least that it has seen.
 
 **Still open.** A rollback of all disks, to copies that were made between two puts of one key in one second. The fix would deny each range's last objects their own `Last-Modified` after every restart of a single node,

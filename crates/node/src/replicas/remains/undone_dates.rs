@@ -3,8 +3,9 @@
 //! Later dates need no mark, since [a get](crate::reads::get) allows for those.
 
 use super::Remains;
+use crate::replicas::intents::{self, Aim};
 use oncekv_storage::{Place, Result, Store};
-use oncekv_types::{MOST_AHEAD_S, Span, Stamp};
+use oncekv_types::{MOST_AHEAD_S, Span, Stamp, Stamps};
 
 /// A date has only seconds, and leaders' clocks differ.
 const SLACK_MS: u64 = 3000;
@@ -12,8 +13,8 @@ const SLACK_MS: u64 = 3000;
 const MOST_BYTES: u64 = 64 << 20;
 
 impl Remains {
-    /// For the span's last values, and those of keys that are known to have lost a write. The likeliest go first, and
-    /// it leaves room for the checkpoint that ends the recovery.
+    /// For the span's last values, those of open batches, and those of keys that are known to have lost a write.
+    /// The likeliest go first, and it leaves room for the checkpoint that ends the recovery.
     pub fn mark_shared_dates(&self, store: &mut Store, span: &Span) -> Result<()> {
         let (view, mut last, mut doubted) = (store.view().clone(), self.stamps.last, Vec::new());
         let ms = |stamp: Stamp| stamp.reached_at().0;
@@ -33,6 +34,15 @@ impl Remains {
         doubted.sort_unstable();
         let spare_bytes = store.spare_row_bytes();
         let kept_bytes = spare_bytes - MOST_BYTES.min(spare_bytes / 2);
+        for row in intents::within(&view, span) {
+            let (key, mut intent) = row?;
+            if let Aim::Take(taking) = &mut intent.aim
+                && store.spare_row_bytes() > kept_bytes
+            {
+                taking.stamped.shares_date = true;
+                intents::add(store, &mut Stamps::default(), &key, &intent);
+            }
+        }
         while let Some((_, key)) = doubted.pop().filter(|_| store.spare_row_bytes() > kept_bytes) {
             let Some(old) = view.item(&key)? else { continue };
             let mut item = old.item.clone();

@@ -8,7 +8,7 @@ use crate::{
     time_to_write,
 };
 use oncekv_types::{Action, Batch, BatchOutcome, Change, Epoch, Operation, era};
-use oncekv_wire::Reply;
+use oncekv_wire::{Op, Reply};
 use std::cell::Cell;
 
 fn since(unix_s: u64) -> Condition {
@@ -203,6 +203,33 @@ fn an_undone_date_does_not_hold_for_the_value_of_a_batch_that_ends_after_the_rol
     go_back_to(cluster, images);
     let Ok(Response::Found { item, .. }) = cluster.get(0, "000") else { panic!("the batch has committed") };
     assert!(item.version == kept && !item.is_unmodified_since(modified_unix_ms / 1000), "{item:?}");
+}
+
+#[test]
+fn a_date_that_an_open_batch_shares_with_a_value_that_a_recovery_has_undone_does_not_hold() {
+    let cluster = &mut put_long_ago();
+    split(cluster);
+    let home = leaders_apart(cluster)[0];
+    let Ok(Response::Written(Outcome::Stored { modified_unix_ms, .. })) = cluster.put(0, "l", 10) else { panic!() };
+    cluster.sleep(ms(2050 - modified_unix_ms % 1000));
+    cluster.script.censor = Some(Box::new(|_, _, message| {
+        matches!(message, Message::Call { op: Op::Resolve { .. } | Op::Ruling { .. }, .. })
+    }));
+    let writes = ["000", HIGH].map(|key| cluster.write(key, Some(100)));
+    let puts = batch(writes.map(|write| cluster.batched(write)).into());
+    let sent = cluster.submit(home, puts);
+    cluster.sleep(ms(100));
+    let image = cluster.image(0);
+    cluster.script.censor = None;
+    let kept = applied(cluster.wait(sent)).version(0);
+    let Ok(Response::Written(Outcome::Stored { modified_unix_ms, .. })) = cluster.put(0, "000", 10) else { panic!() };
+    cluster.nodes().for_each(|node| cluster.cut_power(node));
+    cluster.swap_disk(0, Some(image));
+    cluster.start(0);
+    recover_on_n0_alone(cluster);
+    let Ok(Response::Found { item, .. }) = cluster.get(0, "000") else { panic!("the batch has committed") };
+    assert_eq!((item.version, second(&item)), (kept, modified_unix_ms / 1000));
+    assert!(!item.is_unmodified_since(second(&item)), "a read passes for {item:?}");
 }
 
 fn leaders_apart(cluster: &mut Cluster) -> [usize; 2] {
