@@ -357,6 +357,76 @@ fn an_expiry_that_erases_a_null_version_at_the_source_does_so_at_its_standby() {
     expire_at_a_suspended_standby("Suspended");
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "they differ")]
+fn an_expiry_in_a_suspended_bucket_leaves_both_sites_alike_after_a_switch() {
+    // A slow machine needs longer to get there before the value is due.
+    let set_up = |life_s: u64| {
+        let [east, west] = sites();
+        let mirror = format!("mirror '' --to {}", west.endpoint());
+        tell(&east, "bin/a=first");
+        assert!(bucket::set(east.node(1), VERSIONING, "Enabled"));
+        tell(&east, &format!("{mirror} --once"));
+        let began = std::time::Instant::now();
+        east.node(1).send("PUT", "/v1/kv/bin/a", &[("oncekv-expires", &format!("{life_s}s"))], b"brief");
+        assert!(bucket::set(east.node(1), VERSIONING, "Suspended"));
+        tell(&east, &format!("{mirror} --once; {mirror} --promote"));
+        (began.elapsed().as_secs() < life_s).then_some([east, west])
+    };
+    let [east, west] = [6, 18, 60].into_iter().find_map(set_up).unwrap();
+    crate::harness::until("it expires", || [&east, &west].iter().all(|it| it.run("ls").text().is_empty()));
+    tell(&west, &format!("mirror '' --once --to {}", east.endpoint()));
+    assert_eq!(history(&east, "bin/a"), history(&west, "bin/a"), "they differ");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it stays")]
+fn a_standby_destroys_a_null_version_though_a_client_there_has_destroyed_the_one_above_it() {
+    let [source, standby] = sites();
+    let destroy = |site: &Cluster| tell(site, &format!("rm a --version {}", Contents::read(site.node(1)).history("a")[1].etag));
+    tell(&source, "a=1");
+    update(&source, &standby, "1.tar");
+    tell(&standby, "rule set --all --history; a=dropped; rule remove --all; a=null; rule set --all --history; a=own");
+    destroy(&standby);
+    tell(&source, "rm a; backup '' 2.tar --since 1.tar");
+    restore(&source, &standby, "2.tar --keep-existing").text();
+    assert_eq!(history(&standby, "a"), "own", "it stays");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it is null again")]
+fn a_chain_names_a_null_version_that_its_source_has_named_since_it_was_saved() {
+    let [source, empty] = sites();
+    tell(&source, "a=1; rule set --all --history; a=2; backup '' 1.tar");
+    tell(&source, "rule remove --all; a=3; rule set --all --history; a=4");
+    tell(&source, &format!("rm a --version {}", Contents::read(source.node(1)).history("a")[1].etag));
+    tell(&source, "backup '' 2.tar --since 1.tar");
+    restore(&source, &empty, "1.tar 2.tar").text();
+    assert_eq!(history(&empty, "a"), "4 1");
+    let has_null = |site: &Cluster| site.node(1).get("/v1/scan?versions=true").text().contains(r#""id":"null"#);
+    assert!(!has_null(&source));
+    assert!(!has_null(&empty), "it is null again");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "its time counts from the delete")]
+fn a_standby_keeps_a_value_that_was_restored_again_for_its_time_once_a_client_replaces_it() {
+    let [source, standby] = sites();
+    tell(&source, "rule set --all --history --for 1d; a=1");
+    update(&source, &standby, "1.tar");
+    tell(&standby, "rm a");
+    restore(&source, &standby, "1.tar").text();
+    tell(&standby, "a=own");
+    tell(&source, "a=2; backup '' 2.tar --since 1.tar");
+    restore(&source, &standby, "2.tar --overwrite").text();
+    let history = history(&standby, "a");
+    assert!(history.contains("1 -"), "its time counts from the delete: {history}");
+}
+
 #[test]
 fn partial_does_not_accept_a_value_whose_key_the_backup_has_as_deleted() {
     let [source, other] = sites();
