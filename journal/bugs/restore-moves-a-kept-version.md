@@ -23,3 +23,5 @@ So the restore looks first. A client may have the value kept just after that, so
 The model excused any kept version that had been current at a mirror's source. It now excuses only one that a client has brought back by destroying the newest, which takes it out of the source's history too.
 
 **Tests.** `a_restore_leaves_a_version_in_its_history_though_a_client_has_it_kept_just_before_the_put`, `a_restore_leaves_a_deleted_version_in_its_history`, `repeated_restores_add_one_copy_of_a_kept_version_and_leave_that_where_it_is` and `a_mirror_spares_a_kept_version_whose_value_a_restore_has_brought_back_at_the_source`.
+
+**Still open.** If a client at a standby overwrites a copy, the next restore destroys that and lets the original stand for it, whose `for` began earlier. See `a_standby_keeps_a_value_that_was_restored_again_for_its_time_once_a_client_replaces_it`. No fix was tried.

@@ -11,3 +11,5 @@
 **Test.** The end of `a_standby_keeps_a_null_version_that_only_one_site_has_named`.
 
 **Cost.** None. Only entries of format 6 name versions.
+
+**Still open.** `a_standby_destroys_a_null_version_though_a_client_there_has_destroyed_the_one_above_it` shows the client's erasure. No fix was tried.
