@@ -385,7 +385,8 @@ fn an_expiry_in_a_suspended_bucket_leaves_both_sites_alike_after_a_switch() {
 #[should_panic(expected = "it stays")]
 fn a_standby_destroys_a_null_version_though_a_client_there_has_destroyed_the_one_above_it() {
     let [source, standby] = sites();
-    let destroy = |site: &Cluster| tell(site, &format!("rm a --version {}", Contents::read(site.node(1)).history("a")[1].etag));
+    let destroy =
+        |site: &Cluster| tell(site, &format!("rm a --version {}", Contents::read(site.node(1)).history("a")[1].etag));
     tell(&source, "a=1");
     update(&source, &standby, "1.tar");
     tell(&standby, "rule set --all --history; a=dropped; rule remove --all; a=null; rule set --all --history; a=own");
