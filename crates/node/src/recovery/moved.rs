@@ -55,10 +55,18 @@ struct Handover<'a> {
     has_begun: bool,
     /// From then on each new row takes the place of its holder's, if that key is gone.
     has_lacked_room: bool,
+    /// The holders of blobs whose new keys got no row.
+    still_holding: BTreeSet<Key>,
 }
 
-/// Returns the replica's shape. If there was anything to hand on, the replica is no longer whole.
-pub(super) async fn hand_on(cx: &Cx, repair: &ValueRepair, shape: Unique, source: Source<'_>) -> Served<Unique> {
+/// Returns the replica's shape, and the keys that still hold blobs for others. If there was anything to hand on, the
+/// replica is no longer whole.
+pub(super) async fn hand_on(
+    cx: &Cx,
+    repair: &ValueRepair,
+    shape: Unique,
+    source: Source<'_>,
+) -> Served<(Unique, BTreeSet<Key>)> {
     let RangeState { range, stamps, applied, .. } = source.state;
     let (own_end, after) = cx.with(|replicas, _| {
         let own = replicas.in_shape(range.id, shape)?;
@@ -67,7 +75,7 @@ pub(super) async fn hand_on(cx: &Cx, repair: &ValueRepair, shape: Unique, source
         Served::Ok((own.range().span.end.clone(), knows_its_place.then_some(own.stamps().last)))
     })?;
     if stamps.last_move <= after.unwrap_or_default() {
-        return Ok(shape);
+        return Ok((shape, BTreeSet::new()));
     }
     let rejoins = after.is_none() && range.is_learner(cx.env(|env| env.id));
     if rejoins && has_lacking_blob(cx, repair, source.leader, range).await? {
@@ -75,12 +83,13 @@ pub(super) async fn hand_on(cx: &Cx, repair: &ValueRepair, shape: Unique, source
     }
     let span = Span { end: own_end.max(range.span.end.clone()), ..range.span.clone() };
     let target = Target { range: range.id, shape, as_of: AsOf { generation: range.generation, index: applied.index } };
-    let (holders, put_off, has_begun, has_lacked_room) = Default::default();
-    let mut handover = Handover { cx, repair, source, target, holders, put_off, has_begun, has_lacked_room };
+    let (holders, put_off, has_begun, has_lacked_room, still_holding) = Default::default();
+    let mut handover =
+        Handover { cx, repair, source, target, holders, put_off, has_begun, has_lacked_room, still_holding };
     handover.find_holders(&span).await?;
     handover.go_through(span, after).await?;
     handover.finish().await?;
-    Ok(handover.target.shape)
+    Ok((handover.target.shape, handover.still_holding))
 }
 
 impl Handover<'_> {
@@ -225,7 +234,14 @@ impl Handover<'_> {
             return self.cx.with(|replicas, env| self.target.hand_on(replicas, env, step));
         }
         let gone = self.gone_holders(&step).await?;
-        self.cx.with(|replicas, env| self.target.hand_over(replicas, env, step, &gone))
+        let takers = Vec::from_iter(step.iter().map(|moved| (moved.key.clone(), moved.blobs.clone())));
+        self.cx.with(|replicas, env| self.target.hand_over(replicas, env, step, &gone))?;
+        for (key, blobs) in takers {
+            if self.cx.env(|env| env.store.view().item(&key))?.is_none() {
+                self.still_holding.extend(blobs.into_iter().map(|(holder, _)| holder));
+            }
+        }
+        Ok(())
     }
 
     /// Those that the snapshot lacks. Any other has only been copied, or put again. If its row went, there might be no room to

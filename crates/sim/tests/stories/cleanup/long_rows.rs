@@ -149,13 +149,13 @@ fn a_full_follower_copies_the_versions_that_missed_deletes_have_kept() {
     }
 }
 
-#[test]
-fn a_follower_with_no_room_for_missed_copies_keeps_their_originals_for_a_recovery() {
+/// The small node is away while the long rows are copied, and during `then`. It has no room to catch up.
+fn miss_copies(then: impl FnOnce(&mut Cluster)) -> Cluster {
     let mut shape = Shape { sizes: vec![4, 4, 1], ..shape() };
     shape.settings.retained_log_bytes = 0;
-    let cluster = &mut Cluster::new(0, shape);
+    let mut cluster = Cluster::new(0, shape);
     cluster.wait_until_healthy();
-    put_long_rows_of(cluster, 5000);
+    put_long_rows_of(&mut cluster, 5000);
     cluster.eventually("not verified", Cluster::verify);
     cluster.kill(2);
     cluster.sleep(secs(35));
@@ -165,17 +165,56 @@ fn a_follower_with_no_room_for_missed_copies_keeps_their_originals_for_a_recover
             applied(cluster.call(0, transfers(Action::Copy, "a", to, first..first + 8)));
         }
     }
+    then(&mut cluster);
     cluster.start(2);
     cluster.sleep(secs(20));
     assert!(cluster.metrics(2).replicas_recovering > 0, "it had room");
+    cluster
+}
 
+fn recover_on_the_small_node(cluster: &mut Cluster) {
     [0, 1].into_iter().for_each(|node| cluster.destroy(node));
     cluster.sleep(secs(15));
     for rescue in cluster.eventually("no preview", Cluster::preview_recovery) {
         cluster.call(2, rescue.request()).unwrap();
     }
     cluster.sleep(secs(10));
+}
+
+#[test]
+fn a_follower_with_no_room_for_missed_copies_keeps_their_originals_for_a_recovery() {
+    let cluster = &mut miss_copies(|_| {});
+    recover_on_the_small_node(cluster);
     (0..ROWS).for_each(|number| _ = crate::version(cluster.get(2, &name("a", number))));
+}
+
+/// Moves the long rows, and puts their old names again.
+fn rotate(cluster: &mut Cluster) {
+    for first in (0..ROWS).step_by(8) {
+        applied(cluster.call(0, transfers(Action::Move, "a", "b", first..first + 8)));
+    }
+    (0..ROWS).for_each(|number| _ = cluster.put(0, &name("a", number), 3).unwrap());
+}
+
+#[test]
+fn a_follower_with_no_room_for_missed_rotations_keeps_their_keys_and_values() {
+    let cluster = &mut miss_copies(rotate);
+    recover_on_the_small_node(cluster);
+    for number in 0..ROWS {
+        let has_it = |folder: &&str| matches!(cluster.get(2, &name(folder, number)), Ok(Response::Found { item, .. }) if item.stored_bytes() >= 5000);
+        assert!(["a", "b", "0", "1", "2", "3"].iter().any(has_it), "value {number} is under no key");
+    }
+    (0..ROWS).for_each(|number| _ = crate::version(cluster.get(2, &name("a", number))));
+}
+
+#[test]
+fn a_follower_with_no_room_for_missed_rotations_catches_up_once_keys_are_deleted() {
+    let cluster = &mut miss_copies(rotate);
+    for folder in ["0", "1", "2", "3"] {
+        (0..ROWS).for_each(|number| _ = cluster.delete(0, &name(folder, number)).unwrap());
+    }
+    cluster.wait_until_healthy();
+    cluster.eventually("not verified", Cluster::verify);
 }
 
 fn miss_moves(shape: Shape) {
