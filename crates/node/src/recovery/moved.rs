@@ -244,17 +244,26 @@ impl Handover<'_> {
         Ok(())
     }
 
-    /// Those that the snapshot lacks. Any other has only been copied, or put again. If its row went, there might be no room to
-    /// bring it back, and `recover` would not know that the key had existed.
+    /// Those that the snapshot lacks. Any other has only been copied, or put again, or its value is now a kept version. If its
+    /// row went, there might be no room to bring it back, and `recover` would not know that the key had existed.
     async fn gone_holders(&self, step: &[Moved]) -> Served<BTreeSet<Key>> {
         let Source { leader, id: source, state, .. } = self.source;
-        let holders = BTreeSet::from_iter(step.iter().map(|moved| moved.blobs[0].0.clone()));
-        let if_gone = |holder: Key| async move {
-            let op = Op::ListItems { source, from: holder.clone(), end: Some(holder.successor()), after: None };
-            let Reply::Items { items, .. } = self.repair.ask(leader, op, 0).await? else { return Err(Fail::Lost) };
-            Ok(items.is_empty().then_some(holder))
+        let holders = BTreeMap::from_iter(step.iter().map(|moved| moved.blobs[0].clone()));
+        let if_gone = |(holder, version): (Key, Version)| async move {
+            let end = match state.stamps.has_kept && !holder.is_hidden() {
+                true => holder.history().end.min(state.range.span.end.clone()),
+                false => holder.successor(),
+            };
+            let op = Op::ListItems { source, from: holder.clone(), end: Some(end), after: None };
+            let Reply::Items { items, next, .. } = self.repair.ask(leader, op, 0).await? else {
+                return Err(Fail::Lost);
+            };
+            let remains = |(key, item): &(Key, Item)| {
+                *key == holder || key.client_key() == holder && item.blobs().any(|blob| blob.version == version)
+            };
+            Ok((next.is_none() && !items.iter().any(remains)).then_some(holder))
         };
-        let answers = stream::iter(holders.into_iter().filter(|it| state.range.span.contains(it)).map(if_gone));
+        let answers = stream::iter(holders.into_iter().filter(|(it, _)| state.range.span.contains(it)).map(if_gone));
         let gone: Vec<_> = answers.buffered(QUESTIONS_AT_ONCE).try_collect().await?;
         Ok(gone.into_iter().flatten().collect())
     }

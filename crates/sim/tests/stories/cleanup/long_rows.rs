@@ -188,11 +188,14 @@ fn a_follower_with_no_room_for_missed_copies_keeps_their_originals_for_a_recover
     (0..ROWS).for_each(|number| _ = crate::version(cluster.get(2, &name("a", number))));
 }
 
-/// Moves the long rows, and puts their old names again.
-fn rotate(cluster: &mut Cluster) {
-    for first in (0..ROWS).step_by(8) {
+fn move_long_rows(cluster: &mut Cluster, count: usize) {
+    for first in (0..count).step_by(8) {
         applied(cluster.call(0, transfers(Action::Move, "a", "b", first..first + 8)));
     }
+}
+
+fn rotate(cluster: &mut Cluster) {
+    move_long_rows(cluster, ROWS);
     (0..ROWS).for_each(|number| _ = cluster.put(0, &name("a", number), 3).unwrap());
 }
 
@@ -215,6 +218,19 @@ fn a_follower_with_no_room_for_missed_rotations_catches_up_once_keys_are_deleted
     }
     cluster.wait_until_healthy();
     cluster.eventually("not verified", Cluster::verify);
+}
+
+#[test]
+fn a_follower_with_no_room_for_missed_moves_keeps_the_versions_that_they_have_kept() {
+    let cluster = &mut miss_copies(|cluster| {
+        cluster.keep_versions(&[("front-a/", Keep::default())]);
+        move_long_rows(cluster, ROWS / 10);
+    });
+    recover_on_the_small_node(cluster);
+    for number in 0..ROWS / 10 {
+        let is_found = |folder| matches!(cluster.get(2, &name(folder, number)), Ok(Response::Found { .. }));
+        assert!(["a", "b"].into_iter().any(is_found), "a moved value has neither name");
+    }
 }
 
 fn miss_moves(shape: Shape) {
