@@ -17,3 +17,6 @@ One delay for a whole range would have put off all its later versions by the lon
 A leader that starts can't tell when its last entries committed, so their versions count from then. A scan's `replaced` still has the write's time.
 
 **Test.** `a_version_is_kept_for_its_time_though_the_write_that_replaced_it_committed_late`.
+
+**Still open, by reading alone.** The note is lost if its leader can't propose it, in a transfer or a freeze, or if a split passes it, and that node never leads the range again.
+No test shows it. A story that stops the leader 0 to 1 s before the late commit kept the version in all of 120 runs. Splits and freezes were not tried.
