@@ -122,3 +122,17 @@ fn a_delete_arrives_while_new_history_rules_keep_coming() {
     (10..500).take_while(|_| is_there()).for_each(add_tenant);
     assert!(!is_there(), "the delete still waits");
 }
+
+/// An open bug: see `journal/bugs/first-rule-after-a-switch-never-arrives.md`.
+#[test]
+#[should_panic(expected = "the source never kept")]
+fn after_a_switch_a_target_keeps_no_version_that_was_replaced_just_before_a_first_rule() {
+    let [east, west] = sites();
+    put(&east, "a", "1");
+    ["--once", "--promote"].iter().for_each(|option| _ = mirror(&east, &west, option).text());
+    mirror(&west, &east, "--once").text();
+    put(&west, "a", "2");
+    west.run("rule set a --for 1d").text();
+    mirror(&west, &east, "--once").text();
+    assert_eq!(history(&east.node(1), ""), ["a=2"], "the source never kept the first");
+}
