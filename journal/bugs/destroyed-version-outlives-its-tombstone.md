@@ -12,3 +12,4 @@ The operator destroys those that should go, and `--overwrite` keeps the rest. We
 **Test.** `a_version_that_is_destroyed_after_a_switch_is_a_conflict_if_a_purge_has_taken_its_tombstone`.
 
 **Cost.** One field of format 6 in a note. A point is gone with any tombstone, so a purge beside deletes makes such conflicts of skipped saves too.
+The round's last check of upgrades met 81 to 113 of those, in two of three runs even though `--once` had succeeded just before the purge: keys went on expiring.

@@ -11,3 +11,4 @@
 **Test.** `a_delete_arrives_while_new_history_rules_keep_coming`.
 
 **Cost.** Meanwhile each such pass takes about 2 s, and holds one of the jobs.
+With ten new rules a second, the lag still reached 10.6 s.

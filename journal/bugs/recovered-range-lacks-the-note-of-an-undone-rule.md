@@ -16,3 +16,5 @@ A survivor now reads the present table, and passes over a copy that equals it. I
 **Test.** `a_range_with_no_record_takes_no_write_if_any_survivor_knows_of_an_undone_rule`, seen to fail.
 
 **Cost.** One call to each survivor for each forced range. If a change is known to be undone, every range that is recovered with the system range waits, even under another prefix.
+
+**Open.** A held range's 503 says that no majority can be reached, and the first line of `status` may say that all ranges accept writes. Its later lines are right. No test shows that.
