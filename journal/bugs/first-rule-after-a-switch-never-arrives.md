@@ -11,3 +11,6 @@
 **Test.** `after_a_switch_a_first_rule_does_not_wait_for_the_versions_that_it_has_made_the_target_keep`.
 
 **Cost.** A save from just before the rule may be kept at the target alone, until `for` ends.
+
+**Open.** A nested rule that is set while the bridge stands gets no mark of its own, so both wait for good. The round's last check showed that twice; no test does. To take the wider span's mark was not tried:
+it would also excuse versions that an older nested rule of the target's own keeps.

@@ -20,3 +20,6 @@ A leader that starts can't tell when its last entries committed, so their versio
 
 **Still open, by reading alone.** The note is lost if its leader can't propose it, in a transfer or a freeze, or if a split passes it, and that node never leads the range again.
 No test shows it. A story that stops the leader 0 to 1 s before the late commit kept the version in all of 120 runs. Splits and freezes were not tried.
+
+The round's last check then showed it on real processes, in 8 of 60 runs. Both followers are paused for 18 s under `--for 8s`, and the version goes 1 s after they resume. Each failure whose leader was recorded had a new one.
+Only a leader notes a delay, so the old one probably commits the entry and loses its term. That was not traced.

@@ -14,3 +14,6 @@ From then on the note names just those keys, so that other deletes at the target
 **Test.** `after_a_disaster_a_delete_that_never_left_the_old_site_is_a_conflict`.
 
 **Cost.** One field of format 6 in a note. Keys that the old site has lost by `recover`, or has expired by an older rule, are conflicts too, until `--overwrite`.
+
+**A wrong message.** In a part that had conflicts, a key that the target never had looks like one that it deleted. The conflict said that it *was* deleted, and advised deleting the only copy.
+The round's last check found that. It now names both causes. The mirror still can't tell them apart.

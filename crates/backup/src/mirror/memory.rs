@@ -170,7 +170,7 @@ impl Memory {
     pub fn note_unsent_delete(&mut self, key: &str) {
         self.kept_deleted.insert(digest(key));
         self.add_conflict(key, || {
-            format!("{key:?} was deleted at the target, and the source never heard of that; delete it there, or see --overwrite")
+            format!("{key:?} is missing at the target, which may have deleted it before the switch or never had it; delete it at the source if it should go, or see --overwrite")
         });
     }
 

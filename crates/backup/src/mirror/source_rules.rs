@@ -52,7 +52,10 @@ impl SourceRules {
             let copied = self.copied();
             // No rule is copied while the system range is down.
             let may_wait = latest != copied && !self.latest.is_down();
-            keys.retain(|key| may_wait && Policy::of(&copied, key).drops_more(&Policy::of(&latest, key)));
+            // A rule that has been taken back since is never copied.
+            let present = self.latest();
+            let waits_for = |rules: &Table, key: &str| Policy::of(&copied, key).drops_more(&Policy::of(rules, key));
+            keys.retain(|key| may_wait && waits_for(&latest, key) && waits_for(&present, key));
             if keys.is_empty() || Instant::now() >= deadline {
                 return Ok(keys);
             }

@@ -360,7 +360,7 @@ fn after_a_disaster_a_delete_that_never_left_the_old_site_is_a_conflict() {
     remove(&east, "agreed refused rewritten");
     mirror(&east, &west, "--promote").text();
     put(&west, "new rewritten", "second");
-    mirror(&west, &east, "--once").fails_with("was deleted at the target");
+    mirror(&west, &east, "--once").fails_with("may have deleted it before the switch or never had it");
     // From now on, a key that is deleted at the target is copied again.
     remove(&east, "later");
     remove(&west, "agreed");
@@ -382,7 +382,7 @@ fn a_delete_that_never_left_is_a_conflict_in_a_part_that_had_another() {
     mirror(&east, &west, "--once").fails_with("1 conflicting value");
     remove(&east, "a");
     mirror(&east, &west, "--promote").text();
-    mirror(&west, &east, "--once").fails_with("was deleted at the target");
+    mirror(&west, &east, "--once").fails_with("may have deleted it before the switch or never had it");
     assert_eq!(values(&east, ["a"]), ["-"]);
 }
 

@@ -104,8 +104,8 @@ fn after_a_switch_a_first_rule_does_not_wait_for_the_versions_that_it_has_made_t
     assert_eq!(history(&east.node(1), ""), ["a/doc=2", "a/doc=1", "b/doc=2", "b/doc=1"]);
 }
 
-#[test]
-fn a_delete_arrives_while_new_history_rules_keep_coming() {
+/// So many times, a tenant gets a history rule, saves, and does `then`.
+fn assert_delete_arrives_among_tenants(tenants: usize, then: impl Fn(&Cluster, usize)) {
     let [source, target] = sites();
     put(&source, "other", "1");
     let _running = Running::start(&source, &target, "mirror.log");
@@ -115,12 +115,25 @@ fn a_delete_arrives_while_new_history_rules_keep_coming() {
         let rule = source.node(1).send("PUT", &format!("/v1/rules/t{number}/"), &[], br#"{"history":{}}"#);
         assert_eq!(rule.status, 200);
         put(&source, &format!("t{number}/a"), "1");
-        std::thread::sleep(Duration::from_millis(100));
+        then(&source, number);
     };
     (0..10).for_each(add_tenant);
     remove(&source, "other");
-    (10..500).take_while(|_| is_there()).for_each(add_tenant);
+    (10..tenants).take_while(|_| is_there()).for_each(add_tenant);
     assert!(!is_there(), "the delete still waits");
+}
+
+#[test]
+fn a_delete_arrives_while_new_history_rules_keep_coming() {
+    assert_delete_arrives_among_tenants(500, |_, _| std::thread::sleep(Duration::from_millis(100)));
+}
+
+#[test]
+fn a_delete_arrives_while_history_rules_keep_being_taken_back() {
+    assert_delete_arrives_among_tenants(50, |source, number| {
+        std::thread::sleep(Duration::from_millis(600));
+        source.run(&format!("rule remove t{number}/")).text();
+    });
 }
 
 /// An open bug: see `journal/bugs/first-rule-after-a-switch-never-arrives.md`.
