@@ -303,10 +303,15 @@ impl Api {
     }
 
     fn needs_format_5(&self, what: &str) -> Result<(), Failure> {
-        if self.gate.is_active(Format::FIFTH)? {
+        self.needs_format(Format::FIFTH, what)
+    }
+
+    /// Refuses `what` until `format` is active.
+    fn needs_format(&self, format: Format, what: &str) -> Result<(), Failure> {
+        if self.gate.is_active(format)? {
             return Ok(());
         }
-        let message = format!("{what} needs format 5; run `oncekv finish-upgrade`");
+        let message = format!("{what} needs format {format}; run `oncekv finish-upgrade`");
         Err(Failure::new(StatusCode::CONFLICT, "old_format", message))
     }
 

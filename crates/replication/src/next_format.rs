@@ -1,4 +1,4 @@
-//! Format 7 of the made-up next release, with which upgrades are tested. No real release is built with it.
+//! Format 8 of the made-up next release, with which upgrades are tested. No real release is built with it.
 //!
 //! It adds a command, for a plain delete, and a field, for a put's content type. A replica that skipped either would
 //! differ from its peers.
@@ -8,7 +8,7 @@ use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{Condition, EntryTime, Format, Key, Unique, format};
 
-const FORMAT: Format = Format(7);
+const FORMAT: Format = Format(8);
 const CONTENT_TYPE: &str = "content-type";
 
 #[derive(Encode, Decode, CborLen)]
@@ -41,7 +41,7 @@ pub fn encode(proposal: &Proposal, active: Format) -> Option<Bytes> {
     Some(format::encode(&Later { command: Command::Write(write), id, time, content_type }))
 }
 
-/// `None` if the bytes use nothing of format 7.
+/// `None` if the bytes use nothing of format 8.
 pub fn decode(bytes: &[u8]) -> Option<Proposal> {
     if let Ok(Later { command: NewCommand::Delete(key), id, time, .. }) = format::decode(bytes) {
         return Some(Proposal { command: Command::Write(Box::new(plain_delete(key))), id, time });

@@ -25,10 +25,15 @@ pub fn with_header(mut error: S3Error, name: HeaderName, text: &'static str) -> 
 }
 
 pub fn needs_format_5(gate: &Gate) -> S3Result {
-    match gate.is_active(Format::FIFTH).map_err(failed)? {
-        true => Ok(()),
-        false => Err(custom(StatusCode::CONFLICT, "OldFormat", "this needs format 5; run `oncekv finish-upgrade`")),
+    needs_format(gate, Format::FIFTH)
+}
+
+/// Refuses the call until `format` is active.
+pub fn needs_format(gate: &Gate, format: Format) -> S3Result {
+    if gate.is_active(format).map_err(failed)? {
+        return Ok(());
     }
+    Err(custom(StatusCode::CONFLICT, "OldFormat", format!("this needs format {format}; run `oncekv finish-upgrade`")))
 }
 
 pub fn failed(error: Error) -> S3Error {

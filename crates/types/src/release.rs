@@ -20,7 +20,8 @@ impl Format {
     pub const FOURTH: Self = Self(4);
     pub const FIFTH: Self = Self(5);
     pub const SIXTH: Self = Self(6);
-    pub const NEWEST: Self = if cfg!(feature = "next-format") { Self(7) } else { Self::SIXTH };
+    pub const SEVENTH: Self = Self(7);
+    pub const NEWEST: Self = if cfg!(feature = "next-format") { Self(8) } else { Self::SEVENTH };
 }
 
 impl fmt::Display for Format {
