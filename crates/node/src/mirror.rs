@@ -5,17 +5,14 @@ use crate::{
     memory::{Line, Need},
     reads::{self, Sources},
     replicas::Fate,
+    scans::{encode_again, goes_as_it_is, without_earlier_text},
     task::Served,
 };
-use oncekv_codec::Encoded;
 use oncekv_replication::Command;
 use oncekv_service::Response;
-use oncekv_types::{Blob, Error, Form, Format, Item, Key, NodeId, Span, Step};
+use oncekv_types::{Blob, Error, Format, Key, NodeId, Span, Step};
 
 /// See [`oncekv_service::Request::GetStored`].
-///
-/// The answer has nothing that a get would not give. A tail has text that edits have removed, perhaps under another key, and
-/// a base's checksum gives away a few such bytes.
 pub async fn get_stored(
     sources: Sources<'_>,
     caller: NodeId,
@@ -23,14 +20,10 @@ pub async fn get_stored(
     room_bytes: u32,
     has_base: bool,
 ) -> Served<Response> {
-    let mut response = stored_form(sources, caller, key, room_bytes, has_base).await?;
-    if let Response::Found { item, .. } = &mut response {
-        item.tail = None;
-        if let Form::Delta { base, .. } = &mut item.form {
-            base.blob.fingerprint.checksum = 0;
-        }
-    }
-    Ok(response)
+    Ok(match stored_form(sources, caller, key, room_bytes, has_base).await? {
+        Response::Found { item, value } => Response::Found { item: without_earlier_text(item), value },
+        other => other,
+    })
 }
 
 /// An item that comes with a blob has no tail.
@@ -55,9 +48,7 @@ async fn stored_form(
         Response::Found { item, .. } if item.size_bytes() <= room_bytes.into() => item,
         other => return Ok(other),
     };
-    if item.tail.is_none()
-        && (has_base || !item.keeps_earlier())
-        && item.blob().fingerprint.size_bytes <= item.fingerprint.size_bytes
+    if goes_as_it_is(&item, has_base)
         && let Some((blob, _)) = read(item.blob()).await?
     {
         return Ok(Response::Found { item, value: Some(blob) });
@@ -67,22 +58,10 @@ async fn stored_form(
         Response::Found { item, value: Some(value) } => (item, value),
         other => return Ok(other),
     };
-    let (fingerprint, base) = (value.fingerprint(), oncekv_codec::base_of(&item));
+    let (name, base) = (cx.env(|env| env.unique()), oncekv_codec::base_of(&item));
     let (base_blob, _reservation) = if has_base && item.tail.is_some() { read(base.blob).await? } else { None }.unzip();
-    let encode = move || {
-        let delta = base_blob.and_then(|base_blob| oncekv_codec::fresh_delta(&value, base, &base_blob));
-        delta.unwrap_or_else(|| oncekv_codec::compress(&value))
-    };
-    let Encoded { blob, form } = cx.compute(encode).await;
-    let form = match form {
-        Form::Delta { .. } => form,
-        // Its blob is none that the source has, so no later delta may name it.
-        whole => Form::Rewritten {
-            blob: Blob { version: cx.env(|env| env.unique()), fingerprint: blob.fingerprint() },
-            compressed: !whole.is_plain(),
-        },
-    };
-    Ok(Response::Found { item: Item { fingerprint, form, tail: None, ..item }, value: Some(blob) })
+    let (item, blob) = cx.compute(move || encode_again(item, &value, base_blob, name)).await;
+    Ok(Response::Found { item, value: Some(blob) })
 }
 
 /// Fences the span's first range, which is led here.

@@ -199,7 +199,7 @@ pub async fn receipt(cx: &Cx, key: Key, idempotency_key: String) -> Served<Respo
 }
 
 /// The memory that it takes to read a value: its blobs, and what they decode to.
-fn reading_bytes(item: &Item) -> u64 {
+pub fn reading_bytes(item: &Item) -> u64 {
     let formed_bytes = if item.form.is_plain() { 0 } else { item.formed_fingerprint().size_bytes.into() };
     item.stored_bytes() + formed_bytes + if item.tail.is_some() { item.size_bytes() } else { 0 }
 }

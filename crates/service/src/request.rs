@@ -55,6 +55,9 @@ pub enum Request {
         #[n(1)]
         since: Point,
     },
+    /// Format 7.
+    #[n(82)]
+    Cut(#[n(0)] oncekv_types::CutRequest),
     /// `Page`.
     #[n(3)]
     NextPage {
@@ -272,6 +275,7 @@ impl Request {
             | Self::Scan { .. }
             | Self::ScanChanges { .. }
             | Self::AwaitChange { .. }
+            | Self::Cut(_)
             | Self::List { .. }
             | Self::NextPage { .. }
             | Self::CloseScan(_)
@@ -322,6 +326,9 @@ pub enum Response {
     Page(#[n(0)] Page),
     #[n(80)]
     Changed,
+    #[n(82)]
+    #[serde(skip)]
+    Cut(#[n(0)] Box<oncekv_types::CutView>),
     /// Things still expire this many seconds late.
     #[n(102)]
     ClocksLeapt(#[n(0)] u64),

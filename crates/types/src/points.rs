@@ -130,7 +130,12 @@ impl Point {
 
     /// Gives the neighbours whose stamps differ least the lesser of those, until it fits.
     pub fn fitted(self) -> Self {
-        if self.fits() {
+        self.fitted_to(Self::MAX_BYTES)
+    }
+
+    /// The same, for one that travels in a body.
+    pub fn fitted_to(self, most_bytes: usize) -> Self {
+        if minicbor::len(&self) <= most_bytes {
             return self;
         }
         let before = |at: usize| at.checked_sub(1).map_or(self.first, |before| self.steps[before].1);
@@ -151,7 +156,7 @@ impl Point {
         let mut bytes = minicbor::len(longest) + size_of::<u16>();
         kept.retain(|&at| {
             bytes += minicbor::len((&self.steps[at].0, u64::MAX));
-            bytes <= Self::MAX_BYTES
+            bytes <= most_bytes
         });
         kept.sort_unstable();
         let stamps = self.steps.iter().chain(&self.rests_on).map(|&(_, stamp)| stamp);
@@ -164,7 +169,7 @@ impl Point {
             let shared = fitted.steps.last_mut().map_or(&mut fitted.first, |(_, shared)| shared);
             *shared = stamp.min(*shared);
         }
-        assert!(fitted.fits(), "a point still takes {} bytes", minicbor::len(&fitted));
+        assert!(minicbor::len(&fitted) <= most_bytes, "a point still takes {} bytes", minicbor::len(&fitted));
         fitted
     }
 
@@ -186,14 +191,20 @@ impl Point {
 
     /// Whether these ranges, which now make up its span, still have a row for each key that has changed since.
     pub fn is_kept_by(&self, ranges: &[RangeStamps]) -> bool {
-        let has_tombstones = |range: &RangeStamps| {
+        *self == Self::NOW || (self.precedes(ranges) && self.has_tombstones_in(ranges))
+    }
+
+    /// Whether these ranges, which now make up its span, have lost none of the writes that it has seen.
+    pub fn precedes(&self, ranges: &[RangeStamps]) -> bool {
+        self.eras == digest_of_eras(ranges) && self.is_in_history_of(ranges)
+    }
+
+    /// Whether they know of every delete since. They may be only some of its span's.
+    pub fn has_tombstones_in(&self, ranges: &[RangeStamps]) -> bool {
+        ranges.iter().all(|range| {
             let horizon = range.horizon.map(|horizon| if self.may_miss_deletes { Stamp(1) } else { horizon });
             horizon.is_some_and(|horizon| self.within(&range.span).iter().all(|&(_, stamp)| horizon <= stamp))
-        };
-        *self == Self::NOW
-            || (self.eras == digest_of_eras(ranges)
-                && ranges.iter().all(has_tombstones)
-                && self.is_in_history_of(ranges))
+        })
     }
 
     /// Whether they have had all that it has seen. They haven't if their folders were put back to earlier copies.

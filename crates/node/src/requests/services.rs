@@ -25,7 +25,7 @@ use crate::{
 use futures_util::{FutureExt, TryFutureExt, future::BoxFuture};
 use oncekv_codec::Encoded;
 use oncekv_service::{Request, Response};
-use oncekv_types::{BatchOutcome, Error, Format, Formats, Key, NameHash, NodeId, Outcome, Span};
+use oncekv_types::{BatchOutcome, Cursor, CutRequest, Error, Format, Formats, Key, NameHash, NodeId, Outcome, SnapshotId, Span};
 use oncekv_wire::{Op, Refusal, Reply};
 use std::{sync::Arc, time::Duration};
 
@@ -175,6 +175,15 @@ impl Services {
                 self.cx.env(|env| scans::coordinator(env, &scan.span))
             }
             Request::List { ref scan, .. } => (scan.span.start.clone(), Who::Reader),
+            Request::Cut(_) if self.cx.env(|env| env.formats.active() < Format::SEVENTH) => {
+                return Err(Error::Unavailable.into());
+            }
+            Request::Cut(CutRequest::Open(ref span)) => self.cx.env(|env| scans::coordinator(env, span)),
+            Request::Cut(
+                CutRequest::View { cursor: Cursor { node, .. }, .. }
+                | CutRequest::List { snapshot: SnapshotId { node, .. }, .. }
+                | CutRequest::Read { snapshot: SnapshotId { node, .. }, .. },
+            ) => return response(self.router.call_keeper(node, Op::Client(request), Duration::ZERO).await?),
             Request::Flush(key) => return Box::pin(self.forwarder.flush(key)).await,
             Request::StartCheck(ref span)
             | Request::DropBases(ref span)
@@ -372,6 +381,7 @@ impl Services {
             Request::List { scan, entries, room_bytes } => {
                 self.scans.list(caller, scan, entries, room_bytes).await.map(Response::Page)
             }
+            Request::Cut(request) => Box::pin(self.serve_cut(caller, request)).await,
             Request::NextPage { cursor, page } => self.scans.next_page(caller, cursor, page).await.map(Response::Page),
             Request::CloseScan(cursor) => {
                 self.scans.close(cursor.scan);
@@ -440,6 +450,19 @@ impl Services {
             Request::Table { table, own, .. } => Ok(self.report_table(table, own)),
             Request::ForceRange { range, survivors, .. } => self.forcing.force(range, survivors).await,
         }
+    }
+
+    async fn serve_cut(&self, caller: NodeId, request: CutRequest) -> Served<Response> {
+        Ok(match request {
+            CutRequest::Open(span) => Response::Cut(self.scans.open_cut(span).await?.into()),
+            CutRequest::View { cursor, span } => Response::Cut(self.scans.view_cut(cursor, &span)?.into()),
+            CutRequest::List { snapshot, selections } => {
+                Response::Page(self.parts.list_rows(caller, snapshot, selections).await?)
+            }
+            CutRequest::Read { snapshot, values, room_bytes } => {
+                Response::Page(self.parts.read_rows(caller, snapshot, values, room_bytes).await?)
+            }
+        })
     }
 
     fn report_table(&self, table: NameHash, askers_serial: Option<u64>) -> Response {

@@ -38,20 +38,28 @@ pub fn decided(view: &View, intents: Vec<(Key, Intent)>, committed: &[BatchId]) 
     Ok(decided)
 }
 
-/// The span's rows as a client sees them. A key with no record has been deleted.
+/// The span's rows as the batches will leave them. A key with no record has been deleted.
+pub fn carry_out(
+    rows: impl Iterator<Item = Result<(Key, Option<Record>)>>,
+    decided: &Decided,
+    span: Span,
+) -> impl Iterator<Item = Result<(Key, Option<Record>)>> {
+    let decided = decided.range(span.start..).take_while(move |(key, _)| **key < span.end);
+    let pairs = rows.merge_join_by(decided, |row, (key, _)| row.as_ref().ok().map(|row| &row.0).cmp(&Some(key)));
+    pairs.map(|pair| match pair {
+        EitherOrBoth::Left(row) => row,
+        EitherOrBoth::Right((key, record)) | EitherOrBoth::Both(_, (key, record)) => Ok((key.clone(), record.clone())),
+    })
+}
+
+/// Those of them that a client sees.
 pub fn amend(
     rows: impl Iterator<Item = Result<(Key, Option<Record>)>>,
     decided: &Decided,
     span: Span,
     wants_versions: bool,
 ) -> impl Iterator<Item = Result<(Key, Option<Record>)>> {
-    let decided = decided.range(span.start..).take_while(move |(key, _)| **key < span.end);
-    let pairs = rows.merge_join_by(decided, |row, (key, _)| row.as_ref().ok().map(|row| &row.0).cmp(&Some(key)));
-    let amended = pairs.map(|pair| match pair {
-        EitherOrBoth::Left(row) => row,
-        EitherOrBoth::Right((key, record)) | EitherOrBoth::Both(_, (key, record)) => Ok((key.clone(), record.clone())),
-    });
-    amended.filter_ok(move |(key, record)| {
+    carry_out(rows, decided, span).filter_ok(move |(key, record)| {
         !key.is_hidden() || (wants_versions && key.is_kept() && (record.is_some() || key.destroyed_digest().is_some()))
     })
 }

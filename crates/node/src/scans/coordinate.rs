@@ -18,7 +18,7 @@ use futures_util::future::try_join_all;
 use lru::LruCache;
 use oncekv_service::Request;
 use oncekv_types::{
-    Cursor, Error, Folders, Format, Key, MAX_VALUE_BYTES, Moment, NodeId, Page, PageSize, Point, RangeStamps, Scan,
+    Cursor, CutView, Error, Folders, Format, Key, MAX_VALUE_BYTES, Moment, NodeId, Page, PageSize, Point, RangeStamps, Scan,
     ScanEntry, Space, Span, Unique,
 };
 use oncekv_wire::{Op, Refusal, Reply};
@@ -47,12 +47,15 @@ struct OpenScan {
     kept_at: Moment,
 }
 
-/// A plain scan has neither.
+/// A plain scan has none.
 #[derive(Default)]
 struct Points {
     since: Option<Point>,
     /// That of its cut.
     own: Option<Point>,
+    /// Those of a [`CutView`], whose readers make their own points.
+    ranges: Vec<RangeStamps>,
+    later: Vec<RangeStamps>,
 }
 
 struct OpenScans {
@@ -64,7 +67,7 @@ impl OpenScans {
     /// No scan is refused: the one that has been unused for longest makes room.
     fn insert(&mut self, env: &mut Env, scan: Scan, points: Points, cut: Arc<Cut>) -> Unique {
         let is_shared = self.by_id.peek_mru().is_some_and(|(_, last)| Arc::ptr_eq(&last.cut.stretches, &cut.stretches));
-        let point_bytes = 3 * minicbor::len((&points.since, &points.own));
+        let point_bytes = 3 * minicbor::len((&points.since, &points.own, &points.ranges, &points.later));
         let weight = point_bytes / WEIGHT_BYTES + cut.parts.len() + if is_shared { 0 } else { cut.stretches.len() };
         self.close_while(env, |open, _| open.by_id.len() >= MAX_OPEN || open.weight + weight > MAX_WEIGHT);
         let (id, now) = (env.unique(), env.now.moment);
@@ -161,27 +164,53 @@ impl Scans {
         since: Option<Point>,
         size: PageSize,
     ) -> Served<Page> {
-        let mut cut = self.keeping(&scan, since.as_ref(), self.cut(&scan.span).await?)?;
+        let ((cut, ranges), later) = self.cut_for_point(&scan, since.as_ref()).await?;
+        let own = Some(Point::exact(&ranges).resting_on(&later).fitted());
+        self.answer_first(caller, self.keep_open(scan, Points { since, own, ..Points::default() }, cut), size).await
+    }
+
+    /// See [`oncekv_types::CutRequest::Open`].
+    pub async fn open_cut(&self, span: Span) -> Served<CutView> {
+        let scan = Scan { span: span.clone(), folders: None, versions: false };
+        let ((cut, ranges), later) = self.cut_for_point(&scan, None).await?;
+        self.view_cut(self.keep_open(scan, Points { ranges, later, ..Points::default() }, cut), &span)
+    }
+
+    /// See [`oncekv_types::CutRequest::View`].
+    pub fn view_cut(&self, cursor: Cursor, span: &Span) -> Served<CutView> {
+        let within = |ranges: &[RangeStamps]| {
+            let overlapping = ranges.iter().filter(|range| range.span.overlaps(span));
+            overlapping.map(|range| RangeStamps { span: range.span.intersection(span), ..*range }).collect()
+        };
+        let view = |OpenScan { scan, points, cut, .. }: &OpenScan| {
+            let is_its_own = scan.span.covers(span) && !span.is_empty() && !points.ranges.is_empty();
+            let (ranges, later) = (within(&points.ranges), within(&points.later));
+            is_its_own.then(|| CutView { cursor: cursor.clone(), snapshots: cut.snapshots(span), ranges, later })
+        };
+        Ok(self.use_scan(cursor.scan, view)?.ok_or(Error::ScanGone)?)
+    }
+
+    /// A cut whose stamps make a lasting point, and the later ones on which that [rests](Point::resting_on).
+    async fn cut_for_point(&self, scan: &Scan, since: Option<&Point>) -> Served<(StampedCut, Vec<RangeStamps>)> {
+        let mut cut = self.keeping(scan, since, self.cut(&scan.span).await?)?;
         let began = self.cx.now();
         while points::bring_up(&self.cx, &scan.span, &cut.1, since.is_some(), began).await? {
             self.cx.env(|env| cut.0.release(env));
             // Only the leaders are sure to have applied those entries.
-            cut = self.keeping(&scan, since.as_ref(), self.cutter.cut(&scan.span).await?)?;
+            cut = self.keeping(scan, since, self.cutter.cut(&scan.span).await?)?;
             // A node that has just stopped leading logs nothing.
             if cut.1.iter().all(|range| range.horizon.is_some()) || self.cx.now() >= began + points::BEGIN_WITHIN {
                 break;
             }
             self.cx.sleep(points::AGAIN_AFTER).await;
         }
-        let later = match self.outlast_batches(&scan.span, &cut.0).await {
-            Ok(later) => later,
+        match self.outlast_batches(&scan.span, &cut.0).await {
+            Ok(later) => Ok((cut, later)),
             Err(fail) => {
                 self.cx.env(|env| cut.0.release(env));
-                return Err(fail);
+                Err(fail)
             }
-        };
-        let points = Points { since, own: Some(Point::exact(&cut.1).resting_on(&later).fitted()) };
-        self.answer_first(caller, self.keep_open(scan, points, cut.0), size).await
+        }
     }
 
     /// The span's ranges, once they have carried out the batches that the cut shows early and whose homes lie beyond it.

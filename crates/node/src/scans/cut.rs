@@ -1,7 +1,7 @@
 //! Where the snapshots of one point in time are.
 
 use crate::env::Env;
-use oncekv_types::{Key, NodeId, Span, Unique};
+use oncekv_types::{Key, NodeId, SnapshotId, Span, Unique};
 use oncekv_wire::{Holder, Op};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -30,6 +30,17 @@ impl Cut {
         let stretch = self.stretches.get(self.stretches.partition_point(|stretch| stretch.end <= *key))?;
         let &(node, part) = self.parts.iter().find(|(node, _)| *node == stretch.node)?;
         Some((node, part, stretch.end.clone()))
+    }
+
+    /// In key order, those that make up a part of its span.
+    pub fn snapshots(&self, span: &Span) -> Vec<(Span, SnapshotId)> {
+        let (mut rest, mut snapshots) = (span.clone(), Vec::new());
+        while !rest.is_empty() {
+            let (node, part, end) = self.locate(&rest.start).expect("the cut covers the span");
+            let start = std::mem::replace(&mut rest.start, end.clone());
+            snapshots.push((Span { start, end }.intersection(span), SnapshotId { node, part }));
+        }
+        snapshots
     }
 
     /// The last scan to let go of it closes its parts.

@@ -5,6 +5,7 @@
 //! | `coordinate` | Keeps a scan open on one node, and puts its pages together |
 //! | `cutter`, `cut` | Makes and describes a *cut*: snapshots on several leaders' nodes, all current at one moment |
 //! | `parts` | Keeps and reads this node's snapshots |
+//! | `rows` | Lists a snapshot's rows for a copy, and reads their values as they are stored |
 //! | `batches` | Shows the batches that have committed, where a snapshot still has their intents |
 //! | `claims` | Finds the ranges that this node leads, and proves that they have committed nothing since |
 //! | `points` | Gets the stamps of a cut ready, so that a later scan can give only what has changed |
@@ -17,10 +18,12 @@ mod cut;
 mod cutter;
 mod parts;
 mod points;
+mod rows;
 mod waits;
 
 pub use claims::led_spans;
 pub use coordinate::{Scans, coordinator};
 pub use parts::{PartRead, Parts};
 pub use points::{point_lag, raise_stamps};
+pub use rows::{encode_again, goes_as_it_is, without_earlier_text};
 pub use waits::ChangeWaits;

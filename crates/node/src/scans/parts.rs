@@ -40,6 +40,8 @@ const MOST_PASSED: usize = 10_000;
 struct Part {
     view: View,
     pin: PinId,
+    /// In key order: those whose values are pinned.
+    spans: Arc<[Span]>,
     used_at: Moment,
     /// Its scan has been used again, over [`KEEP_EVERY`] after it began.
     is_followed: bool,
@@ -51,10 +53,10 @@ struct Part {
 }
 
 pub struct Parts {
-    cx: Cx,
-    repair: Arc<ValueRepair>,
+    pub(super) cx: Cx,
+    pub(super) repair: Arc<ValueRepair>,
     open: Shared<LruCache<Unique, Part>>,
-    memory: Arc<Memory>,
+    pub(super) memory: Arc<Memory>,
     /// Pins share their spans while no leader changes.
     last_spans: Shared<Arc<[Span]>>,
 }
@@ -173,7 +175,7 @@ impl Parts {
     }
 
     fn insert(&self, env: &mut Env, spans: Arc<[Span]>, claims: Option<Vec<Claim>>) -> Unique {
-        let (id, (pin, view)) = (env.unique(), env.store.pin_all(spans));
+        let (id, (pin, view)) = (env.unique(), env.store.pin_all(spans.clone()));
         self.open.with(|open| {
             if open.len() >= MAX_OPEN {
                 open.pop_lru().into_iter().for_each(|(_, part)| env.store.unpin(part.pin));
@@ -183,6 +185,7 @@ impl Parts {
                 Part {
                     view,
                     pin,
+                    spans,
                     used_at: env.now.moment,
                     is_followed: false,
                     claims,
@@ -266,6 +269,17 @@ impl Parts {
     pub fn follow(&self, id: Unique) -> Served<()> {
         self.open.with(|open| open.peek_mut(&id).into_iter().for_each(|part| part.is_followed = true));
         self.keep(id).map(drop)
+    }
+
+    /// As [`Self::keep`], for a caller from outside the cluster, which may name any part and any keys.
+    pub(super) fn keep_covering(&self, id: Unique, wanted: &[Span]) -> Served<(View, Arc<Decided>)> {
+        let covers = |part: &Part, span: &Span| {
+            let first = part.spans.partition_point(|own| own.end <= span.start);
+            part.spans.get(first).is_some_and(|own| own.covers(span))
+        };
+        let is_fit = |part: &Part| part.claims.is_none() && wanted.iter().all(|span| covers(part, span));
+        self.open.with(|open| open.peek(&id).filter(|part| is_fit(part)).map(drop)).ok_or(Error::ScanGone)?;
+        self.keep(id)
     }
 
     /// Counts as a use. Fails once its values may no longer be readable.
