@@ -67,21 +67,12 @@ impl From<Command> for today::Command {
                 members: members.into_iter().map(Into::into).collect(),
             },
             Command::Write { key, put, condition, idempotency_key } => Self::Write(Box::new(today::WriteCommand {
-                key: Key::from_raw(&key),
-                put: put.map(Into::into),
-                edit: None,
                 condition: condition.into(),
                 idempotency_key,
-                digest: None,
-                options: None,
-                changes_nothing: false,
-                brief: None,
-                batch: None,
-                mirror: None,
-                erases: None,
-                keep: None,
-                searched: None,
-                lender: None,
+                ..today::WriteCommand::new(
+                    Key::from_raw(&key),
+                    put.map_or(today::Action::Delete, |put| today::Action::Put(put.into())),
+                )
             })),
             Command::Barrier => Self::Barrier,
             Command::Split { generation, at, right, epochs } => Self::Split {

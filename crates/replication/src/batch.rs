@@ -91,7 +91,7 @@ pub struct Resolution {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Command, WriteCommand};
+    use crate::{Action, Command, WriteCommand};
     use oncekv_golden::samples::{UNIQUE, descriptor, span};
 
     #[test]
@@ -100,8 +100,8 @@ mod tests {
         let applies = |prepared, generation| {
             let (holder, phase) =
                 (Holder { batch: BatchId(UNIQUE), home: home.clone() }, BatchPhase::Commit { prepared, generation });
-            let batch = Some(BatchCommand { holder, phase, clauses: Vec::new() }.into());
-            Command::Write(Box::new(WriteCommand { batch, ..WriteCommand::deletion(home.clone()) })).is_for(&range)
+            let batch = BatchCommand { holder, phase, clauses: Vec::new() }.into();
+            Command::Write(Box::new(WriteCommand::new(home.clone(), Action::Batch(batch)))).is_for(&range)
         };
         assert!(applies(vec![span()], range.generation) && applies(Vec::new(), Generation(0)));
         assert!(!applies(vec![span()], Generation(0)));

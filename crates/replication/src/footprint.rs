@@ -3,7 +3,7 @@
 //! Shipping, reads, catch-up and salvage go by this, and not by the command's variant. So a new command must be described
 //! here before it compiles, and they then handle it. Catch-up names each field that it passes over, so a new field stops it too.
 
-use crate::{BatchCommand, BatchPhase, Command, Put, Resolution, WriteCommand};
+use crate::{Action, BatchCommand, BatchPhase, Command, Put, Resolution, WriteCommand};
 use oncekv_types::{Descriptor, Few, Form, Keep, Key, Span, Version};
 
 #[derive(Debug, Default)]
@@ -74,9 +74,7 @@ impl Command {
     /// Whether the range is still as the command needs it. Otherwise the command does nothing.
     pub fn is_for(&self, range: &Descriptor) -> bool {
         match self {
-            Self::Write(write) => {
-                range.span.contains(&write.key) && write.batch.as_ref().is_none_or(|it| it.is_for(range))
-            }
+            Self::Write(write) => range.span.contains(&write.key) && write.batch().is_none_or(|it| it.is_for(range)),
             Self::Resolve(Resolution { keys, taken, .. }) => {
                 keys.iter().chain(taken).all(|key| range.span.contains(key))
             }
@@ -164,21 +162,28 @@ impl WriteCommand {
     fn footprint(&self) -> Footprint<'_> {
         let key = &self.key;
         let receipt = self.idempotency_key.as_deref().map(|text| (key, text));
-        if let Some(batch) = self.batch.as_ref().filter(|batch| batch.phase != BatchPhase::Stage) {
-            let (keys, bases) = (batch.keys().collect(), all_blobs(batch.taken()));
-            let histories = batch.clauses.iter().flat_map(|clause| &clause.keep).map(HistoryChange::of).max();
-            return Footprint { keys, histories, bases, receipt, ..Footprint::default() };
-        }
-        let bases = match self.put.as_ref().map(|put| put.form) {
+        let keeping = self.keep.as_deref().map(HistoryChange::of);
+        let (keys, histories, based_on) = match &self.action {
+            Action::Batch(batch) => {
+                let (keys, bases) = (batch.keys().collect(), all_blobs(batch.taken()));
+                let histories = batch.clauses.iter().flat_map(|clause| &clause.keep).map(HistoryChange::of).max();
+                return Footprint { keys, histories, bases, receipt, ..Footprint::default() };
+            }
+            Action::Nothing => (Few::default(), keeping, key),
+            Action::Erase(_) => (key.into(), Some(HistoryChange::Any), key),
+            Action::Rebase { lender, .. } => (key.into(), keeping, lender),
+            Action::Put(_) | Action::Edit(..) | Action::Delete | Action::Stage { .. } => (key.into(), keeping, key),
+        };
+        let bases = match self.put().map(|put| put.form) {
             Some(Form::Delta { base, .. }) => Some(Bases::One(base.blob.version)),
             _ => self.extension().map(|_| Bases::All),
         };
         Footprint {
-            keys: if self.changes_nothing { Few::default() } else { key.into() },
+            keys,
             deletes: None,
-            histories: self.erases.as_ref().map(|_| HistoryChange::Any).or(self.keep.as_deref().map(HistoryChange::of)),
-            blob: self.put.as_ref().map(|put| (key, put)),
-            bases: bases.map_or_else(Few::default, |bases| (self.lender.as_deref().unwrap_or(key), bases).into()),
+            histories,
+            blob: self.put().map(|put| (key, put)),
+            bases: bases.map_or_else(Few::default, |bases| (based_on, bases).into()),
             receipt,
             sweeps_receipts: false,
             reshapes: None,

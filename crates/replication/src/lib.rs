@@ -45,6 +45,7 @@ mod read;
 mod stand_ins;
 mod trust;
 mod unreadable;
+mod write;
 
 pub use ballot::{Ballot, Parked};
 pub use batch::*;
@@ -55,6 +56,7 @@ pub use members::Step;
 use oncekv_types::{BootId, Epoch, NodeId};
 pub use outbox::Durable;
 pub use read::confirmed_commit;
+pub use write::*;
 
 /// What a group needs to know of its node.
 pub trait Surroundings {

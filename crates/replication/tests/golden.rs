@@ -2,7 +2,8 @@
 
 use oncekv_golden::{Golden, samples::*};
 use oncekv_replication::{
-    Ballot, Command, EditCommand, Effect, Parked, Proposal, Put, ReceiptName, Searched, SpanDeletion, WriteCommand,
+    Action, Ballot, Command, EditCommand, Effect, Parked, Proposal, Put, ReceiptName, Searched, SpanDeletion,
+    WriteCommand,
 };
 use oncekv_types::{
     ClusterTime, Condition, EntryTime, Epoch, Extension, Form, Format, Generation, GivenDate, LogIndex, Misfit, NodeId,
@@ -19,21 +20,9 @@ fn commands() {
     let (mut golden, generation) = (Golden::default(), Generation(1));
     let write = |put, condition, idempotency_key| {
         Command::Write(Box::new(WriteCommand {
-            key: key(),
-            put,
             condition,
             idempotency_key,
-            edit: None,
-            digest: None,
-            options: None,
-            changes_nothing: false,
-            brief: None,
-            batch: None,
-            mirror: None,
-            erases: None,
-            keep: None,
-            searched: None,
-            lender: None,
+            ..WriteCommand::new(key(), Option::map_or(put, Action::Delete, Action::Put))
         }))
     };
     golden.variants([
@@ -160,21 +149,8 @@ fn edits() {
     let edit = EditCommand { body: FINGERPRINT, from: Some(UNIQUE), effect: Effect::Put };
     let mut golden = Golden::default();
     golden.record(WriteCommand {
-        key: key(),
-        put: put(COMPRESSED),
         condition: condition(),
-        idempotency_key: None,
-        edit: Some(edit),
-        digest: None,
-        options: None,
-        changes_nothing: false,
-        brief: None,
-        batch: None,
-        mirror: None,
-        erases: None,
-        keep: None,
-        searched: None,
-        lender: None,
+        ..WriteCommand::new(key(), Action::Edit(edit, put(COMPRESSED)))
     });
     golden.variants([
         Effect::Nothing,
@@ -191,21 +167,10 @@ fn a_write_with_a_digest() {
     let (condition, idempotency_key) = (Condition::default(), Some("i".into()));
     let mut golden = Golden::default();
     golden.record(WriteCommand {
-        key: key(),
-        put: None,
         condition,
         idempotency_key,
-        edit: None,
         digest: Some(7),
-        options: None,
-        changes_nothing: false,
-        brief: None,
-        batch: None,
-        mirror: None,
-        erases: None,
-        keep: None,
-        searched: None,
-        lender: None,
+        ..WriteCommand::new(key(), Action::Delete)
     });
     insta::assert_snapshot!(golden);
 }
@@ -214,7 +179,7 @@ fn a_write_with_a_digest() {
 fn a_write_that_only_leaves_a_receipt() {
     let options = Some(oncekv_types::ReceiptOptions { request: Some(7), ..Default::default() }.into());
     let mut golden = Golden::default();
-    golden.record(WriteCommand { options, changes_nothing: true, ..WriteCommand::deletion(key()) });
+    golden.record(WriteCommand { options, ..WriteCommand::new(key(), Action::Nothing) });
     insta::assert_snapshot!(golden);
 }
 
@@ -225,7 +190,7 @@ fn a_write_with_a_brief_key() {
         ..oncekv_replication::BriefKey::new(&key(), "a".into(), 1)
     });
     let mut golden = Golden::default();
-    golden.record(WriteCommand { brief, ..WriteCommand::deletion(key()) });
+    golden.record(WriteCommand { brief, ..WriteCommand::new(key(), Action::Delete) });
     insta::assert_snapshot!(golden);
 }
 
@@ -239,7 +204,12 @@ fn a_write_that_carries_a_batch() {
     let batch =
         BatchCommand { holder: holder(), phase: BatchPhase::Stage, clauses: vec![oncekv_wire::Clause::new(key())] };
     let mut golden = Golden::default();
-    golden.record(WriteCommand { batch: Some(batch.into()), ..WriteCommand::deletion(key()) }).variants([
+    golden.record(WriteCommand::new(
+        key(),
+        Action::Stage { put: put(Form::Plain).unwrap(), batch: batch.clone().into() },
+    ));
+    let borrow = BatchCommand { phase: BatchPhase::Borrow, ..batch };
+    golden.record(WriteCommand::new(key(), Action::Batch(borrow.into()))).variants([
         BatchPhase::Stage,
         BatchPhase::Prepare { waits: true },
         BatchPhase::Commit { prepared: vec![span()], generation: Generation(1) },
@@ -255,7 +225,7 @@ fn the_commands_of_a_mirror() {
     let (ticket, mirrored) = (Ticket { seen: Stamp(1), replaces: Some(Stamp(2)) }, Mirrored::with_base(UNIQUE));
     let mirror = oncekv_replication::MirrorCommand { ticket, stores: Some((UNIQUE, mirrored)) };
     let mut golden = Golden::default();
-    golden.record(WriteCommand { mirror: Some(mirror.into()), ..WriteCommand::deletion(key()) });
+    golden.record(WriteCommand { mirror: Some(mirror.into()), ..WriteCommand::new(key(), Action::Delete) });
     golden.record(Stamped { mirrored: Some(mirrored), ..Stamped::default() });
     golden.record(Stamps { mirror_fence: Stamp(3), ..Stamps::default() });
     insta::assert_snapshot!(golden);
@@ -270,9 +240,8 @@ fn the_commands_that_keep_and_erase_versions() {
     );
     golden.record(WriteCommand {
         keep: Some(keep.into()),
-        erases: Some(erases.into()),
         searched: Some(searched.into()),
-        ..WriteCommand::deletion(key())
+        ..WriteCommand::new(key(), Action::Erase(erases))
     });
     golden.record(SpanDeletion { step: span(), found: span(), idempotency_key: "once".into(), keep: Some(keep) });
     insta::assert_snapshot!(golden);
@@ -281,7 +250,7 @@ fn the_commands_that_keep_and_erase_versions() {
 #[test]
 fn a_rewrite_on_the_base_of_another_version() {
     let mut golden = Golden::default();
-    golden.record(WriteCommand { lender: Some(key().into()), ..WriteCommand::deletion(key()) });
+    golden.record(WriteCommand::new(key(), Action::Rebase { put: put(Form::Plain).unwrap(), lender: key() }));
     insta::assert_snapshot!(golden);
 }
 

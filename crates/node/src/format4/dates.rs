@@ -62,7 +62,7 @@ pub async fn date_put(cx: &Cx, dates: &Shared<Dates>, key: &Key) -> Served<Optio
 /// The key and the date of the value that it would store.
 pub(super) fn date_in(command: &Command) -> Option<(&Key, u64)> {
     let Command::Write(write) = command else { return None };
-    Some((&write.key, write.extension().map(|it| it.unix_ms).or_else(|| Some(write.put.as_ref()?.date?.unix_ms))?))
+    Some((&write.key, write.extension().map(|it| it.unix_ms).or_else(|| Some(write.put()?.date?.unix_ms))?))
 }
 
 /// The dates that earlier leaders gave the key in entries that it has yet to apply. Those may have been acknowledged.

@@ -9,7 +9,7 @@ use crate::{
     },
     task::{FIND_WITHIN, Served, survive},
 };
-use oncekv_replication::{Command, Group, Proposal, WriteCommand};
+use oncekv_replication::{Action, Command, Group, Proposal, WriteCommand};
 use oncekv_service::{ReplicaState, Request, Response};
 use oncekv_storage::{Result, View};
 use oncekv_types::{NodeId, Span, Tally};
@@ -74,12 +74,15 @@ fn tally_after_log(replica: &Replica, view: &View) -> Result<Tally> {
     for Proposal { command, id, .. } in group.unapplied(group.last().index).filter_map(|it| Proposal::decode(it)) {
         let is_for_range = command.is_for(replica.range());
         let Command::Write(write) = command else { continue };
-        let WriteCommand { key, put, condition, edit, changes_nothing, erases: None, .. } = *write else { continue };
+        let WriteCommand { key, action, condition, .. } = *write;
+        if matches!(action, Action::Erase(_) | Action::Rebase { .. }) {
+            continue;
+        }
         let old = match latest.get(&key) {
             Some(item) => Option::clone(item),
             None => view.item(&key)?.map(|record| record.item),
         };
-        let new = match decide(old.as_ref(), id, &condition, put, edit, changes_nothing) {
+        let new = match decide(old.as_ref(), id, &condition, action) {
             Decision::Store(item) if is_for_range => Some(item),
             Decision::Delete if is_for_range => None,
             _ => continue,

@@ -29,7 +29,7 @@ pub(super) fn apply_committed(replicas: &mut Replicas, env: &mut Env, range: Ran
         let proposal = replica.decoded.take(position, &command);
         // A merge brings in writes of another log, and a batch's versions are no entry's id. So each is left as a gap.
         let hides_writes = |proposal: &Proposal| match &proposal.command {
-            Command::Write(write) => write.batch.is_some(),
+            Command::Write(write) => write.batch().is_some(),
             other => matches!(other, Command::Resolve(_)) || other.footprint().reshapes == Some(Reshape::TakesKeysIn),
         };
         if replica.group.is_leader() && !proposal.as_ref().is_some_and(hides_writes) {
@@ -144,7 +144,7 @@ fn is_void(replica: &Replica, command: &Command, has_time: bool) -> bool {
 
 /// Another node may ask for such a command before the leader has heard of format 5. A copy of a range with no stamps would miss its rows.
 fn needs_stamps(command: &Command) -> bool {
-    matches!(command, Command::Write(write) if write.batch.is_some() || write.mirror.is_some())
+    matches!(command, Command::Write(write) if write.batch().is_some() || write.mirror.is_some())
         || command.footprint().histories.is_some()
 }
 

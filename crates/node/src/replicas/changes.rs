@@ -344,8 +344,8 @@ struct Stretch {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use oncekv_replication::{Command, WriteCommand};
-    use oncekv_types::{Condition, Format, Generation, Term, Unique};
+    use oncekv_replication::{Action, Command, WriteCommand};
+    use oncekv_types::{Format, Generation, Term, Unique};
 
     fn at(term: u64, index: u64) -> Position {
         Position { term: Term(term), index: LogIndex(index) }
@@ -355,23 +355,7 @@ mod tests {
     fn missed(entries: &str, since: Position) -> Option<String> {
         let command = |name: char| match name {
             '+' => Command::Absorb { generation: Generation(1), frozen: at(1, 1) },
-            _ => Command::Write(Box::new(WriteCommand {
-                edit: None,
-                key: Key::from_raw(&[name as u8]),
-                put: None,
-                condition: Condition::default(),
-                idempotency_key: None,
-                digest: None,
-                options: None,
-                changes_nothing: false,
-                brief: None,
-                batch: None,
-                mirror: None,
-                erases: None,
-                keep: None,
-                searched: None,
-                lender: None,
-            })),
+            _ => Command::Write(Box::new(WriteCommand::new(Key::from_raw(&[name as u8]), Action::Delete))),
         };
         let entry = |(index, name)| {
             let proposal = Proposal { command: command(name), id: Unique::default(), time: None };

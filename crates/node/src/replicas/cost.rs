@@ -7,7 +7,7 @@ use crate::{
     env::{Env, RECEIPT_BYTES},
     records::page,
 };
-use oncekv_replication::{BatchPhase, Command, Resolution, SpanDeletion, WriteCommand};
+use oncekv_replication::{Action, BatchPhase, Command, EditCommand, Effect, Resolution, SpanDeletion, WriteCommand};
 use oncekv_storage::{Cost, Result, RowSize};
 use oncekv_types::{Form, Key, RangeId, VersionId};
 use oncekv_wire::{Clause, Deed, Holder, NewValue, Section};
@@ -179,25 +179,29 @@ impl<'a> Sum<'a> {
             // Its intent's name.
             self.row(key.raw().len());
         }
-        write.batch.iter().try_for_each(|batch| self.batch(&batch.holder, &batch.phase, &batch.clauses))?;
+        write.batch().into_iter().try_for_each(|batch| self.batch(&batch.holder, &batch.phase, &batch.clauses))?;
         let keeps = !key.is_hidden() && (write.keep.is_some() || self.keeps(key));
-        if let Some(put) = &write.put {
-            let base = if let Form::Delta { base, .. } = put.form { Some(base.blob.fingerprint) } else { None };
-            let blobs = [put.form.stored().unwrap_or(put.fingerprint)].into_iter().chain(base);
-            self.store(key, RowSize::new(&put.attributes, 0, blobs, &self.env.settings.storage), keeps)?;
-        } else if let Some(extension) = write.extension() {
-            let old = self.size(key)?;
-            let row_bytes = LONGEST.row_bytes.min(old.row_bytes + extension.patch.len() as u64);
-            self.store(key, RowSize { row_bytes, ..old }, keeps)?;
-        } else if write.erases.is_some() {
-            // Which version comes back depends on all the erasures before it. Its old row goes, so nothing lasts.
-            self.cost.row_bytes += 2 * removal_bytes(key) + item_bytes(key, LONGEST);
-            self.cost.items.push((key.clone(), LONGEST));
-            for hidden in write.searched.iter().flat_map(|it| it.unnamed.iter().flatten()) {
-                self.cost.row_bytes += item_bytes(hidden, self.look_up(hidden)?);
+        match &write.action {
+            Action::Put(put) | Action::Edit(_, Some(put)) | Action::Rebase { put, .. } | Action::Stage { put, .. } => {
+                let base = if let Form::Delta { base, .. } = put.form { Some(base.blob.fingerprint) } else { None };
+                let blobs = [put.form.stored().unwrap_or(put.fingerprint)].into_iter().chain(base);
+                self.store(key, RowSize::new(&put.attributes, 0, blobs, &self.env.settings.storage), keeps)?;
             }
-        } else if write.is_deletion() && write.condition != oncekv_types::Condition::never() {
-            self.delete(key, keeps)?;
+            Action::Edit(EditCommand { effect: Effect::Extend(extension), .. }, None) => {
+                let old = self.size(key)?;
+                let row_bytes = LONGEST.row_bytes.min(old.row_bytes + extension.patch.len() as u64);
+                self.store(key, RowSize { row_bytes, ..old }, keeps)?;
+            }
+            Action::Erase(_) => {
+                // Which version comes back depends on all the erasures before it. Its old row goes, so nothing lasts.
+                self.cost.row_bytes += 2 * removal_bytes(key) + item_bytes(key, LONGEST);
+                self.cost.items.push((key.clone(), LONGEST));
+                for hidden in write.searched.iter().flat_map(|it| it.unnamed.iter().flatten()) {
+                    self.cost.row_bytes += item_bytes(hidden, self.look_up(hidden)?);
+                }
+            }
+            Action::Delete if write.condition != oncekv_types::Condition::never() => self.delete(key, keeps)?,
+            Action::Delete | Action::Edit(_, None) | Action::Nothing | Action::Batch(_) => {}
         }
         Ok(())
     }

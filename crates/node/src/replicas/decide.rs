@@ -1,6 +1,6 @@
 //! Judges a write against its key's item. The verdict depends on nothing else, so every replica reaches the same.
 
-use oncekv_replication::{EditCommand, Effect, Put};
+use oncekv_replication::{Action, Effect, Put};
 use oncekv_types::{Condition, Form, Item, Outcome, Version};
 
 /// What a write that is no repeat does to its key.
@@ -12,34 +12,26 @@ pub enum Decision {
     Void,
 }
 
-pub fn decide(
-    old_item: Option<&Item>,
-    version: Version,
-    condition: &Condition,
-    put: Option<Put>,
-    edit: Option<EditCommand>,
-    changes_nothing: bool,
-) -> Decision {
+pub fn decide(old_item: Option<&Item>, version: Version, condition: &Condition, action: Action) -> Decision {
     let current = old_item.map(|item| item.version);
     if !condition.holds(old_item) {
         return Decision::Refuse(Outcome::ConditionFailed { current });
     }
-    if changes_nothing {
-        assert!(put.is_none() && edit.is_none(), "a write that changes nothing has {put:?} and {edit:?}");
-        return Decision::Refuse(Outcome::Unchanged);
-    }
-    if let Some(edit) = edit {
-        match (edit.effect, old_item) {
-            _ if edit.from != current => return Decision::Void,
-            (Effect::Put, _) => {}
+    let Put { fingerprint, date, attributes, form } = match action {
+        Action::Nothing | Action::Batch(_) => return Decision::Refuse(Outcome::Unchanged),
+        Action::Delete => return Decision::Delete,
+        Action::Put(put) | Action::Stage { put, .. } => put,
+        Action::Edit(edit, _) if edit.from != current => return Decision::Void,
+        Action::Edit(edit, folded) => match (edit.effect, old_item) {
+            (Effect::Put, _) => folded.expect("an edit that folds its tail has a put"),
             (Effect::Extend(extension), Some(item)) if item.takes(&extension) => {
                 return Decision::Store(item.extended(version, &extension));
             }
             (Effect::Refuse(misfit), _) => return Decision::Refuse(Outcome::Misfit(misfit)),
             (Effect::Nothing | Effect::Extend(_), _) => return Decision::Void,
-        }
-    }
-    let Some(Put { fingerprint, date, attributes, form }) = put else { return Decision::Delete };
+        },
+        Action::Erase(_) | Action::Rebase { .. } => panic!("{action:?} is judged against its key's history"),
+    };
     if matches!(form, Form::Delta { base, .. } if old_item.map(Item::base_version) != Some(base.blob.version)) {
         return Decision::Void;
     }

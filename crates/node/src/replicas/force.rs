@@ -236,7 +236,7 @@ fn apply_other_logs(replicas: &mut Replicas, env: &mut Env, range: RangeId, rema
             && remains.absences.deletes.get(&write.key) < Some(&Stamp::at(time.cluster))
             && !remains.absences.is_gone_after(&write.key, range, position.index)
         {
-            match write.batch {
+            match write.batch() {
                 None => unshown.push((position, write.clone(), proposal)),
                 Some(_) => {
                     proposal.command.footprint().keys.iter().for_each(|&key| remains.note(key.clone(), Setback::Torn))
@@ -248,7 +248,7 @@ fn apply_other_logs(replicas: &mut Replicas, env: &mut Env, range: RangeId, rema
         // With its generation unknown, only the index can tell its own receipt from another's.
         let entry = AsOf { generation: Generation(0), index: position.index };
         // A put without its blob would cost the key its earlier value too.
-        let lacks_blob = write.put.is_some() && !remains.elsewhere.contains(&proposal.id);
+        let lacks_blob = write.put().is_some() && !remains.elsewhere.contains(&proposal.id);
         if !lacks_blob && !remains.did_nothing(&write, proposal.id, entry) {
             other_logs::drop_own_receipt(env.store.writable(replicas.custody), &write, position.index)?;
             apply::apply(replicas, env, range, position, proposal, Place::default())?;
@@ -270,7 +270,7 @@ fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, rem
         let Some(proposal) = proposal else { continue };
         let entry = AsOf { generation, index: position.index };
         let is_wanted = match &proposal.command {
-            Command::Write(write) if write.batch.is_some() => {
+            Command::Write(write) if write.batch().is_some() => {
                 precedes_none(env, &proposal.command, entry, remains)?
                     && !remains.did_nothing(write, proposal.id, entry)
             }
@@ -335,7 +335,8 @@ pub(super) fn absent_blob(proposal: &Proposal) -> Option<Located> {
 
 fn borrowed_blobs(proposal: &Proposal) -> Vec<Located> {
     let Command::Write(write) = &proposal.command else { return Vec::new() };
-    let borrowed = write.batch.iter().flat_map(|it| &it.clauses).filter_map(|it| Some((&it.key, it.borrowed()?.1)));
+    let borrowed =
+        write.batch().into_iter().flat_map(|it| &it.clauses).filter_map(|it| Some((&it.key, it.borrowed()?.1)));
     borrowed.flat_map(|(staged, item)| item.blobs().map(|blob| Located::absent(staged, blob))).collect()
 }
 

@@ -4,7 +4,7 @@
 //! that rests on a lost row is then a *guess*, and must not outrank another replica's when [their copies merge](super::remains).
 
 use super::receipts;
-use oncekv_replication::WriteCommand;
+use oncekv_replication::{Action, WriteCommand};
 use oncekv_storage::{NodeTable, Record, Store};
 use oncekv_types::{AsOf, Condition, Outcome};
 use oncekv_wire::Origin;
@@ -29,7 +29,7 @@ impl Certainty {
             loss.touches_rows(NodeTable::Receipts, &name, &[&name[..], &[0]].concat())
         });
         let mut judged =
-            write.batch.iter().flat_map(|batch| batch.keys()).chain(reads_item(write).then_some(&write.key));
+            write.batch().into_iter().flat_map(|batch| batch.keys()).chain(reads_item(write).then_some(&write.key));
         Self { as_of, is_guess: judged.any(|key| loss.touches_item(key)), may_be_repeat }
     }
 
@@ -50,5 +50,7 @@ impl Certainty {
 
 /// Whether its verdict depends on its own key's item.
 pub(super) fn reads_item(write: &WriteCommand) -> bool {
-    write.condition != Condition::default() || write.edit.is_some() || write.mirror.is_some() || write.erases.is_some()
+    write.condition != Condition::default()
+        || write.mirror.is_some()
+        || matches!(write.action, Action::Edit(..) | Action::Erase(_))
 }

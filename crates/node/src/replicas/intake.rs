@@ -23,8 +23,7 @@ pub(super) fn reserve(
     };
     let cost = cost::of(env, replica, command)?;
     let store = env.store.writable(replicas.custody);
-    let is_for_one_key =
-        matches!(command, Command::Write(it) if it.batch.as_ref().is_none_or(|it| it.clauses.len() < 2));
+    let is_for_one_key = matches!(command, Command::Write(it) if it.batch().is_none_or(|it| it.clauses.len() < 2));
     let room = match () {
         () if cost.row_bytes == 0 => Room::Now,
         // Its leader stops as soon as it hears of a shortage, and the deletes that make room must not be stuck behind it.

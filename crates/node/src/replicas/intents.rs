@@ -133,7 +133,7 @@ pub struct ComingLocks(BTreeMap<Key, (LogIndex, BatchId)>);
 
 impl ComingLocks {
     pub(super) fn note(&mut self, write: &WriteCommand, index: LogIndex) {
-        if let Some(batch) = write.batch.as_ref().filter(|_| locks(write)) {
+        if let Some(batch) = write.batch().filter(|_| locks(write)) {
             self.0.extend(batch.clauses.iter().map(|clause| (clause.key.clone(), (index, batch.holder.batch))));
         }
     }
@@ -148,7 +148,7 @@ pub fn is_any_coming(replica: &Replica, span: &Span) -> bool {
 }
 
 pub(super) fn locks(write: &WriteCommand) -> bool {
-    write.batch.as_ref().is_some_and(|batch| matches!(batch.phase, BatchPhase::Prepare { .. }))
+    write.batch().is_some_and(|batch| matches!(batch.phase, BatchPhase::Prepare { .. }))
 }
 
 /// Whether the write should wait for a batch. An error here is met again when the entry is applied.
@@ -157,7 +157,7 @@ pub fn holds_up(view: &View, replica: &Replica, write: &WriteCommand) -> bool {
         let holder = get(view, replica, key).ok().flatten().map(|intent| intent.holder.batch);
         holder.or_else(|| Some(replica.coming_locks.0.get(key)?.1)).is_some_and(|batch| Some(batch) != own)
     };
-    match &write.batch {
+    match write.batch() {
         None => is_locked(&write.key, None),
         Some(own) => own.may_wait() && own.clauses.iter().any(|it| is_locked(&it.key, Some(own.holder.batch))),
     }

@@ -3,19 +3,19 @@
 use super::{guesses::Certainty, watchers::Fate, write::Applying};
 use oncekv_replication::{Put, WriteCommand};
 use oncekv_storage::{Place, Result};
-use oncekv_types::{Form, Item, Outcome, Stamped, Version, VersionInfo};
+use oncekv_types::{Form, Item, Key, Outcome, Stamped, Version, VersionInfo};
 
 impl Applying<'_> {
     /// The entry's `id` names the new blob. It changes nothing if the lender has lost the base since.
     pub fn rebase(
         &mut self,
         id: Version,
-        WriteCommand { key, put, condition, lender, .. }: &WriteCommand,
+        WriteCommand { key, condition, .. }: &WriteCommand,
+        (put, lender): (Put, &Key),
         certainty: &Certainty,
         place: Place,
     ) -> Result<Fate> {
-        let (&Some(Put { form: form @ Form::Delta { base, .. }, fingerprint, .. }), Some(lender)) = (put, lender)
-        else {
+        let Put { form: form @ Form::Delta { base, .. }, fingerprint, .. } = put else {
             panic!("{put:?} has no base to borrow")
         };
         let view = self.env.store.view();

@@ -471,7 +471,7 @@ fn outranks(receipt: &Receipt, other: &Receipt) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use oncekv_replication::Put;
+    use oncekv_replication::{Action, Put};
     use oncekv_types::{BootId, Generation, LogIndex, Space, Unique, Value};
 
     fn write(body: Option<&'static str>) -> WriteCommand {
@@ -480,23 +480,7 @@ mod tests {
             Put { fingerprint, date: None, attributes: Default::default(), form: Default::default() }
         });
         let (key, idempotency_key) = (Key::new(Space::User, "k"), Some("once".into()));
-        WriteCommand {
-            key,
-            put,
-            condition: Default::default(),
-            idempotency_key,
-            edit: None,
-            digest: None,
-            options: None,
-            changes_nothing: false,
-            brief: None,
-            batch: None,
-            mirror: None,
-            erases: None,
-            keep: None,
-            searched: None,
-            lender: None,
-        }
+        WriteCommand { idempotency_key, ..WriteCommand::new(key, put.map_or(Action::Delete, Action::Put)) }
     }
 
     fn at(index: u64) -> AsOf {

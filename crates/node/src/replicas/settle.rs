@@ -14,7 +14,7 @@ use crate::{
 };
 use bytes::Bytes;
 use futures_channel::oneshot::Sender;
-use oncekv_replication::{Command, Durable, Proposal, WriteCommand};
+use oncekv_replication::{Action, Command, Durable, Proposal, WriteCommand};
 use oncekv_storage::{Result, log::NewEntry};
 use oncekv_types::{
     EntryTime, Format, LogIndex, Position, RangeId, Span, Value, Version, first_written_unix_ms, fix_expiry,
@@ -66,19 +66,20 @@ pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, mu
             continue;
         }
         let replica = replicas.at(range);
-        let first_unix_ms = command.put.as_ref().and_then(|it| first_written_unix_ms(&it.attributes, it.date?.unix_ms));
-        let (mut rules, first_unix_ms) = (None, first_unix_ms.filter(|_| command.edit.is_none()));
+        let (mut rules, is_edit) = (None, matches!(command.action, Action::Edit(..)));
+        let first_unix_ms =
+            command.put().filter(|_| !is_edit).and_then(|it| first_written_unix_ms(&it.attributes, it.date?.unix_ms));
         command.follow_rules(|key| {
             rules = rules.max(env.rules.latest().serial_for(key, first_unix_ms));
             env.keep(key)
         });
         // These inherit attributes, of which any serial has them drop the time of the put. No rule has this one.
-        let inherits = (command.edit.is_some() || command.batch.is_some()) && replica.stamps.rules > 0;
+        let inherits = (is_edit || command.batch().is_some()) && replica.stamps.rules > 0;
         rules = rules.max((inherits && env.formats.active() >= Format::SIXTH).then_some(std::num::NonZeroU64::MIN));
         // A rule has a serial only once format 6 is active.
         let time = time.map(|time| EntryTime { rules, ..time });
         replica.coming_locks.note(&command, last + (offered.len() as u64 + 1));
-        command.put.iter_mut().for_each(|put| fix_expiry(&mut put.attributes, env.late_unix_ms()));
+        command.put_mut().into_iter().for_each(|put| fix_expiry(&mut put.attributes, env.late_unix_ms()));
         // A resend has needed it only for that.
         command.brief.take_if(|_| command.idempotency_key.is_some());
         command.brief.iter_mut().for_each(|brief| brief.text = Box::default());

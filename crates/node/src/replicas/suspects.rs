@@ -62,7 +62,7 @@ impl Replay {
     /// Returns whether the replay may decide otherwise than the other replicas on whether the command takes effect.
     fn add_if_misjudged(&mut self, store: &Store, command: &Command) -> bool {
         let (is_of_batch, reads_item) = match command {
-            Command::Write(write) => (write.batch.is_some(), guesses::reads_item(write)),
+            Command::Write(write) => (write.batch().is_some(), guesses::reads_item(write)),
             other => (matches!(other, Command::Resolve(_)), false),
         };
         let may_be_void = |span: &Span| self.mislocked.overlaps(span) || rows::others_may_be_lost(store, span);

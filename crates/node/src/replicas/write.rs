@@ -14,11 +14,11 @@ use super::{
 };
 use crate::{env::Env, format4::past_dates, records};
 use oncekv_placement::rescue::era;
-use oncekv_replication::{BatchPhase, SpanDeletion, WriteCommand};
+use oncekv_replication::{Action, SpanDeletion, WriteCommand};
 use oncekv_storage::{Place, Record, Result};
 use oncekv_types::{
-    AsOf, EntryTime, Error, GivenDate, Item, Keep, Key, Outcome, RangeId, Space, Stamp, Stamps, Step, Tombstone,
-    Version,
+    AsOf, EntryTime, Error, Fingerprint, GivenDate, Item, Keep, Key, Outcome, RangeId, Space, Stamp, Stamps, Step,
+    Tombstone, Version,
 };
 use oncekv_wire::{Origin, Receipt};
 
@@ -51,9 +51,7 @@ impl Applying<'_> {
             store.discard(place);
             return Ok(Fate::Written(first.first_write().answer_for(body, write.digest, write.options.as_deref())));
         }
-        if write.batch.as_ref().is_none_or(|batch| batch.phase == BatchPhase::Stage)
-            && intents::get(store.view(), replica, &write.key)?.is_some()
-        {
+        if !matches!(write.action, Action::Batch(_)) && intents::get(store.view(), replica, &write.key)?.is_some() {
             store.discard(place);
             return Ok(Fate::Void);
         }
@@ -62,26 +60,28 @@ impl Applying<'_> {
             write.stored_bytes().unwrap_or(0),
         );
         let certainty = Certainty::of(store, &write, self.as_of);
-        let fate = match write.batch.take() {
-            None if write.lender.is_some() => self.rebase(version, &write, &certainty, place)?,
-            None => match write.erases.take() {
-                Some(_) if write.mirror.as_ref().is_some_and(|it| it.ticket.seen < replica.stamps.mirror_fence) => {
-                    Fate::Written(Outcome::NotMirrored(oncekv_types::MirrorRefusal::Stale))
-                }
-                Some(id) => Fate::Written(self.erase(
-                    &write.key,
-                    (*id, &write.searched.take().unwrap_or_default()),
-                    &write.condition,
-                    (write.keep.is_none() && write.mirror.is_none()).then_some(version),
-                    |old| certainty.as_of(Some(old)),
-                )?),
-                None => self.change(version, &mut write, &certainty, place)?,
-            },
-            Some(batch) if batch.phase == BatchPhase::Stage => {
-                self.lock(&write.key, Intent { holder: batch.holder, aim: Aim::Discard, keeping: None })?;
-                self.change(version, &mut write, &certainty, place)?
+        let fate = match std::mem::replace(&mut write.action, Action::Nothing) {
+            Action::Rebase { put, lender } => self.rebase(version, &write, (put, &lender), &certainty, place)?,
+            Action::Erase(_)
+                if write.mirror.as_ref().is_some_and(|it| it.ticket.seen < replica.stamps.mirror_fence) =>
+            {
+                Fate::Written(Outcome::NotMirrored(oncekv_types::MirrorRefusal::Stale))
             }
-            Some(batch) => self.batch(*batch, |old| certainty.as_of(old))?,
+            Action::Erase(id) => Fate::Written(self.erase(
+                &write.key,
+                (id, &write.searched.take().unwrap_or_default()),
+                &write.condition,
+                (write.keep.is_none() && write.mirror.is_none()).then_some(version),
+                |old| certainty.as_of(Some(old)),
+            )?),
+            Action::Stage { put, batch } => {
+                self.lock(&write.key, Intent { holder: batch.holder, aim: Aim::Discard, keeping: None })?;
+                self.change(version, &mut write, (Action::Put(put), body), &certainty, place)?
+            }
+            Action::Batch(batch) => self.batch(*batch, |old| certainty.as_of(old))?,
+            action @ (Action::Nothing | Action::Put(_) | Action::Edit(..) | Action::Delete) => {
+                self.change(version, &mut write, (action, body), &certainty, place)?
+            }
         };
         let Fate::Written(outcome) = fate else { return Ok(fate) };
         let WriteCommand { key, idempotency_key, digest, options, brief, .. } = *write;
@@ -102,20 +102,19 @@ impl Applying<'_> {
         Ok(Fate::Written(outcome))
     }
 
-    /// What a write that is no repeat does to its own key. It takes the write's put and edit.
+    /// What a write that is no repeat does to its own key.
     fn change(
         &mut self,
         version: Version,
         write: &mut WriteCommand,
+        (action, body): (Action, Option<Fingerprint>),
         certainty: &Certainty,
         place: Place,
     ) -> Result<Fate> {
-        let (store, key, body) = (self.env.store.writable(self.replicas.custody), &write.key, write.body());
+        let (store, key) = (self.env.store.writable(self.replicas.custody), &write.key);
         let old = store.replaced_by_entry(key)?;
-        let (old, put, edit) = (old.as_deref(), write.put.take(), write.edit.take());
-        let given = put.as_ref().and_then(|put| put.date).filter(|_| edit.is_none());
-        let mut decision =
-            decide(old.map(|old| &old.item), version, &write.condition, put, edit, write.changes_nothing);
+        let (old, given) = (old.as_deref(), if let Action::Put(put) = &action { put.date } else { None });
+        let mut decision = decide(old.map(|old| &old.item), version, &write.condition, action);
         if let Some(command) = &write.mirror {
             let (stamps, old) = (&self.replicas.at(self.range).stamps, old.map(|old| &old.item));
             decision = mirror::refusal(store.view(), stamps, key, old, command)?.map_or(decision, Decision::Refuse);

@@ -18,7 +18,7 @@ use crate::{
     task::ANSWER_WITHIN,
 };
 use futures_channel::oneshot::{self, Receiver, Sender};
-use oncekv_replication::{Surroundings, WriteCommand};
+use oncekv_replication::{Action, Surroundings, WriteCommand};
 use oncekv_storage::Room;
 use oncekv_types::{
     BLOCK_BYTES, ClusterTime, Condition, Error, Format, KEEP_ALIVES, Key, Limit, Moment, NodeId, RangeId, Rules, Space,
@@ -64,7 +64,7 @@ impl Scheduled for Waiting {
         let Ready { range, version, command, waiter, .. } = &*self.write;
         Ticket {
             id: *version,
-            ordered_by: self.is_ordered.then(|| command.batch.as_ref().map_or(&command.key, |it| &it.holder.home)),
+            ordered_by: self.is_ordered.then(|| command.batch().map_or(&command.key, |it| &it.holder.home)),
             range: *range,
             value_bytes: command.stored_bytes().unwrap_or(0),
             waiter,
@@ -128,8 +128,8 @@ impl Admission {
     pub fn queue(&mut self, env: &Env, write: Box<Ready>) -> Receiver<Fate> {
         self.flushes += u64::from(write.command.condition == Condition::never());
         let (fate, receiver) = oneshot::channel();
-        let is_ordered =
-            write.command.edit.is_some() || write.command.batch.is_some() || env.formats.active() < Format::FIFTH;
+        let is_ordered = matches!(write.command.action, Action::Edit(..) | Action::Stage { .. } | Action::Batch(_))
+            || env.formats.active() < Format::FIFTH;
         let Waiter { caller, tenant, .. } = &write.waiter;
         let party = scheduler::party(*tenant, write.command.stored_bytes().unwrap_or(0), caller.is_bulk);
         if write.command.key.is_in(Space::User) && env.formats.active() >= Format::FIFTH {
@@ -259,24 +259,25 @@ fn fits_short_index(env: &mut Env, command: &WriteCommand, short: ShortIndex) ->
     /// A row of an item is longer than a receipt by at least this, but for the value and the idempotency key.
     const ITEM_BYTES: u64 = 40;
     let WriteCommand { key, condition, idempotency_key, .. } = command;
+    let is_deletion = command.action == Action::Delete;
     let mut deleted = command
-        .batch
-        .iter()
+        .batch()
+        .into_iter()
         .flat_map(|it| &it.clauses)
         .filter(|it| it.deed == Deed::Delete)
         .map(|it| &it.key)
-        .chain(command.is_deletion().then_some(key));
+        .chain(is_deletion.then_some(key));
     // It would add a marker, and free nothing. A flush does neither.
     if *condition != Condition::never() && deleted.any(|key| env.keep(key).is_some()) {
         return false;
     }
-    if let Some(batch) = &command.batch {
+    if let Some(batch) = command.batch() {
         let has_room = |text: &String| env.allows_lone_receipt(key.raw().len() + text.len());
         return !short.awaits_merge && !batch.stores() && idempotency_key.as_ref().is_none_or(has_room);
     }
     // An error here is met again when the entry is applied.
     let old = env.store.look_up_to_replace(key).ok().flatten();
-    let deleted = old.as_ref().map(|old| &old.item).filter(|old| command.is_deletion() && condition.holds(Some(old)));
+    let deleted = old.as_ref().map(|old| &old.item).filter(|old| is_deletion && condition.holds(Some(old)));
     let freed_bytes = deleted.map_or(0, |old| ITEM_BYTES + old.stored_bytes());
     match idempotency_key {
         // Its blocks go back to the file system, and the merge may need them.
@@ -292,7 +293,8 @@ fn reserve(env: &mut Env, replica: &Replica, command: &WriteCommand, disk_bytes:
     // An error here is met again when the entry is applied.
     let cost = cost::of_write(env, replica, command).unwrap_or_default();
     // It is short, and `fits_short_index` has weighed it against what it frees.
-    let is_plain_delete = !cost.lasts && command.batch.is_none() && command.erases.is_none();
+    let is_plain_delete =
+        !cost.lasts && !matches!(command.action, Action::Erase(_) | Action::Stage { .. } | Action::Batch(_));
     match if is_exempt || is_plain_delete { Room::Now } else { env.room_for(replica.range(), &cost) } {
         Room::Now => {
             env.promise(replica.range(), cost);
@@ -318,7 +320,7 @@ impl Round {
             return Verdict::Wait(Limit::Space);
         }
         let (party, range, now) = (waiting.party, waiting.write.range, env.now.moment);
-        let batch = command.batch.as_ref().map(|it| it.holder.batch);
+        let batch = command.batch().map(|it| it.holder.batch);
         let is_held =
             self.held.contains(&(party, range)) || !rations.allows(party, env.id, awaited(replicas, env, range), now);
         let verdict = match batch.and_then(|batch| self.batches.get(&batch)) {
@@ -340,7 +342,7 @@ impl Round {
                 self.paced_bytes += waiting.paced_bytes;
                 self.admitted_bytes += bytes;
             }
-            Verdict::Wait(limit) if command.put.is_some() => _ = self.keys.insert(command.key.clone(), limit),
+            Verdict::Wait(limit) if command.put().is_some() => _ = self.keys.insert(command.key.clone(), limit),
             Verdict::Wait(Limit::Space) if command.stored_bytes().is_none() => waiting.short_in_tick = tick,
             _ => {}
         }

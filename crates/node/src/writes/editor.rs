@@ -19,7 +19,7 @@ use crate::{
 };
 use futures_channel::oneshot::Sender;
 use oncekv_codec::{Digests, Encoded, ExpandedBase};
-use oncekv_replication::{EditCommand, Effect, Put, WriteCommand};
+use oncekv_replication::{Action, EditCommand, Effect, Put, WriteCommand};
 use oncekv_storage::Record;
 use oncekv_types::{
     Claim, Error, Form, Format, GivenDate, Item, Key, MAX_TAIL_BYTES, Misfit, PIECES, Patch, Value, Versions,
@@ -82,13 +82,21 @@ impl Editor {
     /// Completes the edit's write. `has_more` says that other edits wait behind this one.
     pub async fn plan(&self, draft: &mut Draft<'_>, asked: &mut Asked, has_more: bool) -> Served<()> {
         let from = draft.record.as_ref().map(|record| record.item.version);
-        let effect = self.effect(draft, asked, has_more).await?;
-        asked.write.command.edit = Some(EditCommand { body: asked.patch.edits.fingerprint(), from, effect });
+        let mut folded = None;
+        let effect = self.effect(draft, asked, has_more, &mut folded).await?;
+        let edit = EditCommand { body: asked.patch.edits.fingerprint(), from, effect };
+        asked.write.command.action = Action::Edit(edit, folded);
         Ok(())
     }
 
-    /// If that is to fold the tail, the write gets its put and its blob.
-    async fn effect(&self, draft: &mut Draft<'_>, asked: &mut Asked, has_more: bool) -> Served<Effect> {
+    /// If that is to fold the tail, `folded` gets the put, and the write its blob.
+    async fn effect(
+        &self,
+        draft: &mut Draft<'_>,
+        asked: &mut Asked,
+        has_more: bool,
+        folded: &mut Option<Put>,
+    ) -> Served<Effect> {
         let (command, record) = (&asked.write.command, draft.record.as_deref());
         let does_nothing = !command.condition.holds(record.map(|it| &it.item)) || self.is_repeat(draft, command)?;
         draft.idempotency_keys.extend(command.idempotency_key.clone());
@@ -122,7 +130,7 @@ impl Editor {
             };
             if !joins_tail {
                 let (put, blob) = Box::pin(self.fold(draft.key, item, &asked.write, value)).await?;
-                (asked.write.command.put, asked.write.blob) = (Some(put), Some(blob));
+                (*folded, asked.write.blob) = (Some(put), Some(blob));
                 return Ok(Effect::Put);
             }
         }

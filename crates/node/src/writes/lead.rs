@@ -25,7 +25,7 @@ use crate::{
 use futures_channel::oneshot;
 use futures_util::FutureExt;
 use oncekv_codec::Encoded;
-use oncekv_replication::{Command, Put, Searched, WriteCommand};
+use oncekv_replication::{Action, Command, Put, Searched, WriteCommand};
 use oncekv_service::Response;
 use oncekv_storage::Record;
 use oncekv_types::{
@@ -118,7 +118,7 @@ impl Leader {
         outcome
     }
 
-    /// Parts an attempt into its change, and a write whose command has all else.
+    /// Parts an attempt into its change, and a write whose command has all else, and does nothing as yet.
     fn unpack(&self, attempt: Attempt) -> (Box<Ready>, Change, Option<Box<Encoding>>) {
         let Attempt { range, term, version, write, waited_ms, expiry, caller, encoding } = attempt;
         let Write { key, change, condition, idempotency_key, permit, options, brief, keep } = write;
@@ -142,7 +142,7 @@ impl Leader {
             options,
             brief,
             keep,
-            ..WriteCommand::deletion(key)
+            ..WriteCommand::new(key, Action::Nothing)
         });
         let write = Ready { range, term, version, command, blob: None, waiter, expiry, guarded_at: None, due_by: None };
         (write.into(), change, encoding)
@@ -178,7 +178,7 @@ impl Leader {
         };
         let _turn = self.turns.share(key).await;
         let mut dated = None;
-        match change {
+        command.action = match change {
             Change::Put { value, attributes, modified_unix_ms, .. } => {
                 let fingerprint = encoding.as_ref().map_or(value.fingerprint(), |it| it.fingerprint);
                 let encoded = match encoding.map(|it| it.form) {
@@ -191,27 +191,30 @@ impl Leader {
                     dated = date_put(&self.cx, &self.dates, key).await?;
                 }
                 let date = modified_unix_ms.or(dated.as_ref().map(|dated| GivenDate::new(dated.unix_ms)));
-                (command.put, *blob) =
-                    (Some(Put { fingerprint, date, attributes, form: encoded.form }), Some(encoded.blob));
+                *blob = Some(encoded.blob);
+                Action::Put(Put { fingerprint, date, attributes, form: encoded.form })
             }
             Change::Mirror(change) if let Some(version) = change.erases => {
                 command.mirror = Some(oncekv_replication::MirrorCommand { ticket: change.ticket, stores: None }.into());
-                command.erases = Some(VersionId::Named(version).into());
+                Action::Erase(VersionId::Named(version))
             }
             Change::Mirror(change) => match Box::pin(self.plan_mirroring(range, key, version, *change)).await? {
                 Ok(mirroring) => {
                     (command.mirror, command.keep) = (Some(mirroring.command.into()), mirroring.keep.map(Box::new));
-                    (command.put, *blob) = mirroring.put.unzip();
+                    let put;
+                    (put, *blob) = mirroring.put.unzip();
+                    put.map_or(Action::Delete, Action::Put)
                 }
                 Err(outcome) => return Ok(outcome),
             },
-            Change::Erase(id) => command.erases = Some(id.into()),
-            Change::Nothing => command.changes_nothing = true,
-            Change::Delete => {}
+            Change::Erase(id) => Action::Erase(id),
+            Change::Nothing => Action::Nothing,
+            Change::Delete => Action::Delete,
             Change::Patch(_) | Change::Batch(_) => unreachable!("it takes another way"),
-        }
-        if let Some(id) = command.erases.as_deref().copied().or_else(|| command.keep.as_ref()?.given_id()) {
-            let mut searched = Box::pin(self.search(key, id, command.erases.is_some())).await?;
+        };
+        let erased = if let Action::Erase(id) = command.action { Some(id) } else { None };
+        if let Some(id) = erased.or_else(|| command.keep.as_ref()?.given_id()) {
+            let mut searched = Box::pin(self.search(key, id, erased.is_some())).await?;
             // A restore's erasure has a `keep`.
             searched.leaves_tombstone =
                 command.keep.is_none() && self.cx.env(|env| env.formats.active()) >= oncekv_types::Format::SIXTH;
@@ -300,11 +303,14 @@ impl Leader {
             form = Form::Rewritten { blob, compressed: !form.is_plain() };
         }
         let (date, attributes) = (Some(GivenDate::new(item.modified_unix_ms)), item.attributes);
+        let put = Put { fingerprint: item.fingerprint, date, attributes, form };
+        let action = match lender {
+            Some(lender) => Action::Rebase { put, lender },
+            None => Action::Put(put),
+        };
         let command = Box::new(WriteCommand {
-            put: Some(Put { fingerprint: item.fingerprint, date, attributes, form }),
             condition: Condition::version(item.version),
-            lender: lender.map(Box::new),
-            ..WriteCommand::deletion(key.clone())
+            ..WriteCommand::new(key.clone(), action)
         });
         self.submit(Ready { blob: Some(blob), ..self.upkeep(range, term, version, command) }.into()).await
     }
@@ -319,7 +325,8 @@ impl Leader {
     ) -> Served<Outcome> {
         let suspended = self.cx.env(|env| env.keep(key)).filter(|keep| keep.is_suspended && keep.is_of_format_6);
         let keep = suspended.map(|keep| oncekv_types::Keep { is_expiry: true, ..keep }.into());
-        let command = WriteCommand { condition: Condition::version(due), keep, ..WriteCommand::deletion(key.clone()) };
+        let command =
+            WriteCommand { condition: Condition::version(due), keep, ..WriteCommand::new(key.clone(), Action::Delete) };
         let write = self.upkeep(range, term, self.cx.env(|env| env.unique()), command.into());
         let _turn = self.turns.share(key).await;
         self.submit(Ready { due_by: Some(rules), ..write }.into()).await
@@ -338,7 +345,7 @@ impl Leader {
 
     async fn submit(&self, write: Box<Ready>) -> Served<Outcome> {
         let (key, version) = (write.command.key.clone(), write.version);
-        let is_delta = matches!(write.command.put, Some(Put { form: Form::Delta { .. }, .. }));
+        let is_delta = matches!(write.command.put(), Some(Put { form: Form::Delta { .. }, .. }));
         if !is_delta {
             self.encoder.begin_replacing(&key);
         }

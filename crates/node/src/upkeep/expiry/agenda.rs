@@ -11,7 +11,7 @@ use crate::{
 };
 use futures_util::future::join_all;
 use itertools::Itertools;
-use oncekv_replication::WriteCommand;
+use oncekv_replication::{Action, WriteCommand};
 use oncekv_storage::{Record, Result, View};
 use oncekv_types::{Key, Rules, Space, Stamp, Version};
 use std::collections::BTreeSet;
@@ -124,7 +124,7 @@ impl Agenda {
 
 /// Its delete would wait for seconds, and all of the node's ranges with it.
 fn is_locked(cx: &Cx, key: &Key) -> bool {
-    let deletion = WriteCommand::deletion(key.clone());
+    let deletion = WriteCommand::new(key.clone(), Action::Delete);
     cx.with(|replicas, env| replicas.owner(key).is_some_and(|own| intents::holds_up(env.store.view(), own, &deletion)))
 }
 

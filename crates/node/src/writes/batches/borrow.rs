@@ -3,7 +3,7 @@
 //! Each replica of the target's range shares the blobs of the source's key as it applies an entry. That entry doesn't make them
 //! durable: after a crash, a node may replay the source's delete first. So the batch goes on only once a majority has a checkpoint.
 
-use super::propose::{Claimed, Proposer, carrier};
+use super::propose::{Claimed, Proposer};
 use crate::{
     cx::Cx,
     reads,
@@ -12,7 +12,7 @@ use crate::{
     writes::Leader,
 };
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use oncekv_replication::BatchPhase;
+use oncekv_replication::{Action, BatchPhase, WriteCommand};
 use oncekv_types::{Key, Span, Stamp, Stamped, Version};
 use oncekv_wire::{Clause, Deed, Op};
 use std::time::Duration;
@@ -40,8 +40,7 @@ impl Leader {
             stages.push(Clause { deed: Deed::Borrow(taking.from, item), ..Clause::new(key) });
         }
         let Some((first, _)) = staged.first().cloned() else { return Ok(true) };
-        let mut write = carrier(first.clone());
-        write.batch = proposer.command(BatchPhase::Borrow, stages);
+        let write = WriteCommand::new(first.clone(), Action::Batch(proposer.command(BatchPhase::Borrow, stages)));
         let fate = self.propose_all(proposer, vec![(self.cx.env(|env| env.unique()), write, None)]).await.remove(0);
         if fate == Some(Fate::Conflict) {
             return Ok(false);

@@ -7,7 +7,7 @@
 use super::{
     entry_bytes,
     plan::{self, Halt},
-    propose::{Proposer, carrier},
+    propose::Proposer,
     resolve,
 };
 use crate::{
@@ -20,7 +20,7 @@ use crate::{
 };
 use futures_channel::oneshot;
 use futures_util::future::{Either, join_all, select};
-use oncekv_replication::{BatchPhase, WriteCommand};
+use oncekv_replication::{Action, BatchPhase, WriteCommand};
 use oncekv_types::{
     Batch, BatchId, BatchOutcome, Change, Error, Generation, Key, Limit, MAX_KEY_BYTES, Moment, Outcome, Span, Version,
     Write,
@@ -64,8 +64,15 @@ impl Leader {
         let Write { key: home, change: Change::Batch(batch), idempotency_key, permit, options, .. } = write else {
             unreachable!("{write:?} is no batch")
         };
-        let last =
-            (version, WriteCommand { idempotency_key, digest: Some(batch.digest), options, ..carrier(home.clone()) });
+        let last = (
+            version,
+            WriteCommand {
+                idempotency_key,
+                digest: Some(batch.digest),
+                options,
+                ..WriteCommand::new(home.clone(), Action::Nothing)
+            },
+        );
         let began = self.cx.now();
         let waiter = Waiter { caller, tenant: Tenant::of(permit, &home), since: began };
         let mut conflicts = 0;
@@ -113,7 +120,10 @@ impl Leader {
     async fn try_batch(&self, this: &mut Try<'_>) -> Served<Option<Fate>> {
         if self.has_receipt(&this.last.1)? {
             let batch = this.proposer.command(BatchPhase::Refuse(BatchOutcome::IdempotencyMismatch), Vec::new());
-            return Ok(Some(Fate::Repeat(Box::new(WriteCommand { batch, ..this.last.1.clone() }))));
+            return Ok(Some(Fate::Repeat(Box::new(WriteCommand {
+                action: Action::Batch(batch),
+                ..this.last.1.clone()
+            }))));
         }
         let (section, prepared, _reservation) = match self.prepare_all(this).await {
             Ok(ready) => ready,

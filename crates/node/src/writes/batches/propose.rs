@@ -9,7 +9,7 @@ use crate::{
 };
 use futures_util::future::join_all;
 use oncekv_codec::Encoded;
-use oncekv_replication::{BatchCommand, BatchPhase, Put, WriteCommand};
+use oncekv_replication::{Action, BatchCommand, BatchPhase, Put, WriteCommand};
 use oncekv_storage::MOST_OWNERS;
 use oncekv_types::{ClusterTime, Error, Key, Limit, NodeId, Outcome, RangeId, Term, Value, Version};
 use oncekv_wire::{Clause, Deed, Holder, NewValue, Prepare, Reply, Section};
@@ -24,8 +24,8 @@ pub struct Proposer {
 }
 
 impl Proposer {
-    pub fn command(&self, phase: BatchPhase, clauses: Vec<Clause>) -> Option<Box<BatchCommand>> {
-        Some(Box::new(BatchCommand { holder: self.holder.clone(), phase, clauses }))
+    pub fn command(&self, phase: BatchPhase, clauses: Vec<Clause>) -> Box<BatchCommand> {
+        Box::new(BatchCommand { holder: self.holder.clone(), phase, clauses })
     }
 }
 
@@ -44,11 +44,6 @@ impl Drop for Claimed<'_> {
 /// Its id, its command and its blob.
 type Entry = (Version, WriteCommand, Option<Value>);
 
-/// A write that does nothing by itself.
-pub fn carrier(key: Key) -> WriteCommand {
-    WriteCommand { changes_nothing: true, ..WriteCommand::deletion(key) }
-}
-
 impl Leader {
     /// Serves [`oncekv_wire::Op::Prepare`].
     pub async fn prepare(&self, caller: NodeId, prepare: Prepare) -> Served<Reply> {
@@ -62,7 +57,7 @@ impl Leader {
         if !self.pass_bars(&proposer.holder, &section, waits).await? {
             return Ok(Reply::Conflict);
         }
-        let last = (self.cx.env(|env| env.unique()), carrier(key.clone()));
+        let last = (self.cx.env(|env| env.unique()), WriteCommand::new(key.clone(), Action::Nothing));
         match self.propose_section(&proposer, section, BatchPhase::Prepare { waits }, last).await? {
             Some(Fate::Written(Outcome::Batch(outcome))) => Ok(Reply::Prepared(outcome)),
             Some(Fate::Conflict) => Ok(Reply::Conflict),
@@ -122,7 +117,7 @@ impl Leader {
             entries = join_all(stages).await.into_iter().collect::<Served<_>>()?;
         }
         let key = carrier.key.clone();
-        entries.push((id, WriteCommand { batch: proposer.command(phase, clauses), ..carrier }, None));
+        entries.push((id, WriteCommand { action: Action::Batch(proposer.command(phase, clauses)), ..carrier }, None));
         let mut fates = self.propose_all(proposer, entries).await;
         let fate = fates.pop().flatten();
         if fate == Some(Fate::Conflict) {
@@ -165,9 +160,9 @@ impl Leader {
     async fn stage(&self, proposer: &Proposer, key: Key, version: Version, new: NewValue) -> Served<Entry> {
         let fingerprint = new.value.fingerprint();
         let Encoded { blob, form } = self.encoder.encode_if_suited(proposer.range, &key, version, new.value).await?;
-        let put = Some(Put { fingerprint, date: None, attributes: new.attributes, form });
+        let put = Put { fingerprint, date: None, attributes: new.attributes, form };
         let batch = proposer.command(BatchPhase::Stage, Vec::new());
-        Ok((version, WriteCommand { put, batch, ..WriteCommand::deletion(key) }, Some(blob)))
+        Ok((version, WriteCommand::new(key, Action::Stage { put, batch }), Some(blob)))
     }
 
     pub(super) fn check_staged(&self, key: &Key, fate: Option<Fate>) -> Served<()> {
