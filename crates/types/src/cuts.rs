@@ -33,6 +33,11 @@ pub struct CutView {
 }
 
 impl CutView {
+    pub fn span(&self) -> Span {
+        let [first, last] = [self.ranges.first(), self.ranges.last()].map(|it| &it.expect("it has a range").span);
+        Span { start: first.start.clone(), end: last.end.clone() }
+    }
+
     /// It may not [fit](Point::fits).
     pub fn point(&self) -> Point {
         Point::exact(&self.ranges).resting_on(&self.later)
@@ -89,7 +94,8 @@ pub enum CutRequest {
         #[n(1)]
         selections: Vec<Selection>,
     },
-    /// `Page`, with an entry for each row. In place of its value, that has its item's own blob. No item has a tail.
+    /// `Page`, with an entry for each row. In place of its value, that has its item's own blob. No item has a tail, and a large
+    /// value's manifest is plain.
     #[n(3)]
     Read {
         #[n(0)]
@@ -100,4 +106,9 @@ pub enum CutRequest {
         #[n(2)]
         room_bytes: u32,
     },
+}
+
+impl CutRequest {
+    /// Names a blob that was made for a read, and that the source doesn't store.
+    pub const UNNAMED: Unique = Unique { boot: crate::BootId(0), serial: 0 };
 }

@@ -173,6 +173,11 @@ impl Point {
         fitted
     }
 
+    /// It differs from that of an earlier point of the same span if any of its ranges has been through a forced recovery.
+    pub fn eras(&self) -> u64 {
+        self.eras
+    }
+
     /// The keys at which its stamp changes. They are ranges' bounds, and so may be parts of keys' names.
     pub fn bounds(&self) -> impl Iterator<Item = &Key> {
         self.steps.iter().map(|(key, _)| key)

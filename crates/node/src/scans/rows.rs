@@ -15,7 +15,7 @@ use crate::{
 use oncekv_codec::Encoded;
 use oncekv_storage::{Located, Record, Result, View};
 use oncekv_types::{
-    Blob, Cursor, Error, Form, Item, Key, NodeId, Page, PageSize, ScanEntry, Selection, SnapshotId, Span, Unique,
+    Blob, Cursor, CutRequest, PIECES, Error, Form, Item, Key, NodeId, Page, PageSize, ScanEntry, Selection, SnapshotId, Span, Unique,
     Value, WantedValue,
 };
 
@@ -69,12 +69,12 @@ impl Parts {
         let located = found.iter().flat_map(|it| it.1.locate_all(&it.0.position).take(counts(it)));
         let mut blobs = self.read_blobs(snapshot.part, located.collect()).await?.into_iter();
         let stored = found.into_iter().map(|it| {
-            let (blobs, name) = (Vec::from_iter(blobs.by_ref().take(counts(&it))), self.cx.env(|env| env.unique()));
-            (it.0, it.1.item, blobs, name)
+            let blobs = Vec::from_iter(blobs.by_ref().take(counts(&it)));
+            (it.0, it.1.item, blobs)
         });
         let stored = Vec::from_iter(stored);
-        let entry = |(wanted, item, blobs, name): (WantedValue, Item, Vec<Value>, _)| {
-            let (item, blob) = stored_form(item, blobs, wanted.has_base, name)?;
+        let entry = |(wanted, item, blobs): (WantedValue, Item, Vec<Value>)| {
+            let (item, blob) = stored_form(item, blobs, wanted.has_base)?;
             Some(ScanEntry::Item { key: wanted.position, item: without_earlier_text(item), value: Some(blob) })
         };
         let entries: Option<_> = self.cx.compute_on(Some(bytes), move || stored.into_iter().map(entry).collect()).await;
@@ -136,18 +136,22 @@ pub fn without_earlier_text(mut item: Item) -> Item {
 /// Whether its own blob is what a copy gets.
 pub fn goes_as_it_is(item: &Item, has_base: bool) -> bool {
     item.tail.is_none()
+        && (item.form.is_plain() || !item.attributes.contains_key(PIECES))
         && (has_base || !item.keeps_earlier())
         && item.blob().fingerprint.size_bytes <= item.fingerprint.size_bytes
 }
 
 /// `None` unless the blobs give the item's value.
-fn stored_form(item: Item, mut blobs: Vec<Value>, has_base: bool, name: Unique) -> Option<(Item, Value)> {
+fn stored_form(item: Item, mut blobs: Vec<Value>, has_base: bool) -> Option<(Item, Value)> {
     if goes_as_it_is(&item, has_base) {
         return Some((item, blobs.pop()?));
     }
     let value = oncekv_codec::rebuild(&item, &blobs)?;
+    if item.attributes.contains_key(PIECES) {
+        return Some((Item { form: Form::Plain, ..item }, value));
+    }
     let base = blobs.pop().filter(|_| has_base && item.tail.is_some());
-    Some(encode_again(item, &value, base, name))
+    Some(encode_again(item, &value, base, CutRequest::UNNAMED))
 }
 
 /// The item with no tail, and its blob. That is a delta only if it is given its base.

@@ -1,0 +1,168 @@
+//! A copy whose source is one process, such as a restore. It stages what it likes, and seals a round once that is a whole state.
+
+use crate::{
+    Chunks, Error, Outcome, Result, Site, StagedRow, Transport,
+    join::{begin, has_changed, prepare},
+    listing::Listing,
+    site::plan_point,
+    writer::{Claim, Writer},
+};
+use oncekv_api::copy::{Base, CopySettings, LargeValue, Noted, Notes, Origin, Plan, Seal, SourceState, State};
+use oncekv_types::{Installing, Key, Order, Row, Span};
+
+const SOURCE_NAME: &str = "backups";
+
+/// What a restore would find in a prefix.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Standing {
+    /// It has no row, and is no copy.
+    Empty,
+    /// It is a copy of backups. Unless that has had no seal, or has lost writes, it has the state with this mark.
+    Standby { mark: Option<String> },
+    /// It was promoted with that state, and has not changed since.
+    Unchanged { mark: String },
+    /// It is a mirror's target.
+    Mirrored,
+    Other,
+}
+
+fn mark(state: &SourceState) -> Option<String> {
+    if let SourceState::Backup(mark) = state { Some(mark.clone()) } else { None }
+}
+
+impl<T: Transport> Site<T> {
+    pub async fn standing(&self) -> Result<Standing> {
+        self.standing_by(&self.notes().await?).await
+    }
+
+    async fn standing_by(&self, notes: &Notes) -> Result<Standing> {
+        match notes.plan() {
+            Some(plan) if plan.state != State::Promoted && plan.source != Origin::Backups => Ok(Standing::Mirrored),
+            Some(plan) if matches!(plan.state, State::Following | State::Promoting) || plan.is_joining_again() => {
+                let (stamps, is_locked) = (self.stamps(&self.span()).await?, self.settings().await?.copy_of.is_some());
+                self.check_settled(&stamps)?;
+                let gives = plan.seal.as_ref().and_then(|seal| seal.gives.as_ref());
+                let mark = gives.and_then(mark).filter(|_| plan.is_intact(notes, &stamps.ranges));
+                Ok(if is_locked { Standing::Standby { mark } } else { Standing::Other })
+            }
+            None if notes.earlier_source.is_some() => Ok(Standing::Mirrored),
+            plan => Ok(match plan.and_then(|plan| plan.base.as_ref()) {
+                Some(Base { source: SourceState::Backup(mark), target }) if !has_changed(self, Some(target)).await? => {
+                    Standing::Unchanged { mark: mark.clone() }
+                }
+                _ if has_changed(self, None).await? => Standing::Other,
+                _ => Standing::Empty,
+            }),
+        }
+    }
+}
+
+/// Any number of its calls may be under way together, but none beside one that takes `&mut self`.
+pub struct Feed<T> {
+    writer: Writer<T>,
+    /// `None` if it is [unlocked](Self::unlocked).
+    plan: Option<Noted<Plan>>,
+    round: u64,
+}
+
+impl<T: Transport> Feed<T> {
+    /// Locks the prefix, ends any earlier feed, installs the last seal, and drops all other staged rows.
+    ///
+    /// Also gives the prefix's standing as of the lock. A client may have written to it since the caller looked.
+    pub async fn begin(target: &Site<T>) -> Result<(Self, Standing)> {
+        let notes = target.notes().await?;
+        if notes.plan().is_some_and(|plan| plan.state != State::Promoted && plan.source != Origin::Backups) {
+            return Err(Error::Unfit("this prefix is a mirror's target; end that with `oncekv mirror --promote` first"));
+        }
+        let carry_over = |new: &mut Plan| match notes.plan() {
+            Some(old) if old.state == State::Promoted => new.base = old.base.clone(),
+            Some(old) => {
+                (new.seal, new.target_seen, new.eras, new.base) = (old.seal.clone(), old.target_seen.clone(), old.eras, old.base.clone())
+            }
+            None => {}
+        };
+        let mut plan = begin(target, &notes, Origin::Backups, 0, carry_over).await?;
+        prepare(target, SOURCE_NAME, &plan).await?;
+        let stamps = target.stamps(&target.span()).await?;
+        let standing = target.standing_by(&Notes { plan: Some(plan.clone()), ..notes.clone() }).await?;
+        let gives = match &standing {
+            Standing::Standby { mark: Some(mark) } | Standing::Unchanged { mark } => Some(SourceState::Backup(mark.clone())),
+            _ => None,
+        };
+        let follow = |plan: &mut Plan| {
+            plan.seal = Some(Seal { round: plan.round, gives, unix_ms: None });
+            (plan.state, plan.round, plan.base) = (State::Following, plan.round + 1, None);
+            (plan.target_seen, plan.eras) = (Some(plan_point(&stamps)), notes.eras);
+        };
+        target.revise(&mut plan, follow).await?;
+        let claim = Claim::Plan { generation: plan.note.generation, state: State::Following };
+        let writer = Writer::new(target.clone(), target.span(), claim);
+        writer.settle().await?;
+        Ok((Self { writer, round: plan.note.round, plan: Some(plan) }, standing))
+    }
+
+    /// For keys among others, in a prefix that takes writes. It has no plan, and seals nothing.
+    pub async fn unlocked(target: &Site<T>) -> Result<Self> {
+        let writer = Writer::new(target.clone(), target.span(), Claim::None);
+        writer.settle().await?;
+        Ok(Self { writer, plan: None, round: target.notes().await?.now_unix_ms })
+    }
+
+    /// The span's first rows as they will be once all that is staged has been installed, and where the rest begins.
+    ///
+    /// They are in the order of a scan of versions. No key's history is parted from it, unless other keys lie between the two.
+    pub async fn rows(&self, span: &Span) -> Result<(Vec<(Key, Option<Order>, Row)>, Option<Key>)> {
+        let site = &self.writer.site;
+        let cut = site.open_cut(&span.with_histories().intersection(&self.writer.span)).await?;
+        let list = async {
+            let mut listing = Listing::of(site, &cut, [span.clone()]);
+            let end = listing.page_end().await?.min(span.end.clone());
+            let rows = listing.with_staged(&Span { start: span.start.clone(), end: end.clone() }).await?.into_values();
+            let rows = rows.filter_map(|it| Some((it.position.client_key(), it.position.order(), it.row?)));
+            Ok((rows.collect(), (end < span.end).then_some(end)))
+        };
+        site.using_cut(&cut.cursor, list).await
+    }
+
+    /// For up to [`MAX_ROWS`](oncekv_api::copy::MAX_ROWS) and [`MAX_BYTES`](oncekv_api::copy::MAX_BYTES). Each key's rows must be in the
+    /// order of its history, or the reverse.
+    pub async fn stage(&self, rows: &[StagedRow]) -> Result<Vec<Outcome>> {
+        self.writer.stage(self.round, rows, false).await
+    }
+
+    /// For a row with no content. The chunks have the sizes of its `parts` in eight big-endian bytes each, and then its value.
+    pub async fn stage_large(&self, row: &StagedRow, parts: u32, chunks: Chunks) -> Result<Outcome> {
+        self.writer.stage_large(self.round, row, LargeValue { parts, checksum: None }, chunks, false).await
+    }
+
+    /// Gives the prefix these settings, and all that has been staged. That is the state which `mark` names from now on.
+    pub async fn seal(&mut self, mark: String, settings: &CopySettings) -> Result<()> {
+        let (Writer { site, span, .. }, plan) = (&self.writer, self.plan.as_mut().expect("it has locked the prefix"));
+        self.writer.settle().await?;
+        let (notes, stamps) = (site.notes().await?, site.stamps(span).await?);
+        if !plan.note.is_intact(&notes, &stamps.ranges) {
+            return Err(site.passing("it has lost writes meanwhile, so run the command again"));
+        }
+        site.set_settings(settings, plan.version).await?;
+        let seal = Seal { round: self.round, gives: Some(SourceState::Backup(mark)), unix_ms: Some(notes.now_unix_ms) };
+        let sealed = Plan { seal: Some(seal), round: self.round + 1, target_seen: Some(plan_point(&stamps)), ..plan.note.clone() };
+        match site.revise(plan, |plan| *plan = sealed.clone()).await {
+            // An earlier attempt at that write may have been applied.
+            Err(Error::Overtaken) => *plan = site.notes().await?.plan.filter(|it| it.note == sealed).ok_or(Error::Overtaken)?,
+            result => result?,
+        }
+        self.round += 1;
+        self.writer.install(span, Installing::UpTo(self.round - 1)).await.map(drop)
+    }
+
+    /// Installs the staged rows of each key in the span that has no row, and drops the others'. Gives the number of the former.
+    pub async fn install_absent(&mut self, span: &Span) -> Result<u64> {
+        let keys = self.writer.install(span, Installing::IfAbsent(self.round)).await?;
+        self.writer.settle().await.map(|()| keys)
+    }
+
+    pub async fn drop_staged(&mut self, span: &Span) -> Result<()> {
+        self.writer.install(span, Installing::Drop).await?;
+        self.writer.settle().await
+    }
+}

@@ -1,0 +1,247 @@
+//! What an operator can ask of a mirror.
+
+use crate::{
+    Error, Loss, Progress, Promotion, Result, Site, Transport, Unsealed,
+    changes::Change,
+    join::{Consent, Sites, begin, join},
+    overwrite::list_losses,
+    process::Process,
+    promote,
+};
+use async_lock::Semaphore;
+use oncekv_api::copy::{Note, Plan, State};
+use std::{cell::Cell, rc::Rc, time::Duration};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    /// From the beginning of one round to that of the next, at least. A longer one skips more saves, and costs less for each.
+    pub round: Duration,
+    /// How often a process reads the notes, unless it has news of its own.
+    pub look: Duration,
+    /// How long a pass reads one cut.
+    pub budget: Duration,
+    /// A process that has been silent for this long has died.
+    pub patience: Duration,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        let [round, look, budget, patience] = [400, 50, 10_000, 3000].map(Duration::from_millis);
+        Self { round, look, budget, patience }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Batches under way at a time.
+    pub jobs: usize,
+    pub pace: Pace,
+    /// What each site's status calls the other, while it is its copy.
+    pub source_name: String,
+    pub target_name: String,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { jobs: 16, pace: Pace::default(), source_name: "a mirror".into(), target_name: "a mirror".into() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Until {
+    /// It is dropped, or the target is promoted.
+    Stopped,
+    /// The target shows all that was written before.
+    CaughtUp,
+}
+
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// It goes on trying.
+    Trouble(Error),
+    /// Many times a second.
+    Progress { progress: Progress, own_parts: usize, copied: Copied },
+}
+
+/// What this process has staged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize)]
+pub struct Copied {
+    /// Current values.
+    pub keys: u64,
+    /// Kept versions and markers.
+    pub versions: u64,
+    /// Keys and versions.
+    pub deleted: u64,
+    /// Of the current values, as clients see them.
+    pub bytes: u64,
+    /// Of all values, as they went to the target.
+    pub sent_bytes: u64,
+}
+
+impl Copied {
+    pub(crate) fn add(&mut self, change: &Change) {
+        match &change.row {
+            None => self.deleted += 1,
+            Some(_) if change.order.is_some() => self.versions += 1,
+            Some(row) => (self.keys, self.bytes) = (self.keys + 1, self.bytes + row.size_bytes),
+        }
+    }
+}
+
+/// What all the steps of one process use.
+pub(crate) struct Shared<T> {
+    pub source: Site<T>,
+    pub target: Site<T>,
+    pub id: u64,
+    pub pace: Pace,
+    pub jobs: Semaphore,
+    copied: Cell<Copied>,
+    on_event: Rc<dyn Fn(Event)>,
+}
+
+impl<T: Transport> Shared<T> {
+    pub fn now(&self) -> Duration {
+        self.target.transport.now()
+    }
+
+    pub async fn sleep(&self, time: Duration) {
+        self.target.transport.sleep(time).await;
+    }
+
+    pub fn tell(&self, event: Event) {
+        (self.on_event)(event);
+    }
+
+    pub fn copied(&self) -> Copied {
+        self.copied.get()
+    }
+
+    pub fn count(&self, add: impl FnOnce(&mut Copied)) {
+        let mut copied = self.copied.get();
+        add(&mut copied);
+        self.copied.set(copied);
+    }
+}
+
+/// One process. Any number may run for one prefix, and any call may be dropped, or stall.
+pub struct Mirror<T> {
+    shared: Shared<T>,
+    options: Options,
+}
+
+impl<T: Transport> Mirror<T> {
+    pub fn new(source: Site<T>, target: Site<T>, options: Options, on_event: impl Fn(Event) + 'static) -> Self {
+        let (id, jobs, on_event) = (target.transport.random(), Semaphore::new(options.jobs), Rc::new(on_event));
+        Self { shared: Shared { source, target, id, pace: options.pace, jobs, copied: Cell::default(), on_event }, options }
+    }
+
+    pub fn copied(&self) -> Copied {
+        self.shared.copied()
+    }
+
+    async fn join(&self, consent: Consent) -> Result<Sites> {
+        join(&self.shared.source, &self.shared.target, &self.options.source_name, consent).await
+    }
+
+    /// It waits out failures. But somebody waits for it to catch up, and should hear at once of a site that is down, or mistyped.
+    pub async fn run(&self, until: Until) -> Result<Progress> {
+        let mut has_joined = false;
+        loop {
+            let run = async {
+                let source = self.join(Consent::None).await?.there.cluster;
+                has_joined = true;
+                Process::new(&self.shared, source, until).run().await
+            };
+            match run.await {
+                Err(Error::Promoted) if has_joined => return Err(Error::Ended),
+                Err(Error::Overtaken) => {}
+                Err(error) if error.may_pass() && (has_joined || until == Until::Stopped) => {
+                    self.shared.tell(Event::Trouble(error));
+                }
+                ending => return ending,
+            }
+            self.shared.sleep(self.shared.pace.round).await;
+        }
+    }
+
+    /// Lets the other processes take its parts at once.
+    pub async fn leave(&self) -> Result<()> {
+        let Shared { target, id, .. } = &self.shared;
+        match target.notes().await?.heartbeats.iter().find(|beat| beat.note == *id) {
+            Some(own) => target.delete_note(&Note::Heartbeat(*id), own.version).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Makes a promoted target a copy again. It has diverged if it has been written to.
+    pub async fn resume(&self) -> Result<()> {
+        self.join(Consent::Resume).await.map(drop)
+    }
+
+    /// Tells of all that the target would lose by following the source.
+    pub async fn only_at_target(&self, mut each: impl FnMut(Loss)) -> Result<()> {
+        let Shared { source, target, .. } = &self.shared;
+        list_losses((source, target), &Sites::read(source, target).await?, &mut each).await.map(drop)
+    }
+
+    /// Has a diverged target follow the source. It tells of each loss, and fails if there is any, unless the operator `gives_up` those.
+    pub async fn overwrite(&self, gives_up: bool, mut each: impl FnMut(Loss)) -> Result<()> {
+        let Shared { source, target, .. } = &self.shared;
+        let mut list = async |sites: &Sites| {
+            let mut count = 0;
+            let point = list_losses((source, target), sites, &mut |loss| (count, ()) = (count + 1, each(loss))).await?;
+            if count == 0 || gives_up { Ok(point) } else { Err(Error::WouldLose(count)) }
+        };
+        let sites = Sites::read(source, target).await?;
+        sites.check_direction()?;
+        // A refusal should leave a site that is in use as it is.
+        if !gives_up && sites.own().is_none_or(|plan| plan.state == State::Promoted) {
+            list(&sites).await?;
+        }
+        let mut sites = self.join(Consent::Lock).await?;
+        if sites.own().is_some_and(|plan| plan.state == State::Following) {
+            // No round may have looked at the source since its `recover`.
+            match self.run(Until::CaughtUp).await {
+                Err(Error::Diverged(_)) => sites = self.join(Consent::None).await?,
+                ending => return ending.map(drop),
+            }
+        }
+        let Some(plan) = sites.here.plan.as_ref().filter(|plan| matches!(plan.note.state, State::Diverged(_))) else {
+            return Ok(());
+        };
+        // It may have lost its lock.
+        target.lock(&self.options.source_name, Some(plan.version)).await?;
+        let (source_seen, seal) = (Some(list(&sites).await?), plan.note.seal.clone());
+        let overwrite = |new: &mut Plan| (new.state, new.seal, new.source_seen) = (State::Joining { overwrites: true }, seal, source_seen);
+        begin(target, &sites.here, sites.there.cluster, 0, overwrite).await?;
+        self.join(Consent::None).await.map(drop)
+    }
+
+    /// Locks the source, lets the target catch up, promotes it, and makes the source its copy. It goes on from wherever it has failed.
+    pub async fn switch(&self) -> Result<Promotion> {
+        let Shared { source, target, .. } = &self.shared;
+        let sites = Sites::read(source, target).await?;
+        let has_turned = sites.opposite().is_some_and(|plan| plan.state != State::Promoted);
+        if !has_turned && sites.there.plan().is_some_and(|plan| plan.state != State::Promoted) {
+            return Err(Error::Unfit("the source is a copy itself; end that with --promote first"));
+        }
+        if sites.own().is_none() {
+            return Err(Error::Unfit("the target is no copy of this source"));
+        }
+        if sites.own().is_some_and(|plan| !plan.state.has_ended()) {
+            // So that the source takes no writes for as short a time as can be.
+            self.run(Until::CaughtUp).await?;
+            source.lock(&self.options.target_name, sites.there.plan.as_ref().map(|plan| plan.version)).await?;
+            self.run(Until::CaughtUp).await?;
+        } else if source.settings().await?.copy_of.is_none() {
+            return Err(Error::Promoted);
+        }
+        let promotion = promote(target, Unsealed::Drop).await?;
+        let Options { source_name, target_name, .. } = self.options.clone();
+        let (options, on_event) = (Options { source_name: target_name, target_name: source_name, ..self.options }, self.shared.on_event.clone());
+        let back = Mirror::new(target.clone(), source.clone(), options, move |event| on_event(event));
+        back.run(Until::CaughtUp).await?;
+        let _or_the_next_waits = back.leave().await;
+        Ok(promotion)
+    }
+}

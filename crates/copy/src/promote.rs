@@ -1,0 +1,110 @@
+//! Ends a copy, so that its site can take writes. It needs only the target, and any step may be repeated.
+
+use crate::{
+    Error, Progress, Result, Site, Transport,
+    join::begin,
+    site::plan_point,
+    writer::{Claim, Writer},
+};
+use oncekv_api::copy::{Base, Noted, Notes, Plan, Seal, State};
+use oncekv_types::Installing;
+
+/// Rows that were staged so long after the last seal are not dropped unasked.
+const MUCH_STAGED_MS: u64 = 30_000;
+
+/// What becomes of the rows that have been staged since the last seal.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Unsealed {
+    /// They are dropped, unless they are [much](Error::MuchStaged).
+    Refuse,
+    Drop,
+    /// The result may be no state that the source has had.
+    Install,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Promotion {
+    /// How far a mirror had got.
+    pub progress: Option<Progress>,
+    /// The target has a state that its source has had.
+    pub is_whole: bool,
+}
+
+/// Once it has returned, no write of a mirror or a restore applies, however long that has stalled.
+pub async fn promote<T: Transport>(target: &Site<T>, unsealed: Unsealed) -> Result<Promotion> {
+    loop {
+        let notes = target.notes().await?;
+        let step = match (notes.plan.clone(), notes.earlier_source) {
+            (None, Some(source)) => begin(target, &notes, source, 0, |plan| plan.state = State::Promoting).await.map(drop),
+            // A switch has locked it, and has not ended.
+            (None, None) if target.settings().await?.copy_of.is_some() => {
+                return target.unlock(None).await.map(|()| Promotion { progress: None, is_whole: true });
+            }
+            (None, None) => Err(Error::Unfit("the target has no copy of exactly this prefix")),
+            (Some(plan), _) if plan.note.state == State::Promoted => {
+                target.unlock(Some(plan.version)).await?;
+                let behind = |it: Progress| Progress { lag_seconds: lag_seconds(&plan), ..it };
+                return Ok(Promotion { progress: notes.progress().map(behind), is_whole: plan.note.base.is_some() });
+            }
+            (Some(plan), _) if plan.note.state == State::Promoting => finish(target, &notes, plan).await,
+            (Some(_), _) if unsealed == Unsealed::Refuse && has_much_staged(&notes) => Err(Error::MuchStaged),
+            (Some(mut plan), _) => {
+                let installs_more = unsealed == Unsealed::Install;
+                let end = |plan: &mut Plan| {
+                    plan.state = State::Promoting;
+                    installs_more.then(|| seal_as_it_is(plan));
+                };
+                target.revise(&mut plan, end).await
+            }
+        };
+        if let Some(error) = step.err().filter(|error| *error != Error::Overtaken) {
+            return Err(error);
+        }
+    }
+}
+
+fn lag_seconds(plan: &Noted<Plan>) -> f64 {
+    let sealed_unix_ms = plan.note.seal.as_ref().and_then(|seal| seal.unix_ms);
+    sealed_unix_ms.map_or(f64::INFINITY, |then| plan.unix_ms.saturating_sub(then) as f64 / 1e3)
+}
+
+fn has_much_staged(notes: &Notes) -> bool {
+    let sealed = notes.plan().map_or(0, Plan::sealed);
+    notes.planned_parts().flatten().any(|part| part.note.staged > sealed + MUCH_STAGED_MS)
+}
+
+fn seal_as_it_is(plan: &mut Plan) {
+    plan.seal = Some(Seal { round: plan.round, gives: None, unix_ms: plan.seal.as_ref().and_then(|seal| seal.unix_ms) });
+}
+
+async fn finish<T: Transport>(target: &Site<T>, notes: &Notes, mut plan: Noted<Plan>) -> Result<()> {
+    let claim = Claim::Plan { generation: plan.note.generation, state: State::Promoting };
+    Writer::new(target.clone(), target.span(), claim).finish(plan.note.sealed()).await?;
+    let stamps = target.stamps(&target.span()).await?;
+    let is_intact = plan.note.is_intact(notes, &stamps.ranges);
+    if !is_intact {
+        target.check_settled(&stamps)?;
+    }
+    let gives = plan.note.seal.as_ref().and_then(|seal| seal.gives.clone()).filter(|_| is_intact);
+    let base = gives.map(|source| Base { source, target: plan_point(&stamps) });
+    target.revise(&mut plan, |plan| (plan.state, plan.base) = (State::Promoted, base)).await
+}
+
+/// Installs all that is staged, and gives the number of keys. Until the next seal, the target has no state that its source has had.
+pub async fn install_now<T: Transport>(target: &Site<T>) -> Result<u64> {
+    loop {
+        let is_running = |plan: &Noted<Plan>| matches!(plan.note.state, State::Following | State::Diverged(_));
+        let plan = target.notes().await?.plan.filter(is_running);
+        let mut plan = plan.ok_or(Error::Unfit("the target has no copy of exactly this prefix"))?;
+        let install = async {
+            target.revise(&mut plan, seal_as_it_is).await?;
+            let claim = Claim::Plan { generation: plan.note.generation, state: plan.note.state };
+            let writer = Writer::new(target.clone(), target.span(), claim);
+            writer.install(&writer.span, Installing::UpTo(plan.note.round)).await
+        };
+        match install.await {
+            Err(Error::Overtaken) => {}
+            result => return result,
+        }
+    }
+}

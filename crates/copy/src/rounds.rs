@@ -1,0 +1,190 @@
+//! Leads a mirror's rounds. Any process may, since each change of the plan is conditional on the one before.
+//!
+//! 1. It raises the round, and only then takes a cut of the source. So the cut is later than all that any part has staged.
+//! 2. It makes sure that the source has lost nothing since the last cut, and names the cut in the plan.
+//! 3. It waits for the parts.
+//! 4. It makes sure that the target has lost nothing. If all parts are whole, it copies the rules and buckets, and seals the round.
+
+use crate::{
+    Divergence, Error, Result, Transport, layout,
+    mirror::Shared,
+    site::{json, plan_point},
+};
+use futures_util::future::try_join3;
+use oncekv_api::copy::{CopySettings, Noted, Notes, Part, Plan, RoundCut, Seal, SourceState, State};
+use oncekv_types::{Cursor, CutView, hash_bytes};
+use std::time::Duration;
+
+/// A round's budget doubles each time that it was all that kept it from being sealed, up to so many times.
+const MOST_DOUBLINGS: u32 = 5;
+
+#[derive(Default)]
+pub(crate) struct Rounds {
+    open: Option<Round>,
+    began_at: Option<Duration>,
+    doublings: u32,
+}
+
+struct Round {
+    plan: Noted<Plan>,
+    cut: Option<CutView>,
+    /// By the target's clock, from before the cut.
+    unix_ms: u64,
+    budget: Duration,
+    cut_at: Duration,
+    touched_at: Duration,
+}
+
+pub(crate) enum Step {
+    Begin,
+    Touch,
+    End,
+    /// Another process has changed the plan, or should.
+    Abandon,
+}
+
+fn digest(settings: &CopySettings) -> u64 {
+    hash_bytes(0, &json(settings))
+}
+
+impl Rounds {
+    /// The notes must have been read after its last step had ended.
+    pub fn next_step<T: Transport>(&self, shared: &Shared<T>, notes: &Notes, leads: bool) -> Option<Step> {
+        let (plan, now) = (notes.plan.as_ref()?, shared.now());
+        let Some(round) = &self.open else {
+            let is_due = self.began_at.is_none_or(|at| now >= at + shared.pace.round);
+            return (leads && is_due && plan.note.state == State::Following).then_some(Step::Begin);
+        };
+        let number = plan.note.round;
+        let is_awaited = |part: &Part| part.round < number && part.first_round <= number && part.backlog.is_none();
+        let waits = notes.planned_parts().any(|part| part.is_none_or(|part| is_awaited(&part.note)));
+        match () {
+            _ if plan.version != round.plan.version || plan.note.eras != notes.eras => Some(Step::Abandon),
+            _ if !waits || now >= round.cut_at + round.budget * 2 + shared.pace.patience => Some(Step::End),
+            _ => (now >= round.touched_at + Cursor::TOUCH_EVERY).then_some(Step::Touch),
+        }
+    }
+
+    /// How long it is until the next round is due.
+    pub fn rest<T: Transport>(&self, shared: &Shared<T>) -> Option<Duration> {
+        (self.began_at.filter(|_| self.open.is_none())? + shared.pace.round).checked_sub(shared.now())
+    }
+
+    pub async fn take_step<T: Transport>(&mut self, shared: &Shared<T>, notes: &Notes, step: Step) -> Result<()> {
+        let Some(mut round) = self.open.take() else { return self.begin(shared, notes).await };
+        let cursor = round.cut.as_ref().map(|cut| cut.cursor.clone());
+        match (&step, &cursor) {
+            (Step::Touch, Some(cursor)) => shared.source.touch_cut(cursor).await,
+            (_, Some(cursor)) => shared.source.close_cut(cursor).await,
+            (_, None) => {}
+        }
+        match step {
+            Step::Touch => {
+                round.touched_at = shared.now();
+                self.open = Some(round);
+                Ok(())
+            }
+            Step::End => self.end(shared, notes, round).await,
+            Step::Begin | Step::Abandon => Ok(()),
+        }
+    }
+
+    pub async fn close<T: Transport>(&mut self, shared: &Shared<T>) {
+        if let Some(cut) = self.open.take().and_then(|round| round.cut) {
+            shared.source.close_cut(&cut.cursor).await;
+        }
+    }
+
+    async fn begin<T: Transport>(&mut self, shared: &Shared<T>, notes: &Notes) -> Result<()> {
+        let (Shared { source, target, .. }, unix_ms) = (shared, notes.now_unix_ms);
+        let mut plan = notes.plan.clone().expect("a round has a plan");
+        self.began_at = Some(shared.now());
+        if plan.note.eras != notes.eras {
+            let (stamps, settings) = (target.stamps(&target.span()).await?, target.settings().await?);
+            return target.revise(&mut plan, |plan| _ = check_target(plan, notes, &stamps, &settings)).await;
+        }
+        target.revise(&mut plan, |plan| (plan.round, plan.cut) = (unix_ms.max(plan.round + 1), None)).await?;
+        let (cut, budget) = (source.open_cut(&source.span()).await, shared.pace.budget * (1 << self.doublings));
+        let named = match &cut {
+            Ok(cut) => name_cut(shared, &mut plan, cut, budget).await,
+            Err(error) if error.may_pass() => target.revise(&mut plan, |plan| plan.cut = Some(RoundCut::Missing)).await,
+            Err(error) => Err(error.clone()),
+        };
+        let (problem, cut_at) = (cut.as_ref().err().cloned(), shared.now());
+        let is_open = named.is_ok() && plan.note.state == State::Following;
+        self.open = Some(Round { plan, cut: cut.ok(), unix_ms, budget, cut_at, touched_at: cut_at });
+        if !is_open {
+            self.close(shared).await;
+        }
+        named.and(problem.map_or(Ok(()), Err))
+    }
+
+    async fn end<T: Transport>(&mut self, shared: &Shared<T>, notes: &Notes, round: Round) -> Result<()> {
+        let (Shared { source, target, .. }, Round { mut plan, cut, unix_ms, .. }) = (shared, round);
+        let (number, parts) = (plan.note.round, Vec::from_iter(notes.planned_parts().map(|it| it.map(|it| &it.note))));
+        let is_whole = parts.iter().all(|part| part.is_some_and(|part| part.round == number && part.is_whole));
+        if shared.now() < round.cut_at + round.budget {
+            self.doublings = self.doublings.saturating_sub(is_whole.into());
+        } else if !is_whole && parts.iter().flatten().all(|part| part.first_round <= number) {
+            self.doublings = MOST_DOUBLINGS.min(self.doublings + 1);
+        }
+        let Some(cut) = cut else { return Ok(()) };
+        let (stamps, own, wanted) = try_join3(target.stamps(&target.span()), target.settings(), source.settings()).await?;
+        let mut checked = plan.note.clone();
+        let is_intact = check_target(&mut checked, notes, &stamps, &own);
+        if !is_intact {
+            target.check_settled(&stamps)?;
+        }
+        if !is_intact || !is_whole {
+            return target.revise(&mut plan, |plan| *plan = checked).await;
+        }
+        let mut settings = (digest(&wanted), digest(&own));
+        if plan.note.settings != Some(settings) {
+            // So the next round writes them too, if this write is late.
+            target.revise(&mut plan, |plan| plan.settings = None).await?;
+            match target.set_settings(&CopySettings { copy_of: None, ..wanted }, plan.version).await {
+                Err(Error::Refused { code, .. }) if code == "not_a_copy" => return Err(Error::Overtaken),
+                result => result?,
+            }
+            settings.1 = digest(&target.settings().await?);
+        }
+        let seal = Seal { round: number, gives: Some(SourceState::Cut(plan_point(&cut))), unix_ms: Some(unix_ms) };
+        checked.installed_unix_ms = checked.seal.replace(seal).and_then(|last| last.unix_ms);
+        (checked.settings, checked.base) = (Some(settings), None);
+        if let Some(starts) = layout::better_starts(&cut, &checked.starts) {
+            (checked.generation, checked.starts) = (checked.generation + 1, starts);
+        }
+        target.revise(&mut plan, |plan| *plan = checked).await
+    }
+}
+
+async fn name_cut<T: Transport>(shared: &Shared<T>, plan: &mut Noted<Plan>, cut: &CutView, budget: Duration) -> Result<()> {
+    if plan.note.source_seen.as_ref().is_some_and(|seen| !seen.precedes(&cut.ranges)) {
+        shared.source.check_settled(cut)?;
+        return shared.target.revise(plan, |plan| plan.state = State::Diverged(Divergence::SourceLostWrites)).await;
+    }
+    let name = |plan: &mut Plan| {
+        plan.cut = Some(RoundCut::Open { cursor: cut.cursor.clone(), budget_ms: budget.as_millis() as u64 });
+        plan.source_seen = Some(plan_point(cut));
+        if plan.starts.is_empty() {
+            plan.starts = layout::better_starts(cut, &[]).expect("it needs some part");
+        }
+    };
+    shared.target.revise(plan, name).await
+}
+
+/// Says whether the target has all that the notes say, and is still locked. Otherwise the plan is made to allow for that.
+fn check_target(plan: &mut Plan, notes: &Notes, stamps: &CutView, settings: &CopySettings) -> bool {
+    let is_intact = plan.is_intact(notes, &stamps.ranges);
+    (plan.target_seen, plan.eras) = (Some(plan_point(stamps)), notes.eras);
+    if settings.copy_of.is_none() {
+        // It may have been promoted, and have lost the note of that. So it is not locked again, and nothing is installed.
+        (plan.state, plan.seal, plan.base) = (State::Diverged(Divergence::Unlocked), None, None);
+    } else if is_intact {
+        return true;
+    }
+    // New parts know nothing, and so compare the sites.
+    plan.seal.iter_mut().for_each(|seal| (seal.gives, seal.unix_ms) = (None, None));
+    (plan.generation, plan.cut, plan.installed_unix_ms) = (plan.generation + 1, None, None);
+    false
+}
