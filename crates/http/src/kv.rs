@@ -97,7 +97,7 @@ pub fn answer(outcome: Outcome) -> Result<Reply, Failure> {
         Outcome::IdempotencyMismatch => Err(Failure::idempotency_mismatch()),
         Outcome::TooManyVersions => Err(oncekv_types::Error::TooManyVersions.into()),
         Outcome::Misfit(misfit) => Err(misfit.into()),
-        Outcome::Unchanged | Outcome::Batch(_) | Outcome::NotMirrored(_) => {
+        Outcome::Unchanged | Outcome::Batch(_) | Outcome::NotMirrored(_) | Outcome::Staged => {
             unreachable!("every write here asks for a change of one key")
         }
     }

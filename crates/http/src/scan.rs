@@ -321,7 +321,7 @@ impl Writer {
                 replaced: item.replaced_unix_ms().map(rfc3339),
                 deleted: item.is_marker(),
                 id: crate::versions::lasting_id(&item).filter(|_| is_kept || self.modified_given || stored.is_some()),
-                order: is_kept.then(|| format!("{:017x}", item.order())),
+                order: item.kept_order().map(|order| order.to_string()),
                 attributes: self.attributes.then(shown),
                 parts,
             };

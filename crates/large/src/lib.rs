@@ -37,6 +37,7 @@ mod purge;
 mod read;
 mod rounds;
 mod scans;
+mod staging;
 mod strays;
 mod write;
 
@@ -54,6 +55,7 @@ pub use purge::{collect_now, collect_under};
 pub use read::Content;
 pub use rounds::{Rounds, Wait};
 pub use scans::{PageKeepAlive, ScanKeepAlives};
+pub use staging::stage_all;
 pub use write::WrittenRun;
 
 use attempts::Attempts;

@@ -193,7 +193,7 @@ fn digest_some(
             return Ok(wanted);
         }
         progress.read.keys += 1;
-        progress.read.internal_keys += u64::from(key.is_in(Space::Internal) || key.is_kept());
+        progress.read.internal_keys += u64::from(key.is_in(Space::Internal) || key.is_in_history());
         progress.read.bytes += record.item.size_bytes();
         progress.read.stored_bytes += record.item.stored_bytes();
         progress.digest = checksum(&format::encode(&(progress.digest, &key, &record.item)));

@@ -126,6 +126,9 @@ pub enum Command {
         #[n(0)]
         generation: Generation,
     },
+    /// Format 7.
+    #[n(31)]
+    Install(#[n(0)] Box<crate::InstallCommand>),
 }
 
 /// What a receipt is filed under.

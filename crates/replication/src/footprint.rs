@@ -74,7 +74,11 @@ impl Command {
     /// Whether the range is still as the command needs it. Otherwise the command does nothing.
     pub fn is_for(&self, range: &Descriptor) -> bool {
         match self {
-            Self::Write(write) => range.span.contains(&write.key) && write.batch().is_none_or(|it| it.is_for(range)),
+            Self::Write(write) => {
+                range.span.contains(&write.key)
+                    && (!write.key.is_staged_row() || range.span.covers(&write.key.client_key().with_history()))
+                    && write.batch().is_none_or(|it| it.is_for(range))
+            }
             Self::Resolve(Resolution { keys, taken, .. }) => {
                 keys.iter().chain(taken).all(|key| range.span.contains(key))
             }
@@ -84,6 +88,7 @@ impl Command {
             Self::EraseTombstones { keys, .. } | Self::EraseKept(keys) => {
                 keys.iter().all(|key| range.span.contains(key))
             }
+            Self::Install(install) => install.keys.iter().all(|key| range.span.covers(&key.with_history())),
             Self::Barrier
             | Self::Check(_)
             | Self::CleanBundles(_)
@@ -116,6 +121,9 @@ impl Command {
             Self::Anonymize(_) => Footprint { sweeps_receipts: true, ..nothing },
             Self::EraseTombstones { keys, .. } | Self::EraseKept(keys) => {
                 Footprint { keys: keys.iter().collect(), ..nothing }
+            }
+            Self::Install(install) => {
+                Footprint { keys: install.keys.iter().collect(), histories: Some(HistoryChange::Any), ..nothing }
             }
             // Catch-up always compares all flags on bundles.
             Self::CleanBundles(_) => nothing,
@@ -172,10 +180,12 @@ impl WriteCommand {
             Action::Nothing => (Few::default(), keeping, key),
             Action::Erase(_) => (key.into(), Some(HistoryChange::Any), key),
             Action::Rebase { lender, .. } => (key.into(), keeping, lender),
+            Action::StageRow(stage) => (key.into(), None, stage.lender.as_ref().unwrap_or(key)),
             Action::Put(_) | Action::Edit(..) | Action::Delete | Action::Stage { .. } => (key.into(), keeping, key),
         };
         let bases = match self.put().map(|put| put.form) {
             Some(Form::Delta { base, .. }) => Some(Bases::One(base.blob.version)),
+            None if based_on != key => Some(Bases::All),
             _ => self.extension().map(|_| Bases::All),
         };
         Footprint {

@@ -42,6 +42,7 @@ mod members;
 mod next_format;
 mod outbox;
 mod read;
+mod staging;
 mod stand_ins;
 mod trust;
 mod unreadable;
@@ -56,6 +57,7 @@ pub use members::Step;
 use oncekv_types::{BootId, Epoch, NodeId};
 pub use outbox::Durable;
 pub use read::confirmed_commit;
+pub use staging::{InstallCommand, StageCommand};
 pub use write::*;
 
 /// What a group needs to know of its node.

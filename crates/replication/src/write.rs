@@ -2,7 +2,7 @@
 
 mod record;
 
-use crate::BatchCommand;
+use crate::{BatchCommand, StageCommand};
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{
     Attributes, Condition, Extension, Fingerprint, Form, GivenDate, Keep, Key, Misfit, ReceiptOptions, Stamp, Version,
@@ -50,6 +50,8 @@ pub enum Action {
     },
     /// Any other phase of a batch. It changes only the keys of its clauses.
     Batch(Box<BatchCommand>),
+    /// Format 7. Its key is that of a [staged row](Key::is_staged_row).
+    StageRow(Box<StageCommand>),
 }
 
 impl WriteCommand {
@@ -74,9 +76,10 @@ impl WriteCommand {
     pub fn follow_rules(&mut self, mut rule: impl FnMut(&Key) -> Option<Keep>) {
         match &mut self.action {
             Action::Batch(batch) => batch.clauses.iter_mut().for_each(|clause| clause.keep = rule(&clause.key)),
-            Action::Nothing | Action::Erase(_) | Action::Rebase { .. } | Action::Stage { .. } => {}
-            // A purge's rewrite of a kept version.
-            Action::Put(_) | Action::Edit(..) | Action::Delete if self.key.is_kept() => {}
+            Action::Nothing | Action::Erase(_) | Action::Rebase { .. } | Action::Stage { .. } | Action::StageRow(_) => {
+            }
+            // A purge's rewrite of a kept version or a staged row.
+            Action::Put(_) | Action::Edit(..) | Action::Delete if self.key.is_in_history() => {}
             Action::Put(_) | Action::Edit(..) | Action::Delete => {
                 let rule = rule(&self.key);
                 self.keep = self.keep.take().map_or(rule, |given| given.under(rule)).map(Box::new);
@@ -89,6 +92,7 @@ impl WriteCommand {
         match &self.action {
             Action::Put(put) | Action::Rebase { put, .. } | Action::Stage { put, .. } => Some(put),
             Action::Edit(_, put) => put.as_ref(),
+            Action::StageRow(stage) => stage.put.as_ref(),
             Action::Nothing | Action::Delete | Action::Erase(_) | Action::Batch(_) => None,
         }
     }
@@ -97,6 +101,7 @@ impl WriteCommand {
         match &mut self.action {
             Action::Put(put) | Action::Rebase { put, .. } | Action::Stage { put, .. } => Some(put),
             Action::Edit(_, put) => put.as_mut(),
+            Action::StageRow(stage) => stage.put.as_mut(),
             Action::Nothing | Action::Delete | Action::Erase(_) | Action::Batch(_) => None,
         }
     }
@@ -110,7 +115,8 @@ impl WriteCommand {
             | Action::Edit(..)
             | Action::Delete
             | Action::Erase(_)
-            | Action::Rebase { .. } => None,
+            | Action::Rebase { .. }
+            | Action::StageRow(_) => None,
         }
     }
 
@@ -131,6 +137,7 @@ impl WriteCommand {
             Action::Nothing | Action::Delete => None,
             Action::Put(put) | Action::Rebase { put, .. } | Action::Stage { put, .. } => Some(put.fingerprint),
             Action::Edit(edit, _) => Some(Fingerprint { checksum: !edit.body.checksum, ..edit.body }),
+            Action::StageRow(stage) => stage.put.as_ref().map(|put| put.fingerprint),
             Action::Erase(_) => Some(oncekv_types::ERASURE_BODY),
             Action::Batch(_) => Some(oncekv_types::BATCH_BODY),
         }

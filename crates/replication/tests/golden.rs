@@ -75,6 +75,7 @@ fn an_entry_that_is_dated_as_it_applies() {
         resumed: None,
         rules: None,
         run: None,
+        tracks_histories: false,
     };
     let first = EntryTime {
         skips_tombstones: true,

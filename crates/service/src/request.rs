@@ -237,6 +237,9 @@ pub enum Request {
     /// Format 5. `Done`, at once. For some seconds, placement tries to have the empty range that begins there absorbed.
     #[n(113)]
     AbsorbRange(#[n(0)] Key),
+    /// Format 7. `Installed`. It may be repeated.
+    #[n(114)]
+    Install(#[n(0)] Box<oncekv_types::Install>),
     /// `Receipt`, as of now, or `Done` if there is none.
     #[n(54)]
     Receipt {
@@ -259,6 +262,7 @@ impl Request {
             Self::Write(_)
             | Self::Batch(_)
             | Self::DeleteSpan(_)
+            | Self::Install(_)
             | Self::ForceRange { .. }
             | Self::AcceptClocks
             | Self::AcceptLeap
@@ -366,6 +370,8 @@ pub enum Response {
     Batched(#[n(0)] oncekv_types::BatchOutcome),
     #[n(110)]
     Bound(#[n(0)] oncekv_types::Bound),
+    #[n(114)]
+    Installed(#[n(0)] oncekv_types::Installed),
 }
 
 /// What a forced recovery knows that it has done to a key.

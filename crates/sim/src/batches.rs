@@ -16,7 +16,9 @@ impl Cluster {
             Change::Patch(patch) => Action::Edit(patch),
             Change::Delete => Action::Delete,
             Change::Nothing => Action::Check,
-            Change::Batch(_) | Change::Erase(_) | Change::Mirror(_) => panic!("a batch has no {change:?}"),
+            Change::Batch(_) | Change::Erase(_) | Change::Mirror(_) | Change::Stage(_) => {
+                panic!("a batch has no {change:?}")
+            }
         };
         Operation { key, condition, action }
     }

@@ -115,7 +115,12 @@ pub(crate) fn write(write: &Write, answer: &Answer, patched: &BTreeMap<u64, Body
             assert!(made.is_none() || outcome != history::Outcome::OutOfRange, "wrong answer: {write:?} does fit");
             Some(made.copied().unwrap_or_else(|| Body::of(patch.edits.bytes())))
         }
-        Change::Delete | Change::Erase(_) | Change::Nothing | Change::Batch(_) | Change::Mirror(_) => None,
+        Change::Delete
+        | Change::Erase(_)
+        | Change::Nothing
+        | Change::Batch(_)
+        | Change::Mirror(_)
+        | Change::Stage(_) => None,
     };
     // A tentative write that lost its race has not used up its idempotency key.
     let is_tentative = write.options.as_ref().is_some_and(|options| options.is_tentative);

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use std::num::NonZeroU64;
 
 /// Marks an item that a mirror has stored. It is a digest of the name that the item's base has at the source.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 #[cbor(transparent)]
 pub struct Mirrored(#[n(0)] NonZeroU64);
 
@@ -67,6 +67,9 @@ pub enum MirrorRefusal {
     /// Format 6. The target has expired this very value, and would again.
     #[n(4)]
     Expired,
+    /// Format 7. A row came without its value, and its key has no other with that version.
+    #[n(5)]
+    LacksValue,
 }
 
 impl Item {

@@ -76,6 +76,9 @@ pub struct EntryTime {
     /// Format 6. With `resumed`, a random number that the nodes share from then on. A merge with a range that has no stamps has it too.
     #[n(6)]
     pub run: Option<u16>,
+    /// Format 7, until the range [does](Stamps::tracks_histories).
+    #[cbor(n(7), default, skip_if = "is_default")]
+    pub tracks_histories: bool,
 }
 
 /// A range's part. All its replicas have the same at each entry.
@@ -123,9 +126,15 @@ pub struct Stamps {
     /// Format 6. Each of its bases that has come from another key is [marked](crate::Item::has_moved_base).
     #[cbor(n(14), default, skip_if = "is_default")]
     pub marks_all_bases: bool,
+    /// Format 7. See [`Self::history_horizon`].
+    #[n(15)]
+    pub histories_from: Option<Stamp>,
     /// Format 6.
     #[n(16)]
     pub delays: Option<crate::CommitDelays>,
+    /// Format 7. No row has a greater [order](Self::order) than this and `last`. It is zero once `last` has overtaken it.
+    #[cbor(n(17), default, skip_if = "is_default")]
+    pub greatest_order: Stamp,
     /// Format 6. The latest end of a skip that a merge has dropped, with none of the same stop left.
     #[cbor(n(20), default, skip_if = "is_default")]
     pub dropped_skip_end: Stamp,
@@ -142,6 +151,34 @@ impl Stamps {
         self.last > Stamp(0)
     }
 
+    /// That of the versions which the entry that is being applied keeps. It is its stamp, unless the range has rows from a site
+    /// whose stamps were ahead.
+    pub fn order(&self) -> Stamp {
+        self.last.max(self.greatest_order)
+    }
+
+    /// For a row from another site, or from another copy of the range.
+    pub fn note_order(&mut self, order: Stamp) {
+        if order > self.order() {
+            self.greatest_order = order;
+        }
+    }
+
+    /// Whether each entry that erases or changes a kept version leaves [a tombstone](crate::Key::history_tombstone).
+    pub fn tracks_histories(&self) -> bool {
+        self.histories_from.is_some()
+    }
+
+    /// A history that has lost or changed a version with a greater stamp than this has its tombstone.
+    pub fn history_horizon(&self) -> Stamp {
+        self.histories_from.unwrap_or(if self.has_kept { self.last } else { Stamp(0) })
+    }
+
+    /// The range goes on without a history's tombstone that has this stamp. No client's point ends for that.
+    pub fn erase_of_history(&mut self, stamp: Stamp) {
+        self.histories_from = Some(self.history_horizon().max(stamp));
+    }
+
     /// Moves before format 6 left no mark.
     pub fn may_have_unmarked_bases(&self) -> bool {
         self.last_move > Stamp(0) && !self.marks_all_bases
@@ -150,7 +187,11 @@ impl Stamps {
     /// Makes `last` the stamp of the entry that is being applied.
     pub fn advance(&mut self, time: &EntryTime) {
         let before = self.last;
+        if time.tracks_histories {
+            self.histories_from = Some(self.history_horizon());
+        }
         self.last = Stamp(before.0 + 1).max(Stamp::at(time.cluster));
+        self.greatest_order = if self.greatest_order < self.last { Stamp(0) } else { Stamp(self.greatest_order.0 + 1) };
         if let Some(resumed) = time.resumed.map(Stamp::at).filter(|&resumed| before < resumed) {
             // All ranges end it within a moment, however long they were idle. The low bits tell apart two starts that slow clocks give one time.
             let end = Stamp(resumed.0 + u64::from(time.run.map_or(time.unix_ms as u16, |run| run | IS_OF_RUN)))
@@ -219,7 +260,10 @@ impl Stamps {
             .chain(other.skips.ends())
             .filter(|&end| skips.ends().all(|kept| !kept.ends_same_stop_as(end)));
         other.delays.iter().for_each(|delays| self.delays.get_or_insert_default().add(delays));
+        let tracks_histories = self.tracks_histories() || other.tracks_histories();
         Self {
+            histories_from: tracks_histories.then(|| self.history_horizon().max(other.history_horizon())),
+            greatest_order: self.greatest_order.max(other.greatest_order),
             delays: self.delays.take(),
             last: self.last.max(other.last),
             horizon: self.horizon.max(other.horizon),
@@ -256,6 +300,7 @@ mod tests {
             resumed: None,
             rules: None,
             run: None,
+            tracks_histories: false,
         }
     }
 
@@ -267,6 +312,18 @@ mod tests {
             stamps.last.0
         };
         assert_eq!([0, 2, 2, 1, 3].map(next), [1, 2 << 16, (2 << 16) + 1, (2 << 16) + 2, 3 << 16]);
+    }
+
+    #[test]
+    fn each_entry_s_order_is_above_all_before_it_and_is_its_stamp_again_once_that_has_caught_up() {
+        let mut stamps = Stamps::default();
+        stamps.note_order(Stamp((3 << 16) - 1));
+        let next = |cluster_ms| {
+            stamps.advance(&at(cluster_ms));
+            (stamps.order().0, stamps.order() == stamps.last)
+        };
+        let expected = [(3 << 16, false), ((3 << 16) + 1, false), ((3 << 16) + 2, false), (4 << 16, true)];
+        assert_eq!([1, 1, 3, 4].map(next), expected);
     }
 
     #[test]

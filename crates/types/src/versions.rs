@@ -1,8 +1,9 @@
 //! Kept versions. Under a rule, a write keeps the item that it replaces under a hidden key, in its key's *history*. Format 5.
 //!
 //! A hidden key is its client's key, a zero byte, a byte that no text has, and a few more. So it lies just after that key.
+//! A history has the kept versions, the newest first, then its tombstone, and then a copy's [staged rows](crate::Stage).
 
-use crate::{BootId, BundleName, Fingerprint, Item, Key, Span, Version};
+use crate::{BootId, BundleName, Fingerprint, Item, Key, Order, Span, Staging, Stamp, Version};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +15,11 @@ pub const ERASURE_BODY: Fingerprint = Fingerprint { size_bytes: u32::MAX, checks
 
 const KEPT_MARK: u8 = 0xfe;
 const KEPT_DIGITS: usize = 10;
+/// In a history's keys, these stand above the bits of an [`Order`]. A kept version has zero there.
+const DESTROYED: u128 = 1 << Order::BITS;
+const TOMBSTONE: u128 = 2 << Order::BITS;
+const STAGED_CURRENT: u128 = 3 << Order::BITS;
+const STAGED_KEPT: u128 = 4 << Order::BITS;
 const SELECTION_MARK: u8 = 0xfd;
 /// One for its kind, and the others for 128 bits.
 const SELECTION_DIGITS: usize = 20;
@@ -114,6 +120,12 @@ pub struct VersionInfo {
     /// Format 6. It has been brought back, and a client first wrote it here. So no restore may take it for its own.
     #[cbor(n(6), default, skip_if = "std::ops::Not::not")]
     pub is_client_s: bool,
+    /// Format 7. Its [order](crate::Stamps::order), if that may not be its stamp. A current value has that of its own write.
+    #[n(7)]
+    pub order: Option<Stamp>,
+    /// Format 7.
+    #[n(8)]
+    pub staged: Option<Staging>,
 }
 
 impl Item {
@@ -153,15 +165,7 @@ impl Item {
 
     /// Where this version of the key is stored, and so where a scan has it.
     pub fn position(&self, key: &Key) -> Key {
-        if self.replaced_unix_ms().is_none() {
-            return key.clone();
-        }
-        key.hidden(KEPT_MARK, &digits(self.order(), KEPT_DIGITS))
-    }
-
-    /// A kept item has the stamp of the entry that replaced it. The newest comes first, and a marker before the value that it ends.
-    pub fn order(&self) -> u128 {
-        u128::from(!self.stamp().0) << 1 | u128::from(!self.is_marker())
+        if self.staged().is_some() { key.staged_row(self.kept_order()) } else { key.row(self.kept_order()) }
     }
 
     /// Its [stored bytes](Self::stored_bytes) that no later version counts.
@@ -230,14 +234,59 @@ impl Key {
         Some((own, rest.strip_prefix(&[0, mark])?))
     }
 
-    /// Whether it is the hidden key of a kept version.
-    pub fn is_kept(&self) -> bool {
+    fn in_history(&self, number: u128) -> Self {
+        self.hidden(KEPT_MARK, &digits(number, KEPT_DIGITS))
+    }
+
+    fn number_in_history(&self) -> Option<u128> {
+        Some(number(self.split_at_mark(KEPT_MARK, KEPT_DIGITS)?.1))
+    }
+
+    /// Whether it is any of the keys in a [history](Self::history).
+    pub fn is_in_history(&self) -> bool {
         self.split_at_mark(KEPT_MARK, KEPT_DIGITS).is_some()
+    }
+
+    /// Whether it is the hidden key of a kept version, or of [one that was destroyed](Self::destroyed).
+    pub fn is_kept(&self) -> bool {
+        self.number_in_history().is_some_and(|number| number < TOMBSTONE)
+    }
+
+    pub fn kept_at(&self, order: Order) -> Self {
+        self.in_history(order.number())
+    }
+
+    /// Where its kept version with this order lies, or else its current value.
+    pub fn row(&self, order: Option<Order>) -> Self {
+        order.map_or_else(|| self.clone(), |order| self.kept_at(order))
+    }
+
+    /// Format 7. Where that row lies while it is staged.
+    pub fn staged_row(&self, order: Option<Order>) -> Self {
+        self.in_history(order.map_or(STAGED_CURRENT, |order| STAGED_KEPT | order.number()))
+    }
+
+    pub fn is_staged_row(&self) -> bool {
+        self.number_in_history().is_some_and(|number| number >= STAGED_CURRENT)
+    }
+
+    /// For the key of a kept version, staged or not.
+    pub fn order(&self) -> Option<Order> {
+        self.number_in_history().filter(|number| !(DESTROYED..STAGED_KEPT).contains(number)).map(Order::from_number)
+    }
+
+    /// Format 7. Names the one tombstone for all the kept versions that the key has lost, or that have changed.
+    pub fn history_tombstone(&self) -> Self {
+        self.in_history(TOMBSTONE)
+    }
+
+    pub fn is_history_tombstone(&self) -> bool {
+        self.number_in_history() == Some(TOMBSTONE)
     }
 
     /// Whether an item under it is no key's current value.
     pub fn is_hidden(&self) -> bool {
-        self.is_staged() || self.is_kept()
+        self.is_staged() || self.is_in_history()
     }
 
     /// The key whose version this keeps or selects. Any other is its own.
@@ -246,26 +295,27 @@ impl Key {
         parts.map_or_else(|| self.clone(), |(own, _)| Self::from_raw(own))
     }
 
-    /// Names the tombstone of a destroyed version, by a [digest](Version::digest) of its first version. No kept version has so high an order.
+    /// Format 6. Names the tombstone of a destroyed version, by a [digest](Version::digest) of its first version.
     pub fn destroyed(&self, digest: u64) -> Self {
-        self.hidden(KEPT_MARK, &digits(1 << 65 | u128::from(digest), KEPT_DIGITS))
+        self.in_history(DESTROYED | u128::from(digest))
     }
 
     /// For a key from [`Key::destroyed`].
     pub fn destroyed_digest(&self) -> Option<u64> {
-        let digits = self.split_at_mark(KEPT_MARK, KEPT_DIGITS)?.1;
-        Some(number(digits)).filter(|number| number >> 65 == 1).map(|number| number as u64)
+        self.number_in_history().filter(|number| (DESTROYED..TOMBSTONE).contains(number)).map(|number| number as u64)
     }
 
-    /// The keys of its kept versions.
+    /// The keys of its kept versions, of their tombstone, and of its staged rows.
     pub fn history(&self) -> Span {
         Span { start: self.hidden(KEPT_MARK, &[]), end: self.hidden(KEPT_MARK + 1, &[]) }
     }
 
-    /// For a kept version's key: the part of its history from this [order](Item::order) on.
-    pub fn versions_from(&self, order: u128) -> Span {
-        let key = self.client_key();
-        key.history().from(&key.hidden(KEPT_MARK, &digits(order, KEPT_DIGITS)))
+    pub fn kept_versions(&self) -> Span {
+        Span { start: self.hidden(KEPT_MARK, &[]), end: self.in_history(DESTROYED) }
+    }
+
+    pub fn staged_rows(&self) -> Span {
+        self.history().from(&self.staged_row(None))
     }
 
     /// Whether it is the start of a key's [history](Self::history).
@@ -321,7 +371,7 @@ impl Span {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Stamp, Stamped};
+    use crate::Stamped;
 
     fn kept(key: &Key, stamp: u64, is_marker: bool) -> Key {
         let (version, fingerprint, modified_unix_ms, attributes, form, tail) = Default::default();
@@ -341,6 +391,23 @@ mod tests {
             );
             assert!(hidden.client_key() == key && Span::only(&key).with_histories().contains(&hidden));
         }
+    }
+
+    #[test]
+    fn a_history_s_tombstone_and_staged_rows_follow_its_kept_versions_and_are_none() {
+        let key = Key::user("a").unwrap();
+        let [newest, oldest] =
+            [(u64::MAX, true), (0, false)].map(|(n, is_marker)| Order { stamp: Stamp(n), is_marker });
+        let staged = [None, Some(newest), Some(oldest)].map(|order| (key.staged_row(order), order));
+        let others = [&[key.history_tombstone()][..], &staged.clone().map(|(hidden, _)| hidden)].concat();
+        assert!(others.is_sorted() && key.kept_versions().contains(&key.kept_at(oldest)));
+        for hidden in others {
+            assert!(key.history().contains(&hidden) && hidden >= key.kept_versions().end);
+            assert!(hidden.is_hidden() && !hidden.is_kept() && !hidden.is_staged() && hidden.client_key() == key);
+            assert_eq!(hidden.is_staged_row(), !hidden.is_history_tombstone());
+            assert_eq!(hidden.is_staged_row(), key.staged_rows().contains(&hidden));
+        }
+        assert!(staged.iter().all(|(hidden, order)| hidden.order() == *order));
     }
 
     #[test]

@@ -35,6 +35,9 @@ pub enum Change {
     /// Format 5.
     #[n(10)]
     Mirror(#[n(0)] Box<crate::MirrorChange>),
+    /// Format 7.
+    #[n(11)]
+    Stage(#[n(0)] Box<crate::Stage>),
 }
 
 impl Change {
@@ -44,6 +47,7 @@ impl Change {
             Self::Put { value, .. } => Some(value),
             Self::Patch(patch) => Some(&patch.edits),
             Self::Mirror(change) => change.item.as_ref().map(|_| &change.blob),
+            Self::Stage(stage) => stage.content.as_ref().map(|content| &content.blob),
             Self::Delete | Self::Erase(_) | Self::Nothing | Self::Batch(_) => None,
         }
     }
@@ -122,6 +126,9 @@ impl Write {
 
     /// The oldest format that has all of it.
     pub fn format(&self) -> Format {
+        if matches!(self.change, Change::Stage(_)) {
+            return Format::SEVENTH;
+        }
         if self.options.as_ref().is_some_and(|options| options.tells_if_kept) {
             return Format::SIXTH;
         }
@@ -179,12 +186,15 @@ pub enum Outcome {
         #[n(0)]
         was_marker: bool,
     },
-    /// Only for [`Change::Mirror`].
+    /// Only for [`Change::Mirror`] and [`Change::Stage`].
     #[n(10)]
     NotMirrored(#[n(0)] crate::MirrorRefusal),
     /// Format 6. How a receipt keeps [that error](Self::or_error).
     #[n(11)]
     TooManyVersions,
+    /// Only for [`Change::Stage`].
+    #[n(12)]
+    Staged,
 }
 
 impl Outcome {
@@ -205,6 +215,7 @@ impl Outcome {
                 | Self::Deleted
                 | Self::Marked { .. }
                 | Self::Erased { .. }
+                | Self::Staged
                 | Self::Batch(crate::BatchOutcome::Applied(_))
         )
     }

@@ -349,6 +349,9 @@ macro_rules! values {
                     let oncekv_types::MirrorChange { blob, .. } = change.$deref();
                     vec![blob]
                 }
+                oncekv_types::Write { change: Change::Stage(stage), .. } => {
+                    stage.content.$iter().map(|oncekv_types::Content { blob, .. }| blob).collect()
+                }
                 oncekv_types::Write { change: Change::Batch(batch), .. } => {
                     use oncekv_types::{Action, Operation, Patch};
                     let values = batch.operations.$iter().filter_map(|Operation { action, .. }| match action {

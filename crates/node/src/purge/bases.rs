@@ -6,19 +6,13 @@
 //! A base may have left the purged prefix with a move or a copy. So outside that, it looks for those that came from any other key.
 
 use super::rebase::Rebase;
-use crate::{
-    cx::Cx,
-    reads,
-    recovery::ValueRepair,
-    replicas::{Fate, history},
-    task::Served,
-    writes::Leader,
-};
+use crate::{cx::Cx, reads, recovery::ValueRepair, replicas::Fate, task::Served, writes::Leader};
 use futures_util::future::join_all;
+use itertools::Itertools;
 use oncekv_replication::Command;
 use oncekv_storage::{Record, Result, View};
 use oncekv_types::{ClusterTime, Format, Item, Key, Span, Step, Version, VersionsLeft, longest_purge};
-use std::{collections::BTreeSet, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 
 /// How many bases one step drops.
 const AT_ONCE: usize = 64;
@@ -103,7 +97,7 @@ fn list(
         if number >= most_keys {
             return Ok(Listed { next: first, ..listed });
         }
-        let current = if first.is_kept() { view.item(&key)? } else { Some(record) };
+        let current = if first.is_in_history() { view.item(&key)? } else { Some(record) };
         let versions = versions(view, &key, current, has_kept)?;
         // A mirror is not told whose a base was.
         let is_wanted =
@@ -120,14 +114,19 @@ fn list(
             listed.bases.insert(base);
         }
         listed.left.versions += versions.iter().filter(|(key, item)| key.is_kept() && !item.is_marker()).count() as u64;
-        listed.left.deleted_keys += u64::from(versions.first().is_some_and(|(newest, _)| newest.is_kept()));
+        listed.left.deleted_keys +=
+            u64::from(versions.iter().find(|it| !it.0.is_staged_row()).is_some_and(|it| it.0.is_kept()));
     }
     Ok(Listed { next: span.end, ..listed })
 }
 
+/// The newest first. A staged row comes just before the one in its place.
 pub(super) fn versions(view: &View, key: &Key, current: Option<Record>, has_kept: bool) -> Result<Vec<(Key, Item)>> {
-    let kept = has_kept.then(|| history::within(view, &key.history())).into_iter().flatten();
-    current.map(|record| Ok((key.clone(), record.item))).into_iter().chain(kept).collect()
+    let hidden = has_kept.then(|| view.items(&key.history())).into_iter().flatten();
+    let rows = current.map(|record| Ok((key.clone(), record))).into_iter().chain(hidden);
+    let mut rows: Vec<_> = rows.map_ok(|(at, record)| (at, record.item)).try_collect()?;
+    rows.sort_by_key(|(at, _)| (at.order().map(Reverse), !at.is_staged_row()));
+    Ok(rows)
 }
 
 /// The places of those among one key's versions, the newest first, that are stored with the help of a value which is none of them.

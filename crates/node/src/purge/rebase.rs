@@ -54,7 +54,8 @@ impl Rebase<'_> {
             let users =
                 Vec::from_iter(unsound.iter().filter(|&&at| all[at].1.base_version() == base).map(|&at| &all[at]));
             let Some(newest) = users.first() else { return Ok((count, true)) };
-            let newer = (0..all.len()).rev().find(|at| all[*at].0 < newest.0 && unsound.binary_search(at).is_err());
+            let newer = (0..all.iter().take_while(|it| it.0 != newest.0).count())
+                .rfind(|at| unsound.binary_search(at).is_err());
             let (mut lender, mut rest) = (None, &users[..]);
             if let Some(at) = newer {
                 lender = self.lender(&all[at]).await?;

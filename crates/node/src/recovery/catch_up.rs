@@ -222,7 +222,7 @@ impl CatchUp {
         let mut needed = match &copy.put_off {
             // The old rows of each step go before the next adds its own. A full index has no room for both of a whole page.
             Some(put_off) => {
-                let steps = match differences.iter().all(|(key, _)| key.is_kept()) {
+                let steps = match differences.iter().all(|(key, _)| key.is_in_history()) {
                     // No old row would go, and each step walks the history.
                     true => vec![differences],
                     false => in_steps(&self.cx, differences, |(key, item)| (key, item.as_ref())),
@@ -262,7 +262,9 @@ impl CatchUp {
         mut differences: Vec<Difference>,
         next: Option<&Key>,
     ) -> Served<Vec<Located>> {
-        let added = Vec::from_iter(differences.extract_if(.., |(key, item)| key.is_kept() && item.is_some()));
+        // The staged value that is here may be the one that has become current.
+        let is_added = |(key, item): &mut Difference| key.order().is_some() && item.is_some();
+        let added = Vec::from_iter(differences.extract_if(.., is_added));
         let extended = BTreeSet::from_iter(added.iter().map(|(key, _)| key.client_key()));
         let mut needed = kin::share(&self.cx, self.adopt_items(copy, added).await?).await?;
         let (current, removed) = put_off.with(|put_off| {
@@ -273,7 +275,10 @@ impl CatchUp {
             let is_safe = |(key, _): &Difference| !put_off.unfinished.contains(key);
             put_off.differences.extract_if(.., is_due).filter(is_safe).partition(|(_, item)| item.is_some())
         });
-        needed.extend(kin::share(&self.cx, self.adopt_items(copy, current).await?).await?);
+        let (staged, current): (Vec<_>, _) = Vec::into_iter(current).partition(|(key, _)| key.is_staged_row());
+        for items in [current, staged] {
+            needed.extend(kin::share(&self.cx, self.adopt_items(copy, items).await?).await?);
+        }
         self.adopt_items(copy, removed).await?;
         Ok(needed)
     }

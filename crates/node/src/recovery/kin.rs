@@ -46,7 +46,7 @@ pub(super) async fn share(cx: &Cx, wanted: Vec<Located>) -> Result<Vec<Located>>
 fn lenders(view: &View, sought: BTreeMap<Key, BTreeSet<Version>>) -> Result<BTreeMap<(Key, Version), Key>> {
     let mut lenders = BTreeMap::new();
     for (key, mut names) in sought {
-        let mut versions = history::versions(view, &key);
+        let mut versions = history::with_staged(view, &key);
         while !names.is_empty()
             && let Some((lender, record)) = versions.next().transpose()?
         {
@@ -59,7 +59,7 @@ fn lenders(view: &View, sought: BTreeMap<Key, BTreeSet<Version>>) -> Result<BTre
 
 /// Returns those to fetch now, and those that can share their blobs afterwards.
 pub(super) async fn sift(cx: &Cx, wanted: Vec<Located>) -> Result<(Vec<Located>, Vec<Located>)> {
-    if !wanted.iter().any(|blob| blob.key.is_kept()) {
+    if !wanted.iter().any(|blob| blob.key.is_in_history()) {
         return Ok((wanted, Vec::new()));
     }
     let mut seen = BTreeSet::new();

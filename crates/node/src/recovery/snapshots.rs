@@ -222,9 +222,9 @@ fn changes(
     kept_from: Stamp,
     from: &Key,
 ) -> impl Iterator<Item = Result<(Key, Option<Item>)>> {
-    let group_of = |key: &Key| if key.is_kept() { key.client_key().history().start } else { key.clone() };
+    let group_of = |key: &Key| if key.is_in_history() { key.client_key().history().start } else { key.clone() };
     let rest = &keys[keys.partition_point(|key| *key < group_of(from))..];
-    rest.chunk_by(move |one, next| next.is_kept() && group_of(one) == group_of(next)).flat_map(move |group| {
+    rest.chunk_by(move |one, next| next.is_in_history() && group_of(one) == group_of(next)).flat_map(move |group| {
         let history = group[0].starts_history().then(|| view.items(&Span::prefix(group[0].clone()).from(from)));
         let added = history
             .into_iter()

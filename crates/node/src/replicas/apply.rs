@@ -80,12 +80,17 @@ pub(super) fn apply(
         Command::DeleteSpan(deletion) => {
             return Applying { replicas, env, range, as_of, time }.delete_span(id, *deletion);
         }
+        Command::Install(install) => return Applying { replicas, env, range, as_of, time }.install(*install),
         Command::Resolve(resolution) => Applying { replicas, env, range, as_of, time }.resolve(resolution)?,
         Command::EraseDecision(holder) => Applying { replicas, env, range, as_of, time }.erase_decision(&holder)?,
         Command::EraseTombstones { keys, up_to, folder } => {
             for key in &keys {
                 let erased = tombstones::take(env.store.writable(custody), key, |it| it.stamp <= up_to)?;
-                erased.iter().for_each(|tombstone| replica.stamps.erase_in(folder, tombstone));
+                match erased {
+                    Some(tombstone) if key.is_history_tombstone() => replica.stamps.erase_of_history(tombstone.stamp),
+                    Some(tombstone) => replica.stamps.erase_in(folder, &tombstone),
+                    None => {}
+                }
             }
         }
         Command::EraseKept(keys) => Applying { replicas, env, range, as_of, time }.erase_kept(&keys)?,

@@ -44,7 +44,13 @@ impl Applying<'_> {
             BatchPhase::Stage | BatchPhase::Borrow => unreachable!("staging judges no clause"),
             BatchPhase::Refuse(outcome) => return Ok(Fate::Written(Outcome::Batch(outcome))),
             BatchPhase::Prepare { .. } => {
-                intents.into_iter().try_for_each(|(key, intent)| self.lock(key, intent))?;
+                // A scan may show its versions before they have their stamps, and a copy keeps them where it has seen them.
+                let stamps = &self.replicas.at(self.range).stamps;
+                let order = stamps.tracks_histories().then(|| stamps.order());
+                for (key, mut intent) in intents {
+                    intent.keeping.iter_mut().for_each(|keeping| keeping.next.order = order);
+                    self.lock(key, intent)?;
+                }
             }
             BatchPhase::Commit { prepared, .. } => {
                 for (key, intent) in intents {

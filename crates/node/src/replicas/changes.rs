@@ -94,6 +94,7 @@ impl Written {
             self.swept_at = position.index;
         }
         keys.iter().for_each(|key| self.note_key(key));
+        keys.iter().filter(|key| key.is_kept()).for_each(|key| self.note_key(&key.client_key().history_tombstone()));
         deletes.into_iter().for_each(|span| self.note_span(span.with_histories()));
         match histories.zip(proposal.time) {
             Some((HistoryChange::Extends, time)) => {

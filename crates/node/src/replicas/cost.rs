@@ -2,14 +2,16 @@
 //!
 //! A command's own length says little: a move names two keys, and writes a whole row, or under a rule three.
 
-use super::{Replica, history, receipts};
+use super::{Replica, history, receipts, staging::KeyInstall};
 use crate::{
     env::{Env, RECEIPT_BYTES},
     records::page,
 };
-use oncekv_replication::{Action, BatchPhase, Command, EditCommand, Effect, Resolution, SpanDeletion, WriteCommand};
-use oncekv_storage::{Cost, Result, RowSize};
-use oncekv_types::{Form, Key, RangeId, VersionId};
+use oncekv_replication::{
+    Action, BatchPhase, Command, EditCommand, Effect, Put, Resolution, SpanDeletion, StageCommand, WriteCommand,
+};
+use oncekv_storage::{Cost, Result, RowSize, Settings};
+use oncekv_types::{Fingerprint, Form, Key, RangeId, VersionId};
 use oncekv_wire::{Clause, Deed, Holder, NewValue, Section};
 use std::{cell::Cell, time::Duration};
 
@@ -27,6 +29,7 @@ pub fn of(env: &Env, replica: &Replica, command: &Command) -> Result<Cost> {
         Command::Write(write) => sum.write(write)?,
         Command::DeleteSpan(deletion) => sum.delete_span(deletion)?,
         Command::Resolve(resolution) => sum.resolve(resolution)?,
+        Command::Install(install) => sum.cost.row_bytes = install.row_bytes,
         Command::EraseKept(keys) => keys.iter().for_each(|key| sum.cost.row_bytes += removal_bytes(key)),
         Command::EraseTombstones { keys, .. } => keys.iter().for_each(|key| sum.row(key.raw().len())),
         Command::CleanBundles(flags) => flags.iter().for_each(|_| sum.row(replica.range().span.start.raw().len())),
@@ -83,9 +86,22 @@ pub fn deletion_bytes(key: &Key, kept: Option<RowSize>) -> u64 {
     removal_bytes(key) + kept.map_or(0, |size| item_bytes(key, size) + row_bytes(key) + SHORT.row_bytes)
 }
 
+/// Each staged row goes, and so may the one in its place. Its blobs' rows are written anew.
+pub fn install_bytes(KeyInstall { is_dropped, taken, restamped, .. }: &KeyInstall, storage: &Settings) -> u64 {
+    let stored = |(key, item): &(Key, _)| item_bytes(key, RowSize::of(item, storage));
+    let take =
+        |row: &(Key, _)| removal_bytes(&row.0) + if *is_dropped { 0 } else { removal_bytes(&row.0) + stored(row) };
+    taken.iter().map(take).chain(restamped.iter().map(stored)).sum()
+}
+
 /// What a delete that keeps a version adds to the merged index: a marker, a tombstone, and a little in the version's own row.
 pub fn marker_bytes(key: &Key) -> u64 {
     2 * row_bytes(key)
+}
+
+fn blobs_of(put: &Put) -> impl Iterator<Item = Fingerprint> + use<> {
+    let base = if let Form::Delta { base, .. } = put.form { Some(base.blob.fingerprint) } else { None };
+    [put.form.stored().unwrap_or(put.fingerprint)].into_iter().chain(base)
 }
 
 fn row_bytes(key: &Key) -> u64 {
@@ -183,15 +199,14 @@ impl<'a> Sum<'a> {
         let keeps = !key.is_hidden() && (write.keep.is_some() || self.keeps(key));
         match &write.action {
             Action::Put(put) | Action::Edit(_, Some(put)) | Action::Rebase { put, .. } | Action::Stage { put, .. } => {
-                let base = if let Form::Delta { base, .. } = put.form { Some(base.blob.fingerprint) } else { None };
-                let blobs = [put.form.stored().unwrap_or(put.fingerprint)].into_iter().chain(base);
-                self.store(key, RowSize::new(&put.attributes, 0, blobs, &self.env.settings.storage), keeps)?;
+                self.store(key, RowSize::new(&put.attributes, 0, blobs_of(put), &self.env.settings.storage), keeps)?;
             }
             Action::Edit(EditCommand { effect: Effect::Extend(extension), .. }, None) => {
                 let old = self.size(key)?;
                 let row_bytes = LONGEST.row_bytes.min(old.row_bytes + extension.patch.len() as u64);
                 self.store(key, RowSize { row_bytes, ..old }, keeps)?;
             }
+            Action::StageRow(stage) => self.stage_row(key, stage)?,
             Action::Erase(_) => {
                 // Which version comes back depends on all the erasures before it. Its old row goes, so nothing lasts.
                 self.cost.row_bytes += 2 * removal_bytes(key) + item_bytes(key, LONGEST);
@@ -204,6 +219,23 @@ impl<'a> Sum<'a> {
             Action::Delete | Action::Edit(_, None) | Action::Nothing | Action::Batch(_) => {}
         }
         Ok(())
+    }
+
+    fn stage_row(&mut self, key: &Key, StageCommand { row, put, lender, .. }: &StageCommand) -> Result<()> {
+        let Some(row) = row else {
+            // It is a step in freeing room.
+            self.cost.row_bytes += removal_bytes(key) + item_bytes(key, SHORT);
+            return Ok(());
+        };
+        let blobs = put.iter().flat_map(blobs_of);
+        let mut size = RowSize::new(&row.attributes, 0, blobs, &self.env.settings.storage);
+        if let Some(lender) = lender {
+            // Its row is written again, with its blobs flagged as shared.
+            let lent = self.size(lender)?;
+            self.cost.row_bytes += item_bytes(lender, lent);
+            size = if put.is_none() { size.or_larger(RowSize { disk_bytes: 0, ..lent }) } else { size };
+        }
+        self.store(key, size, false)
     }
 
     fn batch(&mut self, holder: &Holder, phase: &BatchPhase, clauses: &[Clause]) -> Result<()> {

@@ -1,4 +1,4 @@
-//! How many keys and bytes a range holds. Kept versions count as internal keys, and only with their stored bytes.
+//! How many keys and bytes a range holds. Kept versions and staged rows count as internal keys, and only with their stored bytes.
 //!
 //! Those are what an empty replica would store: each blob once for each client's key, however many of its versions have it.
 //! An entry goes by the blobs that this node shares, which may be fewer. So `upkeep/survey.rs` counts such ranges again.
@@ -49,9 +49,9 @@ impl Count {
         let count = |item: Option<&Item>| {
             item.map_or_else(Self::default, |item| Self {
                 keys: 1,
-                bytes: if key.is_kept() { 0 } else { item.size_bytes() as i64 },
+                bytes: if key.is_in_history() { 0 } else { item.size_bytes() as i64 },
                 stored_bytes: item.stored_bytes() as i64,
-                internal_keys: (key.is_in(Space::Internal) || key.is_kept()).into(),
+                internal_keys: (key.is_in(Space::Internal) || key.is_in_history()).into(),
                 estimated: false,
             })
         };

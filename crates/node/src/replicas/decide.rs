@@ -30,7 +30,9 @@ pub fn decide(old_item: Option<&Item>, version: Version, condition: &Condition, 
             (Effect::Refuse(misfit), _) => return Decision::Refuse(Outcome::Misfit(misfit)),
             (Effect::Nothing | Effect::Extend(_), _) => return Decision::Void,
         },
-        Action::Erase(_) | Action::Rebase { .. } => panic!("{action:?} is judged against its key's history"),
+        Action::Erase(_) | Action::Rebase { .. } | Action::StageRow(_) => {
+            panic!("{action:?} is judged against its key's history")
+        }
     };
     if matches!(form, Form::Delta { base, .. } if old_item.map(Item::base_version) != Some(base.blob.version)) {
         return Decision::Void;

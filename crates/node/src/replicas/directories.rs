@@ -7,7 +7,7 @@
 
 use super::{Replicas, history};
 use oncekv_storage::{Record, Result, View};
-use oncekv_types::{Key, MAX_VERSIONS, Selector, Stamp, Unique, VersionId};
+use oncekv_types::{Key, MAX_VERSIONS, Order, Selector, Stamp, Unique, VersionId};
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::{Arc, Mutex},
@@ -29,8 +29,8 @@ type Filed = (Key, Unique, Arc<Mutex<Directory>>);
 struct Directory {
     /// It has every version that was kept at this stamp of its range, and some that had been erased by then.
     up_to: Stamp,
-    /// For each id, the [order](oncekv_types::Item::order) of the newest version that has had it.
-    orders: BTreeMap<VersionId, u128>,
+    /// For each id, the order of the newest version that has had it.
+    orders: BTreeMap<VersionId, Order>,
 }
 
 /// For a job, with a view of the same moment.
@@ -60,7 +60,7 @@ impl Directories {
 
 impl Directory {
     /// Also returns whether it has seen a later view than this, in which the range has that stamp.
-    fn find(&mut self, view: &View, key: &Key, id: VersionId, up_to: Stamp) -> Result<(Option<u128>, bool)> {
+    fn find(&mut self, view: &View, key: &Key, id: VersionId, up_to: Stamp) -> Result<(Option<Order>, bool)> {
         if self.up_to < up_to {
             self.extend(view, key, up_to)?;
         }
@@ -77,8 +77,9 @@ impl Directory {
             if item.stamp() < self.up_to {
                 break;
             }
+            let order = item.kept_order().expect("it is kept");
             for id in [item.id(), VersionId::Named(item.version), VersionId::Named(item.first_version())] {
-                self.orders.entry(id).and_modify(|order| *order = item.order().min(*order)).or_insert(item.order());
+                self.orders.entry(id).and_modify(|newest| *newest = order.max(*newest)).or_insert(order);
             }
         }
         self.up_to = up_to;
@@ -87,11 +88,15 @@ impl Directory {
 }
 
 impl Finder {
-    /// The newest of the key's kept versions that matches.
+    /// The newest of the key's kept versions that matches. A bundle is sought in all its rows.
     pub fn select(&self, view: &View, key: &Key, selector: Selector) -> Result<Option<(Key, Record)>> {
+        let Selector::Version(id) = selector else {
+            // A manifest passes between a key's rows, so one view must show them all.
+            return history::first_match(history::with_staged(view, key), selector);
+        };
         let mut kept = history::kept(view, key).peekable();
         let near = history::first_match(kept.by_ref().take(WALKED_VERSIONS), selector)?;
-        let (None, Selector::Version(id), Some(Ok((next, _)))) = (&near, selector, kept.peek()) else {
+        let (None, Some(Ok((next, _)))) = (&near, kept.peek()) else {
             return if near.is_some() { Ok(near) } else { history::first_match(kept, selector) };
         };
         let (order, is_ahead) = self
@@ -100,7 +105,7 @@ impl Finder {
             .lock()
             .expect("a panic ends the node")
             .find(view, key, id, self.up_to)?;
-        let rest = order.map(|order| view.items(&next.versions_from(order)));
+        let rest = order.map(|order| history::kept_from(view, key, next.order().min(Some(order))));
         match history::first_match(rest.into_iter().flatten(), selector)? {
             // A later view has made it, so it may lack a version that this one still has. Only `null` can name two.
             found if is_ahead && (found.is_none() || id == VersionId::Null) => history::first_match(kept, selector),

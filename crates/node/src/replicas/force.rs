@@ -155,10 +155,11 @@ fn stamps_after_loss(env: &Env, span: &Span, known: Stamps) -> Result<Stamps> {
     if !known.have_begun() && env.formats.active() < Format::FIFTH {
         return Ok(known);
     }
-    let (mut last, mut has_kept) = (known.last, known.has_kept);
+    let (mut last, mut has_kept, mut greatest_order) = (known.last, known.has_kept, known.greatest_order);
     for row in env.store.view().items(span) {
         let (key, record) = row?;
-        (last, has_kept) = (last.max(record.item.stamp()), has_kept || key.is_kept());
+        (last, has_kept) = (last.max(record.item.stamp()), has_kept || key.is_in_history());
+        greatest_order = greatest_order.max(record.item.versioning().order.unwrap_or_default());
     }
     let (kept, last, now_unix_ms) = (last, Stamp(last.0 + 1).max(Stamp::at(env.clock.time())), env.today_unix_ms());
     // An earlier recovery from the same copies had the same era.
@@ -175,6 +176,8 @@ fn stamps_after_loss(env: &Env, span: &Span, known: Stamps) -> Result<Stamps> {
         has_had_tombstones: true,
         has_had_expiries: true,
         has_kept,
+        histories_from: known.histories_from.map(|_| last),
+        greatest_order: if greatest_order < last { Stamp(0) } else { greatest_order },
         // With any serial, a leader reads the rules before it takes a write.
         rules: match crate::writes::revived_rules::must_stay_noted(known.rules, env) {
             true => known.rules,
@@ -267,9 +270,17 @@ fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, rem
     for (position, proposal) in Vec::from_iter(entries) {
         let position = position.expect("the log holds it");
         let place = env.store.writable(replicas.custody).take_entry(range, position.index);
-        let Some(proposal) = proposal else { continue };
+        let Some(mut proposal) = proposal else { continue };
         let entry = AsOf { generation, index: position.index };
+        if let Command::Install(install) = &mut proposal.command {
+            for key in std::mem::take(&mut install.keys) {
+                let as_of = env.store.view().item(&key)?.and_then(|record| record.as_of);
+                let is_gone = remains.absences.is_gone_after(&key, range, entry.index);
+                install.keys.extend((as_of.is_none_or(|as_of| precedes(as_of, entry)) && !is_gone).then_some(key));
+            }
+        }
         let is_wanted = match &proposal.command {
+            Command::Install(_) | Command::FenceMirrors { .. } => true,
             Command::Write(write) if write.batch().is_some() => {
                 precedes_none(env, &proposal.command, entry, remains)?
                     && !remains.did_nothing(write, proposal.id, entry)
@@ -301,7 +312,6 @@ fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, rem
             | Command::KeepBasesInPlace(_)
             | Command::NoteBasesMarked { .. } => false,
             Command::Reconfigure { .. }
-            | Command::FenceMirrors { .. }
             | Command::Split { .. }
             | Command::Intend { .. }
             | Command::Absorb { .. }

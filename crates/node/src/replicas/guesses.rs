@@ -28,8 +28,9 @@ impl Certainty {
             let name = receipts::key(&write.key, text);
             loss.touches_rows(NodeTable::Receipts, &name, &[&name[..], &[0]].concat())
         });
-        let mut judged =
-            write.batch().into_iter().flat_map(|batch| batch.keys()).chain(reads_item(write).then_some(&write.key));
+        let lender = if let Action::StageRow(stage) = &write.action { stage.lender.as_ref() } else { None };
+        let others = write.batch().into_iter().flat_map(|batch| batch.keys()).chain(lender);
+        let mut judged = others.chain(reads_item(write).then_some(&write.key));
         Self { as_of, is_guess: judged.any(|key| loss.touches_item(key)), may_be_repeat }
     }
 
@@ -52,5 +53,5 @@ impl Certainty {
 pub(super) fn reads_item(write: &WriteCommand) -> bool {
     write.condition != Condition::default()
         || write.mirror.is_some()
-        || matches!(write.action, Action::Edit(..) | Action::Erase(_))
+        || matches!(write.action, Action::Edit(..) | Action::Erase(_) | Action::StageRow(_))
 }

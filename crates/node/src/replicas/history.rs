@@ -9,7 +9,8 @@ use minicbor::{CborLen, Decode, Encode};
 use oncekv_replication::Searched;
 use oncekv_storage::{Located, Record, Result, View};
 use oncekv_types::{
-    Fingerprint, Item, Keep, Key, MAX_VERSIONS, Selector, Span, Stamp, Stamped, Unique, Version, VersionId, VersionInfo,
+    Fingerprint, Item, Keep, Key, MAX_VERSIONS, Order, Selector, Span, Stamp, Stamped, Unique, Version, VersionId,
+    VersionInfo,
 };
 use std::collections::BTreeMap;
 
@@ -33,7 +34,23 @@ pub fn versions<'a>(view: &'a View, key: &Key) -> impl Iterator<Item = Result<(K
 
 /// The newest first.
 pub fn kept<'a>(view: &'a View, key: &Key) -> impl Iterator<Item = Result<(Key, Record)>> + use<'a> {
-    [key.history()].into_iter().flat_map(|history| view.items(&history))
+    kept_from(view, key, None)
+}
+
+/// The same, without those that are newer than this.
+pub fn kept_from<'a>(
+    view: &'a View,
+    key: &Key,
+    order: Option<Order>,
+) -> impl Iterator<Item = Result<(Key, Record)>> + use<'a> {
+    [key.kept_versions().from(&key.row(order))].into_iter().flat_map(|span| view.items(&span))
+}
+
+/// All that may have blobs of the key: its newest version, its staged rows, and its other versions.
+pub fn with_staged<'a>(view: &'a View, key: &Key) -> impl Iterator<Item = Result<(Key, Record)>> + use<'a> {
+    let staged = [key.staged_rows()].into_iter().flat_map(|span| view.items(&span));
+    let mut versions = versions(view, key);
+    versions.next().into_iter().chain(staged).chain(versions)
 }
 
 /// The hidden keys of the key's unnamed versions from there on. It may take 10 ms, so it is not for the loop.
@@ -52,7 +69,7 @@ pub fn unseen<'a>(view: &'a View, key: &Key, up_to: Stamp) -> impl Iterator<Item
 pub fn select_after(view: &View, key: &Key, id: VersionId, searched: &Searched) -> Result<Option<(Key, Record)>> {
     let newer = unseen(view, key, searched.up_to);
     // Only the null id can have passed to an older version, if the one that was found has been erased since.
-    let older = searched.found.iter().flat_map(|found| view.items(&key.history().from(found)));
+    let older = searched.found.iter().flat_map(|found| kept_from(view, key, found.order()));
     first_match(newer.chain(older.take(if id == VersionId::Null { usize::MAX } else { 1 })), Selector::Version(id))
 }
 
@@ -68,9 +85,13 @@ fn has_enough_markers(view: &View, key: &Key) -> Result<bool> {
     newest.process_results(|rows| rows.take_while(|(_, it)| it.item.is_marker()).count() == MOST_MARKERS_IN_A_ROW)
 }
 
-/// Looks among the newest versions of the same client's key.
+/// Looks under the same row, staged or installed, and among the newest of the same client's key.
 pub fn locate(view: &View, key: &Key, blob: Version) -> Result<Option<Located>> {
-    let mut newest = versions(view, &key.client_key()).take(NEWEST_SEARCHED);
+    let own = key.client_key();
+    let twin = if key.is_staged_row() { own.row(key.order()) } else { own.staged_row(key.order()) };
+    let twin = view.item(&twin)?.map(|record| Ok((twin, record)));
+    let staged = [own.staged_rows()].into_iter().flat_map(|span| view.items(&span).take(NEWEST_SEARCHED));
+    let mut newest = twin.into_iter().chain(versions(view, &own).take(NEWEST_SEARCHED)).chain(staged);
     newest.find_map(|row| row.map(|(key, record)| record.locate_version(&key, blob)).transpose()).transpose()
 }
 
@@ -80,13 +101,13 @@ pub fn is_parted(view: &View, range: &Span, at: &Key) -> Result<bool> {
     Ok(parted.find_map(|key| view.keys(&key.history()).next()).transpose()?.is_some())
 }
 
-/// The span's items, without the kept versions. A key that has only those comes with no record, so that a walk can count it as work.
+/// The span's items, without the histories. A key that has only one comes with no record, so that a walk can count it as work.
 pub fn skipping<'a>(view: &'a View, span: &Span) -> impl Iterator<Item = Result<(Key, Option<Record>)>> + use<'a> {
     let (span, mut rows, mut last) = (span.clone(), view.items(span), None);
     std::iter::from_fn(move || {
         for steps in 1.. {
             let key = match rows.next()? {
-                Ok((key, _)) if key.is_kept() => key.client_key(),
+                Ok((key, _)) if key.is_in_history() => key.client_key(),
                 row => return Some(row.map(|(key, record)| (last.insert(key).clone(), Some(record)))),
             };
             if steps % STEPS_BEFORE_SEEK == 0 {
@@ -109,6 +130,8 @@ pub struct Replacement<'a> {
     /// The version of its marker, if it deletes.
     pub marker: Option<Version>,
     pub unix_ms: u64,
+    /// That of its entry, unless it is the stamp.
+    pub order: Option<Stamp>,
 }
 
 /// The keys that a replica in some shape has found to be full, and their counts. A client that insists then costs no walk each time.
@@ -127,7 +150,7 @@ impl FullKeys {
         if self.0.get(key).is_some_and(|&(then, count)| then == shape && count > most) {
             return Ok(None);
         }
-        let count = view.keys(&key.history()).try_fold(0, |count, key| key.map(|_| count + 1))?;
+        let count = view.keys(&key.kept_versions()).try_fold(0, |count, key| key.map(|_| count + 1))?;
         if count > most && self.0.insert(key.clone(), (shape, count)).is_none() && self.0.len() > Self::MOST {
             self.0.clear();
         }
@@ -167,7 +190,7 @@ pub struct Keeping {
 impl Replacement<'_> {
     /// `None` if the key can keep no more. A range whose end has a zero byte may have no room for its history at all.
     pub fn plan(self, view: &View, (range, shape): (&Span, Unique), full: &mut FullKeys) -> Result<Option<Keeping>> {
-        let Self { key, old, keep, searched, mut marker, unix_ms } = self;
+        let Self { key, old, keep, searched, mut marker, unix_ms, order } = self;
         let namesake = keep.given_id().map(|id| select_after(view, key, id, searched)).transpose()?.flatten();
         // A copy's source may no longer be suspended, and keep its null version. If not, the next restore or comparison destroys that.
         let expires_copy = keep.is_expiry && old.is_some_and(Item::is_copy);
@@ -194,9 +217,7 @@ impl Replacement<'_> {
         let most_before = MAX_VERSIONS - usize::from(keeps_old) - 1 + usize::from(erases.is_some());
         let mut before = match old.and_then(|old| old.versioning.as_deref()) {
             Some(info) => info.most_older,
-            None => {
-                view.items(&key.history()).next().transpose()?.map_or(0, |it| it.1.item.versioning().most_older + 1)
-            }
+            None => kept(view, key).next().transpose()?.map_or(0, |it| it.1.item.versioning().most_older + 1),
         };
         let deletes_nothing = keep.is_of_format_6 && old.is_none() && marker.is_some() && keep.restores.is_none();
         // A value can always be deleted, or overwritten if it isn't kept. A marker can always replace the null version.
@@ -215,6 +236,7 @@ impl Replacement<'_> {
             is_named: !keep.is_suspended || spares_null,
             most_older: before + u32::from(keeps_old),
             first_version: keep.first_version(),
+            order,
             ..VersionInfo::default()
         };
         let marker = marker.filter(|_| keep.leaves_marker());
@@ -260,6 +282,7 @@ impl Keeping {
             most_older: self.next.most_older.saturating_sub(1),
             shared_bytes: old.blobs().filter(is_shared).map(|blob| blob.fingerprint.size_bytes).sum(),
             replaced_unix_ms: Some(self.unix_ms),
+            order: self.next.order,
             ..old.versioning()
         };
         let stamped = Stamped { stamp, shares_date: old.shares_date(), ..old.stamped.unwrap_or_default() };

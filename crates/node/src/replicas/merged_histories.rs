@@ -90,7 +90,8 @@ impl Stopgaps {
 
 /// No older version has a later stamp than the item's write, and each newer one has.
 fn stopgap(item: &Item, replaced_unix_ms: u64) -> Item {
-    let info = VersionInfo { replaced_unix_ms: Some(replaced_unix_ms), ..item.versioning() };
+    let order = item.versioning().order.map(|order| Stamp(order.0 + 1));
+    let info = VersionInfo { replaced_unix_ms: Some(replaced_unix_ms), order, ..item.versioning() };
     let (stamp, shares_date) = (Stamp(item.stamp().0 + 1), item.shares_date());
     let stamped = Stamped { stamp, shares_date, ..item.stamped.unwrap_or_default() };
     Item { stamped: Some(stamped), versioning: Some(info.into()), ..item.clone() }

@@ -52,6 +52,7 @@ mod salvage;
 pub mod settle;
 pub mod spares;
 pub mod split;
+pub mod staging;
 pub mod stalls;
 mod standing;
 pub mod steer;

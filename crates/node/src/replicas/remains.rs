@@ -407,7 +407,9 @@ impl Remains {
     pub fn note(&mut self, key: Key, setback: Setback) {
         let (key, setback) = key.staged_for().map_or((key, setback), |key| (key, Setback::Torn));
         tracing::warn!(?key, ?setback, "a forced recovery may have cost this key its last write");
-        match key.is_kept() {
+        match key.is_in_history() {
+            // A staged value may be the last copy of its source's last write.
+            true if key.order().is_none() => _ = self.setbacks.entry(key.client_key()).or_insert(Setback::Older),
             true => _ = self.setbacks.entry(key.client_key()).or_insert(Setback::LostVersion),
             false => _ = self.setbacks.insert(key, setback),
         }

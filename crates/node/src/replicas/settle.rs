@@ -48,6 +48,7 @@ pub(super) fn entry_time(replica: &Replica, env: &Env) -> Option<EntryTime> {
         resumed,
         run: resumed.map(|_| env.uptime.run().id),
         rules: None,
+        tracks_histories: env.formats.active() >= Format::SEVENTH && !replica.stamps.tracks_histories(),
     })
 }
 

@@ -63,6 +63,7 @@ impl Replay {
     fn add_if_misjudged(&mut self, store: &Store, command: &Command) -> bool {
         let (is_of_batch, reads_item) = match command {
             Command::Write(write) => (write.batch().is_some(), guesses::reads_item(write)),
+            Command::Install(_) => (false, true),
             other => (matches!(other, Command::Resolve(_)), false),
         };
         let may_be_void = |span: &Span| self.mislocked.overlaps(span) || rows::others_may_be_lost(store, span);

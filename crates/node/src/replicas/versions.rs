@@ -24,7 +24,8 @@ impl Applying<'_> {
         let unix_ms = self.time.expect("an entry with no time keeps nothing").unix_ms;
         let replica = self.replicas.at(self.range);
         let range = (&replica.group.range().span, replica.shape());
-        Replacement { key, old, keep, searched, marker, unix_ms }.plan(
+        let order = Some(replica.stamps.order()).filter(|order| *order != replica.stamps.last);
+        Replacement { key, old, keep, searched, marker, unix_ms, order }.plan(
             self.env.store.view(),
             range,
             &mut replica.full_keys,
@@ -166,14 +167,34 @@ impl Applying<'_> {
         Ok(Outcome::Erased { was_marker })
     }
 
-    fn note_destroyed(&mut self, name: &Key) {
+    /// Every entry that erases a kept version, or changes what clients can tell of it, comes through here.
+    pub fn note_history_changed(&mut self, hidden: &Key) {
         let replica = self.replicas.at(self.range);
-        if let Some(time) = self.time.filter(|time| !time.skips_tombstones && replica.range().span.contains(name)) {
-            let tombstone =
-                Tombstone { stamp: replica.stamps.last, past: Past::of(0, time.unix_ms), ..Tombstone::default() };
-            replica.stamps.has_had_tombstones = true;
-            tombstones::save(self.env.store.writable(self.replicas.custody), name, &tombstone);
+        replica.full_keys.note_erased(hidden);
+        if replica.stamps.tracks_histories() && !self.leave_tombstone(&hidden.client_key().history_tombstone()) {
+            let stamps = &mut self.replicas.at(self.range).stamps;
+            stamps.erase_of_history(stamps.last);
         }
+    }
+
+    /// For the mirror of release 0.6.0, until format 7.
+    fn note_destroyed(&mut self, name: &Key) {
+        if !self.replicas.at(self.range).stamps.tracks_histories() {
+            self.leave_tombstone(name);
+        }
+    }
+
+    /// Returns whether there was room for it.
+    fn leave_tombstone(&mut self, name: &Key) -> bool {
+        let replica = self.replicas.at(self.range);
+        let Some(time) = self.time.filter(|time| !time.skips_tombstones && replica.range().span.contains(name)) else {
+            return false;
+        };
+        let tombstone =
+            Tombstone { stamp: replica.stamps.last, past: Past::of(0, time.unix_ms), ..Tombstone::default() };
+        replica.stamps.has_had_tombstones = true;
+        tombstones::save(self.env.store.writable(self.replicas.custody), name, &tombstone);
+        true
     }
 
     /// S3 has shown it by that name, while a newer version was `null`.
@@ -184,6 +205,7 @@ impl Applying<'_> {
         if let Some(old) = old.filter(|old| old.item.id() == VersionId::Null && !stays(&old.item)) {
             let versioning = Some(VersionInfo { is_named: true, ..old.item.versioning() }.into());
             self.store(hidden, Some(&old), Item { versioning, ..old.item.clone() }, as_of(&old), Place::default());
+            self.note_history_changed(hidden);
         }
         Ok(())
     }

@@ -78,6 +78,7 @@ impl Applying<'_> {
                 self.lock(&write.key, Intent { holder: batch.holder, aim: Aim::Discard, keeping: None })?;
                 self.change(version, &mut write, (Action::Put(put), body), &certainty, place)?
             }
+            Action::StageRow(stage) => self.stage_row(version, &write.key, *stage, &certainty, place)?,
             Action::Batch(batch) => self.batch(*batch, |old| certainty.as_of(old))?,
             action @ (Action::Nothing | Action::Put(_) | Action::Edit(..) | Action::Delete) => {
                 self.change(version, &mut write, (action, body), &certainty, place)?
@@ -230,7 +231,7 @@ impl Applying<'_> {
     }
 
     /// Stamps and dates a key's next item, which takes the place of its tombstone.
-    fn date(&mut self, key: &Key, old: Option<&Record>, item: &mut Item, given: Option<GivenDate>) -> Result<()> {
+    pub fn date(&mut self, key: &Key, old: Option<&Record>, item: &mut Item, given: Option<GivenDate>) -> Result<()> {
         let Some(EntryTime { unix_ms, .. }) = self.time else { return Ok(()) };
         let before = match old {
             Some(Record { item: old, .. }) => {
@@ -323,9 +324,9 @@ impl Applying<'_> {
         replica.missed.replace(Some(&old.item), None);
         match self.time {
             None => past_dates::note_deleted(self.env, key, &old.item),
-            Some(_) if key.is_kept() => replica.full_keys.note_erased(key),
+            Some(_) if key.is_kept() => self.note_history_changed(key),
             // No client reads the changes or the dates of the others.
-            Some(_) if !key.is_in(Space::User) || key.is_staged() => {}
+            Some(_) if !key.is_in(Space::User) || key.is_hidden() => {}
             Some(EntryTime { unix_ms, skips_tombstones, .. }) => {
                 let tombstone =
                     Tombstone { identity: old.item.identity(), ..old.item.end(replica.stamps.last, unix_ms) };

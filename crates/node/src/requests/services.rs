@@ -154,6 +154,7 @@ impl Services {
             Request::GetStored { ref key, .. } => (key.clone(), Who::Reader),
             Request::TrimRange(ref bound) => (bound.clone(), Who::Leader),
             Request::AbsorbRange(_) => (Key::default(), Who::Leader),
+            Request::Install(ref install) => (install.from.clone(), Who::Leader),
             Request::FenceMirrors(ref span) => (span.start.clone(), Who::Leader),
             Request::Receipt { key, idempotency_key } => {
                 let read = Op::Client(self.cx.env(|env| format4::receipts::read(env, key.clone(), idempotency_key)));
@@ -365,6 +366,9 @@ impl Services {
                 Box::pin(mirror::get_stored(self.sources(), caller, key, room_bytes, has_base)).await
             }
             Request::FenceMirrors(span) => Box::pin(mirror::fence(&self.cx, span)).await.map(Response::Step),
+            Request::Install(install) => {
+                Box::pin(self.leader.installs.step(&self.cx, *install)).await.map(Response::Installed)
+            }
             Request::Scan { scan, page } => self.scans.start(caller, scan, page).await.map(Response::Page),
             Request::ScanChanges { scan, since, page } => {
                 Box::pin(self.scans.start_changes(caller, scan, since, page)).await.map(Response::Page)

@@ -24,7 +24,8 @@ pub fn decided(view: &View, intents: Vec<(Key, Intent)>, committed: &[BatchId]) 
         }
         if let Some(keeping) = keeping {
             decided.extend(keeping.erases.clone().map(|erased| (erased, None)));
-            // So they are the newest.
+            decided.extend(keeping.erases.iter().map(|_| (key.history_tombstone(), None)));
+            // So they are the newest, if the intent has no order.
             let stamp = Stamp(u64::MAX);
             let kept = view.item(&key)?.and_then(|mut old| {
                 old.item = keeping.kept(&old.item, None, stamp)?;

@@ -68,11 +68,9 @@ pub async fn erase_some(cx: &Cx, span: Span, is_due: impl Fn(&Tombstone) -> bool
     let Some(up_to) = due.iter().map(|(_, stamp)| *stamp).max() else { return Ok(next) };
     await_room(cx, &start, due.len()).await?;
     // The purge of `ada/` takes the key `ada` by itself. Any span that has that key lies in a folder above `ada/`.
-    let folder = match &due[..] {
-        [(only, _)] if *only == start => {
-            FolderDigest::around(&Span::prefix(Key::from_raw(&[only.raw(), b"/"].concat())))
-        }
-        _ => around,
+    let folder = match due.iter().all(|(key, _)| *key == start || *key == start.history_tombstone()) {
+        true => FolderDigest::around(&Span::prefix(Key::from_raw(&[start.raw(), b"/"].concat()))),
+        false => around,
     };
     let folder =
         (folder != FolderDigest::default() && cx.env(|env| env.formats.active() >= Format::SIXTH)).then_some(folder);

@@ -30,7 +30,7 @@ use oncekv_service::Response;
 use oncekv_storage::Record;
 use oncekv_types::{
     Blob, Change, ClusterTime, Condition, Error, Form, GivenDate, Guard, Item, Key, Limit, Moment, NodeId, Outcome,
-    RangeId, Rules, Selector, Term, Version, VersionId, Write,
+    RangeId, Rules, Selector, Stage, Term, Version, VersionId, Write,
 };
 use oncekv_wire::{DiskQueue, Encoding, Refusal};
 use std::{sync::Arc, time::Duration};
@@ -68,6 +68,8 @@ pub struct Leader {
     editor: Editor,
     pub turns: Turns,
     pub unmarked: crate::purge::Unmarked,
+    pub(super) last_staged: super::stage::LastStaged,
+    pub installs: super::install::Installs,
     admission: Shared<Admission>,
     dates: Shared<Dates>,
     pub permits: Shared<Permits>,
@@ -88,6 +90,8 @@ impl Leader {
             editor,
             turns: Turns::default(),
             unmarked: Default::default(),
+            last_staged: Default::default(),
+            installs: Default::default(),
             admission: Shared::default(),
             dates: Shared::default(),
             permits: Shared::default(),
@@ -167,6 +171,9 @@ impl Leader {
 
     async fn propose(self: &Arc<Self>, attempt: Box<Attempt>) -> Served<Outcome> {
         let (mut write, change, encoding) = self.unpack(*attempt);
+        if let Change::Stage(stage) = change {
+            return Box::pin(self.stage_row(write, *stage)).await;
+        }
         let Ready { range, version, ref mut command, ref mut blob, ref mut guarded_at, .. } = *write;
         let key = &command.key;
         *guarded_at = match &change {
@@ -210,7 +217,7 @@ impl Leader {
             Change::Erase(id) => Action::Erase(id),
             Change::Nothing => Action::Nothing,
             Change::Delete => Action::Delete,
-            Change::Patch(_) | Change::Batch(_) => unreachable!("it takes another way"),
+            Change::Patch(_) | Change::Batch(_) | Change::Stage(_) => unreachable!("it takes another way"),
         };
         let erased = if let Action::Erase(id) = command.action { Some(id) } else { None };
         if let Some(id) = erased.or_else(|| command.keep.as_ref()?.given_id()) {
@@ -225,6 +232,20 @@ impl Leader {
             self.dates.with(|dates| dates.end(dated, version, &outcome));
         }
         outcome
+    }
+
+    async fn stage_row(&self, mut write: Box<Ready>, stage: Stage) -> Served<Outcome> {
+        let key = write.command.key.clone();
+        if let Some(guard) = &stage.guard {
+            write.guarded_at = Some(self.pass_guard(&key, guard).await?);
+        }
+        let at = key.staged_row(stage.order);
+        let (command, blob) = match self.plan_staging(&key, write.version, stage).await? {
+            Ok(planned) => planned,
+            Err(refusal) => return Ok(Outcome::NotMirrored(refusal)),
+        };
+        (*write.command, write.blob) = (WriteCommand::new(at, Action::StageRow(command.into())), blob);
+        self.submit(write).await
     }
 
     async fn search(&self, key: &Key, id: VersionId, erases: bool) -> Served<Searched> {

@@ -4,6 +4,7 @@ mod health;
 mod load;
 
 use oncekv_placement::{Coordinator, Reporter, Settings, status_from_reports};
+use oncekv_service::Order;
 use oncekv_service::*;
 use oncekv_types::{Generation, Term, *};
 use std::time::Duration;

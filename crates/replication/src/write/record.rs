@@ -1,7 +1,7 @@
 //! A [`WriteCommand`]'s bytes in the log. Its action lies in several fields there, and a set of them that makes none is malformed.
 
 use super::{Action, BriefKey, EditCommand, Effect, MirrorCommand, Put, Searched, WriteCommand};
-use crate::{BatchCommand, BatchPhase};
+use crate::{BatchCommand, BatchPhase, StageCommand};
 use minicbor::{CborLen, Decode, Decoder, Encode, Encoder, decode, encode};
 use oncekv_types::{Condition, Keep, Key, ReceiptOptions, VersionId, format};
 use std::borrow::Cow::{self, Borrowed};
@@ -42,6 +42,9 @@ struct Record<'a> {
     /// Format 6.
     #[n(14)]
     lender: Option<Cow<'a, Key>>,
+    /// Format 7.
+    #[cbor(n(15), decode_with = "format::strict")]
+    row: Option<Cow<'a, Box<StageCommand>>>,
 }
 
 impl<'a> Record<'a> {
@@ -64,6 +67,7 @@ impl<'a> Record<'a> {
             mirror: mirror.as_ref().map(Borrowed),
             searched: searched.as_ref().map(Borrowed),
             lender: None,
+            row: None,
         };
         match action {
             Action::Nothing => Self { changes_nothing: true, ..deletion },
@@ -76,6 +80,7 @@ impl<'a> Record<'a> {
             }
             Action::Stage { put, batch } => Self { put: Some(Borrowed(put)), batch: Some(Borrowed(batch)), ..deletion },
             Action::Batch(batch) => Self { batch: Some(Borrowed(batch)), changes_nothing: true, ..deletion },
+            Action::StageRow(stage) => Self { row: Some(Borrowed(stage)), ..deletion },
         }
     }
 
@@ -93,6 +98,11 @@ impl<'a> Record<'a> {
             (false, put, Some(edit), None, None, None) if put.is_some() == (edit.effect == Effect::Put) => {
                 Action::Edit(edit, put)
             }
+            _ => return None,
+        };
+        let action = match (action, owned(self.row)) {
+            (action, None) => action,
+            (Action::Delete, Some(stage)) if self.key.is_staged_row() => Action::StageRow(stage),
             _ => return None,
         };
         Some(WriteCommand {

@@ -282,7 +282,8 @@ pub fn applied(outcome: Outcome) -> S3Result<Option<Written>> {
         | Outcome::Misfit(_)
         | Outcome::Unchanged
         | Outcome::Batch(_)
-        | Outcome::NotMirrored(_) => Err(mismatch()),
+        | Outcome::NotMirrored(_)
+        | Outcome::Staged => Err(mismatch()),
     }
 }
 

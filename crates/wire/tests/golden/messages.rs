@@ -470,6 +470,7 @@ fn skipped_stamps() {
         resumed,
         rules: None,
         run: None,
+        tracks_histories: false,
     };
     golden.record(time);
     let rules = std::num::NonZeroU64::new(1 << 50);

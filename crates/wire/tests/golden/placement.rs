@@ -2,7 +2,7 @@
 
 use crate::requests::{TALLY, route};
 use oncekv_golden::{Golden, samples::*};
-use oncekv_service::*;
+use oncekv_service::{Order, *};
 use oncekv_types::{Generation, *};
 
 const CURSOR: BulletinCursor = BulletinCursor { coordinator: UNIQUE, news: 1, backlog: 2 };

@@ -16,6 +16,8 @@ fn versions() {
         shared_bytes: 2,
         replaced_unix_ms: Some(3),
         first_version: Some(UNIQUE),
+        order: None,
+        staged: None,
     };
     let kept = Item { versioning: Some(info.into()), ..item() };
     let keep = Some(Keep { every_s: Some(600), is_suspended: true, restores: Some(UNIQUE), ..Keep::default() });

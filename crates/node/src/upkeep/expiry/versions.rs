@@ -88,7 +88,7 @@ fn list(
 /// The newest first.
 fn due_of(view: &View, key: &Key, (rules, delays): (&Rules, &CommitDelays), today_unix_ms: u64) -> Result<Vec<Key>> {
     let has_come = |end: Option<u64>| end.is_some_and(|end| end <= today_unix_ms);
-    let rows = view.items(&key.history()).map_ok(|(hidden, record)| {
+    let rows = view.items(&key.kept_versions()).map_ok(|(hidden, record)| {
         (hidden, delays.commit_unix_ms(record.item.replaced_unix_ms().expect("it is kept")), record.item.is_marker())
     });
     let mut rows: Vec<_> = rows.try_collect()?;

@@ -12,6 +12,7 @@ pub use build::Layout;
 pub use traffic::Traffic;
 
 use oncekv_placement::{Coordinator, Reporter, Settings};
+use oncekv_service::Order;
 use oncekv_service::*;
 use oncekv_types::*;
 use rand::{RngExt, rngs::StdRng};
