@@ -46,6 +46,17 @@ pub enum AccessError {
     /// 409.
     #[error("this kind of access key needs format {0}; run `oncekv finish-upgrade`")]
     OldFormat(Format),
+    /// 409.
+    #[error("a shorter or a longer prefix is a copy already; promote that first")]
+    OverlapsCopy,
+    /// 409.
+    #[error("this prefix is not a copy")]
+    NotACopy,
+    /// 409.
+    #[error(
+        "the prefix lies in a bucket whose versioning or lifecycle is not its source's; set those as they are there"
+    )]
+    BucketDiffers,
     #[error(transparent)]
     Store(#[from] Error),
 }

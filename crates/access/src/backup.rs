@@ -15,6 +15,20 @@ pub trait Exported: Send + Sync {
     /// Adds none unless all are valid, and the result is within the registry's limits.
     fn import<'a>(&'a self, through: Arc<dyn Service>, records: &'a RawValue)
     -> BoxFuture<'a, Result<(), AccessError>>;
+    /// For a copy: replaces all the records within its prefix. One in which the prefix lies is only added, if the caller covers it.
+    fn replace<'a>(
+        &'a self,
+        caller: &'a Grant,
+        through: Arc<dyn Service>,
+        prefix: &'a str,
+        records: &'a RawValue,
+    ) -> BoxFuture<'a, Result<(), AccessError>>;
+    /// Those that `replace` would take.
+    fn export_for<'a>(
+        &'a self,
+        caller: &'a Grant,
+        prefix: &'a str,
+    ) -> BoxFuture<'a, Result<Box<RawValue>, AccessError>>;
     /// For a mirror. It changes nothing, and says so, unless the record is `from`, or `to` already.
     fn swap<'a>(
         &'a self,

@@ -233,6 +233,11 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         eras.max().map(first_serial_of).ok_or(Error::Unavailable)
     }
 
+    /// Names the last change that stands. It writes nothing.
+    pub(crate) async fn serial(&self) -> Result<u64, Error> {
+        Ok(self.fresh().await?.raw.serial.max(self.least_serial().await?))
+    }
+
     /// Names the last change. None has had a greater one, even if `recover` has undone it.
     pub(crate) async fn serial_in_this_era(&self) -> Result<u64, Error> {
         Ok(self.in_this_era().await.map_err(|_| Error::Unavailable)?.raw.serial)

@@ -1,6 +1,6 @@
 //! The cluster's rules for versions and expiry: reading and changing them, for both APIs. Leaders carry them out.
 
-use crate::{Access, AccessError, Grant, REFRESH_INTERVAL, Records, Role, barrier::pass_ranges, peers::Round};
+use crate::{Access, AccessError, Grant, REFRESH_INTERVAL, Records, Role, barrier::pass_ranges, locks, peers::Round};
 use oncekv_service::{Request, Response, Service};
 use oncekv_types::{
     BucketRules, Change, Condition, Error, Expire, Format, History, Key, MAX_KEY_BYTES, NameHash, Outcome, PageSize,
@@ -39,10 +39,20 @@ fn portable(table: Records<PrefixRules>) -> Records<PrefixRules> {
     table.into_iter().map(|(prefix, rules)| (prefix, rules.portable())).collect()
 }
 
+/// Drops the empty records, and fails if the rest are past a limit.
+fn tidy(table: &mut Records<PrefixRules>) -> Result<(), AccessError> {
+    table.retain(|_, rules| *rules != PrefixRules::default());
+    if table.keys().any(|prefix| prefix.len() > MAX_KEY_BYTES) {
+        return Err(AccessError::Invalid("a prefix is at most 1,024 bytes"));
+    }
+    let fits = serde_json::to_vec(table).expect("records have text keys").len() <= MAX_TABLE_BYTES;
+    fits.then_some(()).ok_or(TOO_MUCH)
+}
+
 impl Access {
     /// `None` if there are none.
     pub async fn export_rules(&self) -> Result<Option<Box<RawValue>>, Error> {
-        let rules = portable(self.all_rules().await?);
+        let rules = portable(locks::exported(self.all_rules().await?));
         Ok((!rules.is_empty()).then(|| to_raw_value(&rules).expect("records have text keys")))
     }
 
@@ -77,9 +87,9 @@ impl Access {
             now_unix_ms = now_unix_ms.max(latest_unix_ms + 1);
         }
         // No rule has had such a serial, unless its own call was under way too.
-        let serial =
-            NonZeroU64::new(self.rules.serial_in_this_era().await?.max(1) + 1).filter(|_| active >= Format::SIXTH);
+        let serial = self.rules.serial_in_this_era().await?.max(1) + 1;
         self.change_rules(&*caller.guard(&self.service), prefix, |table| {
+            let serial = NonZeroU64::new(serial + locks::serial_offset(table)).filter(|_| active >= Format::SIXTH);
             let before = Rules::from(table.clone()).rule(&Key::new(Space::User, prefix)).and_then(|rule| rule.expire);
             let (since_unix_ms, since_serial) =
                 before.map_or((now_unix_ms, serial), |it| (it.since_unix_ms, it.since_serial));
@@ -173,7 +183,7 @@ impl Access {
     pub async fn import_rules(&self, caller: &Grant, saved: &Records<PrefixRules>) -> Result<(), AccessError> {
         caller.require(Role::Admin)?;
         self.change_rules(&*caller.guard(&self.service), "", |table| {
-            for (prefix, PrefixRules { rule, bucket }) in saved.clone() {
+            for (prefix, PrefixRules { rule, bucket, .. }) in saved.clone() {
                 let present = table.entry(prefix).or_default();
                 (present.rule, present.bucket) = (present.rule.or(rule), present.bucket.take().or(bucket));
             }
@@ -222,7 +232,7 @@ impl Access {
         self.spread_rules(prefix).await
     }
 
-    /// `once` is an idempotency key.
+    /// `once` is an idempotency key. It changes no copy's rules.
     async fn write_rules<F: Future<Output = Result<bool, Error>>>(
         &self,
         through: &dyn Service,
@@ -231,19 +241,24 @@ impl Access {
         edit: impl Fn(&mut Records<PrefixRules>),
     ) -> Result<bool, AccessError> {
         let checked = |table: &mut Records<PrefixRules>| {
+            let locked = locks::locked(table);
             edit(table);
-            table.retain(|_, rules| *rules != PrefixRules::default());
-            if table.keys().any(|prefix| prefix.len() > MAX_KEY_BYTES) {
-                return Err(AccessError::Invalid("a prefix is at most 1,024 bytes"));
-            }
-            let fits = serde_json::to_vec(table).expect("records have text keys").len() <= MAX_TABLE_BYTES;
-            fits.then_some(()).ok_or(TOO_MUCH)
+            tidy(table)?;
+            if locks::locked(table) == locked { Ok(()) } else { Err(AccessError::Store(Error::IsCopy)) }
         };
         let options = ReceiptOptions { is_tentative: true, ..ReceiptOptions::default() };
         self.rules.change_if(through, once, Some(options), holds, checked).await
     }
 
-    async fn spread_rules(&self, prefix: &str) -> Result<(), AccessError> {
+    pub(crate) async fn write_table(
+        &self,
+        through: &dyn Service,
+        edit: impl Fn(&mut Records<PrefixRules>) -> Result<(), AccessError>,
+    ) -> Result<(), AccessError> {
+        self.rules.change(through, |table| edit(table).and_then(|()| tidy(table))).await
+    }
+
+    pub(crate) async fn spread_rules(&self, prefix: &str) -> Result<(), AccessError> {
         let serial = self.rules.serial_in_this_era().await.map_err(|_| Error::OutcomeUnknown)?;
         let _or_writes_wait_for_their_leader_s_copy = timeout(REFRESH_INTERVAL * 3 / 2, self.rules.settle()).await;
         self.note_rules(prefix, serial).await

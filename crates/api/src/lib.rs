@@ -1,6 +1,7 @@
 //! The text formats of the HTTP API, written once for its server and its client.
 
 mod batch;
+pub mod copy;
 mod escape;
 pub mod mirror;
 mod rules;

@@ -102,6 +102,7 @@ impl From<Error> for Failure {
             Error::Revoked => (StatusCode::UNAUTHORIZED, "unauthorized"),
             Error::ScanGone => (StatusCode::GONE, "scan_gone"),
             Error::TooManyVersions => (StatusCode::CONFLICT, "too_many_versions"),
+            Error::IsCopy => (StatusCode::CONFLICT, "is_copy"),
             Error::PointGone => (StatusCode::GONE, "point_gone"),
         };
         Self::new(status, code, error)
@@ -116,6 +117,9 @@ impl From<AccessError> for Failure {
             NeedsRole(_) | OutsidePrefix | WebPage | UnknownHost => (StatusCode::FORBIDDEN, "forbidden"),
             Invalid(_) => (StatusCode::BAD_REQUEST, "bad_body"),
             OldFormat(_) => (StatusCode::CONFLICT, "old_format"),
+            OverlapsCopy => (StatusCode::CONFLICT, "overlaps_copy"),
+            NotACopy => (StatusCode::CONFLICT, "not_a_copy"),
+            BucketDiffers => (StatusCode::CONFLICT, "bucket_differs"),
             NoSuchKey => (StatusCode::NOT_FOUND, "not_found"),
             Store(error) => return error.into(),
         };

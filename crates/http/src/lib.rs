@@ -7,6 +7,7 @@ mod audit;
 mod batch;
 mod body;
 mod conditions;
+mod copy;
 mod cursor;
 mod delete_many;
 mod delete_prefix;
@@ -67,6 +68,8 @@ pub struct Api {
     collections: pieces::Collections,
     /// Held while a long record of a mirror is in memory, parsed.
     swapping: tokio::sync::Mutex<()>,
+    /// Held while a copy's settings are in memory, parsed.
+    parsing_settings: tokio::sync::Mutex<()>,
     /// The prefixes that were being mirrored here when the metrics could last read that.
     mirrored: std::sync::Mutex<std::collections::BTreeSet<String>>,
 }
@@ -120,6 +123,7 @@ impl Api {
             scan_keep_alives,
             collections: pieces::Collections::new(sweep_parts),
             swapping: Default::default(),
+            parsing_settings: Default::default(),
             mirrored: Default::default(),
         })
     }
@@ -277,6 +281,10 @@ impl Api {
             Fence => mirror::fence(call).await,
             ListRecords => self.list_records(&call).await,
             SwapRecord => self.swap_record(&call, upload).await,
+            CopySettings => self.copy_settings(call).await,
+            LockCopy => self.lock_copy(call, upload).await,
+            SetCopySettings => self.set_copy_settings(call, upload).await,
+            UnlockCopy => self.unlock_copy(call).await,
             ExportRegistries => self.export_registries(&call).await,
             RestoreRegistries => self.restore_registries(&call, upload).await,
             LastRestore => self.last_restore(call).await,
@@ -335,6 +343,9 @@ impl Api {
         call.query.finish()?;
         let (mut status, allowed) = (self.status().await?, call.grant.span());
         status.unavailable = status.unavailable.iter().filter_map(|outage| outage.within(&allowed)).collect();
+        let own = &call.grant.prefix;
+        status.copies = self.access.known_copies();
+        status.copies.retain(|prefix, _| prefix.starts_with(own) || own.starts_with(prefix));
         status.history.retain(|_| wants_history);
         Ok(body::json(&status))
     }

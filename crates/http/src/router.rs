@@ -14,6 +14,8 @@ const SHORT_BODY_BYTES: usize = 64 << 10;
 const MIRROR_READ_BYTES: usize = mirror::MAX_KEYS * (6 * MAX_KEY_BYTES + 32);
 /// The record that is there and the one that replaces it, either of which may fill the table of rules.
 const SWAP_BYTES: usize = (4 << 20) + SHORT_BODY_BYTES;
+/// All the rules and buckets that a cluster may have.
+const SETTINGS_BYTES: usize = 8 << 20;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Handler {
@@ -36,6 +38,10 @@ pub(crate) enum Handler {
     Fence,
     ListRecords,
     SwapRecord,
+    CopySettings,
+    LockCopy,
+    SetCopySettings,
+    UnlockCopy,
     ExportRegistries,
     RestoreRegistries,
     LastRestore,
@@ -139,6 +145,10 @@ pub static ROUTES: &[Route] = {
         mirrored("PUT", "/v1/mirror/fence", Fence, "mirror_notes").with_query(),
         polled("/v1/mirror/records", ListRecords).audited(Some(AuditLevel::All)),
         mirrored("PUT", "/v1/mirror/records", SwapRecord, OTHER).audited(ALWAYS).with_query().body(SWAP_BYTES),
+        polled("/v1/copy", CopySettings).audited(Some(AuditLevel::All)).with_query(),
+        admin("PUT", "/v1/copy", LockCopy).by(Role::Owner).with_query(),
+        admin("DELETE", "/v1/copy", UnlockCopy).by(Role::Owner).with_query(),
+        admin("PUT", "/v1/copy/settings", SetCopySettings).by(Role::Owner).with_query().body(SETTINGS_BYTES),
         admin("GET", "/v1/registries", ExportRegistries).by(Role::ReadOnly),
         admin("PUT", "/v1/registries", RestoreRegistries).by(Role::ReadWrite).body(MAX_VALUE_BYTES),
         polled("/v1/last-restore", LastRestore).audited(Some(AuditLevel::All)).with_query(),

@@ -8,18 +8,17 @@ use crate::{
 use http::StatusCode;
 use oncekv_api::{Period, Rule, RuleList};
 use oncekv_gate::Upload;
-use std::collections::BTreeMap;
 
 impl Api {
     pub(crate) async fn list_rules(&self, call: &Call) -> Result<Reply, Failure> {
         self.admit_to_rules("")?;
-        self.counted_json(call, async || Ok(RuleList { rules: self.rules().await? })).await
+        self.counted_json(call, async || self.rules().await).await
     }
 
     pub(crate) async fn get_rule(&self, path: &str) -> Result<Reply, Failure> {
         let prefix = self.admit_to_rules(path)?;
         let missing = || Failure::new(StatusCode::NOT_FOUND, "not_found", "this prefix has no rule of its own");
-        Ok(body::json(self.rules().await?.get(&prefix).ok_or_else(missing)?))
+        Ok(body::json(self.rules().await?.rules.get(&prefix).ok_or_else(missing)?))
     }
 
     pub(crate) async fn set_rule(&self, call: &Call, path: &str, upload: Upload) -> Result<Reply, Failure> {
@@ -48,8 +47,10 @@ impl Api {
         oncekv_api::decode_text(path).map_err(|error| Failure::bad("bad_key", error))
     }
 
-    async fn rules(&self) -> Result<BTreeMap<String, Rule>, Failure> {
+    async fn rules(&self) -> Result<RuleList, Failure> {
         let all = self.access.all_rules().await?;
-        Ok(all.into_iter().filter_map(|(prefix, rules)| Some((prefix, rules.rule?.into()))).collect())
+        let copies = oncekv_access::copies(&all);
+        let rules = all.into_iter().filter_map(|(prefix, rules)| Some((prefix, rules.rule?.into()))).collect();
+        Ok(RuleList { rules, copies })
     }
 }

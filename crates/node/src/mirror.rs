@@ -85,7 +85,7 @@ async fn stored_form(
     Ok(Response::Found { item: Item { fingerprint, form, tail: None, ..item }, value: Some(blob) })
 }
 
-/// Fences the span's first range, which is led here.
+/// Fences the span's first range, which is led here. A batch that has locked its keys there before then has ended too.
 pub async fn fence(cx: &Cx, span: Span) -> Served<Step> {
     if cx.env(|env| env.formats.active()) < Format::FIFTH {
         return Err(Error::Unavailable.into());
@@ -96,8 +96,14 @@ pub async fn fence(cx: &Cx, span: Span) -> Served<Step> {
         Some((range.span.end, replicas.propose(env, range.id, command)?.1))
     });
     let (end, fate) = proposed.ok_or_else(|| cx.elsewhere(&span.start))?;
-    match fate.await {
-        Ok(Fate::Applied) => Ok(Step { keys: 0, next: end.min(span.end) }),
-        _ => Err(cx.elsewhere(&span.start)),
+    if fate.await != Ok(Fate::Applied) {
+        return Err(cx.elsewhere(&span.start));
     }
+    let fenced = Span { end: end.min(span.end), ..span };
+    reads::locks::outlast(cx, &fenced).await?;
+    // A replica that has left has no intents either.
+    if !cx.with(|replicas, _| replicas.serving(&fenced.start).is_some_and(|own| own.range().span.covers(&fenced))) {
+        return Err(cx.elsewhere(&fenced.start));
+    }
+    Ok(Step { keys: 0, next: fenced.end })
 }

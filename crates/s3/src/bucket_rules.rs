@@ -38,6 +38,7 @@ impl Call<'_> {
     ) -> S3Result {
         self.grant.require_span(role, &span(name, "")).map_err(denied)?;
         error::needs_format_5(&self.store.gate)?;
+        self.refuse_in_copy(name, "").await?;
         let once = self.idempotency_key_for(|| format!("rules {name} {asked}"))?;
         let Store { access, buckets, .. } = self.store;
         let change = async {

@@ -50,6 +50,7 @@ impl Call<'_> {
             if self.store.buckets.keep(name).await? {
                 return Err(Code::BucketAlreadyOwnedByYou.into());
             }
+            self.refuse_in_copy(name, "").await?;
             // The deletion of an earlier bucket of this name may have been cut short.
             if crate::format4::is_over(&self.store.gate) {
                 self.store.drop_stray_rules(name).await.map_err(|_| failed(Error::Unavailable))?;
@@ -86,6 +87,7 @@ impl Call<'_> {
 
     async fn delete_if_empty(&self, name: &str, once: Option<&str>) -> S3Result {
         let (objects, bucket) = (self.objects(Role::ReadWrite, name, "").await?, self.require_bucket(name).await?);
+        self.refuse_in_copy(name, "").await?;
         let is_empty = || async {
             let scan = Scan { span: objects.clone(), folders: None, versions: self.versioning(name).await?.is_some() };
             Ok(self.store.list_for(&Caller::default(), scan, 1).await?.entries.is_empty())
@@ -107,6 +109,7 @@ impl Call<'_> {
     pub async fn set_cors(&self, name: &str, rules: Vec<Rule>) -> S3Result {
         let asked = || format!("cors {name} {}", serde_json::to_string(&rules).expect("they are only text"));
         let once = self.idempotency_key_for(asked)?;
+        self.refuse_in_copy(name, "").await?;
         let set = self.store.buckets.set_cors(name, once.as_deref(), rules);
         self.keeping_refusals(name, once.as_deref(), &[Code::NoSuchBucket, Code::InvalidRequest], set).await
     }

@@ -103,6 +103,11 @@ impl<'a> Call<'a> {
         Ok(span(bucket, prefix).from(&span(bucket, "").start.successor()))
     }
 
+    /// For a change that goes through no leader of the objects whose names begin so.
+    pub async fn refuse_in_copy(&self, bucket: &str, name: &str) -> S3Result {
+        self.store.access.refuse_in_copy(&format!("{bucket}/{name}")).await.map_err(crate::error::failed)
+    }
+
     pub fn may_see(&self, bucket: &str) -> bool {
         self.grant.span().overlaps(&span(bucket, ""))
     }

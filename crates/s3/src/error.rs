@@ -48,6 +48,7 @@ pub fn failed(error: Error) -> S3Error {
         Error::OutcomeUnknown | Error::OutcomeForgotten => (StatusCode::GATEWAY_TIMEOUT, "InternalError"),
         Error::NoSpace => (StatusCode::INSUFFICIENT_STORAGE, "InsufficientStorage"),
         Error::TooManyVersions => (StatusCode::BAD_REQUEST, TOO_MANY_VERSIONS),
+        Error::IsCopy => (StatusCode::CONFLICT, "InvalidBucketState"),
         Error::Revoked => (StatusCode::FORBIDDEN, "InvalidAccessKeyId"),
     };
     custom(status, code, error)
@@ -58,6 +59,9 @@ pub fn denied(error: AccessError) -> S3Error {
         AccessError::Store(error) => failed(error),
         AccessError::BadCredentials | AccessError::NoSuchKey => s3_error!(InvalidAccessKeyId, "{error}"),
         AccessError::OldFormat(_) => custom(StatusCode::CONFLICT, "OldFormat", error),
+        AccessError::OverlapsCopy | AccessError::NotACopy | AccessError::BucketDiffers => {
+            s3_error!(InvalidBucketState, "{error}")
+        }
         AccessError::Invalid(_) => s3_error!(InvalidArgument, "{error}"),
         AccessError::NoCredentials
         | AccessError::NeedsRole(_)

@@ -80,6 +80,10 @@ pub struct ClusterStatus {
     #[serde(default)]
     #[cbor(n(40), default, skip_if = "crate::RepairHolds::is_empty")]
     pub repair_holds: crate::RepairHolds,
+    /// The source of each prefix that is a copy. The front end adds them.
+    #[serde(skip_serializing_if = "std::collections::BTreeMap::is_empty")]
+    #[cbor(skip)]
+    pub copies: std::collections::BTreeMap<String, String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]

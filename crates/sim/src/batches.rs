@@ -146,7 +146,12 @@ impl Record {
             }
             Ok(Response::Batched(BatchOutcome::IdempotencyMismatch))
             | Err(
-                Error::Overloaded(_) | Error::Unavailable | Error::NoSpace | Error::Unreadable | Error::TooManyVersions,
+                Error::Overloaded(_)
+                | Error::Unavailable
+                | Error::NoSpace
+                | Error::Unreadable
+                | Error::TooManyVersions
+                | Error::IsCopy,
             ) => history::BatchOutcome::Refused,
             Err(Error::OutcomeUnknown | Error::OutcomeForgotten) => history::BatchOutcome::Unknown,
             ref other => panic!("wrong answer: {batch:?} got {other:?}"),

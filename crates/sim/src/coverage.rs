@@ -120,6 +120,7 @@ impl Coverage {
             (_, Err(Error::PointGone)) => "answer: point gone",
             (_, Err(Error::TooManyVersions)) => "answer: too many versions",
             (_, Err(Error::Unreadable)) => "answer: unreadable",
+            (_, Err(Error::IsCopy)) => "answer: is a copy",
             (_, Err(Error::Revoked)) => "answer: revoked",
         });
     }

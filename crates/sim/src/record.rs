@@ -89,9 +89,14 @@ pub(crate) fn write(write: &Write, answer: &Answer, patched: &BTreeMap<u64, Body
             }
             _ => panic!("wrong answer: a write got {outcome:?}"),
         },
-        Err(Error::Overloaded(_) | Error::Unavailable | Error::NoSpace | Error::Revoked | Error::TooManyVersions) => {
-            history::Outcome::Refused
-        }
+        Err(
+            Error::Overloaded(_)
+            | Error::Unavailable
+            | Error::NoSpace
+            | Error::Revoked
+            | Error::TooManyVersions
+            | Error::IsCopy,
+        ) => history::Outcome::Refused,
         Err(Error::Unreadable) if matches!(write.change, Change::Patch(_)) => history::Outcome::Refused,
         Err(Error::OutcomeUnknown | Error::OutcomeForgotten) => history::Outcome::Unknown,
         other => panic!("wrong answer: a write got {other:?}"),

@@ -19,6 +19,11 @@ impl Cluster {
         share
     }
 
+    /// Has every range note that the prefix is a copy. It fences none.
+    pub fn lock(&mut self, prefix: &str, rules: PrefixRules) {
+        self.set_rules(&[(prefix, PrefixRules { copy: Some(Default::default()), ..rules })]);
+    }
+
     /// The first step of a change, without the others.
     pub fn store_rules(&mut self, via: usize, rules: &[(&str, PrefixRules)]) -> TableCopy {
         let mut copy = Self::table(rules, self.now.as_micros() as u64);
@@ -47,6 +52,7 @@ impl Cluster {
             rule: (!is_suspended).then_some(Rule { history: Some(History { every_s, for_s: None }), expire: None }),
             bucket: is_suspended
                 .then(|| BucketRules { versioning: Some(Versioning::Suspended), ..BucketRules::default() }),
+            ..PrefixRules::default()
         };
         let rules = Vec::from_iter(prefixes.iter().map(|&(prefix, keep)| (prefix, rules(keep))));
         let copy = Self::table(&rules, 1 + self.now.as_micros() as u64);

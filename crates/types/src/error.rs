@@ -33,6 +33,12 @@ pub enum Error {
     /// Format 5. Not applied.
     #[error("the key can keep no more versions, as the limit is 10,000; nothing changed, so delete some of them")]
     TooManyVersions,
+    /// Format 7. Not applied.
+    #[error(
+        "this prefix is a copy of another site or of a backup; nothing changed, so write at its source, or have it take over \
+         with `oncekv mirror PREFIX --to URL --promote`"
+    )]
+    IsCopy,
 }
 
 /// What a request waits for, and is refused for once it has waited too long.
@@ -79,8 +85,8 @@ impl Limit {
     }
 }
 
-/// An error travels as one number. Those from 40 are format 3, 48 is format 4, and those from 49 format 5.
-const NUMBERS: [(u8, Error); 19] = [
+/// An error travels as one number. Those from 40 are format 3, 48 is format 4, those from 49 format 5, and those from 100 format 7.
+const NUMBERS: [(u8, Error); 20] = [
     (0, Error::Overloaded(Limit::Unknown)),
     (1, Error::Unavailable),
     (2, Error::OutcomeUnknown),
@@ -100,6 +106,7 @@ const NUMBERS: [(u8, Error); 19] = [
     (49, Error::OutcomeForgotten),
     (80, Error::PointGone),
     (90, Error::TooManyVersions),
+    (100, Error::IsCopy),
 ];
 
 impl Error {

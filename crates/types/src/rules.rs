@@ -25,6 +25,22 @@ pub struct PrefixRules {
     /// Only for a bucket's name and a slash.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub bucket: Option<BucketRules>,
+    /// Format 7. No copy lies within another.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub copy: Option<CopyLock>,
+    /// Format 7, for the empty prefix. A new rule's serial is this much above the table's, and so above those of copied values.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub serial_offset: Option<NonZeroU64>,
+}
+
+/// Makes a prefix a copy of keys that are written elsewhere. No client may change it, and no rule is carried out there.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyLock {
+    /// Only for people to read.
+    pub source: String,
+    /// What the source's shorter prefixes say of these keys, once its rules have been copied.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub inherited: Option<Box<PrefixRules>>,
 }
 
 /// One with neither part exempts its keys from the rule of a shorter prefix.
@@ -114,6 +130,10 @@ impl Rules {
         self.matching(key).find_map(|(_, rules)| rules.rule)
     }
 
+    pub fn is_copy(&self, key: &Key) -> bool {
+        self.matching(key).any(|(_, rules)| rules.copy.is_some())
+    }
+
     pub fn keep(&self, key: &Key) -> Option<Keep> {
         let versioning = self.matching(key).find_map(|(_, rules)| rules.bucket.as_ref()?.versioning);
         match (versioning, self.rule(key).and_then(|rule| rule.history)) {
@@ -122,6 +142,7 @@ impl Rules {
             (Some(Versioning::Suspended), None) => Some(Keep { is_suspended: true, ..Keep::default() }),
             (None, None) => None,
         }
+        .filter(|_| !self.is_copy(key))
     }
 
     /// All keys from this one up to there have the same prefixes' rules.
@@ -134,12 +155,13 @@ impl Rules {
     /// A value's own expiry comes before any rule's.
     pub fn expiry_unix_ms(&self, key: &Key, item: &Item) -> Option<u64> {
         let date = item.written_unix_ms();
-        item.expires_unix_ms().or_else(|| {
+        let expiry = item.expires_unix_ms().or_else(|| {
             let by_rule = self.rule(key).and_then(|rule| rule.expire).filter(|it| it.holds_for(item));
             let by_rule = by_rule.map(|it| date + 1000 * u64::from(it.after_s));
             let by_lifecycle = |it: &Lifecycle| it.expire_days.map(|days| days_after(date, days)).or(it.expire_unix_ms);
             self.lifecycle(key).filter_map(by_lifecycle).chain(by_rule).min()
-        })
+        });
+        expiry.filter(|_| !self.is_copy(key))
     }
 
     /// What a value that is written now gets for its [`Stamped::rules`](crate::Stamped::rules).
@@ -164,7 +186,8 @@ impl Rules {
     pub fn end_of_version_unix_ms(&self, key: &Key, replaced_unix_ms: u64, newer: u32) -> Option<u64> {
         let days =
             self.lifecycle(key).filter(|it| Some(newer) >= it.newer_noncurrent).filter_map(|it| it.noncurrent_days);
-        days.map(|days| days_after(replaced_unix_ms, days)).chain(self.end_by_rule(key, replaced_unix_ms)).min()
+        let ends = days.map(|days| days_after(replaced_unix_ms, days)).chain(self.end_by_rule(key, replaced_unix_ms));
+        ends.min().filter(|_| !self.is_copy(key))
     }
 
     /// For a delete marker that is all that is left of its key.
@@ -173,7 +196,8 @@ impl Rules {
             Some(true) => Some(unix_ms),
             _ => it.expire_days.map(|days| days_after(unix_ms, days)),
         };
-        self.lifecycle(key).filter_map(by_lifecycle).chain(self.end_by_rule(key, unix_ms)).min()
+        let ends = self.lifecycle(key).filter_map(by_lifecycle).chain(self.end_by_rule(key, unix_ms));
+        ends.min().filter(|_| !self.is_copy(key))
     }
 
     /// About the least time for which the span's versions are kept. `None` if all stay.
@@ -237,10 +261,25 @@ impl PrefixRules {
             && self.bucket.iter().flat_map(|bucket| &bucket.lifecycle).all(is_valid)
     }
 
-    /// Without what has no meaning in another cluster, or in a backup.
-    pub fn portable(mut self) -> Self {
+    /// Without what has a meaning only in this cluster.
+    pub fn exported(mut self) -> Self {
         self.bucket.iter_mut().for_each(|bucket| bucket.is_paused = false);
+        Self { copy: None, serial_offset: None, ..self }
+    }
+
+    /// For a cluster whose values have no serials from this one. Its expiry then goes by their dates.
+    pub fn portable(mut self) -> Self {
         self.expire_mut().into_iter().for_each(|expire| expire.since_serial = None);
+        self.exported()
+    }
+
+    /// They keep what they did, and delete nothing in time.
+    pub fn harmless(mut self) -> Self {
+        if let Some(rule) = &mut self.rule {
+            rule.expire = None;
+            rule.history.iter_mut().for_each(|history| history.for_s = None);
+        }
+        self.bucket.iter_mut().for_each(|bucket| bucket.lifecycle.clear());
         self
     }
 
@@ -359,7 +398,7 @@ mod tests {
 
     fn every(seconds: u32) -> PrefixRules {
         let history = Some(History { every_s: Some(seconds), for_s: None });
-        PrefixRules { rule: Some(Rule { history, expire: None }), bucket: None }
+        PrefixRules { rule: Some(Rule { history, expire: None }), ..PrefixRules::default() }
     }
 
     fn rules<const N: usize>(table: [(&str, PrefixRules); N]) -> Rules {
@@ -368,7 +407,7 @@ mod tests {
 
     #[test]
     fn the_longest_prefix_counts_past_neighbours_that_sort_between() {
-        let exempt = PrefixRules { rule: Some(Rule::default()), bucket: None };
+        let exempt = PrefixRules { rule: Some(Rule::default()), ..PrefixRules::default() };
         let rules = rules([("", every(1)), ("a/", every(2)), ("a/b/", every(3)), ("a/bb", exempt)]);
         let kept = ["0", "a", "a/", "a/b/c", "a/b0", "a/bb", "a/c", "b"].map(|name| rules.keep(&key(name))?.every_s);
         assert_eq!(kept, [Some(1), Some(1), Some(2), Some(3), Some(2), None, Some(2), Some(1)]);
@@ -380,7 +419,7 @@ mod tests {
     #[test]
     fn no_rule_thins_out_the_versions_of_a_suspended_bucket() {
         let bucket = Some(BucketRules { versioning: Some(Versioning::Suspended), ..BucketRules::default() });
-        let rules = rules([("off/", PrefixRules { rule: None, bucket }), ("off/drafts/", every(2))]);
+        let rules = rules([("off/", PrefixRules { bucket, ..PrefixRules::default() }), ("off/drafts/", every(2))]);
         assert_eq!(rules.keep(&key("off/drafts/a")).unwrap().every_s, None);
     }
 
@@ -389,6 +428,7 @@ mod tests {
         let bucket = |versioning| PrefixRules {
             rule: None,
             bucket: Some(BucketRules { versioning: Some(versioning), ..BucketRules::default() }),
+            ..PrefixRules::default()
         };
         let (on, off) = (bucket(Versioning::Enabled), bucket(Versioning::Suspended));
         let rules = rules([("", every(1)), ("on/", on), ("on/drafts/", every(2)), ("off/", off)]);

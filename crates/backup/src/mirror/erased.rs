@@ -77,7 +77,7 @@ mod tests {
     fn table(for_s: u32) -> Table {
         let record = |for_s| {
             let history = Some(History { every_s: None, for_s });
-            PrefixRules { rule: Some(Rule { history, expire: None }), bucket: None }
+            PrefixRules { rule: Some(Rule { history, expire: None }), ..PrefixRules::default() }
         };
         [("docs/".into(), record(Some(for_s))), ("docs/keep/".into(), record(None))].into()
     }

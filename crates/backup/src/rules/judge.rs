@@ -65,6 +65,7 @@ fn bridge(old: &Table, new: &Table, prefix: &str) -> PrefixRules {
     PrefixRules {
         rule: Some(Rule { history: every_s.map(|every_s| History { every_s, for_s: None }), expire: None }),
         bucket: bucket.map(|bucket| BucketRules { lifecycle: Vec::new(), ..bucket }),
+        ..PrefixRules::default()
     }
 }
 
@@ -158,7 +159,7 @@ mod tests {
             let versioning = any(rng, &[None, Some(Versioning::Enabled), Some(Versioning::Suspended)]);
             let bucket = BucketRules { versioning, lifecycle: vec![lifecycle], ..BucketRules::default() };
             let bucket = any(rng, &[None, Some(bucket)]).filter(|_| prefix == "b/");
-            (prefix.to_owned(), PrefixRules { rule: any(rng, &[None, Some(rule)]), bucket })
+            (prefix.to_owned(), PrefixRules { rule: any(rng, &[None, Some(rule)]), bucket, ..PrefixRules::default() })
         };
         ["", "b/", "b/in/"].map(&mut record).into_iter().filter(|it| it.1 != PrefixRules::default()).collect()
     }

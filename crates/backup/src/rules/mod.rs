@@ -35,10 +35,13 @@ impl Setting {
 
     /// A record with only this half. Each site's bucket has a date of its own, which doesn't count.
     fn of(&self, table: &Table) -> Option<PrefixRules> {
-        let PrefixRules { rule, bucket } = table.get(&self.prefix)?;
+        let PrefixRules { rule, bucket, .. } = table.get(&self.prefix)?;
         Some(match self.is_of_bucket {
-            true => PrefixRules { rule: None, bucket: Some(BucketRules { created_unix_ms: 0, ..bucket.clone()? }) },
-            false => PrefixRules { rule: Some((*rule)?), bucket: None },
+            true => PrefixRules {
+                bucket: Some(BucketRules { created_unix_ms: 0, ..bucket.clone()? }),
+                ..PrefixRules::default()
+            },
+            false => PrefixRules { rule: Some((*rule)?), ..PrefixRules::default() },
         })
     }
 

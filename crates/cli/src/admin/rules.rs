@@ -70,13 +70,15 @@ impl Command {
                 let history = (history || every.is_some() || keep_for.is_some()).then_some(History { every, keep_for });
                 let (prefix, rule) = (keys.prefix()?, Rule { history, expire });
                 cluster.client.set_rule(&prefix, &rule).await?;
-                show(cluster, RuleList { rules: [(prefix, rule)].into() })
+                show(cluster, RuleList { rules: [(prefix, rule)].into(), copies: [].into() })
             }
             Self::Show { prefix } => {
-                let mut rules = cluster.client.rules().await?;
+                let RuleList { mut rules, mut copies } =
+                    cluster.client.call_json(Method::GET, "/v1/rules", None::<&()>).await?;
+                copies.retain(|own, _| own.starts_with(&prefix) || prefix.starts_with(own));
                 let longest = rules.keys().rfind(|own| prefix.starts_with(*own)).cloned();
                 rules.retain(|own, _| own.starts_with(&prefix) || Some(own) == longest.as_ref());
-                show(cluster, RuleList { rules })
+                show(cluster, RuleList { rules, copies })
             }
             Self::AcceptClocks { early } => {
                 cluster.call(Method::POST, &format!("/v1/accept-clocks?early={early}")).await?;
@@ -96,7 +98,13 @@ impl Command {
 }
 
 fn show(cluster: &Cluster, list: RuleList) -> Result<()> {
-    cluster.report(&list, table(["PREFIX", "KEEPS", "FOR", "EXPIRES"], 4, list.rules.iter().map(row)))
+    let rules = table(["PREFIX", "KEEPS", "FOR", "EXPIRES"], 4, list.rules.iter().map(row));
+    let lines = Vec::from_iter([rules].into_iter().chain(list.copies.iter().map(describe_copy)));
+    cluster.report(&list, lines.join("\n"))
+}
+
+pub fn describe_copy((prefix, source): (&String, &String)) -> String {
+    format!("{prefix:?} is a copy of {source}: it takes no writes and follows no rules until it is promoted")
 }
 
 fn row((prefix, rule): (&String, &Rule)) -> [String; 4] {

@@ -142,6 +142,7 @@ fn render(status: &ClusterStatus) -> String {
     let Findings { problems, steps } = Findings::of(status);
     let mut lines =
         [vec![verdict(status)], problems, steps.iter().map(|step| format!("Next: {step}")).collect()].concat();
+    lines.extend(status.copies.iter().map(super::rules::describe_copy));
     let moving = if status.ranges_moving > 0 {
         format!("; {} moving", counted(status.ranges_moving, "range"))
     } else {

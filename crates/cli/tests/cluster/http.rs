@@ -72,6 +72,7 @@ impl Node {
             "HEAD" => bucket.head_object(Some(&credentials), object).sign(day),
             "LIST" => bucket.list_objects_v2(Some(&credentials)).sign(day),
             "DELETE" if object.is_empty() => bucket.delete_bucket(&credentials).sign(day),
+            "DELETE" => bucket.delete_object(Some(&credentials), object).sign(day),
             "PUT" if object.is_empty() => bucket.create_bucket(&credentials).sign(day),
             "PUT" => {
                 let mut put = bucket.put_object(Some(&credentials), object);

@@ -28,6 +28,7 @@ mod interruptions;
 mod limit_pairs;
 mod listings;
 mod local_files;
+mod locks;
 mod memory;
 mod mirror;
 mod mirrored_moves;

@@ -50,10 +50,10 @@ fn least_role(method: &str, path: &str) -> &'static str {
         _ if path == "/v1/mirror/read" => "read-only",
         (
             "GET" | "HEAD",
-            "kv" | "scan" | "routes" | "status" | "metrics" | "mirror" | "registries" | "last-restore",
+            "kv" | "scan" | "routes" | "status" | "metrics" | "mirror" | "copy" | "registries" | "last-restore",
         ) => "read-only",
         (_, "kv" | "batch" | "delete" | "delete-prefix" | "registries" | "last-restore") => "read-write",
-        (_, "mirror") => "owner",
+        (_, "mirror" | "copy") => "owner",
         _ => "admin",
     }
 }

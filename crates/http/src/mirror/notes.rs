@@ -88,7 +88,7 @@ impl Api {
     }
 
     /// It fails, now or at a later call, unless the prefix's plan has this version.
-    pub(super) async fn while_planned(
+    pub(crate) async fn while_planned(
         &self,
         call: &Call,
         prefix: &str,

@@ -26,6 +26,24 @@ impl Exported for NoBuckets {
         unreachable!("no test here restores")
     }
 
+    fn replace<'a>(
+        &'a self,
+        _: &'a oncekv_access::Grant,
+        _: Arc<dyn Service>,
+        _: &'a str,
+        _: &'a RawValue,
+    ) -> BoxFuture<'a, Result<(), AccessError>> {
+        unreachable!("no test makes a copy")
+    }
+
+    fn export_for<'a>(
+        &'a self,
+        _: &'a oncekv_access::Grant,
+        _: &'a str,
+    ) -> BoxFuture<'a, Result<Box<RawValue>, AccessError>> {
+        self.export()
+    }
+
     fn swap<'a>(
         &'a self,
         _: &'a oncekv_access::Grant,

@@ -11,13 +11,14 @@ use crate::{
     format4::past_dates,
     records,
     task::{ANSWER_WITHIN, Served},
+    writes::copies,
 };
 use bytes::Bytes;
 use futures_channel::oneshot::Sender;
 use oncekv_replication::{Action, Command, Durable, Proposal, WriteCommand};
 use oncekv_storage::{Result, log::NewEntry};
 use oncekv_types::{
-    EntryTime, Format, LogIndex, Position, RangeId, Span, Value, Version, first_written_unix_ms, fix_expiry,
+    EntryTime, Error, Format, LogIndex, Position, RangeId, Span, Value, Version, first_written_unix_ms, fix_expiry,
 };
 use oncekv_wire::Message;
 use std::collections::VecDeque;
@@ -62,6 +63,12 @@ pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, mu
     let (term, last) = (replica.group.term(), replica.group.last().index);
     let (mut offered, time) = (VecDeque::with_capacity(writes.len()), entry_time(replica, env));
     for Admitted { version, mut command, value, fate } in writes {
+        if copies::refuses(env.rules.latest(), &command) {
+            // Its first attempt may be from before the lock, and its client would then make it again at the other site.
+            let repeat = repeats::known_fate(replicas, env, range, &command);
+            fate.send(repeat.unwrap_or(Fate::Refused(Error::IsCopy))).ok();
+            continue;
+        }
         if let Some(repeat) = repeats::fate(replicas, env, range, &command, last + (offered.len() as u64 + 1)) {
             fate.send(repeat).ok();
             continue;

@@ -60,7 +60,9 @@ pub async fn forward(
     };
     match router.call_leader(&start, deadline, op).await {
         Ok((_, reply)) => response(reply),
-        Err(sure @ (Fail::Disk(_) | Fail::Refused(Refusal::Failed(Error::TooManyVersions)))) => Err(sure),
+        Err(sure @ (Fail::Disk(_) | Fail::Refused(Refusal::Failed(Error::TooManyVersions | Error::IsCopy)))) => {
+            Err(sure)
+        }
         // An earlier try may have been proposed, whatever the last was told.
         Err(_) => Err(Error::OutcomeUnknown.into()),
     }
@@ -160,6 +162,9 @@ impl Plan {
         let Some((own, command)) = own.and_then(|own| Some((own, self.into_command(own, env)?))) else {
             return Ok(None);
         };
+        if env.rules.latest().is_copy(start) {
+            return Err(Error::IsCopy.into());
+        }
         let (range, cost) = (own.range().clone(), cost::of(env, own, &command)?);
         match env.room_for(&range, &cost) {
             Room::Now => {

@@ -41,6 +41,34 @@ impl Exported for Catalog {
         Box::pin(async { self.through(through).edit(None, |present| add_missing(present, records).map(drop)).await })
     }
 
+    fn replace<'a>(
+        &'a self,
+        caller: &'a Grant,
+        through: Arc<dyn Service>,
+        prefix: &'a str,
+        records: &'a RawValue,
+    ) -> BoxFuture<'a, Result<(), AccessError>> {
+        let replace = move |present: &mut Records<BucketRecord>| {
+            present.retain(|name, _| !format!("{name}/").starts_with(prefix));
+            let mut more = parse(records)?;
+            more.retain(|name, _| belongs_to(name, caller, prefix) && !present.contains_key(name));
+            add_parsed(present, more)
+        };
+        Box::pin(async move { self.through(through).edit(None, replace).await })
+    }
+
+    fn export_for<'a>(
+        &'a self,
+        caller: &'a Grant,
+        prefix: &'a str,
+    ) -> BoxFuture<'a, Result<Box<RawValue>, AccessError>> {
+        Box::pin(async {
+            let own = self.valid_records().await?.into_iter().filter(|(name, _)| belongs_to(name, caller, prefix));
+            let own = Records::from_iter(own.map(|(name, record)| (name, record.unmarked())));
+            Ok(to_raw_value(&own).expect("records have text keys"))
+        })
+    }
+
     fn swap<'a>(
         &'a self,
         caller: &'a Grant,
@@ -72,18 +100,31 @@ impl Exported for Catalog {
     }
 }
 
-/// Returns how many records there are in `more`.
-fn add_missing(present: &mut Records<BucketRecord>, more: &RawValue) -> Result<usize, AccessError> {
-    if more.get().len() > MAX_BYTES {
+fn belongs_to(name: &str, caller: &Grant, prefix: &str) -> bool {
+    let keys = format!("{name}/");
+    keys.starts_with(prefix) || (prefix.starts_with(&keys) && keys.starts_with(&caller.prefix))
+}
+
+fn parse(records: &RawValue) -> Result<Records<BucketRecord>, AccessError> {
+    if records.get().len() > MAX_BYTES {
         return Err(TOO_MUCH);
     }
-    let more = serde_json::Deserializer::from_str(more.get()).deserialize_map(ValidBuckets).map_err(|_| MALFORMED)?;
+    serde_json::Deserializer::from_str(records.get()).deserialize_map(ValidBuckets).map_err(|_| MALFORMED)
+}
+
+/// Returns how many records there are in `more`.
+fn add_missing(present: &mut Records<BucketRecord>, more: &RawValue) -> Result<usize, AccessError> {
+    let more = parse(more)?;
     let count = more.len();
+    add_parsed(present, more).map(|()| count)
+}
+
+fn add_parsed(present: &mut Records<BucketRecord>, more: Records<BucketRecord>) -> Result<(), AccessError> {
     for (name, record) in more {
         let has_rules = record.has_rules;
         present.entry(name).or_insert(record.unmarked()).has_rules |= has_rules;
     }
-    if present.len() <= MAX_BUCKETS && catalog::size_bytes(present) <= MAX_BYTES { Ok(count) } else { Err(TOO_MUCH) }
+    if present.len() <= MAX_BUCKETS && catalog::size_bytes(present) <= MAX_BYTES { Ok(()) } else { Err(TOO_MUCH) }
 }
 
 /// Stops at the first record that is invalid, or one too many.

@@ -144,6 +144,7 @@ impl Call<'_> {
         input: CreateMultipartUploadInput,
     ) -> Reply<CreateMultipartUploadOutput> {
         let object = self.object(Role::ReadWrite, &input.bucket, &input.key).await?;
+        self.refuse_in_copy(&input.bucket, &input.key).await?;
         let mut attributes = attributes::from_headers(&self.headers)?;
         let algorithm = self.header(ALGORITHM).map(Algorithm::named).transpose()?;
         let kind = match (algorithm, self.header(CHECKSUM_TYPE)) {

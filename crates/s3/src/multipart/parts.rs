@@ -35,6 +35,7 @@ impl Call<'_> {
     pub async fn upload_part(&self, input: UploadPartInput) -> Reply<UploadPartOutput> {
         let (upload, record) = self.upload(Role::ReadWrite, &input.bucket, &input.key, &input.upload_id).await?;
         check_number(input.part_number)?;
+        self.refuse_in_copy(&input.bucket, &input.key).await?;
         let mut claims = Claims::of(&self.headers)?;
         if let Some(algorithm) = algorithm_of(&record)?
             && *claims.algorithm.get_or_insert(algorithm) != algorithm
@@ -53,6 +54,7 @@ impl Call<'_> {
     pub async fn upload_part_copy(&self, input: UploadPartCopyInput) -> Reply<UploadPartCopyOutput> {
         let (upload, record) = self.upload(Role::ReadWrite, &input.bucket, &input.key, &input.upload_id).await?;
         check_number(input.part_number)?;
+        self.refuse_in_copy(&input.bucket, &input.key).await?;
         let (from, range) = (self.source_key(&input.copy_source).await?, self.header("x-amz-copy-source-range"));
         let idempotency_key =
             self.idempotency_key_for(|| format!("{range:?} {}", crate::write::source_in_receipts(&from).name()))?;

@@ -13,6 +13,7 @@ mod copies;
 mod expiry;
 mod large;
 mod lifecycles;
+mod locks;
 mod objects;
 mod retries;
 mod rules;
@@ -56,6 +57,7 @@ impl Cluster {
             self.spawn_client(expiry::change_lives);
             self.spawn_client(lifecycles::remake_buckets);
             self.spawn_client(versioning::use_versions);
+            self.spawn_client(locks::lock_beside_writes);
         }
         let [large, access, objects, retries] = [0, 1, 2, 3].map(|bit| chosen >> bit & 1 == 1);
         if large {

@@ -42,7 +42,7 @@ fn left(cluster: &mut Cluster) -> Vec<String> {
 fn expiring(after_s: u32, since_unix_ms: u64) -> PrefixRules {
     PrefixRules {
         rule: Some(Rule { history: None, expire: Some(Expire { after_s, since_unix_ms, since_serial: None }) }),
-        bucket: None,
+        ..PrefixRules::default()
     }
 }
 
@@ -154,7 +154,7 @@ fn a_lifecycle_expires_objects_of_any_date_but_only_by_its_enabled_rules() {
         let in_a_day = Lifecycle { is_enabled: true, expire_days: Some(1), ..Lifecycle::default() };
         let lifecycle = vec![rule("logs/", false), rule("tmp/", true), in_a_day];
         let bucket = Some(BucketRules { lifecycle, ..BucketRules::default() });
-        cluster.set_rules(&[("front-b/", PrefixRules { rule: None, bucket })]);
+        cluster.set_rules(&[("front-b/", PrefixRules { bucket, ..PrefixRules::default() })]);
         cluster.sleep(secs(10));
         assert_eq!(left(cluster), ["b/logs/a", "b/other"]);
     });
@@ -169,7 +169,7 @@ fn a_bucket_that_is_made_again_at_once_meets_no_old_lifecycle() {
 fn the_first_write_after_a_restart_waits_until_its_leader_has_read_the_rules() {
     tell(Shape::default(), |cluster| {
         let rule = Some(Rule { history: Some(History { every_s: None, for_s: Some(10) }), expire: None });
-        cluster.set_rules(&[("front-", PrefixRules { rule, bucket: None })]);
+        cluster.set_rules(&[("front-", PrefixRules { rule, ..PrefixRules::default() })]);
         let first = version(cluster.put(0, "front-a", 100));
         cluster.nodes().for_each(|node| cluster.kill(node));
         cluster.nodes().for_each(|node| cluster.start(node));
@@ -214,7 +214,7 @@ fn a_lifecycle_erases_old_versions_but_the_newest_and_then_a_marker_that_is_left
         };
         let (lifecycle, versioning) = (vec![rule("all", None), rule("but", Some(2))], Some(Versioning::Enabled));
         let bucket = Some(BucketRules { lifecycle, versioning, ..BucketRules::default() });
-        let share = cluster.set_rules(&[("front-b/", PrefixRules { rule: None, bucket })]);
+        let share = cluster.set_rules(&[("front-b/", PrefixRules { bucket, ..PrefixRules::default() })]);
         let keys = ["all", "but", "none"].map(|name| format!("front-b/{name}"));
         for key in &keys {
             (101..105).for_each(|size_bytes| _ = version(cluster.put(0, key, size_bytes)));
@@ -241,7 +241,7 @@ fn a_lifecycle_erases_old_versions_but_the_newest_and_then_a_marker_that_is_left
         assert_eq!(keys.map(|key| sizes(cluster, &key)), [&[][..], &[0, 104, 103], &[0, 104, 103, 102, 101]]);
 
         let rule = Some(Rule { history: Some(History { every_s: None, for_s: Some(1) }), expire: None });
-        cluster.set_rules(&[("front-", PrefixRules { rule, bucket: None })]);
+        cluster.set_rules(&[("front-", PrefixRules { rule, ..PrefixRules::default() })]);
         cluster.sleep(secs(10));
         assert_eq!(cluster.scan_versions(0, Span::prefix(Key::user("front-").unwrap())), Ok(Vec::new()));
     });

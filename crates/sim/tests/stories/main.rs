@@ -25,6 +25,7 @@ mod hot_values;
 mod index_loss;
 mod later_formats;
 mod leases;
+mod locks;
 mod long_absences;
 mod lost_disks;
 mod mirror;

@@ -85,7 +85,7 @@ fn a_period_s_last_value_is_kept_though_its_date_is_in_the_next() {
     for inherits in [false, true] {
         tell(Shape::default(), |cluster| {
             let rule = Rule { history: Some(History { every_s: Some(20), for_s: None }), expire: None };
-            cluster.set_rules(&[("front-", PrefixRules { rule: Some(rule), bucket: None })]);
+            cluster.set_rules(&[("front-", PrefixRules { rule: Some(rule), ..PrefixRules::default() })]);
             cluster.start_servers();
             cluster.sleep(ms(30_000 - cluster.unix_ms() % 20_000));
             let ahead = humantime::format_rfc3339_millis(std::time::UNIX_EPOCH + ms(cluster.unix_ms() + 15_500));
@@ -360,7 +360,7 @@ fn a_version_is_kept_for_its_time_though_the_write_that_replaced_it_committed_la
     use oncekv_types::{History, PrefixRules, Rule};
     tell(Shape::default(), |cluster| {
         let rule = Rule { history: Some(History { every_s: None, for_s: Some(60) }), expire: None };
-        cluster.set_rules(&[("", PrefixRules { rule: Some(rule), bucket: None })]);
+        cluster.set_rules(&[("", PrefixRules { rule: Some(rule), ..PrefixRules::default() })]);
         let ((first, _), [leader, one, other]) = (save(cluster, "k", Some(100)), crate::members(cluster, "k"));
         let committed = cluster.now + secs(55);
         for follower in [one, other] {
@@ -383,7 +383,7 @@ fn a_version_is_kept_for_its_time_though_the_write_that_replaced_it_committed_la
 fn a_start_with_fast_clocks_delays_no_version_that_is_replaced_once_they_are_right() {
     tell(Shape::default(), |cluster| {
         let rule = Rule { history: Some(History { every_s: None, for_s: Some(8) }), expire: None };
-        cluster.set_rules(&[("", PrefixRules { rule: Some(rule), bucket: None })]);
+        cluster.set_rules(&[("", PrefixRules { rule: Some(rule), ..PrefixRules::default() })]);
         let (first, _) = autosave(cluster, "k", 1).remove(0);
         let (last, _) = save(cluster, "k", Some(100));
         cluster.nodes().for_each(|node| cluster.kill(node));

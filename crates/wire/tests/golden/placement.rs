@@ -90,6 +90,7 @@ pub fn status() -> ClusterStatus {
         ranges_in_too_few_zones: None,
         ranges_uncounted: None,
         repair_holds: Default::default(),
+        copies: Default::default(),
         health: Health::Degraded,
         complete: true,
         ranges: 1,

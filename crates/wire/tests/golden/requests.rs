@@ -315,6 +315,7 @@ fn answers() {
         Error::OutcomeForgotten,
         Error::PointGone,
         Error::TooManyVersions,
+        Error::IsCopy,
     ]);
     insta::assert_snapshot!(golden);
 }

@@ -6,7 +6,7 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 69] = [
+pub const BUGS: [Bug; 70] = [
     Bug {
         name: "repair-fills-the-index",
         edit: ("crates/storage/src/store/index_room.rs", "Span::system().contains(key)", "Span::all().contains(key)"),
@@ -18,6 +18,14 @@ pub const BUGS: [Bug; 69] = [
     Bug {
         name: "prefix-purge-spares-every-other-scan",
         edit: ("crates/storage/src/garbage/pins.rs", "|| holds_suspect(*id))", "&& holds_suspect(*id))"),
+    },
+    Bug {
+        name: "copy-takes-batches",
+        edit: (
+            "crates/node/src/writes/copies.rs",
+            "rules.is_copy(&clause.key)",
+            "rules.is_copy(&clause.key) && rules.is_copy(&command.key)",
+        ),
     },
     Bug {
         name: "write-under-old-rules",

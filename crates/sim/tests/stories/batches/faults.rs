@@ -88,6 +88,17 @@ fn a_leader_goes_on_asking_about_intents_after_its_disk_has_stalled() {
 }
 
 #[test]
+fn a_fence_waits_until_a_committed_batch_has_changed_its_keys() {
+    tell_on_many_ranges(|cluster| {
+        let [target, _] = commit_only(cluster);
+        let fence = Request::FenceMirrors(Span::only(&key(&target)));
+        assert!(cluster.call(0, fence.clone()).is_err());
+        cluster.script.censor = None;
+        cluster.eventually("no fence", |cluster| cluster.call(0, fence.clone()).map_err(|error| error.to_string()));
+    });
+}
+
+#[test]
 fn a_get_does_not_wait_for_a_batch_that_has_yet_to_commit() {
     tell_on_many_ranges(|cluster| {
         let [other, home] = far_apart(cluster);

@@ -284,7 +284,7 @@ fn markers_leave_the_room_that_an_empty_disk_needs() {
 /// A full cluster, whose `front-long/` keys have left no room for one more marker.
 fn fill_disks_with_markers(cluster: &mut Cluster, other: PrefixRules) {
     let history = Some(History { every_s: None, for_s: None });
-    let lasting = PrefixRules { rule: Some(Rule { history, expire: None }), bucket: None };
+    let lasting = PrefixRules { rule: Some(Rule { history, expire: None }), ..PrefixRules::default() };
     cluster.keep_versions(&[("front-long/", Keep::default())]);
     cluster.sleep(secs(1));
     cluster.set_rules(&[("front-long/", lasting), ("front-0/", other)]);
@@ -305,7 +305,10 @@ fn expiry_frees_a_cluster_that_has_no_room_for_markers() {
         tell(Shape { sizes, ..shape() }, |cluster| {
             let history = Some(History { every_s: None, for_s: Some(10) });
             let expire = Some(Expire { after_s: 90, since_unix_ms: 0, since_serial: None });
-            fill_disks_with_markers(cluster, PrefixRules { rule: Some(Rule { history, expire }), bucket: None });
+            fill_disks_with_markers(
+                cluster,
+                PrefixRules { rule: Some(Rule { history, expire }), ..PrefixRules::default() },
+            );
             cluster.sleep(secs(120));
             cluster.put(0, "new", 500_000).unwrap();
             cluster.delete(0, "new").unwrap();
@@ -317,7 +320,7 @@ fn expiry_frees_a_cluster_that_has_no_room_for_markers() {
 fn a_delete_that_destroys_a_null_version_needs_no_room_for_its_marker() {
     tell(shape(), |cluster| {
         let bucket = Some(BucketRules { versioning: Some(Versioning::Suspended), ..BucketRules::default() });
-        fill_disks_with_markers(cluster, PrefixRules { rule: None, bucket });
+        fill_disks_with_markers(cluster, PrefixRules { bucket, ..PrefixRules::default() });
         (0..20).for_each(|number| _ = cluster.delete(0, &format!("{:x<1000}", name("0", number))).unwrap());
     });
 }

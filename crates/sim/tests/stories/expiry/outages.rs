@@ -181,7 +181,7 @@ fn keeps_history_after_a_restart(cluster: &mut Cluster, nodes: &[usize]) {
 
 fn keep_history(cluster: &mut Cluster) {
     let rule = Some(Rule { history: Some(History { every_s: None, for_s: Some(5) }), expire: None });
-    cluster.set_rules(&[("front-", PrefixRules { rule, bucket: None })]);
+    cluster.set_rules(&[("front-", PrefixRules { rule, ..PrefixRules::default() })]);
 }
 
 #[test]

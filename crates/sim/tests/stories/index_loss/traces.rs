@@ -250,7 +250,7 @@ fn a_range_with_no_record_takes_no_write_if_any_survivor_knows_of_an_undone_rule
         cluster.sleep(secs(2));
         cluster.start(0);
         let rule = Some(Rule { history: Some(History::default()), ..Rule::default() });
-        let rules = [("doc", PrefixRules { rule, bucket: None })];
+        let rules = [("doc", PrefixRules { rule, ..PrefixRules::default() })];
         let (copy, span) = (cluster.store_rules(1, &rules), Span::prefix(Key::new(Space::User, "doc")));
         cluster.call(1, Request::NoteRules { span, serial: copy.serial }).unwrap();
         cluster.call(witness, Request::ShareTable(copy.into(), Default::default())).unwrap();
@@ -282,7 +282,7 @@ fn a_recovery_that_keeps_the_rules_holds_no_range_though_a_survivor_has_them_und
     let cluster = &mut healthy(Shape { nodes: 4, ..uncached() });
     cluster.script.orders = Some(Vec::new());
     let rule = Some(Rule { history: Some(History::default()), ..Rule::default() });
-    let copy = cluster.store_rules(1, &[("doc", PrefixRules { rule, bucket: None })]);
+    let copy = cluster.store_rules(1, &[("doc", PrefixRules { rule, ..PrefixRules::default() })]);
     cluster
         .call(1, Request::NoteRules { span: Span::prefix(Key::new(Space::User, "doc")), serial: copy.serial })
         .unwrap();

@@ -1,0 +1,218 @@
+//! Locks a prefix as a copy, gives it its source's rules, and unlocks it. The caller must own the prefix.
+//!
+//! Invariant: only these calls change the rules within a copy. Once it is unlocked, its keys have the rules that they had at the
+//! source, whatever shorter prefixes say here, and every later rule has a greater serial than any of its values.
+
+use crate::{Access, AccessError, Records, barrier::pass_ranges};
+use oncekv_service::{Request, Service};
+use oncekv_types::{BucketRules, CopyLock, Error, Key, PrefixRules, Space, Span};
+use std::{collections::BTreeMap, num::NonZeroU64};
+
+type Table = Records<PrefixRules>;
+
+const MAX_SOURCE_BYTES: usize = 512;
+/// So that no source's floor can make a serial overflow.
+const MAX_OFFSET: u64 = u64::MAX / 2;
+
+/// The rules of one prefix, as they travel between sites.
+#[derive(Debug, PartialEq)]
+pub struct CopiedRules {
+    /// Of the prefix itself and of longer ones.
+    pub within: Table,
+    pub inherited: PrefixRules,
+    /// No rule or value has had a greater serial.
+    pub serial_floor: u64,
+}
+
+impl Access {
+    /// As of now, with the prefix's source if it is a copy.
+    pub async fn rules_to_copy(&self, prefix: &str) -> Result<(CopiedRules, Option<String>), Error> {
+        let own = self.all_rules().await?;
+        // Its serial comes later, and so is no less than theirs.
+        let serial_floor = self.rules.serial().await? + serial_offset(&own) + 1;
+        let (source, table) = (copies(&own).remove(prefix), exported(own));
+        let inherited = inherited(&table, prefix);
+        let within = table.into_iter().filter(|(own, _)| own.starts_with(prefix)).collect();
+        Ok((CopiedRules { within, inherited, serial_floor }, source))
+    }
+
+    /// Returns once every write that a client has sent there is decided, and no later one can apply.
+    pub async fn lock_copy(&self, through: &dyn Service, prefix: &str, source: &str) -> Result<(), AccessError> {
+        if source.len() > MAX_SOURCE_BYTES {
+            return Err(AccessError::Invalid("the name of a copy's source is at most 512 bytes"));
+        }
+        let lock = |table: &mut Table| {
+            let overlaps = |other: &String| other != prefix && (other.starts_with(prefix) || prefix.starts_with(other));
+            if copies(table).keys().any(overlaps) {
+                return Err(AccessError::OverlapsCopy);
+            }
+            table.entry(prefix.into()).or_default().copy.get_or_insert_default().source = source.into();
+            Ok(())
+        };
+        self.write_table(through, lock).await?;
+        self.spread_rules(prefix).await?;
+        // A write may have been proposed behind the note, before that was applied.
+        Ok(pass_ranges(&*self.service, Span::prefix(Key::new(Space::User, prefix)), Request::FenceMirrors).await?)
+    }
+
+    /// Leaders need not hear of it, as they carry out no rule there until it is unlocked.
+    pub async fn copy_rules(
+        &self,
+        through: &dyn Service,
+        prefix: &str,
+        rules: &CopiedRules,
+    ) -> Result<(), AccessError> {
+        let is_valid = |(own, rules): (&String, &PrefixRules)| own.starts_with(prefix) && rules.is_valid();
+        if !rules.within.iter().all(is_valid) || !rules.inherited.is_valid() {
+            return Err(AccessError::Invalid("a rule is malformed, or lies outside the prefix"));
+        }
+        let offset = rules.serial_floor.saturating_sub(self.rules.serial().await?).min(MAX_OFFSET);
+        self.write_table(through, |table| replace(table, prefix, rules, offset)).await
+    }
+
+    /// Returns once every leader takes writes there, under the source's rules.
+    pub async fn unlock_copy(&self, through: &dyn Service, prefix: &str) -> Result<(), AccessError> {
+        let unlock = |table: &mut Table| match unlock(table, prefix) {
+            Some(theirs) if in_force(theirs.bucket.clone()) != in_force(inherited(table, prefix).bucket) => {
+                Err(AccessError::BucketDiffers)
+            }
+            _ => Ok(()),
+        };
+        self.write_table(through, unlock).await?;
+        self.spread_rules(prefix).await
+    }
+
+    /// The source of each copy, by its prefix, as this node last heard. It needs no system range.
+    pub fn known_copies(&self) -> BTreeMap<String, String> {
+        let prefixes = self.rules.cached_names(|rules| rules.copy.is_some());
+        prefixes
+            .into_iter()
+            .filter_map(|prefix| Some((prefix.clone(), self.rules.cached(&prefix)?.copy?.source)))
+            .collect()
+    }
+
+    /// For a change that no leader judges, such as that of a bucket. It may miss a lock of the last second.
+    pub async fn refuse_in_copy(&self, name: &str) -> Result<(), Error> {
+        let is_in = |copies: BTreeMap<String, String>| copies.keys().any(|prefix| name.starts_with(prefix));
+        match is_in(self.known_copies()) && is_in(copies(&self.all_rules().await?)) {
+            true => Err(Error::IsCopy),
+            false => Ok(()),
+        }
+    }
+}
+
+/// The source of each, by its prefix.
+pub fn copies(table: &Table) -> BTreeMap<String, String> {
+    table.iter().filter_map(|(prefix, rules)| Some((prefix.clone(), rules.copy.as_ref()?.source.clone()))).collect()
+}
+
+/// The records that lie within a copy.
+pub(crate) fn locked(table: &Table) -> Table {
+    let copies = copies(table);
+    let is_locked =
+        |own: &String| copies.range::<String, _>(..=own).next_back().is_some_and(|it| own.starts_with(it.0));
+    table.iter().filter(|(own, _)| is_locked(own)).map(|(own, rules)| (own.clone(), rules.clone())).collect()
+}
+
+/// As they would be once every copy is promoted.
+pub(crate) fn exported(mut table: Table) -> Table {
+    copies(&table).keys().for_each(|prefix| _ = unlock(&mut table, prefix));
+    let table = table.into_iter().map(|(prefix, rules)| (prefix, rules.exported()));
+    table.filter(|(_, rules)| *rules != PrefixRules::default()).collect()
+}
+
+pub(crate) fn serial_offset(table: &Table) -> u64 {
+    table.get("").and_then(|rules| rules.serial_offset).map_or(0, u64::from)
+}
+
+fn replace(table: &mut Table, prefix: &str, rules: &CopiedRules, offset: u64) -> Result<(), AccessError> {
+    let lock = table.get(prefix).and_then(|rules| rules.copy.clone()).ok_or(AccessError::NotACopy)?;
+    let offset = offset.max(serial_offset(table));
+    table.retain(|own, _| !own.starts_with(prefix));
+    table.extend(rules.within.iter().map(|(own, rules)| (own.clone(), rules.clone().exported())));
+    let inherited = Some(rules.inherited.clone().exported().into());
+    table.entry(prefix.into()).or_default().copy = Some(CopyLock { inherited, ..lock });
+    table.entry(String::new()).or_default().serial_offset = NonZeroU64::new(offset);
+    Ok(())
+}
+
+/// Gives what the prefix inherited at its source. If this site's shorter prefixes have another rule, it gets that as its own.
+fn unlock(table: &mut Table, prefix: &str) -> Option<PrefixRules> {
+    let here = inherited(table, prefix).rule.unwrap_or_default();
+    let own = table.get_mut(prefix)?;
+    let theirs = *own.copy.take()?.inherited?;
+    own.rule = own.rule.or(Some(theirs.rule.unwrap_or_default()).filter(|rule| *rule != here));
+    Some(theirs)
+}
+
+/// What shorter prefixes say of this one's keys. The rule has the same effect if it is set on the prefix itself.
+fn inherited(table: &Table, prefix: &str) -> PrefixRules {
+    let (mut inherited, mut is_versioned) = (PrefixRules::default(), false);
+    let ends = (0..=prefix.len()).rev().filter(|&end| prefix.is_char_boundary(end));
+    for (end, rules) in ends.filter_map(|end| Some((end, table.get(&prefix[..end])?))) {
+        if end < prefix.len() {
+            let mut rule = rules.rule;
+            // A rule takes no versions of a versioned bucket that lies within its prefix.
+            rule.iter_mut().flat_map(|rule| &mut rule.history).filter(|_| is_versioned).for_each(|it| it.for_s = None);
+            let (mut bucket, rest) = (rules.bucket.clone(), &prefix[end..]);
+            for bucket in bucket.iter_mut() {
+                bucket.lifecycle.retain(|it| it.prefix.starts_with(rest) || rest.starts_with(&it.prefix));
+            }
+            (inherited.rule, inherited.bucket) = (inherited.rule.or(rule), inherited.bucket.or(bucket));
+        }
+        is_versioned |= rules.bucket.as_ref().is_some_and(|bucket| bucket.versioning.is_some());
+    }
+    inherited
+}
+
+/// Without what differs between two buckets that treat their objects alike.
+fn in_force(bucket: Option<BucketRules>) -> BucketRules {
+    let BucketRules { versioning, mut lifecycle, .. } = bucket.unwrap_or_default();
+    lifecycle.retain(|it| it.is_enabled);
+    lifecycle.iter_mut().for_each(|it| (it.id, it.has_filter) = Default::default());
+    lifecycle.sort_by_cached_key(|it| serde_json::to_string(it).expect("it is plain data"));
+    BucketRules { versioning, lifecycle, ..BucketRules::default() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use oncekv_types::{History, Rule, Rules, Versioning};
+
+    /// Each prefix has one of six records, by the digits of the number.
+    fn table(mut number: u32) -> Table {
+        let mut record = |prefix: &str| {
+            let (digit, is_bucket) = (number % 6, prefix == "b/");
+            number /= 6;
+            let history = (digit % 3 == 2).then_some(History { every_s: None, for_s: Some(1 + prefix.len() as u32) });
+            let bucket = BucketRules { versioning: Some(Versioning::Enabled), ..BucketRules::default() };
+            let (rule, bucket) = (Rule { history, expire: None }, (is_bucket && digit >= 3).then_some(bucket));
+            (prefix.to_owned(), PrefixRules { rule: (digit % 3 > 0).then_some(rule), bucket, ..PrefixRules::default() })
+        };
+        exported(["", "b", "b/", "b/c"].map(&mut record).into())
+    }
+
+    #[test]
+    fn a_promoted_prefix_keeps_and_erases_as_its_source_does_whatever_shorter_prefixes_say() {
+        let effects = |table: &Table, prefix: &str| {
+            let rules = Rules::from(table.clone());
+            let keys = ["b", "b/", "b/a", "b/c", "b/cd"].into_iter().filter(|key| key.starts_with(prefix));
+            let keys = keys.map(|name| Key::new(Space::User, name));
+            Vec::from_iter(keys.map(|key| (rules.keep(&key), rules.end_of_version_unix_ms(&key, 0, 0))))
+        };
+        for (source, prefix) in (0..6u32.pow(4)).flat_map(|it| ["", "b", "b/", "b/c"].map(|prefix| (table(it), prefix)))
+        {
+            let within = source.clone().into_iter().filter(|(own, _)| own.starts_with(prefix)).collect();
+            let rules = CopiedRules { within, inherited: inherited(&source, prefix), serial_floor: 0 };
+            for mut target in (0..6u32.pow(3)).step_by(7).map(table) {
+                target.entry(prefix.into()).or_default().copy = Some(CopyLock::default());
+                replace(&mut target, prefix, &rules, 0).unwrap();
+                assert!(effects(&target, prefix).iter().all(|effect| *effect == (None, None)));
+                let theirs = unlock(&mut target, prefix).unwrap();
+                if in_force(theirs.bucket) == in_force(inherited(&target, prefix).bucket) {
+                    assert_eq!(effects(&target, prefix), effects(&source, prefix), "{source:?} gave {target:?}");
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,29 @@
+//! The bodies of `/v1/copy`, by which a mirror or a restore locks a prefix, and gives it its source's settings.
+
+use oncekv_types::PrefixRules;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// All that a prefix has besides its keys. A node leaves the buckets as text.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CopySettings<Buckets = BTreeMap<String, serde_json::Value>> {
+    /// Of the prefix itself and of longer ones, with their serials.
+    pub rules: BTreeMap<String, PrefixRules>,
+    /// What shorter prefixes say of its keys.
+    pub inherited: PrefixRules,
+    /// No rule or value has had a greater serial.
+    pub serial_floor: u64,
+    /// Those within it, and the one in which it lies if the access key covers that.
+    pub buckets: Buckets,
+    /// Only in an answer: its source, if it is a copy itself.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copy_of: Option<String>,
+}
+
+/// The body of `PUT /v1/copy`.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Lock {
+    /// For people to read.
+    pub source: String,
+}

@@ -1,0 +1,3 @@
+//! What mirrors and restores ask of a copy and its source.
+
+mod settings;

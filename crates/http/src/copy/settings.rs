@@ -1,0 +1,72 @@
+//! `/v1/copy`: locks a prefix as a copy of another site or of a backup, gives it its source's settings, and unlocks it.
+
+use crate::{
+    Api, Call,
+    body::{self, Reply},
+    failure::Failure,
+    receive,
+};
+use http::StatusCode;
+use oncekv_access::CopiedRules;
+use oncekv_api::copy::{CopySettings, Lock};
+use oncekv_gate::Upload;
+use oncekv_service::{Request, Response, Service};
+use oncekv_types::{Format, unconfirmed_rules_key};
+use serde_json::value::RawValue;
+use std::sync::Arc;
+
+impl Api {
+    pub(crate) async fn copy_settings(&self, mut call: Call) -> Result<Reply, Failure> {
+        let prefix = call.only_prefix()?;
+        let mark = || call.service.call(Request::Get { key: unconfirmed_rules_key(), value: false });
+        let read = async || {
+            let (before, (rules, copy_of)) = (mark().await?, self.access.rules_to_copy(&prefix).await?);
+            let CopiedRules { within: mut rules, mut inherited, serial_floor } = rules;
+            // `recover` may have brought back one that was removed or lengthened.
+            if before != Response::Absent || mark().await? != Response::Absent {
+                rules.values_mut().chain([&mut inherited]).for_each(|rules| *rules = rules.clone().harmless());
+            }
+            let buckets = self.buckets.export_for(&call.grant, &prefix).await?;
+            Ok(CopySettings { rules, inherited, serial_floor, buckets, copy_of })
+        };
+        self.counted_json(&call, read).await
+    }
+
+    pub(crate) async fn lock_copy(&self, mut call: Call, upload: Upload) -> Result<Reply, Failure> {
+        let (prefix, through) = self.admit_to_copy(&mut call).await?;
+        let Lock { source } = self.read_json(&call, upload).await?;
+        self.access.lock_copy(&*through, &prefix, &source).await?;
+        Ok(body::empty(StatusCode::NO_CONTENT))
+    }
+
+    pub(crate) async fn set_copy_settings(&self, mut call: Call, upload: Upload) -> Result<Reply, Failure> {
+        let (prefix, through) = self.admit_to_copy(&mut call).await?;
+        let (body, _reservation) = self.receive(&call, upload).await?;
+        let _turn = self.parsing_settings.lock().await;
+        let CopySettings::<Box<RawValue>> { rules, inherited, serial_floor, buckets, .. } = receive::json(&body)?;
+        // It fails unless the prefix is a copy. An unlock that follows writes the buckets again, and so fails their write.
+        self.access.copy_rules(&*through, &prefix, &CopiedRules { within: rules, inherited, serial_floor }).await?;
+        let replaced = self.buckets.replace(&call.grant, through, &prefix, &buckets).await;
+        replaced.map(|()| body::empty(StatusCode::NO_CONTENT)).map_err(Failure::from)
+    }
+
+    pub(crate) async fn unlock_copy(&self, mut call: Call) -> Result<Reply, Failure> {
+        let (prefix, through) = self.admit_to_copy(&mut call).await?;
+        let none = RawValue::from_string("{}".into()).expect("it is JSON");
+        self.buckets.import(through.clone(), &none).await?;
+        self.access.unlock_copy(&*through, &prefix).await?;
+        Ok(body::empty(StatusCode::NO_CONTENT))
+    }
+
+    /// Gives the prefix, and the store for as long as its plan is the one that the request names.
+    async fn admit_to_copy(&self, call: &mut Call) -> Result<(String, Arc<dyn Service>), Failure> {
+        self.needs_format(Format::SEVENTH, "a copy")?;
+        let plan = call.query.text("plan");
+        let prefix = call.only_prefix()?;
+        let through = match plan {
+            Some(plan) => self.while_planned(call, &prefix, plan).await?,
+            None => call.service.clone(),
+        };
+        Ok((prefix, through))
+    }
+}
