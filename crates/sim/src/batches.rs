@@ -16,7 +16,9 @@ impl Cluster {
             Change::Patch(patch) => Action::Edit(patch),
             Change::Delete => Action::Delete,
             Change::Nothing => Action::Check,
-            Change::Batch(_) | Change::Erase(_) | Change::Mirror(_) => panic!("a batch has no {change:?}"),
+            Change::Batch(_) | Change::Erase(_) | Change::Mirror(_) | Change::Stage(_) => {
+                panic!("a batch has no {change:?}")
+            }
         };
         Operation { key, condition, action }
     }
@@ -144,7 +146,12 @@ impl Record {
             }
             Ok(Response::Batched(BatchOutcome::IdempotencyMismatch))
             | Err(
-                Error::Overloaded(_) | Error::Unavailable | Error::NoSpace | Error::Unreadable | Error::TooManyVersions,
+                Error::Overloaded(_)
+                | Error::Unavailable
+                | Error::NoSpace
+                | Error::Unreadable
+                | Error::TooManyVersions
+                | Error::IsCopy,
             ) => history::BatchOutcome::Refused,
             Err(Error::OutcomeUnknown | Error::OutcomeForgotten) => history::BatchOutcome::Unknown,
             ref other => panic!("wrong answer: {batch:?} got {other:?}"),

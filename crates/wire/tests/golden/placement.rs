@@ -2,7 +2,7 @@
 
 use crate::requests::{TALLY, route};
 use oncekv_golden::{Golden, samples::*};
-use oncekv_service::*;
+use oncekv_service::{Order, *};
 use oncekv_types::{Generation, *};
 
 const CURSOR: BulletinCursor = BulletinCursor { coordinator: UNIQUE, news: 1, backlog: 2 };
@@ -90,6 +90,7 @@ pub fn status() -> ClusterStatus {
         ranges_in_too_few_zones: None,
         ranges_uncounted: None,
         repair_holds: Default::default(),
+        copies: Default::default(),
         health: Health::Degraded,
         complete: true,
         ranges: 1,
