@@ -33,8 +33,10 @@ mod replay;
 mod repository;
 pub mod restore;
 mod revoked;
+#[allow(dead_code)]
 mod rules;
 mod save;
+mod site;
 mod source;
 mod space;
 mod span;

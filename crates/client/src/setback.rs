@@ -101,8 +101,7 @@ pub(crate) fn is_verdict(error: &Error, call: &Call) -> bool {
 /// Whether another copy of the same attempt may have been applied, though this one got that refusal.
 pub(crate) fn speaks_for_one_copy(status: StatusCode, call: &Call) -> bool {
     // A mirror or a restore acts on why it was refused, and a second copy of such a write would only have done its work.
-    let is_of_copy = call.path.starts_with("/v1/mirror")
-        || [oncekv_api::mirror::HEADER, oncekv_api::RESTORE_ID].iter().any(|name| call.headers.contains_key(*name));
+    let is_of_copy = call.path.starts_with("/v1/copy") || call.headers.contains_key(oncekv_api::RESTORE_ID);
     match status.as_u16() {
         _ if call.reads() || is_of_copy => false,
         408 | 429 | 503 | 507 => true,

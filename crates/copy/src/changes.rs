@@ -5,7 +5,7 @@
 
 use crate::{
     Result, Site, Transport,
-    listing::{Listing, Rows, is_change},
+    listing::{LazyCut, Listing, Rows, is_change},
 };
 use oncekv_api::copy::{Entry, MAX_ROWS};
 use oncekv_types::{CutView, Key, Order, Point, Row, Span};
@@ -63,14 +63,9 @@ struct Group {
     compares_history: bool,
 }
 
-/// A cut of the target, which is taken only if it is needed.
-pub(crate) trait TargetCut<T> {
-    async fn get(&self) -> Result<(&Site<T>, &CutView)>;
-}
-
-pub(crate) struct Changes<'a, T, C> {
+pub(crate) struct Changes<'a, T> {
     source: (&'a Site<T>, &'a CutView),
-    target: &'a C,
+    target: &'a LazyCut<T>,
     /// What is not among the `groups` yet.
     rest: Span,
     has_point: bool,
@@ -82,8 +77,8 @@ pub(crate) struct Changes<'a, T, C> {
     groups: VecDeque<Group>,
 }
 
-impl<'a, T: Transport, C: TargetCut<T>> Changes<'a, T, C> {
-    pub fn new(site: &'a Site<T>, cut: &'a CutView, target: &'a C, span: Span, since: Option<&Point>) -> Self {
+impl<'a, T: Transport> Changes<'a, T> {
+    pub fn new(site: &'a Site<T>, cut: &'a CutView, target: &'a LazyCut<T>, span: Span, since: Option<&Point>) -> Self {
         let listing = match since {
             Some(point) => Listing::since(site, cut, &span, point),
             None => Listing::of(site, cut, [span.clone()]),
@@ -104,8 +99,10 @@ impl<'a, T: Transport, C: TargetCut<T>> Changes<'a, T, C> {
         while let Some(group) = self.groups.front_mut() {
             if std::mem::take(&mut group.compares_history) {
                 let key = group.start.client_key();
-                let [source, target] = [&mut self.histories, &mut self.at_target].map(|it| it.as_mut().expect("it has both"));
-                let kept = differences(source.installed(&key.history()).await?, &target.with_staged(&key.history()).await?);
+                let [source, target] =
+                    [&mut self.histories, &mut self.at_target].map(|it| it.as_mut().expect("it has both"));
+                let kept =
+                    differences(source.installed(&key.history()).await?, &target.with_staged(&key.history()).await?);
                 group.changes.retain(|change| change.order.is_none());
                 group.changes.extend(kept);
             }
@@ -137,16 +134,17 @@ impl<'a, T: Transport, C: TargetCut<T>> Changes<'a, T, C> {
         let compared = self.groups.iter().filter(|group| group.compares_history);
         let histories = Vec::from_iter(compared.map(|group| group.start.client_key().history()));
         if !histories.is_empty() {
-            let (site, cut) = self.target.get().await?;
-            self.at_target = Some(Listing::of(site, cut, histories.clone()));
+            self.at_target = Some(self.target.list(histories.clone()).await?);
             self.histories = Some(Listing::of(self.source.0, self.source.1, histories));
         }
         Ok(())
     }
 
     async fn compare(&mut self) -> Result<()> {
-        let (site, cut) = self.target.get().await?;
-        let target = self.at_target.get_or_insert_with(|| Listing::of(site, cut, [self.rest.clone()]));
+        let target = match &mut self.at_target {
+            Some(listing) => listing,
+            none => none.insert(self.target.list(vec![self.rest.clone()]).await?),
+        };
         let end = self.listing.page_end().await?.min(target.page_end().await?);
         let window = Span { start: std::mem::replace(&mut self.rest.start, end.clone()), end };
         for change in differences(self.listing.installed(&window).await?, &target.with_staged(&window).await?) {
@@ -176,7 +174,8 @@ fn differences(mut source: Rows, target: &Rows) -> Vec<Change> {
         };
     }
     let is_known = |entry: &Entry| entry.is_large || name(entry).is_some_and(|name| known.contains(&name));
-    let mut changes = Vec::from_iter(source.into_values().map(|it| Change { is_known: is_known(&it), ..Change::of(it) }));
+    let mut changes =
+        Vec::from_iter(source.into_values().map(|it| Change { is_known: is_known(&it), ..Change::of(it) }));
     let keys = BTreeSet::from_iter(known.into_iter().map(|(key, _)| key));
     for group in changes.chunk_by_mut(|one, next| one.key == next.key) {
         let oldest = group.iter_mut().rfind(|change| change.has_value());

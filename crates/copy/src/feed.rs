@@ -7,10 +7,8 @@ use crate::{
     site::plan_point,
     writer::{Claim, Writer},
 };
-use oncekv_api::copy::{Base, CopySettings, LargeValue, Noted, Notes, Origin, Plan, Seal, SourceState, State};
+use oncekv_api::copy::{Base, CopySettings, Entry, LargeValue, Noted, Notes, Origin, Plan, Seal, SourceState, State};
 use oncekv_types::{Installing, Key, Order, Row, Span};
-
-const SOURCE_NAME: &str = "backups";
 
 /// What a restore would find in a prefix.
 #[derive(Clone, Debug, PartialEq)]
@@ -18,12 +16,24 @@ pub enum Standing {
     /// It has no row, and is no copy.
     Empty,
     /// It is a copy of backups. Unless that has had no seal, or has lost writes, it has the state with this mark.
-    Standby { mark: Option<String> },
+    Standby {
+        mark: Option<String>,
+    },
     /// It was promoted with that state, and has not changed since.
-    Unchanged { mark: String },
+    Unchanged {
+        mark: String,
+    },
     /// It is a mirror's target.
     Mirrored,
     Other,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct ListedRow {
+    pub key: Key,
+    pub order: Option<Order>,
+    pub row: Row,
+    pub is_staged: bool,
 }
 
 fn mark(state: &SourceState) -> Option<String> {
@@ -47,7 +57,9 @@ impl<T: Transport> Site<T> {
             }
             None if notes.earlier_source.is_some() => Ok(Standing::Mirrored),
             plan => Ok(match plan.and_then(|plan| plan.base.as_ref()) {
-                Some(Base { source: SourceState::Backup(mark), target }) if !has_changed(self, Some(target)).await? => {
+                Some(Base { source: SourceState::Backup(mark), target })
+                    if !has_changed(self, Some(target)).await? =>
+                {
                     Standing::Unchanged { mark: mark.clone() }
                 }
                 _ if has_changed(self, None).await? => Standing::Other,
@@ -69,24 +81,29 @@ impl<T: Transport> Feed<T> {
     /// Locks the prefix, ends any earlier feed, installs the last seal, and drops all other staged rows.
     ///
     /// Also gives the prefix's standing as of the lock. A client may have written to it since the caller looked.
-    pub async fn begin(target: &Site<T>) -> Result<(Self, Standing)> {
+    pub async fn begin(target: &Site<T>, source_name: &str) -> Result<(Self, Standing)> {
         let notes = target.notes().await?;
         if notes.plan().is_some_and(|plan| plan.state != State::Promoted && plan.source != Origin::Backups) {
-            return Err(Error::Unfit("this prefix is a mirror's target; end that with `oncekv mirror --promote` first"));
+            return Err(Error::Unfit(
+                "this prefix is a mirror's target; end that with `oncekv mirror --promote` first",
+            ));
         }
         let carry_over = |new: &mut Plan| match notes.plan() {
             Some(old) if old.state == State::Promoted => new.base = old.base.clone(),
             Some(old) => {
-                (new.seal, new.target_seen, new.eras, new.base) = (old.seal.clone(), old.target_seen.clone(), old.eras, old.base.clone())
+                (new.seal, new.target_seen, new.eras, new.base) =
+                    (old.seal.clone(), old.target_seen.clone(), old.eras, old.base.clone())
             }
             None => {}
         };
         let mut plan = begin(target, &notes, Origin::Backups, 0, carry_over).await?;
-        prepare(target, SOURCE_NAME, &plan).await?;
+        prepare(target, source_name, &plan).await?;
         let stamps = target.stamps(&target.span()).await?;
         let standing = target.standing_by(&Notes { plan: Some(plan.clone()), ..notes.clone() }).await?;
         let gives = match &standing {
-            Standing::Standby { mark: Some(mark) } | Standing::Unchanged { mark } => Some(SourceState::Backup(mark.clone())),
+            Standing::Standby { mark: Some(mark) } | Standing::Unchanged { mark } => {
+                Some(SourceState::Backup(mark.clone()))
+            }
             _ => None,
         };
         let follow = |plan: &mut Plan| {
@@ -111,14 +128,21 @@ impl<T: Transport> Feed<T> {
     /// The span's first rows as they will be once all that is staged has been installed, and where the rest begins.
     ///
     /// They are in the order of a scan of versions. No key's history is parted from it, unless other keys lie between the two.
-    pub async fn rows(&self, span: &Span) -> Result<(Vec<(Key, Option<Order>, Row)>, Option<Key>)> {
+    pub async fn rows(&self, span: &Span) -> Result<(Vec<ListedRow>, Option<Key>)> {
         let site = &self.writer.site;
         let cut = site.open_cut(&span.with_histories().intersection(&self.writer.span)).await?;
         let list = async {
             let mut listing = Listing::of(site, &cut, [span.clone()]);
             let end = listing.page_end().await?.min(span.end.clone());
             let rows = listing.with_staged(&Span { start: span.start.clone(), end: end.clone() }).await?.into_values();
-            let rows = rows.filter_map(|it| Some((it.position.client_key(), it.position.order(), it.row?)));
+            let rows = rows.filter_map(|Entry { position, row, .. }| {
+                Some(ListedRow {
+                    key: position.client_key(),
+                    order: position.order(),
+                    row: row?,
+                    is_staged: position.is_staged_row(),
+                })
+            });
             Ok((rows.collect(), (end < span.end).then_some(end)))
         };
         site.using_cut(&cut.cursor, list).await
@@ -136,19 +160,28 @@ impl<T: Transport> Feed<T> {
     }
 
     /// Gives the prefix these settings, and all that has been staged. That is the state which `mark` names from now on.
-    pub async fn seal(&mut self, mark: String, settings: &CopySettings) -> Result<()> {
+    pub async fn seal(&mut self, mark: String, settings: Option<&CopySettings>) -> Result<()> {
         let (Writer { site, span, .. }, plan) = (&self.writer, self.plan.as_mut().expect("it has locked the prefix"));
         self.writer.settle().await?;
         let (notes, stamps) = (site.notes().await?, site.stamps(span).await?);
         if !plan.note.is_intact(&notes, &stamps.ranges) {
             return Err(site.passing("it has lost writes meanwhile, so run the command again"));
         }
-        site.set_settings(settings, plan.version).await?;
+        if let Some(settings) = settings {
+            site.set_settings(settings, plan.version).await?;
+        }
         let seal = Seal { round: self.round, gives: Some(SourceState::Backup(mark)), unix_ms: Some(notes.now_unix_ms) };
-        let sealed = Plan { seal: Some(seal), round: self.round + 1, target_seen: Some(plan_point(&stamps)), ..plan.note.clone() };
+        let sealed = Plan {
+            seal: Some(seal),
+            round: self.round + 1,
+            target_seen: Some(plan_point(&stamps)),
+            ..plan.note.clone()
+        };
         match site.revise(plan, |plan| *plan = sealed.clone()).await {
             // An earlier attempt at that write may have been applied.
-            Err(Error::Overtaken) => *plan = site.notes().await?.plan.filter(|it| it.note == sealed).ok_or(Error::Overtaken)?,
+            Err(Error::Overtaken) => {
+                *plan = site.notes().await?.plan.filter(|it| it.note == sealed).ok_or(Error::Overtaken)?
+            }
             result => result?,
         }
         self.round += 1;

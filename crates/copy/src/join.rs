@@ -57,34 +57,44 @@ impl Sites {
         if !self.is_turned() {
             return self.own()?.base.clone();
         }
-        let Base { source: SourceState::Cut(target), target: source } = self.opposite()?.base.clone()? else { return None };
+        let Base { source: SourceState::Cut(target), target: source } = self.opposite()?.base.clone()? else {
+            return None;
+        };
         Some(Base { source: SourceState::Cut(source), target })
     }
 
     pub fn check_direction(&self) -> Result<()> {
         let is_reversed = self.opposite().is_some_and(|plan| plan.state != State::Promoted);
-        let has_other_source = self.own().is_none() && self.here.plan().is_some_and(|plan| plan.state != State::Promoted);
+        let has_other_source =
+            self.own().is_none() && self.here.plan().is_some_and(|plan| plan.state != State::Promoted);
         match self.here.earlier_source {
             _ if is_reversed || self.there.earlier_source == Some(self.here.cluster) => {
                 Err(Error::Unfit("the source is a copy of the target; end that with --promote first"))
             }
-            earlier if has_other_source || earlier.is_some_and(|source| source != self.there.cluster) => {
-                Err(Error::Unfit("the target is a copy of something else; check --endpoint, or end that with --promote"))
-            }
+            earlier if has_other_source || earlier.is_some_and(|source| source != self.there.cluster) => Err(
+                Error::Unfit("the target is a copy of something else; check --endpoint, or end that with --promote"),
+            ),
             _ => Ok(()),
         }
     }
 }
 
 /// Gives the sites once the target follows this source, or has diverged from it. People know the source by its `name`.
-pub(crate) async fn join<T: Transport>(source: &Site<T>, target: &Site<T>, name: &str, mut consent: Consent) -> Result<Sites> {
+pub(crate) async fn join<T: Transport>(
+    source: &Site<T>,
+    target: &Site<T>,
+    name: &str,
+    mut consent: Consent,
+) -> Result<Sites> {
     loop {
         let sites = Sites::read(source, target).await?;
         sites.check_direction()?;
         let step = match sites.own().map(|plan| plan.state) {
             Some(State::Following | State::Diverged(_)) => return Ok(sites),
             Some(State::Joining { .. }) => prepare_mirror(target, name, &sites.here).await,
-            Some(State::Promoting) => return Err(Error::Unfit("the target's promotion has not ended; run --promote again")),
+            Some(State::Promoting) => {
+                return Err(Error::Unfit("the target's promotion has not ended; run --promote again"));
+            }
             Some(State::Promoted) if !sites.is_turned() && consent == Consent::None => return Err(Error::Promoted),
             Some(State::Promoted) | None => {
                 let is_related = sites.own().or(sites.opposite()).is_some() || sites.here.earlier_source.is_some();
@@ -94,7 +104,9 @@ pub(crate) async fn join<T: Transport>(source: &Site<T>, target: &Site<T>, name:
                 }
                 let later_than = sites.opposite().map_or(0, |plan| plan.generation);
                 consent = Consent::None;
-                begin(target, &sites.here, sites.there.cluster, later_than, |plan| plan.base = sites.base()).await.map(drop)
+                begin(target, &sites.here, sites.there.cluster, later_than, |plan| plan.base = sites.base())
+                    .await
+                    .map(drop)
             }
         };
         if let Some(error) = step.err().filter(|error| *error != Error::Overtaken) {

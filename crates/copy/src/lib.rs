@@ -33,7 +33,7 @@ mod worker;
 mod writer;
 
 pub use error::{Error, Result};
-pub use feed::{Feed, Standing};
+pub use feed::{Feed, ListedRow, Standing};
 pub use mirror::{Copied, Event, Mirror, Options, Pace, Until};
 pub use oncekv_api::copy::{Divergence, Progress};
 pub use overwrite::{Loss, LossKind};

@@ -1,11 +1,12 @@
 //! Lists a cut's rows, a page at a time.
 
-use crate::{Result, Site, Transport};
+use crate::{Result, Site, Transport, site::beside};
+use async_lock::OnceCell;
 use oncekv_api::copy::{Entry, MAX_RECORD_BYTES, Read, RowPage};
 use oncekv_types::{CutView, Key, Point, Selection, Span};
 use std::collections::{BTreeMap, VecDeque};
 
-/// By their positions.
+/// By the positions that they have once they are installed.
 pub(crate) type Rows = BTreeMap<Key, Entry>;
 
 pub(crate) struct Listing<'a, T> {
@@ -30,7 +31,12 @@ impl<'a, T: Transport> Listing<'a, T> {
 
     fn selecting(site: &'a Site<T>, cut: &'a CutView, selections: impl Iterator<Item = Selection>) -> Self {
         let within = |it: Selection| Selection { span: it.span.intersection(&cut.span()), ..it };
-        Self { site, cut, unlisted: selections.map(within).filter(|it| !it.span.is_empty()).collect(), listed: [].into() }
+        Self {
+            site,
+            cut,
+            unlisted: selections.map(within).filter(|it| !it.span.is_empty()).collect(),
+            listed: [].into(),
+        }
     }
 
     /// Lists one more page.
@@ -46,7 +52,8 @@ impl<'a, T: Transport> Listing<'a, T> {
             selections.push(selection);
         }
         let end = selections.last().expect("no selection is so long").span.end.clone();
-        let RowPage { entries, next } = self.site.take(&mut self.site.read(&held.start, &Read::List(snapshot, selections)).await?)?;
+        let RowPage { entries, next } =
+            self.site.take(&mut self.site.read(&held.start, &Read::List(snapshot, selections)).await?)?;
         let (next, prefix) = (next.unwrap_or(end), self.site.span());
         // A prefix that ends with a zero byte spans the history of a key that doesn't have it.
         self.listed.extend(entries.into_iter().filter(|entry| prefix.contains(&entry.position.client_key())));
@@ -104,11 +111,37 @@ impl<'a, T: Transport> Listing<'a, T> {
             let position = entry.position.client_key().row(entry.position.order());
             match entry.row {
                 _ if !window.contains(&position) => None,
-                Some(_) => rows.insert(position.clone(), Entry { position, ..entry }),
+                Some(_) => rows.insert(position, entry),
                 None => rows.remove(&position),
             };
         }
         Ok(rows)
+    }
+}
+
+/// A cut that is taken only if it is needed.
+pub(crate) struct LazyCut<T> {
+    site: Site<T>,
+    span: Span,
+    cut: OnceCell<CutView>,
+}
+
+impl<T: Transport> LazyCut<T> {
+    pub fn new(site: Site<T>, span: Span) -> Self {
+        Self { site, span, cut: OnceCell::new() }
+    }
+
+    pub async fn list(&self, spans: Vec<Span>) -> Result<Listing<'_, T>> {
+        Ok(Listing::of(&self.site, self.cut.get_or_try_init(|| self.site.open_cut(&self.span)).await?, spans))
+    }
+
+    /// It stays open during the work, and is closed afterwards.
+    pub async fn during<R>(&self, work: impl Future<Output = R>) -> R {
+        let result = beside(work, async { self.site.keep_cut(&self.cut.wait().await.cursor).await }).await;
+        if let Some(cut) = self.cut.get() {
+            self.site.close_cut(&cut.cursor).await;
+        }
+        result
     }
 }
 

@@ -132,7 +132,10 @@ pub struct Mirror<T> {
 impl<T: Transport> Mirror<T> {
     pub fn new(source: Site<T>, target: Site<T>, options: Options, on_event: impl Fn(Event) + 'static) -> Self {
         let (id, jobs, on_event) = (target.transport.random(), Semaphore::new(options.jobs), Rc::new(on_event));
-        Self { shared: Shared { source, target, id, pace: options.pace, jobs, copied: Cell::default(), on_event }, options }
+        Self {
+            shared: Shared { source, target, id, pace: options.pace, jobs, copied: Cell::default(), on_event },
+            options,
+        }
     }
 
     pub fn copied(&self) -> Copied {
@@ -212,7 +215,9 @@ impl<T: Transport> Mirror<T> {
         // It may have lost its lock.
         target.lock(&self.options.source_name, Some(plan.version)).await?;
         let (source_seen, seal) = (Some(list(&sites).await?), plan.note.seal.clone());
-        let overwrite = |new: &mut Plan| (new.state, new.seal, new.source_seen) = (State::Joining { overwrites: true }, seal, source_seen);
+        let overwrite = |new: &mut Plan| {
+            (new.state, new.seal, new.source_seen) = (State::Joining { overwrites: true }, seal, source_seen)
+        };
         begin(target, &sites.here, sites.there.cluster, 0, overwrite).await?;
         self.join(Consent::None).await.map(drop)
     }
@@ -238,7 +243,10 @@ impl<T: Transport> Mirror<T> {
         }
         let promotion = promote(target, Unsealed::Drop).await?;
         let Options { source_name, target_name, .. } = self.options.clone();
-        let (options, on_event) = (Options { source_name: target_name, target_name: source_name, ..self.options }, self.shared.on_event.clone());
+        let (options, on_event) = (
+            Options { source_name: target_name, target_name: source_name, ..self.options },
+            self.shared.on_event.clone(),
+        );
         let back = Mirror::new(target.clone(), source.clone(), options, move |event| on_event(event));
         back.run(Until::CaughtUp).await?;
         let _or_the_next_waits = back.leave().await;

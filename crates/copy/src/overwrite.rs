@@ -84,11 +84,17 @@ fn loss(entry: Entry, source: &BTreeMap<Key, Vec<Row>>, has_lost: bool) -> Optio
     let current = theirs.first().filter(|row| row.replaced_unix_ms.is_none());
     let kind = match &row {
         None => current.map(|_| LossKind::Delete)?,
-        Some(own) if theirs.iter().any(|it| it.version == own.version || it.first_version == own.first_version) => return None,
+        Some(own) if theirs.iter().any(|it| it.version == own.version || it.first_version == own.first_version) => {
+            return None;
+        }
         Some(_) if position.is_staged_row() => LossKind::Staged,
         Some(_) if position.is_in_history() => LossKind::Version,
         // It came from the source, whose clients have replaced it since. So the target is only behind.
-        Some(own) if is_mirrored && !has_lost && current.is_some_and(|it| it.modified_unix_ms > own.modified_unix_ms) => return None,
+        Some(own)
+            if is_mirrored && !has_lost && current.is_some_and(|it| it.modified_unix_ms > own.modified_unix_ms) =>
+        {
+            return None;
+        }
         Some(_) => LossKind::Value,
     };
     Some(Loss { key, kind, row })

@@ -21,8 +21,8 @@ type PartName = (u64, u32);
 
 /// What a step gives back as it ends.
 enum Ended<T> {
-    Look(Result<Notes>),
-    Work(PartName, Option<Worker<T>>, Result<()>),
+    Look(Result<Rc<Notes>>),
+    Work(PartName, Option<Box<Worker<T>>>, Result<()>),
     Lead(Box<Rounds>, Result<()>),
     Beat(Result<()>),
 }
@@ -39,7 +39,7 @@ pub(crate) struct Process<'a, T> {
     until: Until,
     steps: FuturesUnordered<LocalBoxFuture<'a, Ended<T>>>,
     /// `None` during a step.
-    workers: BTreeMap<PartName, Option<Idle<Worker<T>>>>,
+    workers: BTreeMap<PartName, Option<Idle<Box<Worker<T>>>>>,
     rounds: Option<Idle<Box<Rounds>>>,
     beat: Option<Idle<Option<Duration>>>,
     reaches_source: bool,
@@ -55,9 +55,23 @@ pub(crate) struct Process<'a, T> {
 impl<'a, T: Transport> Process<'a, T> {
     pub fn new(shared: &'a Shared<T>, source: Origin, until: Until) -> Self {
         let (steps, workers, looks, has_news, first_round) = Default::default();
-        let (rounds, beat) = (Some(Idle { state: Box::default(), last_look: 0 }), Some(Idle { state: None, last_look: 0 }));
+        let (rounds, beat) =
+            (Some(Idle { state: Box::default(), last_look: 0 }), Some(Idle { state: None, last_look: 0 }));
         let (reaches_source, look_at) = (true, Some(shared.now()));
-        Self { shared, source, until, steps, workers, rounds, beat, reaches_source, looks, look_at, has_news, first_round }
+        Self {
+            shared,
+            source,
+            until,
+            steps,
+            workers,
+            rounds,
+            beat,
+            reaches_source,
+            looks,
+            look_at,
+            has_news,
+            first_round,
+        }
     }
 
     /// It fails with [`Error::Overtaken`] if the mirror has to be joined again.
@@ -67,7 +81,7 @@ impl<'a, T: Transport> Process<'a, T> {
             let ended = match self.look_at.map(|at| at.saturating_sub(shared.now())) {
                 Some(rest) if rest.is_zero() || self.has_news => {
                     (self.looks, self.look_at, self.has_news) = (self.looks + 1, None, false);
-                    self.steps.push(shared.target.notes().map(Ended::Look).boxed_local());
+                    self.steps.push(shared.target.notes().map(|notes| Ended::Look(notes.map(Rc::new))).boxed_local());
                     None
                 }
                 Some(rest) if self.steps.is_empty() => shared.sleep(rest).map(|()| None).await,
@@ -94,7 +108,7 @@ impl<'a, T: Transport> Process<'a, T> {
                 let rest = self.rounds.as_ref().and_then(|rounds| rounds.state.rest(shared));
                 self.look_at = Some(shared.now() + rest.unwrap_or(Duration::MAX).min(shared.pace.look));
                 match notes {
-                    Ok(notes) => return self.look(notes.into()),
+                    Ok(notes) => return self.look(notes),
                     Err(error) => {
                         self.has_news = false;
                         Err(error)
@@ -113,7 +127,8 @@ impl<'a, T: Transport> Process<'a, T> {
                 result
             }
             Ended::Beat(result) => {
-                (self.beat, self.reaches_source) = (Some(Idle { state: Some(shared.now()), last_look }), result.is_ok());
+                (self.beat, self.reaches_source) =
+                    (Some(Idle { state: Some(shared.now()), last_look }), result.is_ok());
                 result
             }
         };
@@ -130,7 +145,9 @@ impl<'a, T: Transport> Process<'a, T> {
         match plan.state {
             State::Joining { .. } => return Err(Error::Overtaken),
             State::Promoting | State::Promoted => return Err(Error::Ended),
-            State::Diverged(why) if self.until == Until::CaughtUp && notes.is_installed() => return Err(Error::Diverged(why)),
+            State::Diverged(why) if self.until == Until::CaughtUp && notes.is_installed() => {
+                return Err(Error::Diverged(why));
+            }
             State::Following | State::Diverged(_) => {}
         }
         let (shared, progress) = (self.shared, notes.progress().expect("it is a mirror's plan"));
@@ -139,8 +156,10 @@ impl<'a, T: Transport> Process<'a, T> {
         if self.until == Until::CaughtUp && is_new && notes.is_installed() && plan.eras == notes.eras {
             return Ok(Some(progress));
         }
-        let is_alive = |beat: &&Noted<u64>| notes.now_unix_ms.abs_diff(beat.unix_ms) < shared.pace.patience.as_millis() as u64;
-        let others = Vec::from_iter(notes.heartbeats.iter().filter(is_alive).map(|it| it.note).filter(|&id| id != shared.id));
+        let is_alive =
+            |beat: &&Noted<u64>| notes.now_unix_ms.abs_diff(beat.unix_ms) < shared.pace.patience.as_millis() as u64;
+        let others =
+            Vec::from_iter(notes.heartbeats.iter().filter(is_alive).map(|it| it.note).filter(|&id| id != shared.id));
         self.beat(&notes);
         self.lead(&notes, &others);
         self.share_out(&notes, plan, &others);
@@ -170,7 +189,7 @@ impl<'a, T: Transport> Process<'a, T> {
 
     fn share_out(&mut self, notes: &Rc<Notes>, plan: &Plan, others: &[u64]) {
         let (shared, looks, count) = (self.shared, self.looks, plan.starts.len() as u32);
-        let is_lost = |idle: &Idle<Worker<T>>| idle.last_look < looks && !idle.state.claim.holds(notes);
+        let is_lost = |idle: &Idle<Box<Worker<T>>>| idle.last_look < looks && !idle.state.claim.holds(notes);
         self.workers.retain(|_, worker| !worker.as_ref().is_some_and(is_lost));
         // One that is cut off from the source leaves its parts to any that isn't.
         let share = if self.reaches_source { count.div_ceil(others.len() as u32 + 1) } else { 0 };
@@ -178,15 +197,17 @@ impl<'a, T: Transport> Process<'a, T> {
         // So that processes seldom want the same part.
         let first = (shared.id % u64::from(count.max(1))) as u32;
         for number in (first..count).chain(0..first).filter(|_| plan.eras == notes.eras) {
-            let (name, part) = ((plan.generation, number), notes.parts.get(&(plan.generation, number)).map(|it| &it.note));
+            let (name, part) =
+                ((plan.generation, number), notes.parts.get(&(plan.generation, number)).map(|it| &it.note));
             let is_free = part.and_then(|part| part.process).is_none_or(|process| !others.contains(&process));
             let awaits_install = others.is_empty() && part.is_none_or(|part| !part.has_installed(plan.sealed()));
             let (worker, step) = match self.workers.get_mut(&name) {
                 None if is_free && (kept < share || awaits_install) => {
                     kept += 1;
-                    (Worker::new(shared, plan, number), Step::Take)
+                    (Worker::new(shared, plan, number).into(), Step::Take)
                 }
-                Some(slot) if let Some(idle) = slot.as_ref().filter(|idle| idle.last_look < looks) => {
+                Some(slot) => {
+                    let Some(idle) = slot.as_ref().filter(|idle| idle.last_look < looks) else { continue };
                     let step = match kept > share && !others.is_empty() {
                         true => Some(Step::Release).inspect(|_| kept -= 1),
                         false => idle.state.next_step(plan, part.expect("its claim holds")),
@@ -194,7 +215,7 @@ impl<'a, T: Transport> Process<'a, T> {
                     let Some(step) = step else { continue };
                     (slot.take().expect("it is idle").state, step)
                 }
-                _ => continue,
+                None => continue,
             };
             self.workers.insert(name, None);
             self.steps.push(work(shared, notes.clone(), name, worker, step).boxed_local());
@@ -202,7 +223,13 @@ impl<'a, T: Transport> Process<'a, T> {
     }
 }
 
-async fn work<T: Transport>(shared: &Shared<T>, notes: Rc<Notes>, name: PartName, worker: Worker<T>, step: Step) -> Ended<T> {
+async fn work<T: Transport>(
+    shared: &Shared<T>,
+    notes: Rc<Notes>,
+    name: PartName,
+    worker: Box<Worker<T>>,
+    step: Step,
+) -> Ended<T> {
     let (takes, releases) = (matches!(step, Step::Take), matches!(step, Step::Release));
     let result = worker.take_step(shared, &notes, name.1, step).await;
     if result.as_ref().is_err_and(|error| *error != Error::Overtaken) {
@@ -219,7 +246,8 @@ async fn beat<T: Transport>(shared: &Shared<T>, notes: &Notes) -> Result<()> {
     let own = notes.heartbeats.iter().find(|beat| beat.note == *id).map(|beat| beat.version);
     let is_dead = |beat: &&Noted<u64>| notes.now_unix_ms.abs_diff(beat.unix_ms) > 4 * pace.patience.as_millis() as u64;
     let dead = notes.heartbeats.iter().filter(is_dead).filter(|beat| beat.note != *id);
-    let old = notes.parts.values().filter(|part| notes.plan().is_some_and(|plan| part.note.generation < plan.generation));
+    let old =
+        notes.parts.values().filter(|part| notes.plan().is_some_and(|plan| part.note.generation < plan.generation));
     let dead = dead.map(|beat| (Note::Heartbeat(beat.note), beat.version));
     let unwanted = dead.chain(old.map(|part| (Note::Part(part.note.clone().into()), part.version)));
     let deletes = unwanted.map(async |(note, version)| _ = target.delete_note(&note, version).await);

@@ -35,7 +35,9 @@ pub async fn promote<T: Transport>(target: &Site<T>, unsealed: Unsealed) -> Resu
     loop {
         let notes = target.notes().await?;
         let step = match (notes.plan.clone(), notes.earlier_source) {
-            (None, Some(source)) => begin(target, &notes, source, 0, |plan| plan.state = State::Promoting).await.map(drop),
+            (None, Some(source)) => {
+                begin(target, &notes, source, 0, |plan| plan.state = State::Promoting).await.map(drop)
+            }
             // A switch has locked it, and has not ended.
             (None, None) if target.settings().await?.copy_of.is_some() => {
                 return target.unlock(None).await.map(|()| Promotion { progress: None, is_whole: true });
@@ -74,7 +76,8 @@ fn has_much_staged(notes: &Notes) -> bool {
 }
 
 fn seal_as_it_is(plan: &mut Plan) {
-    plan.seal = Some(Seal { round: plan.round, gives: None, unix_ms: plan.seal.as_ref().and_then(|seal| seal.unix_ms) });
+    plan.seal =
+        Some(Seal { round: plan.round, gives: None, unix_ms: plan.seal.as_ref().and_then(|seal| seal.unix_ms) });
 }
 
 async fn finish<T: Transport>(target: &Site<T>, notes: &Notes, mut plan: Noted<Plan>) -> Result<()> {

@@ -120,16 +120,17 @@ impl Rounds {
     }
 
     async fn end<T: Transport>(&mut self, shared: &Shared<T>, notes: &Notes, round: Round) -> Result<()> {
-        let (Shared { source, target, .. }, Round { mut plan, cut, unix_ms, .. }) = (shared, round);
+        let (Shared { source, target, .. }, Round { mut plan, cut, unix_ms, cut_at, budget, .. }) = (shared, round);
         let (number, parts) = (plan.note.round, Vec::from_iter(notes.planned_parts().map(|it| it.map(|it| &it.note))));
         let is_whole = parts.iter().all(|part| part.is_some_and(|part| part.round == number && part.is_whole));
-        if shared.now() < round.cut_at + round.budget {
+        if shared.now() < cut_at + budget {
             self.doublings = self.doublings.saturating_sub(is_whole.into());
         } else if !is_whole && parts.iter().flatten().all(|part| part.first_round <= number) {
             self.doublings = MOST_DOUBLINGS.min(self.doublings + 1);
         }
         let Some(cut) = cut else { return Ok(()) };
-        let (stamps, own, wanted) = try_join3(target.stamps(&target.span()), target.settings(), source.settings()).await?;
+        let (stamps, own, wanted) =
+            try_join3(target.stamps(&target.span()), target.settings(), source.settings()).await?;
         let mut checked = plan.note.clone();
         let is_intact = check_target(&mut checked, notes, &stamps, &own);
         if !is_intact {
@@ -158,7 +159,12 @@ impl Rounds {
     }
 }
 
-async fn name_cut<T: Transport>(shared: &Shared<T>, plan: &mut Noted<Plan>, cut: &CutView, budget: Duration) -> Result<()> {
+async fn name_cut<T: Transport>(
+    shared: &Shared<T>,
+    plan: &mut Noted<Plan>,
+    cut: &CutView,
+    budget: Duration,
+) -> Result<()> {
     if plan.note.source_seen.as_ref().is_some_and(|seen| !seen.precedes(&cut.ranges)) {
         shared.source.check_settled(cut)?;
         return shared.target.revise(plan, |plan| plan.state = State::Diverged(Divergence::SourceLostWrites)).await;

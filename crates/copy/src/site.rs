@@ -199,7 +199,8 @@ impl<T: Transport> Site<T> {
 
     async fn put_note(&self, note: &Note, replaces: Option<Version>, body: Bytes) -> Result<Version> {
         let (name, replaces) = (note.name(), replaces.map(|version| version.to_string()));
-        let query = Vec::from_iter([("name", &*name)].into_iter().chain(replaces.as_deref().map(|it| ("replaces", it))));
+        let query =
+            Vec::from_iter([("name", &*name)].into_iter().chain(replaces.as_deref().map(|it| ("replaces", it))));
         self.take(&mut self.fetch(self.request(Method::PUT, "/v1/copy/notes", &query, body)).await?)
     }
 
@@ -214,7 +215,9 @@ impl<T: Transport> Site<T> {
 
     /// Whether some node of it can reach its peers.
     pub(crate) async fn check_ready(&self) -> Result<()> {
-        self.fetch(Request { path: "/readyz".into(), ..self.request(Method::GET, "", &[], Bytes::new()) }).await.map(drop)
+        self.fetch(Request { path: "/readyz".into(), ..self.request(Method::GET, "", &[], Bytes::new()) })
+            .await
+            .map(drop)
     }
 
     pub async fn settings(&self) -> Result<CopySettings> {

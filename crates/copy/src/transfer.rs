@@ -53,7 +53,10 @@ impl<T: Transport> Transfer<'_, T> {
                 return Ok(());
             }
             let mut contents = self.read(&left).await?.into_iter();
-            let row = |change: &Change| StagedRow { content: change.wanted_bytes().and_then(|_| contents.next()), ..offer(change) };
+            let row = |change: &Change| StagedRow {
+                content: change.wanted_bytes().and_then(|_| contents.next()),
+                ..offer(change)
+            };
             let rows = Vec::from_iter(left.iter().map(row));
             self.has_staged.store(true, Relaxed);
             let outcomes = self.writer.stage(self.round, &rows, self.is_bulk).await?;
@@ -90,10 +93,12 @@ impl<T: Transport> Transfer<'_, T> {
         for run in Vec::from_iter(wanted).chunk_by(|one, next| one.1 == next.1) {
             let ((_, snapshot, first), values) = (&run[0], run.iter().map(|(.., value)| value.clone()).collect());
             let room_bytes = run.iter().map(|(bytes, ..)| *bytes as u32).sum();
-            let mut body = self.source.read(&first.position, &Read::Values { snapshot: *snapshot, values, room_bytes }).await?;
+            let mut body =
+                self.source.read(&first.position, &Read::Values { snapshot: *snapshot, values, room_bytes }).await?;
             for _ in run {
                 let mut content = self.source.take(&mut body)?;
-                take_blob(&mut body, &mut content).ok_or_else(|| self.source.passing("a value was damaged on its way"))?;
+                take_blob(&mut body, &mut content)
+                    .ok_or_else(|| self.source.passing("a value was damaged on its way"))?;
                 contents.push(content);
             }
         }

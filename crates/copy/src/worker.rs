@@ -4,17 +4,16 @@
 //! keys, so that the source pins nothing wide for long. Before it stages from one, it notes that no round that has begun may count.
 
 use crate::{
-    Divergence, Error, Result, Site, Transport,
-    changes::{Changes, TargetCut},
+    Divergence, Error, Result, Transport,
+    changes::Changes,
+    listing::LazyCut,
     mirror::Shared,
-    site::beside,
     transfer::Transfer,
     writer::{Claim, Writer},
 };
-use async_lock::OnceCell;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use oncekv_api::copy::{Backlog, Note, Noted, Notes, Part, Plan, RoundCut, State};
-use oncekv_types::{Cursor, CutView, Installing, Key, Point, Span, Version};
+use oncekv_types::{Cursor, CutView, Installing, Key, Point, Version};
 use std::{
     pin::pin,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
@@ -175,7 +174,7 @@ impl<T: Transport> Worker<T> {
     ) -> Result<()> {
         let (is_bulk, writer, has_staged) = (since.is_none(), &self.writer, &self.has_staged);
         let (source, span) = (&shared.source.as_bulk(is_bulk), writer.span.from(reached));
-        let target = LazyCut { site: writer.site.as_bulk(is_bulk), span: writer.span.clone(), cut: OnceCell::new() };
+        let target = LazyCut::new(writer.site.as_bulk(is_bulk), writer.span.clone());
         let transfer = &Transfer { shared, source, cut, writer, round, is_bulk, has_staged, is_full: false.into() };
         let deadline = source.transport.now() + time;
         let changes = (Changes::new(source, cut, &target, span, since), true);
@@ -208,27 +207,4 @@ async fn source_has_lost<T: Transport>(shared: &Shared<T>, seen: &Plan, cut: &Cu
     let is_same = |plan: &Noted<Plan>| (plan.note.generation, plan.note.state) == (seen.generation, State::Following);
     let mut plan = shared.target.notes().await?.plan.filter(is_same).ok_or(Error::Overtaken)?;
     shared.target.revise(&mut plan, |plan| plan.state = State::Diverged(Divergence::SourceLostWrites)).await
-}
-
-struct LazyCut<T> {
-    site: Site<T>,
-    span: Span,
-    cut: OnceCell<CutView>,
-}
-
-impl<T: Transport> TargetCut<T> for LazyCut<T> {
-    async fn get(&self) -> Result<(&Site<T>, &CutView)> {
-        Ok((&self.site, self.cut.get_or_try_init(|| self.site.open_cut(&self.span)).await?))
-    }
-}
-
-impl<T: Transport> LazyCut<T> {
-    /// It is closed afterwards.
-    async fn during<R>(&self, work: impl Future<Output = R>) -> R {
-        let result = beside(work, async { self.site.keep_cut(&self.cut.wait().await.cursor).await }).await;
-        if let Some(cut) = self.cut.get() {
-            self.site.close_cut(&cut.cursor).await;
-        }
-        result
-    }
 }

@@ -31,8 +31,15 @@ const RANGES_AGE: Duration = Duration::from_secs(10);
 pub(crate) enum Claim {
     /// It only adds keys, among others.
     None,
-    Plan { generation: u64, state: State },
-    Part { generation: u64, number: u32, process: u64 },
+    Plan {
+        generation: u64,
+        state: State,
+    },
+    Part {
+        generation: u64,
+        number: u32,
+        process: u64,
+    },
 }
 
 impl Claim {
@@ -159,7 +166,14 @@ impl<T: Transport> Writer<T> {
     }
 
     /// The chunks have the sizes of the value's parts, and then its bytes. It makes one attempt.
-    pub async fn stage_large(&self, round: u64, row: &StagedRow, value: LargeValue, chunks: Chunks, is_bulk: bool) -> Result<Outcome> {
+    pub async fn stage_large(
+        &self,
+        round: u64,
+        row: &StagedRow,
+        value: LargeValue,
+        chunks: Chunks,
+        is_bulk: bool,
+    ) -> Result<Outcome> {
         let (site, ticket) = (self.site.as_bulk(is_bulk), self.ticket(None).await?);
         let size_bytes = row.row.as_ref().expect("a removal has no value").size_bytes;
         let head = Records::of(&StageLarge { key: row.key.clone(), stage: ticket.stage(round, row), value });
@@ -215,7 +229,9 @@ impl<T: Transport> Writer<T> {
             let ranges = ticket.ranges.iter().filter(|range| range.span.overlaps(&rest));
             step.ticket = Point::exact(&Vec::from_iter(ranges.cloned())).fitted();
             match self.site.change(&step.from, &Change::Install(step.clone().into())).await? {
-                Installed::Step { keys, next: from } => (all_keys, tries, next) = (all_keys + keys, 0, step.after(from)),
+                Installed::Step { keys, next: from } => {
+                    (all_keys, tries, next) = (all_keys + keys, 0, step.after(from))
+                }
                 Installed::Stale if tries == TRIES => return Err(self.site.passing("it keeps being fenced")),
                 Installed::Stale => {
                     self.site.transport.sleep(FIRST_PAUSE * tries).await;

@@ -285,6 +285,16 @@ impl Api {
             LockCopy => self.lock_copy(call, upload).await,
             SetCopySettings => self.set_copy_settings(call, upload).await,
             UnlockCopy => self.unlock_copy(call).await,
+            ListCopyNotes | WriteCopyNote | ReadForCopy | WriteToCopy | StageLarge
+                if let Err(too_early) = self.needs_format(Format::SEVENTH, "a copy") =>
+            {
+                Err(too_early)
+            }
+            ListCopyNotes => self.list_copy_notes(call).await,
+            WriteCopyNote => self.write_copy_note(call, upload).await,
+            ReadForCopy => self.read_for_copy(&call, upload).await,
+            WriteToCopy => self.write_to_copy(&call, upload).await,
+            StageLarge => self.stage_large(&call, upload).await,
             ExportRegistries => self.export_registries(&call).await,
             RestoreRegistries => self.restore_registries(&call, upload).await,
             LastRestore => self.last_restore(call).await,

@@ -119,17 +119,24 @@ impl Api {
     }
 
     pub(crate) async fn cluster_metrics_page(&self, call: &Call) -> Result<Reply, Failure> {
-        let (status, mirrors) = join(self.status(), self.mirrors(call)).await;
+        let (status, (earlier, copies)) =
+            join(self.status(), join(self.mirrors(call), self.mirrored_copies(call))).await;
         let page = cluster_page(&*status?);
         let gauge = |name, help| GaugeVec::new(Opts::new(name, help), &["prefix"]).expect(VALID);
         let lag =
             gauge("oncekv_mirror_lag_seconds", "This cluster has all that its source had acknowledged this long ago");
         let comparing = gauge("oncekv_mirror_parts_comparing", "Parts that are being copied or compared in full");
-        let conflicts = gauge("oncekv_mirror_conflicts", "Keys that keep another value than the source's");
-        for (prefix, progress) in mirrors {
-            lag.with_label_values(&[&prefix]).set(progress.lag_seconds);
-            comparing.with_label_values(&[&prefix]).set(progress.parts_comparing as f64);
-            conflicts.with_label_values(&[&prefix]).set(progress.conflicts as f64);
+        let conflicts =
+            gauge("oncekv_mirror_conflicts", "Above 0 while the copy has diverged, and waits for --overwrite");
+        let earlier =
+            earlier.into_iter().map(|(prefix, it)| (prefix, it.lag_seconds, it.parts_comparing, it.conflicts));
+        let copies = copies
+            .into_iter()
+            .map(|(prefix, it)| (prefix, it.lag_seconds, it.parts_comparing, it.diverged.is_some().into()));
+        for (prefix, lag_seconds, parts_comparing, conflict_count) in earlier.chain(copies) {
+            lag.with_label_values(&[&prefix]).set(lag_seconds);
+            comparing.with_label_values(&[&prefix]).set(parts_comparing as f64);
+            conflicts.with_label_values(&[&prefix]).set(conflict_count as f64);
         }
         [lag, comparing, conflicts].into_iter().for_each(|gauge| page.add(gauge));
         Ok(page.reply())

@@ -207,6 +207,10 @@ pub async fn value(large: &Large, headers: &HeaderMap, key: &Key, upload: Upload
 
 fn body(upload: Upload, limit_bytes: u64) -> Result<Body<impl Stream<Item = io::Result<Bytes>> + Unpin>, Failure> {
     let declared_bytes = upload.size_hint().exact();
+    Ok(Body::new(chunks(upload), declared_bytes, limit_bytes)?)
+}
+
+pub fn chunks(upload: Upload) -> impl Stream<Item = io::Result<Bytes>> + Unpin {
     let data = |frame: Frame<Bytes>| frame.into_data().map_err(|_| io::Error::other("trailers are not supported"));
-    Ok(Body::new(BodyStream::new(upload).map(move |frame| data(frame?)), declared_bytes, limit_bytes)?)
+    BodyStream::new(upload).map(move |frame| data(frame?))
 }

@@ -5,7 +5,7 @@
 use crate::{AuditLevel, failure::Failure, traffic::OTHER};
 use http::{Method, StatusCode};
 use oncekv_access::Role;
-use oncekv_api::mirror;
+use oncekv_api::{copy, mirror};
 use oncekv_types::{MAX_BATCH_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
 /// For a body that has no lists.
@@ -14,6 +14,8 @@ const SHORT_BODY_BYTES: usize = 64 << 10;
 const MIRROR_READ_BYTES: usize = mirror::MAX_KEYS * (6 * MAX_KEY_BYTES + 32);
 /// The record that is there and the one that replaces it, either of which may fill the table of rules.
 const SWAP_BYTES: usize = (4 << 20) + SHORT_BODY_BYTES;
+/// The most values, and a record for each.
+const STAGED_BYTES: usize = copy::MAX_BYTES + (4 << 20);
 /// All the rules and buckets that a cluster may have.
 const SETTINGS_BYTES: usize = 8 << 20;
 
@@ -42,6 +44,11 @@ pub(crate) enum Handler {
     LockCopy,
     SetCopySettings,
     UnlockCopy,
+    ListCopyNotes,
+    WriteCopyNote,
+    ReadForCopy,
+    WriteToCopy,
+    StageLarge,
     ExportRegistries,
     RestoreRegistries,
     LastRestore,
@@ -149,6 +156,11 @@ pub static ROUTES: &[Route] = {
         admin("PUT", "/v1/copy", LockCopy).by(Role::Owner).with_query(),
         admin("DELETE", "/v1/copy", UnlockCopy).by(Role::Owner).with_query(),
         admin("PUT", "/v1/copy/settings", SetCopySettings).by(Role::Owner).with_query().body(SETTINGS_BYTES),
+        polled("/v1/copy/notes", ListCopyNotes).with_query(),
+        mirrored("PUT", "/v1/copy/notes", WriteCopyNote, "mirror_notes").with_query().body(copy::MAX_NOTE_BYTES),
+        read("POST", "/v1/copy/read", ReadForCopy, "mirror_read").body(2 * copy::MAX_RECORD_BYTES),
+        mirrored("POST", "/v1/copy/write", WriteToCopy, "mirror_write").body(STAGED_BYTES),
+        mirrored("PUT", "/v1/copy/value", StageLarge, "mirror_write").body(MAX_VALUE_BYTES),
         admin("GET", "/v1/registries", ExportRegistries).by(Role::ReadOnly),
         admin("PUT", "/v1/registries", RestoreRegistries).by(Role::ReadWrite).body(MAX_VALUE_BYTES),
         polled("/v1/last-restore", LastRestore).audited(Some(AuditLevel::All)).with_query(),

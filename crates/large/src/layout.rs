@@ -143,6 +143,11 @@ pub fn checksum(item: &Item) -> Option<u64> {
     Summary::of(item).map_or(item.checksum(), |summary| Some(summary.checksum))
 }
 
+/// The same, for a large value that is about to get these attributes.
+pub fn checksum_in(attributes: &Attributes) -> Option<u64> {
+    three_numbers(attributes.get(SUMMARY)?).map(|(.., checksum)| checksum)
+}
+
 fn three_numbers(text: &str) -> Option<(u128, u64, u64)> {
     let [id, size, checksum] = text.split('-').collect::<Vec<_>>()[..] else { return None };
     Some((u128::from_str_radix(id, 16).ok()?, size.parse().ok()?, u64::from_str_radix(checksum, 16).ok()?))

@@ -50,7 +50,7 @@ pub use cohorts::Cohort;
 pub use collect::start_collecting;
 pub use holders::{MAX_HOLDERS, ShareError, Sharing};
 pub use keep_alive::KeepAlive;
-pub use layout::{BundleId, Manifest, PIECE_BYTES, Run, checksum, is_large, is_reserved, size_bytes};
+pub use layout::{BundleId, Manifest, PIECE_BYTES, Run, checksum, checksum_in, is_large, is_reserved, size_bytes};
 pub use purge::{collect_now, collect_under};
 pub use read::Content;
 pub use rounds::{Rounds, Wait};

@@ -24,7 +24,7 @@ pub struct CutView {
     /// In key order. They make up the span.
     #[n(1)]
     pub snapshots: Vec<(Span, SnapshotId)>,
-    /// Likewise.
+    /// Likewise. Their horizons are also those of histories.
     #[n(2)]
     pub ranges: Vec<RangeStamps>,
     /// See [`Point::resting_on`].

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 
 /// One range, as a scan's snapshot has it.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct RangeStamps {
     #[n(0)]
     pub span: Span,
@@ -29,6 +29,16 @@ pub struct RangeStamps {
     /// With those that its next entry is sure to skip.
     #[cbor(n(6), default, skip_if = "format::is_default")]
     pub skips: Skips,
+    /// Format 7. See [`Stamps::history_horizon`](crate::Stamps::history_horizon).
+    #[n(7)]
+    pub history_horizon: Option<Stamp>,
+}
+
+/// The derived one is wrong for empty `skips` that another field follows.
+impl<C> CborLen<C> for RangeStamps {
+    fn cbor_len(&self, _: &mut C) -> usize {
+        minicbor::to_vec(self).expect("a vector grows").len()
+    }
 }
 
 impl RangeStamps {
@@ -253,6 +263,7 @@ mod tests {
             has_kept: None,
             hidden_skip_end: Stamp(0),
             skips: Skips::default(),
+            history_horizon: None,
         }
     }
 

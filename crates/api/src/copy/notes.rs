@@ -289,7 +289,21 @@ impl Plan {
     pub fn new(source: Origin, generation: u64, round: u64, eras: u64) -> Self {
         let (cut, starts, source_seen, target_seen, seal, installed_unix_ms, settings, base) = Default::default();
         let state = State::Joining { overwrites: false };
-        Self { source, generation, state, round, cut, starts, source_seen, target_seen, eras, seal, installed_unix_ms, settings, base }
+        Self {
+            source,
+            generation,
+            state,
+            round,
+            cut,
+            starts,
+            source_seen,
+            target_seen,
+            eras,
+            seal,
+            installed_unix_ms,
+            settings,
+            base,
+        }
     }
 
     /// Whether the prefix was a copy already when this plan began.
@@ -348,7 +362,8 @@ impl Notes {
 
     /// Each of the plan's parts, unless no process has taken it yet.
     pub fn planned_parts(&self) -> impl Iterator<Item = Option<&Noted<Part>>> {
-        let names = self.plan().into_iter().flat_map(|plan| (0..plan.starts.len() as u32).map(|it| (plan.generation, it)));
+        let names =
+            self.plan().into_iter().flat_map(|plan| (0..plan.starts.len() as u32).map(|it| (plan.generation, it)));
         names.map(|name| self.parts.get(&name))
     }
 
@@ -361,7 +376,8 @@ impl Notes {
     /// `None` unless the prefix has been a mirror's target.
     pub fn progress(&self) -> Option<Progress> {
         let plan = self.plan().filter(|plan| plan.source != Origin::Backups)?;
-        let unix_ms = if self.is_installed() { plan.seal.as_ref().and_then(|it| it.unix_ms) } else { plan.installed_unix_ms };
+        let unix_ms =
+            if self.is_installed() { plan.seal.as_ref().and_then(|it| it.unix_ms) } else { plan.installed_unix_ms };
         let is_comparing = |part: Option<&Part>| {
             let has_point = part.is_some_and(|part| part.since.is_some()) || plan.sealed_point().is_some();
             !has_point || part.is_some_and(|part| part.backlog.is_some())

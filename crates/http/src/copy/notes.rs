@@ -6,18 +6,18 @@ use crate::{
     body::{self, Reply},
     conditions,
     failure::Failure,
+    mirror::MIRRORS_WITHIN,
     note_names,
 };
-use futures_util::future::BoxFuture;
-use oncekv_api::copy::{
-    MAX_NAME_BYTES, Notes, Origin, PLAN, Progress, Records, State, StoredNote, StoredNotes,
-};
+use futures_util::future::{BoxFuture, join_all};
+use oncekv_api::copy::{MAX_NAME_BYTES, Notes, Origin, PLAN, Progress, Records, StoredNote, StoredNotes};
 use oncekv_gate::{Rest, Start, Upload};
 use oncekv_service::{Answer, Request, Response, Service};
 use oncekv_types::{
     Change, Condition, Error, GivenDate, Key, Limit, Outcome, Scan, ScanEntry, Space, Span, Value, Version, Write,
 };
 use std::sync::Arc;
+use tokio::time::timeout;
 
 /// Those of as many parts as a mirror makes. A prefix that has more gets no listing.
 const MAX_NOTES_BYTES: usize = 24 << 20;
@@ -76,10 +76,18 @@ impl Api {
         Ok(body::text(RECORDS, share.into_iter().fold(bytes, |bytes, share| share.hold(bytes))))
     }
 
-    /// `None` unless a mirror keeps this copy.
-    pub(crate) async fn copy_progress(&self, call: &Call, prefix: &str) -> Result<Option<Progress>, Failure> {
-        let notes = Notes::decode(self.copy_notes(call, prefix).await?).map_err(|_| Error::Unreadable)?;
-        Ok(notes.progress().filter(|_| notes.plan().is_some_and(|plan| plan.state != State::Promoted)))
+    /// Of each copy that a mirror keeps here, and that the caller may read. One whose notes can't be read in time is infinitely far behind.
+    pub(crate) async fn mirrored_copies(&self, call: &Call) -> Vec<(String, Progress)> {
+        let progress = async |prefix: String| {
+            let stored = timeout(MIRRORS_WITHIN, self.copy_notes(call, &prefix)).await.ok().and_then(Result::ok);
+            let progress = match stored.and_then(|stored| Notes::decode(stored).ok()) {
+                Some(notes) => notes.progress().filter(|_| notes.plan().is_some_and(|plan| !plan.state.has_ended()))?,
+                None => Progress::UNKNOWN,
+            };
+            Some((prefix, progress))
+        };
+        let prefixes = self.access.known_copies().into_keys().filter(|prefix| prefix.starts_with(&call.grant.prefix));
+        join_all(prefixes.map(progress)).await.into_iter().flatten().collect()
     }
 
     async fn copy_notes(&self, call: &Call, prefix: &str) -> Result<StoredNotes, Failure> {
@@ -111,12 +119,18 @@ impl Api {
         let name = call.query.text("name").filter(|name| name.len() <= MAX_NAME_BYTES);
         let name = name.ok_or_else(|| crate::query::bad_query("a note has a short `name`"))?;
         let replaces = call.query.parsed::<Version>("replaces", "a version")?;
-        let key = note_key(&call.only_prefix()?, &name);
+        let prefix = call.only_prefix()?;
+        if name == PLAN && replaces.is_none() {
+            self.end_earlier_mirror(&call, &prefix).await?;
+        }
+        let key = note_key(&prefix, &name);
         let (bytes, _reservation) = self.receive(&call, upload).await?;
         let modified_unix_ms = Some(GivenDate::new(self.gate.cluster_time(self.service.now()).0));
         let change = match bytes.is_empty() {
             true => Change::Delete,
-            false => Change::Put { value: Value::new(bytes), attributes: Default::default(), modified_unix_ms, guard: None },
+            false => {
+                Change::Put { value: Value::new(bytes), attributes: Default::default(), modified_unix_ms, guard: None }
+            }
         };
         let write = Write::new(key, change, replaces.map_or_else(Condition::absent, Condition::version));
         match call.service.call(Request::Write(write)).await? {

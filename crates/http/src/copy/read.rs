@@ -15,12 +15,13 @@ use oncekv_gate::{Download, Upload, WRITE_BYTES};
 use oncekv_large::{Manifest, is_large, size_bytes};
 use oncekv_service::{Request, Response};
 use oncekv_types::{
-    Content, CutRequest, CutView, Error, Key, Page, ScanEntry, Selection, SnapshotId, Span,
-    WantedValue,
+    Content, CutRequest, CutView, Error, Key, Page, ScanEntry, Selection, SnapshotId, Span, WantedValue,
 };
 
 /// What a node puts into one page of rows.
 const PAGE_BYTES: usize = 1 << 20;
+/// Far more than that of the most parts.
+const MAX_MANIFEST_BYTES: u32 = 1 << 20;
 
 async fn cut(call: &Call, request: CutRequest) -> Result<Box<CutView>, Error> {
     match call.service.call(Request::Cut(request)).await? {
@@ -76,12 +77,15 @@ impl Api {
         if !selections.is_sorted_by(|one, next| one.span.end <= next.span.start) {
             return Err(bad_body("the spans are not in order"));
         }
-        let mut reservation = self.gate.reserve(PAGE_BYTES).await?;
+        let reservation = self.gate.reserve(PAGE_BYTES).await?;
         let Page { entries, cursor, .. } = page(call, CutRequest::List { snapshot, selections }).await?;
         let entry = |entry| match entry {
-            ScanEntry::Item { key, item, .. } => {
-                Entry { position: key, row: item.row(), is_large: is_large(&item), is_mirrored: item.mirrored().is_some() }
-            }
+            ScanEntry::Item { key, item, .. } => Entry {
+                position: key,
+                row: item.row(),
+                is_large: is_large(&item),
+                is_mirrored: item.mirrored().is_some(),
+            },
             ScanEntry::Deleted(key) | ScanEntry::Folder(key) => {
                 Entry { position: key, row: None, is_large: false, is_mirrored: false }
             }
@@ -90,7 +94,6 @@ impl Api {
         let is_allowed = |entry: &Entry| call.grant.require_key(Role::ReadOnly, &entry.position.client_key()).is_ok();
         let entries = entries.into_iter().map(entry).filter(is_allowed).collect();
         let bytes = Bytes::from(Records::of(&RowPage { entries, next: cursor.map(|cursor| cursor.next) }));
-        reservation.shrink_to(bytes.len());
         Ok(body::text(RECORDS, reservation.hold(bytes, call.caller())))
     }
 
@@ -103,7 +106,7 @@ impl Api {
     ) -> Result<Reply, Failure> {
         super::check_size(values.len(), room_bytes as usize)?;
         values.iter().try_for_each(|it| call.grant.require_key(Role::ReadOnly, &it.position.client_key()))?;
-        let mut reservation = self.gate.reserve(room_bytes as usize + values.len() * WRITE_BYTES).await?;
+        let reservation = self.gate.reserve(room_bytes as usize + values.len() * WRITE_BYTES).await?;
         let mut contents = Records::default();
         for entry in page(call, CutRequest::Read { snapshot, values, room_bytes }).await?.entries {
             let ScanEntry::Item { item, value: Some(blob), .. } = entry else { panic!("{entry:?} has no value") };
@@ -115,7 +118,6 @@ impl Api {
             contents.push(&content, Some(&content));
         }
         let bytes = Bytes::from(contents);
-        reservation.shrink_to(bytes.len());
         Ok(body::text(RECORDS, reservation.hold(bytes, call.caller())))
     }
 
@@ -141,6 +143,3 @@ impl Api {
         Ok(body::stream(RECORDS, chunks.map_ok(Frame::data).boxed()))
     }
 }
-
-/// Far more than that of the most parts.
-const MAX_MANIFEST_BYTES: u32 = 1 << 20;

@@ -64,7 +64,7 @@ impl Api {
         let plan = call.query.text("plan");
         let prefix = call.only_prefix()?;
         let through = match plan {
-            Some(plan) => self.while_planned(call, &prefix, plan).await?,
+            Some(plan) => self.while_plan_is(call, &prefix, plan).await?,
             None => call.service.clone(),
         };
         Ok((prefix, through))

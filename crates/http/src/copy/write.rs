@@ -110,7 +110,8 @@ impl Api {
     }
 
     pub(crate) async fn stage_large(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
-        let (declared_bytes, mut chunks, mut first) = (upload.size_hint().exact(), receive::chunks(upload), BytesMut::new());
+        let (declared_bytes, mut chunks, mut first) =
+            (upload.size_hint().exact(), receive::chunks(upload), BytesMut::new());
         while first.len() < record_bytes(&first).unwrap_or(usize::MAX).min(MAX_RECORD_BYTES + size_of::<u32>()) {
             let chunk = chunks.next().await.ok_or(UploadError::<std::io::Error>::WrongLength)?;
             first.extend_from_slice(&chunk.map_err(UploadError::Broken)?);
@@ -139,7 +140,9 @@ impl Api {
             }
             let (row, content) = (Some(Row { attributes, ..row.clone() }), Some(Content::whole(stored)));
             let change = oncekv_types::Change::Stage(Stage { row, content, guard, ..stage }.into());
-            match staged(large.write(Write::new(key.clone(), change, Condition::default())).await.map(Response::Written)) {
+            match staged(
+                large.write(Write::new(key.clone(), change, Condition::default())).await.map(Response::Written),
+            ) {
                 Staged::Done => Ok(Staged::Done),
                 failed => Err(failed),
             }

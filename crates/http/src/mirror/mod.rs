@@ -1,7 +1,9 @@
-//! What `oncekv mirror` asks of its two sites.
+//! What the `oncekv mirror` of release 0.6.0 asks of its two sites. It keeps the target current until both have been upgraded.
 
 mod notes;
 mod values;
+
+pub(crate) use notes::MIRRORS_WITHIN;
 
 use crate::{
     Api, Call,
@@ -15,7 +17,6 @@ use http::StatusCode;
 use oncekv_access::Role;
 use oncekv_api::mirror::{BUCKETS, RULES, Records, SwapRecord, UNCONFIRMED, keys_of_record};
 use oncekv_gate::Upload;
-use oncekv_service::{Request, Response};
 use oncekv_types::{Key, Space, Span};
 
 const SHORT_SWAP_BYTES: usize = 4 << 10;
@@ -85,17 +86,8 @@ impl Api {
 pub(crate) async fn fence(mut call: Call) -> Result<Reply, Failure> {
     let (span, from) = (call.query.span()?.0, call.query.text("from").unwrap_or_default());
     call.query.finish()?;
-    call.grant.require_span(Role::Owner, &span)?;
     let from = oncekv_api::unescape(&from).map_err(crate::query::bad_query)?;
-    let mut rest = span.from(&Key::from_raw(&[&[Space::User as u8], &from[..]].concat()));
-    while !rest.is_empty() {
-        match call.service.call(Request::FenceMirrors(rest.clone())).await? {
-            Response::Step(step) => rest.start = step.next,
-            other => panic!("a fence was answered with {other:?}"),
-        }
-        if call.began.elapsed().as_secs() > 0 {
-            break;
-        }
-    }
+    let rest = span.from(&Key::from_raw(&[&[Space::User as u8], &from[..]].concat()));
+    let rest = rest.from(&crate::copy::fence(&call, rest.clone()).await?);
     Ok(body::json(&(!rest.is_empty()).then(|| oncekv_api::encode(&rest.start.raw()[1..]))))
 }

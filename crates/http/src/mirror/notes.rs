@@ -4,13 +4,13 @@ use crate::{
     Api, Call,
     body::{self, Reply},
     conditions,
+    copy::WhilePlanned,
     failure::Failure,
     note_names, receive,
 };
-use futures_util::future::BoxFuture;
 use oncekv_api::mirror::{Content, Noted, Notes, Plan, Progress, WriteNote};
 use oncekv_gate::{Batch, Start, Upload};
-use oncekv_service::{Answer, Request, Response, Service};
+use oncekv_service::{Request, Response, Service};
 use oncekv_types::{
     Change, Condition, Error, Format, GivenDate, Item, Key, Limit, MAX_VALUE_BYTES, Outcome, Scan, ScanEntry, Space,
     Span, Value, Write,
@@ -24,7 +24,7 @@ use std::{
 /// They lie together, so that the metrics find all mirrors.
 const PLANS: &str = "mirror/plan/";
 /// An outage of the mirrors' notes must not hold up the figures that tell of it.
-const MIRRORS_WITHIN: Duration = Duration::from_secs(2);
+pub(crate) const MIRRORS_WITHIN: Duration = Duration::from_secs(2);
 /// A cluster's id is far shorter.
 const MAX_ID_BYTES: usize = 128;
 /// The note of records, and those of as many parts as a mirror makes. A prefix that has more gets no listing.
@@ -59,25 +59,6 @@ async fn plan_named(call: &Call, name: &str) -> Result<Option<(Plan, Noted)>, Er
     }
 }
 
-/// The store, for a mirror's change of a table. It checks the plan between the table's read and its conditional write.
-struct WhilePlanned {
-    service: Arc<dyn Service>,
-    plan: Key,
-    version: String,
-}
-
-impl Service for WhilePlanned {
-    fn call(&self, request: Request) -> BoxFuture<'static, Answer> {
-        let (service, key, version) = (self.service.clone(), self.plan.clone(), self.version.clone());
-        Box::pin(async move {
-            match service.call(Request::Get { key, value: false }).await? {
-                Response::Found { item, .. } if item.version.to_string() == version => service.call(request).await,
-                _ => Err(Error::Unavailable),
-            }
-        })
-    }
-}
-
 impl Api {
     /// The lag is the difference between two nodes' readings. Release 0.5.0 reads the time of day, in which they may differ.
     fn time_of_notes(&self, call: &Call) -> u64 {
@@ -88,7 +69,7 @@ impl Api {
     }
 
     /// It fails, now or at a later call, unless the prefix's plan has this version.
-    pub(crate) async fn while_planned(
+    pub(super) async fn while_planned(
         &self,
         call: &Call,
         prefix: &str,
@@ -112,6 +93,28 @@ impl Api {
             None => Ok(old),
             Some(_) => Err(oncekv_access::AccessError::OutsidePrefix.into()),
         }
+    }
+
+    /// The id of its source, if such a mirror copies the prefix here.
+    pub(crate) async fn earlier_source(&self, call: &Call, prefix: &str) -> Result<Option<u128>, Failure> {
+        let plan = plan_named(call, &self.name_of(call, prefix).await?).await?.filter(|(plan, _)| !plan.is_promoted);
+        Ok(plan.and_then(|(plan, _)| u128::from_str_radix(&plan.source, 16).ok()))
+    }
+
+    /// Its processes take the prefix for promoted. A fence must follow.
+    pub(crate) async fn end_earlier_mirror(&self, call: &Call, prefix: &str) -> Result<(), Failure> {
+        let name = self.name_of(call, prefix).await?;
+        let Some((plan, _)) = plan_named(call, &name).await?.filter(|(plan, _)| !plan.is_promoted) else {
+            return Ok(());
+        };
+        let value = serde_json::to_vec(&Content::Plan(Plan { is_promoted: true, ..plan })).expect("it has text keys");
+        let put = Change::Put {
+            value: Value::new(value.into()),
+            attributes: Default::default(),
+            modified_unix_ms: None,
+            guard: None,
+        };
+        Ok(call.service.call(Request::Write(Write::new(plan_key(&name), put, Condition::default()))).await.map(drop)?)
     }
 
     pub(crate) async fn list_notes(&self, mut call: Call) -> Result<Reply, Failure> {

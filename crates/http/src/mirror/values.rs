@@ -4,6 +4,7 @@ use crate::{
     Api, Call,
     body::{self, Reply},
     conditions,
+    copy::check_size,
     failure::Failure,
     kv,
     point::Scope,
@@ -14,7 +15,7 @@ use http::{StatusCode, header};
 use oncekv_access::Role;
 use oncekv_api::{
     NULL_ID,
-    mirror::{BoundPoint, HEADER, MAX_BYTES, MAX_KEYS, Permission, Read, Written},
+    mirror::{BoundPoint, HEADER, Permission, Read, Written},
 };
 use oncekv_gate::{Upload, WRITE_BYTES};
 use oncekv_large::is_reserved;
@@ -26,12 +27,6 @@ use oncekv_types::{
 
 fn bad_body(message: impl std::fmt::Display) -> Failure {
     Failure::bad("bad_body", message)
-}
-
-fn check_size(keys: usize, bytes: usize) -> Result<(), Failure> {
-    let message = || format!("a mirror's request has at most {MAX_KEYS} keys, and values of {MAX_BYTES} bytes");
-    let fits = keys <= MAX_KEYS && bytes <= MAX_BYTES;
-    fits.then_some(()).ok_or_else(|| Failure::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message()))
 }
 
 /// A request's [`Permission`].

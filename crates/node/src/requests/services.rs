@@ -25,7 +25,9 @@ use crate::{
 use futures_util::{FutureExt, TryFutureExt, future::BoxFuture};
 use oncekv_codec::Encoded;
 use oncekv_service::{Request, Response};
-use oncekv_types::{BatchOutcome, Cursor, CutRequest, Error, Format, Formats, Key, NameHash, NodeId, Outcome, SnapshotId, Span};
+use oncekv_types::{
+    BatchOutcome, Cursor, CutRequest, Error, Format, Formats, Key, NameHash, NodeId, Outcome, SnapshotId, Span,
+};
 use oncekv_wire::{Op, Refusal, Reply};
 use std::{sync::Arc, time::Duration};
 

@@ -18,8 +18,8 @@ use futures_util::future::try_join_all;
 use lru::LruCache;
 use oncekv_service::Request;
 use oncekv_types::{
-    Cursor, CutView, Error, Folders, Format, Key, MAX_VALUE_BYTES, Moment, NodeId, Page, PageSize, Point, RangeStamps, Scan,
-    ScanEntry, Space, Span, Unique,
+    Cursor, CutView, Error, Folders, Format, Key, MAX_VALUE_BYTES, Moment, NodeId, Page, PageSize, Point, RangeStamps,
+    Scan, ScanEntry, Space, Span, Unique,
 };
 use oncekv_wire::{Op, Refusal, Reply};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -172,7 +172,11 @@ impl Scans {
     /// See [`oncekv_types::CutRequest::Open`].
     pub async fn open_cut(&self, span: Span) -> Served<CutView> {
         let scan = Scan { span: span.clone(), folders: None, versions: false };
-        let ((cut, ranges), later) = self.cut_for_point(&scan, None).await?;
+        let ((cut, mut ranges), later) = self.cut_for_point(&scan, None).await?;
+        for range in &mut ranges {
+            // A node that has yet to hear of format 7 doesn't say.
+            range.horizon = range.horizon.map(|of_keys| of_keys.max(range.history_horizon.unwrap_or(range.last)));
+        }
         self.view_cut(self.keep_open(scan, Points { ranges, later, ..Points::default() }, cut), &span)
     }
 

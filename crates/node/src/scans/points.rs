@@ -72,6 +72,7 @@ fn stamps_of(replica: &Replica, env: &Env, span: &Span) -> RangeStamps {
         has_kept,
         hidden_skip_end,
         skips,
+        history_horizon: (env.formats.active() >= Format::SEVENTH).then(|| stamps.history_horizon()),
     }
 }
 

@@ -15,8 +15,8 @@ use crate::{
 use oncekv_codec::Encoded;
 use oncekv_storage::{Located, Record, Result, View};
 use oncekv_types::{
-    Blob, Cursor, CutRequest, PIECES, Error, Form, Item, Key, NodeId, Page, PageSize, ScanEntry, Selection, SnapshotId, Span, Unique,
-    Value, WantedValue,
+    Blob, Cursor, CutRequest, Error, Form, Item, Key, NodeId, PIECES, Page, PageSize, ScanEntry, Selection, SnapshotId,
+    Span, Unique, Value, WantedValue,
 };
 
 const PAGE: PageSize = PageSize { entries: PageSize::MAX_ENTRIES, values: false, room_bytes: u32::MAX };
@@ -26,7 +26,8 @@ type Rows<'a> = Box<dyn Iterator<Item = Result<(Key, Option<Record>)>> + 'a>;
 impl Parts {
     /// See [`oncekv_types::CutRequest::List`].
     pub async fn list_rows(&self, caller: NodeId, snapshot: SnapshotId, selections: Vec<Selection>) -> Served<Page> {
-        let _reservation = self.memory.take(Need { line: Line::Listings, caller, bytes: PAGE.listed_bytes() }, true).await?;
+        let _reservation =
+            self.memory.take(Need { line: Line::Listings, caller, bytes: PAGE.listed_bytes() }, true).await?;
         let spans = Vec::from_iter(selections.iter().map(|selection| selection.span.clone()));
         let (view, decided) = self.keep_covering(snapshot.part, &spans)?;
         let listing = move |view: &View| list(view, &decided, &selections);
@@ -55,10 +56,11 @@ impl Parts {
         };
         let found = found.filter(fits).ok_or(Error::ScanGone)?;
 
-        let memory_bytes = |(wanted, Record { item, .. }): &(WantedValue, Record)| match goes_as_it_is(item, wanted.has_base) {
-            true => item.blob().fingerprint.size_bytes.into(),
-            false => reading_bytes(item),
-        };
+        let memory_bytes =
+            |(wanted, Record { item, .. }): &(WantedValue, Record)| match goes_as_it_is(item, wanted.has_base) {
+                true => item.blob().fingerprint.size_bytes.into(),
+                false => reading_bytes(item),
+            };
         let bytes = found.iter().map(memory_bytes).sum();
         let _reservation = self.memory.take(Need { line: Line::ScannedValues, caller, bytes }, true).await?;
         self.keep_covering(snapshot.part, &[])?;

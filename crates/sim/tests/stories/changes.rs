@@ -160,6 +160,7 @@ fn a_forced_recovery_ends_every_point_even_one_whose_stamps_are_ahead() {
             has_kept: None,
             hidden_skip_end: Stamp(0),
             skips: Default::default(),
+            history_horizon: None,
         }]));
         assert!(matches!(cluster.call(0, ahead.wait()), Ok(Response::Done)));
         for dead in [1, 2] {

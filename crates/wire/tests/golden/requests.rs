@@ -182,6 +182,7 @@ fn range_stamps(last: u64) -> oncekv_types::RangeStamps {
         has_kept: None,
         hidden_skip_end: Stamp(0),
         skips: Default::default(),
+        history_horizon: None,
     }
 }
 
