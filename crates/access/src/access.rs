@@ -3,7 +3,7 @@
 use crate::{Credentials, Grant, Records, Registry, Role, Secret, browser, holder::Holder};
 use http::{HeaderMap, header};
 use oncekv_service::Service;
-use oncekv_types::{Error, Format, MAX_KEY_BYTES, NameHash, PrefixRules, RULES};
+use oncekv_types::{Error, MAX_KEY_BYTES, NameHash, PrefixRules, RULES};
 use serde::{Deserialize, Serialize};
 use std::{
     num::NonZeroU32,
@@ -43,9 +43,6 @@ pub enum AccessError {
     /// 404.
     #[error("no access key has this id")]
     NoSuchKey,
-    /// 409.
-    #[error("this kind of access key needs format {0}; run `oncekv finish-upgrade`")]
-    OldFormat(Format),
     #[error(transparent)]
     Store(#[from] Error),
 }
@@ -60,10 +57,9 @@ pub struct KeySpec {
     pub role: Role,
     #[serde(default)]
     pub prefix: String,
-    /// All its requests get only what others leave. Format 5.
+    /// All its requests get only what others leave.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub bulk: bool,
-    /// Format 5.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expires_in_seconds: Option<NonZeroU32>,
 }
@@ -75,7 +71,7 @@ pub struct KeyInfo {
     pub name: String,
     pub role: Role,
     pub prefix: String,
-    /// All its requests get only what others leave. Format 5.
+    /// All its requests get only what others leave.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub bulk: bool,
     /// `None` for the key that comes from the configuration.
@@ -94,22 +90,7 @@ pub(crate) struct Record {
     secret: Secret,
 }
 
-impl Record {
-    /// The oldest that has all of it. A release without that would drop a field when it next wrote the keys, or read none of them.
-    fn format(&self) -> Format {
-        let KeyInfo {
-            id: _,
-            name: _,
-            role,
-            prefix: _,
-            bulk,
-            created_unix_ms: _,
-            expires_unix_ms,
-            last_used_unix_ms: _,
-        } = self.info;
-        if bulk || expires_unix_ms.is_some() || role == Role::Owner { Format::FIFTH } else { Format::FOURTH }
-    }
-}
+impl Record {}
 
 /// Cheap to clone. A node makes one, inside its runtime, and gives it to both APIs.
 #[derive(Clone)]
@@ -122,7 +103,6 @@ pub struct Access {
     pub(crate) rules: Arc<Registry<PrefixRules>>,
     pub(crate) service: Arc<dyn Service>,
     time_of_day: Arc<dyn Fn() -> SystemTime + Send + Sync>,
-    is_active: Arc<dyn Fn(Format) -> Result<bool, Error> + Send + Sync>,
 }
 
 impl Access {
@@ -135,7 +115,6 @@ impl Access {
             rules: Registry::start(service.clone(), RULES),
             service,
             time_of_day: Arc::new(oncekv_runtime::time_of_day),
-            is_active: Arc::new(|_| Ok(true)),
         }
     }
 
@@ -147,11 +126,6 @@ impl Access {
     /// With the cluster's time, one node's wrong clock ends no key early, and lets none go on.
     pub fn with_clock(self, time_of_day: impl Fn() -> SystemTime + Send + Sync + 'static) -> Self {
         Self { time_of_day: Arc::new(time_of_day), ..self }
-    }
-
-    /// Without this, every format counts as active.
-    pub fn with_formats(self, is_active: impl Fn(Format) -> Result<bool, Error> + Send + Sync + 'static) -> Self {
-        Self { is_active: Arc::new(is_active), ..self }
     }
 
     pub(crate) fn now_unix_ms(&self) -> u64 {
@@ -226,11 +200,6 @@ impl Access {
 
     /// Every key is stored through here. One whose id is there already stays as it is.
     pub(crate) async fn add_keys(&self, caller: &Grant, keys: &Records<Record>) -> Result<(), AccessError> {
-        if let Some(format) = keys.values().map(Record::format).max()
-            && !(self.is_active)(format)?
-        {
-            return Err(AccessError::OldFormat(format));
-        }
         let add = |present: &mut Records<Record>| {
             for (id, record) in keys {
                 present.entry(id.clone()).or_insert_with(|| record.clone());

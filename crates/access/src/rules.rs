@@ -3,7 +3,7 @@
 use crate::{Access, AccessError, Grant, REFRESH_INTERVAL, Records, Role, barrier::pass_ranges, peers::Round};
 use oncekv_service::{Request, Response, Service};
 use oncekv_types::{
-    BucketRules, Change, Condition, Error, Expire, Format, History, Key, MAX_KEY_BYTES, NameHash, Outcome, PageSize,
+    BucketRules, Change, Condition, Error, Expire, History, Key, MAX_KEY_BYTES, NameHash, Outcome, PageSize,
     PrefixRules, RULES, ReceiptOptions, Rule, Rules, Scan, ScanEntry, Space, Span, Write,
 };
 use serde_json::value::{RawValue, Value, to_raw_value};
@@ -63,12 +63,11 @@ impl Access {
         prefix: &str,
         history: Option<History>,
         expire_after_s: Option<u32>,
-        active: Format,
     ) -> Result<(), AccessError> {
         caller.require(Role::Admin)?;
         let mut now_unix_ms = self.leaders_unix_ms().await?.max(self.now_unix_ms());
         // Only restores and mirrors then go by it, and they too must spare the earlier values.
-        if active >= Format::SIXTH && expire_after_s.is_some() {
+        if expire_after_s.is_some() {
             let nodes = Round::ask(&*self.service, NameHash::of(RULES), Some(u64::MAX)).await?;
             let mut latest_unix_ms = nodes.latest_date_unix_ms();
             if latest_unix_ms > now_unix_ms + FAR_AHEAD_MS {
@@ -77,8 +76,7 @@ impl Access {
             now_unix_ms = now_unix_ms.max(latest_unix_ms + 1);
         }
         // No rule has had such a serial, unless its own call was under way too.
-        let serial =
-            NonZeroU64::new(self.rules.serial_in_this_era().await?.max(1) + 1).filter(|_| active >= Format::SIXTH);
+        let serial = NonZeroU64::new(self.rules.serial_in_this_era().await?.max(1) + 1);
         self.change_rules(&*caller.guard(&self.service), prefix, |table| {
             let before = Rules::from(table.clone()).rule(&Key::new(Space::User, prefix)).and_then(|rule| rule.expire);
             let (since_unix_ms, since_serial) =

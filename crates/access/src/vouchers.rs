@@ -8,9 +8,7 @@
 
 use crate::{peers::Round, silence::Silence};
 use oncekv_service::{Request, Response, Service};
-use oncekv_types::{
-    Error, Format, NameHash, NodeId, NodeInfo, Scan, ScanEntry, Span, TableCopy, Voucher, Vouchers, node_key,
-};
+use oncekv_types::{Error, NameHash, NodeId, NodeInfo, Scan, ScanEntry, Span, TableCopy, Voucher, Vouchers, node_key};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) type Nodes = BTreeSet<Voucher>;
@@ -39,10 +37,6 @@ fn name_in(entry: &ScanEntry) -> Voucher {
     Voucher::named(NodeId::of(&entry.key().name()[node_key("").name().len()..]))
 }
 
-async fn lists_epochs(service: &dyn Service) -> Result<bool, Error> {
-    Ok(metrics(service).await?.formats.active >= Format::FIFTH)
-}
-
 pub(crate) async fn metrics(service: &dyn Service) -> Result<Box<oncekv_service::NodeMetrics>, Error> {
     match service.call(Request::Metrics).await? {
         Response::Metrics(metrics) => Ok(metrics),
@@ -63,15 +57,13 @@ async fn list(
     given_up: Option<Voucher>,
 ) -> Result<Option<Nodes>, Error> {
     let mut nodes = choose(members(service).await?);
-    if lists_epochs(service).await? {
-        let round = Round::ask(service, table, Some(u64::MAX)).await?;
-        // Those that are left must be able to vouch.
-        let given_up = given_up.filter(|_| 2 * round.epochs().count() > nodes.len());
-        let epochs =
-            last.difference(&nodes).copied().filter(|it| Some(it.without_epoch()) != given_up).chain(round.epochs());
-        let epochs = BTreeMap::from_iter(epochs.map(|voucher| (voucher.without_epoch(), voucher)));
-        nodes = places(&nodes).map(|place| epochs.get(&place).copied().unwrap_or(place)).collect();
-    }
+    let round = Round::ask(service, table, Some(u64::MAX)).await?;
+    // Those that are left must be able to vouch.
+    let given_up = given_up.filter(|_| 2 * round.epochs().count() > nodes.len());
+    let epochs =
+        last.difference(&nodes).copied().filter(|it| Some(it.without_epoch()) != given_up).chain(round.epochs());
+    let epochs = BTreeMap::from_iter(epochs.map(|voucher| (voucher.without_epoch(), voucher)));
+    nodes = places(&nodes).map(|place| epochs.get(&place).copied().unwrap_or(place)).collect();
     Ok((!nodes.is_empty()).then_some(nodes))
 }
 
@@ -92,7 +84,7 @@ pub(crate) async fn next(
     let known = choose(known(service).await?.iter().map(|info| Voucher::named(info.id())).collect());
     let lacks_own = !current.contains(&own) && places(&current).any(|place| place == own.without_epoch());
     let given_up = silence.watch(service, copy.table, &current, own).await?;
-    if places(&known).eq(places(&current)) && !((lacks_own || given_up.is_some()) && lists_epochs(service).await?) {
+    if places(&known).eq(places(&current)) && !lacks_own && given_up.is_none() {
         return Ok(None);
     }
     let next = list(service, copy.table, &current, given_up).await?.filter(|next| *next != current);

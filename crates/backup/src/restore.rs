@@ -160,7 +160,7 @@ impl Options {
         let saved = saved.filter(|_| self.prefix.is_empty() && self.into.is_none()).cloned();
         // It would drop what it doesn't know of an access key, such as its expiry.
         ensure!(
-            !has_node_of(Format::FOURTH)
+            !has_node_of(Format(4))
                 || saved.as_ref().is_none_or(|it| it.access_keys.is_none())
                 || self.access_keys == Some(AccessKeys::Skip),
             "nothing was restored, as a node runs release 0.4.0; upgrade that, or give `--access-keys skip`"

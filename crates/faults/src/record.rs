@@ -30,8 +30,6 @@ struct State {
     late: Vec<(usize, Range<u64>, String)>,
     frozen: Vec<(usize, Range<u64>)>,
     clock_wrong_until_us: BTreeMap<usize, u64>,
-    /// When every node was first seen to be in format 5 or later.
-    format_4_ended_us: Option<u64>,
     /// `None` if they are not all known.
     point_risks: Option<PointRisks>,
 }
@@ -151,15 +149,6 @@ impl Record {
     pub fn wrong_clocks(&self, since_us: u64) -> Vec<usize> {
         let state = self.state.lock();
         state.clock_wrong_until_us.iter().filter(|&(_, &until_us)| since_us < until_us).map(|(&node, _)| node).collect()
-    }
-
-    pub fn note_end_of_format_4(&self) {
-        self.state.lock().format_4_ended_us.get_or_insert(self.now_us());
-    }
-
-    /// Whether a request that was sent then may have met a node in format 4.
-    pub fn may_meet_format_4(&self, sent_us: u64) -> bool {
-        self.state.lock().format_4_ended_us.is_none_or(|ended_us| sent_us < ended_us)
     }
 
     /// From now on a 410 needs a cause that has been [noted](Self::note_point_risk).

@@ -108,11 +108,7 @@ impl Trial {
 
     /// Waits until the cluster is healthy.
     pub fn settle(&mut self) -> Result<ClusterStatus> {
-        let status = self.until(Client::healthy)?;
-        if status.nodes.iter().all(|node| node.metrics.formats.active >= oncekv_types::Format::FIFTH) {
-            self.client.record.note_end_of_format_4();
-        }
-        Ok(status)
+        self.until(Client::healthy)
     }
 
     /// Waits until damage has been found and repaired.

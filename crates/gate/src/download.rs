@@ -94,7 +94,7 @@ impl Gate {
     ) -> Result<Option<Download>, Error> {
         let asked = |item: &Item| range.map_or(0..item.size_bytes(), |range| range.within(item.size_bytes()));
         let read = |room_bytes| async move {
-            match service.call(Request::GetWithin { key: key.clone(), room_bytes, range, receipt: None }).await? {
+            match service.call(Request::GetWithin { key: key.clone(), room_bytes, range }).await? {
                 Response::Found { item, value } => Ok(match (self.sending.join(key, &item, caller), value) {
                     (Some(bytes), _) => Read::Shared(item, bytes),
                     (None, Some(value)) => Read::Own(item, value),

@@ -172,7 +172,7 @@ impl Clients {
         let leader = routes.find(&key).and_then(|route| route.leader);
         let at = cluster.members.iter().position(|member| Some(member.id) == leader).unwrap_or(0);
         let request = match self.workload {
-            Workload::Get if is_loaded => Request::GetWithin { key, room_bytes: 64 << 10, range: None, receipt: None },
+            Workload::Get if is_loaded => Request::GetWithin { key, room_bytes: 64 << 10, range: None },
             Workload::Edit if is_loaded => {
                 Request::Write(Write::new(key, Change::Patch(self.patch()), Condition::default()))
             }

@@ -11,7 +11,7 @@ use crate::{
     folder::Folder,
     founding::{self, Membership},
     memory,
-    peers::{Ousting, Peers, Refusal, rank_of_joiner},
+    peers::{Ousting, Peers, Refusal},
     tls::Certificates,
     uptime::Uptime,
     write_off::{self, StaysOut},
@@ -165,12 +165,8 @@ impl Site {
         let (disk, capacity_bytes) = (self.open_disk()?, self.capacity_bytes());
 
         let formats = self.folder.formats_in_use().merge(membership.as_ref().map(|it| it.formats).unwrap_or_default());
-        let (mut settings, mut tag) = (self.settings(capacity_bytes), self.folder.tag());
-        if let Some(membership) = &membership {
-            let predecessor = membership.known.iter().find(|info| info.name == self.config.name);
-            tag.rank = rank_of_joiner(formats, predecessor, self.began.now().unix_ms);
-        }
-        settings.info.folder = Some(tag);
+        let mut settings = self.settings(capacity_bytes);
+        settings.info.folder = Some(self.folder.tag());
         settings.follows_unmarked_forgets = self.folder.formats().active == Format(2);
         settings.was_written_off = write_off::has_past_mark(path)?;
         let charter = membership.as_ref().map(|membership| membership.charter.clone()).or(self.folder.charter());
@@ -187,7 +183,7 @@ impl Site {
         };
         let mut node = Node::open(settings, disk.clone(), start, self.began.now()).inspect_err(|_| disk.close())?;
         let has_run = membership.is_none();
-        membership.map(|it| self.folder.enrol(it.charter, formats, tag.rank, it.lineage)).transpose()?;
+        membership.map(|it| self.folder.enrol(it.charter, formats, it.lineage)).transpose()?;
         self.extend_lineage(&mut node, peers, has_run).inspect_err(|_| disk.close())?;
         // For a cluster that grew under an earlier release, or while the settings named other nodes.
         if let Some(Err(error)) = crate::growth_note::GrowthNote::of(&self.config).map(|note| note.update(&self.folder))

@@ -5,6 +5,7 @@ use crate::{
     disk::{self, DiskId},
     files::{self, Depth, sync_folder},
     lineage::Lineage,
+    migration::has_raised_mark,
     twin::Twin,
     write_off,
 };
@@ -85,14 +86,12 @@ pub struct Identity {
     /// Unknown until it has a charter.
     #[n(5)]
     pub formats: Formats,
-    /// Fixed with the charter.
+    /// Of a folder that joined in format 4. Its node's record has it too.
     #[n(6)]
     pub rank: Option<Rank>,
     #[cbor(n(7), default, skip_if = "Lineage::is_empty")]
     pub lineage: Lineage,
-    /// When it had its name as release 0.4.0 finished an upgrade to format 4. The highest rank if it joined after that.
-    #[n(9)]
-    pub confirmed: Option<Rank>,
+    // Number 9 is taken: format 4 had a field there.
     /// The index has them too, but an index can be lost.
     #[cbor(n(10), default, skip_if = "ForgottenFolders::is_empty")]
     pub forgotten: ForgottenFolders,
@@ -104,20 +103,8 @@ pub struct Identity {
 impl Identity {
     /// Of a folder that has never run.
     pub fn new(cluster: String, name: String, disk: DiskId) -> Self {
-        let (charter, offered_bytes, formats, rank, lineage, confirmed, forgotten) = Default::default();
-        Self {
-            cluster,
-            name,
-            disk,
-            charter,
-            offered_bytes,
-            formats,
-            rank,
-            lineage,
-            confirmed,
-            forgotten,
-            founding_epoch: None,
-        }
+        let (charter, offered_bytes, formats, rank, lineage, forgotten) = Default::default();
+        Self { cluster, name, disk, charter, offered_bytes, formats, rank, lineage, forgotten, founding_epoch: None }
     }
 
     pub fn ensure_fits(&self, config: &Config) -> Result<()> {
@@ -148,6 +135,8 @@ pub struct Folder {
     pub path: PathBuf,
     /// As it was found.
     pub identity: Identity,
+    /// Whether it was found with the mark of a [raised](crate::migration) folder.
+    pub was_raised: bool,
     /// Held while it is written.
     latest: Mutex<Identity>,
     /// As last written, for those that must not wait for the disk.
@@ -162,9 +151,9 @@ pub fn is_new_founder(config: &Config) -> bool {
 }
 
 impl Folder {
-    fn new(path: &Path, identity: Identity, _lock: File) -> Self {
+    fn new(path: &Path, identity: Identity, _lock: File) -> Result<Self> {
         let (latest, stored) = (identity.clone().into(), identity.clone().into());
-        Self { path: path.into(), latest, stored, identity, _lock }
+        Ok(Self { path: path.into(), was_raised: has_raised_mark(path)?, latest, stored, identity, _lock })
     }
 
     /// Makes the folder if need be.
@@ -195,7 +184,7 @@ impl Folder {
             Err(error) if has_run && may_start_despite(&error, &file) => {}
             written => written.with_context(|| format!("cannot write to {shown}"))?,
         }
-        let folder = Self::new(path, identity, _lock);
+        let folder = Self::new(path, identity, _lock)?;
         if folder.identity.charter.is_some() {
             folder.unmark()?;
         }
@@ -243,7 +232,7 @@ impl Folder {
         let _lock = lock(path)?;
         let identity = read_identity(path)?.with_context(|| format!("{} is not a node's folder", path.display()))?;
         ensure!(!is_half_converted(path), "{} is being converted; `oncekv serve` finishes that", path.display());
-        Ok(Self::new(path, identity, _lock))
+        Self::new(path, identity, _lock)
     }
 
     /// False once the file system has been unmounted, or while its device fails every read.
@@ -262,19 +251,10 @@ impl Folder {
         Ok(())
     }
 
-    pub fn enrol(&self, charter: Charter, formats: Formats, rank: Rank, lineage: Lineage) -> Result<()> {
+    pub fn enrol(&self, charter: Charter, formats: Formats, lineage: Lineage) -> Result<()> {
         self.change(|identity| {
             let formats = identity.formats.merge(formats);
-            let confirmed = Some(Rank(u64::MAX));
-            Some(Identity {
-                charter: Some(charter),
-                formats,
-                rank: Some(rank),
-                lineage,
-                confirmed,
-                founding_epoch: None,
-                ..identity.clone()
-            })
+            Some(Identity { charter: Some(charter), formats, lineage, founding_epoch: None, ..identity.clone() })
         })?;
         self.unmark()
     }
@@ -296,10 +276,6 @@ impl Folder {
     /// The witness goes by the id, so the next start has none.
     pub fn take_new_id(&self) -> Result<()> {
         self.change(|identity| Some(Identity { disk: DiskId(rand::random()), ..identity.clone() }))
-    }
-
-    pub fn confirmed(&self) -> Option<Rank> {
-        self.stored.lock().confirmed
     }
 
     pub fn forgotten(&self) -> ForgottenFolders {

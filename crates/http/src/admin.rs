@@ -51,25 +51,15 @@ impl Api {
     }
 
     pub(crate) async fn pause_repair(&self, call: &Call) -> Result<Reply, Failure> {
-        self.require_format_5()?;
         tracing::info!("an admin is pausing repair");
         self.change(call, repair_paused_key(), mark()).await
     }
 
     pub(crate) async fn resume_repair(&self, call: &Call) -> Result<Reply, Failure> {
-        self.require_format_5()?;
         let lost_zones = self.full_status().await?.repair_holds.lost_zones;
         tracing::info!(?lost_zones, "an admin is resuming repair");
         let marks = lost_zones.iter().map(|zone| (zone_repair_key(zone), mark()));
         self.change_all(call, marks.chain([(repair_paused_key(), Change::Delete)]).collect()).await
-    }
-
-    fn require_format_5(&self) -> Result<(), Failure> {
-        if !self.gate.is_active(Format::FIFTH)? {
-            let message = "this needs format 5; upgrade every node, and run `oncekv finish-upgrade`";
-            return Err(Failure::new(StatusCode::CONFLICT, "not_upgraded", message));
-        }
-        Ok(())
     }
 
     pub(crate) async fn forget_node(&self, call: &Call, name: &str) -> Result<Reply, Failure> {
@@ -152,8 +142,7 @@ impl Api {
         let request = self.read_json(call, upload).await?;
         match &request {
             Routes(span) | StartCheck(span) | DropBases(span) | PurgeStep { span, .. } if !span.is_empty() => {}
-            PollCheck { .. } | Purge { .. } | Replicas { .. } => {}
-            Vouch { .. } | TrimRange(_) | AbsorbRange(_) => self.require_format_5()?,
+            PollCheck { .. } | Purge { .. } | Replicas { .. } | Vouch { .. } | TrimRange(_) | AbsorbRange(_) => {}
             ForceRange { node, range, .. } if !range.span.is_empty() => {
                 tracing::warn!(%node, range = %range.id, "an admin is forcing a range back into service");
             }

@@ -32,7 +32,6 @@ const MAX_LINE_BYTES: usize = 128 << 10;
 impl Api {
     pub(crate) async fn batch(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
         call.grant.require(Role::ReadWrite)?;
-        self.needs_format_5("a batch")?;
         let (body, _reservation) = self.receive(call, upload).await?;
         let (batch, _share) = self.parse_in_turn(body).await?;
         let batch = Batch { idempotency_key: receive::idempotency_key(call)?, ..batch };

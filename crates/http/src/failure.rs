@@ -115,7 +115,6 @@ impl From<AccessError> for Failure {
             NoCredentials | BadCredentials => (StatusCode::UNAUTHORIZED, "unauthorized"),
             NeedsRole(_) | OutsidePrefix | WebPage | UnknownHost => (StatusCode::FORBIDDEN, "forbidden"),
             Invalid(_) => (StatusCode::BAD_REQUEST, "bad_body"),
-            OldFormat(_) => (StatusCode::CONFLICT, "old_format"),
             NoSuchKey => (StatusCode::NOT_FOUND, "not_found"),
             Store(error) => return error.into(),
         };

@@ -15,7 +15,7 @@ use oncekv_gate::{Upload, is_through_proxy};
 use oncekv_large::{Large, is_reserved, size_bytes};
 use oncekv_service::{Request, Response};
 use oncekv_types::{
-    Attributes, Brief, Change, Format, GivenDate, Item, Key, MAX_ATTRIBUTE_BYTES, Outcome, PUT_AT, Write, put_now_for,
+    Attributes, Brief, Change, GivenDate, Item, Key, MAX_ATTRIBUTE_BYTES, Outcome, PUT_AT, Write, put_now_for,
 };
 use std::time::{Duration, SystemTime};
 
@@ -23,11 +23,8 @@ impl Api {
     pub(crate) async fn put(&self, call: &Call, path: &str, upload: Upload) -> Result<Reply, Failure> {
         let (write, mut attributes) =
             (self.write_with_id(call, path)?, attributes(&call.head.headers, expiry::attribute(call)?)?);
-        if attributes.contains_key(oncekv_types::EXPIRES) {
-            self.needs_format_5("an expiry")?;
-        }
-        let modified_unix_ms = given_date(&call.head.headers, self.gate.format())?;
-        let is_new = !call.head.headers.contains_key(oncekv_api::RESTORE) && self.gate.format() >= Format::SIXTH;
+        let modified_unix_ms = given_date(&call.head.headers)?;
+        let is_new = !call.head.headers.contains_key(oncekv_api::RESTORE);
         if let Some(given) = modified_unix_ms.filter(|_| is_new) {
             attributes.insert(PUT_AT.into(), put_now_for(given.unix_ms));
             check_size(&attributes).map_err(|problem| Failure::bad("bad_header", problem))?;
@@ -138,7 +135,7 @@ pub fn deletion(call: &Call, path: &str) -> Result<Write, Failure> {
     })
 }
 
-pub fn given_date(headers: &HeaderMap, active: Format) -> Result<Option<GivenDate>, Failure> {
+pub fn given_date(headers: &HeaderMap) -> Result<Option<GivenDate>, Failure> {
     let parse = |text| {
         let time =
             humantime::parse_rfc3339(text).ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
@@ -147,7 +144,7 @@ pub fn given_date(headers: &HeaderMap, active: Format) -> Result<Option<GivenDat
     };
     match (text(headers, MODIFIED)?.map(parse).transpose()?, text(headers, MODIFIED_SHARED)?) {
         (unix_ms, None) => Ok(unix_ms.map(GivenDate::new)),
-        (Some(unix_ms), Some("true")) => Ok(Some(GivenDate::shared(unix_ms, active))),
+        (Some(unix_ms), Some("true")) => Ok(Some(GivenDate::shared(unix_ms))),
         _ => Err(Failure::bad("bad_header", format!("{MODIFIED_SHARED} is `true`, and goes with {MODIFIED}"))),
     }
 }

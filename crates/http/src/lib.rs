@@ -106,8 +106,6 @@ impl Api {
         buckets: Arc<dyn Exported>,
         sweep_parts: SweepParts,
     ) -> Arc<Self> {
-        let formats = gate.clone();
-        let access = access.with_formats(move |wanted| formats.is_active(wanted));
         let scan_keep_alives = ScanKeepAlives::new(service.clone());
         Arc::new(Self {
             service,
@@ -265,11 +263,6 @@ impl Api {
             Status => self.status_for(call).await,
             NodeMetrics => Ok(self.node_metrics_page().await),
             ClusterMetrics => self.cluster_metrics_page(&call).await,
-            ListNotes | WriteNote | ReadStored | WriteStored | Fence | ListRecords | SwapRecord
-                if let Err(too_early) = self.needs_format_5("a mirror") =>
-            {
-                Err(too_early)
-            }
             ListNotes => self.list_notes(call).await,
             WriteNote => self.write_note(call, upload).await,
             ReadStored => self.read_stored(&call, upload).await,
@@ -302,11 +295,8 @@ impl Api {
         }
     }
 
-    fn needs_format_5(&self, what: &str) -> Result<(), Failure> {
-        self.needs_format(Format::FIFTH, what)
-    }
-
     /// Refuses `what` until `format` is active.
+    #[allow(dead_code)]
     fn needs_format(&self, format: Format, what: &str) -> Result<(), Failure> {
         if self.gate.is_active(format)? {
             return Ok(());

@@ -79,7 +79,7 @@ impl Api {
         // Before the access keys are added, so that a refusal changes nothing.
         let count = self.buckets.check(buckets).await?;
         let mut restored = RegistriesRestored { buckets: count as u64, ..Default::default() };
-        let rules = rules.map(|text| self.needs_format_5("a rule").and(Ok(parse_rules(text)?))).transpose()?;
+        let rules = rules.map(parse_rules).transpose()?;
         if let Some(rules) = &rules {
             call.grant.require(Role::Admin)?;
             let mut together = rules.clone();

@@ -12,44 +12,36 @@ use std::collections::BTreeMap;
 
 impl Api {
     pub(crate) async fn list_rules(&self, call: &Call) -> Result<Reply, Failure> {
-        self.admit_to_rules("")?;
+        prefix_in("")?;
         self.counted_json(call, async || Ok(RuleList { rules: self.rules().await? })).await
     }
 
     pub(crate) async fn get_rule(&self, path: &str) -> Result<Reply, Failure> {
-        let prefix = self.admit_to_rules(path)?;
+        let prefix = prefix_in(path)?;
         let missing = || Failure::new(StatusCode::NOT_FOUND, "not_found", "this prefix has no rule of its own");
         Ok(body::json(self.rules().await?.get(&prefix).ok_or_else(missing)?))
     }
 
     pub(crate) async fn set_rule(&self, call: &Call, path: &str, upload: Upload) -> Result<Reply, Failure> {
-        let (prefix, rule): (_, Rule) = (self.admit_to_rules(path)?, self.read_json(call, upload).await?);
+        let (prefix, rule): (_, Rule) = (prefix_in(path)?, self.read_json(call, upload).await?);
         call.caller().remark(serde_json::to_string(&rule).expect("it is only text"));
         self.access
-            .set_rule(
-                &call.grant,
-                &prefix,
-                rule.history.map(Into::into),
-                rule.expire.map(Period::seconds),
-                self.gate.format(),
-            )
+            .set_rule(&call.grant, &prefix, rule.history.map(Into::into), rule.expire.map(Period::seconds))
             .await?;
         Ok(body::json(&rule))
     }
 
     pub(crate) async fn remove_rule(&self, call: &Call, path: &str) -> Result<Reply, Failure> {
-        self.access.remove_rule(&call.grant, &self.admit_to_rules(path)?).await?;
+        self.access.remove_rule(&call.grant, &prefix_in(path)?).await?;
         Ok(body::empty(StatusCode::NO_CONTENT))
-    }
-
-    /// Gives the prefix.
-    fn admit_to_rules(&self, path: &str) -> Result<String, Failure> {
-        self.needs_format_5("a rule")?;
-        oncekv_api::decode_text(path).map_err(|error| Failure::bad("bad_key", error))
     }
 
     async fn rules(&self) -> Result<BTreeMap<String, Rule>, Failure> {
         let all = self.access.all_rules().await?;
         Ok(all.into_iter().filter_map(|(prefix, rules)| Some((prefix, rules.rule?.into()))).collect())
     }
+}
+
+fn prefix_in(path: &str) -> Result<String, Failure> {
+    oncekv_api::decode_text(path).map_err(|error| Failure::bad("bad_key", error))
 }

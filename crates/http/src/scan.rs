@@ -22,7 +22,7 @@ use oncekv_large::{
     Cohort, Content, KeepAlive, Large, Manifest, PageKeepAlive, ScanKeepAlives, is_large, is_reserved, size_bytes,
 };
 use oncekv_service::Request;
-use oncekv_types::{Error, Folders, Format, Item, Key, Point, Scan, ScanEntry, Space, Span};
+use oncekv_types::{Error, Folders, Item, Key, Point, Scan, ScanEntry, Space, Span};
 use std::{mem::take, num::NonZeroU64, sync::Arc, time::Duration};
 use tokio::time::timeout_at;
 
@@ -47,7 +47,7 @@ impl Api {
         let content_type = if values { "application/octet-stream" } else { "application/x-ndjson" };
         let is_new = !matches!(start, Start::Resume(_));
         if is_new && span.is_empty() {
-            let point = (self.gate.format() >= Format::FIFTH).then(|| scope.encode(&Point::default()));
+            let point = Some(scope.encode(&Point::default()));
             return Ok(body::text(content_type, end_line(0, None, point)));
         }
         let (large, allowed) = (self.large(&call), call.grant.span());
@@ -86,7 +86,7 @@ impl Api {
         Ok(body::stream(content_type, frames.map_ok(Frame::data).boxed()))
     }
 
-    /// From format 5, a new scan ends with a point, and may begin from one.
+    /// A new scan ends with a point, and may begin from one.
     async fn with_points(&self, start: Start, span: &Span, query: &mut Query) -> Result<(Start, Scope), Failure> {
         if self.service.cluster_id().is_none() {
             // A node that is starting knows it by the time that it answers.
@@ -94,25 +94,17 @@ impl Api {
         }
         let scope = Scope::new(self.service.cluster_id(), span);
         let Start::New(scan) = start else { return Ok((start, scope)) };
-        if scan.versions {
-            self.needs_format_5("`versions`")?;
-        }
         let start = match query.text("since") {
             Some(_) if scan.folders.is_some() => {
                 return Err(bad_query("`since` can't go with a `delimiter`"));
             }
             None => Start::Changes(scan, None),
-            Some(text)
-                if text == oncekv_api::mirror::SINCE_TOMBSTONES
-                    && scan.versions
-                    && self.gate.format() >= Format::SIXTH =>
-            {
+            Some(text) if text == oncekv_api::mirror::SINCE_TOMBSTONES && scan.versions => {
                 let after_ms = query.parsed::<u64>("after", "a cluster time")?.unwrap_or(0);
                 let after = oncekv_types::ClusterTime(after_ms.min(oncekv_types::LATEST_UNIX_MS));
                 Start::Changes(scan, Some(Point::remembered_after(oncekv_types::Stamp::at(after))))
             }
             Some(text) => {
-                self.needs_format_5("`since`")?;
                 let mut point = scope.decode(&text)?;
                 point.may_miss_deletes = query.flag("may_miss_deletes")? && point != Point::NOW;
                 Start::Changes(scan, Some(point))

@@ -29,7 +29,6 @@ impl Api {
     pub(crate) fn write_with_id(&self, call: &Call, path: &str) -> Result<Write, Failure> {
         let write = deletion(call, path)?;
         let Some(id) = text(&call.head.headers, RESTORE_ID)? else { return Ok(write) };
-        self.needs_format_5(RESTORE_ID)?;
         call.grant.require(Role::Owner)?;
         if id == UNVERSIONED {
             return Ok(Write { keep: Some(Keep::unversioned().into()), ..write });
@@ -45,7 +44,6 @@ impl Api {
     }
 
     pub(crate) async fn route_version(&self, call: &Call, path: &str, version: &str) -> Result<Reply, Failure> {
-        self.needs_format_5("`version`")?;
         match call.head.method.as_str() {
             "GET" | "HEAD" => self.get(call, kv::key(call, path, Role::ReadOnly)?.at(id(version))).await,
             "DELETE" => {

@@ -1,12 +1,12 @@
 //! Chooses the bundles that a collector looks at: those that the ranges which its node leads have [flagged](DirtyBundle).
 //!
-//! Format 4 leaves no flags, and a forced recovery may lose them. So a collector also *walks* each stretch of bundles that it
-//! comes to lead: again and again in format 4 and just after it, and otherwise once after it has started or heard of a recovery. A bundle that it
-//! meets so is looked at until it is finished, as a flagged one is.
+//! Format 4 left no flags, and a forced recovery may lose them. So a collector also *walks* each stretch of bundles that it
+//! comes to lead, once after it has started or heard of a recovery. A bundle that it meets so is looked at until it is
+//! finished, as a flagged one is.
 
 use crate::{BundleId, calls::Store, layout};
 use oncekv_service::{Request, Response};
-use oncekv_types::{BundleName, DirtyBundle, DirtyBundles, Error, Format, Key, NodeId, ScanEntry, Span};
+use oncekv_types::{BundleName, DirtyBundle, DirtyBundles, Error, Key, NodeId, ScanEntry, Span};
 use std::{
     collections::{BTreeSet, VecDeque},
     time::Duration,
@@ -16,23 +16,20 @@ use tokio::time::Instant;
 const PAGES_IN_A_ROUND: usize = 64;
 /// Of those that the walk meets.
 pub(crate) const BUNDLES_IN_A_ROUND: usize = 1000;
-/// Other leaders have heard of format 5 by this long after this node. Until then they may replace a manifest and leave no flag.
-const FORMAT_SPREADS_WITHIN: Duration = Duration::from_secs(600);
+/// An entry of format 4 that was still in a log at the start may replace a manifest behind the first walk, and leaves no flag.
+const WALK_AGAIN_AFTER: Duration = Duration::from_secs(600);
 
 pub(crate) struct Agenda {
     /// Where the next page of flags begins.
     next_flag: Vec<u8>,
-    /// These two are as of the last round.
+    /// As of the last round.
     recoveries: u64,
-    format: Format,
     /// In order. They include all that this node doesn't lead.
     unwalked: Vec<Span>,
     /// Where the walk goes on.
     next_key: Key,
     /// When all is to be walked once more.
     again_at: Option<Instant>,
-    /// It has seen that format, or a record of it. Until `again_at`, the cluster may only just have left it.
-    has_met_format_4: bool,
     /// The walk has met these, and they may have no flag.
     unfinished: VecDeque<BundleId>,
 }
@@ -53,17 +50,8 @@ impl Due {
 impl Default for Agenda {
     fn default() -> Self {
         let (next_flag, next_key, unfinished) = Default::default();
-        let again_at = Some(Instant::now() + FORMAT_SPREADS_WITHIN);
-        Self {
-            next_flag,
-            recoveries: 0,
-            format: Format::FIFTH,
-            unwalked: vec![layout::all_bundles()],
-            next_key,
-            again_at,
-            has_met_format_4: false,
-            unfinished,
-        }
+        let again_at = Some(Instant::now() + WALK_AGAIN_AFTER);
+        Self { next_flag, recoveries: 0, unwalked: vec![layout::all_bundles()], next_key, again_at, unfinished }
     }
 }
 
@@ -71,16 +59,11 @@ impl Agenda {
     /// What it has added to `due` counts even if it fails.
     pub async fn begin_round(&mut self, store: &Store, node: NodeId, due: &mut Due) -> Result<(), Error> {
         due.met.extend(self.unfinished.drain(..self.unfinished.len().min(BUNDLES_IN_A_ROUND / 2)));
-        let DirtyBundles { flags, next, recoveries, format } = store.dirty_bundles(self.next_flag.clone()).await?;
+        let DirtyBundles { flags, next, recoveries, .. } = store.dirty_bundles(self.next_flag.clone()).await?;
         (due.flags, self.next_flag) = (flags, next);
-        let has_no_flags = std::mem::replace(&mut self.format, format).min(format) < Format::FIFTH;
         let has_recovered = std::mem::replace(&mut self.recoveries, recoveries) != recoveries;
-        if has_no_flags {
-            (self.again_at, self.has_met_format_4) = (Some(Instant::now() + FORMAT_SPREADS_WITHIN), true);
-        }
-        let is_spreading = self.has_met_format_4 && self.again_at.is_some();
-        let has_spread = self.again_at.take_if(|at| *at <= Instant::now()).is_some();
-        if is_spreading || has_spread || has_recovered {
+        let is_due_again = self.again_at.take_if(|at| *at <= Instant::now()).is_some();
+        if is_due_again || has_recovered {
             self.unwalked = vec![layout::all_bundles()];
         }
         self.walk(store, node, &mut due.met).await
@@ -116,8 +99,6 @@ impl Agenda {
                 let page;
                 (page, rest) = store.page(span.clone(), Some(layout::by_bundle()), false).await?;
                 pages += 1;
-                self.has_met_format_4 |=
-                    page.iter().any(|it| matches!(it, ScanEntry::Item { item, .. } if item.stamped.is_none()));
                 let bundle = |entry: &ScanEntry| BundleName::of_key(entry.key());
                 met.extend(page.iter().filter_map(bundle).map(BundleId::from));
                 self.note_walked(&Span { end: rest.as_ref().map_or(span.end, |rest| rest.start.clone()), ..span });

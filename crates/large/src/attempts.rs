@@ -5,12 +5,11 @@
 //!
 //! Invariant: no receipt that stood while a body was arriving has come and gone unseen.
 
-use crate::{Large, ReceiveError, calls::Store, format4::Rounds};
+use crate::{Large, ReceiveError};
 use oncekv_service::{Request, Response};
 use oncekv_types::{Change, Condition, Error, FirstWrite, Key, Outcome, ReceiptOptions, Write};
 use std::{
-    collections::BTreeMap,
-    sync::{Arc, Mutex, MutexGuard, OnceLock},
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 use tokio::time::Instant;
@@ -24,36 +23,19 @@ pub const FIRST_LOOK_WITHIN: Duration = oncekv_types::timeouts::REPEAT_TAKES;
 
 pub(crate) struct Attempts {
     key: Key,
-    pub idempotency_key: String,
-    pub rounds: Option<Rounds>,
-    /// By idempotency key.
-    seen: Mutex<BTreeMap<String, FirstWrite>>,
+    idempotency_key: String,
+    seen: OnceLock<FirstWrite>,
     decided: OnceLock<FirstWrite>,
     /// Of a body that is in pieces.
     digest: OnceLock<u64>,
-}
-
-impl Attempts {
-    fn seen(&self) -> MutexGuard<'_, BTreeMap<String, FirstWrite>> {
-        self.seen.lock().expect("no holder panics")
-    }
-
-    pub async fn receipt(&self, store: &Store, text: &str) -> Result<Option<FirstWrite>, Error> {
-        if let Some(first) = self.seen().get(text) {
-            return Ok(Some(first.clone()));
-        }
-        let read = Request::Receipt { key: self.key.clone(), idempotency_key: text.into() };
-        let Response::Receipt(first) = store.service().call(read).await? else { return Ok(None) };
-        Ok(Some(self.seen().entry(text.into()).or_insert(first).clone()))
-    }
 }
 
 impl Large {
     /// For a request that writes `key` under this idempotency key, if it has one.
     pub fn keyed(self, key: &Key, idempotency_key: Option<String>) -> Self {
         let attempts = |idempotency_key| {
-            let (rounds, seen, decided, digest) = Default::default();
-            Arc::new(Attempts { key: key.clone(), idempotency_key, rounds, seen, decided, digest })
+            let (seen, decided, digest) = Default::default();
+            Arc::new(Attempts { key: key.clone(), idempotency_key, seen, decided, digest })
         };
         Self { attempts: idempotency_key.map(attempts), ..self }
     }
@@ -65,20 +47,21 @@ impl Large {
     /// The one under the request's idempotency key, if there is one by now.
     pub async fn receipt(&self) -> Result<Option<FirstWrite>, Error> {
         let Some(attempts) = &self.attempts else { return Ok(None) };
-        attempts.receipt(&self.store, &attempts.idempotency_key).await
+        if let Some(first) = attempts.seen.get() {
+            return Ok(Some(first.clone()));
+        }
+        let read = Request::Receipt { key: attempts.key.clone(), idempotency_key: attempts.idempotency_key.clone() };
+        let Response::Receipt(first) = self.store.service().call(read).await? else { return Ok(None) };
+        Ok(Some(attempts.seen.get_or_init(|| first).clone()))
     }
 
     /// The write of another attempt that has decided this request, if there is one by now.
     pub async fn first_write(&self) -> Result<Option<FirstWrite>, Error> {
         let Some(attempts) = &self.attempts else { return Ok(None) };
-        let first = match (self.receipt().await?, &attempts.rounds) {
-            (own, Some(rounds)) => rounds.decided(attempts, &self.store, own).await?,
-            (own, None) => own,
-        };
-        Ok(first.map(|first| attempts.decided.get_or_init(|| first).clone()))
+        Ok(self.receipt().await?.map(|first| attempts.decided.get_or_init(|| first).clone()))
     }
 
-    /// Format 5. Decides the request with no change, unless another attempt has decided it. Gives the receipt either way.
+    /// Decides the request with no change, unless another attempt has decided it. Gives the receipt either way.
     pub async fn settle(&self, options: ReceiptOptions) -> Result<FirstWrite, Error> {
         let attempts = self.attempts.as_ref().expect("only a request with an idempotency key is settled");
         let nothing = Write::new(attempts.key.clone(), Change::Nothing, Condition::default());
@@ -99,8 +82,8 @@ impl Large {
         if let Change::Put { guard: Some(guard), .. } = &mut write.change {
             guard.digest = digest;
         }
-        let seen = || self.attempts.as_ref()?.seen().get(write.idempotency_key.as_ref()?).cloned();
-        if let Some(first) = seen().as_ref().or(self.decided()) {
+        let own = self.attempts.as_ref().filter(|it| write.idempotency_key.as_ref() == Some(&it.idempotency_key));
+        if let Some(first) = own.and_then(|attempts| attempts.seen.get()).or(self.decided()) {
             let digest = write.change.body().and(digest).or_else(|| write.change.digest());
             return first.answer_for(write.change.fingerprint(), digest, write.options.as_deref()).or_error();
         }

@@ -12,7 +12,7 @@ use crate::{
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use oncekv_gate::{Caller, Download, Reservation};
-use oncekv_types::{Attributes, Condition, Error, Format, Guard, Item, Key, ScanEntry, Span, Value, Version, format};
+use oncekv_types::{Attributes, Condition, Error, Guard, Item, Key, ScanEntry, Span, Value, Version, format};
 use std::{collections::BTreeMap, future::poll_fn, pin::pin, task::Poll, time::Duration};
 use tokio::time::Instant;
 
@@ -205,7 +205,7 @@ impl Large {
         // Each attempt has an id of its own, as one that failed may still land, and must not bring a record back.
         let put = || async {
             let bundle = BundleId(oncekv_runtime::random());
-            let era = if self.gate.format() >= Format::FIFTH { self.store.known_era(bundle).await? } else { 0 };
+            let era = self.store.known_era(bundle).await?;
             let record = Record { era, ..Record::open(object.clone(), keeper.clone()) };
             self.store.put(&bundle.record(), Value::new(format::encode(&record)), Condition::default()).await?;
             Ok(bundle)

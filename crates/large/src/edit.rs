@@ -25,7 +25,7 @@ const TOO_MANY_VERSIONS: &str = "TooManyVersions";
 impl Large {
     /// For a patch whose body is yet to come.
     pub fn for_edit(self, write: &Write) -> Self {
-        self.keyed(&write.key, write.idempotency_key.clone()).or_as_edit_in_rounds()
+        self.keyed(&write.key, write.idempotency_key.clone())
     }
 
     /// As [`Large::write`], for a patch. Call it on what [`Large::for_edit`] gave.
@@ -34,7 +34,6 @@ impl Large {
         for _ in 0..TRIES {
             let decided = match self.write(write.clone()).await? {
                 Outcome::Misfit(Misfit::InPieces) => Box::pin(self.edit_pieces(&write, &patch)).await?,
-                Outcome::Misfit(Misfit::TooLarge) => Some(Box::pin(self.edit_in_rounds(&write, &patch)).await?),
                 Outcome::IdempotencyMismatch => Box::pin(self.receipt()).await?.map(|first| answer(&first, &write)),
                 outcome => Some(outcome),
             };

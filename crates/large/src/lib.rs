@@ -28,7 +28,6 @@ mod cohorts;
 mod collect;
 mod cover;
 mod edit;
-mod format4;
 mod holders;
 mod keep_alive;
 mod layout;

@@ -77,11 +77,7 @@ impl Store {
     /// `None` unless the key has a large value.
     pub(crate) async fn manifest(&self, key: &Key) -> Result<Option<(Item, Manifest)>, Error> {
         let room_bytes = layout::PIECE_BYTES as u32;
-        match self
-            .service()
-            .call(Request::GetWithin { key: key.clone(), room_bytes, range: None, receipt: None })
-            .await?
-        {
+        match self.service().call(Request::GetWithin { key: key.clone(), room_bytes, range: None }).await? {
             Response::Found { item, value: Some(value) } if layout::is_large(&item) => {
                 Ok(Some((item, Manifest::decode(value.bytes())?)))
             }

@@ -126,7 +126,7 @@ impl Checks {
     async fn read_all(&self, id: Unique, pin: PinId, view: View, mut span: Span, stamps: Stamps) -> Served<()> {
         let mut progress = CheckProgress::default();
         let limits = self.cx.env(|env| (4 * env.settings.step_keys, 4 * env.settings.message_bytes));
-        // In format 4 the digest must be the one that release 0.4.0 gives, of the items alone.
+        // A range that last changed in format 4 is known by its items alone.
         if stamps.have_begun() {
             progress.digest = checksum(&format::encode(&stamps));
             for &kind in RowKind::ALL {

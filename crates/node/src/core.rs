@@ -252,9 +252,7 @@ impl Core {
         env.peers.set_empty(env.id, replicas.iter().len() == 0);
         env.peers.on_tick(env.store.is_stalled(), env.store.spare_bytes(), entries_wait);
         let late = services.metrics.time(|watch| watch.on_tick(now, env.peers.tick(), env.peers.own().backlogged));
-        if env.formats.active() >= oncekv_types::Format::FIFTH {
-            env.peers.note_lateness(late);
-        }
+        env.peers.note_lateness(late);
         self.spread_peer_news(replicas, env);
         let needed_after = |range, bytes, env: &Env| services.snapshots.needed_after(range, bytes, &env.settings);
         services.metrics.count(self.ticker.with(|ticker| ticker.tick(replicas, env, needed_after))?);

@@ -6,7 +6,7 @@
 
 use crate::{Settings, env::Env, replicas::Replicas};
 use oncekv_storage::{Store, disk::Disk};
-use oncekv_types::{Epoch, ForgottenFolders, Format, Formats, Moment, NodeId, NodeInfo, RangeId};
+use oncekv_types::{Epoch, ForgottenFolders, Moment, NodeId, NodeInfo, RangeId};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -36,7 +36,8 @@ pub struct Footing {
 #[derive(Clone, Copy, Debug)]
 pub struct Claim<'a> {
     pub info: &'a NodeInfo,
-    pub formats: Formats,
+    /// Its folder is from before format 5, which retired none, and placement has not answered it since.
+    pub is_raised: bool,
     pub forgotten: &'a ForgottenFolders,
 }
 
@@ -78,10 +79,9 @@ impl Footing {
         if other.info.is_among(own.forgotten) {
             return Err(self.judge_forgotten(now, own, other));
         }
-        // Format 5 became active only once every member had stored it, and nothing was retired before.
-        let has_missed_upgrade = own.formats.active >= Format::FIFTH && other.formats.required < Format::FIFTH;
-        let record = self.on_record.get(&other.info.id());
-        if has_missed_upgrade && record.is_none_or(|record| record.folder_id() != other.info.folder_id()) {
+        // A record from before format 4 names no folder.
+        let is_on_record = |record: &NodeInfo| record.folder.is_none() || record.folder_id() == other.info.folder_id();
+        if other.is_raised && !own.is_raised && !self.on_record.get(&other.info.id()).is_some_and(is_on_record) {
             return Err(self.unless_awaiting_records(now, Objection::NotOnRecord));
         }
         Ok(())
@@ -92,7 +92,7 @@ impl Footing {
         if own.info.is_among(other.forgotten) {
             return Objection::Undecided;
         }
-        let may_renew = own.formats.active >= Format::FIFTH && other.formats.required >= Format::FIFTH;
+        let may_renew = !own.is_raised && !other.is_raised;
         let record = self.on_record.get(&other.info.id());
         match record.filter(|record| may_renew && record.peer_address == other.info.peer_address) {
             None => Objection::Forgotten,
@@ -169,42 +169,48 @@ mod tests {
         Footing { on_record, current_until, ..Footing::default() }
     }
 
-    /// By n1, on folder 1 and in format 5.
-    fn judge(footing: &Footing, own: &[u64], other: &NodeInfo, format: Format, its: &[u64]) -> Result<(), Objection> {
+    /// By n1, on folder 1, which is not raised.
+    fn judge(footing: &Footing, own: &[u64], other: &NodeInfo, is_raised: bool, its: &[u64]) -> Result<(), Objection> {
         let [own, its] = [own, its].map(|ids| ids.iter().copied().map(FolderId).collect());
         footing.judge(
             NOW,
-            Claim { info: &info("n1", 1, "a"), formats: Formats::at(Format::FIFTH), forgotten: &own },
-            Claim { info: other, formats: Formats::at(format), forgotten: &its },
+            Claim { info: &info("n1", 1, "a"), is_raised: false, forgotten: &own },
+            Claim { info: other, is_raised, forgotten: &its },
         )
     }
 
     #[test]
     fn a_forgotten_folder_is_written_off_unless_it_has_forgotten_its_judge_too() {
         let old = info("n2", 9, "d");
-        assert_eq!(judge(&footing(false), &[9], &old, Format::FIFTH, &[]), Err(Objection::Forgotten));
-        assert_eq!(judge(&footing(true), &[9], &old, Format::FIFTH, &[1]), Err(Objection::Undecided));
-        assert_eq!(judge(&footing(true), &[], &old, Format::FIFTH, &[]), Ok(()));
+        assert_eq!(judge(&footing(false), &[9], &old, false, &[]), Err(Objection::Forgotten));
+        assert_eq!(judge(&footing(true), &[9], &old, false, &[1]), Err(Objection::Undecided));
+        assert_eq!(judge(&footing(true), &[], &old, false, &[]), Ok(()));
     }
 
     #[test]
     fn a_retired_folder_at_its_successor_s_address_needs_a_new_id() {
         let old = info("n2", 9, "b");
-        assert_eq!(judge(&footing(false), &[9], &old, Format::FIFTH, &[]), Err(Objection::NeedsNewId));
-        assert_eq!(judge(&footing(true), &[9], &old, Format::FOURTH, &[]), Err(Objection::Forgotten));
-        assert_eq!(judge(&footing(true), &[2, 9], &old, Format::FIFTH, &[]), Err(Objection::Forgotten));
-        assert_eq!(judge(&footing(false), &[2, 9], &old, Format::FIFTH, &[]), Err(Objection::Undecided));
+        assert_eq!(judge(&footing(false), &[9], &old, false, &[]), Err(Objection::NeedsNewId));
+        assert_eq!(judge(&footing(true), &[9], &old, true, &[]), Err(Objection::Forgotten));
+        assert_eq!(judge(&footing(true), &[2, 9], &old, false, &[]), Err(Objection::Forgotten));
+        assert_eq!(judge(&footing(false), &[2, 9], &old, false, &[]), Err(Objection::Undecided));
         let waited = Footing { has_waited_for_records: true, ..footing(false) };
-        assert_eq!(judge(&waited, &[2, 9], &old, Format::FIFTH, &[]), Err(Objection::Forgotten));
+        assert_eq!(judge(&waited, &[2, 9], &old, false, &[]), Err(Objection::Forgotten));
     }
 
     #[test]
-    fn a_folder_that_has_missed_format_5_links_only_if_it_is_on_record() {
-        assert_eq!(judge(&footing(true), &[], &info("n2", 2, "moved"), Format::FOURTH, &[]), Ok(()));
+    fn a_raised_folder_links_only_if_it_is_on_record() {
+        assert_eq!(judge(&footing(true), &[], &info("n2", 2, "moved"), true, &[]), Ok(()));
         for old in [info("n2", 9, "b"), info("n4", 4, "d")] {
-            assert_eq!(judge(&footing(true), &[], &old, Format::FOURTH, &[]), Err(Objection::NotOnRecord));
-            assert_eq!(judge(&footing(false), &[], &old, Format::FOURTH, &[]), Err(Objection::Undecided));
+            assert_eq!(judge(&footing(true), &[], &old, true, &[]), Err(Objection::NotOnRecord));
+            assert_eq!(judge(&footing(false), &[], &old, true, &[]), Err(Objection::Undecided));
         }
+    }
+
+    #[test]
+    fn a_raised_folder_links_if_its_record_names_no_folder() {
+        let on_record = Arc::new([(NodeId::of("n2"), NodeInfo { folder: None, ..info("n2", 2, "b") })].into());
+        assert_eq!(judge(&Footing { on_record, ..footing(true) }, &[], &info("n2", 9, "b"), true, &[]), Ok(()));
     }
 
     fn judge_namesake(
@@ -215,7 +221,7 @@ mod tests {
         is_linked: bool,
     ) -> Result<(), Objection> {
         let forgotten = &its.iter().copied().map(FolderId).collect();
-        footing.judge_namesake(NOW, Claim { info, formats: Formats::at(Format::FIFTH), forgotten }, rival, is_linked)
+        footing.judge_namesake(NOW, Claim { info, is_raised: false, forgotten }, rival, is_linked)
     }
 
     #[test]

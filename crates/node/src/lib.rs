@@ -23,7 +23,6 @@
 //! | `excerpts` | Nothing: it reads a part of a value |
 //! | `routing`, `shipping` | The search for a leader; entries on their way to and from peers |
 //! | `memory` | What reads and forwarded puts hold, and who waits for it |
-//! | `format4` | The dates that a leader of format 4 has to remember |
 //! | `scheduler` | Writes that wait for a leader or its disk: their order, and which are refused |
 //! | `cx` | Nothing: it is a task's handle on what follows |
 //! | `replicas` | Each replica's life, its Raft group and its applied state |
@@ -36,7 +35,6 @@ mod cx;
 mod env;
 mod excerpts;
 mod footing;
-mod format4;
 mod hot;
 mod io;
 mod memory;

@@ -10,7 +10,7 @@ use crate::{
 use oncekv_codec::Encoded;
 use oncekv_replication::Command;
 use oncekv_service::Response;
-use oncekv_types::{Blob, Error, Form, Format, Item, Key, NodeId, Span, Step};
+use oncekv_types::{Blob, Form, Item, Key, NodeId, Span, Step};
 
 /// See [`oncekv_service::Request::GetStored`].
 ///
@@ -87,9 +87,6 @@ async fn stored_form(
 
 /// Fences the span's first range, which is led here.
 pub async fn fence(cx: &Cx, span: Span) -> Served<Step> {
-    if cx.env(|env| env.formats.active()) < Format::FIFTH {
-        return Err(Error::Unavailable.into());
-    }
     let proposed = cx.with(|replicas, env| {
         let range = replicas.serving(&span.start)?.range().clone();
         let command = Command::FenceMirrors { generation: range.generation };

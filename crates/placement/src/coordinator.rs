@@ -19,7 +19,7 @@ use crate::{
 };
 use oncekv_service::{ClusterStatus, Health, Order, RepairHolds, Report, Update};
 use oncekv_types::{
-    ForgottenFolders, Format, Formats, Moment, NodeId, NodeInfo, REPLICAS, RangeId, Route, RouteTable, StandIn, Unique,
+    ForgottenFolders, Formats, Moment, NodeId, NodeInfo, REPLICAS, RangeId, Route, RouteTable, StandIn, Unique,
 };
 use std::{collections::BTreeSet, time::Duration};
 
@@ -200,10 +200,7 @@ impl Coordinator {
         self.agenda.expire_orders(&mut self.atlas, now);
         flaps::judge(&mut self.atlas.nodes.all, now);
         self.formats = formats::of_cluster(&self.atlas.nodes.all);
-        // Before that, `oncekv repair resume` is refused, since placement may move to a node that wouldn't heed it.
-        if self.formats.active >= Format::FIFTH {
-            self.holds.apply(&mut self.atlas.nodes.all, now, &self.settings);
-        }
+        self.holds.apply(&mut self.atlas.nodes.all, now, &self.settings);
         self.outlook = shares::refresh(&mut self.atlas, now, elapsed, &self.settings);
         let (nodes, settings) = (&self.atlas.nodes.all, &self.settings);
         let heard_all = || nodes.iter().all(|node| node.is_synced());
@@ -341,22 +338,8 @@ impl Coordinator {
         if !self.informed || !self.atlas.nodes.all[leader].is_synced() {
             return Vec::new();
         }
-        let has_stand_ins = self.formats.active >= Format::FIFTH;
-        let mends_bounds = self.formats.active >= Format::SIXTH;
         let (is_paused, Self { atlas, settings, outlook, agenda, .. }) = (self.holds.marks.is_paused, self);
-        Planner {
-            atlas,
-            settings,
-            outlook,
-            agenda,
-            is_paused,
-            has_stand_ins,
-            mends_bounds,
-            now,
-            leader,
-            orders: Vec::new(),
-        }
-        .run(changed)
+        Planner { atlas, settings, outlook, agenda, is_paused, now, leader, orders: Vec::new() }.run(changed)
     }
 }
 

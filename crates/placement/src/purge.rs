@@ -19,7 +19,6 @@ pub trait Carrier {
     fn spans_of(&self, _prefix: &Key) -> Vec<Span> {
         Vec::new()
     }
-    fn has_format_6(&self) -> bool;
     async fn nodes(&mut self) -> Result<Nodes, String>;
     /// Sends the requests at the same time, and gives their answers in order.
     async fn ask(&mut self, requests: Vec<Request>) -> Vec<Result<Response, String>>;
@@ -54,8 +53,7 @@ pub enum Problem {
 pub struct Outcome {
     /// Deltas that were stored again, whole.
     pub rewritten: u64,
-    /// `None` before format 6, in which they are not counted.
-    pub left: Option<VersionsLeft>,
+    pub left: VersionsLeft,
     /// The names of nodes.
     pub purged: Vec<String>,
     /// With none, no node holds a value that was deleted or overwritten before the purge began.
@@ -87,22 +85,19 @@ pub async fn run(carrier: &mut impl Carrier, id: u64, prefix: Option<Key>) -> Re
 }
 
 async fn drop_bases(carrier: &mut impl Carrier, prefix: Option<Key>, outcome: &mut Outcome) -> Result<(), String> {
-    let ((ranges, at_once), has_format_6) = (carrier.spans().await?, carrier.has_format_6());
+    let (ranges, at_once) = carrier.spans().await?;
     let mut wanted = vec![(Span::all(), true)];
-    // Before format 6 nothing shows which bases have left the prefix.
-    if let Some(prefix) = prefix.filter(|_| has_format_6) {
+    if let Some(prefix) = prefix {
         let folder = purged_with(&prefix.name()).map(|name| Key::new(Space::User, name).with_history());
         let covered = carrier.spans_of(&prefix).into_iter().chain(folder).chain([Span::prefix(prefix)]);
         wanted = covered.map(|span| (span, true)).chain([(Span::prefix(Key::new(Space::User, "")), false)]).collect();
     }
-    outcome.left = has_format_6.then(VersionsLeft::default);
     carrier.show("storing deltas whole".into());
     // The covered spans come first, or a base could leave them for a key that the walk over all has passed.
     for is_covered in [true, false] {
         let wanted = wanted.iter().filter(|it| it.1 == is_covered);
         let spans = wanted.flat_map(|(wanted, _)| ranges.iter().map(|span| span.intersection(wanted)));
-        let request =
-            |span| if has_format_6 { Request::PurgeStep { span, is_covered } } else { Request::DropBases(span) };
+        let request = |span| Request::PurgeStep { span, is_covered };
         walk(carrier, spans.filter(|span| !span.is_empty()).collect(), at_once, request, outcome).await;
     }
     Ok(())
@@ -119,9 +114,9 @@ async fn walk(
         let spans = left.split_off(left.len().saturating_sub(at_once.max(1)));
         let answers = carrier.ask(spans.iter().cloned().map(&request).collect()).await;
         for (span, answer) in spans.into_iter().zip(answers) {
-            if let (Ok(Response::PurgeStep(_, passed)), Some(total)) = (&answer, &mut outcome.left) {
-                total.versions += passed.versions;
-                total.deleted_keys += passed.deleted_keys;
+            if let Ok(Response::PurgeStep(_, passed)) = &answer {
+                outcome.left.versions += passed.versions;
+                outcome.left.deleted_keys += passed.deleted_keys;
             }
             match answer {
                 Ok(Response::Step(step) | Response::PurgeStep(step, _)) => {

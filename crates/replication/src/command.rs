@@ -170,10 +170,6 @@ impl Proposal {
     /// Uses nothing that is later than the `active` format.
     pub fn encode(&self, active: Format) -> Bytes {
         assert!(active >= Format::OLDEST, "format {active} is not one of ours");
-        #[cfg(feature = "next-format")]
-        if let Some(bytes) = crate::next_format::encode(self, active) {
-            return bytes;
-        }
         format::encode(self)
     }
 
@@ -187,10 +183,6 @@ impl Proposal {
         bytes: &[u8],
         decode: fn(&[u8]) -> Result<Self, format::Malformed>,
     ) -> Result<Option<Self>, format::Malformed> {
-        #[cfg(feature = "next-format")]
-        if let Some(proposal) = crate::next_format::decode(bytes) {
-            return Ok(Some(proposal));
-        }
         (!bytes.is_empty()).then(|| decode(bytes)).transpose()
     }
 

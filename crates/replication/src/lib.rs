@@ -38,8 +38,6 @@ mod inquiry;
 mod lag;
 mod leaving;
 mod members;
-#[cfg(feature = "next-format")]
-mod next_format;
 mod outbox;
 mod read;
 mod stand_ins;

@@ -83,7 +83,7 @@ fn an_entry_that_is_dated_as_it_applies() {
     };
     let mut golden = Golden::default();
     golden.record(Proposal { command: Command::Barrier, id: UNIQUE, time: Some(time) }).record(first);
-    golden.record(Put { date: None, ..put(Form::Plain).unwrap() }).record(GivenDate::shared(5, Format::FIFTH));
+    golden.record(Put { date: None, ..put(Form::Plain).unwrap() }).record(GivenDate::shared(5));
     insta::assert_snapshot!(golden);
 }
 

@@ -9,11 +9,11 @@
 use crate::{
     call::{Call, span},
     catalog::no_such_bucket,
-    error::{self, denied, failed},
+    error::{denied, failed},
     store::Store,
 };
 use oncekv_access::{AccessError, Role};
-use oncekv_types::{BucketRules, Error, Format};
+use oncekv_types::{BucketRules, Error};
 use s3s::{S3ErrorCode, S3Result};
 use std::{
     collections::BTreeSet,
@@ -37,7 +37,6 @@ impl Call<'_> {
         edit: impl Fn(&mut BucketRules),
     ) -> S3Result {
         self.grant.require_span(role, &span(name, "")).map_err(denied)?;
-        error::needs_format_5(&self.store.gate)?;
         let once = self.idempotency_key_for(|| format!("rules {name} {asked}"))?;
         let Store { access, buckets, .. } = self.store;
         let change = async {
@@ -74,7 +73,7 @@ impl Store {
         let pauses = AtomicBool::new(false);
         let is_there = || async {
             let Some(bucket) = self.buckets.current(name).await? else { return Ok(false) };
-            pauses.store(bucket.is_being_deleted() && self.gate.format() >= Format::SIXTH, Relaxed);
+            pauses.store(bucket.is_being_deleted(), Relaxed);
             Ok(bucket.has_rules && Some(bucket.created_unix_ms) == created_unix_ms)
         };
         let edit = |rules: &mut Option<BucketRules>| {
@@ -86,9 +85,7 @@ impl Store {
 
     /// Pauses it if the bucket is marked, and resumes it if not. A bucket's first rules see the mark for themselves.
     pub async fn align_lifecycle(&self, name: &str) -> Result<(), AccessError> {
-        if let Some(bucket) = self.buckets.cached(name).filter(|bucket| bucket.has_rules)
-            && self.gate.format() >= Format::SIXTH
-        {
+        if let Some(bucket) = self.buckets.cached(name).filter(|bucket| bucket.has_rules) {
             Box::pin(self.change_own_rules(name, Some(bucket.created_unix_ms), None, false, |_| ())).await?;
         }
         Ok(())

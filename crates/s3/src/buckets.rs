@@ -51,9 +51,7 @@ impl Call<'_> {
                 return Err(Code::BucketAlreadyOwnedByYou.into());
             }
             // The deletion of an earlier bucket of this name may have been cut short.
-            if crate::format4::is_over(&self.store.gate) {
-                self.store.drop_stray_rules(name).await.map_err(|_| failed(Error::Unavailable))?;
-            }
+            self.store.drop_stray_rules(name).await.map_err(|_| failed(Error::Unavailable))?;
             self.store.buckets.create(name, once.as_deref()).await
         };
         match self
@@ -78,9 +76,7 @@ impl Call<'_> {
         {
             return Err(refusal);
         }
-        if crate::format4::is_over(&self.store.gate) {
-            self.store.drop_stray_rules(name).await.map_err(|_| failed(Error::OutcomeUnknown))?;
-        }
+        self.store.drop_stray_rules(name).await.map_err(|_| failed(Error::OutcomeUnknown))?;
         Ok(S3Response::new(DeleteBucketOutput {}))
     }
 

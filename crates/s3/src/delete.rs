@@ -11,7 +11,7 @@ use crate::{
 };
 use futures_util::future::join_all;
 use oncekv_access::Role;
-use oncekv_types::{Change, Format, Key, MAX_KEY_BYTES, Outcome, VersionId};
+use oncekv_types::{Change, Key, MAX_KEY_BYTES, Outcome, VersionId};
 use s3s::{S3ErrorCode, S3Response, S3Result, dto::*, s3_error};
 use std::collections::BTreeMap;
 
@@ -130,10 +130,9 @@ impl Call<'_> {
             // No later write has that id, so a repeat does no harm.
             return Ok(self.target(key, once));
         }
-        // Before format 6, a node of release 0.5.0 may take an attempt, and it files a plain delete under the plain name.
+        // Before format 6, the receipt of a plain delete had the plain name.
         let may_repeat = self.attempt_number() != Some(1) || self.headers.contains_key("idempotency-key");
-        let is_plain = (*change == Change::Delete && self.store.gate.format() < Format::SIXTH)
-            || (may_repeat && self.target(key.clone(), plain.clone()).is_plain_delete().await?);
+        let is_plain = may_repeat && self.target(key.clone(), plain.clone()).is_plain_delete().await?;
         self.object_target(key, if is_plain { plain } else { once }, conditions, false, None).await
     }
 }

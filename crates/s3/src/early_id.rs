@@ -5,7 +5,7 @@ use crate::{
     error::failed,
     once::{Target, Try, Written},
 };
-use oncekv_types::{BootId, Error, FirstWrite, Format, Keep, Outcome, Version, VersionId, Versioning};
+use oncekv_types::{BootId, Error, FirstWrite, Keep, Outcome, Version, VersionId, Versioning};
 use s3s::S3Result;
 use std::sync::Arc;
 use tokio::sync::{Mutex, MutexGuard};
@@ -47,7 +47,7 @@ impl Call<'_> {
     }
 
     pub async fn choose_id(&self, target: &Target, held: Option<MutexGuard<'_, Slot>>) -> S3Result {
-        let Some(EarlyId(slot)) = self.extensions.get().filter(|_| self.store.gate.format() >= Format::SIXTH) else {
+        let Some(EarlyId(slot)) = self.extensions.get() else {
             return Ok(());
         };
         let bucket = bucket_of(&target.key);

@@ -24,11 +24,8 @@ pub fn with_header(mut error: S3Error, name: HeaderName, text: &'static str) -> 
     error
 }
 
-pub fn needs_format_5(gate: &Gate) -> S3Result {
-    needs_format(gate, Format::FIFTH)
-}
-
 /// Refuses the call until `format` is active.
+#[allow(dead_code)]
 pub fn needs_format(gate: &Gate, format: Format) -> S3Result {
     if gate.is_active(format).map_err(failed)? {
         return Ok(());
@@ -57,7 +54,6 @@ pub fn denied(error: AccessError) -> S3Error {
     match error {
         AccessError::Store(error) => failed(error),
         AccessError::BadCredentials | AccessError::NoSuchKey => s3_error!(InvalidAccessKeyId, "{error}"),
-        AccessError::OldFormat(_) => custom(StatusCode::CONFLICT, "OldFormat", error),
         AccessError::Invalid(_) => s3_error!(InvalidArgument, "{error}"),
         AccessError::NoCredentials
         | AccessError::NeedsRole(_)

@@ -19,7 +19,6 @@ mod delete;
 mod digests;
 mod early_id;
 mod error;
-mod format4;
 mod lengthy;
 mod list;
 mod multipart;
@@ -76,7 +75,7 @@ impl S3 {
         names: Names,
         upload_lifetime: Option<Duration>,
     ) -> Arc<Self> {
-        let buckets = catalog::Catalog::start(service.clone(), gate.clone());
+        let buckets = catalog::Catalog::start(service.clone());
         let upload_lifetime = upload_lifetime.unwrap_or(DEFAULT_UPLOAD_LIFETIME);
         let store = Arc::new(store::Store {
             service,

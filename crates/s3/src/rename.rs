@@ -39,7 +39,6 @@ impl Call<'_> {
         let batch = Batch { digest, idempotency_key: idempotency_key.clone(), options, ..Batch::new(vec![operation]) };
         batch.check().map_err(|_| s3_error!(InvalidRequest, "an object can't be renamed to its own name"))?;
         let target = self.target(batch.home().clone(), idempotency_key);
-        error::needs_format_5(&self.store.gate)?;
         if !self.store.buckets.keep(bucket).await? {
             return target.settle(no_such_bucket()).await.map(|_| S3Response::new(PutObjectOutput::default()));
         }

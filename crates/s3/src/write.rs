@@ -6,7 +6,6 @@ use crate::{
     conditions::{Conditions, Verdict, conflict, precondition_failed},
     digests::{Algorithm, Claims, Digests, with_checksum},
     error::{self, bad_upload, failed},
-    format4,
     once::{Target, Written, applied, derived},
     store::Store,
 };
@@ -18,7 +17,7 @@ use s3s::{S3Response, S3Result, dto::*, s3_error, stream::ByteStream};
 use std::ops::Range;
 
 /// How often a copy onto itself is made. Each try that fails has met another write.
-pub const TRIES: usize = 16;
+const TRIES: usize = 16;
 
 /// An object that is being copied.
 pub struct Source {
@@ -116,8 +115,7 @@ impl Call<'_> {
         let asked = Claims::of(&self.headers)?.algorithm;
         let replace = self.header("x-amz-metadata-directive").is_some_and(|it| it.eq_ignore_ascii_case("REPLACE"));
         let onto_itself = *from == target.key;
-        let is_in_rounds = onto_itself && format4::decides(target).await?;
-        for round in 0..TRIES {
+        for _ in 0..TRIES {
             let source = self.source(from).await?;
             let item = source.found.item.clone();
             if onto_itself && !replace && asked.is_none() {
@@ -138,10 +136,7 @@ impl Call<'_> {
                 }
                 // It only changes metadata, so it must not undo a put that came in between.
                 let condition = conditions.pinned_to(Some(&item))?;
-                applied(match is_in_rounds {
-                    true => self.write_round(target, round, change, condition).await?,
-                    false => self.write_tentatively(target, change, condition, Some(&digests)).await?,
-                })
+                applied(self.write_tentatively(target, change, condition, Some(&digests)).await?)
             };
             if let Some(written) = self.commit(staged, attributes, write).await? {
                 return Ok((digests, written));

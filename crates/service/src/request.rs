@@ -130,9 +130,7 @@ pub enum Request {
         /// A node may then give just these bytes. It has, if the value that it gives is shorter than the item's.
         #[n(2)]
         range: Option<ByteRange>,
-        /// How nodes pass on a [`Request::Receipt`] in format 4. Front ends leave it out.
-        #[n(3)]
-        receipt: Option<String>,
+        // Number 3 is taken: format 4 had a field there.
     },
     /// `Done`. **Can't be undone.** Has the cluster move to this format, which every node's release must have.
     #[n(20)]

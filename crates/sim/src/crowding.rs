@@ -124,9 +124,7 @@ impl Crowding<'_> {
     /// Hundreds of them share each base.
     fn save_drafts(&mut self) {
         let text = self.cluster.clients.fresh_bytes(40_000);
-        // Before format 6, a purge may have to store each whole.
-        let is_many = self.cluster.dice.pick(&[false, true])
-            && self.cluster.shape.settings.release.newest_format >= oncekv_types::Format::SIXTH;
+        let is_many = self.cluster.dice.pick(&[false, true]);
         for number in 0..if is_many { 600u32 } else { 20 } {
             self.save(DRAFT, [&number.to_le_bytes(), &text]);
         }

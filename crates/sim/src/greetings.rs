@@ -5,19 +5,20 @@
 use crate::{Cluster, cluster::Life};
 use oncekv_node::{Claim, Event, Objection};
 use oncekv_service::Request;
-use oncekv_types::{ForgottenFolders, Format, Formats, Key, Moment, NodeInfo, Space, forgotten_key};
+use oncekv_types::{ForgottenFolders, Formats, Key, Moment, NodeInfo, Space, forgotten_key};
 
 /// What a process says of itself.
 #[derive(Clone)]
 pub(crate) struct Card {
     pub info: NodeInfo,
     formats: Formats,
+    is_raised: bool,
     forgotten: ForgottenFolders,
 }
 
 impl Card {
     fn claim(&self) -> Claim<'_> {
-        Claim { info: &self.info, formats: self.formats, forgotten: &self.forgotten }
+        Claim { info: &self.info, is_raised: self.is_raised, forgotten: &self.forgotten }
     }
 }
 
@@ -28,7 +29,12 @@ impl Cluster {
         let (process, media) = (machine.process.as_ref()?, machine.media());
         let heard = Some(&process.footing.forgotten).filter(|heard| !machine.settings.info.is_among(heard));
         let forgotten = media.forgotten.iter().chain(heard.into_iter().flatten()).copied().collect();
-        Some(Card { info: machine.settings.info.clone(), formats: media.formats, forgotten })
+        Some(Card {
+            info: machine.settings.info.clone(),
+            formats: media.formats,
+            is_raised: media.is_raised,
+            forgotten,
+        })
     }
 
     /// If the caller is let in, returns the events that come before its message. The callee may have ended by then.
@@ -59,7 +65,7 @@ impl Cluster {
     fn judge(&self, now: Moment, judge: usize, own: &Card, caller: usize, theirs: &Card) -> Result<(), Objection> {
         let process = self.machines[judge].process.as_ref().expect("it has a card");
         let can_probe = |&rival: &usize| !self.is_cut(judge, rival) && !self.is_cut(rival, judge);
-        let probes = self.shape.finds_namesakes && own.formats.active >= Format::FIFTH;
+        let probes = self.shape.finds_namesakes;
         let mut rivals =
             self.nodes().filter(|&it| probes && it != caller && self.id(it) == self.id(caller)).filter(can_probe);
         match process.footing.judge(now, own.claim(), theirs.claim()) {
@@ -79,15 +85,8 @@ impl Cluster {
     fn turn_away(&mut self, node: usize, objection: Objection) {
         match objection {
             Objection::Undecided => {}
-            Objection::Forgotten => self.write_off(node),
+            Objection::Forgotten | Objection::NotOnRecord => self.write_off(node),
             Objection::NeedsNewId => self.give_new_id(node),
-            Objection::NotOnRecord => {
-                self.coverage.hit("node: not on record");
-                // Or it went down as it joined, before it had a record or a replica, and the upgrade went on without it.
-                let machine = &mut self.machines[node];
-                machine.may_be_dismissed |= machine.process.as_ref().is_some_and(|it| it.node.metrics().replicas == 0);
-                self.write_off(node);
-            }
             Objection::NameInUse => {
                 tracing::info!("n{node} ends, as another process has its name");
                 self.coverage.hit("node: name in use");
@@ -160,9 +159,6 @@ impl Cluster {
     fn keep_forgotten(&mut self, node: usize, folders: &ForgottenFolders) -> bool {
         let machine = &mut self.machines[node];
         if machine.settings.info.is_among(folders) {
-            if machine.media().formats.active < Format::FIFTH {
-                self.write_off(node);
-            }
             return false;
         }
         machine.media().forgotten.extend(folders);

@@ -3,7 +3,7 @@
 //! There are spare hosts. So while the fault lasts, each range must get three working voters again, and the drain must end.
 
 use crate::{Cluster, Cut, Dice, Load, Shape, ms, secs};
-use oncekv_types::{Format, Key, NodeId, REPLICAS, Route, Space};
+use oncekv_types::{NodeId, REPLICAS, Route};
 use std::time::Duration;
 
 #[derive(Clone, Copy, Debug)]
@@ -66,27 +66,12 @@ impl Cluster {
         let is_last_of_zone = self.shape.zones == 3 && drained == Some((victim + 3) % 6);
         for key in keys.iter().step_by(3).filter(|_| !(is_last_of_zone && matches!(fault, Fault::FullDisk))) {
             self.eventually("no progress", |cluster| {
-                let via = cluster.node_that_must_serve(via, key, victim, fault);
                 cluster.put(via, key, 12_000).map_err(|error| format!("{fault:?} on n{victim}: {key} gets {error:?}"))
             });
         }
         self.end_faults();
         self.wait_for_all_calls();
         self.call_off_drains();
-    }
-
-    /// Format 5 passes no request on. So if each voter that can lead the key's range has a broken link, a node with one may refuse.
-    fn node_that_must_serve(&self, via: usize, key: &str, victim: usize, fault: Fault) -> usize {
-        let Fault::Cut(others) = fault else { return via };
-        let has_broken_link = |node: usize| node == victim || others.contains(&node);
-        let key = Key::new(Space::User, key);
-        let route = self.latest_routes(victim).find(|route| route.range.span.contains(&key));
-        let has_no_leader_for_all =
-            route.is_some_and(|route| route.range.full_voters().all(|node| has_broken_link(self.number(node))));
-        match self.outlook(via).format < Format::SIXTH && has_broken_link(via) && has_no_leader_for_all {
-            true => self.nodes().find(|&node| !has_broken_link(node)).expect("there are many"),
-            false => via,
-        }
     }
 
     /// Strikes a member of one, or else of any range.

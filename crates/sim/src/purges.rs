@@ -4,7 +4,7 @@ use crate::{Cluster, Load, ms, secs};
 use futures_util::FutureExt;
 use oncekv_placement::purge::{self, Carrier, Nodes, Outcome};
 use oncekv_service::{Request, Response};
-use oncekv_types::{Format, Key, Space, Span};
+use oncekv_types::{Key, Space, Span};
 
 struct Simulated<'a>(&'a mut Cluster);
 
@@ -16,10 +16,6 @@ impl Carrier for Simulated<'_> {
 
     async fn spans(&mut self) -> Result<(Vec<Span>, usize), String> {
         Ok((vec![Span::all()], 1))
-    }
-
-    fn has_format_6(&self) -> bool {
-        self.0.machines.iter().flat_map(|it| &it.process).any(|it| it.node.outlook().format >= Format::SIXTH)
     }
 
     async fn nodes(&mut self) -> Result<Nodes, String> {

@@ -5,7 +5,7 @@
 use crate::{Cluster, calls::Call, ms, secs};
 use oncekv_node::RequestId;
 use oncekv_service::{Answer, Request, Response};
-use oncekv_types::{Cursor, Error, Format, Key, PageSize, Point, Scan, ScanEntry, Span};
+use oncekv_types::{Cursor, Error, Key, PageSize, Point, Scan, ScanEntry, Span};
 use std::{collections::BTreeMap, time::Duration};
 
 pub struct Reader {
@@ -13,8 +13,6 @@ pub struct Reader {
     pub point: Option<Point>,
     /// When the scan that gave it was sent.
     point_asked_at: Duration,
-    /// Until that scan's first page.
-    point_took: Duration,
     copy: BTreeMap<Key, ScanEntry>,
     pass: Option<Pass>,
 }
@@ -34,7 +32,6 @@ pub(crate) struct Readers {
     by_request: BTreeMap<u64, usize>,
     /// Until then a leader may have taken some index to be short of room.
     index_short_until: Duration,
-    began_in_format_4: bool,
     /// When each ended.
     pub full_stops: Vec<Duration>,
 }
@@ -48,14 +45,7 @@ impl Readers {
 
 impl Reader {
     pub fn new(span: Span) -> Self {
-        Self {
-            span,
-            point: None,
-            point_asked_at: Duration::ZERO,
-            point_took: Duration::ZERO,
-            copy: BTreeMap::new(),
-            pass: None,
-        }
+        Self { span, point: None, point_asked_at: Duration::ZERO, copy: BTreeMap::new(), pass: None }
     }
 
     /// It must have made a pass.
@@ -84,7 +74,7 @@ impl Reader {
         }
         let is_sorted = pass.entries.is_sorted_by(|one, next| one.key() < next.key());
         assert!(is_sorted, "wrong answer: changes came out of order: {:?}", pass.entries);
-        (self.point_asked_at, self.point_took) = (pass.sent, pass.answered - pass.sent);
+        self.point_asked_at = pass.sent;
         if std::mem::replace(&mut self.point, page.point).is_none() {
             self.copy.clear();
         }
@@ -114,7 +104,6 @@ impl Cluster {
 
     /// From now on it makes passes whenever there is a load, and must end equal to a scan.
     pub fn add_reader(&mut self, span: Span) {
-        self.readers.began_in_format_4 |= self.shape.settings.release.newest_format < Format::FIFTH;
         self.readers.all.push(Reader::new(span));
         self.read_on(self.readers.all.len() - 1, false);
     }
@@ -128,14 +117,10 @@ impl Cluster {
         }
     }
 
-    pub(crate) fn gives_points(&self, node: usize) -> bool {
-        self.machines[node].process.as_ref().is_some_and(|process| process.node.outlook().format >= Format::FIFTH)
-    }
-
     fn read_on(&mut self, at: usize, may_wait: bool) {
         let (node, page) = (self.any_node(), self.draw_page());
         let Some(reader) = self.readers.all.get(at) else { return };
-        if !self.has_load() || !self.gives_points(node) {
+        if !self.has_load() || !self.machines[node].is_up() {
             return self.after(ms(500), move |cluster| cluster.read_on(at, false));
         }
         let request = if may_wait && self.dice.chance(40) { reader.wait() } else { reader.next_page(page) };
@@ -144,11 +129,8 @@ impl Cluster {
     }
 
     /// Whether any cause that the manual lists has come about, for its point. A recovered range may merge with any other.
-    fn may_have_ended_point(&self, Reader { point_asked_at, point_took, point, span, .. }: &Reader) -> bool {
-        // Such a range had no write since the upgrade, and could not commit one in the scan's first 3 s, which end with a pause.
-        let lacks_stamps = point.iter().flat_map(|point| point.within(span)).any(|(_, stamp)| stamp.0 == 0);
-        (self.readers.began_in_format_4 && lacks_stamps && *point_took >= ms(2800))
-            || self.now - *point_asked_at >= self.shape.settings.keep_changes
+    fn may_have_ended_point(&self, Reader { point_asked_at, .. }: &Reader) -> bool {
+        self.now - *point_asked_at >= self.shape.settings.keep_changes
             || self.readers.index_short_until > *point_asked_at
             || self.record.sightings.has_forced_or_purged()
             || self.readers.full_stops.iter().filter(|end| *end > point_asked_at).count() >= 4
@@ -185,17 +167,13 @@ impl Cluster {
 
     /// A write in doubt may still land between the pass and the scan, so a difference is an error only if it lasts.
     pub(crate) fn check_readers(&mut self) {
-        let has_points = self.nodes().any(|node| self.gives_points(node));
-        for reader in std::mem::take(&mut self.readers.all).into_iter().filter(|_| has_points) {
+        for reader in std::mem::take(&mut self.readers.all) {
             self.check_reader(reader);
         }
     }
 
     pub(crate) fn check_reader(&mut self, mut reader: Reader) {
         self.eventually("reader differs", |cluster| {
-            if let Some(late) = cluster.nodes().find(|&it| cluster.machines[it].is_up() && !cluster.gives_points(it)) {
-                return Err(format!("n{late} has yet to hear of the format that gives points"));
-            }
             let node = cluster.any_node();
             cluster.pass(node, &mut reader).map_err(|error| format!("a pass got {error:?}"))?;
             let scanned = cluster.scan_all(node)?;

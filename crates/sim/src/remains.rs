@@ -48,12 +48,9 @@ impl Cluster {
 
     fn write_under_other_clocks(&mut self) {
         self.nodes().for_each(|node| faults::jump_clock(self, node));
-        // In format 4, a lagging copy brings deleted keys back.
-        let is_stamped = self.nodes().all(|node| !self.machines[node].is_up() || self.gives_points(node));
-        let delete_percent = if is_stamped { Load::default().delete_percent } else { 0 };
         // The first folder keeps versions, and only long histories have any destroyed.
         for keys in [0..self.shape.keys, 0..self.shape.keys.min(8)] {
-            self.set_load(Some(Load { keys, delete_percent, value_bytes: 8..5000, ..Load::default() }));
+            self.set_load(Some(Load { keys, value_bytes: 8..5000, ..Load::default() }));
             self.sleep(secs(3));
         }
         self.set_load(None);

@@ -69,7 +69,7 @@ pub fn has_crowding(seed: u64) -> bool {
 
 /// Whether two disks or all go back to copies at once.
 pub fn has_rollbacks(seed: u64) -> bool {
-    draw(&mut Dice::new(seed)).1 == 1 && seed % 4 < 2 && !is_in_format_5(seed)
+    draw(&mut Dice::new(seed)).1 == 1 && seed % 4 < 2
 }
 
 /// Whether it has a fault that never ends.
@@ -78,7 +78,7 @@ pub fn has_lasting_fault(seed: u64) -> bool {
 }
 
 /// Every fourth thousand runs as a cluster does whose upgrade is not finished.
-fn is_in_format_5(seed: u64) -> bool {
+fn is_in_oldest_format(seed: u64) -> bool {
     seed / 1000 % 4 == 3
 }
 
@@ -103,18 +103,16 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
             (shape.settings.suspend_after, shape.settings.repair_after) = (secs(50), secs(600));
         }
         if has_front_ends(seed) {
-            if dice.chance(25) {
+            if dice.chance(25) || seed.is_multiple_of(3) {
                 shape.settings.release.newest_format = oncekv_types::Format::OLDEST;
-            } else if seed.is_multiple_of(3) {
-                shape.settings.release.newest_format = oncekv_types::Format::FIFTH;
             }
             // The front ends count on a receipt's whole life.
             shape.settings.receipt_life = Shape::default().settings.receipt_life;
             shape.settings.scan_life = Shape::default().settings.scan_life;
             shape.settings.storage.capacity_bytes = 8 << 20;
         }
-        if is_in_format_5(seed) {
-            shape.settings.release.newest_format = oncekv_types::Format::FIFTH;
+        if is_in_oldest_format(seed) {
+            shape.settings.release.newest_format = oncekv_types::Format::OLDEST;
         }
         if kind == 15 {
             shape.suit_attrition();

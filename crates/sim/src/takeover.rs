@@ -5,7 +5,7 @@
 
 use crate::{Cluster, ms, secs};
 use oncekv_service::{ClusterStatus, Request};
-use oncekv_types::{Format, NodeId, REPLICAS};
+use oncekv_types::{NodeId, REPLICAS};
 
 impl Cluster {
     pub fn replace_the_awaited(&mut self) {
@@ -24,8 +24,7 @@ impl Cluster {
             self.nodes().filter(|&it| self.machines[it].destroyed && self.why_awaited(self.id(it)).is_some()),
         );
         let has_hosts_enough = self.machines.iter().filter(|machine| !machine.destroyed).count() >= REPLICAS;
-        let may_vouch = |&node: &usize| has_hosts_enough && self.machines[node].media().formats.active >= Format::FIFTH;
-        if awaited.first().is_some_and(may_vouch) && self.dice.chance(50) {
+        if !awaited.is_empty() && has_hosts_enough && self.dice.chance(50) {
             self.coverage.hit("operator: vouched");
             self.vouch(&awaited);
             self.sleep(secs(10));

@@ -48,7 +48,7 @@ fn three_hundred_seeds_pass_and_reach_every_mechanism() {
 }
 
 #[test]
-fn sixty_seeds_pass_in_format_5_or_across_its_upgrade() {
+fn sixty_seeds_pass_in_the_oldest_format_or_across_its_upgrade() {
     let summary = run_many(3000..3060, 4, 3, secs(300));
     let failures: Vec<_> = summary.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));

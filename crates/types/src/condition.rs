@@ -63,11 +63,6 @@ impl Condition {
             && self.if_none_match.as_ref().is_none_or(|unwanted| !unwanted.matches(current))
             && current.zip(self.unmodified_since_unix_s).is_none_or(is_older)
     }
-
-    pub(crate) fn is_of_format_5(&self) -> bool {
-        let mut lists = self.if_match.iter().chain(&self.if_none_match);
-        self.unmodified_since_unix_s.is_some() || lists.any(|list| matches!(list, Versions::WithS3Etag(_)))
-    }
 }
 
 impl Item {

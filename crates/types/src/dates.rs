@@ -4,7 +4,7 @@
 //! whole seconds, clocks go wrong, and a write commits some time after it is dated. So each item keeps its key's [`Past`].
 
 use crate::{
-    Format, Item, Stamp, Tombstone, checksum,
+    Item, Stamp, Tombstone, checksum,
     format::{self, is_default},
 };
 use minicbor::{CborLen, Decode, Decoder, Encode, Encoder, data::Type, decode, encode};
@@ -133,11 +133,8 @@ impl GivenDate {
         Self { unix_ms, is_shared: false }
     }
 
-    pub fn shared(unix_ms: u64, active: Format) -> Self {
-        match active >= Format::FIFTH {
-            true => Self { unix_ms, is_shared: true },
-            false => Self::new(unix_ms / 1000 * 1000 + SHARED_MS),
-        }
+    pub fn shared(unix_ms: u64) -> Self {
+        Self { unix_ms, is_shared: true }
     }
 }
 

@@ -16,12 +16,11 @@ pub struct Format(#[n(0)] pub u16);
 
 impl Format {
     /// The earliest that a running node can be in. A folder from before is raised to it as its node starts.
-    pub const OLDEST: Self = Self::FOURTH;
-    pub const FOURTH: Self = Self(4);
+    pub const OLDEST: Self = Self::SIXTH;
     pub const FIFTH: Self = Self(5);
     pub const SIXTH: Self = Self(6);
     pub const SEVENTH: Self = Self(7);
-    pub const NEWEST: Self = if cfg!(feature = "next-format") { Self(8) } else { Self::SEVENTH };
+    pub const NEWEST: Self = Self::SEVENTH;
 }
 
 impl fmt::Display for Format {
@@ -75,8 +74,7 @@ pub enum Unsupported {
 
 impl Release {
     pub fn this() -> Self {
-        let name = [env!("CARGO_PKG_VERSION"), if cfg!(feature = "next-format") { "+next" } else { "" }].concat();
-        Self { name, oldest_format: Format::OLDEST, newest_format: Format::NEWEST }
+        Self { name: env!("CARGO_PKG_VERSION").into(), oldest_format: Format::OLDEST, newest_format: Format::NEWEST }
     }
 
     /// Whether it can be a member of a cluster that stands there.

@@ -120,16 +120,9 @@ impl Write {
         Self { key, change, condition, idempotency_key: None, permit: None, options: None, brief: None, keep: None }
     }
 
-    /// The oldest format that has all of it.
+    /// The oldest format that has all of it, of those that nodes run in.
     pub fn format(&self) -> Format {
-        if self.options.as_ref().is_some_and(|options| options.tells_if_kept) {
-            return Format::SIXTH;
-        }
-        let is_new = self.options.is_some()
-            || self.keep.is_some()
-            || matches!(self.change, Change::Nothing | Change::Batch(_) | Change::Erase(_) | Change::Mirror(_))
-            || self.condition.is_of_format_5();
-        if is_new { Format::FIFTH } else { Format::FOURTH }
+        Format::OLDEST
     }
 }
 

@@ -28,7 +28,7 @@ use itertools::Itertools;
 use oncekv_api::{PART_SIZES, Registries, encode, encode_pairs};
 use oncekv_client::Attributes;
 use oncekv_command::transfer::{Totals, is_zero};
-use oncekv_types::{Format, GivenDate, MAX_VALUE_BYTES, checksum};
+use oncekv_types::{MAX_VALUE_BYTES, checksum};
 use serde::{Deserialize, Serialize};
 use std::{fmt, io::Read};
 
@@ -215,7 +215,7 @@ impl Saved {
     /// The date as release 0.4.0 reads it, and as the checksum covers it. A shared one's true time has a field of its own.
     pub fn plain_unix_ms(&self) -> u64 {
         match self.is_modified_shared {
-            true => GivenDate::shared(self.modified_unix_ms, Format::FOURTH).unix_ms,
+            true => self.modified_unix_ms / 1000 * 1000 + oncekv_types::SHARED_MS,
             false => self.modified_unix_ms,
         }
     }

@@ -4,7 +4,7 @@ use crate::output::{bytes, counted, time};
 use oncekv_service::{
     Affected, CERTIFICATE_WARNING, ClusterStatus, Health, NodeStatus, NotUpgraded, Outage, RepairHolds, Slowness,
 };
-use oncekv_types::{Format, Formats, REPAIR_FILLS_PERCENT, REPLICAS};
+use oncekv_types::{Formats, REPAIR_FILLS_PERCENT, REPLICAS};
 use std::collections::BTreeSet;
 
 /// A disk with less than this share left gets a warning.
@@ -174,7 +174,7 @@ impl Findings {
 fn vouch(status: &ClusterStatus) -> Option<String> {
     let down = Vec::from_iter(status.nodes.iter().filter(|node| !node.up));
     let may_help = status.unavailable.iter().any(|outage| outage.waits_for.len() <= 1);
-    let first = down.first().filter(|_| may_help && status.formats().active >= Format::FIFTH)?;
+    let first = down.first().filter(|_| may_help)?;
     let absent = match down.len() > MOST_NODES && !first.zone.is_empty() && down.iter().all(|it| it.zone == first.zone)
     {
         true => format!("--zone {}", first.zone),

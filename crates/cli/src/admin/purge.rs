@@ -11,7 +11,7 @@ use indicatif::ProgressBar;
 use oncekv_client::Method;
 use oncekv_placement::purge::{self, Carrier, Nodes, Outcome, Problem};
 use oncekv_service::{NodeStatus, Request, Response};
-use oncekv_types::{Format, Key, PurgeProgress, Span, VersionsLeft, longest_purge, purged_with};
+use oncekv_types::{Key, PurgeProgress, Span, VersionsLeft, longest_purge, purged_with};
 use serde::Serialize;
 use std::{collections::BTreeSet, time::Duration};
 
@@ -45,23 +45,18 @@ struct Report {
     problems: Vec<String>,
     /// A range begins with as much of a key's name as tells it from the key before. No live key begins with these.
     bounds_left: BTreeSet<String>,
-    /// `None` before format 6.
-    versions_left: Option<VersionsLeft>,
+    versions_left: VersionsLeft,
 }
 
 pub async fn run(Options { prefix, accept_bounds, accept_versions }: Options, cluster: &Cluster) -> Result<()> {
     let key = prefix.as_deref().map(Key::user).transpose()?;
-    let (nodes, began) = (cluster.status().await?.nodes, oncekv_runtime::Stopwatch::start());
-    let has = |format| nodes.iter().all(|node| !node.up || node.metrics.formats.active >= format);
-    let is_fifth = has(Format::FIFTH);
-    ensure!(is_fifth || prefix.is_none(), "--prefix needs format 5; run `oncekv finish-upgrade`");
-    let bounds =
-        Bounds { cluster, prefix: prefix.as_deref().unwrap_or_default(), can_move: is_fifth && !accept_bounds };
+    cluster.status().await?;
+    let began = oncekv_runtime::Stopwatch::start();
+    let bounds = Bounds { cluster, prefix: prefix.as_deref().unwrap_or_default(), can_move: !accept_bounds };
     let bar = progress("{spinner} {elapsed}: {msg}");
     let mut carrier = OverHttp {
         cluster,
         prefix: key,
-        has_format_6: has(Format::SIXTH),
         bounds,
         bar,
         accept_bounds,
@@ -104,7 +99,7 @@ pub async fn run(Options { prefix, accept_bounds, accept_versions }: Options, cl
     );
 
     let mut versions_note = describe_versions(left, prefix.as_deref());
-    let are_refused = prefix.is_some() && !accept_versions && left.is_some_and(|left| left.deleted_keys > 0);
+    let are_refused = prefix.is_some() && !accept_versions && left.deleted_keys > 0;
     report
         .problems
         .extend(versions_note.take_if(|_| are_refused).map(|note| format!("{note}. Or give --accept-versions")));
@@ -113,7 +108,7 @@ pub async fn run(Options { prefix, accept_bounds, accept_versions }: Options, cl
     let purged = counted(report.purged.len() as u64, "node");
     let under = prefix.map(|prefix| format!(" under {prefix:?}")).unwrap_or_default();
     let verdict = match report.ok {
-        true if left.is_some() && versions_note.is_some() => {
+        true if versions_note.is_some() => {
             format!(
                 "OK: but for kept versions, deleted and overwritten values{under} are gone from the files of {purged}"
             )
@@ -131,12 +126,11 @@ pub async fn run(Options { prefix, accept_bounds, accept_versions }: Options, cl
     Ok(())
 }
 
-fn describe_versions(left: Option<VersionsLeft>, prefix: Option<&str>) -> Option<String> {
+fn describe_versions(left: VersionsLeft, prefix: Option<&str>) -> Option<String> {
     let what = match left {
-        None => "any kept versions".into(),
-        Some(VersionsLeft { versions: 0, deleted_keys: 0 }) => return None,
-        Some(VersionsLeft { versions, deleted_keys: 0 }) => counted(versions, "kept version"),
-        Some(VersionsLeft { versions, deleted_keys }) => {
+        VersionsLeft { versions: 0, deleted_keys: 0 } => return None,
+        VersionsLeft { versions, deleted_keys: 0 } => counted(versions, "kept version"),
+        VersionsLeft { versions, deleted_keys } => {
             format!("{}, and the names of {}", counted(versions, "kept version"), counted(deleted_keys, "deleted key"))
         }
     };
@@ -189,7 +183,6 @@ async fn collect_pieces(cluster: &Cluster, prefix: Option<&Key>, bar: &ProgressB
 struct OverHttp<'a> {
     cluster: &'a Cluster,
     prefix: Option<Key>,
-    has_format_6: bool,
     bounds: Bounds<'a>,
     bar: ProgressBar,
     accept_bounds: bool,
@@ -248,10 +241,6 @@ impl Carrier for OverHttp<'_> {
 
     fn spans_of(&self, prefix: &Key) -> Vec<Span> {
         oncekv_s3::uploads_under(&prefix.name())
-    }
-
-    fn has_format_6(&self) -> bool {
-        self.has_format_6
     }
 
     async fn nodes(&mut self) -> Result<Nodes, String> {

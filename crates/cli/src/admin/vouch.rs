@@ -8,7 +8,7 @@ use crate::{
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use oncekv_service::{ClusterStatus, NodeStatus, Request};
-use oncekv_types::{Format, NodeId};
+use oncekv_types::NodeId;
 use serde_json::json;
 use std::time::Duration;
 
@@ -32,8 +32,6 @@ pub struct Options {
 impl Options {
     pub async fn run(self, cluster: &Cluster) -> Result<()> {
         let status = cluster.status().await?;
-        let is_too_early = status.formats().active == Format::FOURTH;
-        ensure!(!is_too_early, "this needs format 5; start an empty node under each missing name instead");
         let absent = self.absent(&status)?;
         let names = Vec::from_iter(absent.iter().map(|node| &*node.name));
         let list = names.join(", ");

@@ -1,7 +1,6 @@
 //! Batches, through HTTP, the Rust client and `mv`.
 
 use crate::{
-    format::start_on_sample,
     harness::Cluster,
     http::{Answer, Node, kv},
 };
@@ -133,15 +132,6 @@ fn a_batch_reaches_no_key_outside_its_access_keys_prefix() {
         assert_eq!(status(&ada, line), 403, "{line}");
     }
     assert_eq!([&reader, &ada].map(|key| status(key, r#"{"move":"ada/1","to":"ada/2"}"#)), [403, 200]);
-}
-
-#[test]
-fn a_batch_is_refused_until_the_upgrade_is_finished() {
-    let cluster = start_on_sample(include_bytes!("../formats/4.tar.gz"));
-    let send = || batch(cluster.node(1), &[], &[r#"{"check":"absent","if_none_match":"*"}"#]);
-    assert_eq!((send().status, &send().json()["error"]), (409, &json!("old_format")));
-    cluster.run("finish-upgrade").text();
-    assert_eq!(send().status, 200);
 }
 
 #[test]

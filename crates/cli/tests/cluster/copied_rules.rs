@@ -271,29 +271,6 @@ fn a_standby_goes_on_after_a_restore_that_was_interrupted_as_it_changed_a_rule()
 }
 
 #[test]
-fn a_restore_fails_if_a_node_of_release_0_5_0_would_expire_an_imported_value_early() {
-    let ([source], mut standby) = (sites(), crate::format::start_on_sample(include_bytes!("../formats/5.tar.gz")));
-    let (relay, mut status) = (Relay::to(standby.port), standby.node(1).get("/v1/status").json());
-    status["nodes"][0]["metrics"]["release"]["newest_format"] = 5.into();
-    rule(&standby, "set new/ --expire 30d");
-    // That release spares a value whose date is before the rule.
-    std::thread::sleep(Duration::from_secs(5));
-    let later = humantime::format_rfc3339_seconds(std::time::SystemTime::now() - Duration::from_secs(1)).to_string();
-    for (key, date) in [("a", later.as_str()), ("spared", "2020-01-01T00:00:00Z")] {
-        source.node(1).send("PUT", &format!("/v1/kv/new/{key}"), &[("oncekv-modified", date)], b"imported");
-    }
-    let restore = format!("restore {} --prefix new/", back_up(&source, "1.tar"));
-    standby.stop();
-    standby.try_start(&format!("--nodes 1 --set http.advertise={}", &relay.url["http://".len()..])).unwrap();
-    relay.set(
-        move |line| if line.contains("/v1/status") { Verdict::Answer(200, status.clone()) } else { Verdict::Pass },
-    );
-    standby.run(&format!("{restore} --endpoint {}", relay.url)).fails_with("would expire 1 value early");
-    relay.set(|_| Verdict::Pass);
-    standby.run(&restore).text();
-}
-
-#[test]
 fn a_restore_fails_if_a_client_makes_its_bucket_between_the_rules_and_the_buckets() {
     let ([source], (relay, standby)) = (sites(), Relay::with_cluster());
     rule(&source, "set other/ --for 1d");

@@ -1,7 +1,6 @@
 //! `PATCH`, through HTTP, the Rust client and the commands.
 
 use crate::{
-    format::start_on_sample,
     harness::Cluster,
     http::{Answer, Node, kv},
 };
@@ -250,17 +249,4 @@ fn a_refused_edit_of_a_value_that_came_in_parts_stays_refused() {
     }
     assert_eq!(refusals(), [400, 400, 413]);
     assert_eq!((node.get(&kv("k")).text(), node.get(&kv("long")).text()), ("hello, world", "hello, world"));
-}
-
-#[test]
-fn an_edit_of_pieces_from_before_an_upgrade_is_not_applied_again_after_it() {
-    let cluster = start_on_sample(include_bytes!("../formats/4.tar.gz"));
-    let node = cluster.node(1);
-    let append = |name| patch(node, "k", &[("idempotency-key", name)], &appending(name)).status;
-    put_in_parts(node);
-    assert_eq!(append("?"), 200);
-    put_in_parts(node);
-    cluster.run("finish-upgrade").text();
-    assert_eq!([append("?"), append("!"), append("?"), append("!")], [200; 4]);
-    assert_eq!(node.get(&kv("k")).text(), "hello there!");
 }

@@ -261,7 +261,7 @@ fn a_second_finish_upgrade_waits_for_a_node_that_has_yet_to_hear_of_the_format()
     cluster.until_status("its status is complete", |status| status["complete"] == true);
     let mut status: ClusterStatus = serde_json::from_value(cluster.node(1).get("/v1/status").json()).unwrap();
     status.nodes.push(status.nodes[0].clone());
-    status.nodes[1].metrics.formats.active = Format::FOURTH;
+    status.nodes[1].metrics.formats.active = Format::OLDEST;
     let (relay, lagging) = (Relay::to(cluster.port), Arc::new(Mutex::new(vec![serde_json::json!(status); 3])));
     let answers = lagging.clone();
     relay.set(move |line| {

@@ -47,5 +47,4 @@ mod rules;
 mod scans;
 mod tar_archives;
 mod transfers;
-mod unfinished_upgrade;
 mod versions;

@@ -138,19 +138,6 @@ fn purge_removes_the_range_bounds_that_only_deleted_keys_began_with() {
 }
 
 #[test]
-fn before_format_5_purge_fails_for_a_bound_that_only_deleted_keys_began_with() {
-    let cluster = crate::format::start_on_sample(include_bytes!("../formats/4.tar.gz"));
-    ["xada", "xzoe", "y"].into_iter().for_each(|key| _ = cluster.node(1).put(key, noise(1 << 20)));
-    let has_bound = || cluster.node(1).get("/v1/routes").text().contains(r#""start":"xz""#);
-    until("it has split", has_bound);
-    cluster.node(1).put("x~", noise(1 << 20));
-    cluster.run("rm xzoe").text();
-    cluster.run("purge").fails_with("some of what was deleted may remain");
-    let report = cluster.run("purge --accept-bounds --json").json();
-    assert!(report["bounds_left"].as_array().unwrap().contains(&json!("xz")), "{report}");
-}
-
-#[test]
 fn the_purge_of_a_prefix_leaves_its_name_in_no_file_though_ranges_began_there_and_an_upload_was_open() {
     let cluster = Cluster::start("--nodes 5 --set range.max_size=1MiB");
     let (node, account, mark) = (cluster.node(1), format!("{:x}", rand::random::<u128>()), noise(MARK_BYTES));

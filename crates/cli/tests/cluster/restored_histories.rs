@@ -2,7 +2,6 @@
 
 use crate::{
     backup_changes::{put, remove},
-    format::start_on_sample,
     harness::{Cluster, until},
     http::kv,
     relay::{Relay, Verdict},
@@ -274,55 +273,6 @@ fn a_standby_destroys_no_version_that_a_client_has_dated_or_another_restore_has_
     assert_eq!(history(&standby.node(1), ""), ["docs/a=2", "olda=2", "olda=1", "own=2", "own=1", "own=null"]);
     ["old", "own"].iter().for_each(|prefix| _ = source.run(&format!("rule set {prefix} --for 1s")).text());
     standby.run(&format!("restore {}", back_up(&source, "3.tar --since 2.tar"))).fails_with("Left out 2 rules");
-}
-
-#[test]
-fn a_standby_spares_a_dated_version_that_a_client_has_put_and_brought_back_in_format_5() {
-    let ([source], standby) = (sites(), start_on_sample(include_bytes!("../formats/5.tar.gz")));
-    [&source, &standby].iter().for_each(|site| _ = site.run("rule set new/ --history").text());
-    put(&source, "new/copy", "1");
-    standby.run(&format!("restore {} --prefix new/", back_up(&source, "1.tar"))).text();
-    put_dated(&standby, "new/own", &["1"]);
-    remove(&standby, "new/copy new/own");
-    ["new/copy", "new/own"].iter().for_each(|key| destroy(&standby, key, 0));
-    put(&standby, "new/copy new/own", "2");
-    destroy(&source, "new/copy", 0);
-    standby.run(&format!("restore {} --prefix new/ --keep-existing", back_up(&source, "2.tar --since 1.tar"))).text();
-    assert_eq!(history(&standby.node(1), "prefix=new/"), ["new/copy=2", "new/own=2", "new/own=1"]);
-}
-
-/// A client dates `new/own` in format 5, and `replace` then has that kept. Gives the key's history after a restore, and what that said.
-fn null_version_of_format_5(is_upgraded_first: bool, replace: impl Fn(&Cluster, &Cluster)) -> (Vec<String>, String) {
-    let ([source], standby) = (sites(), start_on_sample(include_bytes!("../formats/5.tar.gz")));
-    put_dated(&standby, "new/own", &["1"]);
-    if is_upgraded_first {
-        standby.run("finish-upgrade").text();
-    }
-    let first = back_up(&source, "1.tar");
-    standby.run(&format!("restore {first} --prefix new/")).text();
-    standby.run("rule set new/ --history").text();
-    replace(&source, &standby);
-    let ran =
-        standby.run(&format!("restore {first} {} --prefix new/ --overwrite", back_up(&source, "2.tar --since 1.tar")));
-    assert!(ran.ok, "{}", ran.err);
-    (history(&standby.node(1), "prefix=new/"), ran.err)
-}
-
-#[test]
-fn a_standby_spares_a_null_version_that_a_client_has_dated_in_format_5() {
-    for is_upgraded_first in [false, true] {
-        let (history, said) = null_version_of_format_5(is_upgraded_first, |_, standby| put(standby, "new/own", "2"));
-        assert_eq!(history, ["new/own=2", "new/own=1"]);
-        assert!(said.contains(r#"of "new/own" stays"#), "{said}");
-    }
-}
-
-/// A known issue.
-#[test]
-#[should_panic(expected = "it has gone")]
-fn a_standby_keeps_a_value_that_a_client_has_dated_in_format_5_once_a_restore_replaces_it() {
-    let (history, _) = null_version_of_format_5(false, |source, _| put(source, "new/own", "2"));
-    assert_eq!(history, ["new/own=2", "new/own=1"], "it has gone");
 }
 
 #[test]

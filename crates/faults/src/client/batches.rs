@@ -48,13 +48,12 @@ impl BatchPlan {
     }
 
     /// `None` for an answer that a batch must not get.
-    fn outcome(&self, reply: &Reply, may_meet_format_4: bool) -> Option<BatchOutcome> {
+    fn outcome(&self, reply: &Reply) -> Option<BatchOutcome> {
         let body: Value = serde_json::from_slice(&reply.body).unwrap_or_default();
         let stores = |part: &Part| matches!(part.effect, Effect::Store(_));
         Some(match reply.status {
             429 | 503 => BatchOutcome::Refused,
             507 if self.parts.iter().any(stores) => BatchOutcome::Refused,
-            409 if may_meet_format_4 && body["error"] == "old_format" => BatchOutcome::Refused,
             504 => BatchOutcome::Unknown,
             _ if !reply.whole => BatchOutcome::Unknown,
             412 => {
@@ -80,7 +79,7 @@ impl Client {
         let outcome = match reply {
             Err(Silence::NeverTaken) => BatchOutcome::Refused,
             Err(Silence::Lost) => BatchOutcome::Unknown,
-            Ok(reply) => plan.outcome(reply, self.record.may_meet_format_4(during.start)).unwrap_or_else(|| {
+            Ok(reply) => plan.outcome(reply).unwrap_or_else(|| {
                 self.unexpected(sent);
                 BatchOutcome::Unknown
             }),

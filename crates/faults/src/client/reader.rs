@@ -32,10 +32,7 @@ impl Reader {
             // Its instant may be as late as its last line.
             first.during.end = client.record.now_us();
         }
-        // In an upgrade, some nodes hear of format 5 later than others.
-        let allowed =
-            if client.record.may_meet_format_4(first.during.start) { &[200, 409, 410][..] } else { &[200, 410] };
-        let Some(reply) = client.accepted(&first, allowed).filter(|reply| reply.status != 409) else { return };
+        let Some(reply) = client.accepted(&first, &[200, 410]) else { return };
         if reply.status == 410 {
             if !client.record.may_have_ended_point(self.point_sent_us) {
                 client.record.wrong(format_args!("a point from {} us got 410 with no cause", self.point_sent_us));

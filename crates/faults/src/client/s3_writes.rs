@@ -65,11 +65,8 @@ impl Client {
             self.add(&sent.during, Action::Get { key: change.key.clone(), found: None });
             return Outcome::Deleted;
         }
-        // Only format 4 gives up on a key that keeps changing.
-        let may_conflict = self.record.may_meet_format_4(sent.during.start);
-        self.add_write(change, &sent, |reply| {
-            unmet_condition(change, reply).filter(|_| reply.status != 409 || may_conflict)
-        })
+        // No such write gives up on a key that keeps changing.
+        self.add_write(change, &sent, |reply| unmet_condition(change, reply).filter(|_| reply.status != 409))
     }
 
     /// For the requests whose success is told in their body, which may not come whole.

@@ -1,6 +1,6 @@
-//! Brings a folder of format 1, 2 or 3 to format 4, while no peer runs in one of those. Values stay where they are.
+//! Brings a folder of a format from 1 to 5 to format 6, while no peer runs in one of those. Values stay where they are.
 //!
-//! A folder of format 2 or 3 is *raised*: only its identity changes. That first requires format 4, which bars the releases
+//! A folder of format 2 or later is *raised*: only its identity changes. That first requires format 6, which bars the releases
 //! that lack it, so the node may open in it. [`Folder::finish_raising`](folder::Folder::finish_raising) then makes it active.
 //!
 //! One of format 1 is first converted to format 2, which takes a new index.
@@ -15,6 +15,8 @@ mod convert;
 mod raise;
 #[cfg(test)]
 mod tests;
+
+pub use raise::{has_raised_mark, remove_raised_mark};
 
 use crate::{
     Config,
@@ -42,7 +44,7 @@ use std::{
 };
 use tokio::task::spawn_blocking;
 
-/// Does nothing to a folder in which format 4 is active, or a later one.
+/// Does nothing to a folder in which format 6 is active, or a later one.
 pub async fn run(config: &Config, tls: Option<&Certificates>) -> Result<()> {
     convert_format_1(config, tls).await?;
     raise::run(config, tls).await
@@ -87,7 +89,7 @@ async fn ensure_stopped(config: &Config, tls: Option<&Certificates>, addresses: 
 
 struct Migration {
     path: PathBuf,
-    /// Converted. It requires format 4 already, as the new index's tables are of that.
+    /// Converted. It requires format 6 already, as the new index's tables are of that.
     identity: Identity,
     _lock: File,
 }
@@ -147,7 +149,8 @@ impl Migration {
     }
 
     fn commit(&self, converted: &Converted) -> Result<()> {
-        let written = folder::identity_file(&self.path).write(&self.identity.to_bytes());
+        let marked = raise::set_raised_mark(&self.path);
+        let written = marked.and_then(|()| folder::identity_file(&self.path).write(&self.identity.to_bytes()));
         written.with_context(|| format!("cannot write to {}", self.path.display()))?;
         // Format 1's witness counts as none, so a crash just here is like a reboot.
         let witness_file = WitnessFile::open(self.identity.disk);

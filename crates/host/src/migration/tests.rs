@@ -52,7 +52,7 @@ impl Sample {
         run(&self.config, None).await.unwrap();
         assert_eq!(
             Folder::visit(&self.config.dir).unwrap().formats(),
-            Formats { required: Format(4), active: Format(2) }
+            Formats { required: Format(6), active: Format(2) }
         );
         assert!(folder::identity_file(&self.config.dir).is_settled());
         let tables = Index::read_only(real(), &self.path(INDEX), 1 << 20).unwrap();
@@ -70,11 +70,16 @@ impl Drop for Sample {
 }
 
 #[tokio::test]
-async fn it_writes_nothing_but_the_index_and_the_identity() {
+async fn it_writes_nothing_but_the_index_the_identity_and_the_mark() {
     let sample = Sample::new();
-    let others = || Vec::from_iter(sample.files("").into_iter().filter(|(name, _)| !name.starts_with("identity")));
+    let others = || {
+        Vec::from_iter(
+            sample.files("").into_iter().filter(|(name, _)| !name.starts_with("identity") && name != "raised"),
+        )
+    };
     let before = others();
     sample.finish().await;
+    assert!(has_raised_mark(&sample.config.dir).unwrap());
     assert!(others() == before && before.iter().any(|(name, _)| name.ends_with(".sorted")));
     let report = crate::inspect(&sample.config.dir, drop).unwrap().found;
     assert!(report.keys > 1000 && report.faults == 0, "{report:?}");

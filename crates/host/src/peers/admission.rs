@@ -4,17 +4,17 @@ use super::{
     Peers,
     hello::{Card, Hello, Purpose, Refusal},
 };
-use crate::write_off;
+use crate::{migration, write_off};
 use futures_util::future::join_all;
 use oncekv_node::{Claim, Event, Footing, Objection};
-use oncekv_types::{ForgottenFolders, Format, Formats};
+use oncekv_types::{ForgottenFolders, Formats};
 use std::collections::BTreeSet;
 use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
 
 impl Card {
     fn claim(&self) -> Claim<'_> {
-        Claim { info: &self.info, formats: self.formats, forgotten: &self.forgotten }
+        Claim { info: &self.info, is_raised: self.is_raised, forgotten: &self.forgotten }
     }
 
     /// What it is told.
@@ -69,28 +69,20 @@ impl Peers {
     /// For a process of this cluster and this history.
     fn judge_folder(&self, other: &Card) -> Result<(), Refusal> {
         let own = self.card();
+        own.agree(other)?;
         let verdict = self.state.lock().footing.judge(self.began.now().moment, own.claim(), other.claim());
-        // Release 0.4.0 can read none of the other refusals, and it is turned away for its formats wherever they apply.
-        if verdict != Err(Objection::Forgotten) {
-            own.agree(other)?;
-        }
         verdict.map_err(|objection| other.refusal(objection))
     }
 
     fn judge_namesake(&self, caller: &Card, rival: &Card) -> Result<(), Refusal> {
-        let formats = self.formats.borrow().merge(caller.formats).merge(rival.formats);
-        let is_taken = if caller.formats == Formats::default() {
-            true
-        } else if formats.active < Format::FIFTH {
-            rival.outranks(caller)
-        } else {
-            let state = self.state.lock();
-            let holder = state.holders.get(&caller.info.id());
-            let is_linked = rival.boot == self.boot || holder.is_some_and(|holder| holder.boot == rival.boot);
-            let verdict = state.footing.judge_namesake(self.began.now().moment, caller.claim(), &rival.info, is_linked);
-            return verdict.map_err(|objection| caller.refusal(objection));
-        };
-        if is_taken { Err(Refusal::NameTaken(rival.info.clone().into())) } else { Ok(()) }
+        if caller.formats == Formats::default() {
+            return Err(Refusal::NameTaken(rival.info.clone().into()));
+        }
+        let state = self.state.lock();
+        let holder = state.holders.get(&caller.info.id());
+        let is_linked = rival.boot == self.boot || holder.is_some_and(|holder| holder.boot == rival.boot);
+        let verdict = state.footing.judge_namesake(self.began.now().moment, caller.claim(), &rival.info, is_linked);
+        verdict.map_err(|objection| caller.refusal(objection))
     }
 
     /// Call it before the running node hears of a caller, or of one that has let it in.
@@ -127,10 +119,7 @@ impl Peers {
     /// A forgotten folder may be running, this node's own too, if it came back before its peers had heard of that.
     fn bar(&self, folders: &ForgottenFolders) -> Result<(), Refusal> {
         if folders.contains(&self.folder.tag().id) {
-            // From format 5 on, the answer to its own next call says whether it is written off or needs a new id.
-            if self.formats.borrow().active < Format::FIFTH {
-                self.write_off(Refusal::Forgotten.to_string());
-            }
+            // The answer to its own next call says whether it is written off or needs a new id.
             return Err(Refusal::NotReady);
         }
         let mut state = self.state.lock();
@@ -145,6 +134,7 @@ impl Peers {
         let mut state = self.state.lock();
         if footing.is_accepted && !state.footing.is_accepted {
             write_off::remove_past_mark(&self.folder.path);
+            migration::remove_raised_mark(&self.folder.path);
         }
         state.footing = footing;
     }

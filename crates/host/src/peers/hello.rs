@@ -19,7 +19,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{
-    BootId, ForgottenFolders, Format, Formats, NodeId, NodeInfo, Rank, Release, Unsupported,
+    BootId, ForgottenFolders, Format, Formats, NodeId, NodeInfo, Release, Unsupported,
     format::{self, Encoded},
 };
 use oncekv_wire::Lane;
@@ -41,7 +41,7 @@ pub struct Card {
     pub info: NodeInfo,
     #[n(1)]
     pub boot: BootId,
-    /// Only [ranks](super::ranks) heed this, `accepted` and `confirmed`.
+    /// Nothing heeds this or `accepted`, but release 0.6.0 can't read a card without them.
     #[n(2)]
     pub uptime: Duration,
     #[n(3)]
@@ -54,21 +54,22 @@ pub struct Card {
     pub accepted: bool,
     #[cbor(n(6), default, skip_if = "Lineage::is_empty")]
     pub lineage: Lineage,
-    /// As in its [identity](crate::folder::Identity).
-    #[n(8)]
-    pub confirmed: Option<Rank>,
+    // Number 8 is taken: format 4 had a field there.
     #[cbor(n(9), default, skip_if = "ForgottenFolders::is_empty")]
     pub forgotten: ForgottenFolders,
+    /// As in its [claim](oncekv_node::Claim).
+    #[cbor(n(10), default, skip_if = "format::is_default")]
+    pub is_raised: bool,
 }
 
 impl Card {
-    fn is_before_format_4(&self) -> bool {
+    fn is_in_old_format(&self) -> bool {
         self.formats != Formats::default() && self.formats.active < Format::OLDEST
     }
 
-    /// Ask this first. The lineage of a node that has not finished format 4 proves nothing, so no link is made with one.
+    /// Ask this first. No link is made with a node that runs in a format before the oldest of this release.
     pub fn ensure_upgraded(&self) -> Result<(), Refusal> {
-        if !self.is_before_format_4() {
+        if !self.is_in_old_format() {
             return Ok(());
         }
         let (active, this) = (self.formats.active, Release::this().name);
@@ -130,7 +131,7 @@ pub struct Welcome {
     /// Only in answer to [`Purpose::Ask`].
     #[cbor(n(1), decode_with = "format::strict")]
     pub standing: Option<Standing>,
-    /// Nothing heeds it, but release 0.4.0 can't read a welcome without it.
+    /// Nothing heeds it, but release 0.6.0 can't read a welcome without it.
     #[n(2)]
     pub accepts: bool,
 }
@@ -189,7 +190,6 @@ pub enum Refusal {
     )]
     #[n(6)]
     Outgrown(#[n(0)] Box<NodeInfo>),
-    /// This and the rest need format 5.
     #[error("another process runs as {0:?}, and the cluster has that one on record; stop it first to take its place")]
     #[n(7)]
     NameInUse(#[n(0)] String),
@@ -226,9 +226,7 @@ impl Refusal {
         match self {
             // Were it started over and over, it would replace that node at its next restart.
             Self::NameTaken(_) if caller.formats == Formats::default() => Some(Ousting::TurnedAway(self.clone())),
-            // A replaced folder that still runs release 0.4.0 has gone by ranks.
-            Self::NameTaken(_) if caller.formats.active >= Format::FIFTH => None,
-            Self::NameTaken(_) | Self::Forgotten | Self::Outgrown(_) => Some(Ousting::WrittenOff(self.to_string())),
+            Self::Forgotten | Self::Outgrown(_) => Some(Ousting::WrittenOff(self.to_string())),
             Self::NameInUse(_) | Self::NotOnRecord(_) => Some(Ousting::TurnedAway(self.clone())),
             Self::NeedsNewId => Some(Ousting::NeedsNewId),
             Self::Release { node, .. } if *node == caller.info.name => Some(Ousting::Refused(self.clone())),
@@ -283,11 +281,11 @@ pub async fn may_run_format_1(address: &str, cluster: &str, tls: Option<&Certifi
     }
 }
 
-/// Likewise for a node of the cluster with this id that answers in format 2 or 3, whatever its release.
-pub async fn may_run_format_2_or_3(address: &str, config: &Config, id: ClusterId, tls: Option<&Certificates>) -> bool {
+/// Likewise for a node of the cluster with this id that answers in a format from 2 to 5, whatever its release.
+pub async fn may_run_old_format(address: &str, config: &Config, id: ClusterId, tls: Option<&Certificates>) -> bool {
     let Ok(address) = address.parse() else { return false };
     let Ok(candidates) = Names::default().resolve(&address).await else { return false };
-    let (boot, uptime, formats, accepted, lineage, confirmed, forgotten) = Default::default();
+    let (boot, uptime, formats, accepted, lineage, forgotten, is_raised) = Default::default();
     let from = Card {
         info: config.info(),
         boot,
@@ -296,14 +294,14 @@ pub async fn may_run_format_2_or_3(address: &str, config: &Config, id: ClusterId
         formats,
         accepted,
         lineage,
-        confirmed,
         forgotten,
+        is_raised,
     };
     let hello = Hello { cluster: config.cluster.clone(), cluster_id: Some(id), from, purpose: Purpose::Probe };
     let probe =
         async { exchange(&mut socket::connect(&address, &candidates, Lane::Control, tls).await?, &hello).await };
     match timeout(HELLO_TIMEOUT, probe).await {
-        Ok(Ok(Ok(welcome))) => welcome.from.is_before_format_4(),
+        Ok(Ok(Ok(welcome))) => welcome.from.is_in_old_format(),
         Ok(_) => false,
         Err(_silent) => true,
     }
@@ -326,7 +324,7 @@ pub(super) mod tests {
     use crate::{disk::DiskId, folder::Identity};
     use oncekv_golden::{Golden, samples::*};
     use oncekv_node::Genesis;
-    use oncekv_types::{Epoch, FolderId, FolderTag};
+    use oncekv_types::{Epoch, FolderId, FolderTag, Rank};
 
     pub fn card() -> Card {
         let (uptime, lineage) = (Duration::new(2, 3), Lineage::default());
@@ -338,7 +336,7 @@ pub(super) mod tests {
             formats: FORMATS,
             accepted: true,
             lineage,
-            confirmed: None,
+            is_raised: false,
             forgotten: ForgottenFolders::new(),
         }
     }
@@ -349,14 +347,12 @@ pub(super) mod tests {
     }
 
     #[test]
-    fn what_release_0_3_0_ignores_keeps_its_bytes() {
+    fn lineages_and_ranks_keep_their_bytes() {
         let (mut golden, lineage) =
             (Golden::default(), Lineage::default().with_epoch(Epoch(8), 6).unwrap().before_a_join(7).unwrap());
         let identity = Identity::new("c".into(), "n".into(), DiskId(1));
-        golden.record(Card { lineage: lineage.clone(), confirmed: Some(Rank(10)), ..ranked(9) });
-        insta::assert_snapshot!(
-            golden.record(Identity { rank: Some(Rank(9)), lineage, confirmed: Some(Rank(10)), ..identity }).to_string()
-        );
+        golden.record(Card { lineage: lineage.clone(), ..ranked(9) });
+        insta::assert_snapshot!(golden.record(Identity { rank: Some(Rank(9)), lineage, ..identity }).to_string());
     }
 
     #[test]
@@ -366,6 +362,12 @@ pub(super) mod tests {
         golden.record(Card { lineage: lineage.clone(), forgotten: forgotten.clone(), ..card() });
         let identity = Identity { lineage, forgotten, ..Identity::new("c".into(), "n".into(), DiskId(1)) };
         insta::assert_snapshot!(golden.record(identity).to_string());
+    }
+
+    #[test]
+    fn the_card_of_a_raised_folder_keeps_its_bytes() {
+        let card = Card { lineage: Lineage::default().sealed(), is_raised: true, ..card() };
+        insta::assert_snapshot!(Golden::default().record(card).to_string());
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use super::{
     HELLO_TIMEOUT, Peers, frame,
     hello::{self, Card, Purpose, Refusal, Reply, Standing, Welcome},
-    progress::{self, Tally},
+    progress::Tally,
     socket,
 };
 use crate::inbox::Inbox;
@@ -94,7 +94,7 @@ impl Peers {
         let Ok(Some((lane, session, inbox))) = verdict else { return Ok(()) };
         let (peer, arriving) = (hello.from.info, &self.arriving[lane as usize]);
         let receiver = Receiver { from: peer.id(), lane, inbox: &inbox, arriving };
-        let received = receiver.run(stream, progress::is_known_to(&hello.from.release));
+        let received = receiver.run(stream);
         let Some(Err(error)) = session.run_until_cancelled(received).await else {
             return Ok(());
         };
@@ -143,7 +143,7 @@ pub struct Receiver<'a> {
 }
 
 impl Receiver<'_> {
-    pub async fn run(&self, stream: impl AsyncRead + AsyncWrite, sender_takes_reports: bool) -> Result<Infallible> {
+    pub async fn run(&self, stream: impl AsyncRead + AsyncWrite) -> Result<Infallible> {
         let ((lane, reports), tally) = (tokio::io::split(stream), Tally::default());
         let lane = InspectReader::new(lane, |bytes| tally.note_bytes(bytes.len()));
         let buffer_bytes = if self.lane == Lane::Log { LOG_BUFFER_BYTES } else { READ_BUFFER_BYTES };
@@ -157,7 +157,7 @@ impl Receiver<'_> {
         tokio::select! {
             biased;
             ended = receive => ended,
-            never = tally.keep_reporting(self.lane, reports), if sender_takes_reports => match never {},
+            never = tally.keep_reporting(self.lane, reports) => match never {},
         }
     }
 

@@ -11,12 +11,10 @@ mod loss;
 mod names;
 mod outbound;
 mod progress;
-mod ranks;
 mod socket;
 
-pub use hello::{Card, Ousting, Refusal, Standing, may_run_format_1, may_run_format_2_or_3};
+pub use hello::{Card, Ousting, Refusal, Standing, may_run_format_1, may_run_old_format};
 pub use outbound::Link;
-pub use ranks::rank_of_joiner;
 
 use crate::{
     Config,
@@ -133,7 +131,7 @@ impl Peers {
         Card {
             info: NodeInfo { folder: Some(self.folder.tag()), ..self.info.clone() },
             lineage: self.folder.lineage(),
-            confirmed: self.folder.confirmed(),
+            is_raised: self.folder.was_raised && !state.footing.is_accepted,
             boot: self.boot,
             uptime: self.began.elapsed(),
             release: Release::this(),

@@ -1,13 +1,6 @@
 //! Sends messages to one peer. If any lane breaks, all are closed, what waits is dropped, and the node is told.
 
-use super::{
-    Peers,
-    frame::Batch,
-    hello::Purpose,
-    loss::Loss,
-    progress::{self, Gauge},
-    socket,
-};
+use super::{Peers, frame::Batch, hello::Purpose, loss::Loss, progress::Gauge, socket};
 use crate::{inbox::Inbox, shared_task::SharedTask};
 use anyhow::{Context, Result, anyhow, bail};
 use futures_util::future::try_join_all;
@@ -247,13 +240,12 @@ impl Session<'_> {
         }
         let (purpose, began) = (Purpose::Link { to: self.to.id(), lane: queue.lane }, Instant::now());
         let dialled = self.peers.dial(&self.to.peer_address.parse()?, purpose).await;
-        let (stream, welcome) = dialled.inspect_err(|_| self.loss.lock().note_failed_call())?;
-        let is_watched = progress::is_known_to(&welcome.from.release);
+        let (stream, _) = dialled.inspect_err(|_| self.loss.lock().note_failed_call())?;
         // A greeting takes two round trips at least.
-        let gauge = Arc::new(if is_watched { Gauge::new(queue.lane, began.elapsed() / 2) } else { Gauge::blind() });
+        let gauge = Arc::new(Gauge::new(queue.lane, began.elapsed() / 2));
         let (socket, (reports, mut lane)) = (stream.as_raw_fd(), tokio::io::split(stream));
         let mut watch = pin!(gauge.watch(reports));
-        if is_control && is_watched {
+        if is_control {
             let began = Instant::now();
             let tried = tokio::select! {
                 Err(error) = &mut watch => Err(error),

@@ -9,7 +9,7 @@ use crate::seal;
 use anyhow::{Result, ensure};
 use futures_util::poll;
 use minicbor::{CborLen, Decode, Encode};
-use oncekv_types::{Format, Release, format};
+use oncekv_types::format;
 use oncekv_wire::Lane;
 use parking_lot::Mutex;
 use std::{collections::VecDeque, convert::Infallible, pin::pin, task::Poll, time::Duration};
@@ -29,11 +29,6 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// How much longer than a round trip bytes may be under way. Pings wait in the same queues, and have 1.6 s.
 const MOST_QUEUED: Duration = Duration::from_millis(300);
 const LEAST_WINDOW_BYTES: u64 = 16 << 10;
-
-/// Release 0.4.0 sends no reports, and takes one for a broken connection.
-pub fn is_known_to(peer: &Release) -> bool {
-    peer.newest_format >= Format::FIFTH
-}
 
 #[derive(Clone, Copy, Debug, Default, Encode, Decode, CborLen)]
 struct Report {
@@ -107,8 +102,7 @@ impl Tally {
 
 /// The sender's end.
 pub struct Gauge {
-    /// `None` if the receiver doesn't report.
-    flight: Option<Mutex<Flight>>,
+    flight: Mutex<Flight>,
     wrote: Notify,
     reported: Notify,
 }
@@ -192,21 +186,16 @@ impl Gauge {
         let window = (lane != Lane::Control).then_some(window);
         let flight =
             Flight { unread: VecDeque::new(), written_bytes: 0, frames: 0, read_bytes: 0, good_reports: 0, window };
-        Self { flight: Some(flight.into()), ..Self::blind() }
+        Self { flight: flight.into(), wrote: Notify::new(), reported: Notify::new() }
     }
 
-    /// For a receiver that doesn't report.
-    pub fn blind() -> Self {
-        Self { flight: None, wrote: Notify::new(), reported: Notify::new() }
-    }
-
-    fn with<T>(&self, step: impl FnOnce(&mut Flight) -> T) -> Option<T> {
-        self.flight.as_ref().map(|flight| step(&mut flight.lock()))
+    fn with<T>(&self, step: impl FnOnce(&mut Flight) -> T) -> T {
+        step(&mut self.flight.lock())
     }
 
     /// How much may be written now.
     pub fn room_bytes(&self) -> usize {
-        self.with(|flight| flight.room_bytes()).unwrap_or(u64::MAX).try_into().unwrap_or(usize::MAX)
+        self.with(|flight| flight.room_bytes()).try_into().unwrap_or(usize::MAX)
     }
 
     pub async fn next_report(&self) {
@@ -224,7 +213,7 @@ impl Gauge {
     }
 
     pub fn has_unread(&self) -> bool {
-        self.with(|flight| !flight.unread.is_empty()).unwrap_or(false)
+        self.with(|flight| !flight.unread.is_empty())
     }
 
     /// Ends when the connection does, or when the lane is stuck.
@@ -232,7 +221,7 @@ impl Gauge {
         let take_reports = async {
             loop {
                 let report = format::decode(&frame::read_sealed(&mut reports, MAX_REPORT_BYTES).await?)?;
-                self.with(|flight| flight.on_report(report, Instant::now())).transpose()?;
+                self.with(|flight| flight.on_report(report, Instant::now()))?;
                 self.reported.notify_one();
             }
         };

@@ -156,11 +156,10 @@ impl Api {
 
     /// A put with a [`Permission`], for a value that the source keeps in pieces.
     pub(crate) async fn put_mirrored(&self, call: &Call, path: &str, upload: Upload) -> Result<Reply, Failure> {
-        self.needs_format_5("a mirror")?;
         let (tickets, key, headers) = (self.tickets(call)?, kv::deletion(call, path)?.key, &call.head.headers);
         let (version, date) = tickets
             .version
-            .zip(kv::given_date(headers, self.gate.format())?)
+            .zip(kv::given_date(headers)?)
             .ok_or_else(|| Failure::bad("bad_header", "a mirror's put has a version and a date"))?;
         let (large, attributes) = (self.large(call), kv::attributes(headers, None)?);
         let staged = receive::value(&large, headers, &key, upload).await?;

@@ -3,8 +3,7 @@
 use super::{KEYS, SIZE, world::*};
 use oncekv_large::Manifest;
 use oncekv_service::{Request, Response, Service};
-use oncekv_sim::Embedded;
-use oncekv_types::{Change, Condition, DirtyBundle, Format, Key, Space};
+use oncekv_types::{Change, Condition, DirtyBundle, Key, Space};
 use std::sync::atomic::Ordering::SeqCst;
 
 async fn flags(node: &Process) -> Vec<DirtyBundle> {
@@ -72,63 +71,14 @@ async fn a_flag_that_is_renewed_while_a_collector_looks_stays() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_bundle_of_format_4_stays_while_it_is_a_value_and_goes_whenever_it_is_replaced() {
-    for deletes_first in [true, false] {
-        let (node, value) = (Process::start_on(Embedded::in_format(Format::FOURTH)), bytes(1, SIZE));
-        node.put(&value).await.unwrap();
-        pass(32).await;
-        assert_eq!(flags(&node).await, []);
-        if deletes_first {
-            node.delete(key()).await;
-        }
-        node.store().finish_upgrade();
-        if !deletes_first {
-            pass(700).await;
-            assert!(node.internal_keys() == KEYS && node.get().await == value);
-            node.delete(key()).await;
-        }
-        pass(20).await;
-        assert_eq!(node.internal_keys(), 0);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_value_that_a_leader_of_format_4_deletes_just_after_the_upgrade_goes() {
-    for starts_later in [false, true] {
-        let node = Process::on(Embedded::in_format(Format::FOURTH));
-        node.put(&bytes(1, SIZE)).await.unwrap();
-        if starts_later {
-            pass(1).await;
-            node.store().finish_upgrade();
-        }
-        node.begin_collecting();
-        pass(2).await;
-        if !starts_later {
-            node.store().finish_upgrade();
-        }
-        pass(31).await;
-        // Such a leader leaves no flag.
-        node.delete(key()).await;
-        node.send(Request::CleanBundles(flags(&node).await)).await;
-        pass(20).await;
-        assert_eq!(node.internal_keys(), 0);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_upload_that_began_in_format_4_goes_when_its_keeper_does_in_format_5() {
-    let node = Process::start_on(Embedded::in_format(Format::FOURTH));
-    let keeper = Key::user("upload").unwrap();
-    let (value, attributes) = Default::default();
-    let put = Change::Put { value, attributes, modified_unix_ms: None, guard: None };
-    node.write(keeper.clone(), put, Condition::default(), None).await;
-    let bundle = node.large.open_bundle(&key(), &keeper).await.unwrap();
-    node.large.write_bytes(&key(), bundle, 1, "text".into()).await.unwrap();
-    node.store().finish_upgrade();
-    pass(700).await;
-    assert_eq!(node.internal_keys(), 2);
-    node.delete(keeper).await;
-    pass(40).await;
+async fn a_value_that_an_entry_of_format_4_deletes_just_after_the_start_goes() {
+    let node = Process::start();
+    node.put(&bytes(1, SIZE)).await.unwrap();
+    pass(33).await;
+    // Such an entry leaves no flag.
+    node.delete(key()).await;
+    node.send(Request::CleanBundles(flags(&node).await)).await;
+    pass(640).await;
     assert_eq!(node.internal_keys(), 0);
 }
 

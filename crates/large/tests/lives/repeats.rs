@@ -5,7 +5,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use oncekv_gate::Caller;
 use oncekv_large::{Body, MAX_PUT_BYTES, Manifest, ReceiveError};
-use oncekv_types::{Attributes, Change, Condition, Error, Format, Outcome, Outlook, Patch, Write};
+use oncekv_types::{Attributes, Change, Condition, Error, Outcome, Patch, Write};
 use std::{convert::Infallible, sync::atomic::Ordering::SeqCst};
 
 /// Puts as a front end does, with one idempotency key, and a body that takes this long.
@@ -133,13 +133,6 @@ async fn an_edit_of_pieces_whose_body_outlasts_its_receipts_is_not_applied_again
     let first = append(0).await;
     assert!(matches!(first, Ok(Outcome::Stored { .. })) && node.get().await == "text!", "{first:?}");
     put_in_pieces().await;
-    assert_eq!((append(700).await, node.get().await), (first, "text".into()));
-
-    // A node may be late to hear that the upgrade has ended.
-    let first = append(0).await;
-    put_in_pieces().await;
-    let outlook = Outlook { format: Format::FOURTH, ..Default::default() };
-    node.gate.follow(tokio::sync::watch::channel(outlook).1);
     assert_eq!((append(700).await, node.get().await), (first, "text".into()));
 }
 

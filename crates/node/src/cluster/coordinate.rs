@@ -20,9 +20,9 @@ use oncekv_replication::Surroundings;
 use oncekv_service::{ClusterStatus, Health, Report, Request, Response};
 use oncekv_storage::{Reading, Result};
 use oncekv_types::{
-    Attributes, Change, Condition, Error, ForgottenFolders, Format, Key, Moment, NodeId, NodeInfo, Outcome, Position,
-    RangeId, Span, Term, Value, Write, drain_key, forgotten_folders_key, format, former_folder_key, node_key,
-    repair_paused_key, zone_repair_key,
+    Attributes, Change, Condition, Error, ForgottenFolders, Key, Moment, NodeId, NodeInfo, Outcome, Position, RangeId,
+    Span, Term, Value, Write, drain_key, forgotten_folders_key, format, former_folder_key, node_key, repair_paused_key,
+    zone_repair_key,
 };
 use oncekv_wire::{Op, Reply};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -99,10 +99,8 @@ impl Running {
     /// By the reports so far, since a refill may take hours, and a poll has every node report.
     fn begins_retiring(&mut self, env: &Env) -> bool {
         let status = || self.coordinator.status(env.now.moment, &[], &|node| env.peers.info(node).cloned());
-        let is_due = env.formats.active() >= Format::FIFTH
-            && !self.is_retiring
-            && self.retirements.has_any(env)
-            && !self.retirements.due(&status(), env).is_empty();
+        let is_due =
+            !self.is_retiring && self.retirements.has_any(env) && !self.retirements.due(&status(), env).is_empty();
         self.is_retiring |= is_due;
         is_due
     }
@@ -217,11 +215,8 @@ impl Coordination {
 
     /// The folder that it names so far must not be lost sight of.
     async fn write_record(&self, info: &NodeInfo) -> Served<()> {
-        // No node can go back to release 0.4.0 by then, and a folder that has stored this format could come back unhindered.
-        if self.cx.env(|env| env.formats.stored().required) >= Format::FIFTH {
-            for folder in self.with_env(|running, env| running.retirements.replaced(info.id(), env))? {
-                self.put(former_folder_key(&info.name, folder), Bytes::new(), Condition::default()).await?;
-            }
+        for folder in self.with_env(|running, env| running.retirements.replaced(info.id(), env))? {
+            self.put(former_folder_key(&info.name, folder), Bytes::new(), Condition::default()).await?;
         }
         self.put(node_key(&info.name), format::encode(info), Condition::default()).await
     }
@@ -346,12 +341,10 @@ impl Coordination {
             let is_settled =
                 unled == 0 && self.with_running(|running| running.retirements.are_all_recorded(&status))?;
             if status.ranges_at_risk + status.ranges_unavailable > 0 || is_settled || self.cx.now() >= patience {
-                if self.cx.env(|env| env.formats.active()) >= Format::FIFTH {
-                    if status.health == Health::Healthy {
-                        self.spread_forgotten(&status).await?;
-                    }
-                    self.with_env(|running, env| running.retirements.qualify(&mut status, env))?;
+                if status.health == Health::Healthy {
+                    self.spread_forgotten(&status).await?;
                 }
+                self.with_env(|running, env| running.retirements.qualify(&mut status, env))?;
                 return Ok(Response::Status(Box::new(status)));
             }
             self.cx.tick().await;

@@ -14,7 +14,7 @@ use oncekv_placement::{keepers::Quarters, rescue::era};
 use oncekv_replication::Surroundings;
 use oncekv_service::{Request, Response};
 use oncekv_types::{
-    Error, ForgottenFolders, Format, Key, NodeId, NodeInfo, Space, Span, Version, forgotten_folders_key, forgotten_key,
+    Error, ForgottenFolders, Key, NodeId, NodeInfo, Space, Span, Version, forgotten_folders_key, forgotten_key,
     format::{self, Encoded},
     node_key,
 };
@@ -62,7 +62,7 @@ pub async fn look_for_forgotten_forever(cx: Cx, router: Arc<Router>) -> Served<(
 /// After a power cut, the system range waits for the nodes that its members count. So it can't be left to tell them.
 pub async fn spread_forget(cx: &Cx, forgotten: NodeId) -> Served<Response> {
     let mut nodes = cx.env(|env| Vec::from_iter(env.peers.iter().map(|(node, _)| node).chain([env.id])));
-    nodes.retain(|&node| node != forgotten && cx.env(|env| env.formats.active()) >= Format::SIXTH);
+    nodes.retain(|&node| node != forgotten);
     let deadline = cx.now() + STORE_WITHIN;
     let tell = |node| async move {
         let op = Op::Client(Request::SpreadForget(forgotten));

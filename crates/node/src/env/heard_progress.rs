@@ -1,6 +1,6 @@
 //! What this node has heard of its peers' disks, by which it can [prove a copy old](super::progress).
 //!
-//! Checkpoints store it. From format 6 on the log has what came since, so a crash forgets only the last second.
+//! Checkpoints store it. The log has what came since, so a crash forgets only the last second.
 
 use super::progress::is_outnumbered;
 use crate::records;
@@ -69,7 +69,7 @@ impl HeardProgress {
         }
     }
 
-    /// Call each tick, from format 6 on. Returns the record, if one was due.
+    /// Call each tick. Returns the record, if one was due.
     pub(super) fn log(&mut self, store: &mut Store, now: Moment) -> Option<Lsn> {
         // The end of a full journal is for votes.
         if !self.has_unlogged || now < self.log_from || store.takes_only_ballots() || store.is_stalled() {

@@ -4,7 +4,7 @@
 
 use super::Env;
 use oncekv_storage::{Claim, Cost, Room};
-use oncekv_types::{Descriptor, Format, NodeId, REPLICAS, RangeId};
+use oncekv_types::{Descriptor, NodeId, REPLICAS, RangeId};
 use oncekv_wire::{ShortIndex, Vitals};
 
 /// What a receipt takes beyond its key and its idempotency key.
@@ -19,7 +19,7 @@ const BRIEF_ABSENCE_TICKS: u64 = 300;
 impl Env {
     /// Has this node's answers to pings say how its index stands now.
     pub fn publish_index_room(&mut self) {
-        self.peers.set_growth_room((self.formats.active() >= Format::SIXTH).then(|| self.store.growth_prospects()[0]));
+        self.peers.set_growth_room(self.store.growth_prospects()[0]);
         self.peers.set_index_room(self.short_index(), self.store.row_prospects()[1], self.store.room_level());
     }
 
@@ -89,8 +89,7 @@ impl Env {
         self.limiting_report(node).map(|vitals| vitals.spare_bytes)
     }
 
-    /// See [`oncekv_storage::Store::growth_prospects`]. This node's own stand for those of a peer that is about as full. A
-    /// fuller one reports only its room for puts before format 6.
+    /// See [`oncekv_storage::Store::growth_prospects`]. This node's own stand for those of a peer that is about as full.
     fn growth_prospects_at(&self, range: &Descriptor, node: NodeId) -> Option<[u64; 2]> {
         let is_fuller = |one, other| one + self.settings.storage.least_journal_bytes < other;
         let (own_bytes, unreported) = (self.store.spare_bytes(), self.peers.unreported(node));

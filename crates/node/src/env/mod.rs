@@ -9,6 +9,7 @@ mod heard_progress;
 mod index_room;
 mod lasting_routes;
 mod links;
+pub mod past_dates;
 mod peers;
 mod progress;
 mod read_rounds;
@@ -23,7 +24,7 @@ mod uptime;
 mod waiters;
 mod waits;
 
-use crate::{Effect, Now, Settings, Start, format4::past_dates::PastDates, task::Fail};
+use crate::{Effect, Now, Settings, Start, task::Fail};
 use calendar::Calendar;
 pub use calendar::SavedCalendar;
 use callers::Callers;
@@ -38,8 +39,7 @@ use oncekv_placement::{FormatKeeper, keepers::Quarters};
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Result, Store, disk::Disk};
 use oncekv_types::{
-    BootId, ClusterTime, Epoch, Format, Formats, Key, NodeId, ReportingProcess, Route, Unique, Voucher,
-    timeouts::LONGEST_PAUSE,
+    BootId, ClusterTime, Epoch, Formats, Key, NodeId, ReportingProcess, Route, Unique, Voucher, timeouts::LONGEST_PAUSE,
 };
 use oncekv_wire::{Message, Op, Refusal, Reply, Vitals};
 pub use peers::{PeerNews, Peers};
@@ -80,7 +80,7 @@ pub struct Env {
     pub change_waiters: ChangeWaiters,
     pub read_rounds: ReadRounds,
     pub waits: Waits,
-    pub past_dates: PastDates,
+    pub past_dates: past_dates::PastDates,
     pub formats: FormatKeeper,
     unstored_formats: Option<Formats>,
     time_of_day: TimeOfDay,
@@ -105,7 +105,7 @@ impl Env {
         let last_unique = Unique { boot: BootId(rng.random()), serial: 0 };
         let (routes, waiters, unstored_formats, calls_to_self) = Default::default();
         let (lasting_routes, roll) = (LastingRoutes::load(store.view())?, Roll::load(store.view(), &settings)?);
-        let past_dates = PastDates::load(store.view(), now.moment)?;
+        let past_dates = past_dates::PastDates::load(store.view())?;
         let folders = Folders::load(store.view(), start.forgotten.clone(), peers.iter().map(|(_, info)| info))?;
         let rules = RulesCopy::new(crate::records::load_rules(store.view())?);
         let (store, custody) = StoreHandle::new(store);
@@ -177,7 +177,7 @@ impl Env {
         voters.remove(&self.id);
         let clocks = self.time_of_day.of_most(self.now, self.clock.back_at(), &voters).filter(|_| has_ranges);
         self.calendar.compare(self.now.moment, clocks);
-        if has_deadlines && self.formats.active() >= Format::SIXTH && self.calendar.take_need_to_save() {
+        if has_deadlines && self.calendar.take_need_to_save() {
             self.store.request_checkpoint();
         }
     }
@@ -189,7 +189,7 @@ impl Env {
 
     /// For each item that a copy gives a key. Later writes and rules are dated after it.
     pub fn note_copied(&mut self, item: &oncekv_types::Item) {
-        crate::format4::past_dates::note_stored(self, item);
+        past_dates::note_stored(self, item);
         if item.stamped.is_some_and(|it| !it.is_date_given) {
             self.calendar.note_date(item.modified_unix_ms);
         }
@@ -203,8 +203,7 @@ impl Env {
 
     /// What a write to the key must keep.
     pub fn keep(&self, key: &Key) -> Option<oncekv_types::Keep> {
-        let is_of_format_6 = self.formats.active() >= oncekv_types::Format::SIXTH;
-        self.rules.latest().keep(key).map(|keep| oncekv_types::Keep { is_of_format_6, ..keep })
+        self.rules.latest().keep(key).map(|keep| oncekv_types::Keep { is_of_format_6: true, ..keep })
     }
 
     /// How far this node's time of day is ahead of [`Env::today`].
@@ -251,7 +250,7 @@ impl Env {
 
     /// For a checkpoint that is about to start.
     pub fn save_clock(&mut self) {
-        if let Some(saved) = self.calendar.to_save(self.now.moment).filter(|_| self.formats.active() >= Format::SIXTH) {
+        if let Some(saved) = self.calendar.to_save(self.now.moment) {
             crate::records::save_calendar(&mut self.store.0, saved);
         }
         crate::records::save_clock_lead_ms(&mut self.store.0, self.clock.lead_ms(self.now.unix_ms));
@@ -267,12 +266,10 @@ impl Env {
 
     pub fn tick_progress(&mut self, replicas: impl FnOnce() -> OutOfDoubt) {
         let tick = self.peers.tick();
-        let (store, format) = (&mut self.store.0, self.formats.active());
-        self.peers.progress.tick(store, format, self.clock.settled_time(), tick, replicas);
+        let store = &mut self.store.0;
+        self.peers.progress.tick(store, self.clock.settled_time(), tick, replicas);
         self.heard_progress.tick(store, self.now.moment, self.settings.storage.checkpoint_age);
-        if format >= Format::SIXTH
-            && let Some(record) = self.heard_progress.log(store, self.now.moment)
-        {
+        if let Some(record) = self.heard_progress.log(store, self.now.moment) {
             self.peers.progress.pass_over(record);
         }
     }
@@ -371,7 +368,7 @@ impl Env {
 
     /// Where clients' requests for that node go: to a peer that passes them on, if the link to it is broken.
     pub fn first_hop(&self, node: NodeId) -> NodeId {
-        self.peers.go_between(node).filter(|_| self.formats.active() >= oncekv_types::Format::SIXTH).unwrap_or(node)
+        self.peers.go_between(node).unwrap_or(node)
     }
 
     pub fn take_calls_to_self(&mut self) -> Vec<(Unique, Op)> {

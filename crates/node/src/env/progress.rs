@@ -5,7 +5,7 @@
 //! on its disk, or says that it has none. The disk is old if a peer has heard a later batch of that epoch, or a later epoch
 //! of the folder. A disk that is current has had both, so it is never taken for old.
 //!
-//! From format 6 on, one replica that has left doubt is enough, since it acknowledges writes. A peer that has yet to answer may
+//! One replica that has left doubt is enough, since it acknowledges writes. A peer that has yet to answer may
 //! then know of an epoch before the settled one. So until all replicas have reached their floors, the disk keeps those as *open*.
 //!
 //! A machine that goes back to a snapshot with its memory stays in its epoch, and asks nothing. But its pings then lag what
@@ -17,7 +17,7 @@
 
 use crate::records::{self, SettledEpoch};
 use oncekv_storage::{Result, Store};
-use oncekv_types::{ClusterTime, Epoch, Format, Lsn, NodeId};
+use oncekv_types::{ClusterTime, Epoch, Lsn, NodeId};
 use oncekv_wire::{Judgement, Progress};
 use std::collections::BTreeSet;
 
@@ -161,22 +161,23 @@ impl OwnProgress {
     pub(super) fn tick(
         &mut self,
         store: &mut Store,
-        format: Format,
         time: Option<ClusterTime>,
         tick: u64,
         replicas: impl FnOnce() -> OutOfDoubt,
     ) {
         let clear = if self.is_closed() || store.has_lost_batches() { OutOfDoubt::None } else { replicas() };
-        let is_late = format >= Format::SIXTH && tick >= JUDGED_WITHIN_TICKS;
+        let is_late = tick >= JUDGED_WITHIN_TICKS;
         // A restart forgets the peers' numbers. With neither those nor the time, a copy's would stay below its original's.
-        let can_number = format < Format::SIXTH || time.is_some() || !self.judges.is_empty();
+        let can_number = time.is_some() || !self.judges.is_empty();
         let may_settle = can_number && clear >= if is_late { OutOfDoubt::Some } else { OutOfDoubt::All };
-        let earlier = self.earlier_number.max((format >= Format::SIXTH).then_some(0));
+        let earlier = self.earlier_number.unwrap_or(0);
         // The time puts a copy that has caught up ahead of its original, even for a peer that it has yet to ask.
-        let number = earlier.map(|earlier| time.map_or(0, |time| time.0).max(earlier + 1));
+        let number = Some(time.map_or(0, |time| time.0).max(earlier + 1));
         let unsaved = match self.settled {
-            Some((settled, _)) => is_outnumbered(settled.number, earlier).then_some(SettledEpoch { number, ..settled }),
-            None => (format >= Format::FIFTH && may_settle).then(|| {
+            Some((settled, _)) => {
+                is_outnumbered(settled.number, Some(earlier)).then_some(SettledEpoch { number, ..settled })
+            }
+            None => may_settle.then(|| {
                 let parent = self.question.map_or_else(Epoch::default, |question| question.epoch);
                 SettledEpoch { epoch: store.epoch(), parent, last_batch: None, number }
             }),
@@ -191,7 +192,7 @@ impl OwnProgress {
         if closes {
             self.open.clear();
         }
-        if (closes || settles) && format >= Format::SIXTH {
+        if closes || settles {
             records::save_open_epochs(store, &self.open);
         }
         self.update_reached(store);

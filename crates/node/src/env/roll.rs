@@ -8,7 +8,7 @@ use contacts::Contacts;
 use oncekv_placement::keepers::{Keepers, Quarters, are_too_few};
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Result, Store, View};
-use oncekv_types::{Epoch, Format, NodeId};
+use oncekv_types::{Epoch, NodeId};
 use std::collections::BTreeSet;
 
 pub struct Roll {
@@ -110,7 +110,7 @@ impl Roll {
 impl Env {
     /// Call each second. `is_confirmed` says whether all replicas here know that their ranges still exist.
     pub fn update_contacts(&mut self, is_confirmed: bool) {
-        if let Some(now) = self.clock.settled_time().filter(|_| self.formats.active() >= Format::SIXTH) {
+        if let Some(now) = self.clock.settled_time() {
             let takes_part = is_confirmed && self.peers.progress.is_closed();
             self.roll.contacts.update(&mut self.store.0, &mut self.peers, now, takes_part);
         }
@@ -118,8 +118,6 @@ impl Env {
 
     /// For a checkpoint that is about to start.
     pub fn save_contacts(&mut self) {
-        if self.formats.active() >= Format::SIXTH {
-            self.roll.contacts.save(&mut self.store.0);
-        }
+        self.roll.contacts.save(&mut self.store.0);
     }
 }

@@ -7,7 +7,7 @@ use super::Env;
 use crate::records;
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
-use oncekv_types::{Format, Moment, NameHash, RULES, Rules, TableCopy, first_serial_of};
+use oncekv_types::{Moment, NameHash, RULES, Rules, TableCopy, first_serial_of};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// Changes of the rules cause a checkpoint no more often.
@@ -141,7 +141,7 @@ impl Env {
     /// Call it now and then, with the system range's era and the latest serial that a range here has noted.
     pub fn save_rules(&mut self, era: u64, noted: u64) {
         let (rules, store, now) = (&mut self.rules, &mut self.store.0, self.now.moment);
-        let Some(table) = rules.table.clone().filter(|_| self.formats.active() >= Format::SIXTH) else { return };
+        let Some(table) = rules.table.clone() else { return };
         if !rules.saved.as_ref().is_some_and(|it| it.era == era && it.serial >= noted && it.table == table) {
             let is_good = (1..=rules.serial).contains(&noted) && rules.kept_by_recovery == (era, None);
             let new = (is_good && store.index_can_take(table.len() as u64)).then_some(SavedRules {

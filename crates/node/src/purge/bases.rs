@@ -17,7 +17,7 @@ use crate::{
 use futures_util::future::join_all;
 use oncekv_replication::Command;
 use oncekv_storage::{Record, Result, View};
-use oncekv_types::{ClusterTime, Format, Item, Key, Span, Step, Version, VersionsLeft, longest_purge};
+use oncekv_types::{ClusterTime, Item, Key, Span, Step, Version, VersionsLeft, longest_purge};
 use std::{collections::BTreeSet, time::Duration};
 
 /// How many bases one step drops.
@@ -66,8 +66,7 @@ async fn keep_in_place(cx: &Cx, span: &Span, longest: Duration) -> Served<()> {
         let own = cx.with(|replicas, _| replicas.serving(&span.start).map(|own| (own.range().clone(), own.stamps())));
         let (range, stamps) =
             own.filter(|(range, _)| range.span.covers(span)).ok_or_else(|| cx.elsewhere(&span.start))?;
-        let has_batches = stamps.have_begun() || cx.env(|env| env.formats.active()) >= Format::FIFTH;
-        if !has_batches || stamps.bases_stay_until > Some(after(longest)) {
+        if stamps.bases_stay_until > Some(after(longest)) {
             return reads::locks::outlast(cx, span).await;
         }
         let command = Command::KeepBasesInPlace(after(longest + STAY_LONGER_BY));

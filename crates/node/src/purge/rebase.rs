@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use oncekv_codec::{Ancestry, Difference, Encoded};
 use oncekv_replication::Surroundings;
 use oncekv_storage::View;
-use oncekv_types::{Error, Form, Format, Item, Key, Outcome, REPLICAS, Value, Version};
+use oncekv_types::{Error, Form, Item, Key, Outcome, REPLICAS, Value, Version};
 use std::time::Duration;
 
 /// So many deltas share a round of syncs.
@@ -92,8 +92,7 @@ impl Rebase<'_> {
     /// A delta is made only on a base that every member has.
     fn may_make_deltas(self) -> bool {
         self.cx.with(|replicas, env| {
-            env.formats.active() >= Format::SIXTH
-                && env.settings.compression.keeps_earlier(self.key)
+            env.settings.compression.keeps_earlier(self.key)
                 && replicas.owner(self.key).is_some_and(|own| own.range().voters().all(|node| env.peers.is_able(node)))
         })
     }

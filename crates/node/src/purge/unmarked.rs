@@ -3,7 +3,7 @@
 
 use crate::{cx::Cx, task::Shared};
 use oncekv_replication::Command;
-use oncekv_types::{Descriptor, Format, Generation, Key, RangeId, Space, Span};
+use oncekv_types::{Descriptor, Generation, Key, RangeId, Space, Span};
 use std::collections::BTreeMap;
 
 /// How far a leader has got in each such range. If that is lost, the next purge only drops them all again.
@@ -13,9 +13,6 @@ pub struct Unmarked(Shared<BTreeMap<RangeId, (Generation, Key)>>);
 impl Unmarked {
     /// For a step that has dropped all bases of these keys.
     pub(super) fn note_passed(&self, cx: &Cx, range: &Descriptor, passed: Span) {
-        if cx.env(|env| env.formats.active()) < Format::SIXTH {
-            return;
-        }
         let (keys, generation) = (range.span.intersection(&Span::prefix(Key::new(Space::User, ""))), range.generation);
         let is_done = self.0.with(|all| {
             let known = all.remove(&range.id).filter(|it| it.0 == generation).map_or(keys.start, |it| it.1);

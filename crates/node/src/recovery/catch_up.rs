@@ -11,7 +11,7 @@ use super::{kin, moved, repair::ValueRepair, snapshots::page_of_items};
 use crate::{
     cx::Cx,
     env::Env,
-    format4::past_dates,
+    env::past_dates,
     records::page,
     replicas::{
         Census, Count, Replicas,
@@ -22,7 +22,7 @@ use crate::{
 };
 use bytes::Bytes;
 use oncekv_storage::{Located, Result, Room, View};
-use oncekv_types::{AsOf, Format, Generation, Item, Key, NodeId, RangeId, Span, Unique};
+use oncekv_types::{AsOf, Generation, Item, Key, NodeId, RangeId, Span, Unique};
 use oncekv_wire::{Op, Outline, Reply, RowKind};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -119,7 +119,7 @@ impl CatchUp {
         let shape = self.cx.with(|replicas, env| {
             split::commit_before_copy(replicas, env, &state);
             let shape = replicas.begin_copy(env, shape, &state, since)?;
-            past_dates::note_copy(env, &state.range.span, deleted);
+            past_dates::note_copy(env, deleted);
             Served::Ok(shape)
         })?;
         let (target, span) = (Target { range, shape, as_of }, state.range.span.clone());
@@ -132,7 +132,7 @@ impl CatchUp {
             None => self.copy_items(&copy, &copy.span).await?,
         };
         // A copy that was cut short may have been of a later snapshot.
-        for kind in rows::kinds(state.stamps.have_begun() || self.cx.env(|env| env.formats.active() >= Format::FIFTH)) {
+        for &kind in RowKind::ALL {
             self.copy_rows(&copy, kind, changes_only.as_ref().is_some_and(|it| lists_new_only(it, kind))).await?;
         }
         if copy.is_partial.with(|is_partial| *is_partial) {

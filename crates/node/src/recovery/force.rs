@@ -4,7 +4,7 @@ use super::{ValueRepair, catch_up::await_synced, repair::Stored, snapshots::page
 use crate::{
     cx::Cx,
     env::Env,
-    format4::past_dates,
+    env::past_dates,
     records::page,
     replicas::{
         self,
@@ -22,7 +22,7 @@ use oncekv_placement::rescue::{LEAP, era};
 use oncekv_replication::Surroundings;
 use oncekv_service::Response;
 use oncekv_storage::{Room, View};
-use oncekv_types::{Descriptor, Error, Format, Generation, LogIndex, NodeId, Position, RangeId, Route, Span};
+use oncekv_types::{Descriptor, Error, Generation, LogIndex, NodeId, Position, RangeId, Route, Span};
 use oncekv_wire::{Message, Op, RawRow, Refusal, Reply, RowKind};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -56,7 +56,6 @@ impl Forcing {
     }
 
     pub async fn force(&self, lost: Descriptor, survivors: Option<Vec<NodeId>>) -> Served<Response> {
-        // The command has refused already, unless it is of release 0.4.0.
         if self.cx.env(|env| env.settings.was_written_off) {
             tracing::error!("no range is recovered on a folder that was written off; stop it, and run `oncekv rescue`");
             return Err(Error::Unavailable.into());
@@ -107,8 +106,7 @@ async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Optio
         note_own_absences(cx, &lost.span, latest, &mut remains).await?;
         // Going on without a member that the operator counts on would give up what only it has.
         for &member in &sources {
-            survive(gather_other_rows(cx, repair, member, &lost.span, &mut remains).await)?
-                .ok_or(Error::Unavailable)?;
+            survive(gather_other_rows(repair, member, &lost.span, &mut remains).await)?.ok_or(Error::Unavailable)?;
         }
         for &member in &sources {
             match survive(gather(cx, repair, member, &lost.span, latest, &mut remains).await)? {
@@ -225,14 +223,8 @@ async fn tell(cx: &Cx, node: NodeId, route: &Route) -> Served<()> {
 }
 
 /// Takes a member's rows of every kind but items.
-async fn gather_other_rows(
-    cx: &Cx,
-    repair: &ValueRepair,
-    member: NodeId,
-    span: &Span,
-    remains: &mut Remains,
-) -> Served<()> {
-    for kind in rows::kinds(cx.env(|env| env.formats.active()) >= Format::FIFTH) {
+async fn gather_other_rows(repair: &ValueRepair, member: NodeId, span: &Span, remains: &mut Remains) -> Served<()> {
+    for &kind in RowKind::ALL {
         let mut from = Some(Bytes::new());
         while let Some(start) = from {
             let op = Op::ListRemainingRows { span: span.clone(), from: start, kind: kind.named() };
@@ -273,7 +265,7 @@ async fn gather(
         let Reply::Items { items, next, as_of, unreadable, deleted, .. } = page else { return Err(Fail::Lost) };
         cx.env(|env| {
             items.iter().for_each(|(_, item)| env.note_copied(item));
-            past_dates::note_copy(env, span, deleted.filter(|_| start == span.start));
+            past_dates::note_copy(env, deleted.filter(|_| start == span.start));
         });
         cx.warm(items.iter().map(|(key, _)| key)).await?;
         // An earlier release sends neither.
@@ -306,8 +298,8 @@ async fn gather_logs(
     sources: &[NodeId],
     remains: &mut Remains,
 ) -> Served<()> {
-    let applied = cx.with(|replicas, env| {
-        let merges = env.formats.active() >= Format::FIFTH && !has_complete_copy(replicas, &lost.span);
+    let applied = cx.with(|replicas, _| {
+        let merges = !has_complete_copy(replicas, &lost.span);
         replicas.get(lost.id).filter(|_| merges).map(|own| own.group().applied().index)
     });
     let Some(applied) = applied else { return Ok(()) };

@@ -6,7 +6,7 @@
 //! It passes over a node that had long been silent while this disk was in use, unless another has heard it since.
 //! `journal/limits.md` says what that leaves open.
 
-use super::rejoin::meet_peers_of;
+use super::rejoin::{meet_peers_of, unrecorded};
 use crate::{
     cx::Cx,
     env::Env,
@@ -15,7 +15,7 @@ use crate::{
 };
 use futures_util::future::try_join_all;
 use oncekv_replication::Surroundings;
-use oncekv_types::{Format, NodeId};
+use oncekv_types::{NodeId, RangeId};
 use oncekv_wire::{Op, Reply};
 use std::{collections::BTreeSet, time::Duration};
 
@@ -44,10 +44,6 @@ fn is_needed(replicas: &Replicas, env: &Env) -> bool {
 
 /// `met` has the nodes that have named their peers.
 async fn run_round(cx: &Cx, met: &mut BTreeSet<NodeId>) -> Served<()> {
-    if cx.env(|env| env.formats.active()) < Format::SIXTH {
-        cx.env(|env| env.peers.progress.note_all_heard());
-        return Ok(());
-    }
     let mut nodes = cx.env(|env| Vec::from_iter(env.roll.nodes(&env.peers)));
     cx.env(|env| nodes.iter().for_each(|&node| env.peers.watch(node)));
     nodes.retain(|node| !met.contains(node) && cx.env(|env| env.peers.is_up(env.first_hop(*node))));
@@ -56,9 +52,12 @@ async fn run_round(cx: &Cx, met: &mut BTreeSet<NodeId>) -> Served<()> {
         Served::Ok(has_answered.then_some(node))
     };
     met.extend(try_join_all(nodes.into_iter().map(meet)).await?.into_iter().flatten());
+    let forgotten =
+        cx.with(|replicas, env| replicas.get(RangeId::SYSTEM).map(|own| unrecorded(own, env)).transpose())?;
     cx.env(|env| {
         let is_heard = |node| met.contains(&node) && !env.peers.progress.awaits(node);
-        if judges(env).all(|node| is_heard(node) || env.peers.is_excused(node)) {
+        let is_forgotten = |node| forgotten.iter().flatten().any(|&it| it == node);
+        if judges(env).all(|node| is_heard(node) || is_forgotten(node) || env.peers.is_excused(node)) {
             env.peers.progress.note_all_heard();
         }
     });

@@ -6,7 +6,7 @@
 use crate::{cx::Cx, env::Env, replicas::Replicas, task::Shared};
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Result, View};
-use oncekv_types::{Format, Key, Moment, Span, Stamp, Version};
+use oncekv_types::{Key, Moment, Span, Stamp, Version};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -42,7 +42,7 @@ impl OldKeys {
             let leader = own.filter(|own| own.is_complete()).and_then(|own| own.group().leader());
             let is_led = leader.is_some_and(|leader| env.peers.is_up(leader));
             let range = own.map(|own| own.range()).or_else(|| Some(&env.routes.find(key)?.range));
-            range.filter(|_| !is_led && env.formats.active() >= Format::FIFTH).map(|range| range.span.clone())
+            range.filter(|_| !is_led).map(|range| range.span.clone())
         });
         let Some(span) = span else { return Ok(()) };
         self.search(cx, span, names.clone()).await?;
@@ -87,8 +87,7 @@ impl OldKeys {
 /// The first blobs of each range that are missing here, and may have been moved. A split may since have parted them from their old keys.
 pub(super) fn lacking(replicas: &Replicas, env: &Env) -> Result<BTreeSet<Version>> {
     let (mut names, mut rest) = (BTreeSet::new(), Span::all());
-    while env.formats.active() >= Format::FIFTH
-        && names.len() < MOST_NAMES
+    while names.len() < MOST_NAMES
         && let Some(start) = env.store.needing_repair(&rest, 1)?.pop()
     {
         let own = replicas.owner(&start);

@@ -7,14 +7,13 @@ use crate::{
     task::{Served, survive},
 };
 use futures_util::future::try_join_all;
-use oncekv_types::{Error, Format, Key, NodeId, Span};
+use oncekv_types::{Error, Key, NodeId, Span};
 use oncekv_wire::{Op, Reply};
 
 /// Keys of those batches, as far as this node and the `others` know them. It fails unless all answer.
 pub(super) async fn keys(cx: &Cx, lost: &Span, others: &[NodeId]) -> Served<Vec<Key>> {
-    let (own_id, active) = cx.env(|env| (env.id, env.formats.active()));
-    let nodes = Vec::from_iter(others.iter().copied().chain([own_id]).filter(|_| active >= Format::FIFTH));
-    let calls = Vec::from_iter(nodes.into_iter().map(|node| cx.ask(node, Op::OpenBatches(lost.clone()))));
+    let nodes = others.iter().copied().chain([cx.env(|env| env.id)]);
+    let calls = Vec::from_iter(nodes.map(|node| cx.ask(node, Op::OpenBatches(lost.clone()))));
     let replies = survive(try_join_all(calls).await)?.ok_or(Error::Unavailable)?;
     Ok(replies.into_iter().flat_map(|reply| if let Reply::Keys(keys) = reply { keys } else { Vec::new() }).collect())
 }

@@ -176,7 +176,7 @@ async fn still_exists(cx: &Cx, range: RangeId, answers: &Answers) -> Served<bool
 /// The peers that releases 0.1.0 and 0.2.0 have forgotten, by this replica of the system range, which alone can tell the others.
 ///
 /// A replica that lags may only have missed a record. But a node gets no data until a majority has its record, and those wait for it.
-fn unrecorded(own: &Replica, env: &Env) -> Served<Vec<NodeId>> {
+pub(super) fn unrecorded(own: &Replica, env: &Env) -> Served<Vec<NodeId>> {
     let has_records = own.range().id == RangeId::SYSTEM && own.is_complete() && era(own.range().generation) == 0;
     let mut nodes = Vec::new();
     for (node, info) in env.peers.iter().filter(|_| has_records && env.settings.follows_unmarked_forgets) {

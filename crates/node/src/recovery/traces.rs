@@ -12,7 +12,7 @@ use crate::{
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use oncekv_storage::{View, unlisted_keys};
-use oncekv_types::{Format, NodeId, Span, Stamp, first_serial_of};
+use oncekv_types::{NodeId, Span, Stamp, first_serial_of};
 use oncekv_wire::{Op, RawRow, Reply};
 use std::time::Duration;
 
@@ -27,7 +27,7 @@ pub(super) async fn gather(
     others: &[NodeId],
     remains: &mut Remains,
 ) -> Served<()> {
-    let (own_id, format) = cx.env(|env| (env.id, env.formats.active()));
+    let own_id = cx.env(|env| env.id);
     let complete_up_to = cx.with(|replicas, _| {
         let owners = replicas.owners_within(span).filter_map(|range| replicas.get(range.id));
         owners.filter(|own| own.is_complete()).map(|own| own.stamps().last).min()
@@ -35,8 +35,7 @@ pub(super) async fn gather(
     for &node in others {
         match complete_up_to {
             Some(stamp) => note_later_rows(repair, node, span, stamp, remains).await?,
-            None if format >= Format::SIXTH => note_unlisted(repair, node, span, remains).await?,
-            None => {}
+            None => note_unlisted(repair, node, span, remains).await?,
         }
     }
     if complete_up_to.is_none() {
@@ -44,7 +43,7 @@ pub(super) async fn gather(
     }
     // The range may have lost its note of a change that a recovery of the system range has undone.
     let below = first_serial_of(cx.env(|env| system_era(env)));
-    let asked = others.iter().chain([&own_id]).filter(|_| format >= Format::SIXTH && below > 0);
+    let asked = others.iter().chain([&own_id]).filter(|_| below > 0);
     for reply in try_join_all(Vec::from_iter(asked.map(|&node| cx.ask(node, Op::LastRulesChange(below))))).await? {
         let Reply::Serial(serial) = reply else { return Err(Fail::Lost) };
         remains.note_rules(serial);

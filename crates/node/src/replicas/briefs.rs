@@ -9,7 +9,7 @@
 use super::{Replicas, latest::Latest};
 use crate::env::Env;
 use oncekv_replication::BriefKey;
-use oncekv_types::{Brief, Format, Key, Outcome, RangeId};
+use oncekv_types::{Brief, Key, Outcome, RangeId};
 
 /// A time that is further ahead would push the marks past those of other clients' writes.
 const MOST_AHEAD_MS: u64 = 500;
@@ -29,8 +29,7 @@ pub fn sort(
     idempotency_key: Option<String>,
     brief: Option<Brief>,
 ) -> (Option<String>, Option<BriefKey>) {
-    let may_be_brief =
-        |unix_ms| unix_ms <= env.today_unix_ms() + MOST_AHEAD_MS && env.formats.active() >= Format::FIFTH;
+    let may_be_brief = |unix_ms| unix_ms <= env.today_unix_ms() + MOST_AHEAD_MS;
     match (idempotency_key, brief) {
         (Some(text), Some(Brief { unix_ms, is_again: true })) => {
             (Some(text.clone()), Some(BriefKey::new(key, text.into(), unix_ms)))

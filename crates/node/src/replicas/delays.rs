@@ -4,7 +4,7 @@
 
 use super::{Replica, write::Applying};
 use oncekv_replication::{Command, Proposal};
-use oncekv_types::{CommitDelays, Format};
+use oncekv_types::CommitDelays;
 
 /// Expiry waits this long anyway, as a put may be dated to the second.
 const HARMLESS_MS: u64 = 1000;
@@ -16,7 +16,7 @@ impl Applying<'_> {
     /// For a write with this time that has just kept a version.
     pub fn note_if_late(&mut self, unix_ms: u64) {
         let replica = self.replicas.at(self.range);
-        if !replica.group.is_leader() || self.env.formats.active() < Format::SIXTH {
+        if !replica.group.is_leader() {
             return;
         }
         let now_unix_ms = self.env.late_unix_ms();

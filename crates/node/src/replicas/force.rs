@@ -16,8 +16,8 @@ use oncekv_replication::{Command, Proposal};
 use oncekv_service::Setback;
 use oncekv_storage::{Located, Place, Result};
 use oncekv_types::{
-    AsOf, Attributes, BatchOutcome, Blob, Descriptor, Error, Format, Generation, Item, Key, LogIndex, Member, Outcome,
-    Past, Position, RULES, RangeId, ReplicaId, Role, SERIAL, Skips, Space, Span, Stamp, Stamps, Term, Value,
+    AsOf, Attributes, BatchOutcome, Blob, Descriptor, Error, Generation, Item, Key, LogIndex, Member, Outcome, Past,
+    Position, RULES, RangeId, ReplicaId, Role, SERIAL, Skips, Space, Span, Stamp, Stamps, Term, Value,
     recovered_rules_key, unconfirmed_rules_key,
 };
 use oncekv_wire::{Merge, RangeState, RowKind};
@@ -111,7 +111,7 @@ pub fn refound(
     let stamps = stamps_after_loss(env, &lost.span, Stamps { intents, ..remains.stamps.clone() })?;
     remains.mark_shared_dates(env.store.writable(replicas.custody), &lost.span)?;
     env.forget_saved_rules();
-    let recovered_at = (env.formats.active() >= Format::SIXTH).then_some(stamps.last);
+    let recovered_at = Some(stamps.last);
     let state = RangeState {
         range: Descriptor { id, span: lost.span.clone(), generation, members, recovered_at },
         // The system range's journal may still hold a commit index of its predecessor's.
@@ -136,7 +136,7 @@ fn ask_for_confirmation_of_rules(replicas: &Replicas, env: &mut Env, as_of: AsOf
     let attributes = Attributes::from_iter(serial.map(|serial| (SERIAL.into(), serial.into())));
     // What an earlier recovery has undone stays so until it is confirmed. Release 0.5.0 puts no era into a serial.
     let is_first = env.store.view().item(&recovered_rules_key())?.is_none();
-    let recovered = (env.formats.active() >= Format::SIXTH && is_first).then(recovered_rules_key);
+    let recovered = is_first.then(recovered_rules_key);
     if env.store.view().item(&unconfirmed_rules_key())?.is_none() {
         for key in recovered.into_iter().chain(rules.map(|_| unconfirmed_rules_key())) {
             let (fingerprint, modified_unix_ms) = (Value::new(Default::default()).fingerprint(), env.today_unix_ms());
@@ -152,9 +152,6 @@ fn ask_for_confirmation_of_rules(replicas: &Replicas, env: &mut Env, as_of: AsOf
 /// Writes until now may be lost, and with them their stamps, dates and tombstones. So may the range's own record, and what
 /// is not `known` of it is not absent. So each field comes from the rows, or is the cautious one.
 fn stamps_after_loss(env: &Env, span: &Span, known: Stamps) -> Result<Stamps> {
-    if !known.have_begun() && env.formats.active() < Format::FIFTH {
-        return Ok(known);
-    }
     let (mut last, mut has_kept) = (known.last, known.has_kept);
     for row in env.store.view().items(span) {
         let (key, record) = row?;
@@ -162,7 +159,7 @@ fn stamps_after_loss(env: &Env, span: &Span, known: Stamps) -> Result<Stamps> {
     }
     let (kept, last, now_unix_ms) = (last, Stamp(last.0 + 1).max(Stamp::at(env.clock.time())), env.today_unix_ms());
     // An earlier recovery from the same copies had the same era.
-    let skipped = (env.formats.active() >= Format::SIXTH).then(|| Skips::between(kept, last));
+    let skipped = Some(Skips::between(kept, last));
     Ok(Stamps {
         last,
         horizon: last,

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use oncekv_placement::rescue::era;
 use oncekv_replication::{Surroundings, WriteCommand};
 use oncekv_storage::{NodeTable, Result};
-use oncekv_types::{Descriptor, Error, Format, Key, Limit, Outcome, Span, Version, timeouts::LONG_RECEIPT_LIVES};
+use oncekv_types::{Descriptor, Error, Key, Limit, Outcome, Span, Version, timeouts::LONG_RECEIPT_LIVES};
 use oncekv_wire::Receipt;
 
 /// Call it as the node starts, before the store forgets its loss.
@@ -55,10 +55,7 @@ pub fn caveats(env: &Env, span: &Span) -> Result<Vec<(Bytes, Receipt)>> {
         if env.peers.tick() < ticks_of(env, 1) {
             caveats.push((row(&span.start, false).into(), caveat.clone()));
         }
-        if env.formats.active() >= Format::FIFTH {
-            caveats
-                .push((row(&span.start, true).into(), Receipt { spare_lives: Some(LONG_RECEIPT_LIVES - 1), ..caveat }));
-        }
+        caveats.push((row(&span.start, true).into(), Receipt { spare_lives: Some(LONG_RECEIPT_LIVES - 1), ..caveat }));
     }
     Ok(caveats)
 }

@@ -5,10 +5,10 @@ use super::{
     Replica, dirty, receipts,
     table::{NEVER_AGAIN, Replicas},
 };
-use crate::{env::Env, format4::past_dates, records};
+use crate::{env::Env, env::past_dates, records};
 use oncekv_replication::Command;
 use oncekv_storage::Result;
-use oncekv_types::{Descriptor, EntryTime, Format, Generation, Position, RangeId, Span, era};
+use oncekv_types::{Descriptor, EntryTime, Generation, Position, RangeId, Span, era};
 use oncekv_wire::{Merge, Op};
 use std::time::Duration;
 
@@ -45,7 +45,7 @@ pub(super) fn next_command(
 pub(super) fn time_of_absorption(replicas: &Replicas, env: &Env, lower: &Replica, time: EntryTime) -> EntryTime {
     let lacks_stamps = |right: &Descriptor| replicas.get(right.id).is_some_and(|upper| !upper.stamps().have_begun());
     match lower.merge() {
-        Merge::Absorbing(right) if lacks_stamps(right) && env.formats.active() >= Format::SIXTH => {
+        Merge::Absorbing(right) if lacks_stamps(right) => {
             EntryTime { format_4: Some(past_dates::of_deleted(env, lower)), run: Some(env.uptime.run().id), ..time }
         }
         _ => time,

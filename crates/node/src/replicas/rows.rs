@@ -36,11 +36,6 @@ pub(super) fn owner(kind: RowKind, name: &[u8]) -> Key {
     }
 }
 
-/// The kinds that a range may have, in the order in which they are copied. A node of format 4 can be asked only for receipts.
-pub fn kinds(is_stamped: bool) -> impl Iterator<Item = RowKind> {
-    RowKind::ALL.iter().copied().filter(move |&kind| is_stamped || kind == RowKind::Receipt)
-}
-
 pub fn get(view: &View, kind: RowKind, name: &[u8]) -> Result<Option<RawRow>> {
     view.row(table(kind), name)
 }

@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{
     env::Env,
-    format4::past_dates,
+    env::past_dates,
     records,
     task::{ANSWER_WITHIN, Served},
 };
@@ -16,9 +16,7 @@ use bytes::Bytes;
 use futures_channel::oneshot::Sender;
 use oncekv_replication::{Action, Command, Durable, Proposal, WriteCommand};
 use oncekv_storage::{Result, log::NewEntry};
-use oncekv_types::{
-    EntryTime, Format, LogIndex, Position, RangeId, Span, Value, Version, first_written_unix_ms, fix_expiry,
-};
+use oncekv_types::{EntryTime, LogIndex, Position, RangeId, Span, Value, Version, first_written_unix_ms, fix_expiry};
 use oncekv_wire::Message;
 use std::collections::VecDeque;
 
@@ -37,10 +35,10 @@ pub(super) struct Offered {
     pub value: Option<Value>,
 }
 
-/// For the entries that a leader proposes now. Its range may have come to format 5 before this node has heard of that.
-pub(super) fn entry_time(replica: &Replica, env: &Env) -> Option<EntryTime> {
+/// For the entries that a leader proposes now.
+pub(super) fn entry_time(replica: &Replica, env: &Env) -> EntryTime {
     let resumed = env.resumed_after(replica.stamps.last);
-    (env.formats.active() >= Format::FIFTH || replica.stamps.have_begun()).then(|| EntryTime {
+    EntryTime {
         cluster: env.clock.time(),
         unix_ms: if replica.stamps.rules > 0 { env.late_unix_ms() } else { env.today_unix_ms() },
         skips_tombstones: env.short_index_in(replica.range()).is_some(),
@@ -48,7 +46,7 @@ pub(super) fn entry_time(replica: &Replica, env: &Env) -> Option<EntryTime> {
         resumed,
         run: resumed.map(|_| env.uptime.run().id),
         rules: None,
-    })
+    }
 }
 
 /// The replica must take proposals.
@@ -75,9 +73,8 @@ pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, mu
         });
         // These inherit attributes, of which any serial has them drop the time of the put. No rule has this one.
         let inherits = (is_edit || command.batch().is_some()) && replica.stamps.rules > 0;
-        rules = rules.max((inherits && env.formats.active() >= Format::SIXTH).then_some(std::num::NonZeroU64::MIN));
-        // A rule has a serial only once format 6 is active.
-        let time = time.map(|time| EntryTime { rules, ..time });
+        rules = rules.max(inherits.then_some(std::num::NonZeroU64::MIN));
+        let time = Some(EntryTime { rules, ..time });
         replica.coming_locks.note(&command, last + (offered.len() as u64 + 1));
         command.put_mut().into_iter().for_each(|put| fix_expiry(&mut put.attributes, env.late_unix_ms()));
         // A resend has needed it only for that.
@@ -174,12 +171,10 @@ pub(super) fn persist(replicas: &mut Replicas, env: &mut Env, range: RangeId, mu
             let value = proposal.as_ref().map(|proposal| proposal.id).zip(value.flatten());
             decoded.note(position, proposal);
             env.clock.take_note().into_iter().for_each(|time| records::append_time(store, time));
-            if env.formats.active() >= Format::SIXTH {
-                env.calendar
-                    .take_note(env.now.moment, date_unix_ms)
-                    .into_iter()
-                    .for_each(|it| records::append_calendar(store, it));
-            }
+            env.calendar
+                .take_note(env.now.moment, date_unix_ms)
+                .into_iter()
+                .for_each(|it| records::append_calendar(store, it));
             store.append_entry(range, NewEntry { position, commit, command, keys, value })
         }
     });

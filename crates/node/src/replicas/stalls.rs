@@ -6,7 +6,7 @@
 use super::{steer, table::Replicas};
 use crate::{TICK, env::Env};
 use oncekv_replication::Surroundings;
-use oncekv_types::{Format, Moment, NodeId, RangeId};
+use oncekv_types::{Moment, NodeId, RangeId};
 use oncekv_wire::Op;
 use std::time::Duration;
 
@@ -49,7 +49,7 @@ impl Stalls {
         let Some(since) = env.store.waiting_since().filter(|&since| now - since >= self.patience()) else { return };
         let is_due = match self.proven.filter(|&(batch, _)| batch == since) {
             Some((_, handed_over_at)) => now - handed_over_at >= TRY_AGAIN_AFTER,
-            None => env.formats.active() >= Format::FIFTH && replicas.iter().any(|it| it.group().is_outrun()),
+            None => replicas.iter().any(|it| it.group().is_outrun()),
         };
         if is_due {
             env.peers.note_backlogged(env.id);

@@ -9,7 +9,7 @@ use super::{
 use crate::{env::Env, writes::revived_rules::must_stay_noted};
 use oncekv_replication::{Command, Proposal, Step, Surroundings};
 use oncekv_service::Order;
-use oncekv_types::{Epoch, Format, Generation, Key, LogIndex, Member, NodeId, RangeId};
+use oncekv_types::{Epoch, Generation, Key, LogIndex, Member, NodeId, RangeId};
 use oncekv_wire::{Merge, Vitals};
 use rand::RngExt;
 use std::time::Duration;
@@ -249,14 +249,9 @@ fn take_step(replicas: &mut Replicas, env: &mut Env, range: RangeId, step: Step)
     }
 }
 
-/// Placement merges across such a bound from format 6 on. Until then, a leader of 0.5.0 could split there again.
-pub fn may_be_bound(at: &Key, format: Format) -> bool {
-    !at.is_successor() || format < Format::SIXTH
-}
-
 /// `cuts` rise. Each is a split of its own, but they go into the log together, so writes are made void only once.
 pub fn propose_splits(replicas: &mut Replicas, env: &mut Env, range: RangeId, mut cuts: Vec<Key>) {
-    cuts.retain(|at| may_be_bound(at, env.formats.active()));
+    cuts.retain(|at| !at.is_successor());
     let Some(replica) = replicas.get(range).filter(|own| range != RangeId::SYSTEM && may_reshape(own, env)) else {
         return;
     };
@@ -337,9 +332,7 @@ fn carry_out(replicas: &mut Replicas, env: &mut Env, order: Order) {
         }
         // Placement and the front ends read the cluster's own records straight from a member's disk.
         Order::StandIn { generation, node, born, .. }
-            if generation == descriptor.generation
-                && range != RangeId::SYSTEM
-                && env.formats.active() >= Format::FIFTH =>
+            if generation == descriptor.generation && range != RangeId::SYSTEM =>
         {
             replica.group.add_stand_in(node, born).into_iter().for_each(|step| take_step(replicas, env, range, step));
         }

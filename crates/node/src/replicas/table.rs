@@ -286,7 +286,8 @@ impl Replicas {
     /// The same, under an id that no other entry has or will have.
     pub fn propose_as(&mut self, env: &Env, range: RangeId, command: Command, id: Unique) -> Option<Receiver<Fate>> {
         let replica = self.get(range).filter(|replica| replica.group.takes_proposals())?;
-        let time = settle::entry_time(replica, env).map(|time| match command {
+        let time = settle::entry_time(replica, env);
+        let time = Some(match command {
             Command::Absorb { .. } => super::merge::time_of_absorption(self, env, replica, time),
             _ => time,
         });
@@ -477,9 +478,8 @@ impl Replicas {
     }
 
     fn save(&mut self, env: &mut Env) {
-        let unix_ms = env.today_unix_ms();
         let store = env.store.writable(self.custody);
-        env.past_dates.save(store, env.now.moment, unix_ms);
+        env.past_dates.save(store);
         let log_bytes = Some(env.settings.storage.memtable_bytes / 4)
             .filter(|&bytes| env.peers.own().stopping && store.index_can_take(bytes))
             .and_then(|bytes| bytes.checked_div(self.by_range.len() as u64));

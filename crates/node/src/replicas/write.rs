@@ -12,7 +12,7 @@ use super::{
     tombstones,
     watchers::Fate,
 };
-use crate::{env::Env, format4::past_dates, records};
+use crate::{env::Env, env::past_dates, records};
 use oncekv_placement::rescue::era;
 use oncekv_replication::{Action, SpanDeletion, WriteCommand};
 use oncekv_storage::{Place, Record, Result};
@@ -322,7 +322,7 @@ impl Applying<'_> {
         replica.count_mut().replace(key, Some(&old.item), None);
         replica.missed.replace(Some(&old.item), None);
         match self.time {
-            None => past_dates::note_deleted(self.env, key, &old.item),
+            None => past_dates::note_deleted(self.env, &old.item),
             Some(_) if key.is_kept() => replica.full_keys.note_erased(key),
             // No client reads the changes or the dates of the others.
             Some(_) if !key.is_in(Space::User) || key.is_staged() => {}

@@ -5,7 +5,6 @@ use crate::{
     cluster::{self, Coordination, Metrics, Reports},
     cx::Cx,
     env::Taken,
-    format4,
     hot::Hot,
     memory::Memory,
     mirror,
@@ -25,7 +24,7 @@ use crate::{
 use futures_util::{FutureExt, TryFutureExt, future::BoxFuture};
 use oncekv_codec::Encoded;
 use oncekv_service::{Request, Response};
-use oncekv_types::{BatchOutcome, Error, Format, Formats, Key, NameHash, NodeId, Outcome, Span};
+use oncekv_types::{BatchOutcome, Error, Formats, Key, NameHash, NodeId, Outcome, Span};
 use oncekv_wire::{Op, Refusal, Reply};
 use std::{sync::Arc, time::Duration};
 
@@ -119,12 +118,12 @@ impl Services {
             Request::DeleteSpan(delete) => {
                 spans::forward(&self.cx, &self.router, delete, taken, caller.expect("a delete has one")).boxed()
             }
-            Request::GetWithin { key, room_bytes, range, receipt: None }
+            Request::GetWithin { key, room_bytes, range }
                 if key.selector().is_none() && self.router.reads_here(&key) =>
             {
                 self.get_here(key, room_bytes, range).boxed()
             }
-            other => self.route_other(other, taken).boxed(),
+            other => self.route_other(other).boxed(),
         }
     }
 
@@ -135,15 +134,15 @@ impl Services {
             Err(Fail::Lost | Fail::Refused(oncekv_wire::Refusal::Elsewhere(_))) => {}
             served => return served,
         }
-        let op = || Ok(Op::Client(Request::GetWithin { key: key.clone(), room_bytes, range, receipt: None }));
+        let op = || Ok(Op::Client(Request::GetWithin { key: key.clone(), room_bytes, range }));
         response(Box::pin(self.router.call_leader(&key, deadline, op)).await?.1)
     }
 
-    async fn route_other(&self, request: Request, taken: Taken) -> Served<Response> {
+    async fn route_other(&self, request: Request) -> Served<Response> {
         let (key, who) = match request {
             Request::Write(_) | Request::Batch(_) | Request::DeleteSpan(_) => unreachable!("a write finds its own way"),
             Request::Status => return self.coordination.status().await,
-            Request::Get { ref key, value: true } | Request::GetWithin { ref key, receipt: None, .. }
+            Request::Get { ref key, value: true } | Request::GetWithin { ref key, .. }
                 if key.selector().is_none() && !self.has_replica(key) =>
             {
                 let key = key.clone();
@@ -155,16 +154,7 @@ impl Services {
             Request::TrimRange(ref bound) => (bound.clone(), Who::Leader),
             Request::AbsorbRange(_) => (Key::default(), Who::Leader),
             Request::FenceMirrors(ref span) => (span.start.clone(), Who::Leader),
-            Request::Receipt { key, idempotency_key } => {
-                let read = Op::Client(self.cx.env(|env| format4::receipts::read(env, key.clone(), idempotency_key)));
-                return response(self.router.call(&key, Who::Reader, self.cx.now() + FIND_WITHIN, read).await?.1);
-            }
-            Request::ScanChanges { scan, since: None, page } if !self.has_points() => {
-                return self.route(Request::Scan { scan, page }, taken, None).await;
-            }
-            Request::ScanChanges { .. } | Request::AwaitChange { .. } if !self.has_points() => {
-                return Err(Error::Unavailable.into());
-            }
+            Request::Receipt { ref key, .. } => (key.clone(), Who::Reader),
             Request::Scan { ref scan, .. } | Request::ScanChanges { ref scan, .. } | Request::List { ref scan, .. }
                 if scan.span.is_empty() =>
             {
@@ -189,9 +179,7 @@ impl Services {
             }
             Request::SpreadForget(node) => return crate::cluster::spread_forget(&self.cx, node).await,
             // A node with no replica reads too few clocks.
-            Request::AcceptClocks | Request::AcceptLeap if self.cx.env(|env| env.formats.active() >= Format::SIXTH) => {
-                (Key::default(), Who::Leader)
-            }
+            Request::AcceptClocks | Request::AcceptLeap => (Key::default(), Who::Leader),
             Request::PollCheck { node, .. }
             | Request::Purge { node, .. }
             | Request::Table { node, .. }
@@ -204,8 +192,6 @@ impl Services {
             | Request::Routes(_)
             | Request::ShareTable(..)
             | Request::Metrics
-            | Request::AcceptClocks
-            | Request::AcceptLeap
             | Request::RequireFormat(_) => {
                 return Box::pin(self.serve_client(self.cx.env(|env| env.id), request)).await;
             }
@@ -215,10 +201,6 @@ impl Services {
 
     async fn call_replica(&self, key: &Key, who: Who, request: Request) -> Served<Response> {
         response(self.router.call(key, who, self.cx.now() + FIND_WITHIN, Op::Client(request)).await?.1)
-    }
-
-    fn has_points(&self) -> bool {
-        self.cx.env(|env| env.formats.active() >= Format::FIFTH)
     }
 
     fn sources(&self) -> reads::Sources<'_> {
@@ -355,10 +337,8 @@ impl Services {
             Request::Get { key, value } => {
                 reads::get(self.sources(), caller, key, value.then_some(u32::MAX), None).await
             }
-            Request::Receipt { key, idempotency_key: text } | Request::GetWithin { key, receipt: Some(text), .. } => {
-                Box::pin(reads::receipt(&self.cx, key, text)).await
-            }
-            Request::GetWithin { key, room_bytes, range, receipt: None } => {
+            Request::Receipt { key, idempotency_key: text } => Box::pin(reads::receipt(&self.cx, key, text)).await,
+            Request::GetWithin { key, room_bytes, range } => {
                 reads::get(self.sources(), caller, key, Some(room_bytes), range).await
             }
             Request::GetStored { key, room_bytes, has_base } => {

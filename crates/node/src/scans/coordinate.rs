@@ -18,8 +18,8 @@ use futures_util::future::try_join_all;
 use lru::LruCache;
 use oncekv_service::Request;
 use oncekv_types::{
-    Cursor, Error, Folders, Format, Key, MAX_VALUE_BYTES, Moment, NodeId, Page, PageSize, Point, RangeStamps, Scan,
-    ScanEntry, Space, Span, Unique,
+    Cursor, Error, Folders, Key, MAX_VALUE_BYTES, Moment, NodeId, Page, PageSize, Point, RangeStamps, Scan, ScanEntry,
+    Space, Span, Unique,
 };
 use oncekv_wire::{Op, Refusal, Reply};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -189,7 +189,7 @@ impl Scans {
     /// No stamp of the cut stands for such a commit, so its point would outlive a rollback that undid that.
     async fn outlast_batches(&self, span: &Span, cut: &Cut) -> Served<Vec<RangeStamps>> {
         let awaited = Vec::from_iter(cut.shown_early.iter().filter(|holder| !span.contains(&holder.home)));
-        if awaited.is_empty() || self.cx.env(|env| env.formats.active()) < Format::SIXTH {
+        if awaited.is_empty() {
             return Ok(Vec::new());
         }
         let began = self.cx.now();
@@ -235,11 +235,8 @@ impl Scans {
 
     /// The span's first entries. They need no cursor, so only the ranges that hold them need be of one moment.
     pub async fn list(&self, caller: NodeId, scan: Scan, wanted: u32, room_bytes: Option<u32>) -> Served<Page> {
-        // Only a front end states its room, and one from before format 6 takes an empty page for the last.
-        let may_stop = room_bytes.is_some()
-            && !scan.versions
-            && scan.span.start.is_in(Space::User)
-            && self.cx.env(|env| env.formats.active()) >= Format::SIXTH;
+        // Only a front end states its room, and only that goes on after an empty page.
+        let may_stop = room_bytes.is_some() && !scan.versions && scan.span.start.is_in(Space::User);
         let mut page = Page::default();
         for ranges in LISTED_RANGES {
             let end = self.cx.env(|env| {

@@ -13,7 +13,7 @@ use crate::{
 use futures_util::future::join_all;
 use oncekv_placement::rescue::era;
 use oncekv_replication::Command;
-use oncekv_types::{ClusterTime, Format, Moment, Point, RangeStamps, Skips, Span, Stamp, timeouts::LONGEST_PAUSE};
+use oncekv_types::{ClusterTime, Moment, Point, RangeStamps, Skips, Span, Stamp, timeouts::LONGEST_PAUSE};
 use oncekv_wire::Op;
 use std::{collections::BTreeSet, time::Duration};
 
@@ -31,7 +31,7 @@ pub fn point_lag(settings: &Settings) -> Duration {
 impl Env {
     /// When the cluster began to run again, if all its nodes may have been down since a range gave this stamp.
     pub fn resumed_after(&self, stamp: Stamp) -> Option<ClusterTime> {
-        Some(self.resumed()).filter(|&resumed| stamp < Stamp::at(resumed) && self.formats.active() >= Format::SIXTH)
+        Some(self.resumed()).filter(|&resumed| stamp < Stamp::at(resumed))
     }
 }
 

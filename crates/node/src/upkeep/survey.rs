@@ -7,7 +7,7 @@ use crate::{
     task::{Fail, Served, survive},
 };
 use oncekv_storage::{Result, View};
-use oncekv_types::{Format, Item, Key, LogIndex, Moment, RangeId, Span, Unique};
+use oncekv_types::{Item, Key, LogIndex, Moment, RangeId, Span, Unique};
 use std::{collections::BTreeMap, ops::ControlFlow, time::Duration};
 
 /// About 5 ms of work, so that lookups which wait for the same threads get their turn.
@@ -123,7 +123,6 @@ async fn split(cx: &Cx, range: RangeId) -> Served<bool> {
         by_bytes,
         total: if by_bytes { count.stored_bytes } else { count.keys },
         histories,
-        format: cx.env(|env| env.formats.active()),
         ..Middle::default()
     };
     let Some(at) = walk(cx, &view, span, middle, Middle::visit).await?.best else { return Ok(false) };
@@ -145,7 +144,6 @@ struct Middle {
     best: Option<Key>,
     /// The range, if it has any.
     histories: Option<(View, Span)>,
-    format: Format,
 }
 
 impl Middle {
@@ -163,7 +161,7 @@ impl Middle {
             let parts_none =
                 || self.histories.iter().all(|(view, span)| history::is_parted(view, span, &here) == Ok(false));
             if self.best.as_ref().is_none_or(|best| before_middle || here.raw().len() < best.raw().len())
-                && steer::may_be_bound(&here, self.format)
+                && !here.is_successor()
                 && parts_none()
             {
                 self.best = Some(here);

@@ -10,7 +10,7 @@ use crate::{
 };
 use oncekv_replication::Command;
 use oncekv_storage::{Result, View};
-use oncekv_types::{ClusterTime, FolderDigest, Format, Key, SETTLES_WITHIN_S, Span, Stamp, Tombstone};
+use oncekv_types::{ClusterTime, FolderDigest, Key, SETTLES_WITHIN_S, Span, Stamp, Tombstone};
 use std::time::Duration;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -74,8 +74,7 @@ pub async fn erase_some(cx: &Cx, span: Span, is_due: impl Fn(&Tombstone) -> bool
         }
         _ => around,
     };
-    let folder =
-        (folder != FolderDigest::default() && cx.env(|env| env.formats.active() >= Format::SIXTH)).then_some(folder);
+    let folder = (folder != FolderDigest::default()).then_some(folder);
     let command = Command::EraseTombstones { keys: due.into_iter().map(|(key, _)| key).collect(), up_to, folder };
     commit(cx, &start, command).await.map(|()| next)
 }

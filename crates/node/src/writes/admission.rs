@@ -21,8 +21,8 @@ use futures_channel::oneshot::{self, Receiver, Sender};
 use oncekv_replication::{Action, Surroundings, WriteCommand};
 use oncekv_storage::Room;
 use oncekv_types::{
-    BLOCK_BYTES, ClusterTime, Condition, Error, Format, KEEP_ALIVES, Key, Limit, Moment, NodeId, RangeId, Rules, Space,
-    Term, Value, Version,
+    BLOCK_BYTES, ClusterTime, Condition, Error, KEEP_ALIVES, Key, Limit, Moment, NodeId, RangeId, Rules, Space, Term,
+    Value, Version,
 };
 use oncekv_wire::{Deed, DiskQueue, Message, Party, ShortIndex};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -51,7 +51,7 @@ struct Waiting {
     write: Box<Ready>,
     fate: Sender<Fate>,
     party: Party,
-    /// An edit builds on the one before it, as a batch does on its values, and in format 4 a put is dated after that.
+    /// An edit builds on the one before it, as a batch does on its values.
     is_ordered: bool,
     /// The tick in which it was last found to wait for room in an index.
     short_in_tick: Option<u64>,
@@ -86,7 +86,7 @@ struct Round {
     ranges: BTreeMap<RangeId, Option<Limit>>,
     /// The rules in force in each range that has had a value to expire. Finding them takes a walk over its log's end.
     rules: BTreeMap<RangeId, Option<Arc<Rules>>>,
-    /// What holds up a put of each key. In format 4, the key's puts must commit in the order of their dates.
+    /// What holds up a put of each key.
     keys: BTreeMap<Key, Limit>,
     /// The same for each batch, whose last entry must follow its values.
     batches: BTreeMap<oncekv_types::BatchId, Limit>,
@@ -128,11 +128,10 @@ impl Admission {
     pub fn queue(&mut self, env: &Env, write: Box<Ready>) -> Receiver<Fate> {
         self.flushes += u64::from(write.command.condition == Condition::never());
         let (fate, receiver) = oneshot::channel();
-        let is_ordered = matches!(write.command.action, Action::Edit(..) | Action::Stage { .. } | Action::Batch(_))
-            || env.formats.active() < Format::FIFTH;
+        let is_ordered = matches!(write.command.action, Action::Edit(..) | Action::Stage { .. } | Action::Batch(_));
         let Waiter { caller, tenant, .. } = &write.waiter;
         let party = scheduler::party(*tenant, write.command.stored_bytes().unwrap_or(0), caller.is_bulk);
-        if write.command.key.is_in(Space::User) && env.formats.active() >= Format::FIFTH {
+        if write.command.key.is_in(Space::User) {
             self.rations.on_write(party, env.now.moment);
         }
         let waiting = Waiting { write, fate, party, is_ordered, short_in_tick: None, paced_bytes: 0 };
@@ -149,7 +148,7 @@ impl Admission {
     /// For a leader that has sent this node entries, or that should hear of a large write.
     pub fn report_queue(&mut self, env: &mut Env, leader: NodeId) {
         let now = env.now.moment;
-        let queue = env.store.virtual_queue(now).filter(|_| env.formats.active() >= Format::FIFTH);
+        let queue = env.store.virtual_queue(now);
         if let Some(report) = queue.and_then(|queue| self.rations.report(leader, queue, now)) {
             env.peers.send(leader, Message::DiskQueue(report));
         }

@@ -10,7 +10,7 @@ use crate::{
     task::{Fail, Served},
 };
 use oncekv_codec::Encoded;
-use oncekv_types::{Change, Format, Key, NodeId, Value, Version};
+use oncekv_types::{Change, Key, NodeId, Value, Version};
 use oncekv_wire::{Encoding, Op, Reply};
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ const PATIENCE: Duration = Duration::from_millis(200);
 /// Whether to try.
 pub fn may_pay(env: &Env, key: &Key, change: &Change) -> bool {
     let (Change::Put { value, .. }, compression) = (change, &env.settings.compression) else { return false };
-    env.formats.active() >= Format::FIFTH && (compression.sketches(key, value) || compression.suits(key, value))
+    compression.sketches(key, value) || compression.suits(key, value)
 }
 
 /// If it finds a smaller form, the attempt's put then has the blob in place of its value.

@@ -10,7 +10,6 @@
 use super::{admission::Ready, encoder::Encoder};
 use crate::{
     cx::Cx,
-    format4::dates::date_edit,
     memory::{Line, Memory, Need},
     recovery::ValueRepair,
     replicas::{Fate, receipts},
@@ -21,10 +20,7 @@ use futures_channel::oneshot::Sender;
 use oncekv_codec::{Digests, Encoded, ExpandedBase};
 use oncekv_replication::{Action, EditCommand, Effect, Put, WriteCommand};
 use oncekv_storage::Record;
-use oncekv_types::{
-    Claim, Error, Form, Format, GivenDate, Item, Key, MAX_TAIL_BYTES, Misfit, PIECES, Patch, Value, Versions,
-    is_derived,
-};
+use oncekv_types::{Claim, Error, Form, Item, Key, MAX_TAIL_BYTES, Misfit, PIECES, Patch, Value, Versions, is_derived};
 use std::sync::Arc;
 
 /// A tail is full at this many times the cube root of its blobs' size: 2 KB for 9 KB, and 10 KB for a megabyte.
@@ -104,7 +100,7 @@ impl Editor {
             return Ok(Effect::Nothing);
         }
         let Some(record @ Record { item, .. }) = record else { return Ok(Effect::Refuse(Misfit::Absent)) };
-        if item.attributes.contains_key(PIECES) && self.cx.env(|env| env.formats.active() >= Format::FIFTH) {
+        if item.attributes.contains_key(PIECES) {
             return Ok(Effect::Refuse(Misfit::InPieces));
         }
         let size_bytes = match asked.patch.reach.size_after(item) {
@@ -134,8 +130,8 @@ impl Editor {
                 return Ok(Effect::Put);
             }
         }
-        let unix_ms = self.cx.env(|env| date_edit(env, item)).unwrap_or_default();
-        let extension = item.extension(edits.bytes().clone(), size_bytes as u32, unix_ms);
+        // It is dated as it applies.
+        let extension = item.extension(edits.bytes().clone(), size_bytes as u32, 0);
         if has_more {
             let item = item.extended(asked.write.version, &extension);
             Arc::make_mut(draft.record.as_mut().expect("it has an item")).item = item;
@@ -237,10 +233,7 @@ impl Editor {
         }
         let mut attributes = item.attributes.clone();
         attributes.retain(|name, _| !is_derived(name));
-        Ok((
-            Put { fingerprint, date: self.cx.env(|env| date_edit(env, item)).map(GivenDate::new), attributes, form },
-            blob,
-        ))
+        Ok((Put { fingerprint, date: None, attributes, form }, blob))
     }
 }
 

@@ -9,7 +9,6 @@ use super::{
 use crate::{
     cx::Cx,
     env::{Env, Taken},
-    format4,
     replicas::Fate,
     routing::{Lead, Router, Who, response},
     scheduler::{Caller, Tenant, WAIT_AT_MOST, Waiter},
@@ -17,8 +16,8 @@ use crate::{
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared},
 };
 use futures_util::FutureExt;
-use oncekv_service::Response;
-use oncekv_types::{Change, Condition, Error, Format, Key, Limit, Moment, NodeId, Outcome, Write};
+use oncekv_service::{Request, Response};
+use oncekv_types::{Change, Condition, Error, Key, Limit, Moment, NodeId, Outcome, Write};
 use oncekv_wire::{Op, Refusal};
 use std::{mem::take, sync::Arc};
 
@@ -130,7 +129,7 @@ impl Forwarder {
     /// A repeat needs no room, so a full disk doesn't keep it from its first answer.
     async fn without_room(&self, write: Write) -> Served<Outcome> {
         let (key, text) = (&write.key, write.idempotency_key.clone().ok_or(Error::NoSpace)?);
-        let read = Op::Client(self.cx.env(|env| format4::receipts::read(env, key.clone(), text)));
+        let read = Op::Client(Request::Receipt { key: key.clone(), idempotency_key: text });
         match response(self.router.call(key, Who::Reader, self.cx.now() + FIND_WITHIN / 2, read).await?.1)? {
             Response::Receipt(first) => Ok(first.answer_to(&write).or_error()?),
             _ => Err(Error::NoSpace.into()),
@@ -164,21 +163,15 @@ impl Forwarder {
             }
             (env.peers.vitals(hop).expect("it was just found up").boot, seen_here, kept)
         });
-        let (mut patience_ms, mut is_bulk) = (None, None);
-        let is_fifth = self.cx.env(|env| env.formats.active() >= Format::FIFTH);
-        if is_fifth {
-            patience_ms =
-                caller.deadline.map(|deadline| (deadline - self.cx.now()).min(ANSWER_WITHIN).as_millis() as u32);
-            is_bulk = caller.is_bulk.then_some(true);
-            caller.note_forwarded(leader, version);
-        }
+        let patience_ms =
+            caller.deadline.map(|deadline| (deadline - self.cx.now()).min(ANSWER_WITHIN).as_millis() as u32);
+        let is_bulk = caller.is_bulk.then_some(true);
+        caller.note_forwarded(leader, version);
         let op =
             Op::Write { callee, range, term, version, write, kept, waited_ms, expiry, patience_ms, is_bulk, encoding };
         let result = self.cx.call(leader, op, deadline).await;
         let fate = match (result.and_then(response), seen_here) {
             (Err(Fail::Lost), Some(fate)) => fate.await.ok(),
-            // In format 5 the leader has asked the members already.
-            (Err(Fail::Refused(Refusal::Failed(Error::OutcomeUnknown))), Some(fate)) if !is_fifth => fate.await.ok(),
             (result, _) => {
                 self.cx.with(|replicas, _| replicas.unwatch(range, version));
                 match result {

@@ -12,7 +12,6 @@ use super::{
 use crate::{
     cx::Cx,
     env::Env,
-    format4::dates::{Dates, date_put},
     memory::Memory,
     reads,
     recovery::ValueRepair,
@@ -69,7 +68,6 @@ pub struct Leader {
     pub turns: Turns,
     pub unmarked: crate::purge::Unmarked,
     admission: Shared<Admission>,
-    dates: Shared<Dates>,
     pub permits: Shared<Permits>,
 }
 
@@ -89,7 +87,6 @@ impl Leader {
             turns: Turns::default(),
             unmarked: Default::default(),
             admission: Shared::default(),
-            dates: Shared::default(),
             permits: Shared::default(),
         }
     }
@@ -177,7 +174,6 @@ impl Leader {
             _ => None,
         };
         let _turn = self.turns.share(key).await;
-        let mut dated = None;
         command.action = match change {
             Change::Put { value, attributes, modified_unix_ms, .. } => {
                 let fingerprint = encoding.as_ref().map_or(value.fingerprint(), |it| it.fingerprint);
@@ -187,12 +183,8 @@ impl Leader {
                     }
                     None => self.encoder.encode_if_suited(range, key, version, value).await?,
                 };
-                if modified_unix_ms.is_none() {
-                    dated = date_put(&self.cx, &self.dates, key).await?;
-                }
-                let date = modified_unix_ms.or(dated.as_ref().map(|dated| GivenDate::new(dated.unix_ms)));
                 *blob = Some(encoded.blob);
-                Action::Put(Put { fingerprint, date, attributes, form: encoded.form })
+                Action::Put(Put { fingerprint, date: modified_unix_ms, attributes, form: encoded.form })
             }
             Change::Mirror(change) if let Some(version) = change.erases => {
                 command.mirror = Some(oncekv_replication::MirrorCommand { ticket: change.ticket, stores: None }.into());
@@ -216,20 +208,15 @@ impl Leader {
         if let Some(id) = erased.or_else(|| command.keep.as_ref()?.given_id()) {
             let mut searched = Box::pin(self.search(key, id, erased.is_some())).await?;
             // A restore's erasure has a `keep`.
-            searched.leaves_tombstone =
-                command.keep.is_none() && self.cx.env(|env| env.formats.active()) >= oncekv_types::Format::SIXTH;
+            searched.leaves_tombstone = command.keep.is_none();
             command.searched = Some(searched.into());
         }
-        let outcome = self.submit(write).await;
-        if let Some(dated) = dated {
-            self.dates.with(|dates| dates.end(dated, version, &outcome));
-        }
-        outcome
+        self.submit(write).await
     }
 
     async fn search(&self, key: &Key, id: VersionId, erases: bool) -> Served<Searched> {
         let (found, up_to) = reads::find_kept(&self.cx, key, Selector::Version(id)).await?;
-        let mut unnamed = match erases && self.cx.env(|env| env.formats.active()) >= oncekv_types::Format::SIXTH {
+        let mut unnamed = match erases {
             true => Some(self.unnamed_behind(key, id, found.as_ref()).await?),
             false => None,
         };
@@ -323,7 +310,7 @@ impl Leader {
         due: Version,
         rules: Arc<Rules>,
     ) -> Served<Outcome> {
-        let suspended = self.cx.env(|env| env.keep(key)).filter(|keep| keep.is_suspended && keep.is_of_format_6);
+        let suspended = self.cx.env(|env| env.keep(key)).filter(|keep| keep.is_suspended);
         let keep = suspended.map(|keep| oncekv_types::Keep { is_expiry: true, ..keep }.into());
         let command =
             WriteCommand { condition: Condition::version(due), keep, ..WriteCommand::new(key.clone(), Action::Delete) };

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use oncekv_codec::Encoded;
 use oncekv_replication::{MirrorCommand, Put};
 use oncekv_types::{
-    Base, Form, Format, GivenDate, Item, Keep, Key, MirrorChange, MirrorRefusal, Mirrored, Outcome, RangeId, Selector,
-    Value, Version, VersionId,
+    Base, Form, GivenDate, Item, Keep, Key, MirrorChange, MirrorRefusal, Mirrored, Outcome, RangeId, Selector, Value,
+    Version, VersionId,
 };
 
 /// What is proposed for a change.
@@ -42,13 +42,7 @@ impl Leader {
             return Ok(Ok(Mirroring { command: MirrorCommand { ticket, stores: None }, put: None, keep }));
         };
         if self.has_expired_here(key, &item)? {
-            // Either keeps the mirror from taking the key for copied.
-            let has_its_own = self.cx.env(|env| env.formats.active()) >= Format::SIXTH;
-            return Ok(Err(Outcome::NotMirrored(if has_its_own {
-                MirrorRefusal::Expired
-            } else {
-                MirrorRefusal::Stale
-            })));
+            return Ok(Err(Outcome::NotMirrored(MirrorRefusal::Expired)));
         }
         let source_base = Mirrored::with_base(item.base_version());
         let held = if item.keeps_earlier() { self.held_base(range, key, source_base).await? } else { None };
@@ -90,8 +84,7 @@ impl Leader {
             return Ok(false);
         }
         let (found, _) = reads::find_kept(&self.cx, key, null).await?;
-        let spares_any = deletes && self.cx.env(|env| env.formats.active()) >= Format::SIXTH;
-        Ok(found.is_some_and(|(_, kept)| (spares_any || kept.item.mirrored().is_none()) && !kept.item.is_marker()))
+        Ok(found.is_some_and(|(_, kept)| (deletes || kept.item.mirrored().is_none()) && !kept.item.is_marker()))
     }
 
     /// Or the mirror would bring it back again and again, until it has expired at the source too.

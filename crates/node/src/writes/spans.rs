@@ -20,7 +20,7 @@ use oncekv_replication::{Command, SpanDeletion};
 use oncekv_service::{Request, Response};
 use oncekv_storage::{Record, Result, Room, RowSize, Settings, View};
 use oncekv_types::{
-    ClusterTime, DeleteSpan, Descriptor, Error, Format, Key, Limit, Moment, Position, RangeId, Span, Step, checksum,
+    ClusterTime, DeleteSpan, Descriptor, Error, Key, Limit, Moment, Position, RangeId, Span, Step, checksum,
 };
 use oncekv_wire::{Op, Refusal};
 use std::{
@@ -54,7 +54,7 @@ pub async fn forward(
     // The node may be away between two tries, and the client may leave.
     let op = || {
         expiry()?;
-        let leader = cx.env(|env| env.routes.find(&start)?.leader.filter(|_| env.formats.active() >= Format::FIFTH));
+        let leader = cx.env(|env| env.routes.find(&start)?.leader);
         leader.into_iter().for_each(|leader| caller.note_forwarded(leader, delete.attempt()));
         Ok(Op::Client(Request::DeleteSpan(delete.clone())))
     };

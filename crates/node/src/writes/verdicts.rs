@@ -14,7 +14,7 @@ use futures_util::{
     stream::FuturesUnordered,
 };
 use oncekv_replication::Surroundings;
-use oncekv_types::{ClusterTime, Error, Format, Key, Moment, NodeId, Outcome};
+use oncekv_types::{ClusterTime, Error, Key, Moment, NodeId, Outcome};
 use oncekv_wire::{Op, Refusal, Reply, Sought, Verdict};
 use std::{pin::pin, time::Duration};
 
@@ -66,12 +66,12 @@ fn answers(env: &Env, node: NodeId) -> bool {
     env.peers.is_able(node) && !env.peers.is_quiet(node)
 }
 
-/// Whether the leader is silent, is stalled or has been replaced. In format 4 there is nobody to ask, so it never counts as that.
+/// Whether the leader is silent, is stalled or has been replaced.
 fn is_troubled(replicas: &Replicas, env: &Env, key: &Key, leader: NodeId, Sought { range, term, .. }: Sought) -> bool {
     // On a stalled node the route comes late, as the new leader's word waits behind its entries.
     let is_replaced = env.routes.find(key).is_some_and(|it| it.range.id == range && it.term > term)
         || replicas.get(range).is_some_and(|own| own.group().term() > term);
-    (is_replaced || !answers(env, env.first_hop(leader))) && env.formats.active() >= Format::FIFTH
+    is_replaced || !answers(env, env.first_hop(leader))
 }
 
 /// It fails with `Elsewhere` only if the attempt will never apply, and gives up once no member that works will ever know.
@@ -85,7 +85,7 @@ async fn ask_members(
     deadline: Moment,
 ) -> Served<Outcome> {
     let mut pause = FIRST_PAUSE;
-    while cx.env(|env| env.now.moment < deadline && env.formats.active() >= Format::FIFTH) {
+    while cx.now() < deadline {
         let members = cx.env(|env| Vec::from_iter(env.routes.find(key).into_iter().flat_map(|it| it.range.nodes())));
         // One that this node was not pinging yet may still prove to be up.
         let mut is_open = cx.env(|env| {

@@ -46,8 +46,7 @@ impl Planner<'_> {
     /// such bounds these ranges have.
     pub(super) fn pair_across_successors(&mut self, ids: &[RangeId]) -> usize {
         let bounds = ids.iter().map(|&id| &self.range(id).route.range.span).flat_map(|span| [&span.start, &span.end]);
-        let bounds =
-            Vec::from_iter(bounds.filter(|bound| self.mends_bounds && bound.is_successor()).take(LOOK_UPS).cloned());
+        let bounds = Vec::from_iter(bounds.filter(|bound| bound.is_successor()).take(LOOK_UPS).cloned());
         bounds.iter().for_each(|bound| _ = force_pairing(self.atlas, self.now, bound));
         bounds.len()
     }

@@ -63,10 +63,6 @@ pub struct Planner<'a> {
     pub agenda: &'a mut Agenda,
     /// Whether the operator has paused repair.
     pub is_paused: bool,
-    /// Whether the cluster's format has them.
-    pub has_stand_ins: bool,
-    /// Whether the format keeps leaders from splitting just after a key, so that such bounds can be merged away.
-    pub mends_bounds: bool,
     pub now: Moment,
     pub leader: Slot,
     pub orders: Vec<Order>,

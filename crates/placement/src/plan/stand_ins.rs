@@ -21,7 +21,7 @@ use oncekv_types::{NodeId, REPLICAS, RangeId, Role, StandIn};
 impl Planner<'_> {
     /// The member in whose place the range needs another voter.
     pub(super) fn vacancy(&self, range: &Range) -> Option<Slot> {
-        if !self.has_stand_ins || (range.lagging.is_empty() && !range.route.range.has_stand_in()) {
+        if range.lagging.is_empty() && !range.route.range.has_stand_in() {
             return None;
         }
         let staying = self.seats(range).filter(|seat| seat.votes() && !self.is_misplaced(range, seat)).count();

@@ -173,7 +173,7 @@ impl Planner<'_> {
         let (patient, urgent) = (haste == Haste::Patient, haste == Haste::Urgent);
         let is_repairing = self.agenda.precedence.is_repairing(self.now);
         // A stand-in's node is chosen long before its copy. Any will do that gets no more than an even part.
-        let stands_in = urgent && self.has_stand_ins && from.is_some() && range.id() != RangeId::SYSTEM;
+        let stands_in = urgent && from.is_some() && range.id() != RangeId::SYSTEM;
         let even_part_bytes = self.atlas.nodes.lacking_bytes / self.repair_receivers();
         let mut best: Option<(Rank, Slot)> = None;
         let count = self.atlas.nodes.all.len();

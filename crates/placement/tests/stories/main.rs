@@ -102,7 +102,7 @@ fn a_repair_goes_to_a_node_that_the_members_can_reach() {
         story.metrics[member].apart_from = Some(vec![info(apart).name]);
         story.reporters[0].set_range(RangeReport { lagging: vec![id(2)], ..everything() });
         let order = (0..15).find_map(|_| story.second(&[0, 1, 3, 4]).pop());
-        assert!(matches!(order, Some(Order::Move { add: Some((to, _)), .. }) if to == id(target)), "{order:?}");
+        assert!(matches!(order, Some(Order::StandIn { node, .. }) if node == id(target)), "{order:?}");
     }
 }
 
@@ -191,12 +191,7 @@ fn repair_waits_for_the_leader_to_miss_the_node_too_and_repeats_a_lost_order() {
     assert!((0..20).all(|_| story.second(&[1, 3, 0]).is_empty()));
 
     story.reporters[0].set_range(RangeReport { lagging: vec![id(2)], ..everything() });
-    let order = || Order::Move {
-        range: RangeId(101),
-        generation: Generation(1),
-        add: Some((id(3), Epoch(7))),
-        remove: Some(id(2)),
-    };
+    let order = || Order::StandIn { range: RangeId(101), generation: Generation(1), node: id(3), born: Epoch(7) };
     let orders: Vec<_> = (0..4).map(|_| story.second(&[1, 3, 0])).collect();
     assert_eq!(orders, [vec![order()], vec![], vec![], vec![order()]]);
 }

@@ -11,10 +11,8 @@ use crate::{
     attributes::now_unix_ms,
     cors::{self, Rule},
     error::failed,
-    format4,
 };
 use oncekv_access::{Records, Registry};
-use oncekv_gate::Gate;
 use oncekv_service::Service;
 use oncekv_types::{LATEST_UNIX_MS, MAX_VALUE_BYTES, ReceiptOptions};
 use s3s::{S3Error, S3Result, s3_error};
@@ -91,19 +89,13 @@ fn not_empty() -> S3Error {
 pub struct Catalog {
     registry: Arc<Registry<BucketRecord>>,
     writer: Arc<dyn Service>,
-    gate: Arc<Gate>,
     /// Held while a backup's records are parsed, which can take ten times their text.
     parsing: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Catalog {
-    pub fn start(service: Arc<dyn Service>, gate: Arc<Gate>) -> Self {
-        Self {
-            registry: Registry::start(service.clone(), "s3-buckets"),
-            writer: service,
-            gate,
-            parsing: Arc::default(),
-        }
+    pub fn start(service: Arc<dyn Service>) -> Self {
+        Self { registry: Registry::start(service.clone(), "s3-buckets"), writer: service, parsing: Arc::default() }
     }
 
     /// The same list, which makes its changes through `writer`.
@@ -249,8 +241,7 @@ impl Catalog {
             mend(buckets);
             edit(buckets)
         };
-        let options =
-            format4::is_over(&self.gate).then(|| ReceiptOptions { is_tentative: true, ..ReceiptOptions::default() });
+        let options = Some(ReceiptOptions { is_tentative: true, ..ReceiptOptions::default() });
         self.registry.change_once(&*self.writer, once, options, mend_and_edit).await
     }
 }

@@ -7,7 +7,6 @@ use crate::{
     conditions::Conditions,
     digests::{self, Algorithm, CHECKSUM_TYPE, COMPOSITE, Digests, checksum_fields, with_checksum},
     error::{failed, is_unknown, too_large},
-    format4,
     once::{Target, Try, Written, applied, is_passing, mismatch},
 };
 use base64::prelude::*;
@@ -41,7 +40,7 @@ impl Call<'_> {
         let upload = Upload::new(&object, &input.upload_id)?;
         let named = input.multipart_upload.take().and_then(|list| list.parts).unwrap_or_default();
         let name = self.name_of_completion(&input, &named);
-        let target = self.target_of_rounds(object.clone(), Some(name.clone()), false);
+        let target = self.conditional_target(object.clone(), Some(name.clone()), false);
         let etag = composite_etag(named.iter().map(|part| part.e_tag.as_ref().map_or("", ETag::value)));
         // A separate call with the same parts is judged anew, so a refusal is kept under the call's own key.
         let call = self.target(object.clone(), self.idempotency_key_for(|| format!("{}\n{name}", self.asked()))?);
@@ -190,9 +189,6 @@ impl Call<'_> {
 
     /// Its refusal leaves no receipt, as a separate call with the same parts is judged anew.
     async fn write_completion(&self, target: &Target, change: Change, conditions: &Conditions) -> S3Result<Written> {
-        if format4::decides(target).await? {
-            return self.complete_in_rounds(target, change, conditions).await.map(|()| Written::default());
-        }
         match self.write_tentatively(target, change, conditions.for_store(), None).await? {
             Outcome::ConditionFailed { current } => Err(conditions.refusal(current.is_some())),
             // An abort has barred it.

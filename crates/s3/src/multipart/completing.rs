@@ -32,7 +32,7 @@ impl Call<'_> {
             let mut record = self.store.head(&upload.record()).await?.ok_or_else(no_such_upload)?;
             let is_first = count(&record) == Some(0);
             let (name, counted_etag) = counted(&record).unwrap_or((own, etag));
-            let target = self.target_of_rounds(upload.object(), Some(name.into()), false);
+            let target = self.conditional_target(upload.object(), Some(name.into()), false);
             if is_first {
                 // Its receipt is in the same range as a completion's, and expires no later.
                 timer.leave_receipt().await?;
@@ -59,7 +59,7 @@ impl Call<'_> {
     pub(super) async fn bar_completions(&self, upload: &Upload, record: &Item) -> S3Result<bool> {
         let Some((name, _)) = counted(record) else { return Ok(true) };
         let options = ReceiptOptions { lasts_long: true, ..ReceiptOptions::default() };
-        let target = self.target_of_rounds(upload.object(), Some(name.into()), false);
+        let target = self.conditional_target(upload.object(), Some(name.into()), false);
         let first = target.large.settle(options).await.map_err(failed)?;
         // The object shows it for longer than a receipt does.
         let object = self.store.head(&upload.object()).await?;

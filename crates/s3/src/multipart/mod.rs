@@ -21,7 +21,6 @@ use crate::{
     call::{Call, Reply, bucket_of},
     catalog::BucketRecord,
     digests::{Algorithm, CHECKSUM_TYPE, COMPOSITE, FULL_OBJECT},
-    format4,
     once::{Target, Try},
     write::put,
 };
@@ -189,15 +188,14 @@ impl Call<'_> {
 
     async fn abort(&self, upload: &Upload, target: &Target) -> S3Result {
         loop {
-            let (record, mut delete) = (self.record(upload).await?, Try::new(Change::Delete, Condition::default()));
-            if format4::is_over(&self.store.gate) {
-                if !self.bar_completions(upload, &record).await? {
-                    self.store.drop_upload(upload).await?;
-                    return Err(no_such_upload());
-                }
-                // A completion that begins meanwhile changes the record.
-                (delete.condition, delete.options.is_tentative) = (Condition::version(record.version), true);
+            let record = self.record(upload).await?;
+            if !self.bar_completions(upload, &record).await? {
+                self.store.drop_upload(upload).await?;
+                return Err(no_such_upload());
             }
+            // A completion that begins meanwhile changes the record.
+            let mut delete = Try::new(Change::Delete, Condition::version(record.version));
+            delete.options.is_tentative = true;
             if !matches!(target.write(delete).await?, Outcome::ConditionFailed { .. }) {
                 self.store.clear_away(upload, &record).await;
                 return Ok(());

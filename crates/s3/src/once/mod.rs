@@ -7,7 +7,6 @@ mod refusals;
 mod shared_ids;
 
 pub use queued::LongReceipts;
-pub use refusals::{KEPT, refused_before};
 
 use crate::{
     attributes,
@@ -15,19 +14,18 @@ use crate::{
     conditions::Conditions,
     digests::md5_hex,
     error::{self, failed},
-    format4, screen,
+    screen,
 };
 use http::StatusCode;
-use oncekv_gate::Gate;
 use oncekv_large::{ATTEMPTS_WITHIN, FIRST_LOOK_WITHIN, Large, ReceiveError};
 use oncekv_types::{
-    Attributes, Change, Condition, FirstWrite, Format, Item, Keep, Key, MAX_IDEMPOTENCY_KEY_BYTES, Outcome,
-    ReceiptOptions, Space, VersionId, Write, checksum,
+    Attributes, Change, Condition, FirstWrite, Item, Keep, Key, MAX_IDEMPOTENCY_KEY_BYTES, Outcome, ReceiptOptions,
+    Space, VersionId, Write, checksum,
     timeouts::{LONG_RECEIPT_LASTS, REPEAT_TAKES},
 };
 use s3s::{S3Error, S3Result, s3_error};
 use shared_ids::SharedId;
-use std::{collections::BTreeSet, sync::Arc, time::SystemTime};
+use std::{collections::BTreeSet, time::SystemTime};
 use time::{OffsetDateTime, format_description::well_known::Iso8601};
 
 // Each attempt has a date of its own. So all receipts last long: the last attempt may be sent five minutes after the first, by a
@@ -121,8 +119,15 @@ impl Call<'_> {
     /// For a call that writes `key`.
     pub fn target(&self, key: Key, idempotency_key: Option<String>) -> Target {
         let is_late = idempotency_key.is_some() && self.late_since().is_some();
-        let (large, gate) = (self.large().keyed(&key, idempotency_key), self.store.gate.clone());
-        Target { large, gate, key, shared_id: None, chosen_key: None, is_late }
+        let large = self.large().keyed(&key, idempotency_key);
+        Target { large, key, shared_id: None, chosen_key: None, is_late }
+    }
+
+    /// For a call whose outcome depends on what is stored. Its receipt has a name of its own, so if `is_chosen`, it also
+    /// [takes](Target::take_chosen_key) its client's key.
+    pub fn conditional_target(&self, key: Key, idempotency_key: Option<String>, is_chosen: bool) -> Target {
+        let name = idempotency_key.as_ref().map(|text| md5_hex(format!("0 {text}").as_bytes()));
+        Target { chosen_key: idempotency_key.filter(|_| is_chosen), ..self.target(key, name) }
     }
 
     pub fn attempt_number(&self) -> Option<u32> {
@@ -140,13 +145,13 @@ impl Call<'_> {
     ) -> S3Result<Target> {
         // With a condition, one call's success must never pass for another's.
         let shared_id = match idempotency_key.is_none() && *conditions == Conditions::default() {
-            true => self.shared_id(&key, is_onto_itself, size_bytes).await?,
+            true => self.shared_id(&key, size_bytes).await?,
             false => None,
         };
         let target = match is_onto_itself || !conditions.are_plain() {
             true => {
                 let is_chosen = !is_onto_itself && self.headers.contains_key("idempotency-key");
-                self.target_of_rounds(key, idempotency_key, is_chosen)
+                self.conditional_target(key, idempotency_key, is_chosen)
             }
             false => self.target(key, idempotency_key),
         };
@@ -165,7 +170,11 @@ impl Call<'_> {
         };
         let digests = match answer.and_then(|answer| oncekv_api::decode_pairs(&answer).ok()) {
             Some(digests) => digests.into_iter().collect(),
-            None => self.digests_of_version(&target.key, version).await?,
+            // A receipt of format 4 has none. They are known while the key has the version that it wrote.
+            None => {
+                let item = self.store.head(&target.key).await?.filter(|item| item.version == version);
+                item.as_ref().map(derived).unwrap_or_default()
+            }
         };
         Ok((digests, applied(outcome)?.expect("it was stored")))
     }
@@ -191,7 +200,6 @@ pub fn derived(item: &Item) -> Attributes {
 pub struct Target {
     pub key: Key,
     pub large: Large,
-    pub gate: Arc<Gate>,
     pub shared_id: Option<Box<SharedId>>,
     /// Its client's `Idempotency-Key`, if its receipt is filed under another.
     pub chosen_key: Option<String>,
@@ -209,20 +217,15 @@ impl Target {
 
     /// Changes nothing, and leaves a receipt.
     pub async fn leave_receipt(&self) -> S3Result {
-        let (change, condition) = match format4::is_over(&self.gate) {
-            true => (Change::Nothing, Condition::default()),
-            false => (Change::Delete, format4::impossible()),
-        };
-        self.write(Try::new(change, condition)).await.map(drop)
+        self.write(Try::new(Change::Nothing, Condition::default())).await.map(drop)
     }
 
-    pub async fn write(&self, Try { change, condition, options, round, keep }: Try) -> S3Result<Outcome> {
-        let idempotency_key = round.map_or(self.large.idempotency_key(), |round| self.large.key_of_round(round));
-        let tells_if_kept =
-            matches!(change, Change::Put { .. }) && self.key.is_in(Space::User) && self.gate.format() >= Format::SIXTH;
+    pub async fn write(&self, Try { change, condition, options, keep }: Try) -> S3Result<Outcome> {
+        let idempotency_key = self.large.idempotency_key();
+        let tells_if_kept = matches!(change, Change::Put { .. }) && self.key.is_in(Space::User);
         let options = ReceiptOptions { lasts_long: true, is_late: self.is_late, tells_if_kept, ..options };
         let options = if idempotency_key.is_some() { options } else { options.without_receipt() };
-        let has_options = options != ReceiptOptions::default() && format4::is_over(&self.gate);
+        let has_options = options != ReceiptOptions::default();
         let write = Write::new(self.key.clone(), change, condition);
         self.large
             .write(Write { idempotency_key, options: has_options.then(|| options.into()), keep, ..write })
@@ -245,15 +248,13 @@ pub struct Try {
     pub change: Change,
     pub condition: Condition,
     pub options: ReceiptOptions,
-    /// Only for [format 4](format4).
-    pub round: Option<usize>,
     /// Without it, the leader goes by the rules.
     pub keep: Option<Box<Keep>>,
 }
 
 impl Try {
     pub fn new(change: Change, condition: Condition) -> Self {
-        Self { change, condition, options: ReceiptOptions::default(), round: None, keep: None }
+        Self { change, condition, options: ReceiptOptions::default(), keep: None }
     }
 }
 
@@ -263,7 +264,7 @@ pub struct Written {
     pub id: Option<VersionId>,
     pub modified_unix_ms: u64,
     pub is_marker: bool,
-    /// Unknown before format 6.
+    /// Unknown in a receipt from before format 6.
     pub is_kept: Option<bool>,
 }
 

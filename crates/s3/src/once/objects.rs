@@ -5,7 +5,7 @@ use crate::{
     call::{Call, bucket_of},
     catalog::no_such_bucket,
     conditions::{Conditions, precondition_failed},
-    error, format4,
+    error,
 };
 use oncekv_types::{Attributes, Change, Condition, Outcome, ReceiptOptions};
 use s3s::S3Result;
@@ -25,16 +25,9 @@ impl Call<'_> {
             return applied(outcome)?.ok_or_else(precondition_failed);
         }
         Box::pin(target.take_chosen_key()).await?;
-        let write = Try { options: options(digests), ..Try::new(change.clone(), conditions.for_store()) };
-        let outcome = match conditions.are_plain() || format4::is_over(&target.gate) {
-            true => Box::pin(self.write_object(target, write)).await?,
-            false => return Box::pin(self.write_in_rounds(target, change, conditions)).await,
-        };
-        match outcome {
+        let write = Try { options: options(digests), ..Try::new(change, conditions.for_store()) };
+        match Box::pin(self.write_object(target, write)).await? {
             Outcome::ConditionFailed { current } => Err(conditions.refusal(current.is_some())),
-            Outcome::IdempotencyMismatch => {
-                Box::pin(self.if_begun_in_format4(target, change, conditions, digests.is_some())).await
-            }
             outcome => applied(outcome)?.ok_or_else(mismatch),
         }
     }
@@ -48,8 +41,7 @@ impl Call<'_> {
         digests: Option<&Attributes>,
     ) -> S3Result<Outcome> {
         let options = ReceiptOptions { is_tentative: true, ..options(digests) };
-        let outcome = self.write_object(target, Try { options, ..Try::new(change, condition) }).await?;
-        format4::refuse_if_overtaken(target, outcome, false).await
+        self.write_object(target, Try { options, ..Try::new(change, condition) }).await
     }
 
     /// A put and the deletion of its bucket never both succeed, unless the object was deleted too.

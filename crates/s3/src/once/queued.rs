@@ -5,9 +5,9 @@
 
 use crate::call::{Call, is_from};
 use oncekv_gate::Gate;
-use oncekv_types::{Format, timeouts};
+use oncekv_types::timeouts;
 use std::{
-    sync::Mutex,
+    sync::OnceLock,
     time::{Duration, SystemTime},
 };
 
@@ -15,16 +15,14 @@ const _: () = assert!(
     crate::signature::age::SKEW.as_secs() + timeouts::REPEAT_TAKES.as_secs() <= timeouts::LONG_RECEIPT_LASTS.as_secs()
 );
 
-/// Since when this node has seen that retries leave long receipts, which they do from format 5 on.
+/// Since when this node has served. Before that, a retry may have left the short receipt of format 4.
 #[derive(Default)]
-pub struct LongReceipts(Mutex<Option<SystemTime>>);
+pub struct LongReceipts(OnceLock<SystemTime>);
 
 impl LongReceipts {
     /// Call it for each request.
-    pub fn since(&self, gate: &Gate) -> Option<SystemTime> {
-        let mut since = self.0.lock().expect("nothing panics under this lock");
-        *since = (gate.format() >= Format::FIFTH).then(|| since.unwrap_or_else(|| gate.time_of_day()));
-        *since
+    pub fn since(&self, gate: &Gate) -> SystemTime {
+        *self.0.get_or_init(|| gate.time_of_day())
     }
 }
 
@@ -36,6 +34,6 @@ impl Call<'_> {
             && ["aws-sdk-js/", "md/nodejs"].iter().all(|word| is_from(&self.headers, &[word]))
             && !self.headers.contains_key("idempotency-key")
             && !oncekv_gate::is_through_proxy(&self.headers)
-            && self.store.long_receipts.since(&self.store.gate).is_some_and(covers)
+            && covers(self.store.long_receipts.since(&self.store.gate))
     }
 }

@@ -8,13 +8,12 @@ use crate::{
     call::{Call, span},
     conditions::failed_on,
     error::{TOO_MANY_VERSIONS, failed},
-    format4,
 };
 use oncekv_types::{Error, FirstWrite, Outcome, ReceiptOptions, checksum};
 use s3s::{S3Error, S3ErrorCode, S3Result};
 
 /// Those that depend on what is stored. Any other comes again by itself, or tells the client to try again.
-pub const KEPT: [S3ErrorCode; 11] = [
+const KEPT: [S3ErrorCode; 11] = [
     S3ErrorCode::BadDigest,
     S3ErrorCode::EntityTooLarge,
     S3ErrorCode::EntityTooSmall,
@@ -45,14 +44,11 @@ impl Target {
         }
         let is_open = self.large.receipt().await.map_err(failed)?.is_none();
         let is_kept = KEPT.contains(error.code()) || error.code().as_str() == TOO_MANY_VERSIONS;
-        if is_open && is_kept && format4::is_over(&self.gate) {
+        if is_open && is_kept {
             Box::pin(self.take_chosen_key()).await?;
             self.keep(error.code()).await?;
         }
-        match format4::decides(self).await? {
-            true => Box::pin(self.settle_in_rounds(error)).await,
-            false => self.large.receipt().await.map_err(failed),
-        }
+        self.large.receipt().await.map_err(failed)
     }
 
     async fn keep(&self, code: &S3ErrorCode) -> S3Result<FirstWrite> {
@@ -68,8 +64,7 @@ impl Target {
         if first.outcome.or_error().is_err() || answer.is_some_and(|answer| answer == TOO_MANY_VERSIONS) {
             return Some(failed(Error::TooManyVersions));
         }
-        let code = answer.and_then(|answer| S3ErrorCode::from_bytes(answer.as_bytes()));
-        code.or_else(|| self.refusal_in_rounds(first)).map(refused_before)
+        answer.and_then(|answer| S3ErrorCode::from_bytes(answer.as_bytes())).map(refused_before)
     }
 
     /// For the write of a put or a delete. Its bucket may have just gone, or an earlier attempt may have found none.
@@ -103,15 +98,11 @@ impl Call<'_> {
         change: impl Future<Output = S3Result>,
     ) -> S3Result {
         let Some(once) = once else { return change.await };
-        let key = span(bucket, "").start;
-        let target = self.target(key.clone(), Some(format!("{}\n{once}", kept[0].as_str())));
+        let target = self.target(span(bucket, "").start, Some(format!("{}\n{once}", kept[0].as_str())));
         target.unless_refused().await?;
-        self.unless_flagged_refused(&key, once, kept).await?;
         let answer = change.await;
-        match answer.as_ref().err().filter(|refusal| kept.contains(refusal.code())) {
-            Some(refusal) if format4::is_over(&target.gate) => drop(target.keep(refusal.code()).await?),
-            Some(refusal) => self.flag_of_refusal(&key, once, refusal.code()).leave_receipt().await?,
-            None => {}
+        if let Some(refusal) = answer.as_ref().err().filter(|refusal| kept.contains(refusal.code())) {
+            target.keep(refusal.code()).await?;
         }
         answer
     }
@@ -122,6 +113,6 @@ fn failed_condition(first: &FirstWrite) -> Option<S3Error> {
     Some(failed_on(current.is_some()))
 }
 
-pub fn refused_before(code: S3ErrorCode) -> S3Error {
+fn refused_before(code: S3ErrorCode) -> S3Error {
     S3Error::with_message(code, "an earlier attempt at this call was refused so")
 }

@@ -19,7 +19,6 @@ use crate::{
     call::{Call, is_from},
     digests::md5_hex,
     error::{custom, failed},
-    write::TRIES,
 };
 use futures_util::future::try_join_all;
 use http::{StatusCode, header};
@@ -74,24 +73,12 @@ impl SharedId {
 
 impl Call<'_> {
     /// `None` unless the SDK numbers its attempts.
-    pub(super) async fn shared_id(
-        &self,
-        key: &Key,
-        is_onto_itself: bool,
-        size_bytes: Option<u64>,
-    ) -> S3Result<Option<Box<SharedId>>> {
+    pub(super) async fn shared_id(&self, key: &Key, size_bytes: Option<u64>) -> S3Result<Option<Box<SharedId>>> {
         let Some((id, is_retry)) = self.attempt() else { return Ok(None) };
         let body = (size_bytes, self.header("content-md5"), self.header("x-amz-content-sha256"));
         let name =
             md5_hex(format!("{id}\n{body:?}\n{:?}\n{}", self.header("x-amz-copy-source"), self.asked()).as_bytes());
-        let of_round = {
-            let name = name.clone();
-            move |round| (round < TRIES).then(|| format!("{round}\n{name}"))
-        };
-        let mut named = self.target(key.clone(), of_round(0));
-        if is_onto_itself {
-            named.large = named.large.or_in_rounds(of_round);
-        }
+        let named = self.target(key.clone(), Some(format!("0\n{name}")));
         let taker = named.large.receipt().await.map_err(failed)?;
         let has_resender = is_from(&self.headers, &["aws-sdk-cpp/"]) || oncekv_gate::is_through_proxy(&self.headers);
         let may_be_resent = !is_retry && has_resender && !self.is_streamed(size_bytes);

@@ -82,7 +82,7 @@ impl Call<'_> {
     pub async fn asked_version(&self, bucket: &str, text: Option<&str>) -> S3Result<Option<VersionId>> {
         match text.map(parse).transpose()? {
             Some(VersionId::Null) if self.versioning(bucket).await?.is_none() => Ok(None),
-            Some(id) => error::needs_format_5(&self.store.gate).map(|()| Some(id)),
+            Some(id) => Ok(Some(id)),
             None => Ok(None),
         }
     }

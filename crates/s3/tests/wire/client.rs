@@ -4,7 +4,7 @@ use oncekv_access::{Access, Credentials};
 use oncekv_gate::{Gate, Limits};
 use oncekv_s3::S3;
 use oncekv_sim::Embedded;
-use oncekv_types::{Format, Key, Outlook, Space, Span};
+use oncekv_types::{Key, Outlook, Space, Span};
 use ring::{digest, hmac};
 use s3s::dto::{Timestamp, TimestampFormat};
 use std::{
@@ -40,26 +40,8 @@ impl Server {
     }
 
     pub async fn start_within(limits: Limits, admin: Option<Credentials>, upload_lifetime: Option<Duration>) -> Self {
-        Self::launch(Format::NEWEST, limits, admin, upload_lifetime).await
-    }
-
-    pub async fn in_format(format: Format) -> Self {
-        Self::launch(format, Limits::default(), None, None).await
-    }
-
-    pub fn finish_upgrade(&self) {
-        self.store.finish_upgrade();
-        self.outlook.send_modify(|outlook| outlook.format = Format::NEWEST);
-    }
-
-    async fn launch(
-        format: Format,
-        limits: Limits,
-        admin: Option<Credentials>,
-        upload_lifetime: Option<Duration>,
-    ) -> Self {
-        let (store, gate) = (Embedded::in_format(format), Gate::new(limits, env!("CARGO_TARGET_TMPDIR").into()));
-        let outlook = watch::Sender::new(Outlook { format, ..Outlook::default() });
+        let (store, gate) = (Embedded::new(), Gate::new(limits, env!("CARGO_TARGET_TMPDIR").into()));
+        let outlook = watch::Sender::new(Outlook::default());
         gate.follow(outlook.subscribe());
         let access = match admin.clone() {
             Some(admin) => Access::required(store.clone(), admin),

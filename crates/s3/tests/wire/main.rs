@@ -13,22 +13,5 @@ mod receipts;
 mod refusals;
 mod retries;
 mod shared_ids;
-mod upgrades;
 mod uploads;
 mod version_ids;
-
-use oncekv_types::Format;
-
-/// For the tests of retries.
-const FORMAT: Format = Format::NEWEST;
-
-/// Those tests again, before an upgrade.
-#[path = "."]
-#[expect(clippy::duplicate_mod)]
-mod format4 {
-    const FORMAT: super::Format = super::Format::FOURTH;
-
-    mod refusals;
-    mod retries;
-    mod shared_ids;
-}

@@ -1,10 +1,7 @@
 //! From format 5 on, one receipt decides a call, and has its whole answer.
 
 use crate::{client::Server, refusals::KEYS, retries::outcome};
-use oncekv_types::{
-    Format,
-    timeouts::{LONG_RECEIPT_LASTS, RECEIPT_LASTS},
-};
+use oncekv_types::timeouts::{LONG_RECEIPT_LASTS, RECEIPT_LASTS};
 use std::time::Duration;
 
 #[tokio::test]
@@ -46,14 +43,12 @@ async fn a_failed_condition_stays_the_answer_when_the_bucket_is_gone() {
 
 #[tokio::test]
 async fn a_conditional_put_takes_one_call_to_the_store_whether_or_not_it_is_refused() {
-    for (format, calls) in [(Format::FOURTH, [2, 3]), (Format::NEWEST, [1, 1])] {
-        let server = Server::in_format(format).await;
-        let etag = server.put("/docs/a", "first").await.header("etag").unwrap().to_owned();
-        for (answer, calls) in ["200", "412 PreconditionFailed"].into_iter().zip(calls) {
-            let put = server.request("PUT", "/docs/a").header("if-match", &etag).body("next").call(answer);
-            let before = server.store.calls_for_users();
-            assert_eq!((&*outcome(&put).await, server.store.calls_for_users() - before), (answer, calls));
-        }
+    let server = Server::open().await;
+    let etag = server.put("/docs/a", "first").await.header("etag").unwrap().to_owned();
+    for answer in ["200", "412 PreconditionFailed"] {
+        let put = server.request("PUT", "/docs/a").header("if-match", &etag).body("next").call(answer);
+        let before = server.store.calls_for_users();
+        assert_eq!((&*outcome(&put).await, server.store.calls_for_users() - before), (answer, 1));
     }
 }
 

@@ -5,7 +5,7 @@ use crate::{
     retries::outcome,
     uploads::upload,
 };
-use oncekv_types::{Error, Format, Key, Space, Span};
+use oncekv_types::{Error, Key, Space, Span};
 
 /// Under a chosen key, and under an SDK's.
 pub const KEYS: [fn(Request) -> Request; 2] = [|it| it.header("idempotency-key", "job"), |it| it.call("job")];
@@ -21,7 +21,7 @@ async fn a_copy_stays_refused_when_its_source_becomes_fit() {
             ("/docs/a", "if-match", true, "412 PreconditionFailed"),
             ("part", "x-amz-copy-source-if-match", true, "412 PreconditionFailed"),
         ] {
-            let server = Server::in_format(super::FORMAT).await;
+            let server = Server::open().await;
             let part = format!("{}&partNumber=1", upload(&server, &[]).await.0);
             let copy = server.request("PUT", if target == "part" { &part } else { target });
             let copy = copy.header("x-amz-copy-source", "docs/a").header(condition, fit);
@@ -49,7 +49,7 @@ async fn a_copy_stays_refused_when_its_source_becomes_fit() {
 async fn a_completion_stays_refused_when_its_condition_or_its_part_becomes_fit() {
     for keyed in KEYS {
         for refusal in ["412 PreconditionFailed", "400 InvalidPart"] {
-            let server = Server::in_format(super::FORMAT).await;
+            let server = Server::open().await;
             let (target, parts) = upload(&server, &["part"]).await;
             let part = format!("{target}&partNumber=1");
             server.put(if refusal.starts_with("412") { "/docs/a" } else { &part }, "other").await;
@@ -67,7 +67,7 @@ async fn a_completion_stays_refused_when_its_condition_or_its_part_becomes_fit()
 #[tokio::test]
 async fn a_refusal_is_kept_on_a_full_store() {
     for (keyed, is_absent) in KEYS.into_iter().zip([true, false]) {
-        let server = Server::in_format(super::FORMAT).await;
+        let server = Server::open().await;
         let etag = server.put("/docs/a", "first").await.header("etag").unwrap().to_owned();
         server.request(if is_absent { "DELETE" } else { "PUT" }, "/docs/a").send().await;
         let delete = server.request("DELETE", "/docs/a").header("if-match", etag);
@@ -86,21 +86,16 @@ async fn a_refusal_is_kept_on_a_full_store() {
 #[tokio::test]
 async fn a_full_store_gives_no_refusal_that_it_cannot_keep() {
     for keyed in KEYS {
-        let server = Server::in_format(super::FORMAT).await;
+        let server = Server::open().await;
         let put = server.request("PUT", "/docs/b");
         let [copy, put] = [put.clone().header("x-amz-copy-source", "docs/a"), put.header("if-match", "*")];
-        // Format 4 keeps a refusal as a put, and judges a condition before it writes.
         let (full, absent) = ("507 InsufficientStorage", "404 NoSuchKey");
-        let [keyed_copy, plain_put, later] = match super::FORMAT {
-            Format::FOURTH => [full, absent, "200"],
-            _ => [absent, full, absent],
-        };
         server.store.fail_puts(Span::all(), Error::NoSpace);
-        assert_eq!([outcome(&keyed(copy.clone())).await, outcome(&copy).await], [keyed_copy, absent]);
-        assert_eq!([outcome(&put.clone().call("put")).await, outcome(&put).await], [full, plain_put]);
+        assert_eq!([outcome(&keyed(copy.clone())).await, outcome(&copy).await], [absent; 2]);
+        assert_eq!([outcome(&put.clone().call("put")).await, outcome(&put).await], [full; 2]);
         server.store.fail(None);
         server.put("/docs/a", "first").await;
-        assert_eq!(outcome(&keyed(copy)).await, later);
+        assert_eq!(outcome(&keyed(copy)).await, absent);
         server.put("/docs/b", "first").await;
         assert_eq!(outcome(&put.call("put")).await, "200");
     }
@@ -113,7 +108,7 @@ async fn a_call_stays_refused_when_its_bucket_is_made() {
         (format!("<CORSConfiguration>{rule}</CORSConfiguration>"), "<Delete><Object><Key>a</Key></Object></Delete>");
     for keyed in KEYS {
         for number in 0..9 {
-            let server = Server::in_format(super::FORMAT).await;
+            let server = Server::open().await;
             server.put("/docs/a", "other").await;
             let calls = [
                 server.request("PUT", "/new/a").body("mine"),
@@ -140,7 +135,7 @@ async fn a_call_stays_refused_when_its_bucket_is_made() {
 #[tokio::test]
 async fn a_call_that_changed_no_bucket_changes_none_later_even_on_a_full_store() {
     for keyed in KEYS {
-        let server = Server::in_format(super::FORMAT).await;
+        let server = Server::open().await;
         server.put("/docs/a", "text").await;
         server.store.fail_puts(Span::prefix(Key::user("docs/").unwrap()), Error::NoSpace);
         let [create, delete] = ["PUT", "DELETE"].map(|method| keyed(server.request(method, "/docs")));
@@ -155,7 +150,7 @@ async fn a_call_that_changed_no_bucket_changes_none_later_even_on_a_full_store()
 #[tokio::test]
 async fn an_applied_call_gets_its_answer_when_its_bucket_is_gone() {
     for keyed in KEYS {
-        let server = Server::in_format(super::FORMAT).await;
+        let server = Server::open().await;
         let calls = [
             server.request("PUT", "/docs/a").body("text"),
             server.request("PUT", "/docs/b").header("x-amz-copy-source", "docs/a"),

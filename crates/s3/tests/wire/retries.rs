@@ -17,7 +17,7 @@ pub fn attempt(server: &Server, method: &'static str, number: u32) -> Request {
 
 #[tokio::test]
 async fn a_retry_under_an_id_that_may_repeat_neither_applies_twice_nor_claims_another_call_s_success() {
-    let server = Server::in_format(super::FORMAT).await;
+    let server = Server::open().await;
     for (method, body, answer) in [("PUT", "first", "200"), ("DELETE", "", "204")] {
         let attempt = |number| attempt(&server, method, number).body(body);
         assert_eq!([outcome(&attempt(1)).await, outcome(&attempt(2)).await], [answer; 2]);
@@ -32,7 +32,7 @@ async fn a_retry_under_an_id_that_may_repeat_neither_applies_twice_nor_claims_an
 
 #[tokio::test]
 async fn calls_with_one_id_are_separate_writes_unless_the_sdk_s_ids_are_unique() {
-    let server = Server::in_format(super::FORMAT).await;
+    let server = Server::open().await;
     for agent in ["aws-sdk-cpp/1.11.587 ua/2.1", "aws-sdk-java/2.31.0", "aws-sdk-rust/1.3.0", "other"] {
         let forked = |method| attempt(&server, method, 1).unsigned_header("user-agent", agent);
         for body in ["running", "done", "running"] {
@@ -46,7 +46,7 @@ async fn calls_with_one_id_are_separate_writes_unless_the_sdk_s_ids_are_unique()
 
 #[tokio::test]
 async fn a_first_attempt_that_a_proxy_sends_again_gets_the_first_answer() {
-    let server = Server::in_format(super::FORMAT).await;
+    let server = Server::open().await;
     for (method, answer) in [("PUT", "200"), ("DELETE", "204")] {
         let etag = server.put("/docs/a", "first").await.header("etag").unwrap().to_owned();
         let write = server.request(method, "/docs/a").header("if-match", etag).call(method);
@@ -57,7 +57,7 @@ async fn a_first_attempt_that_a_proxy_sends_again_gets_the_first_answer() {
 
 #[tokio::test]
 async fn a_large_put_whose_condition_fails_is_refused_like_a_small_one() {
-    let server = Server::in_format(super::FORMAT).await;
+    let server = Server::open().await;
     server.put("/docs/a", "kept").await;
     let put = server.request("PUT", "/docs/a").header("if-match", "\"old\"").header("idempotency-key", "once");
     assert_eq!(outcome(&put.body(vec![1; 17 << 20])).await, "412 PreconditionFailed");
@@ -65,7 +65,7 @@ async fn a_large_put_whose_condition_fails_is_refused_like_a_small_one() {
 
 #[tokio::test]
 async fn a_retried_copy_gets_its_answer_whatever_has_become_of_its_source() {
-    let server = Server::in_format(super::FORMAT).await;
+    let server = Server::open().await;
     server.put("/docs/a", "first").await;
     let copy = server.request("PUT", "/docs/b").header("x-amz-copy-source", "docs/a").call("copy");
     let first = copy.clone().send().await.body;
@@ -78,7 +78,7 @@ async fn a_retried_copy_gets_its_answer_whatever_has_become_of_its_source() {
 
 #[tokio::test]
 async fn a_chosen_key_does_not_make_one_copy_stand_for_another() {
-    let server = Server::in_format(super::FORMAT).await;
+    let server = Server::open().await;
     for source in ["x", "y"] {
         server.put(&format!("/docs/{source}"), source).await;
         let copy = server.request("PUT", "/docs/b").header("x-amz-copy-source", format!("docs/{source}"));
@@ -89,7 +89,7 @@ async fn a_chosen_key_does_not_make_one_copy_stand_for_another() {
 
 #[tokio::test]
 async fn a_retried_copy_onto_itself_leaves_later_metadata() {
-    let server = Server::in_format(super::FORMAT).await;
+    let server = Server::open().await;
     for later in ["same", "other"] {
         server.put("/docs/a", "same").await;
         let copy = server.request("PUT", "/docs/a").header("x-amz-copy-source", "docs/a").call(later);
@@ -103,7 +103,7 @@ async fn a_retried_copy_onto_itself_leaves_later_metadata() {
 
 #[tokio::test]
 async fn only_the_completion_that_was_applied_gets_200_again() {
-    let server = Server::in_format(super::FORMAT).await;
+    let server = Server::open().await;
     let (target, both) = upload(&server, &[&"1".repeat(5 << 20), "end"]).await;
     let only_first = format!("{}</Part></CompleteMultipartUpload>", both.split_once("</Part>").unwrap().0);
     let complete = server.request("POST", &target).body(only_first);
@@ -127,7 +127,7 @@ async fn only_the_completion_that_was_applied_gets_200_again() {
 
 #[tokio::test]
 async fn a_completion_is_known_by_its_object_once_its_receipt_is_gone() {
-    let server = Server::in_format(super::FORMAT).await;
+    let server = Server::open().await;
     let (target, parts) = upload(&server, &["part"]).await;
     let complete = server.request("POST", &target).body(parts);
     let first = complete.clone().send().await.body;
@@ -137,7 +137,7 @@ async fn a_completion_is_known_by_its_object_once_its_receipt_is_gone() {
 
 #[tokio::test]
 async fn a_retried_part_or_abort_undoes_nothing() {
-    let server = Server::in_format(super::FORMAT).await;
+    let server = Server::open().await;
     for size in [1, 2 << 20] {
         let (target, _) = upload(&server, &[]).await;
         let part = |text: &str| server.request("PUT", &format!("{target}&partNumber=1")).body(text.repeat(size));
@@ -156,7 +156,7 @@ async fn a_retried_part_or_abort_undoes_nothing() {
 
 #[tokio::test]
 async fn a_retried_change_of_a_bucket_undoes_no_later_one() {
-    let server = Server::in_format(super::FORMAT).await;
+    let server = Server::open().await;
     let allow = |origin| {
         let rule = format!("<AllowedMethod>GET</AllowedMethod><AllowedOrigin>{origin}</AllowedOrigin>");
         server
@@ -181,7 +181,7 @@ async fn a_retried_change_of_a_bucket_undoes_no_later_one() {
 
 #[tokio::test]
 async fn an_attempt_that_was_held_for_longer_than_a_receipt_lasts_is_refused() {
-    let server = Server::in_format(super::FORMAT).await;
+    let server = Server::open().await;
     let put = server.request("PUT", "/docs/a").body("first");
     assert_eq!(outcome(&put.clone().call("held").signed_ago(310)).await, "403 RequestTimeTooSkewed");
     assert_eq!(server.get("/docs/a").await.outcome(), "404 NoSuchKey");
@@ -192,7 +192,7 @@ async fn an_attempt_that_was_held_for_longer_than_a_receipt_lasts_is_refused() {
 
 #[tokio::test]
 async fn a_first_attempt_that_its_retry_has_overtaken_undoes_no_later_write() {
-    let server = Server::in_format(super::FORMAT).await;
+    let server = Server::open().await;
     for (method, body, answer) in [("PUT", "first", "200"), ("DELETE", "", "204")] {
         let attempt = |number| attempt(&server, method, number).body(body);
         let overtaken = attempt(1).signed_ago(100);
@@ -208,7 +208,7 @@ async fn a_first_attempt_that_its_retry_has_overtaken_undoes_no_later_write() {
 
 #[tokio::test]
 async fn a_chosen_key_does_not_drop_a_copy_with_other_metadata() {
-    let server = Server::in_format(super::FORMAT).await;
+    let server = Server::open().await;
     server.put("/docs/a", "text").await;
     for target in ["/docs/a", "/docs/b"] {
         let copy = server.request("PUT", target).header("x-amz-copy-source", "docs/a").header("idempotency-key", "job");
@@ -226,7 +226,7 @@ async fn a_chosen_key_does_not_drop_a_copy_with_other_metadata() {
 
 #[tokio::test]
 async fn a_refused_write_stays_refused_when_its_etag_comes_back() {
-    let server = Server::in_format(super::FORMAT).await;
+    let server = Server::open().await;
     for (method, body) in [("PUT", "mine"), ("DELETE", "")] {
         for (meanwhile, refusal) in [("PUT", "412 PreconditionFailed"), ("DELETE", "404 NoSuchKey")] {
             let free = server.put("/docs/a", "free").await.header("etag").unwrap().to_owned();
@@ -242,7 +242,7 @@ async fn a_refused_write_stays_refused_when_its_etag_comes_back() {
 
 #[tokio::test]
 async fn a_retry_under_an_id_that_may_repeat_does_not_apply_again_if_its_body_outlasts_the_receipt() {
-    let server = Server::in_format(super::FORMAT).await;
+    let server = Server::open().await;
     // More than sockets buffer, so the server has begun on it by its last byte.
     let put = |number| attempt(&server, "PUT", number).header("x-amz-content-sha256", "UNSIGNED-PAYLOAD");
     let put = |number| put(number).body(vec![1; 40 << 20]);
@@ -257,7 +257,7 @@ async fn a_retry_under_an_id_that_may_repeat_does_not_apply_again_if_its_body_ou
 
 #[tokio::test]
 async fn one_idempotency_key_lets_one_of_two_puts_apply_though_only_one_has_a_condition() {
-    let server = Server::in_format(super::FORMAT).await;
+    let server = Server::open().await;
     for (key, conditional) in [("one", "first"), ("two", "second")] {
         server.put("/docs/a", "old").await;
         for (body, answer) in [("first", "200"), ("second", "422 IdempotentParameterMismatch"), ("first", "200")] {
@@ -271,7 +271,7 @@ async fn one_idempotency_key_lets_one_of_two_puts_apply_though_only_one_has_a_co
 #[tokio::test]
 async fn a_copy_is_no_repeat_of_a_put_or_a_delete_that_had_its_key() {
     for (method, body) in [("PUT", "first"), ("PUT", "other"), ("DELETE", "")] {
-        let server = Server::in_format(super::FORMAT).await;
+        let server = Server::open().await;
         server.put("/docs/source", "first").await;
         let keyed = |method| server.request(method, "/docs/a").header("idempotency-key", "job");
         keyed(method).body(body).send().await;

@@ -30,7 +30,7 @@ async fn outlasting_receipts(server: &Server, request: Request, calls: u64) -> S
 #[tokio::test]
 async fn a_retried_copy_or_short_put_that_outlasts_the_receipt_does_not_apply_again() {
     for is_copy in [true, false] {
-        let server = Server::in_format(super::FORMAT).await;
+        let server = Server::open().await;
         server.put("/docs/source", "first").await;
         let write = |number| match is_copy {
             true => attempt(&server, "PUT", number).header("x-amz-copy-source", "docs/source"),
@@ -48,7 +48,7 @@ async fn a_retried_copy_or_short_put_that_outlasts_the_receipt_does_not_apply_ag
 #[tokio::test]
 async fn a_retried_copy_is_not_applied_again_or_refused_for_what_has_become_of_its_source() {
     for (source, meanwhile) in [("source", "PUT"), ("source", "DELETE"), ("a", "PUT")] {
-        let server = Server::in_format(super::FORMAT).await;
+        let server = Server::open().await;
         server.put(&format!("/docs/{source}"), "first").await;
         let copy = |number| attempt(&server, "PUT", number).header("x-amz-copy-source", format!("docs/{source}"));
         let copy = |number| copy(number).header("x-amz-metadata-directive", "REPLACE").header("x-amz-meta-old", 1);
@@ -63,7 +63,7 @@ async fn a_retried_copy_is_not_applied_again_or_refused_for_what_has_become_of_i
 
 #[tokio::test]
 async fn forked_calls_at_once_with_other_bodies_all_succeed() {
-    let server = Server::in_format(super::FORMAT).await;
+    let server = Server::open().await;
     let put =
         |body: u8| attempt(&server, "PUT", 1).header("x-amz-content-sha256", "UNSIGNED-PAYLOAD").body([b'a' + body]);
     let answers = futures_util::future::join_all((0..20).map(|body| put(body).send())).await;
@@ -74,7 +74,7 @@ async fn forked_calls_at_once_with_other_bodies_all_succeed() {
 #[tokio::test]
 async fn a_first_attempt_that_libcurl_sends_again_is_a_retry_and_a_forked_call_is_not() {
     for (first_reuses, second_reuses) in [(true, false), (false, true), (true, true), (false, false)] {
-        let server = Server::in_format(super::FORMAT).await;
+        let server = Server::open().await;
         let delete = from_libcurl(&server, "DELETE");
         let delete = |reuses| if reuses { delete.clone().on_used_connection() } else { delete.clone() };
         assert_eq!(outcome(&delete(first_reuses)).await, "204");
@@ -87,7 +87,7 @@ async fn a_first_attempt_that_libcurl_sends_again_is_a_retry_and_a_forked_call_i
 
 #[tokio::test]
 async fn libcurl_s_resend_of_an_empty_put_is_a_retry() {
-    let server = Server::in_format(super::FORMAT).await;
+    let server = Server::open().await;
     let put = from_libcurl(&server, "PUT").unsigned_header("expect", "100-continue");
     assert_eq!(outcome(&put.clone().on_used_connection()).await, "200");
     server.put("/docs/a", "later").await;
@@ -96,7 +96,7 @@ async fn libcurl_s_resend_of_an_empty_put_is_a_retry() {
 
 #[tokio::test]
 async fn libcurl_s_resend_of_a_put_whose_100_continue_was_lost_is_a_retry() {
-    let server = Server::in_format(super::FORMAT).await;
+    let server = Server::open().await;
     let put = from_libcurl(&server, "PUT").unsigned_header("expect", "100-continue").body("first");
     assert_eq!(outcome(&put.clone().on_used_connection()).await, "200");
     server.put("/docs/a", "later").await;
@@ -106,7 +106,7 @@ async fn libcurl_s_resend_of_a_put_whose_100_continue_was_lost_is_a_retry() {
 #[tokio::test]
 async fn a_put_with_other_bytes_is_no_resend_though_it_may_have_one() {
     for (name, is_proxy) in [("x-forwarded-for", true), ("x-other", false)] {
-        let server = Server::in_format(super::FORMAT).await;
+        let server = Server::open().await;
         let put = from_libcurl(&server, "PUT").header("x-amz-content-sha256", "UNSIGNED-PAYLOAD");
         let put = put.unsigned_header(name, "192.0.2.1");
         let put = |body: &str, reuses| match reuses && !is_proxy {
@@ -126,7 +126,7 @@ async fn a_put_with_other_bytes_is_no_resend_though_it_may_have_one() {
 #[tokio::test]
 async fn libcurl_s_resend_through_a_proxy_is_a_retry_on_any_connection() {
     for (name, text, reuses) in [("connection", "close", false), ("x-forwarded-for", "192.0.2.1", true)] {
-        let server = Server::in_format(super::FORMAT).await;
+        let server = Server::open().await;
         let delete = |seconds| {
             let delete = from_libcurl(&server, "DELETE").signed_ago(seconds).unsigned_header(name, text);
             if reuses { delete.on_used_connection() } else { delete }
@@ -142,7 +142,7 @@ async fn libcurl_s_resend_through_a_proxy_is_a_retry_on_any_connection() {
 
 #[tokio::test]
 async fn a_proxy_s_own_resend_is_a_retry_whatever_the_sdk() {
-    let server = Server::in_format(super::FORMAT).await;
+    let server = Server::open().await;
     let put = attempt(&server, "PUT", 1).unsigned_header("user-agent", "aws-sdk-java/2.30.0").body("first");
     let put = put.signed_ago(0).unsigned_header("x-forwarded-for", "192.0.2.1");
     assert_eq!(outcome(&put).await, "200");

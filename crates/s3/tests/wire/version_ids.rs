@@ -7,11 +7,7 @@ async fn values_from_before_and_after_a_rule_are_listed_with_ids_of_their_own() 
     let server = Server::open().await;
     let admin = server.access.authenticate(&Default::default()).await.unwrap();
     server.put("/docs/plan", "first").await;
-    server
-        .access
-        .set_rule(&admin, "docs/", Some(Default::default()), None, oncekv_types::Format::NEWEST)
-        .await
-        .unwrap();
+    server.access.set_rule(&admin, "docs/", Some(Default::default()), None).await.unwrap();
     server.put("/docs/plan", "second").await;
     server.access.remove_rule(&admin, "docs/").await.unwrap();
     server.put("/docs/plan", "third").await;

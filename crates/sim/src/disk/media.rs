@@ -73,6 +73,8 @@ pub struct Media {
     pub formats: oncekv_types::Formats,
     pub forgotten: oncekv_types::ForgottenFolders,
     pub is_written_off: bool,
+    /// As in a [claim](oncekv_node::Claim). Only stories set it.
+    pub is_raised: bool,
 }
 
 pub(super) fn blocks_of(region: &Region) -> Range<usize> {

@@ -23,7 +23,6 @@ pub(super) async fn copy_and_move(client: &Client) {
     let value = client.fresh_body(600);
     let (head, body) = put_in_parts(&name(0), &value, 3);
     assert_eq!(once(client, head, body).await.status, 200, "wrong answer: a put was refused");
-    await_format_5(client).await;
     let mut holders = BTreeSet::from([0]);
     while client.goes_on(ms(100)..secs(12)).await {
         let from = client.dice().pick(&Vec::from_iter(holders.clone()));
@@ -48,13 +47,6 @@ pub(super) async fn copy_and_move(client: &Client) {
 }
 
 /// False if the faults end first. An upgrade can't be finished while a node is dead.
-pub(super) async fn await_format_5(client: &Client) -> bool {
-    let check = Exchange::http(Request::post("/v1/batch"), format!(r#"{{"check":"{}"}}"#, name(0)).into());
-    while client.goes_on(ms(100)..secs(1)).await && client.send(check.clone()).await.status != 200 {}
-    !client.is_calm()
-}
-
-/// The same, until every node has it.
 pub(super) async fn await_newest_format(client: &Client) -> bool {
     while client.goes_on(ms(100)..secs(1)).await && !client.ask(|cluster| cluster.is_upgraded()).await {}
     !client.is_calm()

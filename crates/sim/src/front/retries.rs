@@ -33,24 +33,12 @@ struct Told {
     outcome: String,
     etag: Option<String>,
     modified: Option<String>,
-    may_be_of_format_4: bool,
 }
 
 impl Told {
-    /// If a call began in format 4, its repeat may be refused for another reason, and that of a copy may lack the ETag.
-    fn agrees_with(&self, other: &Self) -> bool {
-        if !self.may_be_of_format_4 && !other.may_be_of_format_4 {
-            return self == other;
-        }
-        let is_same_copy = self.modified.is_some() && self.modified == other.modified;
-        (&self.outcome, &self.etag, &self.modified) == (&other.outcome, &other.etag, &other.modified)
-            || (self.outcome.starts_with('4') && other.outcome.starts_with('4'))
-            || (is_same_copy && (self.etag.is_none() || other.etag.is_none()))
-    }
-
-    fn of(answer: &Answer, may_be_of_format_4: bool) -> Self {
+    fn of(answer: &Answer) -> Self {
         let modified = answer.element("LastModified").map(Into::into);
-        Self { outcome: answer.outcome(), etag: answer.etag(), modified, may_be_of_format_4 }
+        Self { outcome: answer.outcome(), etag: answer.etag(), modified }
     }
 }
 
@@ -101,16 +89,15 @@ impl Owner<'_> {
     async fn call(&mut self, call: Call, refusal: Option<&str>, success: &str) -> Option<Option<Told>> {
         let (client, sent) = (self.client, self.client.now());
         let call = call.keyed(client);
-        let is_early = !client.ask(|cluster| cluster.is_upgraded()).await;
         let is_sent_twice = client.chance(25);
         let told = match is_sent_twice {
             true => {
                 let (one, other) = join(call.insist(client), call.insist(client)).await;
-                let [one, other] = [one?, other?].map(|answer| Told::of(&answer, is_early));
-                assert!(one.agrees_with(&other), "another answer: two attempts at {call:?} got {one:?} and {other:?}");
+                let [one, other] = [one?, other?].map(|answer| Told::of(&answer));
+                assert!(one == other, "another answer: two attempts at {call:?} got {one:?} and {other:?}");
                 one
             }
-            false => Told::of(&call.insist(client).await?, is_early),
+            false => Told::of(&call.insist(client).await?),
         };
         let (expected, objects) = (refusal.unwrap_or(success), &self.objects);
         assert!(told.outcome == expected, "wrong answer: {call:?} got {told:?}, not {expected}, with {objects:?}");
@@ -132,8 +119,8 @@ impl Owner<'_> {
     }
 
     async fn expect_again(&self, call: &Call, first: &Told) -> Option<()> {
-        let told = Told::of(&call.insist(self.client).await?, false);
-        assert!(told.agrees_with(first), "another answer: {call:?} got {first:?}, and its repeat {told:?}");
+        let told = Told::of(&call.insist(self.client).await?);
+        assert!(told == *first, "another answer: {call:?} got {first:?}, and its repeat {told:?}");
         Some(())
     }
 

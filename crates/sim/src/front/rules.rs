@@ -3,7 +3,7 @@
 use super::{
     PREFIX,
     client::{Client, Exchange},
-    copies::{await_format_5, once},
+    copies::once,
     large::url,
 };
 use crate::{ms, secs};
@@ -14,9 +14,6 @@ use serde_json::Value;
 /// It leaves no key behind.
 pub(super) async fn switch_history(client: Client) {
     let (prefix, key) = (format!("{PREFIX}rules/"), format!("{PREFIX}rules/draft"));
-    if !await_format_5(&client).await {
-        return;
-    }
     // The oldest first.
     let (mut expected, mut keeps) = (Vec::new(), false);
     while client.goes_on(ms(10)..secs(3)).await {

@@ -155,7 +155,7 @@ impl Cluster {
 
     fn ask_when_loaded(&mut self, request: Request, sequel: Sequel) {
         let node = self.any_node();
-        if !self.has_load() || !self.gives_points(node) {
+        if !self.has_load() || !self.machines[node].is_up() {
             return self.after(secs(1), move |cluster| cluster.ask_when_loaded(request, sequel));
         }
         let RequestId(id) = self.submit(node, request);

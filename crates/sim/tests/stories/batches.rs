@@ -6,14 +6,14 @@ mod faults;
 mod old_keys;
 mod stale_halves;
 
-use crate::{fill, in_format_4, members, route, spoil, tell, version};
+use crate::{fill, members, spoil, tell, version};
 use oncekv_service::{Answer, Request, Response};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_types::{
-    Action, Batch, BatchId, BatchOutcome, Condition, DeleteSpan, Error, Format, Key, Operation, Page, PageSize, Scan,
-    Space, Span, Write,
+    Action, Batch, BatchId, BatchOutcome, Condition, DeleteSpan, Error, Key, Operation, Page, PageSize, Scan, Space,
+    Span, Write,
 };
-use oncekv_wire::{Message, Op, Reply};
+use oncekv_wire::{Message, Op};
 
 const KEYS: usize = 96;
 
@@ -329,18 +329,6 @@ fn a_scan_since_now_gives_no_key_under_a_stream_of_batches() {
 }
 
 #[test]
-fn a_key_takes_a_batch_though_its_range_ends_just_after_it() {
-    tell(crate::versions::with_successors_as_bounds(), |cluster| {
-        ["k", "k\0z"].iter().for_each(|name| _ = version(cluster.put(0, name, 40_000)));
-        cluster.eventually("no split", |cluster| {
-            (route(cluster, &key("k")).range.span.end == key("k\0")).then_some(()).ok_or("none".into())
-        });
-        let puts = vec![put(cluster, "k", 40_000), put(cluster, "k\0z", 40_000)];
-        applied(cluster.call(0, batch(puts)));
-    });
-}
-
-#[test]
 fn a_full_disk_refuses_a_batch_of_puts_whole_and_takes_moves_and_deletes() {
     let mut shape = Shape::tiny();
     (shape.settings.range_max_bytes, shape.settings.placement.heavy_load_bytes_per_s) = (1 << 30, 1 << 40);
@@ -369,38 +357,5 @@ fn no_move_takes_a_base_to_a_key_that_a_purge_has_passed() {
         let moved = rename(cluster, "z", "b");
         applied(cluster.call(0, batch(vec![moved])));
         assert!(!keeps_earlier(cluster.get(0, "b")));
-    });
-}
-
-#[test]
-fn format_4_takes_no_batch() {
-    tell(in_format_4(Shape::default()), |cluster| {
-        let operations = vec![put(cluster, "k", 100)];
-        assert_eq!(cluster.call(0, batch(operations)), Err(Error::Unavailable));
-    });
-}
-
-#[test]
-fn a_leader_that_has_not_heard_of_format_5_prepares_no_batch() {
-    tell(in_format_4(Shape { nodes: 6, founders: 6, ..Shape::tiny() }), |cluster| {
-        fill(cluster, 0, 0..KEYS, 8000);
-        crate::tombstones::install_format_5(cluster);
-        cluster.sleep(secs(30));
-        cluster.script.orders = Some(Vec::new());
-        cluster.sleep(secs(5));
-        let home = Load::key(KEYS - 1);
-        let ahead = [members(cluster, &home)[0], crate::members_of(cluster, &Key::default())[0]];
-        let other = (0..KEYS).map(Load::key).find(|other| !ahead.contains(&members(cluster, other)[0])).unwrap();
-        cluster.script.alter = Some(Box::new(move |to, message| match message {
-            Message::Return { result: Ok(Reply::Update(it)), .. } if !ahead.contains(&to) => {
-                it.formats.active = Format::FOURTH
-            }
-            _ => {}
-        }));
-        crate::tombstones::require_format_5(cluster);
-        cluster.sleep(secs(20));
-        assert_eq!(cluster.machines[ahead[0]].media().formats.active, Format::FIFTH);
-        let deletes = [&other, &home].map(|name| Operation::new(key(name), Action::Delete));
-        assert_eq!(cluster.call(ahead[0], batch(deletes.into())), Err(Error::Unavailable));
     });
 }

@@ -1,11 +1,9 @@
 //! Scans since a point, and readers that wait for a change.
 
 use crate::{
-    fill, in_format_4, members,
+    fill, members,
     reshaping::{HIGH, LOW, order, range_of, split},
-    tell,
-    tombstones::{install_format_5, require_format_5},
-    version,
+    tell, version,
 };
 use oncekv_node::RequestId;
 use oncekv_service::{Order, Request, Response};
@@ -174,20 +172,6 @@ fn a_forced_recovery_ends_every_point_even_one_whose_stamps_are_ahead() {
         }
         version(cluster.put(0, "new", 100));
         assert_eq!(changes(cluster, &mut reader), ["new"]);
-    });
-}
-
-#[test]
-fn the_first_point_after_an_upgrade_is_good_though_no_range_has_been_written_since() {
-    tell(in_format_4(Shape::tiny()), |cluster| {
-        fill(cluster, 0, 0..48, 5000);
-        install_format_5(cluster);
-        require_format_5(cluster);
-        cluster.sleep(secs(20));
-        let mut reader = reader_of(cluster, "");
-        cluster.delete(0, "000/1").unwrap();
-        version(cluster.put(0, "005/1", 100));
-        assert_eq!(changes(cluster, &mut reader), ["-000/1", "005/1"]);
     });
 }
 

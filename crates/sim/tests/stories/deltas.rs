@@ -202,7 +202,7 @@ fn a_new_photo_does_not_read_the_one_that_it_replaces() {
 /// What the node gives for a range of "k", with room for this much.
 fn get_range(cluster: &mut Cluster, node: usize, bytes: &Range<usize>, room_bytes: u32) -> Option<Value> {
     let range = Some(ByteRange::between(bytes.start as u64, Some(bytes.end as u64 - 1)));
-    match cluster.call(node, Request::GetWithin { key: Key::new(Space::User, "k"), room_bytes, range, receipt: None }) {
+    match cluster.call(node, Request::GetWithin { key: Key::new(Space::User, "k"), room_bytes, range }) {
         Ok(Response::Found { value, .. }) => value,
         other => panic!("{bytes:?} gave {other:?}"),
     }

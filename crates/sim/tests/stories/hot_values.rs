@@ -10,7 +10,7 @@ const SIZE_BYTES: usize = 100_000;
 
 fn read(cluster: &mut Cluster, node: usize) -> Answer {
     let key = Key::user("k").unwrap();
-    cluster.call(node, Request::GetWithin { key, room_bytes: u32::MAX, range: None, receipt: None })
+    cluster.call(node, Request::GetWithin { key, room_bytes: u32::MAX, range: None })
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! A revocation holds in every process once it is acknowledged, though two of them run under one name.
 
-use crate::{in_format_4, tell};
+use crate::tell;
 use http::Request;
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
 use oncekv_types::RangeId;
@@ -59,15 +59,13 @@ fn a_revocation_waits_for_no_lease_while_every_process_answers() {
 
 #[test]
 fn a_revocation_outlasts_the_lease_of_a_second_process_under_a_name() {
-    for shape in [in_format_4(with_namesakes()), with_namesakes()] {
-        tell(shape, |cluster| {
-            let token = create_key(cluster);
-            let second = lease_to_namesake(cluster, &token);
-            assert_eq!(revoke(cluster, &token), 204);
-            assert!(!takes_key(cluster, second, &token));
-            cluster.stop_servers();
-        });
-    }
+    tell(with_namesakes(), |cluster| {
+        let token = create_key(cluster);
+        let second = lease_to_namesake(cluster, &token);
+        assert_eq!(revoke(cluster, &token), 204);
+        assert!(!takes_key(cluster, second, &token));
+        cluster.stop_servers();
+    });
 }
 
 #[test]

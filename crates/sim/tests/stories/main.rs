@@ -47,7 +47,6 @@ mod spans;
 mod stand_ins;
 mod tombstones;
 mod two_histories;
-#[cfg(feature = "next-format")]
 mod upgrades;
 mod versions;
 mod vouching;
@@ -71,18 +70,15 @@ fn tell(shape: Shape, story: impl Fn(&mut Cluster)) {
     }
 }
 
-fn in_format_4(mut shape: Shape) -> Shape {
-    shape.settings.release.newest_format = oncekv_types::Format::FOURTH;
+/// As a cluster is until its upgrade is finished.
+fn in_oldest_format(mut shape: Shape) -> Shape {
+    shape.settings.release.newest_format = oncekv_types::Format::OLDEST;
     shape
 }
 
-/// For a promise that an earlier format keeps in another way.
+/// For a promise that an earlier format may keep in another way.
 fn tell_in_every_format(shape: Shape, story: impl Fn(&mut Cluster)) {
-    for format in [oncekv_types::Format::FOURTH, oncekv_types::Format::FIFTH] {
-        let mut shape = shape.clone();
-        shape.settings.release.newest_format = format;
-        tell(shape, &story);
-    }
+    tell(in_oldest_format(shape.clone()), &story);
     tell(shape, story);
 }
 

@@ -7,7 +7,7 @@ use crate::{
 };
 use oncekv_replication::Command;
 use oncekv_sim::{Cluster, Cut, Load, Media, Shape, ms, secs};
-use oncekv_types::{Epoch, Error, Format, Key, Role, Version};
+use oncekv_types::{Epoch, Error, Key, Role, Version};
 use oncekv_wire::{Body, GroupMessage, Message};
 use std::{cell::Cell, rc::Rc};
 
@@ -364,39 +364,5 @@ fn restarts_of_the_others_do_not_put_off_a_suspension() {
         cluster.sleep(secs(20));
         reboot(cluster, b);
         assert!(time_to_write(cluster, b, "k") < secs(4));
-    });
-}
-
-/// It has rebooted in format 5, and still lacks entries. No peer hears of the number that format 6 gives its epoch.
-#[test]
-fn a_node_that_is_killed_as_format_6_begins_is_not_taken_for_an_old_copy() {
-    let mut shape = Shape::default();
-    shape.settings.release.newest_format = Format::FIFTH;
-    tell(shape, |cluster| {
-        cluster.nodes().for_each(|node| cluster.upgrade(node));
-        cluster.wait_until_healthy();
-        cluster.script.orders = Some(Vec::new());
-        cluster.cut_power(1);
-        time_to_write(cluster, 0, "k");
-        let (written, range) = (version(cluster.put(0, "k", 500)), range_of(cluster, "k").id);
-        cluster.script.censor = Some(Box::new(move |from, to, message| match message {
-            Message::Group(GroupMessage { body: Body::InquireReply { log, .. }, .. }) => {
-                assert!(from != 1 || !log.has_gap, "n1 takes its disk for old");
-                false
-            }
-            Message::Group(it) => to == 1 && it.range == range && matches!(it.body, Body::Append { .. }),
-            _ => from == 1 && matches!(message, Message::Ping { progress: Some(it), .. } if it.number.is_some()),
-        }));
-        cluster.start(1);
-        cluster.sleep(secs(2));
-        cluster.finish_upgrade();
-        cluster.sleep(ms(500));
-        [1, 2].into_iter().for_each(|node| cluster.kill(node));
-        cluster.swap_disk(2, None);
-        [1, 2].into_iter().for_each(|node| cluster.start(node));
-        cluster.sleep(secs(2));
-        cluster.script = Default::default();
-        cluster.wait_until_healthy();
-        assert_eq!(version(cluster.get(0, "k")), written);
     });
 }

@@ -1,9 +1,8 @@
 //! Retries, races and scans, across changes of leader.
 
-use crate::{members, members_of, route, tell, time_to_write, version};
-use oncekv_service::{Order, Request, Response};
+use crate::{members, members_of, tell, time_to_write, version};
+use oncekv_service::{Request, Response};
 use oncekv_sim::{Cut, Load, Shape, ms, secs, us};
-use oncekv_storage::disk::Job;
 use oncekv_types::{
     Condition, DeleteSpan, Error, Key, Limit, Moment, NameHash, Outcome, Permit, Space, Span, TableCopy, Write,
 };
@@ -209,30 +208,6 @@ fn a_leader_refuses_a_permit_that_it_knows_to_be_void_and_owns_up_to_those_that_
         assert_eq!(cluster.call(stale, put(ada, 1)), Err(Error::Revoked));
         assert_eq!(version(cluster.get(stale, "k")), last);
         version(cluster.call(stale, put(bob, 2)));
-    });
-}
-
-#[test]
-fn a_write_whose_time_ran_out_on_a_busy_leader_that_handed_over_is_not_told_that_nobody_leads() {
-    let mut shape = Shape::default();
-    // In format 5 the members would call the attempt void at once, in time for another.
-    shape.settings.release.newest_format = oncekv_types::Format::FOURTH;
-    shape.settings.storage.cache_bytes = 0;
-    tell(shape, |cluster| {
-        cluster.script.orders = Some(Vec::new());
-        version(cluster.put(0, "k", 20_000));
-        let [leader, heir, other] = members(cluster, "k");
-        let range = route(cluster, &Key::new(Space::User, "k")).range.id;
-        cluster.sleep(secs(1));
-        // Too long for a tail, so the leader has to read the value.
-        let append = cluster.append("k", 100_000);
-        cluster.script.drag = Some(Box::new(|_, job| ms(if matches!(job, Job::Read(_)) { 4500 } else { 0 })));
-        let sent = cluster.submit(other, Request::Write(append));
-        cluster.sleep(ms(100));
-        cluster.script.orders = Some(vec![Order::Lead { range, to: cluster.id(heir) }]);
-        assert_eq!(cluster.wait(sent), Err(Error::Overloaded(Limit::RangeChange)));
-        assert_ne!(members(cluster, "k")[0], leader);
-        cluster.script = Default::default();
     });
 }
 

@@ -1,6 +1,6 @@
 //! A replaced folder is retired once its successor is whole, and never sooner.
 
-use crate::{fill, in_format_4, members, tell, time_to_write, version};
+use crate::{fill, in_oldest_format, members, tell, time_to_write, version};
 use oncekv_service::{Health, Request};
 use oncekv_sim::{Cluster, Cut, Load, Media, Shape, ms, secs};
 use oncekv_storage::disk::Job;
@@ -20,6 +20,11 @@ fn replace(cluster: &mut Cluster, node: usize) -> usize {
     cluster.sleep(secs(1));
     cluster.wait_until_healthy();
     successor
+}
+
+/// Makes it a folder that was replaced before format 5: none has retired it, and its node has just raised it.
+fn as_raised(media: &mut Media) {
+    (media.id, media.is_raised) = (media.id ^ 1 << 40, true);
 }
 
 fn written_off(cluster: &Cluster) -> Vec<usize> {
@@ -70,18 +75,17 @@ fn two_machines_that_were_replaced_in_turn_serve_nothing_beside_their_crashed_su
 
 #[test]
 fn two_machines_that_were_replaced_in_format_4_serve_nothing_after_the_upgrade() {
-    tell(in_format_4(Shape::default()), |cluster| {
+    tell(Shape::default(), |cluster| {
         version(cluster.put(0, "k", 9000));
         let successors = [1, 2].map(|node| replace(cluster, node));
-        assert!(cluster.machines[0].media().forgotten.is_empty(), "release 0.4.0 would heed that after a rollback");
-        finish_upgrade(cluster);
+        [1, 2].into_iter().for_each(|node| as_raised(&mut cluster.machines[node].media()));
         return_beside_crashed_successors(cluster, successors);
     });
 }
 
 #[test]
 fn a_member_s_disk_from_before_the_upgrade_catches_up() {
-    tell(in_format_4(Shape::default()), |cluster| {
+    tell(in_oldest_format(Shape::default()), |cluster| {
         let image = cluster.image(1);
         finish_upgrade(cluster);
         let written = version(cluster.put(0, "k", 9000));
@@ -105,7 +109,7 @@ fn format_after_a_while(cluster: &mut Cluster, node: usize) -> (Format, Certaint
 
 #[test]
 fn a_node_on_a_disk_from_before_the_upgrade_claims_no_format_until_a_peer_greets_it() {
-    tell(in_format_4(Shape::default()), |cluster| {
+    tell(in_oldest_format(Shape::default()), |cluster| {
         let image = cluster.image(1);
         finish_upgrade(cluster);
         cluster.swap_disk(1, Some(image));
@@ -116,33 +120,33 @@ fn a_node_on_a_disk_from_before_the_upgrade_claims_no_format_until_a_peer_greets
 
         [0, 2].into_iter().for_each(|node| cluster.start(node));
         assert_eq!(format_after_a_while(cluster, 1), (Format::NEWEST, Certainty::Confirmed));
-        assert_eq!(cluster.machines[1].media().formats.required, Format::FOURTH, "only placement's word is stored");
+        assert_eq!(cluster.machines[1].media().formats.required, Format::OLDEST, "only placement's word is stored");
         cluster.script.censor = None;
     });
 }
 
 #[test]
-fn a_node_is_sure_of_format_4_only_while_placement_says_that_no_upgrade_has_begun() {
-    tell(in_format_4(Shape::default()), |cluster| {
+fn a_node_is_sure_of_the_old_format_only_while_placement_says_that_no_upgrade_has_begun() {
+    tell(in_oldest_format(Shape::default()), |cluster| {
         (0..3).for_each(|node| cluster.upgrade(node));
-        assert_eq!(format_after_a_while(cluster, 1), (Format::FOURTH, Certainty::Confirmed));
+        assert_eq!(format_after_a_while(cluster, 1), (Format::OLDEST, Certainty::Confirmed));
         [0, 2].into_iter().for_each(|node| cluster.kill(node));
-        assert_eq!(format_after_a_while(cluster, 1), (Format::FOURTH, Certainty::Presumed));
+        assert_eq!(format_after_a_while(cluster, 1), (Format::OLDEST, Certainty::Presumed));
         cluster.start(0);
-        assert_eq!(format_after_a_while(cluster, 1), (Format::FOURTH, Certainty::Confirmed));
+        assert_eq!(format_after_a_while(cluster, 1), (Format::OLDEST, Certainty::Confirmed));
         cluster.call(0, Request::RequireFormat(Format::NEWEST)).unwrap();
-        assert_eq!(format_after_a_while(cluster, 1), (Format::FOURTH, Certainty::Presumed));
+        assert_eq!(format_after_a_while(cluster, 1), (Format::OLDEST, Certainty::Presumed));
     });
 }
 
 #[test]
-fn a_disk_that_was_replaced_before_the_upgrade_is_turned_away_though_the_system_range_waits_for_its_name() {
-    tell(in_format_4(Shape::default()), |cluster| {
-        let replaced = cluster.swap_disk(2, None);
+fn a_disk_that_was_replaced_in_format_4_is_turned_away_though_the_system_range_waits_for_its_name() {
+    tell(Shape::default(), |cluster| {
+        let mut replaced = cluster.swap_disk(2, None);
+        as_raised(&mut replaced);
         cluster.start(2);
         cluster.sleep(secs(1));
         cluster.wait_until_healthy();
-        finish_upgrade(cluster);
         let written = version(cluster.put(0, "k", 9000));
         cluster.sleep(secs(60));
 

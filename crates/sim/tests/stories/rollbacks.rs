@@ -208,42 +208,6 @@ fn a_vouch_for_old_disks_ends_the_points_that_saw_what_they_lack_though_a_node_r
     }
 }
 
-#[test]
-fn a_point_from_just_after_format_4_outlasts_a_merge_with_a_range_that_had_no_stamps_yet() {
-    crate::tell(crate::in_format_4(Shape::default()), |cluster| {
-        split(cluster);
-        cluster.nodes().for_each(|node| cluster.upgrade(node));
-        cluster.finish_upgrade();
-        let mut reader = Reader::new(Span::prefix(Key::new(Space::User, LOW)));
-        cluster.pass(0, &mut reader).unwrap();
-        merge(cluster);
-        assert_eq!(cluster.pass(0, &mut reader), Ok(Vec::new()));
-    });
-}
-
-#[test]
-fn a_point_from_just_after_format_4_outlasts_a_merge_with_a_range_that_froze_before() {
-    crate::tell(crate::in_format_4(Shape::default()), |cluster| {
-        let (merge, upper) = split(cluster);
-        cluster.nodes().for_each(|node| cluster.upgrade(node));
-        cluster.wait_until_healthy();
-        let is_freezing = Rc::new(Cell::new(false));
-        let seen = is_freezing.clone();
-        cluster.script.censor = Some(Box::new(move |_, _, message| {
-            seen.set(seen.get() || carries(message, |command| matches!(command, Command::Freeze { .. })));
-            seen.get() && matches!(message, Message::Group(it) if it.range == upper)
-        }));
-        order(cluster, merge, |_| is_freezing.get());
-        cluster.finish_upgrade();
-        let mut reader = Reader::new(Span::prefix(Key::new(Space::User, LOW)));
-        cluster.pass(0, &mut reader).unwrap();
-        cluster.script.censor = None;
-        cluster.sleep(secs(5));
-        assert_ne!(range_of(cluster, HIGH).id, upper);
-        assert_eq!(cluster.pass(0, &mut reader), Ok(Vec::new()));
-    });
-}
-
 /// The disks are copied between a batch's two steps. Its home lies outside the reader's span, whose range has yet to carry it out.
 #[test]
 fn a_point_that_saw_a_batch_early_ends_with_a_rollback_that_undoes_it_and_outlasts_a_plain_stop() {

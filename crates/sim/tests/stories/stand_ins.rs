@@ -2,7 +2,7 @@
 
 mod lasting_faults;
 
-use crate::{fill, in_format_4, members, route, spoil, tell, time_to_write, version};
+use crate::{fill, members, route, spoil, tell, time_to_write, version};
 use oncekv_service::{Health, Order, Request, Response, Setback};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_storage::disk::Job;
@@ -278,16 +278,14 @@ fn a_stand_in_helps_to_commit_a_delta_on_a_base_that_it_lacks() {
 }
 
 #[test]
-fn none_stands_in_for_a_node_that_has_stopped_cleanly_or_before_format_5() {
-    for (shape, stop) in [(shape(), Cluster::stop as fn(&mut Cluster, usize)), (in_format_4(shape()), Cluster::kill)] {
-        tell(shape, |cluster| {
-            let [.., away] = members(cluster, "k");
-            stop(cluster, away);
-            cluster.sleep(secs(70));
-            let range = range(cluster);
-            assert_eq!((range.suspended().count(), range.members.len()), (1, 3));
-        });
-    }
+fn none_stands_in_for_a_node_that_has_stopped_cleanly() {
+    tell(shape(), |cluster| {
+        let [.., away] = members(cluster, "k");
+        cluster.stop(away);
+        cluster.sleep(secs(70));
+        let range = range(cluster);
+        assert_eq!((range.suspended().count(), range.members.len()), (1, 3));
+    });
 }
 
 #[test]

@@ -1,10 +1,10 @@
 //! Stamps and tombstones: how they begin in an upgrade, travel with a copy, and are erased.
 
-use crate::{fill, in_format_4, members, tell, version};
+use crate::{members, tell, version};
 use oncekv_service::{Request, Response};
-use oncekv_sim::{Cluster, Load, Nemesis, Shape, ms, secs};
-use oncekv_types::{Format, Item, Key, Span, Stamp, Write};
-use oncekv_wire::{Body, Message, Op, Reply, RowKind};
+use oncekv_sim::{Cluster, Shape, ms, secs};
+use oncekv_types::{Item, Key, Span, Stamp, Write};
+use oncekv_wire::{Message, Op, Reply, RowKind};
 use std::{cell::Cell, rc::Rc};
 
 fn put(cluster: &mut Cluster, key: &str) -> Item {
@@ -39,22 +39,6 @@ fn horizon(cluster: &mut Cluster) -> Stamp {
 fn purge_tombstones(cluster: &mut Cluster) {
     let span = Span::prefix(Key::user("k").unwrap());
     assert!(matches!(cluster.call(0, Request::DropBases(span)), Ok(Response::Step(_))));
-}
-
-pub fn install_format_5(cluster: &mut Cluster) {
-    for node in cluster.nodes() {
-        cluster.stop(node);
-        assert!(cluster.run_until(secs(20), |cluster| !cluster.machines[node].is_up()));
-        cluster.machines[node].settings.release.newest_format = Format::FIFTH;
-        cluster.start(node);
-        cluster.wait_until_healthy();
-    }
-    cluster.shape.settings.release.newest_format = Format::FIFTH;
-}
-
-pub fn require_format_5(cluster: &mut Cluster) {
-    let require = |cluster: &mut Cluster| cluster.call(0, Request::RequireFormat(Format::FIFTH));
-    cluster.eventually("not required", |cluster| require(cluster).map_err(|error| error.to_string()));
 }
 
 #[test]
@@ -92,91 +76,6 @@ fn a_date_that_was_read_does_not_hold_for_an_older_value_that_is_restored() {
         version(cluster.call(0, Request::Write(write)));
         let Ok(Response::Found { item, .. }) = cluster.get(0, "k") else { panic!("it is gone") };
         assert!(second(&item) == seen - 3600 && !item.is_unmodified_since(seen), "{seen} {item:?}");
-    });
-}
-
-#[test]
-fn the_dates_of_format_4_do_not_hold_for_the_values_of_format_5() {
-    tell(in_format_4(Shape::default()), |cluster| {
-        set_clocks(cluster, 200_000);
-        let old = ["k", "l"].map(|key| put(cluster, key));
-        cluster.delete(0, "k").unwrap();
-        set_clocks(cluster, 0);
-        install_format_5(cluster);
-        require_format_5(cluster);
-        while put(cluster, "m").stamped.is_none() {
-            cluster.sleep(ms(100));
-        }
-        for (old, new) in old.iter().zip(["k", "l"].map(|key| put(cluster, key))) {
-            assert!(old.stamped.is_none() && !new.is_unmodified_since(second(old)), "{old:?} {new:?}");
-        }
-    });
-}
-
-#[test]
-fn a_new_leader_that_is_behind_on_the_format_puts_no_unstamped_value_over_a_stamped_one() {
-    tell(in_format_4(Shape::default()), |cluster| {
-        install_format_5(cluster);
-        // Placement spreads the leaders again.
-        cluster.sleep(secs(30));
-        let [leader, follower, third] = members(cluster, "k");
-        cluster.script.alter = Some(Box::new(move |to, message| {
-            if let Message::Return { result: Ok(Reply::Update(update)), .. } = message
-                && to != leader
-            {
-                update.formats.active = Format::FOURTH;
-            }
-        }));
-        require_format_5(cluster);
-        assert!(
-            cluster.run_until(secs(20), |cluster| cluster.machines[leader].media().formats.active == Format::FIFTH)
-        );
-        cluster.sleep(ms(100));
-        // Only one that is behind gets the first stamped entry, and doesn't hear that it has committed.
-        let is_behind = |&node: &usize| cluster.machines[node].media().formats.active == Format::FOURTH;
-        let heir = [follower, third].into_iter().find(is_behind).expect("only placement's node can know better");
-        cluster.script.censor = Some(Box::new(move |from, to, message| {
-            let has_entries = |body: &Body| matches!(body, Body::Append { entries, .. } if !entries.is_empty());
-            from == leader && matches!(message, Message::Group(it) if to != heir || !has_entries(&it.body))
-        }));
-        version(cluster.put(leader, "k", 100));
-        let first = cluster.get(leader, "k");
-        assert!(matches!(&first, Ok(Response::Found { item, .. }) if item.stamped.is_some()), "{first:?}");
-        cluster.kill(leader);
-        cluster.sleep(ms(20));
-        cluster.script.censor = None;
-        let puts = [follower, third].map(|node| {
-            cluster.machines[node].disk_time = ms(50)..ms(60);
-            let write = cluster.write("k", Some(100));
-            cluster.submit(node, Request::Write(write))
-        });
-        puts.into_iter().for_each(|put| _ = version(cluster.wait(put)));
-        let Ok(Response::Found { item, .. }) = cluster.get(follower, "k") else { panic!("it is gone") };
-        assert!(item.stamped.is_some(), "{item:?}");
-    });
-}
-
-#[test]
-fn stamps_begin_while_ranges_split_merge_and_fail_over() {
-    tell(in_format_4(Shape::tiny()), |cluster| {
-        fill(cluster, 0, 0..60, 3000);
-        install_format_5(cluster);
-        let (gap, keys, value_bytes) = (ms(2)..ms(20), 0..60, 100..4000);
-        let (write_percent, delete_percent, edit_percent, scan_percent) = (50, 30, 10, 10);
-        cluster.set_load(Some(Load {
-            gap,
-            keys,
-            write_percent,
-            delete_percent,
-            edit_percent,
-            batch_percent: 0,
-            scan_percent,
-            value_bytes,
-        }));
-        cluster.meddling_until = cluster.now + secs(10);
-        cluster.sleep(secs(2));
-        require_format_5(cluster);
-        Nemesis::default().rampage(cluster);
     });
 }
 

@@ -1,19 +1,17 @@
-//! Upgrades to the made-up next release. Run with `--features next-format`.
+//! Upgrades from the release before this one, which is played by this one with its formats capped.
 
 use crate::{tell, version};
 use oncekv_node::RequestId;
-use oncekv_replication::Proposal;
 use oncekv_service::Request;
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
-use oncekv_types::{Change, Format, Formats, Key, PageSize, Release, Scan, Space, Span, Unsupported, format};
-use oncekv_wire::{Body, GroupMessage, Message};
+use oncekv_types::{Format, Formats, Key, PageSize, Release, Scan, Space, Span, Unsupported};
 use std::{cell::RefCell, collections::BTreeSet, rc::Rc};
 
-const NEXT: Format = Format::NEWEST;
-const THIS: Format = Format(NEXT.0 - 1);
+const NEW: Format = Format::NEWEST;
+const OLD: Format = Format(NEW.0 - 1);
 
 fn old() -> Release {
-    Release { name: "old".into(), newest_format: THIS, ..Release::this() }
+    Release { name: "old".into(), newest_format: OLD, ..Release::this() }
 }
 
 fn shape(nodes: usize, zones: usize) -> Shape {
@@ -29,27 +27,12 @@ struct Traffic {
     draining: BTreeSet<usize>,
     ended: bool,
     sent: Vec<(usize, RequestId)>,
-    /// Entries that an old release would refuse.
-    new_commands: usize,
-    new_fields: usize,
 }
 
 type Shared = Rc<RefCell<Traffic>>;
 
 fn begin_traffic(cluster: &mut Cluster) -> Shared {
     let traffic = Shared::default();
-    let seen = traffic.clone();
-    cluster.script.censor = Some(Box::new(move |_, _, message| {
-        if let Message::Group(GroupMessage { body: Body::Append { entries, .. }, .. }) = message {
-            for command in entries.iter().map(|entry| &entry.command).filter(|command| !command.is_empty()) {
-                let (is_known, is_whole) =
-                    (format::decode::<Proposal>(command), format::decode_whole::<Proposal>(command));
-                seen.borrow_mut().new_commands += usize::from(is_known.is_err());
-                seen.borrow_mut().new_fields += usize::from(is_known.is_ok() && is_whole.is_err());
-            }
-        }
-        false
-    }));
     send_request(cluster, traffic.clone());
     traffic
 }
@@ -69,12 +52,7 @@ fn send_request(cluster: &mut Cluster, shared: Shared) {
             page: PageSize { entries: 1000, values: false, room_bytes: 0 },
         },
         2..5 => Request::Get { key: Key::new(Space::User, &name), value: true },
-        _ => {
-            let mut write = cluster.write(&name, Some(2000));
-            let Change::Put { attributes, .. } = &mut write.change else { unreachable!() };
-            attributes.insert("content-type".into(), "text/plain".into());
-            Request::Write(write)
-        }
+        _ => Request::Write(cluster.write(&name, Some(2000))),
     };
     traffic.sent.push((node, cluster.submit(node, request)));
     drop(traffic);
@@ -117,11 +95,11 @@ fn formats(cluster: &Cluster) -> Vec<Formats> {
 fn finish_upgrade(cluster: &mut Cluster) {
     let format = cluster.wait_until_healthy().common_format().unwrap();
     cluster.call(0, Request::RequireFormat(format)).unwrap();
-    await_next_format(cluster);
+    await_new_format(cluster);
 }
 
-fn await_next_format(cluster: &mut Cluster) {
-    assert!(cluster.run_until(secs(20), |cluster| formats(cluster).iter().all(|it| it.active == NEXT)));
+fn await_new_format(cluster: &mut Cluster) {
+    assert!(cluster.run_until(secs(20), |cluster| formats(cluster).iter().all(|it| it.active == NEW)));
 }
 
 fn upgrade(shape: Shape, steps: &[&[usize]]) {
@@ -132,13 +110,11 @@ fn upgrade(shape: Shape, steps: &[&[usize]]) {
         for (release, is_common) in [(Release::this(), true), (old(), false), (Release::this(), true)] {
             steps.iter().for_each(|nodes| install(cluster, &traffic, nodes, &release));
             cluster.sleep(secs(2));
-            assert_eq!(cluster.wait_until_healthy().common_format() == Ok(NEXT), is_common);
+            assert_eq!(cluster.wait_until_healthy().common_format() == Ok(NEW), is_common);
         }
-        assert_eq!((traffic.borrow().new_commands, traffic.borrow().new_fields), (0, 0));
 
         finish_upgrade(cluster);
         steps.iter().for_each(|nodes| install(cluster, &traffic, nodes, &Release::this()));
-        assert!(traffic.borrow().new_commands > 0 && traffic.borrow().new_fields > 0);
         end_traffic(cluster, &traffic);
     });
 }
@@ -161,16 +137,15 @@ fn a_node_rolled_back_just_as_the_upgrade_finishes_holds_it_up_and_is_refused() 
         cluster.wait_until_healthy();
         traffic.borrow_mut().draining.insert(2);
         await_answers(cluster, &traffic, &[2]);
-        cluster.call(0, Request::RequireFormat(NEXT)).unwrap();
+        cluster.call(0, Request::RequireFormat(NEW)).unwrap();
         cluster.sleep(secs(10));
-        assert_eq!(cluster.machines[2].refusal, Some(Unsupported::TooOld { release: old().name, required: NEXT }));
-        assert!(formats(cluster).iter().all(|formats| formats.active == THIS));
-        assert_eq!((traffic.borrow().new_commands, traffic.borrow().new_fields), (0, 0));
+        assert_eq!(cluster.machines[2].refusal, Some(Unsupported::TooOld { release: old().name, required: NEW }));
+        assert!(formats(cluster).iter().all(|formats| formats.active == OLD));
         traffic.borrow_mut().ended = true;
 
         cluster.machines[2].settings.release = Release::this();
         cluster.start(2);
-        await_next_format(cluster);
+        await_new_format(cluster);
     });
 }
 
@@ -181,9 +156,9 @@ fn no_crash_lets_a_node_write_a_format_that_another_could_be_rolled_back_from() 
         (0..4).for_each(|node| install(cluster, &traffic, &[node], &Release::this()));
         let (mut asked, is_safe) =
             (0, |all: Vec<Formats>| all.iter().all(|a| all.iter().all(|b| a.active <= b.required)));
-        while formats(cluster).iter().any(|formats| formats.active < NEXT) {
+        while formats(cluster).iter().any(|formats| formats.active < NEW) {
             let (node, time) = (cluster.any_node(), cluster.dice.spread(ms(1)..secs(3)));
-            cluster.submit(node, Request::RequireFormat(NEXT));
+            cluster.submit(node, Request::RequireFormat(NEW));
             assert!(!cluster.run_until(time, |cluster| !is_safe(formats(cluster))));
             let victim = cluster.any_node();
             cluster.cut_power(victim);

@@ -224,21 +224,17 @@ fn delete_in_batch(cluster: &mut Cluster, name: &str) {
 }
 
 #[test]
-fn from_format_6_deletes_of_an_absent_key_leave_at_most_100_markers_in_a_row() {
-    let mut in_format_5 = Shape::default();
-    in_format_5.settings.release.newest_format = oncekv_types::Format::FIFTH;
-    for (shape, markers) in [(Shape::default(), 100), (in_format_5, 120)] {
-        let cluster = &mut Cluster::new(0, shape);
-        cluster.keep_versions(&[("", Keep::default())]);
-        cluster.wait_until_healthy();
-        for round in 1..=2 {
-            for _ in 0..60 {
-                cluster.delete(0, "k").unwrap();
-                delete_in_batch(cluster, "k");
-            }
-            version(cluster.put(0, "k", 8));
-            assert_eq!(history(cluster, "k").len(), round * (markers + 1));
+fn deletes_of_an_absent_key_leave_at_most_100_markers_in_a_row() {
+    let cluster = &mut Cluster::new(0, Shape::default());
+    cluster.keep_versions(&[("", Keep::default())]);
+    cluster.wait_until_healthy();
+    for round in 1..=2 {
+        for _ in 0..60 {
+            cluster.delete(0, "k").unwrap();
+            delete_in_batch(cluster, "k");
         }
+        version(cluster.put(0, "k", 8));
+        assert_eq!(history(cluster, "k").len(), round * 101);
     }
 }
 
@@ -253,16 +249,9 @@ fn histories_count_towards_a_split_and_none_is_parted_from_its_key() {
     });
 }
 
-/// Only before format 6 may a range end just after a key.
-pub fn with_successors_as_bounds() -> Shape {
-    let mut shape = Shape::tiny();
-    shape.settings.release.newest_format = oncekv_types::Format::FIFTH;
-    shape
-}
-
 #[test]
 fn listings_that_start_after_a_key_leave_it_room_for_its_history() {
-    tell_keeping_all(with_successors_as_bounds(), |cluster| {
+    tell_keeping_all(Shape::tiny(), |cluster| {
         for _ in 0..300 {
             let lists = Vec::from_iter([key("k"), key("k").successor()].iter().cycle().take(20).map(|start| {
                 let scan =
@@ -283,50 +272,6 @@ fn a_key_has_room_for_its_history_though_others_go_on_from_it_with_a_zero_byte()
         ["k\0a", "k\0b"].into_iter().for_each(|name| _ = version(cluster.put(0, name, 100_000)));
         cluster.sleep(secs(5));
         version(cluster.put(0, "k", 10));
-    });
-}
-
-#[test]
-fn an_upgrade_gives_a_key_that_its_range_ends_just_after_room_for_its_history() {
-    tell(with_successors_as_bounds(), |cluster| {
-        ["k", "k\0x"].into_iter().for_each(|name| _ = version(cluster.put(0, name, 100_000)));
-        cluster.sleep(secs(5));
-        assert_eq!(route(cluster, &key("k")).range.span.end, key("k\0"));
-        cluster.nodes().for_each(|node| cluster.upgrade(node));
-        cluster.finish_upgrade();
-        cluster.sleep(secs(60));
-        cluster.keep_versions(&[("", Keep::default())]);
-        version(cluster.put(0, "k", 10));
-        assert_eq!(history(cluster, "k").len(), 2);
-    });
-}
-
-#[test]
-fn an_upgrade_lets_a_batch_put_a_key_that_had_a_range_all_to_itself() {
-    tell(crate::in_format_4(Shape::tiny()), |cluster| {
-        ["j", "k", "k\0x"].into_iter().for_each(|name| _ = version(cluster.put(0, name, 100_000)));
-        cluster.sleep(secs(10));
-        assert_eq!(route(cluster, &key("k")).range.span, Span::only(&key("k")));
-        cluster.nodes().for_each(|node| cluster.upgrade(node));
-        cluster.finish_upgrade();
-        cluster.sleep(secs(60));
-        let Change::Put { value, attributes, .. } = cluster.write("k", Some(10)).change else { panic!("it is a put") };
-        let put = oncekv_types::Operation::new(key("k"), oncekv_types::Action::Put { value, attributes });
-        crate::batches::applied(cluster.call(0, crate::batches::batch(vec![put])));
-    });
-}
-
-#[test]
-fn a_key_that_its_range_ends_just_after_refuses_a_write_that_could_keep_nothing() {
-    tell(with_successors_as_bounds(), |cluster| {
-        ["k", "k\0x"].into_iter().for_each(|name| _ = version(cluster.put(0, name, 100_000)));
-        cluster.sleep(secs(5));
-        assert_eq!(route(cluster, &key("k")).range.span.end, key("k\0"));
-        cluster.keep_versions(&[("", Keep::default())]);
-        let span = DeleteSpan { span: Span::prefix(key("k")), idempotency_key: "d".into(), permit: None, expiry: None };
-        let answers = [cluster.delete(0, "k"), cluster.call(0, Request::DeleteSpan(span))];
-        assert_eq!(answers, [const { Err(Error::TooManyVersions) }; 2]);
-        cluster.keep_versions(&[]);
     });
 }
 

@@ -135,7 +135,7 @@ fn requests() {
         Request::PollCheck { node, check: UNIQUE, series: None },
         Request::Replicas { node },
         Request::ForceRange { node, range: descriptor(), survivors: None },
-        Request::GetWithin { key: key(), room_bytes: 1, range: None, receipt: None },
+        Request::GetWithin { key: key(), room_bytes: 1, range: None },
         Request::RequireFormat(Format(3)),
         Request::ShareTable(table(), Default::default()),
         Request::Table { node, table: NameHash::of("t"), own: Some(1) },
@@ -329,7 +329,7 @@ fn sketches_and_byte_ranges() {
     golden.record(Form::Delta { stored: FINGERPRINT, base, spent_bytes: 2, sketch: Some(SKETCH) });
     for start in [Some(2), None] {
         let range = Some(oncekv_types::ByteRange { start, len_bytes: 3 });
-        golden.record(Request::GetWithin { key: key(), room_bytes: 1, range, receipt: None });
+        golden.record(Request::GetWithin { key: key(), room_bytes: 1, range });
     }
     insta::assert_snapshot!(golden);
 }
@@ -367,13 +367,6 @@ fn edits() {
 fn a_force_that_names_the_survivors() {
     let force = Request::ForceRange { node: NodeId(1), range: descriptor(), survivors: Some(vec![NodeId(2)]) };
     insta::assert_snapshot!(Golden::default().record(force).to_string());
-}
-
-#[test]
-fn a_receipt_that_is_read() {
-    let mut golden = Golden::default();
-    golden.record(Request::GetWithin { key: key(), room_bytes: 0, range: None, receipt: Some("i".into()) });
-    insta::assert_snapshot!(golden);
 }
 
 #[test]

@@ -3,11 +3,8 @@
 //! `tests/formats/backup-N.tar.gz` has those of format N, and never changes. To add one, run
 //! `a_chain_of_this_release_restores` with `ONCEKV_SAVE_BACKUP=FILE`.
 
-use super::{fifth::history, new_archive, start_on_sample};
-use crate::{
-    harness::{Cluster, until},
-    http::kv,
-};
+use super::{fifth::history, new_archive};
+use crate::{harness::Cluster, http::kv};
 use std::{env, fs};
 
 const KEYS: [&str; 5] = ["a", "a/b", "dir/", "photos/cat", "é"];
@@ -86,81 +83,6 @@ fn a_chain_of_this_release_restores() {
         fs::write(path, &sample).unwrap();
     }
     check_sample_with_versions(&sample);
-}
-
-#[test]
-fn a_standby_from_format_4_takes_changes_once_its_chain_has_been_restored_again() {
-    let (cluster, standby) = (Cluster::start("--nodes 1"), start_on_sample(include_bytes!("../../formats/4.tar.gz")));
-    let restore = |name: &str| _ = standby.run(&format!("restore {}", cluster.path(name).display())).text();
-    cluster.node(1).put("warm/small", "1");
-    cluster.node(1).put("warm/large", "1".repeat(oncekv_types::MAX_VALUE_BYTES + 1));
-    cluster.run("backup warm/ 1.tar").text();
-    restore("1.tar");
-    standby.run("finish-upgrade").text();
-    restore("1.tar");
-    cluster.node(1).put("warm/small", "2");
-    cluster.run("rm warm/large").text();
-    cluster.run("backup warm/ 2.tar --since 1.tar").text();
-    restore("2.tar");
-    assert_eq!([standby.run("ls warm/").text(), standby.run("get warm/small").text()], ["warm/small\n", "2"]);
-}
-
-#[test]
-fn a_mirror_copies_rules_to_a_target_of_format_5_in_requests_that_its_release_takes() {
-    use crate::{
-        relay::Relay,
-        restored_histories::{at_each, refusal},
-    };
-    let (source, target) = (Cluster::start("--nodes 1"), start_on_sample(include_bytes!("../../formats/5.tar.gz")));
-    let relay = Relay::to(target.port);
-    at_each(&relay, "/v1/mirror/records?", |_| refusal());
-    source.run("rule set warm/ --history").text();
-    source.run(&format!("mirror warm/ --once --to {}", relay.url)).text();
-    assert_eq!(target.node(1).get("/v1/rules/warm/").status, 200);
-}
-
-#[test]
-fn no_pass_of_a_mirror_to_a_target_of_format_5_counts_before_its_deletes_are_made() {
-    use crate::{
-        relay::{Relay, Verdict},
-        restored_histories::at_each,
-    };
-    let ((relay, source), target) = (Relay::with_cluster(), start_on_sample(include_bytes!("../../formats/5.tar.gz")));
-    let line = format!("mirror warm/ --once --to {}", target.endpoint());
-    source.node(1).put("warm/a", "1");
-    source.run(&line).text();
-    source.run("rm warm/a").text();
-    // Release 0.5.0 drops that field, and `--once` would then end too early.
-    let (node, (tell, told)) = (target.node(1), std::sync::mpsc::channel());
-    at_each(&relay, "since=", move |_| {
-        let _the_test_may_have_ended = tell.send(notes(node.port).contains("\"unsettled_passes\":0"));
-        Verdict::Pass
-    });
-    source.run(&line).text();
-    let seen = Vec::from_iter(told.try_iter());
-    assert!(seen.len() > 1 && !seen.contains(&false), "{seen:?}");
-    assert_eq!(target.node(1).get(&kv("warm/a")).status, 404);
-}
-
-#[test]
-fn a_mirror_that_began_in_format_5_destroys_versions_once_the_upgrade_is_finished() {
-    let (source, target) = (Cluster::start("--nodes 1"), start_on_sample(include_bytes!("../../formats/5.tar.gz")));
-    source.run("rule set warm/ --history").text();
-    let mut command = source.command(&format!("mirror warm/ --to {}", target.endpoint()));
-    let _running = crate::mirror::Running(command.spawn().unwrap());
-    for value in [b"1", b"2"] {
-        source.node(1).put("warm/a", value);
-        until("it is copied", || target.node(1).get(&kv("warm/a")).body == value);
-    }
-    target.run("finish-upgrade").text();
-    until("it has compared the versions", || notes(target.node(1).port).contains("swept"));
-    crate::versions::destroy(&source, "warm/a", 1);
-    until("it has gone", || target.node(1).get("/v1/scan?prefix=warm/&versions=true").lines().len() == 2);
-}
-
-fn notes(port: u16) -> String {
-    let request = ureq::get(format!("http://127.0.0.1:{port}/v1/mirror?prefix=warm/"));
-    request.config().proxy(None).build().call().unwrap().body_mut().read_to_string().unwrap()
 }
 
 fn start_beside(sample: &[u8]) -> Cluster {

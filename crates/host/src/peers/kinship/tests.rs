@@ -9,7 +9,7 @@ use crate::{
     uptime::Uptime,
 };
 use oncekv_node::Genesis;
-use oncekv_types::{Epoch, Format, Formats, Rank};
+use oncekv_types::{Epoch, Format, Formats};
 use oncekv_wire::Lane;
 use std::sync::Arc;
 use tempfile::TempDir;
@@ -41,7 +41,7 @@ impl Node {
     fn run(self, lineage: Lineage) -> Self {
         let charter = Charter { is_rescued: None, id: ClusterId(1), genesis: Genesis { founders: Vec::new() } };
         let formats = Formats::at(Format::OLDEST);
-        self.peers.folder.enrol(charter.clone(), formats, Rank::default(), lineage).unwrap();
+        self.peers.folder.enrol(charter.clone(), formats, lineage).unwrap();
         self.peers.enrol(charter);
         self.peers.learn_formats(formats);
         self.peers.admit(Inbox::default());

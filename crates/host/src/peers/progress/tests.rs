@@ -56,7 +56,7 @@ impl Trial {
         };
         let back = tokio::io::copy(&mut from_receiver, &mut to_sender);
         let others =
-            async { tokio::join!(send, relay(from_sender, to_receiver), back, end.run(receiver, true), drain_inbox) };
+            async { tokio::join!(send, relay(from_sender, to_receiver), back, end.run(receiver), drain_inbox) };
         tokio::select! {
             _ = self.gauge.watch(reports) => Some(began.elapsed()),
             _ = timeout(Duration::from_secs(60), others) => None,
@@ -108,7 +108,7 @@ async fn a_slow_lane_stays_full_and_its_queue_stays_short() {
         carried_bytes.set(carried_bytes.get() + bytes as u64);
         // By then what was written at first has gone.
         if began.elapsed() > Duration::from_secs(15) {
-            let queued_bytes = trial.gauge.with(|flight| flight.written_bytes).unwrap() - carried_bytes.get();
+            let queued_bytes = trial.gauge.with(|flight| flight.written_bytes) - carried_bytes.get();
             most_queued_bytes.set(most_queued_bytes.get().max(queued_bytes));
         }
         sleep(STEP).await;

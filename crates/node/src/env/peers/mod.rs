@@ -93,8 +93,8 @@ pub struct Peers {
     is_empty: bool,
     all: BTreeMap<NodeId, Peer>,
     links: Links,
-    /// How late this node's ticks have come. It is `None` before format 5, where a needless election would leave writes in doubt.
-    lateness: Option<Delays>,
+    /// How late this node's ticks have come.
+    lateness: Delays,
     pub progress: OwnProgress,
     /// Dead or stalled nodes that an operator is draining, as placement last said.
     given_up: Vec<NodeId>,
@@ -132,7 +132,7 @@ impl Surroundings for Peers {
     }
 
     fn is_overdue(&self, node: NodeId) -> bool {
-        self.all.get(&node).zip(self.lateness).is_some_and(|(peer, own)| peer.silence.is_overdue(self.tick, own))
+        self.all.get(&node).is_some_and(|peer| peer.silence.is_overdue(self.tick, self.lateness))
     }
 
     fn is_excused(&self, node: NodeId) -> bool {
@@ -171,7 +171,7 @@ impl Peers {
             is_empty: false,
             all,
             links: Links::default(),
-            lateness: None,
+            lateness: Delays::default(),
             progress: OwnProgress::default(),
             given_up: Vec::new(),
             excused: BTreeMap::new(),
@@ -491,8 +491,8 @@ impl Peers {
         unreported.into_iter().for_each(|it| it.add(row_bytes, lasting_bytes));
     }
 
-    pub fn set_growth_room(&mut self, bytes: Option<u64>) {
-        self.own.growth_room_bytes = bytes;
+    pub fn set_growth_room(&mut self, bytes: u64) {
+        self.own.growth_room_bytes = Some(bytes);
     }
 
     pub fn set_index_room(&mut self, short_index: Option<ShortIndex>, row_room_bytes: u64, level: i64) {
@@ -632,12 +632,12 @@ impl Peers {
 
     /// See [`super::silence`].
     pub fn is_quiet(&self, node: NodeId) -> bool {
-        self.lateness.is_some() && self.all.get(&node).is_some_and(|peer| peer.silence.is_quiet(self.tick))
+        self.all.get(&node).is_some_and(|peer| peer.silence.is_quiet(self.tick))
     }
 
-    /// Call each tick, from format 5 on.
+    /// Call each tick.
     pub fn note_lateness(&mut self, late: Duration) {
-        self.lateness.get_or_insert_default().note(self.tick, late.div_duration_f64(TICK) as u64);
+        self.lateness.note(self.tick, late.div_duration_f64(TICK) as u64);
     }
 
     pub fn on_message(&mut self, from: NodeId) {

@@ -1,6 +1,6 @@
 //! When this node last heard each peer, and which peers had long been silent when it last ran.
 //!
-//! After a reboot it need not wait for those: see `recovery/judges.rs` and `recovery/rejoin.rs`. Checkpoints store this from format 6 on.
+//! After a reboot it need not wait for those: see `recovery/judges.rs` and `recovery/rejoin.rs`. Checkpoints store this.
 
 use super::Peers;
 use crate::records::{self, Contact};

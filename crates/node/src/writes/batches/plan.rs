@@ -13,8 +13,8 @@ use futures_util::{StreamExt, stream};
 use oncekv_service::{Request, Response};
 use oncekv_storage::MOST_OWNERS;
 use oncekv_types::{
-    Action, Attributes, Batch, BatchOutcome, Error, Form, Format, Item, Key, MAX_BATCH_BYTES, Misfit, Operation,
-    PIECES, Patch, RangeId, Value, is_derived,
+    Action, Attributes, Batch, BatchOutcome, Error, Form, Item, Key, MAX_BATCH_BYTES, Misfit, Operation, PIECES, Patch,
+    RangeId, Value, is_derived,
 };
 use oncekv_wire::{Clause, Deed, Holder, NewValue, Op, Section};
 use std::collections::{BTreeMap, BTreeSet};
@@ -90,7 +90,7 @@ fn sort<'a>(env: &Env, batch: &'a Batch, rewritten: &BTreeSet<&Key>) -> (Vec<Uni
     let (mut units, mut derived) = (Vec::from_iter(guards.map(|clause| (vec![clause], None))), Vec::new());
     for (number, Operation { key, condition, action }) in (0..).zip(&batch.operations) {
         let target = Clause { operation: Some(number), condition: condition.clone(), ..Clause::new(key.clone()) };
-        let target = Clause { marks_base: action.stores() && env.formats.active() >= Format::SIXTH, ..target };
+        let target = Clause { marks_base: action.stores(), ..target };
         match action {
             Action::Put { value, attributes } => units.push((vec![target], Some((value.clone(), attributes.clone())))),
             Action::Edit(_) => derived.push(Derived { action, read: target, target: None }),
@@ -281,8 +281,7 @@ impl Leader {
     }
 
     async fn get(&self, key: Key, room_bytes: Option<u32>) -> Served<Option<(Item, Option<Value>)>> {
-        let get =
-            Request::GetWithin { key: key.clone(), room_bytes: room_bytes.unwrap_or(0), range: None, receipt: None };
+        let get = Request::GetWithin { key: key.clone(), room_bytes: room_bytes.unwrap_or(0), range: None };
         match response(self.router.call(&key, Who::Reader, self.cx.now() + FIND_WITHIN, Op::Client(get)).await?.1)? {
             Response::Found { item, value } => Ok(Some((item, value))),
             Response::Absent => Ok(None),

@@ -112,7 +112,7 @@ fn an_unmarked_forget_of_a_founder_reaches_a_node_at_its_first_start_after_forma
 
 #[test]
 fn the_first_start_after_format_2_waits_for_no_node_whose_forget_one_has_missed() {
-    tell(crate::in_format_4(with_known_founders()), |cluster| {
+    tell(with_known_founders(), |cluster| {
         // So it takes no missing record for a `forget`, as those releases didn't.
         cluster.machines[0].settings.founders = None;
         join(cluster);

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use oncekv_service::{Request, Response, Setback, Setbacks};
 use oncekv_sim::{Cluster, Load, Media, Shape, ms, secs};
 use oncekv_storage::disk::Job;
-use oncekv_types::{Condition, Error, Key, LogIndex, Position, Span, Version, Write};
+use oncekv_types::{Condition, Error, Key, LogIndex, Position, Version, Write};
 use oncekv_wire::{Body, GroupMessage, Message, Op, Reply};
 use std::time::Duration;
 
@@ -387,17 +387,6 @@ fn a_merge_keeps_conditional_puts_that_take_several_pages_of_another_log() {
     let mut shape = Shape::default();
     shape.settings.step_keys = 3;
     merge_puts_from_a_followers_log(shape, 10, Duration::ZERO);
-}
-
-/// Format 4 has no call for the ends of the other logs.
-#[test]
-fn the_preview_of_a_merge_in_format_4_names_a_put_that_only_a_follower_has_yet_to_apply() {
-    tell(crate::in_format_4(Shape::default()), |cluster| {
-        leave_puts_only_in_a_followers_log(cluster, 1, Duration::ZERO);
-        let (rescues, key) = (cluster.preview_recovery().unwrap(), Key::user(&Load::key(0)).unwrap());
-        assert!(rescues[0].unapplied.contains(&Span::only(&key)), "the key is not named in {rescues:?}");
-        cluster.recover_and_accept();
-    });
 }
 
 /// The leader's replay applies the append as a guess, since the key's row might have been an old one.

@@ -3,7 +3,7 @@
 use crate::{fill, members, members_of, route, tell, version};
 use oncekv_service::{Health, Order, Request, Response};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
-use oncekv_types::{Condition, Error, Format, Key, Space, Write};
+use oncekv_types::{Condition, Error, Key, Space, Write};
 use oncekv_wire::{Body, Message, Op, Reply};
 use std::{cell::Cell, rc::Rc};
 
@@ -55,20 +55,16 @@ fn every_node_serves_every_key_when_each_has_a_broken_link() {
 
 /// The stand-in has no broken link, but can't lead.
 #[test]
-fn a_node_that_is_cut_off_from_its_fellows_serves_beside_a_stand_in_only_from_format_6_on() {
+fn a_node_that_is_cut_off_from_its_fellows_serves_beside_a_stand_in() {
     let mut shape = Shape { nodes: 4, ..Shape::default() };
-    shape.settings.release.newest_format = Format::FIFTH;
     (shape.settings.suspend_after, shape.settings.repair_after) = (secs(3), secs(3600));
     tell(shape, |cluster| {
-        cluster.nodes().for_each(|node| cluster.upgrade(node));
         version(cluster.put(0, "k", 100));
         cluster.wait_until_healthy();
         let [leader, follower, parted] = members(cluster, "k");
         [leader, follower].into_iter().for_each(|fellow| part(cluster, fellow, parted));
         cluster.sleep(secs(20));
         version(cluster.put(leader, "k", 100));
-        assert_eq!(cluster.put(parted, "k", 100), Err(Error::Unavailable));
-        cluster.finish_upgrade();
         version(cluster.put(parted, "k", 100));
     });
 }

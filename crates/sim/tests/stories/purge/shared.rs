@@ -11,8 +11,7 @@ use crate::{
 use oncekv_service::Request;
 use oncekv_sim::{Cluster, Reader, Shape, ms, secs};
 use oncekv_types::{
-    Action, Change, Condition, Edit, Error, Format, Keep, Operation, PageSize, Patch, Scan, Source, Span, Version,
-    VersionsLeft, Write,
+    Action, Change, Condition, Edit, Keep, Operation, PageSize, Patch, Scan, Source, Span, Version, VersionsLeft, Write,
 };
 
 fn rename(from: &str, to: &str) -> Operation {
@@ -111,29 +110,6 @@ fn the_purge_of_a_prefix_ends_a_scan_that_keeps_one_of_its_drafts_under_a_new_na
 }
 
 #[test]
-fn the_purge_of_a_prefix_erases_a_draft_that_left_it_before_the_upgrade() {
-    let mut shape = Shape::default();
-    (shape.settings.release.newest_format, shape.settings.message_bytes) = (Format::FIFTH, 10_000);
-    tell(shape, |cluster| {
-        let text = random_bytes(cluster, 60_000);
-        let save_twice = |cluster: &mut Cluster, name, start: &[u8]| {
-            [start, b""].into_iter().for_each(|start| _ = save(cluster, name, &[start, &text].concat()));
-        };
-        save_twice(cluster, "front-account/plan", MARK);
-        applied(cluster.call(0, batch(vec![rename("front-account/plan", "front-public")])));
-        cluster.nodes().for_each(|node| cluster.upgrade(node));
-        cluster.finish_upgrade();
-        cluster.sleep(secs(10));
-        save_twice(cluster, "front-other", b"other");
-        assert_eq!(purge_under(cluster, Some(key("front-account/"))).rewritten, 2);
-        assert_eq!(holders(cluster, MARK), [0; 0]);
-        save_twice(cluster, "front-later", b"later");
-        assert_eq!(purge_under(cluster, Some(key("front-account/"))).rewritten, 0);
-        assert_eq!(purge_under(cluster, None).rewritten, 1);
-    });
-}
-
-#[test]
 fn a_purge_counts_the_kept_versions_and_rewrites_only_those_that_hold_an_erased_one() {
     tell(Shape::default(), |cluster| {
         cluster.keep_versions(&[("", Keep::default())]);
@@ -144,7 +120,7 @@ fn a_purge_counts_the_kept_versions_and_rewrites_only_those_that_hold_an_erased_
         }
         cluster.delete(0, "front-plan").unwrap();
         let outcome = purge_under(cluster, None);
-        assert_eq!((outcome.rewritten, outcome.left), (0, Some(VersionsLeft { versions: 6, deleted_keys: 1 })));
+        assert_eq!((outcome.rewritten, outcome.left), (0, VersionsLeft { versions: 6, deleted_keys: 1 }));
         erase(cluster, "front-plan", versions[3]).unwrap();
         assert_eq!(purge_under(cluster, None).rewritten, 2);
         assert_eq!(holders(cluster, MARK), [0; 0]);
@@ -152,9 +128,9 @@ fn a_purge_counts_the_kept_versions_and_rewrites_only_those_that_hold_an_erased_
 }
 
 /// Sixty drafts that would not fit if each were whole. The first, which is their base, has the mark, and has been destroyed.
-fn tell_of_a_long_history(format: Format, story: impl Fn(&mut Cluster, &[Version])) {
+fn tell_of_a_long_history(story: impl Fn(&mut Cluster, &[Version])) {
     let mut shape = Shape::tiny();
-    (shape.settings.range_max_bytes, shape.settings.release.newest_format) = (1 << 30, format);
+    shape.settings.range_max_bytes = 1 << 30;
     tell(shape, |cluster| {
         cluster.keep_versions(&[("", Keep::default())]);
         let text = random_bytes(cluster, 100_000);
@@ -168,15 +144,8 @@ fn tell_of_a_long_history(format: Format, story: impl Fn(&mut Cluster, &[Version
 }
 
 #[test]
-fn a_purge_in_format_5_whose_rewrites_would_fill_the_disks_fails_before_the_first() {
-    tell_of_a_long_history(Format::FIFTH, |cluster, _| {
-        assert_eq!(cluster.call(0, Request::DropBases(Span::prefix(key("front-")))), Err(Error::NoSpace));
-    });
-}
-
-#[test]
 fn a_purge_stores_only_one_version_whole_though_the_base_of_all_has_been_destroyed() {
-    tell_of_a_long_history(Format::SIXTH, |cluster, versions| {
+    tell_of_a_long_history(|cluster, versions| {
         let before = history(cluster, "front-plan");
         assert_eq!(purge_under(cluster, None).rewritten, 60);
         assert_eq!(holders(cluster, MARK), [0; 0]);
@@ -193,7 +162,7 @@ fn a_purge_stores_only_one_version_whole_though_the_base_of_all_has_been_destroy
 
 #[test]
 fn a_version_that_a_purge_has_made_a_base_can_be_destroyed_and_purged_in_turn() {
-    tell_of_a_long_history(Format::SIXTH, |cluster, versions| {
+    tell_of_a_long_history(|cluster, versions| {
         let values = |cluster: &mut Cluster| Vec::from_iter(history(cluster, "front-plan").into_iter().map(|it| it.1));
         let before = values(cluster);
         let newest = edit(cluster, "front-plan", versions[59], MARK);
