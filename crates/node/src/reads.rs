@@ -169,7 +169,7 @@ async fn get_stored(
 
 /// The newest kept version that matches, as of now, and the stamp that its range has now.
 pub async fn find_kept(cx: &Cx, key: &Key, selector: Selector) -> Served<(Option<(Key, Record)>, oncekv_types::Stamp)> {
-    let finder = cx.with(|replicas, _| replicas.finder(key)).ok_or_else(|| cx.elsewhere(key))?;
+    let finder = cx.with(|replicas, env| replicas.finder(env, key)).ok_or_else(|| cx.elsewhere(key))?;
     let (view, key, up_to) = (cx.env(|env| env.store.view().clone()), key.clone(), finder.up_to);
     let search = cx.read_index(&view, move |view: &View| finder.select(view, &key, selector));
     Ok((cx.unless_stalled(search).await??, up_to))

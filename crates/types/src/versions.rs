@@ -90,6 +90,16 @@ pub enum VersionId {
     Named(#[n(0)] Version),
 }
 
+impl VersionId {
+    /// What all the ids that one value has had have in common, however often it was brought back.
+    pub fn line(self) -> Option<BootId> {
+        match self {
+            Self::Null => None,
+            Self::Named(version) => Some(version.line()),
+        }
+    }
+}
+
 /// What an item has if it was written or replaced under a rule.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct VersionInfo {

@@ -6,15 +6,16 @@
 //! Invariant: while a replica keeps its shape, a history gains only versions with a later stamp than the range had.
 
 use super::{Replicas, history};
+use crate::env::Env;
 use oncekv_storage::{Record, Result, View};
-use oncekv_types::{Key, MAX_VERSIONS, Selector, Stamp, Unique, VersionId};
+use oncekv_types::{BootId, Key, MAX_VERSIONS, Selector, Stamp, Unique, VersionId};
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::{Arc, Mutex},
 };
 
-/// A walk over so many is as quick.
-const WALKED_VERSIONS: usize = 32;
+/// A walk over this part of a step's keys is as quick as a directory.
+const WALKS_IN_A_STEP: usize = 32;
 /// Each takes up to about 2 MB.
 const MOST_DIRECTORIES: usize = 8;
 
@@ -29,22 +30,30 @@ type Filed = (Key, Unique, Arc<Mutex<Directory>>);
 struct Directory {
     /// It has every version that was kept at this stamp of its range, and some that had been erased by then.
     up_to: Stamp,
-    /// For each id, the [order](oncekv_types::Item::order) of the newest version that has had it.
-    orders: BTreeMap<VersionId, u128>,
+    /// For each [line](VersionId::line), the [order](oncekv_types::Item::order) of its newest version. An item names only its first
+    /// and its last id, but must be found by those in between too.
+    orders: BTreeMap<Option<BootId>, u128>,
 }
 
 /// For a job, with a view of the same moment.
 pub struct Finder {
     directories: Arc<Directories>,
     shape: Unique,
+    walked_versions: usize,
     pub up_to: Stamp,
 }
 
 impl Replicas {
     /// For a key that a replica here answers for.
-    pub fn finder(&self, key: &Key) -> Option<Finder> {
+    pub fn finder(&self, env: &Env, key: &Key) -> Option<Finder> {
         let own = self.serving(key)?;
-        Some(Finder { directories: self.directories.clone(), shape: own.shape(), up_to: own.stamps().last })
+        let walked_versions = env.settings.step_keys / WALKS_IN_A_STEP;
+        Some(Finder {
+            directories: self.directories.clone(),
+            shape: own.shape(),
+            walked_versions,
+            up_to: own.stamps().last,
+        })
     }
 }
 
@@ -64,7 +73,7 @@ impl Directory {
         if self.up_to < up_to {
             self.extend(view, key, up_to)?;
         }
-        Ok((self.orders.get(&id).copied(), self.up_to > up_to))
+        Ok((self.orders.get(&id.line()).copied(), self.up_to > up_to))
     }
 
     fn extend(&mut self, view: &View, key: &Key, up_to: Stamp) -> Result<()> {
@@ -78,7 +87,8 @@ impl Directory {
                 break;
             }
             for id in [item.id(), VersionId::Named(item.version), VersionId::Named(item.first_version())] {
-                self.orders.entry(id).and_modify(|order| *order = item.order().min(*order)).or_insert(item.order());
+                let order = self.orders.entry(id.line()).or_insert(item.order());
+                *order = item.order().min(*order);
             }
         }
         self.up_to = up_to;
@@ -90,7 +100,7 @@ impl Finder {
     /// The newest of the key's kept versions that matches.
     pub fn select(&self, view: &View, key: &Key, selector: Selector) -> Result<Option<(Key, Record)>> {
         let mut kept = history::kept(view, key).peekable();
-        let near = history::first_match(kept.by_ref().take(WALKED_VERSIONS), selector)?;
+        let near = history::first_match(kept.by_ref().take(self.walked_versions), selector)?;
         let (None, Selector::Version(id), Some(Ok((next, _)))) = (&near, selector, kept.peek()) else {
             return if near.is_some() { Ok(near) } else { history::first_match(kept, selector) };
         };

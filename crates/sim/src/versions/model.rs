@@ -1,13 +1,13 @@
 //! A client that is alone with its key, and so knows each of its versions. It also erases the newest, and restores old ones.
 
-use crate::Cluster;
+use crate::{Cluster, Dice};
 use bytes::Bytes;
 use oncekv_service::{Answer, Request, Response};
 use oncekv_types::{
     Action, Batch, BatchOutcome, Change, Condition, Error, Item, Keep, Key, Operation, Outcome, Source, Space, Value,
-    VersionId, Write,
+    Version, VersionId, Write,
 };
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 /// The check of linearizability leaves out such keys.
 pub const PREFIX: &str = "front-versions/";
@@ -19,12 +19,22 @@ pub struct Model {
     began: Duration,
     /// The newest first. A marker has no bytes.
     versions: Vec<(VersionId, Option<Bytes>)>,
+    /// The versions with which a value has been read, with its id. It gets another each time that it is brought back.
+    etags: BTreeSet<(VersionId, Version)>,
 }
 
 impl Model {
     fn add(&mut self, id: VersionId, bytes: Option<Bytes>) {
         self.versions.retain(|(other, _)| *other != id);
+        self.etags.retain(|(other, _)| *other != id);
         self.versions.insert(0, (id, bytes));
+    }
+
+    /// Any of the names under which that version must be found.
+    fn draw_id(&self, place: usize, dice: &mut Dice) -> VersionId {
+        let id = self.versions[place].0;
+        let etags = self.etags.iter().filter(|(of, _)| *of == id).map(|&(_, etag)| VersionId::Named(etag));
+        dice.pick_any(etags.chain([id])).unwrap_or(id)
     }
 
     fn outline(&self) -> Vec<(VersionId, Option<usize>)> {
@@ -54,20 +64,29 @@ impl Cluster {
                     listed.len() == model.versions.len()
                         && (0..).zip(listed).all(|(at, it)| model.matches(at, &it.1, &it.2))
                 };
-                cluster.expect(listed.iter().all(is_right), &listed, model);
+                let is_right = listed.iter().all(is_right);
+                model.etags.extend(listed.iter().flatten().map(|(_, item, _)| (item.id(), item.version)));
+                cluster.expect(is_right, &listed, model);
             }),
-            (1, Some(place)) => self.ask_then(
-                Request::Get { key: key.at(model.versions[place].0), value: true },
-                move |cluster, answer| {
-                    let is_right =
-                        matches!(&answer, Ok(Response::Found { item, value }) if model.matches(place, item, value));
-                    cluster.expect(is_right || answer.is_err(), &answer, model);
-                },
-            ),
+            (1, Some(place)) => self.read_version(key, place, model),
             (2, Some(place)) => self.restore_version(key, place, model),
             (draw, Some(place)) if draw < model.versions.len().max(5) => self.erase_version(key, place, model),
             _ => self.add_version(key, model),
         }
+    }
+
+    fn read_version(&mut self, key: Key, place: usize, mut model: Model) {
+        let get = Request::Get { key: key.at(model.draw_id(place, &mut self.dice)), value: true };
+        self.ask_then(get, move |cluster, answer| {
+            let is_right = match &answer {
+                Ok(Response::Found { item, value }) => {
+                    model.etags.insert((item.id(), item.version));
+                    model.matches(place, item, value)
+                }
+                other => other.is_err(),
+            };
+            cluster.expect(is_right, &answer, model);
+        });
     }
 
     fn add_version(&mut self, key: Key, model: Model) {
@@ -91,14 +110,14 @@ impl Cluster {
     }
 
     fn erase_version(&mut self, key: Key, place: usize, model: Model) {
-        let write = Write::new(key, Change::Erase(model.versions[place].0), Condition::default());
+        let write = Write::new(key, Change::Erase(model.draw_id(place, &mut self.dice)), Condition::default());
         self.change_model(Request::Write(write), model, move |model, response| {
             *response == Response::Written(Outcome::Erased { was_marker: model.versions.remove(place).1.is_none() })
         });
     }
 
     fn restore_version(&mut self, key: Key, place: usize, model: Model) {
-        let (id, bytes) = model.versions[place].clone();
+        let (id, bytes) = (model.draw_id(place, &mut self.dice), model.versions[place].1.clone());
         let copy = Operation::new(key.clone(), Action::Copy(Source::new(key.at(id))));
         self.change_model(Request::Batch(Batch::new(vec![copy]).into()), model, |model, response| match response {
             Response::Batched(BatchOutcome::Applied(batch)) if bytes.is_some() => {

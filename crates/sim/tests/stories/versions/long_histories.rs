@@ -4,7 +4,7 @@ use super::{erase, tell_keeping_all};
 use crate::{batches::key, version};
 use oncekv_service::{Request, Response};
 use oncekv_sim::{Cluster, Shape};
-use oncekv_types::{Change, Condition, Version, VersionId, Write};
+use oncekv_types::{Change, Condition, Outcome, Version, VersionId, Write};
 
 const NAME: &str = "front-plan";
 
@@ -31,6 +31,22 @@ fn the_oldest_versions_are_read_and_destroyed_without_a_walk_for_each() {
         [later[0], versions[999], versions[200]]
             .into_iter()
             .for_each(|id| assert_eq!(version(cluster.call(0, get(id))), id));
+    });
+}
+
+#[test]
+fn a_version_beneath_many_others_is_read_and_destroyed_under_every_etag_that_it_has_had() {
+    tell_keeping_all(Shape::default(), |cluster| {
+        let mut etags = save(cluster, 1);
+        for _ in 0..3 {
+            let later = save(cluster, 1)[0];
+            erase(cluster, NAME, later).unwrap();
+            etags.push(version(cluster.get(1, NAME)));
+        }
+        save(cluster, 40);
+        etags.iter().for_each(|&etag| assert_eq!(version(cluster.call(2, get(etag))), etags[3]));
+        assert_eq!(erase(cluster, NAME, etags[1]), Ok(Response::Written(Outcome::Erased { was_marker: false })));
+        etags.iter().for_each(|&etag| assert_eq!(cluster.call(2, get(etag)), Ok(Response::Absent)));
     });
 }
 
