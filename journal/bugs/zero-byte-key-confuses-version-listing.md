@@ -9,8 +9,8 @@
 **Fix.** For a marker of a key that is below the page's key marker, the front end asks whether the key has a value. A scan of versions goes on at `k`'s history after the folder `k\0`.
 
 **Left.** A key marker with no version marker must stand for one place in that order. After `k`'s history it skips `k\0x`, and before that the next page would have `k`'s history.
-Only another order would mend it, which is a change of format.
+That has [since been fixed](versions-listed-by-where-they-are-stored.md).
 
 **Cost.** One more read for each such key.
 
-**Tests.** `test_a_key_is_listed_whole_though_another_goes_on_from_it_with_a_zero_byte`. `test_versions_after_a_key_include_those_of_keys_that_go_on_from_it_with_a_zero_byte` is expected to fail.
+**Tests.** `test_a_key_is_listed_whole_though_another_goes_on_from_it_with_a_zero_byte`.

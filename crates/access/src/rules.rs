@@ -89,7 +89,7 @@ impl Access {
 
     /// Of its values and kept versions, at one moment. `None` if a scan of them takes too long.
     async fn latest_date_under(&self, prefix: &str) -> Option<u64> {
-        let scan = Scan { span: Span::prefix(Key::new(Space::User, prefix)), folders: None, versions: true };
+        let scan = Scan::of_versions(Span::prefix(Key::new(Space::User, prefix)));
         let page = PageSize { entries: PageSize::MAX_ENTRIES, values: false, room_bytes: PageSize::VALUE_BYTES as u32 };
         let date =
             |entry: &ScanEntry| if let ScanEntry::Item { item, .. } = entry { item.written_unix_ms() } else { 0 };

@@ -26,7 +26,7 @@ pub(crate) async fn known(service: &dyn Service) -> Result<Vec<NodeInfo>, Error>
 
 /// The names that the system range has a record of, as of now.
 pub(crate) async fn members(service: &dyn Service) -> Result<Nodes, Error> {
-    let scan = Scan { span: Span::prefix(node_key("")), folders: None, versions: false };
+    let scan = Scan::of(Span::prefix(node_key("")));
     match service.call(Request::List { scan, entries: u16::MAX.into(), room_bytes: None }).await? {
         Response::Page(page) => Ok(page.entries.iter().map(name_in).collect()),
         other => panic!("a listing was answered with {other:?}"),

@@ -41,7 +41,7 @@ pub use download::{Download, sandbox};
 pub use gather::UploadError;
 pub use head::{BadHead, check_head, header_lines, is_through_proxy};
 pub use listen::NO_SEAT;
-pub use pages::{Batch, Pages, Rest, Share, Start};
+pub use pages::{Batch, OpenScan, Pages, Rest, Share, Start};
 pub use shares::{Allotment, Shares};
 pub use upload::{STALLED, Upload};
 pub use urgency::{Urgency, with_urgency};

@@ -52,6 +52,20 @@ impl Batch {
     pub fn share(&self) -> Share {
         Share(self.reservation.clone())
     }
+
+    /// Adds the other's entries to a batch that has not been shared. False if there is no memory for them.
+    pub fn try_append(&mut self, other: Self) -> bool {
+        if self.entries.is_empty() {
+            *self = other;
+            return true;
+        }
+        let bytes = self.entries.iter().chain(&other.entries).map(ScanEntry::memory_bytes).sum::<u64>() as usize;
+        let fits = Arc::get_mut(&mut self.reservation).is_some_and(|own| own.try_resize(bytes));
+        if fits {
+            self.entries.extend(other.entries);
+        }
+        fits
+    }
 }
 
 #[derive(Clone)]
@@ -183,6 +197,22 @@ enum Next {
     End(Rest),
 }
 
+/// A scan of keys whose caller says where each page begins.
+pub struct OpenScan {
+    source: Source,
+    open: Open,
+}
+
+impl OpenScan {
+    /// Also says where the rest begins. Only for a scan whose first page had a rest.
+    pub async fn read(&self, from: &Key) -> Result<(Batch, Option<Key>), Error> {
+        let cursor = Cursor { next: from.clone(), ..self.open.cursor.clone().expect("the scan has ended") };
+        let request = |page| Request::NextPage { cursor: cursor.clone(), page };
+        let (Fetched { batch, cursor, .. }, _) = self.source.fetch(request, u64::MAX, false).await?;
+        Ok((batch, cursor.map(|cursor| cursor.next)))
+    }
+}
+
 pub struct Pages {
     source: Source,
     open: Open,
@@ -220,6 +250,18 @@ impl Gate {
             })
             .await?;
         Ok((Batch { entries: page.entries, reservation }, page.cursor.map(|cursor| cursor.next)))
+    }
+
+    /// As [`Gate::list`], but the rest can be read as of the same point in time. That takes all of the span's ranges.
+    pub async fn open_scan(
+        self: &Arc<Self>,
+        service: &Arc<dyn Service>,
+        caller: &Caller,
+        scan: &Scan,
+    ) -> Result<(Batch, Option<Key>, OpenScan), Error> {
+        let source = Source { gate: self.clone(), service: service.clone(), caller: caller.clone(), values: false };
+        let (first, open) = source.fetch(|page| Request::Scan { scan: scan.clone(), page }, u64::MAX, false).await?;
+        Ok((first.batch, first.cursor.map(|cursor| cursor.next), OpenScan { source, open }))
     }
 
     /// Fetches the first page, so that an answer begins only if the scan has. It gives at most `limit` entries.

@@ -101,8 +101,7 @@ async fn a_scan_that_is_being_sent_is_used_every_second_however_slow_the_store()
     for number in 0..30 {
         crowded.0.call(put(&number.to_string(), 1)).await.unwrap();
     }
-    let (service, start) =
-        (crowded.clone() as _, Start::New(Scan { span: Span::all(), folders: None, versions: false }));
+    let (service, start) = (crowded.clone() as _, Start::New(Scan::of(Span::all())));
     let _pages = gate().scan(&service, &Caller::default(), start, true, None).await.unwrap();
     time::sleep(Duration::from_secs(60)).await;
     let uses = [crowded.1.lock().unwrap().clone(), vec![Instant::now()]].concat();

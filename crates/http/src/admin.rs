@@ -177,7 +177,7 @@ impl Api {
 async fn former_folders_of(call: &Call, name: &str) -> Result<ForgottenFolders, Failure> {
     let (mut span, mut folders) = (former_folders(Some(name)), ForgottenFolders::new());
     loop {
-        let scan = Scan { span: span.clone(), folders: None, versions: false };
+        let scan = Scan::of(span.clone());
         let request = Request::List { scan, entries: PageSize::MAX_ENTRIES, room_bytes: None };
         let Response::Page(page) = call.service.call(request).await? else { return Err(Error::Unavailable.into()) };
         if page.entries.is_empty() {

@@ -22,7 +22,7 @@ use oncekv_large::{
     Cohort, Content, KeepAlive, Large, Manifest, PageKeepAlive, ScanKeepAlives, is_large, is_reserved, size_bytes,
 };
 use oncekv_service::Request;
-use oncekv_types::{Error, Folders, Item, Key, Point, Scan, ScanEntry, Space, Span};
+use oncekv_types::{Error, Folders, Format, Item, Key, Point, Scan, ScanEntry, Space, Span};
 use std::{mem::take, num::NonZeroU64, sync::Arc, time::Duration};
 use tokio::time::timeout_at;
 
@@ -35,7 +35,7 @@ impl Api {
         let (values, attributes) = (call.query.flag("values")?, call.query.flag("attributes")?);
         let modified_given = call.query.flag("modified_given")?;
         let limit = call.query.parsed::<NonZeroU64>("limit", "a number above 0")?.map(u64::from);
-        let (start, span, cohort) = start(&mut call.query, &call.grant)?;
+        let (start, span, cohort) = start(&mut call.query, &call.grant, self.gate.format())?;
         let (start, scope) = self.with_points(start, &span, &mut call.query).await?;
         let wait = wait_time(&start, &mut call.query)?.map(|time| {
             let (gate, service, caller) = (self.gate.clone(), call.service.clone(), call.caller().clone());
@@ -127,7 +127,7 @@ fn wait_time(start: &Start, query: &mut Query) -> Result<Option<Duration>, Failu
 }
 
 /// Also gives the span of the whole scan, and its cohort.
-fn start(query: &mut Query, grant: &Grant) -> Result<(Start, Span, Cohort), Failure> {
+fn start(query: &mut Query, grant: &Grant, format: Format) -> Result<(Start, Span, Cohort), Failure> {
     // It may be given again with a cursor, whose scan stays as it was begun.
     let versions = query.flag("versions")?;
     if let Some(text) = query.text("cursor") {
@@ -147,11 +147,12 @@ fn start(query: &mut Query, grant: &Grant) -> Result<(Start, Span, Cohort), Fail
     if folders.as_ref().is_some_and(|folders| (folders.prefix_bytes as usize) < grant.prefix.len()) {
         return Err(bad_query("with a delimiter, `prefix` must begin with the access key's own"));
     }
-    Ok((
-        Start::New(Scan { span: if versions { span.with_histories() } else { span.clone() }, folders, versions }),
-        span,
-        Cohort::now(),
-    ))
+    let scan = match versions {
+        true if format >= Format::SEVENTH => Scan::of_histories(span.clone()),
+        true => Scan::of_versions(span.with_histories()),
+        false => Scan::of(span.clone()),
+    };
+    Ok((Start::New(Scan { folders, ..scan }), span, Cohort::now()))
 }
 
 /// A forged cursor can name someone else's scan, so every key is checked on its way out.
@@ -221,7 +222,7 @@ impl Writer {
     /// The next batch's chunks, or the last line.
     async fn send(&mut self, mut pages: Pages) -> Result<(Vec<Chunk>, Next), Error> {
         if let Some(mut batch) = pages.next().await? {
-            // A bound with a zero byte can lie between a key and its kept versions.
+            // A bound with a zero byte can lie between a key and its kept versions. Before format 7, nodes don't mind that.
             batch.entries.retain(|entry| match entry {
                 ScanEntry::Folder(folder) => *folder < self.span.end,
                 _ => self.span.contains(entry.key()),

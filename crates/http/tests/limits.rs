@@ -194,7 +194,7 @@ async fn later_pages_hold_the_large_values_of_their_own_scan_only() {
     }
     until(|| !server.store.keys(&Span::prefix(Key::new(Space::Internal, ""))).is_empty()).await;
     let holds = Request::Scan {
-        scan: Scan { span: Span::prefix(Key::new(Space::Internal, "")), folders: None, versions: false },
+        scan: Scan::of(Span::prefix(Key::new(Space::Internal, ""))),
         page: PageSize { entries: 10, values: true, room_bytes: u32::MAX },
     };
     let Ok(Response::Page(page)) = server.store.call(holds).await else { panic!("the scan failed") };
@@ -261,7 +261,7 @@ async fn a_forged_cursor_reaches_neither_another_prefix_nor_the_system() {
     server.token = created["token"].as_str().unwrap().into();
 
     let scan = Request::Scan {
-        scan: Scan { span: Span::all(), folders: None, versions: false },
+        scan: Scan::of(Span::all()),
         page: PageSize { entries: 1, values: false, room_bytes: u32::MAX },
     };
     let Ok(Response::Page(page)) = server.store.call(scan).await else { panic!("the scan failed") };

@@ -82,7 +82,7 @@ impl Store {
         let page = match self
             .0
             .call(Request::Scan {
-                scan: Scan { span: span.clone(), folders, versions: span.start.is_in(Space::User) },
+                scan: Scan { folders, versions: span.start.is_in(Space::User), ..Scan::of(span.clone()) },
                 page,
             })
             .await?

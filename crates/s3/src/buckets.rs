@@ -83,8 +83,8 @@ impl Call<'_> {
     async fn delete_if_empty(&self, name: &str, once: Option<&str>) -> S3Result {
         let (objects, bucket) = (self.objects(Role::ReadWrite, name, "").await?, self.require_bucket(name).await?);
         let is_empty = || async {
-            let scan = Scan { span: objects.clone(), folders: None, versions: self.versioning(name).await?.is_some() };
-            Ok(self.store.list_for(&Caller::default(), scan, 1).await?.entries.is_empty())
+            let scan = Scan { versions: self.versioning(name).await?.is_some(), ..Scan::of(objects.clone()) };
+            Ok(self.store.list_objects_and_versions(&Caller::default(), &scan, &objects, 1).await?.entries.is_empty())
         };
         let pause = async { self.store.align_lifecycle(name).await.map_err(|_| failed(Error::Unavailable)) };
         if let Err(refusal) = self.store.buckets.delete(name, once, is_empty, pause).await {

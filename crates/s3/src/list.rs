@@ -5,7 +5,7 @@ use crate::{
     attributes::{etag, timestamp},
     call::{Call, Reply},
     lengthy::Lengthy,
-    store::Listing,
+    store::{Listing, renew},
 };
 use base64::prelude::*;
 use oncekv_access::Role;
@@ -17,7 +17,7 @@ pub const MAX_ENTRIES: usize = 1000;
 /// An empty page's token has this, and then the key to begin at. Any other is the last name given, which can't have this byte.
 const FROM: u8 = 0xff;
 /// Some clients, such as pyarrow, take an empty first page for an absent folder. So one is given only when time runs short.
-const EMPTY_PAGE_AFTER: Duration = Duration::from_secs(6);
+pub const EMPTY_PAGE_AFTER: Duration = Duration::from_secs(6);
 
 /// All keys share one account.
 pub fn owner() -> Option<Owner> {
@@ -71,9 +71,9 @@ impl Naming {
 }
 
 /// The part of `span` that comes after `marker`, and after the folder that it is in.
-pub fn after(span: &Span, folders: Option<&Folders>, marker: &Key, versions: bool) -> Span {
+pub fn after(span: &Span, folders: Option<&Folders>, marker: &Key) -> Span {
     let folder = folders.filter(|_| span.contains(marker)).and_then(|folders| folders.folder_of(marker));
-    span.from(&folder.map_or_else(|| marker.successor(), |folder| Folders::end_of(&folder, versions)))
+    span.from(&folder.map_or_else(|| marker.successor(), |folder| folder.prefix_end()))
 }
 
 pub fn folders(whole_prefix: &str, delimiter: &Option<String>) -> Option<Folders> {
@@ -87,7 +87,7 @@ impl Call<'_> {
         let marker = input.start_after.clone().unwrap_or_default();
         let (scan, naming) = self.scan_after(&input, &marker).await?;
         // A marker can't name a place within a folder, so this page must not be empty.
-        let listing = self.store.list_for(&self.caller, scan, limit(input.max_keys, MAX_ENTRIES)?).await?;
+        let listing = self.store.list(&self.caller, &scan, limit(input.max_keys, MAX_ENTRIES)?).await?;
         Ok(listing.answer(ListObjectsOutput {
             name: Some(input.bucket),
             // Amazon leaves this one as it is, and so SDKs don't decode it.
@@ -114,20 +114,10 @@ impl Call<'_> {
             name => (str::from_utf8(name).map_err(|_| foreign())?, Key::default()),
         };
         let (scan, naming) = self.scan_after(&input, marker).await?;
-        let mut scan = Scan { span: scan.span.from(&from), ..scan };
+        let scan = Scan { span: scan.span.from(&from), ..scan };
         let may_take_long = self.extensions.get::<Lengthy>().is_some();
-        let listing = loop {
-            let listing = self.store.list_briefly(&self.caller, &scan, limit(input.max_keys, MAX_ENTRIES)?).await?;
-            match &listing.rest {
-                Some(rest) if may_take_long || self.arrived.elapsed() < EMPTY_PAGE_AFTER => {
-                    scan.span = scan.span.from(rest)
-                }
-                _ => break listing,
-            }
-            if may_take_long {
-                self.caller.renew_time();
-            }
-        };
+        let goes_on = || if may_take_long { renew(&self.caller) } else { self.arrived.elapsed() < EMPTY_PAGE_AFTER };
+        let listing = self.store.list_while(&self.caller, &scan, limit(input.max_keys, MAX_ENTRIES)?, goes_on).await?;
         let next_token = match &listing.rest {
             Some(rest) => Some([&[FROM], rest.raw()].concat()),
             None => listing.last().map(|key| naming.plain(key).into_bytes()),
@@ -154,7 +144,7 @@ impl Call<'_> {
         let span = self.objects(Role::ReadOnly, &input.bucket, prefix).await?;
         let naming = Naming::new(&start, &input.encoding_type)?;
         let folders = folders(&format!("{start}{prefix}"), &input.delimiter);
-        let span = after(&span, folders.as_ref(), &Key::new(Space::User, &format!("{start}{marker}")), false);
-        Ok((Scan { span, folders, versions: false }, naming))
+        let span = after(&span, folders.as_ref(), &Key::new(Space::User, &format!("{start}{marker}")));
+        Ok((Scan { folders, ..Scan::of(span) }, naming))
     }
 }

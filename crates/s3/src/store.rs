@@ -1,11 +1,13 @@
 //! The few kinds of request that this crate makes of the store.
+//!
+//! Invariant: a [`Listing`] is read from one scan. Between two, an object could move from the part not yet read to the other.
 
 use crate::{catalog::Catalog, error::failed, write::put};
 use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use oncekv_access::Access;
-use oncekv_gate::{Caller, Gate, Share};
+use oncekv_gate::{Batch, Caller, Gate, Share};
 use oncekv_service::{Request, Response, Service};
-use oncekv_types::{Change, Condition, Folders, Item, Key, Outcome, PageSize, Scan, ScanEntry, Span, Value, Write};
+use oncekv_types::{Change, Condition, Item, Key, Outcome, PageSize, Scan, ScanEntry, Span, Value, Write};
 use s3s::{S3Response, S3Result};
 use std::{sync::Arc, time::Duration};
 
@@ -21,6 +23,7 @@ pub struct Store {
 }
 
 /// The first entries of a span, as of one point in time.
+#[derive(Default)]
 pub struct Listing {
     pub entries: Vec<ScanEntry>,
     pub more: bool,
@@ -39,13 +42,12 @@ pub fn counted_answer<T>(output: T, share: Option<Share>) -> S3Response<T> {
 }
 
 impl Listing {
-    /// The key `bucket/` is no object, but its kept versions are stored among the objects' own.
-    fn end_before_nameless_versions(&mut self) {
-        let is_nameless = |entry: &ScanEntry| matches!(entry.key().name().split_once('/'), Some((_, "")));
-        if let Some(at) = self.entries.iter().position(is_nameless) {
-            (self.more, self.rest) = (true, (at == 0).then(|| self.entries[at].key().history().end));
-            self.entries.truncate(at);
-        }
+    /// `rest` is where the scan would go on.
+    fn new(mut batch: Batch, rest: Option<Key>, limit: usize) -> Self {
+        let more = rest.is_some() || batch.entries.len() > limit;
+        batch.entries.truncate(limit);
+        let rest = rest.filter(|_| batch.entries.is_empty());
+        Self { share: Some(batch.share()), entries: batch.entries, more, rest }
     }
 
     /// An answer that keeps the listing's memory counted until it has been sent.
@@ -106,7 +108,8 @@ impl Store {
     pub fn list_all(&self, span: Span) -> BoxStream<'_, S3Result<(Key, Item)>> {
         let pages = stream::try_unfold(Some(span), move |span| async move {
             let Some(span) = span else { return S3Result::Ok(None) };
-            let listing = self.list(span.clone(), None, PageSize::MAX_ENTRIES as usize).await?;
+            let listing =
+                self.list(&Caller::default(), &Scan::of(span.clone()), PageSize::MAX_ENTRIES as usize).await?;
             let items: Vec<_> =
                 listing.items().map(|(key, item)| S3Result::<_>::Ok((key.clone(), item.clone()))).collect();
             S3Result::<_>::Ok(Some((stream::iter(items), listing.last().map(|last| span.from(&last.successor())))))
@@ -114,32 +117,88 @@ impl Store {
         pages.try_flatten().boxed()
     }
 
-    pub async fn list(&self, span: Span, folders: Option<Folders>, limit: usize) -> S3Result<Listing> {
-        self.list_for(&Caller::default(), Scan { span, folders, versions: false }, limit).await
-    }
-
     /// A listing that is to be sent to `caller`. It is empty only if there is no more.
-    pub async fn list_for(&self, caller: &Caller, mut scan: Scan, limit: usize) -> S3Result<Listing> {
-        loop {
-            let mut listing = self.list_briefly(caller, &scan, limit).await?;
-            if scan.versions {
-                listing.end_before_nameless_versions();
-            }
-            let Some(rest) = &listing.rest else { return Ok(listing) };
-            scan.span = scan.span.from(rest);
-            caller.renew_time();
-        }
+    pub async fn list(&self, caller: &Caller, scan: &Scan, limit: usize) -> S3Result<Listing> {
+        self.list_while(caller, scan, limit, || renew(caller)).await
     }
 
-    /// The same, but it does bounded work, and so may have only a [`Listing::rest`].
-    pub async fn list_briefly(&self, caller: &Caller, scan: &Scan, limit: usize) -> S3Result<Listing> {
-        if scan.span.is_empty() || limit == 0 {
-            return Ok(Listing { entries: Vec::new(), more: false, rest: None, share: None });
+    /// The same, but amid deleted keys it looks further only while it `goes_on`. So it may have only a [`Listing::rest`].
+    pub async fn list_while(
+        &self,
+        caller: &Caller,
+        scan: &Scan,
+        limit: usize,
+        goes_on: impl Fn() -> bool,
+    ) -> S3Result<Listing> {
+        match self.list_briefly(caller, scan, limit).await? {
+            Listing { rest: Some(_), .. } if goes_on() => {}
+            listing => return Ok(listing),
         }
-        let (mut batch, rest) = self.gate.list(&*self.service, caller, scan, limit as u32 + 1).await.map_err(failed)?;
-        let more = rest.is_some() || batch.entries.len() > limit;
-        batch.entries.truncate(limit);
-        let rest = rest.filter(|_| batch.entries.is_empty());
-        Ok(Listing { share: Some(batch.share()), entries: batch.entries, more, rest })
+        self.list_sifted(caller, scan, limit, |_| None, |found| found.is_empty() && goes_on()).await
     }
+
+    /// As [`Store::list`]. The key `bucket/` is no object, but its kept versions are stored among the objects' own.
+    pub async fn list_objects_and_versions(
+        &self,
+        caller: &Caller,
+        scan: &Scan,
+        objects: &Span,
+        limit: usize,
+    ) -> S3Result<Listing> {
+        let is_object = |entry: &ScanEntry| objects.contains(entry.key());
+        match self.list(caller, scan, limit).await? {
+            listing if listing.entries.iter().all(is_object) => return Ok(listing),
+            _ => {}
+        }
+        let sift = |entries: &mut Vec<ScanEntry>| {
+            entries.retain(is_object);
+            None
+        };
+        self.list_sifted(caller, scan, limit, sift, |found| found.is_empty() && renew(caller)).await
+    }
+
+    /// Reads page after page of one scan, until it has enough or no longer `goes_on` with what it has found.
+    /// `sift` may change each page, and name a key to skip to.
+    pub async fn list_sifted(
+        &self,
+        caller: &Caller,
+        scan: &Scan,
+        limit: usize,
+        sift: impl Fn(&mut Vec<ScanEntry>) -> Option<Key>,
+        goes_on: impl Fn(&[ScanEntry]) -> bool,
+    ) -> S3Result<Listing> {
+        if scan.span.is_empty() || limit == 0 {
+            return Ok(Listing::default());
+        }
+        let sift = |batch: &mut Batch, rest: Option<Key>| {
+            let skipped_to = sift(&mut batch.entries).unwrap_or_default();
+            rest.map(|rest| rest.max(skipped_to))
+        };
+        let (mut found, rest, open) = self.gate.open_scan(&self.service, caller, scan).await.map_err(failed)?;
+        let mut rest = sift(&mut found, rest);
+        while let Some(from) = rest.as_ref().filter(|_| found.entries.len() <= limit && goes_on(&found.entries)) {
+            let (mut batch, later) = open.read(from).await.map_err(failed)?;
+            let later = sift(&mut batch, later);
+            if !found.try_append(batch) {
+                break;
+            }
+            rest = later;
+        }
+        Ok(Listing::new(found, rest, limit))
+    }
+
+    /// It does bounded work, and needs only the ranges that it reads.
+    async fn list_briefly(&self, caller: &Caller, scan: &Scan, limit: usize) -> S3Result<Listing> {
+        if scan.span.is_empty() || limit == 0 {
+            return Ok(Listing::default());
+        }
+        let (batch, rest) = self.gate.list(&*self.service, caller, scan, limit as u32 + 1).await.map_err(failed)?;
+        Ok(Listing::new(batch, rest, limit))
+    }
+}
+
+/// Gives a listing that must not be empty the time for one more step. Always true.
+pub fn renew(caller: &Caller) -> bool {
+    caller.renew_time();
+    true
 }

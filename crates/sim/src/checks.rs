@@ -137,11 +137,7 @@ impl Cluster {
     /// Reads all users' keys and values at one point in time.
     pub fn scan_all(&mut self, node: usize) -> Result<Vec<ScanEntry>, String> {
         let page = PageSize { entries: PageSize::MAX_ENTRIES, values: true, room_bytes: u32::MAX };
-        self.all_pages(
-            node,
-            Request::Scan { scan: Scan { span: user_keys(), folders: None, versions: false }, page },
-            page,
-        )
+        self.all_pages(node, Request::Scan { scan: Scan::of(user_keys()), page }, page)
     }
 
     pub(crate) fn all_pages(&mut self, node: usize, first: Request, page: PageSize) -> Result<Vec<ScanEntry>, String> {

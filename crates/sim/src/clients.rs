@@ -282,16 +282,12 @@ impl Cluster {
         let user = |name: &str| Key::new(Space::User, name);
         if self.dice.chance(40) {
             let [start, end] = [number.saturating_sub(self.dice.within(0..12)), number + self.dice.within(1..12)];
-            return Scan {
-                span: Span { start: user(&Load::key(start)), end: user(&Load::key(end)) },
-                folders: None,
-                versions: false,
-            };
+            return Scan::of(Span { start: user(&Load::key(start)), end: user(&Load::key(end)) });
         }
         let prefix = &Load::key(number)[..self.dice.pick(&[0, 4, 4])];
         let folders =
             self.dice.chance(40).then(|| Folders { prefix_bytes: prefix.len() as u32, delimiter: "/".into() });
-        Scan { span: Span::prefix(user(prefix)), folders, versions: false }
+        Scan { folders, ..Scan::of(Span::prefix(user(prefix))) }
     }
 
     pub(crate) fn draw_page(&mut self) -> PageSize {

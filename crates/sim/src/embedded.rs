@@ -49,6 +49,7 @@ struct State {
     followed_to: Option<Instant>,
     calls: u64,
     calls_for_users: u64,
+    calls_for_listings: u64,
     waiting_calls: u64,
     most_waiting_calls: u64,
     failure: Option<(Span, Error)>,
@@ -196,6 +197,11 @@ impl Embedded {
         self.state().calls_for_users
     }
 
+    /// Of those that list or scan any but the cluster's own records.
+    pub fn calls_for_listings(&self) -> u64 {
+        self.state().calls_for_listings
+    }
+
     /// A call that was dropped counts as waiting for good.
     pub fn most_calls_at_once(&self) -> u64 {
         self.state().most_waiting_calls
@@ -208,7 +214,7 @@ impl Embedded {
 
     /// Past any fault, and without the cluster's own records.
     pub fn keys(&self, span: &Span) -> Vec<Key> {
-        let scan = Scan { span: span.clone(), folders: None, versions: false };
+        let scan = Scan::of(span.clone());
         let mut answer = self.submit(Request::List { scan, entries: u32::MAX, room_bytes: None });
         let Ok(Some(Ok(Response::Page(page)))) = answer.try_recv() else { panic!("{span:?} was not listed at once") };
         let keys = page.entries.into_iter().map(|entry| entry.key().clone());
@@ -325,6 +331,8 @@ impl State {
         }
         self.calls += 1;
         self.calls_for_users += u64::from(key.is_in(Space::User));
+        let lists = matches!(request, Request::List { .. } | Request::Scan { .. } | Request::NextPage { .. });
+        self.calls_for_listings += u64::from(lists && !key.is_in(Space::System));
         let mut failures = self.failure.iter().chain(self.failure_of_puts.iter().filter(|_| is_put(request)));
         // A barrier stands for its whole range, which is one of two.
         let is_barrier = matches!(request, Request::StartCheck(_)) && !key.is_in(Space::System);

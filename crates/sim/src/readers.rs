@@ -54,7 +54,7 @@ impl Reader {
     }
 
     fn next_page(&self, page: PageSize) -> Request {
-        let scan = Scan { span: self.span.clone(), folders: None, versions: false };
+        let scan = Scan::of(self.span.clone());
         match self.pass.as_ref().and_then(|pass| pass.cursor.clone()) {
             Some(cursor) => Request::NextPage { cursor, page },
             None => Request::ScanChanges { scan, since: self.point.clone(), page },

@@ -231,7 +231,7 @@ impl Record {
     /// What a reader of changes has after a pass must be what a whole scan could have given.
     pub fn add_pass(&mut self, span: &Span, entries: Vec<ScanEntry>, sent: Duration, answered: Duration) {
         let (sent_us, answered_us) = (sent.as_micros() as u64, answered.as_micros() as u64);
-        let action = Action::Scan(empty_scan(&Scan { span: span.clone(), folders: None, versions: false }));
+        let action = Action::Scan(empty_scan(&Scan::of(span.clone())));
         self.operations.push(Operation { client: 0, sent_us, answered_us, action });
         self.extend(self.operations.len() - 1, &Page { entries, ..Page::default() }, None);
     }

@@ -40,6 +40,8 @@ fn three_hundred_seeds_pass_and_reach_every_mechanism() {
         "s3: a put saved its bucket",
         "s3: a refusal was repeated",
         "s3: a write was repeated",
+        "s3: a page beside renames",
+        "s3: a page of versions with odd names",
         "expiry: a value went",
         "lifecycle: a deleted bucket's name was used again",
     ] {

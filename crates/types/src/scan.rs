@@ -3,7 +3,7 @@
 use crate::{Item, Key, NodeId, Point, Span, Unique, Value};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::{cmp::Ordering, time::Duration};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Scan {
@@ -15,6 +15,50 @@ pub struct Scan {
     #[cbor(n(2), default, skip_if = "crate::format::is_default")]
     #[serde(default, skip_serializing_if = "crate::format::is_default")]
     pub versions: bool,
+    /// Format 7, with `versions`. Only the versions of these keys count, and a listing has them key by key.
+    ///
+    /// The kept versions of `k` are stored after the keys that go on from it with a zero byte, so no `span` can say this. A start
+    /// within a key's history leaves out its newer versions.
+    #[n(3)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub keys: Option<Span>,
+}
+
+impl Scan {
+    /// Of current values.
+    pub fn of(span: Span) -> Self {
+        Self { span, folders: None, versions: false, keys: None }
+    }
+
+    /// Of the versions that are stored within the span.
+    pub fn of_versions(span: Span) -> Self {
+        Self { versions: true, ..Self::of(span) }
+    }
+
+    /// Of the versions of these [keys](Self::keys), wherever they are stored. Format 7.
+    pub fn of_histories(keys: Span) -> Self {
+        let first = keys.start.client_key();
+        let beyond = keys.end.parted_keys().find(|key| first <= *key).map(|key| key.history().end);
+        let start = if keys.start.is_kept() { first.successor() } else { first };
+        let end = beyond.unwrap_or_default().max(keys.end.clone());
+        Self { keys: Some(keys), ..Self::of_versions(Span { start, end }) }
+    }
+
+    /// Where it goes on, if the row of its span that is stored there is not among its [keys](Self::keys).
+    pub fn skip_from(&self, row: &Key) -> Option<Key> {
+        let (keys, key) = (self.keys.as_ref()?, row.client_key());
+        match key.cmp(&keys.start.client_key()) {
+            Ordering::Less => Some(if row.is_kept() { key.history().end } else { row.successor() }),
+            Ordering::Equal if *row < keys.start => {
+                Some(if row.is_kept() { keys.start.clone() } else { row.successor() })
+            }
+            _ if key < keys.end => None,
+            _ => {
+                let histories = keys.end.parted_keys().map(|key| key.history().start);
+                Some(histories.filter(|start| start > row).min().unwrap_or(Key::END))
+            }
+        }
+    }
 }
 
 /// Folds the keys of each subfolder into one entry.
@@ -92,6 +136,14 @@ impl ScanEntry {
     pub fn key(&self) -> &Key {
         let (Self::Item { key, .. } | Self::Folder(key) | Self::Deleted(key)) = self;
         key
+    }
+
+    /// Where it is stored.
+    pub fn position(&self) -> Key {
+        match self {
+            Self::Item { key, item, .. } => item.position(key),
+            Self::Folder(key) | Self::Deleted(key) => key.clone(),
+        }
     }
 
     /// Roughly what it takes in memory.

@@ -102,6 +102,9 @@ pub enum Op {
         /// Format 5. As [`oncekv_types::Scan::versions`].
         #[n(6)]
         versions: Option<bool>,
+        /// Format 7. As [`oncekv_types::Scan::keys`].
+        #[n(7)]
+        keys: Option<Span>,
     },
     /// `Client(Done)`, once each range that the callee leads within the span has this stamp, or has just logged an entry.
     /// Format 5.

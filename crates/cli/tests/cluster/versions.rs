@@ -70,6 +70,17 @@ fn a_bound_with_a_zero_byte_gives_the_versions_of_just_its_own_keys() {
 }
 
 #[test]
+fn a_scan_of_versions_lists_a_folder_only_for_keys_within_its_bounds() {
+    let cluster = Cluster::start("--nodes 1");
+    let node = cluster.node(1);
+    cluster.run("rule set --all --history").text();
+    ["a/last", "a/last", "b\0/z"].into_iter().for_each(|key| _ = node.put(key, "text"));
+    let folders = |bounds| node.get(&format!("/v1/scan?versions=true&delimiter=/&{bounds}")).lines().len() - 1;
+    assert_eq!(["start=a/last&end=b", "start=a/last%00&end=b"].map(folders), [1, 0]);
+    assert_eq!(["start=b&end=b%00/zz", "start=b&end=b%00/y"].map(folders), [1, 0]);
+}
+
+#[test]
 fn versions_go_once_their_time_is_over_by_the_rule_of_the_day() {
     let cluster = Cluster::start("");
     let node = cluster.node(1);

@@ -186,7 +186,7 @@ impl Api {
         under: Key,
         mut take: impl FnMut(&Batch, &Item, &Value) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let start = Start::New(Scan { span: Span::prefix(under), folders: None, versions: false });
+        let start = Start::New(Scan::of(Span::prefix(under)));
         let mut pages = self.gate.scan(&call.service, call.caller(), start, true, None).await?;
         while let Some(batch) = pages.next().await? {
             for entry in &batch.entries {

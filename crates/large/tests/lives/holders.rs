@@ -94,7 +94,7 @@ async fn a_scan_with_versions_keeps_one_that_is_erased_beneath_its_keys_newest()
     let (node, _) = Process::start().with_a_value().await;
     let (entry, keep) = (node.entry().await, Some(Keep::default().into()));
     node.send(Request::Write(Write { keep, ..Write::new(key(), Change::Delete, Condition::default()) })).await;
-    let scan = Scan { span: Span::prefix(Key::new(Space::User, "")), folders: None, versions: true };
+    let scan = Scan::of_versions(Span::prefix(Key::new(Space::User, "")));
     let page = PageSize { entries: 1, values: false, room_bytes: 0 };
     let Ok(Response::Page(page)) = node.link.call(Request::Scan { scan, page }).await else { panic!("it failed") };
     let scans = ScanKeepAlives::new(node.link.clone());

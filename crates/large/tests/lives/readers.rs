@@ -250,7 +250,7 @@ async fn a_batch_keeps_its_scan_open_and_none_is_read_ahead_of_a_large_value() {
         }
         let (gate, service): (_, Arc<dyn Service>) =
             (Gate::new(Limits::default(), std::env::temp_dir()), node.link.clone());
-        let start = Start::New(Scan { span: folder(""), folders: None, versions: false });
+        let start = Start::New(Scan::of(folder("")));
         let mut pages = gate.scan(&service, &Caller::default(), start, true, None).await.unwrap();
         pass(1).await;
         let before = node.store().calls();
@@ -276,7 +276,7 @@ async fn a_scan_that_has_begun_outwaits_any_overload_but_not_a_lost_majority() {
         node.put(&bytes(1, SIZE)).await.unwrap();
         let (gate, service): (_, Arc<dyn Service>) =
             (Gate::new(Limits::default(), std::env::temp_dir()), node.link.clone());
-        let start = Start::New(Scan { span: Span::all(), folders: None, versions: false });
+        let start = Start::New(Scan::of(Span::all()));
         let mut pages = gate.scan(&service, &Caller::default(), start, false, None).await.unwrap();
         node.store().fail(Some(error));
         pages.next().await.unwrap();

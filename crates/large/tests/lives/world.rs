@@ -174,10 +174,7 @@ impl Process {
 
     /// Of all keys, of which there must be two or more.
     pub async fn begin_scan(&self) -> Cursor {
-        let (scan, page) = (
-            Scan { span: Span::all(), folders: None, versions: false },
-            PageSize { entries: 1, values: false, room_bytes: 0 },
-        );
+        let (scan, page) = (Scan::of(Span::all()), PageSize { entries: 1, values: false, room_bytes: 0 });
         let Ok(Response::Page(page)) = self.link.call(Request::Scan { scan, page }).await else { panic!("it failed") };
         page.cursor.unwrap()
     }

@@ -274,19 +274,9 @@ impl Services {
                 Box::pin(self.parts.open_held(&span, Duration::from_micros(hold_us))).await
             }
             Op::ConfirmPart(part, committed) => Box::pin(self.parts.confirm(part, committed.unwrap_or_default())).await,
-            Op::ReadPart { part, span, folders, size, is_first, since, versions } => {
-                let versions = versions == Some(true);
-                Box::pin(self.parts.read(PartRead {
-                    caller: from,
-                    part,
-                    span,
-                    folders,
-                    size,
-                    is_first,
-                    since,
-                    versions,
-                }))
-                .await
+            Op::ReadPart { part, span, folders, size, is_first, since, versions, keys } => {
+                let scan = oncekv_types::Scan { span, folders, versions: versions == Some(true), keys };
+                Box::pin(self.parts.read(PartRead { caller: from, part, scan, size, is_first, since })).await
             }
             Op::RaiseStamps { span, least } => scans::raise_stamps(&self.cx, span, least).await.map(|()| DONE),
             Op::AwaitChange { wait, span, led } => self.change_waits.watch(wait, span, led).await.map(Reply::Client),

@@ -1,5 +1,7 @@
 //! Keeps scans open, so that all the pages of each are read from one cut.
 
+mod list;
+
 use super::{
     cut::{Cut, Stretch, tell},
     cutter::{Cutter, StampedCut},
@@ -19,7 +21,7 @@ use lru::LruCache;
 use oncekv_service::Request;
 use oncekv_types::{
     Cursor, Error, Folders, Key, MAX_VALUE_BYTES, Moment, NodeId, Page, PageSize, Point, RangeStamps, Scan, ScanEntry,
-    Space, Span, Unique,
+    Span, Unique,
 };
 use oncekv_wire::{Op, Refusal, Reply};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -30,13 +32,6 @@ const STRETCHES_PER_PAGE: usize = 64;
 const MAX_WEIGHT: usize = 1 << 19;
 /// About what a part or a stretch takes.
 const WEIGHT_BYTES: usize = 100;
-/// How many ranges a listing tries, in turn, until it has found enough.
-const LISTED_RANGES: [usize; 6] = [1, 2, 8, 64, 1024, usize::MAX];
-/// What a listing is charged if its caller is of a release that states no room.
-const UNSTATED_ROOM_BYTES: u32 = 1 << 20;
-/// A listing of current values stops after so many pages with under [`SPARSE_BYTES`]. Each may have passed thousands of deleted keys.
-const MOST_SPARSE_PAGES: usize = 4;
-const SPARSE_BYTES: u64 = 32 << 10;
 
 struct OpenScan {
     scan: Scan,
@@ -233,55 +228,6 @@ impl Scans {
         page
     }
 
-    /// The span's first entries. They need no cursor, so only the ranges that hold them need be of one moment.
-    pub async fn list(&self, caller: NodeId, scan: Scan, wanted: u32, room_bytes: Option<u32>) -> Served<Page> {
-        // Only a front end states its room, and only that goes on after an empty page.
-        let may_stop = room_bytes.is_some() && !scan.versions && scan.span.start.is_in(Space::User);
-        let mut page = Page::default();
-        for ranges in LISTED_RANGES {
-            let end = self.cx.env(|env| {
-                let beyond = env.routes.overlapping(&scan.span).nth(ranges);
-                beyond.map_or(&scan.span.end, |route| &route.range.span.start).clone()
-            });
-            let is_whole = end == scan.span.end;
-            let cursor = self.open(Scan { span: Span { end, ..scan.span.clone() }, ..scan.clone() }).await?;
-            let (id, found) = (cursor.scan, self.gather(caller, cursor, wanted, room_bytes, may_stop).await);
-            self.close(id);
-            page = found?;
-            if is_whole || page.cursor.is_some() || page.entries.len() >= wanted as usize {
-                break;
-            }
-        }
-        Ok(page)
-    }
-
-    /// It has a cursor only if it ran out of room, or if it `may_stop` and has found little for long.
-    async fn gather(
-        &self,
-        caller: NodeId,
-        cursor: Cursor,
-        wanted: u32,
-        room_bytes: Option<u32>,
-        may_stop: bool,
-    ) -> Served<Page> {
-        let mut left_bytes = room_bytes.unwrap_or(u32::MAX);
-        let need = Need { line: Line::Pages, caller, bytes: room_bytes.unwrap_or(UNSTATED_ROOM_BYTES).into() };
-        let _reservation = self.memory.take(need, false).await?;
-        let (mut entries, mut next, mut sparse_pages) = (Vec::new(), Some(cursor), 0);
-        while let Some(cursor) = next.filter(|_| entries.len() < wanted as usize) {
-            if left_bytes == 0 || (may_stop && sparse_pages == MOST_SPARSE_PAGES) {
-                return Ok(Page { entries, cursor: Some(cursor), point: None });
-            }
-            let size = PageSize { entries: wanted - entries.len() as u32, values: false, room_bytes: left_bytes };
-            let page = self.first_pages(cursor, size).await?;
-            left_bytes = left_bytes.saturating_sub(memory_bytes(&page.entries) as u32);
-            sparse_pages += usize::from(memory_bytes(&page.entries) < SPARSE_BYTES);
-            entries.extend(page.entries);
-            next = page.cursor;
-        }
-        Ok(Page { entries, cursor: None, point: None })
-    }
-
     async fn open(&self, scan: Scan) -> Served<Cursor> {
         let (cut, _) = self.cut(&scan.span).await?;
         Ok(self.keep_open(scan, Points::default(), cut))
@@ -333,11 +279,12 @@ impl Scans {
 
     async fn page(&self, cursor: Cursor, size: PageSize, is_first: bool) -> Served<Page> {
         let (mut entries, patience) = (Vec::new(), if is_first { Duration::ZERO } else { FIND_WITHIN });
-        let Scan { span, folders, versions } = self.use_scan(cursor.scan, |open| open.scan.clone())?;
-        let mut from = cursor.next.clone().max(span.start);
+        let Scan { span: whole, folders, versions, keys } = self.use_scan(cursor.scan, |open| open.scan.clone())?;
+        let mut from = cursor.next.clone().max(whole.start);
         let mut listed_bytes = 0;
         for visited in 0.. {
-            let Some((node, part, end)) = self.use_scan(cursor.scan, |open| open.cut.locate(&from))? else {
+            let located = self.use_scan(cursor.scan, |open| open.cut.locate(&from))?;
+            let Some((node, part, end)) = located.filter(|_| from < whole.end) else {
                 return self.last_page(cursor.scan, entries);
             };
             let room = size.entries.min(PageSize::MAX_ENTRIES).saturating_sub(entries.len() as u32);
@@ -345,7 +292,8 @@ impl Scans {
             if visited == STRETCHES_PER_PAGE || (visited > 0 && is_full) {
                 break;
             }
-            let (span, size) = (Span { start: from, end: end.clone() }, PageSize { entries: room, ..size });
+            let (span, size) =
+                (Span { start: from, end: (&end).min(&whole.end).clone() }, PageSize { entries: room, ..size });
             let since = self.use_scan(cursor.scan, |open| Some(open.points.since.as_ref()?.within(&span)))?;
             let op = Op::ReadPart {
                 part,
@@ -355,6 +303,7 @@ impl Scans {
                 is_first,
                 since,
                 versions: versions.then_some(true),
+                keys: keys.clone(),
             };
             let Reply::PartPage { entries: more, next } = self.router.call_keeper(node, op, patience).await? else {
                 return Err(Error::ScanGone.into());

@@ -34,8 +34,8 @@ const SWEEP_TICKS: u64 = 50;
 const LIFE_WHILE_SHORT: Duration = Duration::from_secs(8);
 /// The same, until it is followed. Most listings are left after one page, and each keeps the changes made around it.
 const FIRST_LIFE_WHILE_SHORT: Duration = Duration::from_secs(3);
-/// A page ends after this many deleted keys that have kept versions.
-const MOST_PASSED: usize = 10_000;
+/// A page ends after this many steps' worth of deleted keys that have kept versions.
+const MOST_PASSED_STEPS: usize = 10;
 
 struct Part {
     view: View,
@@ -63,12 +63,10 @@ pub struct Parts {
 pub struct PartRead {
     pub caller: NodeId,
     pub part: Unique,
-    pub span: Span,
-    pub folders: Option<Folders>,
+    pub scan: Scan,
     pub size: PageSize,
     pub is_first: bool,
     pub since: Option<Vec<(Span, Stamp)>>,
-    pub versions: bool,
 }
 
 /// A page's entries without their values, where those are, and where the next page begins.
@@ -222,11 +220,12 @@ impl Parts {
     }
 
     pub async fn read(&self, read: PartRead) -> Served<Reply> {
-        let PartRead { caller, part: id, span, folders, size, is_first, since, versions } = read;
+        let PartRead { caller, part: id, scan, size, is_first, since } = read;
         let need = Need { line: Line::Listings, caller, bytes: size.listed_bytes() };
         let mut reservation = self.memory.take(need, !is_first).await?;
         let (view, decided) = self.keep(id)?;
-        let listing = move |view: &View| list(view, &decided, Scan { span, folders, versions }, since.as_deref(), size);
+        let most_passed = MOST_PASSED_STEPS * self.cx.env(|env| env.settings.step_keys);
+        let listing = move |view: &View| list(view, &decided, &scan, since.as_deref(), size, most_passed);
         let (mut entries, wanted, next) = self.cx.unless_stalled(self.cx.read_index(&view, listing)).await??;
         if wanted.is_empty() {
             return Ok(Reply::PartPage { entries, next });
@@ -299,10 +298,12 @@ fn rows<'a>(
 fn list(
     view: &View,
     decided: &Decided,
-    Scan { mut span, folders, versions }: Scan,
+    scan: &Scan,
     since: Option<&[(Span, Stamp)]>,
     size: PageSize,
+    most_passed: usize,
 ) -> Result<Listing> {
+    let (mut span, folders, versions) = (scan.span.clone(), &scan.folders, scan.versions);
     let (mut entries, mut wanted) = (Vec::<ScanEntry>::new(), Vec::new());
     // Nothing has changed since `Point::NOW`. A batch that has yet to be carried out here gets a later stamp than this scan's.
     if since.is_some_and(|since| !since.is_empty() && since.iter().all(|(_, stamp)| *stamp == Stamp(u64::MAX))) {
@@ -312,9 +313,13 @@ fn list(
     'seek: loop {
         for row in batches::amend(rows(view, span.clone(), since, versions), decided, span.clone(), versions) {
             let (key, record) = row?;
+            if let Some(next) = scan.skip_from(&key) {
+                span.start = next;
+                continue 'seek;
+            }
             if record.is_none() && since.is_none() {
                 passed += 1;
-                if passed == MOST_PASSED {
+                if passed == most_passed {
                     return Ok((entries, wanted, Some(key)));
                 }
                 continue;

@@ -4,15 +4,14 @@ use super::{ALGORITHM, ID_DIGITS, MAX_PART_NUMBER, RECORDS, Upload, begun_unix_m
 use crate::{
     attributes::{etag, timestamp},
     call::{Call, Reply},
+    catalog::BucketRecord,
     digests::{CHECKSUM_TYPE, with_checksum},
-    list::{self, MAX_ENTRIES, Naming, owner},
+    list::{self, EMPTY_PAGE_AFTER, MAX_ENTRIES, Naming, owner},
+    store::renew,
 };
-use futures_util::{StreamExt, TryStreamExt, future::ready, stream};
 use oncekv_access::Role;
-use oncekv_types::{Key, Scan, ScanEntry, Space, Span};
-use s3s::{S3Result, dto::*, s3_error};
-
-const FOLDERS_AT_ONCE: usize = 16;
+use oncekv_types::{Folders, Key, Scan, ScanEntry, Space, Span};
+use s3s::{dto::*, s3_error};
 
 fn initiator() -> Option<Initiator> {
     owner().map(|Owner { id, display_name }| Initiator { id, display_name })
@@ -25,19 +24,28 @@ fn name_and_id(mut text: String) -> (String, String) {
     (text, id)
 }
 
+/// Leaves out what a deleted bucket of the same name has left behind, and folds the other records into their folders. No node
+/// could, as it can't tell the two apart. Returns the end of the last folder.
+fn fold_uploads(entries: &mut Vec<ScanEntry>, bucket: &BucketRecord, folders: Option<&Folders>) -> Option<Key> {
+    entries.retain(|entry| matches!(entry, ScanEntry::Item { item, .. } if is_in(bucket, item)));
+    let mut end = None;
+    for entry in entries.iter_mut() {
+        if let Some(folder) = folders.and_then(|folders| folders.folder_of(entry.key())) {
+            end = Some(folder.prefix_end());
+            *entry = ScanEntry::Folder(folder);
+        }
+    }
+    entries.dedup_by(|one, other| one.key() == other.key());
+    end
+}
+
 impl Call<'_> {
     pub async fn list_parts(&self, input: ListPartsInput) -> Reply<ListPartsOutput> {
         let (upload, record) = self.upload(Role::ReadOnly, &input.bucket, &input.key, &input.upload_id).await?;
         let marker = input.part_number_marker.unwrap_or(0).clamp(0, MAX_PART_NUMBER);
         let limit = list::limit(input.max_parts, MAX_ENTRIES)?;
-        let listing = self
-            .store
-            .list_for(
-                &self.caller,
-                Scan { span: upload.parts().from(&upload.part(marker + 1)), folders: None, versions: false },
-                limit,
-            )
-            .await?;
+        let listing =
+            self.store.list(&self.caller, &Scan::of(upload.parts().from(&upload.part(marker + 1))), limit).await?;
         let parts = listing.items().map(|(key, item)| {
             let part = Part {
                 part_number: Some(Upload::of_part(key).1),
@@ -79,13 +87,18 @@ impl Call<'_> {
         if let Some(name) = input.key_marker.as_ref().filter(|name| !name.is_empty()) {
             // With no id, all of the name's uploads are passed over. `z` is above every digit.
             let id = input.upload_id_marker.as_deref().filter(|id| !id.is_empty()).unwrap_or("z");
-            span = list::after(&span, folders.as_ref(), &key(&format!("{name}\0{id}")), false);
+            span = list::after(&span, folders.as_ref(), &key(&format!("{name}\0{id}")));
         }
         let (naming, limit) =
             (Naming::new(&start, &input.encoding_type)?, list::limit(input.max_uploads, MAX_ENTRIES)?);
-        let mut listing = self.store.list_for(&self.caller, Scan { span, folders, versions: false }, limit).await?;
+        let bucket = self.require_bucket(&input.bucket).await?;
+        let sift = |entries: &mut Vec<ScanEntry>| fold_uploads(entries, &bucket, folders.as_ref());
+        let goes_on = |found: &[ScanEntry]| match found {
+            [] => renew(&self.caller),
+            _ => self.arrived.elapsed() < EMPTY_PAGE_AFTER,
+        };
+        let listing = self.store.list_sifted(&self.caller, &Scan::of(span), limit, sift, goes_on).await?;
         let last = listing.last().map(|key| naming.plain(key));
-        listing.entries = self.of_this_bucket(&input.bucket, std::mem::take(&mut listing.entries)).await?;
         let uploads = listing.items().map(|(key, record)| {
             let (name, id) = name_and_id(naming.plain(key));
             MultipartUpload {
@@ -116,29 +129,5 @@ impl Call<'_> {
             next_upload_id_marker,
             request_charged: None,
         }))
-    }
-
-    /// Leaves out what a deleted bucket of the same name has left behind.
-    async fn of_this_bucket(&self, name: &str, entries: Vec<ScanEntry>) -> S3Result<Vec<ScanEntry>> {
-        let bucket = &self.require_bucket(name).await?;
-        let if_its_own = |entry| async move {
-            let is_its_own = match &entry {
-                ScanEntry::Item { item, .. } => is_in(bucket, item),
-                ScanEntry::Deleted(_) => false,
-                ScanEntry::Folder(folder) => {
-                    let first = self.store.list(Span::prefix(folder.clone()), None, 1).await?;
-                    let all = || self.store.list_all(Span::prefix(folder.clone()));
-                    let has_its_own = first.items().any(|(_, record)| is_in(bucket, record));
-                    has_its_own || all().try_any(|(_, record)| ready(is_in(bucket, &record))).await?
-                }
-            };
-            S3Result::Ok(is_its_own.then_some(entry))
-        };
-        stream::iter(entries)
-            .map(if_its_own)
-            .buffered(FOLDERS_AT_ONCE)
-            .try_filter_map(|it| ready(Ok(it)))
-            .try_collect()
-            .await
     }
 }

@@ -6,10 +6,46 @@ use crate::{
     call::{Call, Reply},
     list::{MAX_ENTRIES, Naming, after, folders, limit, owner},
 };
+use futures_util::future::try_join;
 use oncekv_access::Role;
-use oncekv_types::{Item, Key, Scan, ScanEntry, Space, VersionId};
+use oncekv_types::{Folders, Format, Item, Key, Scan, ScanEntry, Space, Span, VersionId};
 use s3s::{S3Result, dto::*, s3_error};
 use std::collections::BTreeSet;
+
+/// Where a page begins among the versions of its marker's key.
+#[derive(PartialEq)]
+enum Place {
+    /// Tools delete each page before they ask for the next, so if the marker's version is gone, the key begins again.
+    BeforeAll,
+    After {
+        version: Box<Item>,
+        /// The key's `null` version, if that comes later. Other unnamed ones go by their ids.
+        null: Option<Box<Item>>,
+    },
+    AfterAll,
+}
+
+/// The scan for a page of a bucket with versioning.
+fn scan_from(objects: &Span, folders: Option<&Folders>, marker: &Key, place: &Place, format: Format) -> Scan {
+    let folder = folders.filter(|_| objects.contains(marker)).and_then(|folders| folders.folder_of(marker));
+    let start = match place {
+        Place::BeforeAll => marker.clone(),
+        // Format 6 can list only in the order in which versions are stored.
+        Place::After { version, .. } if format < Format::SEVENTH => version.position(marker).successor(),
+        Place::AfterAll if format < Format::SEVENTH && objects.contains(marker) => {
+            folder.map_or_else(|| marker.history().end, |folder| Folders::end_of(&folder, true))
+        }
+        Place::After { version, .. } => {
+            marker.versions_from(if version.replaced_unix_ms().is_some() { version.order() + 1 } else { 0 }).start
+        }
+        Place::AfterAll => after(objects, folders, marker).start,
+    };
+    if format < Format::SEVENTH {
+        Scan::of_versions(objects.from(&start))
+    } else {
+        Scan::of_histories(objects.from(&start))
+    }
+}
 
 impl Call<'_> {
     pub async fn list_object_versions(&self, input: ListObjectVersionsInput) -> Reply<ListObjectVersionsOutput> {
@@ -19,39 +55,39 @@ impl Call<'_> {
             (Naming::new(&start, &input.encoding_type)?, self.versioning(&input.bucket).await?.is_some());
         let folders = folders(&format!("{start}{prefix}"), &input.delimiter);
         let marker = Key::new(Space::User, &format!("{start}{}", input.key_marker.as_deref().unwrap_or_default()));
-        let later_keys = after(&objects, folders.as_ref(), &marker, versions);
-        let find_place = async || {
-            S3Result::<_>::Ok(
-                self.place_within(&marker, &input)
-                    .await?
-                    .filter(|_| versions && later_keys.start == marker.successor()),
-            )
-        };
-        let mut place = find_place().await?;
+        let is_in_folder = folders.as_ref().is_some_and(|folders| folders.folder_of(&marker).is_some());
+        let is_listed = versions && marker.could_be_stored() && objects.contains(&marker) && !is_in_folder;
+        let id = self.marked_version(&input).await?.filter(|_| is_listed);
+        let (most, mut place) = (limit(input.max_keys, MAX_ENTRIES)?, self.place_within(&marker, id).await?);
         let listing = loop {
-            let span = place.as_ref().map_or_else(|| later_keys.clone(), |from| objects.from(from));
-            let scan = Scan { span, folders: folders.clone(), versions };
-            let listing = self.store.list_for(&self.caller, scan, limit(input.max_keys, MAX_ENTRIES)?).await?;
+            let scan = match versions {
+                true => scan_from(&objects, folders.as_ref(), &marker, &place, self.store.gate.format()),
+                false => Scan::of(after(&objects, folders.as_ref(), &marker)),
+            };
+            let scan = Scan { folders: folders.clone(), ..scan };
+            let listing = self.store.list_objects_and_versions(&self.caller, &scan, &objects, most).await?;
             // If the marker's version has been deleted meanwhile, an older one may have become current, and so moved before that place.
-            match find_place().await? {
+            match self.place_within(&marker, id).await? {
                 now if now == place => break listing,
                 now => place = now,
             }
         };
-        let mut begun = BTreeSet::from_iter(place.filter(|from| *from != marker).map(|_| &marker));
+        let mut begun = BTreeSet::from_iter((place != Place::BeforeAll).then_some(&marker));
 
         // Unlike `null`, this passes to no other version, so the next page can go by it.
         let lasting_id = |item: &Item| if versions { VersionId::Named(item.first_version()) } else { VersionId::Null };
         let (mut stored, mut markers, mut with_null) = (Vec::new(), Vec::new(), BTreeSet::new());
-        for (key, item) in listing.items().filter(|(key, _)| objects.contains(key)) {
-            let version_id = Some(text(match item.id() == VersionId::Null && with_null.insert(key) {
-                true if *key <= marker => self.shown_id(key, item).await?,
-                true => VersionId::Null,
-                false => lasting_id(item),
+        for (key, item) in listing.items() {
+            let version_id = Some(text(match &place {
+                _ if item.id() != VersionId::Null || !with_null.insert(key) => lasting_id(item),
+                // Only in format 6, where keys that go on from it with a zero byte come before its history.
+                _ if *key < marker => self.shown_id(key, item).await?,
+                Place::After { null: None, .. } if *key == marker => lasting_id(item),
+                _ => VersionId::Null,
             }));
             let is_latest = Some(match item.is_marker() {
                 _ if !begun.insert(key) => false,
-                // Keys that go on from it with a zero byte lie before its history, so an earlier page may have had its value.
+                // Likewise: an earlier page may have had its value.
                 true if *key < marker => self.store.head(key).await?.is_none(),
                 true => true,
                 false => item.replaced_unix_ms().is_none(),
@@ -94,17 +130,23 @@ impl Call<'_> {
         }))
     }
 
-    /// Where the listing goes on among the versions of its marker's key. Tools delete each page before they ask for the
-    /// next, so if the version is gone, the key begins again.
-    async fn place_within(&self, marker: &Key, input: &ListObjectVersionsInput) -> S3Result<Option<Key>> {
+    async fn marked_version(&self, input: &ListObjectVersionsInput) -> S3Result<Option<VersionId>> {
         let text = input.version_id_marker.as_deref().filter(|text| !text.is_empty());
-        let has_key = input.key_marker.as_ref().is_some_and(|name| !name.is_empty());
-        Ok(match self.asked_version(&input.bucket, text).await? {
-            Some(_) if !has_key => return Err(s3_error!(InvalidArgument, "a version id marker needs a key marker")),
-            Some(id) if marker.could_be_stored() && self.grant.span().contains(marker) => Some(
-                self.store.head(&marker.at(id)).await?.map_or(marker.clone(), |item| item.position(marker).successor()),
-            ),
-            _ => has_key.then(|| marker.history().end),
-        })
+        let id = self.asked_version(&input.bucket, text).await?;
+        if id.is_some() && input.key_marker.as_ref().is_none_or(String::is_empty) {
+            return Err(s3_error!(InvalidArgument, "a version id marker needs a key marker"));
+        }
+        Ok(id)
+    }
+
+    /// A value that is brought back gets a new version. So a place that is found twice has held in between.
+    async fn place_within(&self, marker: &Key, id: Option<VersionId>) -> S3Result<Place> {
+        let Some(id) = id else { return Ok(Place::AfterAll) };
+        let (version, null) =
+            try_join(self.store.head(&marker.at(id)), self.store.head(&marker.at(VersionId::Null))).await?;
+        Ok(version.map_or(Place::BeforeAll, |version| {
+            let null = null.filter(|null| null.position(marker) > version.position(marker));
+            Place::After { version: version.into(), null: null.map(Box::new) }
+        }))
     }
 }

@@ -135,7 +135,7 @@ impl Call<'_> {
         if self.versioning(&bucket_of(key)).await?.is_none() {
             return Ok(false);
         }
-        let newest = self.store.list_for(&self.caller, Scan { span: key.history(), folders: None, versions: true }, 1);
-        Ok(newest.await?.items().any(|(_, item)| item.is_marker()))
+        let newest = self.store.list(&self.caller, &Scan::of_versions(key.history()), 1).await?;
+        Ok(newest.items().any(|(_, item)| item.is_marker()))
     }
 }

@@ -61,7 +61,6 @@ def test_a_key_is_listed_whole_though_another_goes_on_from_it_with_a_zero_byte(s
         assert sorted(it["IsLatest"] for it in listed if it["Key"] == key) == [False] * (count - 1) + [True]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_versions_after_a_key_include_those_of_keys_that_go_on_from_it_with_a_zero_byte(s3, bucket):
     set_versioning(s3, bucket, "Enabled")
     s3.put_object(Bucket=bucket, Key="k\0x", Body=b"x")

@@ -36,7 +36,7 @@ pub(super) fn put_in_parts(key: &str, value: &[u8], parts: usize) -> (http::requ
 }
 
 pub(super) fn url(key: &str) -> String {
-    format!("/v1/kv/{key}")
+    format!("/v1/kv/{}", key.replace('\0', "%00"))
 }
 
 fn version(answer: &Answer) -> Option<String> {
@@ -190,11 +190,7 @@ impl Values {
         loop {
             client.sleep(secs(4)).await;
             let span = Span::prefix(Key::new(Space::Internal, "large"));
-            let list = oncekv_service::Request::List {
-                scan: Scan { span, folders: None, versions: false },
-                entries: 10,
-                room_bytes: None,
-            };
+            let list = oncekv_service::Request::List { scan: Scan::of(span), entries: 10, room_bytes: None };
             let answer = client.call(list).await;
             if matches!(&answer, Ok(Response::Page(page)) if page.entries.is_empty()) {
                 return client.hit("large: all collected");

@@ -13,6 +13,7 @@ mod copies;
 mod expiry;
 mod large;
 mod lifecycles;
+mod listings;
 mod objects;
 mod retries;
 mod rules;
@@ -42,7 +43,7 @@ pub(crate) fn is_front_key(key: &Key) -> bool {
 
 /// Whether a front end's client uses it in batches.
 pub(crate) fn is_batched(key: &Key) -> bool {
-    key.name().strip_prefix(PREFIX).is_some_and(|rest| rest.starts_with("copies/"))
+    key.name().strip_prefix(PREFIX).is_some_and(|rest| rest.starts_with("copies/") || rest.starts_with("renamed/"))
 }
 
 impl Cluster {
@@ -67,6 +68,8 @@ impl Cluster {
         }
         if objects {
             self.spawn_client(objects::race_on_objects);
+            self.spawn_client(listings::list_beside_renames);
+            self.spawn_client(listings::list_versions_of_odd_names);
             self.spawn_client(objects::race_puts_with_deletions_of_buckets);
         }
         if retries {
@@ -103,8 +106,7 @@ impl Cluster {
     /// Their parts would stay for a day, and the status counts their bytes.
     fn delete_abandoned_uploads(&mut self) -> Result<(), String> {
         let (node, span) = (self.any_node(), Span::prefix(Key::new(Space::Internal, "s3/")));
-        let list =
-            Request::List { scan: Scan { span, folders: None, versions: false }, entries: 1000, room_bytes: None };
+        let list = Request::List { scan: Scan::of(span), entries: 1000, room_bytes: None };
         let Ok(Response::Page(page)) = self.call(node, list) else { return Err("uploads are not listed".into()) };
         page.entries.into_iter().try_for_each(|entry| {
             let delete = Request::Write(Write::new(entry.key().clone(), Change::Delete, Condition::default()));

@@ -126,14 +126,14 @@ impl Cluster {
     /// Every version in the span, with its value.
     pub fn scan_versions(&mut self, node: usize, span: Span) -> Result<Vec<Listed>, String> {
         let page = PageSize { entries: PageSize::MAX_ENTRIES, values: true, room_bytes: u32::MAX };
-        let scan = Scan { span, folders: None, versions: true };
+        let scan = Scan::of_versions(span);
         Ok(self.all_pages(node, Request::Scan { scan, page }, page)?.into_iter().map(listed).collect())
     }
 
     /// The same while the run goes on, and with values or without. The sequel also hears when the first page was asked for.
     fn list_versions(&mut self, span: Span, sequel: impl FnOnce(&mut Self, Option<Vec<Listed>>, Duration) + 'static) {
         let (page, sent) = (self.draw_page(), self.now);
-        let first = Request::Scan { scan: Scan { span, folders: None, versions: true }, page };
+        let first = Request::Scan { scan: Scan::of_versions(span), page };
         self.list_on(first, page, Vec::new(), Box::new(move |cluster, all| sequel(cluster, all, sent)));
     }
 

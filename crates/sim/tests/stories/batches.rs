@@ -133,7 +133,7 @@ fn a_scan_keeps_a_value_that_is_moved_out_of_its_span_and_then_deleted() {
     (shape.settings.range_max_bytes, shape.settings.placement.heavy_load_bytes_per_s) = (1 << 30, 1 << 40);
     tell(shape, |cluster| {
         ["a/1", "a/2"].iter().for_each(|name| _ = version(cluster.put(0, name, 9000)));
-        let scan = Scan { span: Span::prefix(key("a/")), folders: None, versions: false };
+        let scan = Scan::of(Span::prefix(key("a/")));
         let page = PageSize { entries: 1, values: true, room_bytes: u32::MAX };
         let Ok(Response::Page(Page { cursor: Some(cursor), .. })) = cluster.call(0, Request::Scan { scan, page })
         else {
@@ -320,7 +320,7 @@ fn a_scan_since_now_gives_no_key_under_a_stream_of_batches() {
         cluster.set_load(Some(Load { gap, keys: 0..KEYS, batch_percent: 100, value_bytes, ..Load::default() }));
         for _ in 0..20 {
             cluster.sleep(ms(20));
-            let scan = Scan { span: Span::prefix(key("")), folders: None, versions: false };
+            let scan = Scan::of(Span::prefix(key("")));
             let page = PageSize { entries: 100, values: false, room_bytes: u32::MAX };
             let answer = cluster.call(0, Request::ScanChanges { scan, since: Some(oncekv_types::Point::NOW), page });
             assert!(matches!(&answer, Ok(Response::Page(page)) if page.entries.is_empty()), "{answer:?}");

@@ -218,7 +218,7 @@ fn a_stalled_scan_still_gives_the_original_bytes_after_its_keys_are_deleted_clea
     tell(Shape::tiny(), |cluster| {
         fill(cluster, 0, 0..16, 9000);
         cluster.sleep(secs(3));
-        let scan = Scan { span: Span::prefix(Key::new(Space::User, "")), folders: None, versions: false };
+        let scan = Scan::of(Span::prefix(Key::new(Space::User, "")));
         let page = PageSize { entries: 2, values: true, room_bytes: u32::MAX };
         let Ok(Response::Page(mut got)) = cluster.call(0, Request::Scan { scan, page }) else { panic!("no page") };
         for number in 0..16 {
@@ -246,7 +246,7 @@ fn a_stalled_scan_still_gives_the_original_bytes_after_its_keys_are_deleted_clea
 #[test]
 fn forgotten_scans_give_way_before_puts_lack_room() {
     tell(Shape::tiny(), |cluster| {
-        let scan = Scan { span: Span::prefix(Key::new(Space::User, "")), folders: None, versions: false };
+        let scan = Scan::of(Span::prefix(Key::new(Space::User, "")));
         let page = PageSize { entries: 1, values: true, room_bytes: u32::MAX };
         for _ in 0..40 {
             fill(cluster, 0, 0..8, 16_000);

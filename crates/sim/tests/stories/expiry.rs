@@ -221,7 +221,7 @@ fn a_lifecycle_erases_old_versions_but_the_newest_and_then_a_marker_that_is_left
             cluster.delete(0, key).unwrap();
         }
         let sizes = |cluster: &mut Cluster, key: &str| {
-            let scan = Scan { span: Key::user(key).unwrap().with_history(), folders: None, versions: true };
+            let scan = Scan::of_versions(Key::user(key).unwrap().with_history());
             let listed = cluster.call(0, Request::List { scan, entries: 100, room_bytes: None });
             let Ok(Response::Page(page)) = listed else { panic!("{listed:?}") };
             let size = |entry| if let ScanEntry::Item { item, .. } = entry { Some(item.size_bytes()) } else { None };

@@ -20,11 +20,7 @@ fn key(name: &str) -> Key {
 /// It may replace what clients have written until now.
 fn ticket(cluster: &mut Cluster, name: &str) -> Ticket {
     let (span, page) = (Span::only(&key(name)), PageSize { entries: 1, values: false, room_bytes: 0 });
-    let request = Request::ScanChanges {
-        scan: Scan { span: span.clone(), folders: None, versions: false },
-        since: Some(Point::NOW),
-        page,
-    };
+    let request = Request::ScanChanges { scan: Scan::of(span.clone()), since: Some(Point::NOW), page };
     let Ok(Response::Page(page)) = cluster.call(0, request) else { panic!("the scan failed") };
     let seen = page.point.unwrap().within(&span)[0].1;
     Ticket { seen, replaces: Some(seen) }

@@ -101,7 +101,7 @@ fn erases_every_dead_byte(shape: Shape) {
         }
         cluster.set_load(Some(Load::default()));
         cluster.sleep(secs(6));
-        let scan = Scan { span: Span::prefix(Key::new(Space::User, "p/")), folders: None, versions: false };
+        let scan = Scan::of(Span::prefix(Key::new(Space::User, "p/")));
         insist(cluster, Request::Scan { scan, page: PageSize { entries: 1, values: true, room_bytes: 1 << 20 } });
 
         // It misses the deletes, and perhaps its ranges move away meanwhile.
@@ -433,13 +433,13 @@ fn the_purge_of_a_prefix_erases_its_values_and_names_and_spares_the_scans_and_to
             }));
             assert!(cluster.run_until(secs(10), |cluster| puts.iter().all(|&put| cluster.answer(put).is_some())));
             cluster.delete(0, &name(round.start + 1)).unwrap();
-            let scan = Scan { span: Span::prefix(Key::new(Space::User, "scanned")), folders: None, versions: false };
+            let scan = Scan::of(Span::prefix(Key::new(Space::User, "scanned")));
             let page = PageSize { entries: 1, values: true, room_bytes: u32::MAX };
             let Response::Page(first) = insist(cluster, Request::Scan { scan, page }) else {
                 panic!("it gave no page")
             };
             // This one keeps values that share their blocks with the erased ones.
-            let scan = Scan { span: Span::prefix(Key::new(Space::User, "other")), folders: None, versions: false };
+            let scan = Scan::of(Span::prefix(Key::new(Space::User, "other")));
             insist(cluster, Request::Scan { scan, page });
             round.step_by(2).for_each(|number| _ = cluster.delete(0, &name(number)).unwrap());
             assert_eq!(holders(cluster, MARK).len(), 3);

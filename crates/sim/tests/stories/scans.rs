@@ -26,7 +26,7 @@ fn tell_on_many_ranges(story: impl Fn(&mut Cluster)) {
 }
 
 fn everything() -> Scan {
-    Scan { span: Span::prefix(Key::new(Space::User, "")), folders: None, versions: false }
+    Scan::of(Span::prefix(Key::new(Space::User, "")))
 }
 
 fn first_page() -> Request {
@@ -208,7 +208,7 @@ fn scans_that_have_begun_finish_while_new_ones_swamp_the_disks() {
             let key = |number| Key::new(Space::User, &Load::key(number));
             queued.set(0);
             for number in (0..24).cycle().take(60) {
-                let scan = Scan { span: Span { start: key(number), end: key(24) }, folders: None, versions: false };
+                let scan = Scan::of(Span { start: key(number), end: key(24) });
                 cluster.submit(0, Request::Scan { scan, page: PAGE });
             }
             cluster.sleep(ms(100));

@@ -127,7 +127,7 @@ fn listings_split_a_range_only_where_a_key_could_be() {
         for round in 0..300 {
             let lists = Vec::from_iter((0..20).map(|number| {
                 let start = Key::new(Space::User, &format!("a/{}{round}.{number}", "\0".repeat(number % 2 * 2000)));
-                let scan = Scan { span: Span::prefix(start), folders: None, versions: false };
+                let scan = Scan::of(Span::prefix(start));
                 cluster.submit(0, Request::List { scan, entries: 1, room_bytes: Some(4096) })
             }));
             lists.into_iter().for_each(|list| _ = cluster.wait(list));

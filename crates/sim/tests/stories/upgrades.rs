@@ -48,7 +48,7 @@ fn send_request(cluster: &mut Cluster, shared: Shared) {
     let request = match cluster.dice.within(0..10) {
         0 => Request::Write(cluster.write(&name, None)),
         1 => Request::Scan {
-            scan: Scan { span: Span::prefix(Key::new(Space::User, &name[..4])), folders: None, versions: false },
+            scan: Scan::of(Span::prefix(Key::new(Space::User, &name[..4]))),
             page: PageSize { entries: 1000, values: false, room_bytes: 0 },
         },
         2..5 => Request::Get { key: Key::new(Space::User, &name), value: true },

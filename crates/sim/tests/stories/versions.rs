@@ -254,8 +254,7 @@ fn listings_that_start_after_a_key_leave_it_room_for_its_history() {
     tell_keeping_all(Shape::tiny(), |cluster| {
         for _ in 0..300 {
             let lists = Vec::from_iter([key("k"), key("k").successor()].iter().cycle().take(20).map(|start| {
-                let scan =
-                    oncekv_types::Scan { span: Span::prefix(key("")).from(start), folders: None, versions: false };
+                let scan = oncekv_types::Scan::of(Span::prefix(key("")).from(start));
                 cluster.submit(0, Request::List { scan, entries: 1, room_bytes: Some(4096) })
             }));
             lists.into_iter().for_each(|list| _ = cluster.wait(list));

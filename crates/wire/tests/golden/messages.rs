@@ -109,6 +109,7 @@ fn calls() {
             is_first: true,
             since: None,
             versions: None,
+            keys: None,
         },
         Op::KeepPart(id),
         Op::ClosePart(id),

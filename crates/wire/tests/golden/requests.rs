@@ -120,14 +120,10 @@ fn requests() {
     golden.variants([
         Request::Write(write()),
         Request::Get { key: key(), value: true },
-        Request::Scan { scan: Scan { span: span(), folders: folders(), versions: false }, page: PAGE_SIZE },
+        Request::Scan { scan: Scan { folders: folders(), ..Scan::of(span()) }, page: PAGE_SIZE },
         Request::NextPage { cursor: cursor(), page: PAGE_SIZE },
         Request::CloseScan(cursor()),
-        Request::List {
-            scan: Scan { span: span(), folders: folders(), versions: false },
-            entries: 1001,
-            room_bytes: None,
-        },
+        Request::List { scan: Scan { folders: folders(), ..Scan::of(span()) }, entries: 1001, room_bytes: None },
         Request::Status,
         Request::Routes(span()),
         Request::Metrics,
@@ -163,11 +159,7 @@ fn requests() {
         Request::Vouch { node, absent: vec![node] },
         Request::SpreadForget(node),
         Request::Receipt { key: key(), idempotency_key: "i".into() },
-        Request::ScanChanges {
-            scan: Scan { span: span(), folders: None, versions: false },
-            since: Some(point()),
-            page: PAGE_SIZE,
-        },
+        Request::ScanChanges { scan: Scan::of(span()), since: Some(point()), page: PAGE_SIZE },
         Request::AwaitChange { span: span(), since: point() },
     ]);
     insta::assert_snapshot!(golden);
@@ -226,6 +218,7 @@ fn a_scan_of_changes() {
         is_first: true,
         since,
         versions: None,
+        keys: None,
     });
     insta::assert_snapshot!(golden);
 }

@@ -21,7 +21,7 @@ fn versions() {
     let keep = Some(Keep { every_s: Some(600), is_suspended: true, restores: Some(UNIQUE), ..Keep::default() });
     golden.record(kept.position(&key())).record(kept).record(key().at(VersionId::Named(UNIQUE)));
     golden.record(Clause { read_version: Some((key(), UNIQUE)), keep, is_transfer: true, ..Clause::new(key()) });
-    golden.record(Scan { span: span(), folders: None, versions: true });
+    golden.record(Scan::of_versions(span()));
     golden.variants([VersionId::Null, VersionId::Named(UNIQUE)]);
     insta::assert_snapshot!(golden);
 }
@@ -59,5 +59,24 @@ fn an_expiry_under_suspension() {
 fn the_version_of_a_value_that_is_brought_back() {
     let mut golden = Golden::default();
     golden.record(UNIQUE.brought_back(oncekv_types::Version::default()));
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn a_scan_of_the_versions_of_some_keys() {
+    let mut golden = Golden::default();
+    golden.record(Scan { keys: Some(span()), ..Scan::of_versions(span()) });
+    let size = oncekv_types::PageSize { entries: 1, values: false, room_bytes: 2 };
+    let (versions, keys) = (Some(true), Some(span()));
+    golden.record(oncekv_wire::Op::ReadPart {
+        part: UNIQUE,
+        span: span(),
+        folders: None,
+        size,
+        is_first: true,
+        since: None,
+        versions,
+        keys,
+    });
     insta::assert_snapshot!(golden);
 }

@@ -319,10 +319,7 @@ fn a_scan_that_shows_a_batch_shows_one_that_committed_earlier() {
             Message::Return { id, result } if first_question == Some(*id) => *result = Ok(Reply::Ruling(Ruling::Open)),
             _ => {}
         }));
-        let (via, scan) = (
-            members(cluster, &near)[0],
-            Scan { span: Span::prefix(key(&format!("{near}/"))), folders: None, versions: false },
-        );
+        let (via, scan) = (members(cluster, &near)[0], Scan::of(Span::prefix(key(&format!("{near}/")))));
         let answer = cluster.call(via, Request::List { scan, entries: 9, room_bytes: None });
         assert!(matches!(&answer, Ok(Response::Page(page)) if page.entries.len() == 2), "{answer:?}");
     });

@@ -58,7 +58,7 @@ fn a_leader_that_commits_nothing_serves_only_the_keys_that_it_is_sure_of() {
         assert!(up.iter().any(|&via| cluster.get(via, "sure").is_ok_and(|found| version(Ok(found)) == sure)));
         for via in up {
             assert_eq!(cluster.get(via, "unsure"), Err(Error::Unavailable));
-            let scan = Scan { span: Span::all(), folders: None, versions: false };
+            let scan = Scan::of(Span::all());
             let page = PageSize { entries: 100, values: false, room_bytes: 0 };
             assert_eq!(cluster.call(via, Request::Scan { scan, page }), Err(Error::Unavailable));
         }

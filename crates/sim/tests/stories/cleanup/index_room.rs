@@ -370,8 +370,7 @@ fn a_replica_with_no_room_to_catch_up_still_confirms_reads() {
                 let (key, stored) = (format!("a{round}"), written[round]);
                 assert_eq!(cluster.delete(via, &key), Err(Error::Overloaded(Limit::Followers)));
                 assert_eq!(version(cluster.get(via, &key)), stored);
-                let (scan, page) =
-                    (Scan { span: Span::prefix(Key::new(Space::User, "")), folders: None, versions: false }, ONE_KEY);
+                let (scan, page) = (Scan::of(Span::prefix(Key::new(Space::User, ""))), ONE_KEY);
                 assert!(matches!(cluster.call(via, Request::Scan { scan, page }), Ok(Response::Page(_))));
             }
             give_room(cluster, 2);

@@ -68,7 +68,7 @@ fn the_purge_of_a_prefix_ends_a_scan_that_keeps_one_of_its_values_under_an_old_n
                 let put = noise(cluster, name, 200_000, is_doomed);
                 version(cluster.call(0, put));
             }
-            let scan = Scan { span: Span::prefix(key("front-inbox/")), folders: None, versions: false };
+            let scan = Scan::of(Span::prefix(key("front-inbox/")));
             insist(cluster, Request::Scan { scan, page: PageSize { entries: 1, values: true, room_bytes: u32::MAX } });
             applied(cluster.call(0, batch(vec![rename("front-inbox/b", "front-account/b")])));
             cluster.delete(0, "front-account/b").unwrap();
@@ -102,7 +102,7 @@ fn the_purge_of_a_prefix_ends_a_scan_that_keeps_one_of_its_drafts_under_a_new_na
         save(cluster, "front-account/plan", &[MARK, &text].concat());
         ["front-account/plan", "front-public/a"].into_iter().for_each(|name| _ = save(cluster, name, &text));
         applied(cluster.call(0, batch(vec![rename("front-account/plan", "front-public/plan")])));
-        let scan = Scan { span: Span::prefix(key("front-public/")), folders: None, versions: false };
+        let scan = Scan::of(Span::prefix(key("front-public/")));
         insist(cluster, Request::Scan { scan, page: PageSize { entries: 1, values: true, room_bytes: u32::MAX } });
         purge_under(cluster, Some(key("front-account/")));
         assert_eq!(holders(cluster, MARK), [0; 0]);
