@@ -116,7 +116,6 @@ impl From<AccessError> for Failure {
             NoCredentials | BadCredentials => (StatusCode::UNAUTHORIZED, "unauthorized"),
             NeedsRole(_) | OutsidePrefix | WebPage | UnknownHost => (StatusCode::FORBIDDEN, "forbidden"),
             Invalid(_) => (StatusCode::BAD_REQUEST, "bad_body"),
-            OldFormat(_) => (StatusCode::CONFLICT, "old_format"),
             OverlapsCopy => (StatusCode::CONFLICT, "overlaps_copy"),
             NotACopy => (StatusCode::CONFLICT, "not_a_copy"),
             BucketDiffers => (StatusCode::CONFLICT, "bucket_differs"),

@@ -109,8 +109,6 @@ impl Api {
         buckets: Arc<dyn Exported>,
         sweep_parts: SweepParts,
     ) -> Arc<Self> {
-        let formats = gate.clone();
-        let access = access.with_formats(move |wanted| formats.is_active(wanted));
         let scan_keep_alives = ScanKeepAlives::new(service.clone());
         Arc::new(Self {
             service,
@@ -269,11 +267,6 @@ impl Api {
             Status => self.status_for(call).await,
             NodeMetrics => Ok(self.node_metrics_page().await),
             ClusterMetrics => self.cluster_metrics_page(&call).await,
-            ListNotes | WriteNote | ReadStored | WriteStored | Fence | ListRecords | SwapRecord
-                if let Err(too_early) = self.needs_format_5("a mirror") =>
-            {
-                Err(too_early)
-            }
             ListNotes => self.list_notes(call).await,
             WriteNote => self.write_note(call, upload).await,
             ReadStored => self.read_stored(&call, upload).await,
@@ -318,10 +311,6 @@ impl Api {
             CollectPieces => self.collect_pieces(&call, upload).await,
             AuditPieces => self.audit_pieces(&call, upload).await,
         }
-    }
-
-    fn needs_format_5(&self, what: &str) -> Result<(), Failure> {
-        self.needs_format(Format::FIFTH, what)
     }
 
     /// Refuses `what` until `format` is active.

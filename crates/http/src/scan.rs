@@ -35,7 +35,7 @@ impl Api {
         let (values, attributes) = (call.query.flag("values")?, call.query.flag("attributes")?);
         let modified_given = call.query.flag("modified_given")?;
         let limit = call.query.parsed::<NonZeroU64>("limit", "a number above 0")?.map(u64::from);
-        let (start, span, cohort) = start(&mut call.query, &call.grant)?;
+        let (start, span, cohort) = start(&mut call.query, &call.grant, self.gate.format())?;
         let (start, scope) = self.with_points(start, &span, &mut call.query).await?;
         let wait = wait_time(&start, &mut call.query)?.map(|time| {
             let (gate, service, caller) = (self.gate.clone(), call.service.clone(), call.caller().clone());
@@ -47,7 +47,7 @@ impl Api {
         let content_type = if values { "application/octet-stream" } else { "application/x-ndjson" };
         let is_new = !matches!(start, Start::Resume(_));
         if is_new && span.is_empty() {
-            let point = (self.gate.format() >= Format::FIFTH).then(|| scope.encode(&Point::default()));
+            let point = Some(scope.encode(&Point::default()));
             return Ok(body::text(content_type, end_line(0, None, point)));
         }
         let (large, allowed) = (self.large(&call), call.grant.span());
@@ -86,7 +86,7 @@ impl Api {
         Ok(body::stream(content_type, frames.map_ok(Frame::data).boxed()))
     }
 
-    /// From format 5, a new scan ends with a point, and may begin from one.
+    /// A new scan ends with a point, and may begin from one.
     async fn with_points(&self, start: Start, span: &Span, query: &mut Query) -> Result<(Start, Scope), Failure> {
         if self.service.cluster_id().is_none() {
             // A node that is starting knows it by the time that it answers.
@@ -94,25 +94,17 @@ impl Api {
         }
         let scope = Scope::new(self.service.cluster_id(), span);
         let Start::New(scan) = start else { return Ok((start, scope)) };
-        if scan.versions {
-            self.needs_format_5("`versions`")?;
-        }
         let start = match query.text("since") {
             Some(_) if scan.folders.is_some() => {
                 return Err(bad_query("`since` can't go with a `delimiter`"));
             }
             None => Start::Changes(scan, None),
-            Some(text)
-                if text == oncekv_api::mirror::SINCE_TOMBSTONES
-                    && scan.versions
-                    && self.gate.format() >= Format::SIXTH =>
-            {
+            Some(text) if text == oncekv_api::mirror::SINCE_TOMBSTONES && scan.versions => {
                 let after_ms = query.parsed::<u64>("after", "a cluster time")?.unwrap_or(0);
                 let after = oncekv_types::ClusterTime(after_ms.min(oncekv_types::LATEST_UNIX_MS));
                 Start::Changes(scan, Some(Point::remembered_after(oncekv_types::Stamp::at(after))))
             }
             Some(text) => {
-                self.needs_format_5("`since`")?;
                 let mut point = scope.decode(&text)?;
                 point.may_miss_deletes = query.flag("may_miss_deletes")? && point != Point::NOW;
                 Start::Changes(scan, Some(point))
@@ -135,7 +127,7 @@ fn wait_time(start: &Start, query: &mut Query) -> Result<Option<Duration>, Failu
 }
 
 /// Also gives the span of the whole scan, and its cohort.
-fn start(query: &mut Query, grant: &Grant) -> Result<(Start, Span, Cohort), Failure> {
+fn start(query: &mut Query, grant: &Grant, format: Format) -> Result<(Start, Span, Cohort), Failure> {
     // It may be given again with a cursor, whose scan stays as it was begun.
     let versions = query.flag("versions")?;
     if let Some(text) = query.text("cursor") {
@@ -155,11 +147,12 @@ fn start(query: &mut Query, grant: &Grant) -> Result<(Start, Span, Cohort), Fail
     if folders.as_ref().is_some_and(|folders| (folders.prefix_bytes as usize) < grant.prefix.len()) {
         return Err(bad_query("with a delimiter, `prefix` must begin with the access key's own"));
     }
-    Ok((
-        Start::New(Scan { span: if versions { span.with_histories() } else { span.clone() }, folders, versions }),
-        span,
-        Cohort::now(),
-    ))
+    let scan = match versions {
+        true if format >= Format::SEVENTH => Scan::of_histories(span.clone()),
+        true => Scan::of_versions(span.with_histories()),
+        false => Scan::of(span.clone()),
+    };
+    Ok((Start::New(Scan { folders, ..scan }), span, Cohort::now()))
 }
 
 /// A forged cursor can name someone else's scan, so every key is checked on its way out.
@@ -229,7 +222,7 @@ impl Writer {
     /// The next batch's chunks, or the last line.
     async fn send(&mut self, mut pages: Pages) -> Result<(Vec<Chunk>, Next), Error> {
         if let Some(mut batch) = pages.next().await? {
-            // A bound with a zero byte can lie between a key and its kept versions.
+            // A bound with a zero byte can lie between a key and its kept versions. Before format 7, nodes don't mind that.
             batch.entries.retain(|entry| match entry {
                 ScanEntry::Folder(folder) => *folder < self.span.end,
                 _ => self.span.contains(entry.key()),

@@ -52,9 +52,7 @@ impl Call<'_> {
             }
             self.refuse_in_copy(name, "").await?;
             // The deletion of an earlier bucket of this name may have been cut short.
-            if crate::format4::is_over(&self.store.gate) {
-                self.store.drop_stray_rules(name).await.map_err(|_| failed(Error::Unavailable))?;
-            }
+            self.store.drop_stray_rules(name).await.map_err(|_| failed(Error::Unavailable))?;
             self.store.buckets.create(name, once.as_deref()).await
         };
         match self
@@ -79,9 +77,7 @@ impl Call<'_> {
         {
             return Err(refusal);
         }
-        if crate::format4::is_over(&self.store.gate) {
-            self.store.drop_stray_rules(name).await.map_err(|_| failed(Error::OutcomeUnknown))?;
-        }
+        self.store.drop_stray_rules(name).await.map_err(|_| failed(Error::OutcomeUnknown))?;
         Ok(S3Response::new(DeleteBucketOutput {}))
     }
 
@@ -89,8 +85,8 @@ impl Call<'_> {
         let (objects, bucket) = (self.objects(Role::ReadWrite, name, "").await?, self.require_bucket(name).await?);
         self.refuse_in_copy(name, "").await?;
         let is_empty = || async {
-            let scan = Scan { span: objects.clone(), folders: None, versions: self.versioning(name).await?.is_some() };
-            Ok(self.store.list_for(&Caller::default(), scan, 1).await?.entries.is_empty())
+            let scan = Scan { versions: self.versioning(name).await?.is_some(), ..Scan::of(objects.clone()) };
+            Ok(self.store.list_objects_and_versions(&Caller::default(), &scan, &objects, 1).await?.entries.is_empty())
         };
         let pause = async { self.store.align_lifecycle(name).await.map_err(|_| failed(Error::Unavailable)) };
         if let Err(refusal) = self.store.buckets.delete(name, once, is_empty, pause).await {

@@ -40,6 +40,8 @@ fn three_hundred_seeds_pass_and_reach_every_mechanism() {
         "s3: a put saved its bucket",
         "s3: a refusal was repeated",
         "s3: a write was repeated",
+        "s3: a page beside renames",
+        "s3: a page of versions with odd names",
         "expiry: a value went",
         "lifecycle: a deleted bucket's name was used again",
     ] {
@@ -48,7 +50,7 @@ fn three_hundred_seeds_pass_and_reach_every_mechanism() {
 }
 
 #[test]
-fn sixty_seeds_pass_in_format_5_or_across_its_upgrade() {
+fn sixty_seeds_pass_in_the_oldest_format_or_across_its_upgrade() {
     let summary = run_many(3000..3060, 4, 3, secs(300));
     let failures: Vec<_> = summary.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));

@@ -96,6 +96,16 @@ pub enum VersionId {
     Named(#[n(0)] Version),
 }
 
+impl VersionId {
+    /// What all the ids that one value has had have in common, however often it was brought back.
+    pub fn line(self) -> Option<BootId> {
+        match self {
+            Self::Null => None,
+            Self::Named(version) => Some(version.line()),
+        }
+    }
+}
+
 /// What an item has if it was written or replaced under a rule.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct VersionInfo {
@@ -254,6 +264,11 @@ impl Key {
 
     pub fn kept_at(&self, order: Order) -> Self {
         self.in_history(order.number())
+    }
+
+    /// Where its versions begin that are older than the one with this order, or than its current value.
+    pub fn kept_before(&self, order: Option<Order>) -> Self {
+        self.in_history(order.map_or(0, |order| order.number() + 1))
     }
 
     /// Where its kept version with this order lies, or else its current value.

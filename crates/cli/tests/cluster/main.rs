@@ -48,5 +48,4 @@ mod rules;
 mod scans;
 mod tar_archives;
 mod transfers;
-mod unfinished_upgrade;
 mod versions;

@@ -92,7 +92,7 @@ impl Api {
 
     async fn copy_notes(&self, call: &Call, prefix: &str) -> Result<StoredNotes, Failure> {
         let now_unix_ms = self.gate.cluster_time(self.service.now()).0;
-        let scan = Scan { span: Span::prefix(note_key(prefix, "")), folders: None, versions: false };
+        let scan = Scan::of(Span::prefix(note_key(prefix, "")));
         let mut pages = self.gate.scan(&call.service, call.caller(), Start::Changes(scan, None), true, None).await?;
         let (mut notes, mut bytes, mut has_plan) = (Vec::new(), 0, false);
         while let Some(batch) = pages.next().await? {

@@ -10,7 +10,7 @@ use oncekv_sim::{Cluster, Shape, secs};
 use oncekv_types::{DeleteSpan, Error, Expire, History, PrefixRules, Rule, Scan, Span, Write, expiry_in};
 
 fn rows(cluster: &mut Cluster) -> usize {
-    let scan = Scan { span: Span::prefix(key("front-")), folders: None, versions: true };
+    let scan = Scan::of_versions(Span::prefix(key("front-")));
     let list = Request::List { scan, entries: 100, room_bytes: None };
     cluster.eventually("no listing", |cluster| {
         let node = cluster.any_node();

@@ -120,14 +120,10 @@ fn requests() {
     golden.variants([
         Request::Write(write()),
         Request::Get { key: key(), value: true },
-        Request::Scan { scan: Scan { span: span(), folders: folders(), versions: false }, page: PAGE_SIZE },
+        Request::Scan { scan: Scan { folders: folders(), ..Scan::of(span()) }, page: PAGE_SIZE },
         Request::NextPage { cursor: cursor(), page: PAGE_SIZE },
         Request::CloseScan(cursor()),
-        Request::List {
-            scan: Scan { span: span(), folders: folders(), versions: false },
-            entries: 1001,
-            room_bytes: None,
-        },
+        Request::List { scan: Scan { folders: folders(), ..Scan::of(span()) }, entries: 1001, room_bytes: None },
         Request::Status,
         Request::Routes(span()),
         Request::Metrics,
@@ -135,7 +131,7 @@ fn requests() {
         Request::PollCheck { node, check: UNIQUE, series: None },
         Request::Replicas { node },
         Request::ForceRange { node, range: descriptor(), survivors: None },
-        Request::GetWithin { key: key(), room_bytes: 1, range: None, receipt: None },
+        Request::GetWithin { key: key(), room_bytes: 1, range: None },
         Request::RequireFormat(Format(3)),
         Request::ShareTable(table(), Default::default()),
         Request::Table { node, table: NameHash::of("t"), own: Some(1) },
@@ -163,11 +159,7 @@ fn requests() {
         Request::Vouch { node, absent: vec![node] },
         Request::SpreadForget(node),
         Request::Receipt { key: key(), idempotency_key: "i".into() },
-        Request::ScanChanges {
-            scan: Scan { span: span(), folders: None, versions: false },
-            since: Some(point()),
-            page: PAGE_SIZE,
-        },
+        Request::ScanChanges { scan: Scan::of(span()), since: Some(point()), page: PAGE_SIZE },
         Request::AwaitChange { span: span(), since: point() },
     ]);
     insta::assert_snapshot!(golden);
@@ -227,6 +219,7 @@ fn a_scan_of_changes() {
         is_first: true,
         since,
         versions: None,
+        keys: None,
     });
     insta::assert_snapshot!(golden);
 }
@@ -331,7 +324,7 @@ fn sketches_and_byte_ranges() {
     golden.record(Form::Delta { stored: FINGERPRINT, base, spent_bytes: 2, sketch: Some(SKETCH) });
     for start in [Some(2), None] {
         let range = Some(oncekv_types::ByteRange { start, len_bytes: 3 });
-        golden.record(Request::GetWithin { key: key(), room_bytes: 1, range, receipt: None });
+        golden.record(Request::GetWithin { key: key(), room_bytes: 1, range });
     }
     insta::assert_snapshot!(golden);
 }
@@ -369,13 +362,6 @@ fn edits() {
 fn a_force_that_names_the_survivors() {
     let force = Request::ForceRange { node: NodeId(1), range: descriptor(), survivors: Some(vec![NodeId(2)]) };
     insta::assert_snapshot!(Golden::default().record(force).to_string());
-}
-
-#[test]
-fn a_receipt_that_is_read() {
-    let mut golden = Golden::default();
-    golden.record(Request::GetWithin { key: key(), room_bytes: 0, range: None, receipt: Some("i".into()) });
-    insta::assert_snapshot!(golden);
 }
 
 #[test]
