@@ -210,6 +210,7 @@ impl Cluster {
 
     /// A write in doubt may still land between two of these, so a difference is an error only if it lasts.
     pub(crate) fn compare_counts(&mut self) -> Result<(), String> {
+        self.drop_staged_rows();
         let node = self.any_node();
         let entries = self.scan_all(node)?;
         let size = |entry: &ScanEntry| if let ScanEntry::Item { item, .. } = entry { item.size_bytes() } else { 0 };

@@ -64,3 +64,4 @@ pub use seeds::{
 pub use shape::Shape;
 pub use torn::run as run_index;
 pub use versions::Listed;
+pub use versions::copier;

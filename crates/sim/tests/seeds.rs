@@ -27,6 +27,7 @@ fn three_hundred_seeds_pass_and_reach_every_mechanism() {
         "answer: unknown",
         "answer: later page",
         "answer: batch applied",
+        "copy: a round installed",
     ] {
         assert!(summary.coverage.runs(event) >= 15, "too few runs had {event:?}:\n{}", summary.coverage);
     }

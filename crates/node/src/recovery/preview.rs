@@ -75,7 +75,7 @@ fn tally_after_log(replica: &Replica, view: &View) -> Result<Tally> {
         let is_for_range = command.is_for(replica.range());
         let Command::Write(write) = command else { continue };
         let WriteCommand { key, action, condition, .. } = *write;
-        if matches!(action, Action::Erase(_) | Action::Rebase { .. }) {
+        if matches!(action, Action::Erase(_) | Action::Rebase { .. } | Action::StageRow(_)) {
             continue;
         }
         let old = match latest.get(&key) {

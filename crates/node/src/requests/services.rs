@@ -155,6 +155,9 @@ impl Services {
             Request::GetStored { ref key, .. } => (key.clone(), Who::Reader),
             Request::TrimRange(ref bound) => (bound.clone(), Who::Leader),
             Request::AbsorbRange(_) => (Key::default(), Who::Leader),
+            Request::Install(_) if self.cx.env(|env| env.formats.active() < Format::SEVENTH) => {
+                return Err(Error::Unavailable.into());
+            }
             Request::Install(ref install) => (install.from.clone(), Who::Leader),
             Request::FenceMirrors(ref span) => (span.start.clone(), Who::Leader),
             Request::Receipt { ref key, .. } => (key.clone(), Who::Reader),

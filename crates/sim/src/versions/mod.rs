@@ -1,5 +1,6 @@
-//! Kept versions. The usual load writes some folders under rules, and two more clients use their histories.
+//! Kept versions. The usual load writes some folders under rules, and three more clients use their histories.
 
+pub mod copier;
 mod ledger;
 mod model;
 
@@ -23,13 +24,19 @@ pub(crate) struct Versions {
     sequels: BTreeMap<u64, Sequel>,
     pub recovery_loses_nothing: bool,
     undone: Undone,
+    may_have_staged: bool,
 }
 
-/// The span of each forced recovery, and when that ended. It has no end while it is under way.
+/// The span of each forced recovery or drop of staged rows, and when that ended. It has no end while it is under way.
 #[derive(Default)]
 struct Undone(Vec<(Span, Duration)>);
 
 impl Undone {
+    /// Whether any of the span's changes since then may have been.
+    fn touches(&self, span: &Span, since: Duration) -> bool {
+        self.0.iter().any(|(forced, end)| forced.overlaps(span) && since < *end)
+    }
+
     /// The key's changes that were sent before then may have been undone.
     fn until(&self, key: &Key) -> Duration {
         self.0.iter().filter(|(span, _)| span.contains(key)).map(|&(_, end)| end).max().unwrap_or_default()
@@ -39,6 +46,7 @@ impl Undone {
 impl Versions {
     pub fn on_sent(&mut self, request: &Request, now: Duration) {
         self.ledger.on_sent(request, now);
+        self.may_have_staged |= matches!(request, Request::Write(Write { change: Change::Stage(_), .. }));
         if let Request::ForceRange { range, .. } = request
             && !self.recovery_loses_nothing
         {
@@ -82,6 +90,7 @@ impl Cluster {
             self.versions.ledger.begin(Span::prefix(Key::new(Space::User, "000/")));
             self.review_histories();
             (0..2).for_each(|_| self.follow_model(model::Model::default()));
+            self.begin_copying();
         }
     }
 

@@ -18,7 +18,7 @@ fn prefix(name: &str) -> Span {
 }
 
 /// One that has made its first pass.
-fn reader_of(cluster: &mut Cluster, name: &str) -> Reader {
+pub fn reader_of(cluster: &mut Cluster, name: &str) -> Reader {
     let mut reader = Reader::new(prefix(name));
     changes(cluster, &mut reader);
     reader
@@ -26,7 +26,7 @@ fn reader_of(cluster: &mut Cluster, name: &str) -> Reader {
 
 /// The keys of its next pass. A deleted one begins with `-`.
 #[track_caller]
-fn changes(cluster: &mut Cluster, reader: &mut Reader) -> Vec<String> {
+pub fn changes(cluster: &mut Cluster, reader: &mut Reader) -> Vec<String> {
     let node = cluster.any_node();
     let sign = |entry: &ScanEntry| if matches!(entry, ScanEntry::Deleted(_)) { "-" } else { "" };
     cluster.pass(node, reader).unwrap().iter().map(|entry| format!("{}{}", sign(entry), entry.key().name())).collect()

@@ -45,6 +45,7 @@ mod silent_deaths;
 mod slow_nodes;
 mod sole_voters;
 mod spans;
+mod staging;
 mod stand_ins;
 mod tombstones;
 mod two_histories;

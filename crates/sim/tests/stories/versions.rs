@@ -9,6 +9,7 @@ use crate::{
     route, tell, version,
 };
 use bytes::Bytes;
+pub use copies::with_a_short_log;
 use oncekv_service::{Answer, Request, Response};
 use oncekv_sim::{Cluster, Shape, ms, secs};
 use oncekv_types::{
@@ -30,7 +31,7 @@ fn save(cluster: &mut Cluster, name: &str, new_bytes: Option<usize>) -> (Version
 }
 
 /// The oldest first.
-fn autosave(cluster: &mut Cluster, name: &str, count: usize) -> Vec<(Version, Bytes)> {
+pub fn autosave(cluster: &mut Cluster, name: &str, count: usize) -> Vec<(Version, Bytes)> {
     (0..count).map(|number| (save(cluster, name, (number == 0).then_some(40_000)), cluster.sleep(ms(20))).0).collect()
 }
 

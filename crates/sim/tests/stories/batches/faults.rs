@@ -381,13 +381,16 @@ fn a_scan_of_versions_shows_what_a_committed_batch_has_replaced_while_a_range_st
         withhold_resolutions(cluster);
         let (old, moved) = (version(cluster.get(0, &other)), rename(cluster, &other, &home));
         let id = applied(cluster.call(0, batch(vec![moved])));
+        let mut rows = Vec::new();
         for _ in ["with the intent", "without it"] {
             let listed = cluster.scan_versions(0, key(&other).with_history()).unwrap();
+            rows.push(Vec::from_iter(listed.iter().map(|(_, item, _)| (item.kept_order(), item.row()))));
             let listed = Vec::from_iter(listed.iter().map(|(_, item, _)| (item.version, item.is_marker())));
             assert_eq!(listed, [(id.0, true), (old, false)]);
             cluster.script.censor = None;
             cluster.sleep(secs(10));
         }
+        assert_eq!(rows[0], rows[1], "a copy would have both");
     });
 }
 

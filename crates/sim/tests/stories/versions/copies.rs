@@ -7,7 +7,7 @@ use oncekv_sim::{Cluster, Shape, secs};
 use oncekv_types::VersionId;
 use oncekv_wire::{Message, Op};
 
-fn with_a_short_log() -> Shape {
+pub fn with_a_short_log() -> Shape {
     let mut shape = Shape::default();
     (shape.settings.retained_log_bytes, shape.settings.repair_after) = (1000, secs(600));
     (shape.settings.step_keys, shape.settings.storage.cache_bytes) = (7, 0);
