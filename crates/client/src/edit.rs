@@ -1,7 +1,7 @@
 //! Sends only what has changed in a value.
 
 use crate::{
-    Client, Error, MAX_VALUE_BYTES, Write, diff,
+    Client, Error, MAX_VALUE_BYTES, Write,
     payload::Payload,
     transport::{Call, version},
 };
@@ -17,11 +17,7 @@ pub struct Edits(pub(crate) Vec<u8>);
 impl Edits {
     /// Those that turn `old` into `new`. They are few and short if the change is, and never much longer than `new`.
     pub fn between(old: &[u8], new: &[u8]) -> Self {
-        let mut edits = Self::default();
-        for (removed, added) in diff::changes(old, new) {
-            edits.replace(removed, &new[added]);
-        }
-        edits
+        Self(oncekv_types::patch_between(old, new))
     }
 
     /// Puts `added` in place of these bytes of the old value. Either may be empty.

@@ -44,7 +44,6 @@ mod changes;
 mod clock;
 mod copy;
 mod deletion;
-mod diff;
 mod edit;
 mod error;
 #[cfg(unix)]

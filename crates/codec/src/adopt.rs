@@ -1,8 +1,9 @@
 //! Takes over a stored form that another cluster has made. Each function gives the value's own fingerprint too, or `None`
 //! if the item is past a value's limits, or the blobs don't give its value.
 
-use crate::{Ancestry, Difference, Encoded, compress, differ, rebuild, sketch};
-use oncekv_types::{Base, Fingerprint, Form, Item, Value};
+use crate::{Ancestry, Difference, Encoded, compress, differ, passes_check, patch, rebuild, sketch};
+use bytes::Bytes;
+use oncekv_types::{Base, Fingerprint, Form, Item, Value, patch_between};
 
 /// For an item that keeps no earlier value.
 pub fn adopt(item: &Item, blob: Value) -> Option<(Fingerprint, Encoded)> {
@@ -47,6 +48,13 @@ pub fn adopt_on_base(
         (true, _) => fresh_delta(&value, base, &base_blob),
     };
     Some((value.fingerprint(), delta.unwrap_or_else(|| compress(&value))))
+}
+
+/// A patch of less than `most_bytes` that gives the value from that of an item with no tail, which has these blobs.
+pub fn short_patch(item: &Item, blobs: &[Value], value: &Value, most_bytes: usize) -> Option<Bytes> {
+    let found = patch_between(rebuild(item, blobs)?.bytes(), value.bytes());
+    let gives_value = || patch(item, blobs, &found).is_some_and(|patched| patched == *value);
+    (found.len() < most_bytes && passes_check(gives_value())).then(|| found.into())
 }
 
 /// `None` if it doesn't pay. What earlier deltas took doesn't count, since a key's own leader decides when a base is spent.

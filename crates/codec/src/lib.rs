@@ -23,7 +23,7 @@ mod sample;
 mod sketch;
 mod step;
 
-pub use adopt::{adopt, adopt_on_base, fresh_delta};
+pub use adopt::{adopt, adopt_on_base, fresh_delta, short_patch};
 use bytes::Bytes;
 pub use digests::{Digests, sha256};
 pub use edits::{fold, patch, rebuild};

@@ -185,7 +185,7 @@ impl WriteCommand {
         };
         let bases = match self.put().map(|put| put.form) {
             Some(Form::Delta { base, .. }) => Some(Bases::One(base.blob.version)),
-            None if based_on != key => Some(Bases::All),
+            None if matches!(&self.action, Action::StageRow(stage) if stage.lender.is_some()) => Some(Bases::All),
             _ => self.extension().map(|_| Bases::All),
         };
         Footprint {

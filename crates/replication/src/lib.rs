@@ -55,7 +55,7 @@ pub use members::Step;
 use oncekv_types::{BootId, Epoch, NodeId};
 pub use outbox::Durable;
 pub use read::confirmed_commit;
-pub use staging::{InstallCommand, StageCommand};
+pub use staging::{InstallCommand, RowEdit, StageCommand};
 pub use write::*;
 
 /// What a group needs to know of its node.

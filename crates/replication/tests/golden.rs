@@ -3,7 +3,7 @@
 use oncekv_golden::{Golden, samples::*};
 use oncekv_replication::{
     Action, Ballot, Command, EditCommand, Effect, Parked, Proposal, Put, ReceiptName, Searched, SpanDeletion,
-    WriteCommand,
+    StageCommand, WriteCommand,
 };
 use oncekv_types::{
     ClusterTime, Condition, EntryTime, Epoch, Extension, Form, Format, Generation, GivenDate, LogIndex, Misfit, NodeId,
@@ -55,6 +55,12 @@ fn commands() {
         }),
         Command::EraseDecision(holder()),
         Command::FenceMirrors { generation: Generation(1) },
+        Command::Install(Box::new(oncekv_replication::InstallCommand {
+            ticket: Stamp(1),
+            installing: oncekv_types::Installing::UpTo(2),
+            keys: vec![key()],
+            row_bytes: 3,
+        })),
         Command::KeepBasesInPlace(oncekv_types::ClusterTime(1)),
         Command::NoteBasesMarked { generation: oncekv_types::Generation(3) },
         Command::EraseKept(vec![key()]),
@@ -291,5 +297,19 @@ fn an_erasure_that_names_older_versions() {
 fn an_erasure_that_would_name_too_many() {
     let mut golden = Golden::default();
     golden.record(Searched { has_too_many_unnamed: true, ..Searched::default() });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn a_copy_s_rows_are_staged() {
+    let (mut golden, row) = (Golden::default(), oncekv_types::Row { version: UNIQUE, ..Default::default() });
+    let blob = oncekv_types::Blob { version: UNIQUE, fingerprint: FINGERPRINT };
+    let edit = Some(oncekv_replication::RowEdit { blob, patch: "0 1 0\n".into(), fingerprint: FINGERPRINT });
+    let (base, lender) = (Some(oncekv_types::Mirrored::with_base(UNIQUE)), Some(key()));
+    let stage = StageCommand { ticket: Stamp(1), round: 2, row: Some(row), put: put(COMPRESSED), base, lender, edit };
+    golden.record(WriteCommand::new(key().staged_row(None), Action::StageRow(stage.into())));
+    let (format_4, resumed, rules, run) = Default::default();
+    let (cluster, skips_tombstones, tracks_histories) = (ClusterTime(1), false, true);
+    golden.record(EntryTime { cluster, unix_ms: 2, skips_tombstones, format_4, resumed, rules, run, tracks_histories });
     insta::assert_snapshot!(golden);
 }

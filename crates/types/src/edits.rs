@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 /// No [`Tail`] is longer. One is let grow this far while appends queue for its key, since only a round's last can fold it.
 pub const MAX_TAIL_BYTES: usize = 32 << 10;
 
+/// The same, for a key that keeps every version. Each has its own copy of the tail.
+pub const KEPT_TAIL_BYTES: usize = 1024;
+
 /// Three numbers of twenty digits, with what follows each.
 const MAX_LINE_BYTES: usize = 63;
 
@@ -197,6 +200,9 @@ pub struct Tail {
     pub fingerprint: Fingerprint,
     #[n(2)]
     pub patches: Patches,
+    /// Format 7. That of the item's value, if a copy has made the tail from that.
+    #[n(3)]
+    pub checksum: Option<u64>,
 }
 
 /// A patch that goes into an item's tail, and all else that it changes there.
@@ -227,7 +233,7 @@ impl Item {
 
     /// The checksum of its value, unless only reading that would tell.
     pub fn checksum(&self) -> Option<u64> {
-        self.tail.is_none().then_some(self.fingerprint.checksum)
+        self.tail.as_ref().map_or(Some(self.fingerprint.checksum), |tail| tail.checksum)
     }
 
     /// For a patch that leaves the value with this size.
@@ -247,10 +253,17 @@ impl Item {
         self.fingerprint.after_append(patch).after_append(b"\n").checksum
     }
 
+    /// Without its tail: the value that its form and its blobs give.
+    pub fn formed(&self) -> Self {
+        let stamped = Some(crate::Stamped { origin: Some(self.formed_version()), ..self.stamped.unwrap_or_default() });
+        Self { fingerprint: self.formed_fingerprint(), tail: None, stamped, ..self.clone() }
+    }
+
     /// It has the same blobs.
     pub fn extended(&self, version: Version, extension: &Extension) -> Self {
         let patches = Patches::after(self.tail.as_ref().map(|tail| &tail.patches), &extension.patch);
-        let tail = Tail { version: self.formed_version(), fingerprint: self.formed_fingerprint(), patches };
+        let tail =
+            Tail { version: self.formed_version(), fingerprint: self.formed_fingerprint(), patches, checksum: None };
         let mut attributes = self.attributes.clone();
         if !extension.dropped.is_empty() {
             attributes.retain(|name, _| !extension.dropped.iter().any(|dropped| dropped == name));

@@ -56,6 +56,7 @@ pub enum Packing {
     Compressed,
     #[n(2)]
     Delta {
+        /// Zero if the source has made it only for the journey, from a value with a tail.
         #[n(0)]
         spent_bytes: u32,
         #[n(1)]
@@ -102,6 +103,11 @@ impl Content {
     pub fn is_delta(&self) -> bool {
         matches!(self.packing, Packing::Delta { .. })
     }
+
+    /// Whether the source stores just this blob. Otherwise the copy finds a form of its own, from the key's other rows.
+    pub fn is_as_stored(&self) -> bool {
+        self.base.is_some() && !matches!(self.packing, Packing::Delta { spent_bytes: 0, .. })
+    }
 }
 
 impl Stage {
@@ -131,9 +137,10 @@ impl Stage {
         let (Some(own), Some(other)) = (&self.content, &earlier.content) else {
             return self.order == earlier.order;
         };
+        let is_made_from_it = !other.is_delta() || (other.is_as_stored() && !own.is_as_stored());
         self.order == earlier.order
             || own.base.is_none()
-            || (own.is_delta() && !other.is_delta() && own.base == other.base)
+            || (own.is_delta() && own.base == other.base && is_made_from_it)
     }
 }
 

@@ -130,10 +130,10 @@ pub(super) fn versions(view: &View, key: &Key, current: Option<Record>, has_kept
 
 /// The places of those among one key's versions, the newest first, that are stored with the help of a value which is none of them.
 pub(super) fn with_erased_bases(versions: &[(Key, Item)]) -> Vec<usize> {
-    // A value is known by its blob and the length of its tail. Each is made from a whole one, or from an older one.
+    // A value is known by its blob and the length of its tail. Each is made from a whole one, or from one with a shorter tail.
     let whole = versions.iter().filter(|(_, item)| !item.keeps_earlier());
     let (mut sound, mut others) = (BTreeSet::from_iter(whole.map(|(_, item)| (item.blob().version, 0))), Vec::new());
-    for (at, (_, item)) in versions.iter().enumerate().rev() {
+    for (at, (_, item)) in versions.iter().enumerate().sorted_by_key(|(_, (_, item))| item.tail_bytes()) {
         let made_from = match &item.tail {
             Some(tail) => (item.blob().version, tail.patches.earlier_size_bytes()),
             None => (item.base_version(), 0),
@@ -143,6 +143,6 @@ pub(super) fn with_erased_bases(versions: &[(Key, Item)]) -> Vec<usize> {
             false => others.push(at),
         }
     }
-    others.reverse();
+    others.sort_unstable();
     others
 }

@@ -221,7 +221,7 @@ impl<'a> Sum<'a> {
         Ok(())
     }
 
-    fn stage_row(&mut self, key: &Key, StageCommand { row, put, lender, .. }: &StageCommand) -> Result<()> {
+    fn stage_row(&mut self, key: &Key, StageCommand { row, put, lender, edit, .. }: &StageCommand) -> Result<()> {
         let Some(row) = row else {
             // It is a step in freeing room.
             self.cost.row_bytes += removal_bytes(key) + item_bytes(key, SHORT);
@@ -235,6 +235,7 @@ impl<'a> Sum<'a> {
             self.cost.row_bytes += item_bytes(lender, lent);
             size = if put.is_none() { size.or_larger(RowSize { disk_bytes: 0, ..lent }) } else { size };
         }
+        size.row_bytes += edit.as_ref().map_or(0, |edit| edit.patch.len() as u64);
         self.store(key, size, false)
     }
 

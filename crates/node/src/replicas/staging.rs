@@ -6,7 +6,7 @@
 
 use super::{guesses::Certainty, history, intents, watchers::Fate, write::Applying};
 use itertools::Itertools;
-use oncekv_replication::{InstallCommand, Put, StageCommand};
+use oncekv_replication::{InstallCommand, Put, RowEdit, StageCommand};
 use oncekv_storage::{Place, Record, Result, View};
 use oncekv_types::{
     Form, GivenDate, Installing, Item, Key, MAX_VERSIONS, MirrorRefusal, Order, Outcome, PIECES, Row, Staging, Stamp,
@@ -90,13 +90,21 @@ fn with_blobs_of(mut item: Item, stored: &Item) -> Item {
     Item { fingerprint: stored.fingerprint, form: stored.form, tail: stored.tail.clone(), ..item }
 }
 
+/// `None` unless the lender still has the blob that the edit was made for.
+fn edited(lent: &Item, RowEdit { blob, patch, fingerprint }: RowEdit, version: Version) -> Option<Item> {
+    let formed = Some(lent.formed()).filter(|formed| formed.blob() == blob)?;
+    let mut item = formed.extended(version, &formed.extension(patch, fingerprint.size_bytes, 0));
+    item.tail.iter_mut().for_each(|tail| tail.checksum = Some(fingerprint.checksum));
+    Some(Item { stamped: lent.stamped.map(|stamped| Stamped { origin: None, ..stamped }), ..item })
+}
+
 impl Applying<'_> {
     /// `at` is the staged row's key. The entry's `id` names its blob. It is void if its lender has changed since its leader looked.
     pub fn stage_row(
         &mut self,
         id: Version,
         at: &Key,
-        StageCommand { ticket, round, row, put, base, lender }: StageCommand,
+        StageCommand { ticket, round, row, put, base, lender, edit }: StageCommand,
         certainty: &Certainty,
         place: Place,
     ) -> Result<Fate> {
@@ -106,6 +114,10 @@ impl Applying<'_> {
         }
         let lent = lender.as_ref().map(|lender| self.env.store.view().item(lender)).transpose()?.flatten();
         let lent = lent.map(|record| record.item);
+        let lent = match edit {
+            Some(edit) => lent.zip(row.as_ref()).and_then(|(lent, row)| edited(&lent, edit, row.version)),
+            None => lent,
+        };
         let is_lent = match (&put, &row) {
             (Some(Put { form: Form::Delta { base, .. }, .. }), _) => {
                 lent.as_ref().is_some_and(|lent| lent.blobs().any(|blob| blob == base.blob))

@@ -161,7 +161,7 @@ pub fn encode_again(item: Item, value: &Value, base_blob: Option<Value>, name: U
     let delta = base_blob.and_then(|blob| oncekv_codec::fresh_delta(value, oncekv_codec::base_of(&item), &blob));
     let Encoded { blob, form } = delta.unwrap_or_else(|| oncekv_codec::compress(value));
     let form = match form {
-        Form::Delta { .. } => form,
+        Form::Delta { stored, base, sketch, .. } => Form::Delta { stored, base, spent_bytes: 0, sketch },
         // Its blob is none that the source has, so no later delta may name it.
         whole => Form::Rewritten {
             blob: Blob { version: name, fingerprint: blob.fingerprint() },

@@ -20,12 +20,13 @@ use futures_channel::oneshot::Sender;
 use oncekv_codec::{Digests, Encoded, ExpandedBase};
 use oncekv_replication::{Action, EditCommand, Effect, Put, WriteCommand};
 use oncekv_storage::Record;
-use oncekv_types::{Claim, Error, Form, Item, Key, MAX_TAIL_BYTES, Misfit, PIECES, Patch, Value, Versions, is_derived};
+use oncekv_types::{
+    Claim, Error, Form, Item, KEPT_TAIL_BYTES, Key, MAX_TAIL_BYTES, Misfit, PIECES, Patch, Value, Versions, is_derived,
+};
 use std::sync::Arc;
 
 /// A tail is full at this many times the cube root of its blobs' size: 2 KB for 9 KB, and 10 KB for a megabyte.
 const TAIL_SCALE: f64 = 96.0;
-const KEPT_TAIL_BYTES: usize = 1024;
 /// A fold copies the value for each patch but an append. A tail ends once that comes to about this much.
 const FOLD_COPY_BYTES: u64 = 512 << 20;
 
@@ -163,7 +164,6 @@ impl Editor {
             true => MAX_TAIL_BYTES,
             false => MAX_TAIL_BYTES.min((copies * patch.edits.size_bytes()) as usize),
         };
-        // Each kept version has its own copy of the tail.
         let keeps_all = self.cx.env(|env| env.keep(key)).is_some_and(|keep| keep.every_s.is_none());
         let most_bytes = if keeps_all { most_bytes.min(KEPT_TAIL_BYTES) } else { most_bytes };
         // Those behind it may all do nothing, and leave this tail for good. An append's hides no removed bytes.

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | No bytes | It shares the blobs of the key's row that has its version |
 //! | The source's own blob | As it is, once it has given the value. So the source's later deltas find their base here |
-//! | Any other | As a put would be, after the key's row that was staged last |
+//! | Any other | From the key's nearest row: as a short tail on its blobs, as a delta on its base, or else whole |
 
 use super::lead::Leader;
 use crate::{
@@ -15,11 +15,11 @@ use crate::{
 use itertools::Itertools;
 use lru::LruCache;
 use oncekv_codec::{Ancestry, Comparison, Difference, Encoded};
-use oncekv_replication::{Put, StageCommand, Surroundings};
+use oncekv_replication::{Put, RowEdit, StageCommand, Surroundings};
 use oncekv_storage::{Record, Result, View};
 use oncekv_types::{
-    Content, Error, Form, Item, Key, MirrorRefusal, Mirrored, Order, Packing, Row, Selector, Stage, Value, Version,
-    VersionId,
+    Content, Error, Form, Item, KEPT_TAIL_BYTES, Key, MirrorRefusal, Mirrored, Order, PIECES, Packing, Row, Selector,
+    Stage, Value, Version, VersionId,
 };
 use std::{num::NonZeroUsize, time::Duration};
 
@@ -39,18 +39,13 @@ impl Default for LastStaged {
     }
 }
 
-/// A row with the base for a delta, and that base's blob.
-struct Lender {
-    at: Key,
-    item: Item,
-    base_blob: Value,
-}
+/// One of the key's rows, with its key in the index.
+type Lender = (Key, Record);
 
 /// What is stored for a row's content.
-struct Stored {
-    encoded: Encoded,
-    base: Option<Mirrored>,
-    lender: Option<Key>,
+enum Stored {
+    Blob { encoded: Encoded, base: Option<Mirrored>, lender: Option<Key> },
+    Tail { edit: RowEdit, lender: Key },
 }
 
 type Refusable<T> = Served<std::result::Result<T, MirrorRefusal>>;
@@ -61,36 +56,36 @@ impl Leader {
         &self,
         key: &Key,
         id: Version,
-        stage: Stage,
+        Stage { ticket, round, order, row, content, .. }: Stage,
     ) -> Refusable<(StageCommand, Option<Value>)> {
-        let Stage { ticket, round, order, row, content, .. } = stage;
         let has_room = self.cx.with(|replicas, _| Some(replicas.serving(key)?.range().span.covers(&key.history())));
         if !has_room.ok_or_else(|| self.cx.elsewhere(key))? {
             return Err(Error::TooManyVersions.into());
         }
-        let command = StageCommand { ticket, round, row, put: None, base: None, lender: None };
+        let command = StageCommand { ticket, round, row, put: None, base: None, lender: None, edit: None };
         let Some(row) = command.row.as_ref().filter(|_| order.is_none_or(|order| !order.is_marker)) else {
             return Ok(Ok((command, None)));
         };
         let Some(content) = content else {
-            let lender = self.twin(key, order, row).await?;
-            return Ok(lender
-                .map(|it| (StageCommand { lender: Some(it), ..command }, None))
-                .ok_or(MirrorRefusal::LacksValue));
+            let Some(twin) = self.twin(key, order, row).await? else { return Ok(Err(MirrorRefusal::LacksValue)) };
+            return Ok(Ok((StageCommand { lender: Some(twin), ..command }, None)));
         };
-        let fingerprint = content.fingerprint;
+        let (fingerprint, is_manifest) = (content.fingerprint, row.attributes.contains_key(PIECES));
         let stored = match content.packing {
             Packing::Delta { .. } => self.adopt_delta(key, order, content).await?,
-            Packing::Plain | Packing::Compressed => self.adopt_whole(key, order, content).await?,
+            Packing::Plain | Packing::Compressed => self.adopt_whole(key, order, content, is_manifest).await?,
         };
-        Ok(stored.map(|Stored { encoded: Encoded { blob, form }, base, lender }| {
-            // A key with a history is likely to get deltas.
-            if order.is_some() && lender.is_none() && !form.is_default() {
-                self.encoder.cache(id, blob.copied());
+        self.last_staged.0.with(|last| last.put(key.clone(), key.staged_row(order)));
+        Ok(stored.map(|stored| match stored {
+            Stored::Tail { edit, lender } => (StageCommand { edit: Some(edit), lender: Some(lender), ..command }, None),
+            Stored::Blob { encoded: Encoded { blob, form }, base, lender } => {
+                // A key with a history is likely to get deltas.
+                if order.is_some() && lender.is_none() && !form.is_default() {
+                    self.encoder.cache(id, blob.copied());
+                }
+                let put = Some(Put { fingerprint, date: None, attributes: Default::default(), form });
+                (StageCommand { put, base, lender, ..command }, Some(blob))
             }
-            self.last_staged.0.with(|last| last.put(key.clone(), key.staged_row(order)));
-            let put = Some(Put { fingerprint, date: None, attributes: Default::default(), form });
-            (StageCommand { put, base, lender, ..command }, Some(blob))
         }))
     }
 
@@ -100,7 +95,7 @@ impl Leader {
         key: &Key,
         order: Option<Order>,
         is_wanted: impl Fn(&Record) -> bool + Send + 'static,
-    ) -> Served<Option<(Key, Record)>> {
+    ) -> Served<Option<Lender>> {
         let (view, key) = (self.cx.env(|env| env.store.view().clone()), key.clone());
         let last = self.last_staged.0.with(|last| last.get(&key).cloned());
         let look = move |view: &View| {
@@ -124,120 +119,137 @@ impl Leader {
     }
 
     async fn adopt_delta(&self, key: &Key, order: Option<Order>, content: Content) -> Refusable<Stored> {
+        let is_as_stored = content.is_as_stored();
         let Content { blob, fingerprint, packing: Packing::Delta { spent_bytes, sketch }, base: name } = content else {
             unreachable!("it is a delta")
         };
-        // A purge's rewrite keeps the name, and not the base.
-        let has_base = move |it: &Record| it.item.mirrored() == name && !matches!(it.item.form, Form::Rewritten { .. });
-        let found = self.neighbour(key, order, move |record| has_base(record) && !record.needs_repair()).await?;
-        let Some(Lender { at, item, base_blob }) = self.read_base(found).await else {
+        let has_base = move |record: &Record| source_base(&record.item) == name && !record.needs_repair();
+        let Some(lender) = self.neighbour(key, order, has_base).await? else {
             return Ok(Err(MirrorRefusal::LacksBase));
         };
-        let form = Form::Delta { stored: blob.fingerprint(), base: oncekv_codec::base_of(&item), spent_bytes, sketch };
-        let blobs = [blob.clone(), base_blob];
+        let base = oncekv_codec::base_of(&lender.1.item);
+        let form = Form::Delta { stored: blob.fingerprint(), base, spent_bytes, sketch };
+        let blobs = Vec::from_iter([blob.clone()].into_iter().chain(self.read_blob(&lender, base.blob.version).await));
         let Some(value) = self.cx.compute(move || oncekv_codec::decode(fingerprint, form, &blobs)).await else {
             return Ok(Err(MirrorRefusal::LacksBase));
         };
+        if !is_as_stored && let Some(tail) = self.encode_tail(key, &lender, &value).await {
+            return Ok(Ok(tail));
+        }
         // Memory and room are set aside by a value's size.
-        Ok(Ok(match blob.size_bytes() <= value.size_bytes() && self.may_build_on(key, &item).await {
-            true => Stored { encoded: Encoded { blob, form }, base: name, lender: Some(at) },
-            false => self.encode_whole(key, value).await,
+        Ok(Ok(match blob.size_bytes() <= value.size_bytes() && self.may_be_base(key, &lender.1.item).await {
+            true => Stored::Blob { encoded: Encoded { blob, form }, base: name, lender: Some(lender.0) },
+            false => Stored::Blob { encoded: self.encode_whole(key, value).await, base: None, lender: None },
         }))
     }
 
-    async fn adopt_whole(&self, key: &Key, order: Option<Order>, content: Content) -> Refusable<Stored> {
+    async fn adopt_whole(
+        &self,
+        key: &Key,
+        order: Option<Order>,
+        content: Content,
+        is_manifest: bool,
+    ) -> Refusable<Stored> {
         let Content { blob, fingerprint, packing, base } = content;
-        let form =
-            if packing == Packing::Plain { Form::Plain } else { Form::Compressed { stored: blob.fingerprint() } };
-        let (blobs, bytes) = ([blob.clone()], (packing != Packing::Plain).then_some(fingerprint.size_bytes.into()));
+        let is_plain = packing == Packing::Plain;
+        let form = if is_plain { Form::Plain } else { Form::Compressed { stored: blob.fingerprint() } };
+        let blobs = [blob.clone()];
         let decode = move || oncekv_codec::decode(fingerprint, form, &blobs);
-        let value = if bytes.is_some() { self.cx.compute_on(bytes, decode).await } else { decode() };
+        let value = if is_plain { decode() } else { self.cx.compute(decode).await };
         let Some(value) = value else { return Ok(Err(MirrorRefusal::Damaged)) };
         if base.is_none()
-            && let Some(delta) = self.encode_delta(key, order, &value).await?
+            && !is_manifest
+            && let Some(lender) = self.likely_lender(key, order, &value).await?
         {
-            return Ok(Ok(delta));
+            let tail = self.encode_tail(key, &lender, &value).await;
+            if let Some(stored) = if tail.is_some() { tail } else { self.encode_delta(key, lender, &value).await } {
+                return Ok(Ok(stored));
+            }
         }
         let may_compress = self.cx.env(|env| env.settings.compression.covers(key));
-        Ok(Ok(match !form.is_plain() && may_compress && blob.size_bytes() <= value.size_bytes() {
-            true => Stored { encoded: Encoded { blob, form }, base, lender: None },
-            false => Stored { base, ..self.encode_whole(key, value).await },
-        }))
+        let encoded = match !is_plain && may_compress && blob.size_bytes() <= value.size_bytes() {
+            true => Encoded { blob, form },
+            false => self.encode_whole(key, value).await,
+        };
+        Ok(Ok(Stored::Blob { encoded, base, lender: None }))
     }
 
-    async fn encode_whole(&self, key: &Key, value: Value) -> Stored {
-        let settings = |env: &mut crate::env::Env| {
-            (env.settings.compression.suits(key, &value), env.settings.compression.sketches(key, &value))
-        };
-        let (looks_compressible, is_sketched) = self.cx.env(settings);
-        let mut encoded = match looks_compressible {
+    async fn encode_whole(&self, key: &Key, value: Value) -> Encoded {
+        let is_sketched = self.cx.env(|env| env.settings.compression.sketches(key, &value));
+        let mut encoded = match self.cx.env(|env| env.settings.compression.suits(key, &value)) {
             true => self.cx.compute_on(Some(value.size_bytes()), move || oncekv_codec::compress(&value)).await,
             false => Encoded { blob: value, form: Form::Plain },
         };
         if is_sketched && encoded.form == Form::Plain {
             encoded.form = Form::Sketched { sketch: oncekv_codec::sketch(encoded.blob.bytes()) };
         }
-        Stored { encoded, base: None, lender: None }
+        encoded
     }
 
-    /// `None` if the value is better stored whole.
-    async fn encode_delta(&self, key: &Key, order: Option<Order>, value: &Value) -> Served<Option<Stored>> {
-        if !self.cx.env(|env| {
-            let compression = &env.settings.compression;
-            compression.keeps_earlier(key) && (compression.suits(key, value) || compression.sketches(key, value))
-        }) {
+    /// The key's nearest value, unless that can be told to be unlike this one without reading it.
+    async fn likely_lender(&self, key: &Key, order: Option<Order>, value: &Value) -> Served<Option<Lender>> {
+        if !self.cx.env(|env| env.settings.compression.keeps_earlier(key)) {
             return Ok(None);
         }
         let has_bytes = |record: &Record| record.item.size_bytes() > 0 && !record.needs_repair();
-        let found = self.neighbour(key, order, has_bytes).await?;
-        let ancestry = found.as_ref().and_then(|(_, record)| Ancestry::of(&record.item, value.size_bytes()));
-        let Some((ancestry, found)) = ancestry.filter(|it| !it.is_spent(value.size_bytes())).zip(found) else {
-            return Ok(None);
+        let Some(lender) = self.neighbour(key, order, has_bytes).await? else { return Ok(None) };
+        let (item, value) = (&lender.1.item, value.clone());
+        let is_likely = match Comparison::of(item, value.size_bytes()) {
+            Some(comparison) => self.cx.compute(move || comparison.finds_likeness(value.bytes())).await,
+            None => item.form.sketch().is_none(),
         };
-        if found.1.item.form.sketch().is_some() {
-            let (comparison, value) = (Comparison::of(&found.1.item, value.size_bytes()), value.clone());
-            if !self.cx.compute(move || comparison.is_some_and(|it| it.finds_likeness(value.bytes()))).await {
-                return Ok(None);
-            }
+        Ok(is_likely.then_some(lender))
+    }
+
+    /// An edit at the source has cost only its patch. As a delta, each of a run of them would repeat all that the last fold stored.
+    async fn encode_tail(&self, key: &Key, lender: &Lender, value: &Value) -> Option<Stored> {
+        let item = &lender.1.item;
+        let formed = Some(item.formed()).filter(|formed| !formed.attributes.contains_key(PIECES))?;
+        Ancestry::of(&formed, value.size_bytes())?;
+        let mut blobs = Vec::new();
+        for blob in formed.blobs() {
+            blobs.push(self.read_blob(lender, blob.version).await?);
         }
-        let Some(Lender { at, item, base_blob }) = self.read_base(Some(found)).await else { return Ok(None) };
-        let value = value.clone();
+        let (blob, fingerprint, value) = (formed.blob(), value.fingerprint(), value.clone());
+        let most_bytes = KEPT_TAIL_BYTES.min(formed.stored_bytes() as usize / 2);
+        let patch = self.cx.compute(move || oncekv_codec::short_patch(&formed, &blobs, &value, most_bytes)).await?;
+        let stored = Stored::Tail { edit: RowEdit { blob, patch, fingerprint }, lender: lender.0.clone() };
+        self.may_build_on(key, blob.version, item.tail.is_some()).await.then_some(stored)
+    }
+
+    async fn encode_delta(&self, key: &Key, lender: Lender, value: &Value) -> Option<Stored> {
+        let item = &lender.1.item;
+        let ancestry = Ancestry::of(item, value.size_bytes()).filter(|it| !it.is_spent(value.size_bytes()))?;
+        let (base_blob, value) = (self.read_blob(&lender, item.base_version()).await?, value.clone());
         let difference = self.cx.compute(move || oncekv_codec::differ(&value, ancestry, base_blob.bytes())).await;
-        let Difference::Small(encoded) = difference else { return Ok(None) };
-        let base = item.mirrored().filter(|_| !matches!(item.form, Form::Rewritten { .. }));
-        Ok(self.may_build_on(key, &item).await.then_some(Stored { encoded, base, lender: Some(at) }))
+        let Difference::Small(encoded) = difference else { return None };
+        let stored = Stored::Blob { encoded, base: source_base(item), lender: Some(lender.0.clone()) };
+        self.may_be_base(key, item).await.then_some(stored)
     }
 
-    /// `None` also if the base can't be read here.
-    async fn read_base(&self, row: Option<(Key, Record)>) -> Option<Lender> {
-        let (at, record) = row?;
-        let name = record.item.base_version();
-        let base_blob = match self.encoder.cached(name) {
-            Some(blob) => blob,
-            None => {
-                let located = record.locate_version(&at, name).expect("an item has its base");
-                let blob = self.cx.values(self.cx.env(|env| env.store.read(vec![located]))).await.pop().flatten()?;
-                self.encoder.cache(name, blob.copied());
-                blob
-            }
-        };
-        Some(Lender { at, item: record.item, base_blob })
+    /// `None` if it can't be read here.
+    async fn read_blob(&self, (at, record): &Lender, name: Version) -> Option<Value> {
+        if let Some(blob) = self.encoder.cached(name) {
+            return Some(blob);
+        }
+        let located = record.locate_version(at, name).expect("it is one of the item's");
+        let blob = self.cx.values(self.cx.env(|env| env.store.read(vec![located]))).await.pop().flatten()?;
+        self.encoder.cache(name, blob.copied());
+        Some(blob)
     }
 
-    /// The first delta on a base is made only once every member has that. It waits for those that are up.
-    async fn may_build_on(&self, key: &Key, lender: &Item) -> bool {
+    async fn may_be_base(&self, key: &Key, lender: &Item) -> bool {
+        self.may_build_on(key, lender.base_version(), lender.keeps_earlier()).await
+    }
+
+    /// The first delta or tail on a blob is made only once every member has that. It waits for those that are up.
+    async fn may_build_on(&self, key: &Key, blob: Version, is_built_on: bool) -> bool {
         let (cx, deadline) = (&self.cx, self.cx.now() + SPREADS_WITHIN);
-        if !cx.env(|env| env.settings.compression.keeps_earlier(key)) {
-            return false;
-        }
-        if matches!(lender.form, Form::Delta { .. }) {
-            return true;
-        }
         loop {
             let seen = cx.with(|replicas, env| {
-                let own = replicas.owner(key)?;
+                let own = replicas.owner(key).filter(|_| env.settings.compression.keeps_earlier(key))?;
                 let are_able = own.range().voters().all(|node| env.peers.is_able(node));
-                Some((own.has_spread(lender.base_version(), &env.peers), are_able))
+                Some((is_built_on || own.has_spread(blob, &env.peers), are_able))
             });
             match seen {
                 Some((true, _)) => return true,
@@ -248,13 +260,18 @@ impl Leader {
     }
 }
 
+/// What the source calls the item's base. A purge's rewrite keeps the name, and not the base.
+fn source_base(item: &Item) -> Option<Mirrored> {
+    item.mirrored().filter(|_| !matches!(item.form, Form::Rewritten { .. }))
+}
+
 /// The `last` staged row, the staged ones below that place, the current value, staged and not, and the kept ones from there on.
 fn neighbours<'a>(
     view: &'a View,
     key: &'a Key,
     order: Option<Order>,
     last: Option<Key>,
-) -> impl Iterator<Item = Result<(Key, Record)>> + 'a {
+) -> impl Iterator<Item = Result<Lender>> + 'a {
     let one = move |at: Key| view.item(&at).transpose().map(|record| Ok((at, record?)));
     let staged = [key.staged_rows().from(&key.staged_row(order).successor())];
     let staged = staged.into_iter().flat_map(move |span| view.items(&span).take(NEIGHBOURS));

@@ -6,8 +6,8 @@ use super::{Listed, model};
 use crate::{Cluster, Load};
 use oncekv_service::{Answer, Request, Response};
 use oncekv_types::{
-    Base, Change, Condition, Content, Error, Form, Install, Installed, Installing, Item, Keep, Key, MirrorRefusal,
-    Order, Outcome, PageSize, Point, Row, Scan, Space, Span, Stage, Stamp, Value, Write,
+    Base, Change, Condition, Content, Error, Form, Format, Install, Installed, Installing, Item, Keep, Key,
+    MirrorRefusal, Order, Outcome, PageSize, Point, Row, Scan, Space, Span, Stage, Stamp, Value, Write,
 };
 use std::{collections::BTreeMap, time::Duration};
 
@@ -53,7 +53,13 @@ fn stored_form(item: &Item, value: &Value, listed: &[Listed]) -> Option<Content>
             oncekv_codec::fresh_delta(value, Base { blob: base.blob(), expanded_bytes: None }, base_value)?
         }
     };
-    let as_stored = Item { fingerprint: value.fingerprint(), form: encoded.form, tail: None, ..item.clone() };
+    let form = match encoded.form {
+        Form::Delta { stored, base, sketch, .. } if item.tail.is_some() => {
+            Form::Delta { stored, base, spent_bytes: 0, sketch }
+        }
+        form => form,
+    };
+    let as_stored = Item { fingerprint: value.fingerprint(), form, tail: None, ..item.clone() };
     let base = Some(oncekv_types::Mirrored::with_base(item.base_version()));
     Some(Content { base, ..Content::stored(&as_stored, encoded.blob) })
 }
@@ -108,7 +114,8 @@ impl Cluster {
     /// So that the status can be compared with a scan. The client, which waits while there is no load, then begins anew.
     pub(crate) fn drop_staged_rows(&mut self) {
         let span = Span::prefix(Key::new(Space::User, PREFIX));
-        if std::mem::take(&mut self.versions.may_have_staged) {
+        let has_format = self.machines.iter().any(|machine| machine.media().formats.active >= Format::SEVENTH);
+        if std::mem::take(&mut self.versions.may_have_staged) && has_format {
             self.fence(&span);
             self.install(&span, Installing::Drop);
             self.versions.undone.0.push((span, self.now));
@@ -168,7 +175,7 @@ impl Cluster {
 
     fn list_values(&mut self, span: Span, copier: Copier, next: impl FnOnce(&mut Self, Copier, Vec<Listed>) + 'static) {
         let page = PageSize { entries: PageSize::MAX_ENTRIES, values: true, room_bytes: u32::MAX };
-        let scan = Request::Scan { scan: Scan { span: span.clone(), folders: None, versions: true }, page };
+        let scan = Request::Scan { scan: Scan::of_versions(span.clone()), page };
         let sequel = move |cluster: &mut Self, listed| match listed {
             Some(listed) => next(cluster, copier, listed),
             None => cluster.list_values(span, copier, next),
@@ -218,7 +225,9 @@ impl Cluster {
                 cluster.stage_next(copier, None);
             }
             (Ok(Outcome::NotMirrored(MirrorRefusal::LacksValue)), Some(wanted)) if content.is_none() => {
-                cluster.stage_next(copier, Some(wanted.content))
+                let is_archived = cluster.dice.chance(20);
+                cluster
+                    .stage_next(copier, Some(if is_archived { Content::whole(wanted.value) } else { wanted.content }))
             }
             (Ok(Outcome::NotMirrored(MirrorRefusal::LacksBase)), Some(wanted))
                 if content.as_ref().is_some_and(Content::is_delta) =>
@@ -300,6 +309,9 @@ impl Cluster {
     fn check_copy(&mut self, copier: Copier, next: fn(&mut Self, Copier)) {
         self.list_values(copier.span(), copier, move |cluster, copier, listed| {
             let found = rows_of(&listed, Key::clone, 0);
+            cluster
+                .coverage
+                .add("copy: a row with a tail read", listed.iter().filter(|it| it.1.tail.is_some()).count() as u64);
             let mut wrong = differences(&copier.installed, &found);
             let has_other_bytes =
                 |name: &&RowName| copier.installed.get(name).is_some_and(|it| it.value != found[name].value);
@@ -325,10 +337,7 @@ impl Cluster {
 }
 
 fn ticket_request(span: &Span) -> Request {
-    let (scan, page) = (
-        Scan { span: span.clone(), folders: None, versions: false },
-        PageSize { entries: 1, values: false, room_bytes: 0 },
-    );
+    let (scan, page) = (Scan::of(span.clone()), PageSize { entries: 1, values: false, room_bytes: 0 });
     Request::ScanChanges { scan, since: Some(Point::NOW), page }
 }
 

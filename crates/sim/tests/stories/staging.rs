@@ -16,11 +16,11 @@ use oncekv_service::{Answer, Request, Response};
 use oncekv_sim::{
     Cluster, Shape,
     copier::{RowName, SourceRow, differences, rows_of},
-    secs,
+    ms, secs,
 };
 use oncekv_types::{
-    BootId, Change, Condition, Content, DeleteSpan, Error, Format, Install, Installed, Installing, Keep, Key,
-    MirrorRefusal, Order, Outcome, Row, Span, Stage, Stamp, Value, Version, VersionId, Write,
+    BootId, Change, Condition, Content, DeleteSpan, Edit, Error, Format, Install, Installed, Installing, Keep, Key,
+    MirrorRefusal, Order, Outcome, Patch, Row, Span, Stage, Stamp, Value, Version, VersionId, Write,
 };
 use std::collections::BTreeMap;
 
@@ -144,6 +144,15 @@ fn stage_value(cluster: &mut Cluster, round: u64, name: &str, serial: u64) -> Ve
     wanted.row.version
 }
 
+/// By an edit, somewhere in the value's first 30,000 bytes.
+fn type_a_line(cluster: &mut Cluster, name: &str) {
+    let (added, mut edits) = (Vec::from_iter((0..40).map(|_| cluster.dice.within(b'a'..=b'z'))), Vec::new());
+    Edit { offset: Some(cluster.dice.within(0..30_000)), removed_bytes: 0, added: &added }.write(&mut edits);
+    let change = Change::Patch(Patch::new(edits.into(), Vec::new()).unwrap());
+    version(cluster.call(0, Request::Write(Write::new(key(name), change, Condition::default()))));
+    cluster.sleep(ms(20));
+}
+
 fn stored_bytes(cluster: &mut Cluster) -> u64 {
     cluster.sleep(secs(3));
     cluster.wait_until_healthy().stored_bytes
@@ -151,9 +160,11 @@ fn stored_bytes(cluster: &mut Cluster) -> u64 {
 
 #[test]
 fn a_copied_history_takes_its_source_s_room_and_no_value_is_written_again_to_install_it() {
-    for how in ["as it is stored", "whole", "whole, the newest first"] {
+    let ways = ["as it is stored", "whole", "whole, the newest first"];
+    for (how, is_edited) in ways.into_iter().flat_map(|how| [(how, false), (how, true)]) {
         tell_of_a_copy(Shape::default(), |cluster| {
-            autosave(cluster, &source("draft"), 200);
+            autosave(cluster, &source("draft"), if is_edited { 1 } else { 200 });
+            (0..200).filter(|_| is_edited).for_each(|_| type_a_line(cluster, &source("draft")));
             let (source_bytes, mut wanted) = (stored_bytes(cluster), source_rows(cluster));
             let mut names = differences(&wanted, &Rows::new());
             if how != "as it is stored" {
@@ -164,7 +175,7 @@ fn a_copied_history_takes_its_source_s_room_and_no_value_is_written_again_to_ins
             }
             names.iter().for_each(|name| stage(cluster, 1, name, wanted.get(name)));
             let (staged_bytes, saved_before) = (stored_bytes(cluster) - source_bytes, saved_bytes(cluster));
-            assert!(staged_bytes <= source_bytes + source_bytes / 10, "{how}: {staged_bytes} for {source_bytes}");
+            assert!(staged_bytes <= source_bytes + source_bytes / 20, "{how}: {staged_bytes} for {source_bytes}");
             assert_eq!(install(cluster, 1), 1);
             assert_eq!((stored_bytes(cluster) - source_bytes, saved_bytes(cluster)), (staged_bytes, saved_before));
             assert_copy_has(cluster, &wanted);

@@ -5,4 +5,5 @@ mod messages;
 mod placement;
 mod requests;
 mod room;
+mod staging;
 mod versions;

@@ -113,6 +113,7 @@ fn requests() {
             ticket: oncekv_types::Ticket { seen: Stamp(1), replaces: None },
             erases: None,
         })),
+        Change::Stage(crate::staging::stage()),
         Change::Nothing,
         Change::Erase(VersionId::Null),
         Change::Batch(crate::batches::batch()),
@@ -144,6 +145,7 @@ fn requests() {
         Request::Flush(key()),
         Request::GetStored { key: key(), room_bytes: 2, has_base: true },
         Request::FenceMirrors(span()),
+        Request::Install(crate::staging::install()),
         Request::TrimRange(key()),
         Request::AbsorbRange(key()),
         Request::Purge { node, purge: 1, prefix: Some(key()) },
@@ -235,6 +237,7 @@ fn answers() {
         Outcome::TooManyVersions,
         Outcome::Misfit(Misfit::OutOfRange),
         Outcome::NotMirrored(oncekv_types::MirrorRefusal::LacksBase),
+        Outcome::Staged,
         Outcome::Unchanged,
         Outcome::Marked { id: VersionId::Named(UNIQUE) },
         Outcome::Erased { was_marker: true },
@@ -250,6 +253,7 @@ fn answers() {
         Response::Written(Outcome::Deleted),
         Response::Found { item: item(), value: Some(value()) },
         Response::Bound(oncekv_types::Bound::Empty),
+        Response::Installed(oncekv_types::Installed::Stale),
         Response::Absent,
         Response::Changed,
         Response::ClocksLeapt(6),
@@ -350,7 +354,7 @@ fn a_report_of_a_table_that_names_processes() {
 
 #[test]
 fn edits() {
-    let tail = Tail { version: UNIQUE, fingerprint: FINGERPRINT, patches: b"end 0 0\n\n"[..].into() };
+    let tail = Tail { version: UNIQUE, fingerprint: FINGERPRINT, patches: b"end 0 0\n\n"[..].into(), checksum: None };
     let mut golden = Golden::default();
     golden.record(Item { tail: Some(tail.into()), ..item() });
     golden.variants([Misfit::Absent, Misfit::OutOfRange, Misfit::TooLarge, Misfit::WrongDigest, Misfit::InPieces]);

@@ -9,7 +9,6 @@ use crate::{
     spoil, time_to_write,
     versions::with_a_short_log,
 };
-use oncekv_sim::ms;
 
 #[test]
 fn staged_rows_outlast_a_split_a_merge_and_a_power_cut_of_every_node() {

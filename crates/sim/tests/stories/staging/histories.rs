@@ -98,7 +98,7 @@ fn a_version_that_arrives_in_the_middle_of_a_long_history_is_found_by_its_id() {
 fn each_way_to_lose_a_version_renews_its_history_s_one_tombstone_and_a_save_does_not() {
     tell(Shape::default(), |cluster| {
         let rule = Rule { history: Some(History { every_s: None, for_s: Some(60) }), expire: None };
-        cluster.set_rules(&[("front-", PrefixRules { rule: Some(rule), bucket: None })]);
+        cluster.set_rules(&[("front-", PrefixRules { rule: Some(rule), ..PrefixRules::default() })]);
         cluster.sleep(secs(12));
         let mut last = tombstones(cluster, "front-a");
         let mut is_renewed = |cluster: &mut Cluster| {
@@ -130,7 +130,7 @@ fn a_follower_that_has_missed_an_expiry_gets_the_history_s_tombstone() {
     (shape.settings.retained_log_bytes, shape.settings.repair_after) = (1000, secs(600));
     tell(shape, |cluster| {
         let rule = Rule { history: Some(History { every_s: None, for_s: Some(30) }), expire: None };
-        cluster.set_rules(&[("front-", PrefixRules { rule: Some(rule), bucket: None })]);
+        cluster.set_rules(&[("front-", PrefixRules { rule: Some(rule), ..PrefixRules::default() })]);
         autosave(cluster, "front-a", 2);
         cluster.sleep(secs(20));
         crate::fill(cluster, 0, 0..20, 8);

@@ -3,7 +3,7 @@
 //! It skips what both share. At a difference it looks for the nearest place where they agree again, in a stretch that
 //! grows fourfold until it holds one. So a few small edits cost little more than comparing the values.
 
-use oncekv_types::{shared_prefix, shared_suffix};
+use crate::{Edit, shared_prefix, shared_suffix};
 use std::ops::Range;
 
 /// Agreement of this many bytes is looked up, at every [`STRIDE`] of the old value.
@@ -15,8 +15,18 @@ const FIRST_REACH: usize = 384;
 /// Once this many times the values' length has been searched, the rest goes as one change.
 const EFFORT: usize = 8;
 
+/// A patch that turns `old` into `new`. It is short if the change is, and never much longer than `new`.
+pub fn patch_between(old: &[u8], new: &[u8]) -> Vec<u8> {
+    let mut patch = Vec::new();
+    for (removed, added) in changes(old, new) {
+        Edit { offset: Some(removed.start as u64), removed_bytes: removed.len() as u64, added: &new[added] }
+            .write(&mut patch);
+    }
+    patch
+}
+
 /// In order: the bytes of `old` that go, and those of `new` that take their place.
-pub fn changes(old: &[u8], new: &[u8]) -> Vec<(Range<usize>, Range<usize>)> {
+fn changes(old: &[u8], new: &[u8]) -> Vec<(Range<usize>, Range<usize>)> {
     let (mut changes, mut in_old, mut in_new) = (Vec::new(), 0, 0);
     let mut effort = EFFORT * (old.len() + new.len());
     loop {

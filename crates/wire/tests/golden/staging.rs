@@ -1,0 +1,45 @@
+//! A copy's rows, in format 7.
+
+use crate::requests::item;
+use oncekv_golden::{Golden, samples::*};
+use oncekv_types::*;
+
+const ORDER: Order = Order { stamp: Stamp(1), is_marker: true };
+
+pub fn stage() -> Box<Stage> {
+    let row = Row {
+        version: UNIQUE,
+        first_version: Unique { serial: 1, ..UNIQUE },
+        is_named: true,
+        size_bytes: 2,
+        modified_unix_ms: 3,
+        shares_date: false,
+        replaced_unix_ms: Some(4),
+        rules: 5.try_into().ok(),
+        attributes: attributes(),
+    };
+    let (packing, base) = (Packing::Compressed, Some(Mirrored::with_base(UNIQUE)));
+    let content = Some(Content { blob: Value::default(), fingerprint: FINGERPRINT, packing, base });
+    let guard = Some(Guard { key: key(), fingerprint: FINGERPRINT, digest: None }.into());
+    Stage { ticket: Stamp(6), round: 7, order: Some(ORDER), row: Some(row), content, guard }.into()
+}
+
+pub fn install() -> Box<Install> {
+    Install::new(span(), Point::default(), Installing::UpTo(1)).into()
+}
+
+#[test]
+fn staged_rows() {
+    let mut golden = Golden::default();
+    golden.variants([Packing::Plain, Packing::Compressed, Packing::Delta { spent_bytes: 1, sketch: None }]);
+    golden.variants([Installing::UpTo(1), Installing::IfAbsent(2), Installing::Drop]);
+    golden.variants([Installed::Step { keys: 1, next: key() }, Installed::Stale]);
+    golden.record(Outcome::NotMirrored(MirrorRefusal::LacksValue));
+    golden.record([key().staged_row(None), key().staged_row(Some(ORDER)), key().history_tombstone()]);
+    let (order, staged) = (Some(Stamp(1)), Some(Staging { round: 2, is_removal: true }));
+    let tail = Tail { version: UNIQUE, fingerprint: FINGERPRINT, patches: b"\n"[..].into(), checksum: Some(3) };
+    let versioning = Some(VersionInfo { order, staged, ..VersionInfo::default() }.into());
+    golden.record(Item { tail: Some(tail.into()), versioning, ..item() });
+    golden.record(Stamps { histories_from: Some(Stamp(1)), greatest_order: Stamp(2), ..Stamps::default() });
+    insta::assert_snapshot!(golden);
+}
