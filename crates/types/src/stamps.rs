@@ -132,9 +132,9 @@ pub struct Stamps {
     /// Format 6.
     #[n(16)]
     pub delays: Option<crate::CommitDelays>,
-    /// Format 7. No row has a greater [order](Self::order) than this and `last`. It is zero once `last` has overtaken it.
-    #[cbor(n(17), default, skip_if = "is_default")]
-    pub greatest_order: Stamp,
+    /// Format 7. No row has a greater [order](Self::order) than this and `last`. It goes once `last` has overtaken it.
+    #[n(17)]
+    pub greatest_order: Option<Stamp>,
     /// Format 6. The latest end of a skip that a merge has dropped, with none of the same stop left.
     #[cbor(n(20), default, skip_if = "is_default")]
     pub dropped_skip_end: Stamp,
@@ -154,13 +154,13 @@ impl Stamps {
     /// That of the versions which the entry that is being applied keeps. It is its stamp, unless the range has rows from a site
     /// whose stamps were ahead.
     pub fn order(&self) -> Stamp {
-        self.last.max(self.greatest_order)
+        self.last.max(self.greatest_order.unwrap_or_default())
     }
 
     /// For a row from another site, or from another copy of the range.
     pub fn note_order(&mut self, order: Stamp) {
         if order > self.order() {
-            self.greatest_order = order;
+            self.greatest_order = Some(order);
         }
     }
 
@@ -191,7 +191,7 @@ impl Stamps {
             self.histories_from = Some(self.history_horizon());
         }
         self.last = Stamp(before.0 + 1).max(Stamp::at(time.cluster));
-        self.greatest_order = if self.greatest_order < self.last { Stamp(0) } else { Stamp(self.greatest_order.0 + 1) };
+        self.greatest_order = self.greatest_order.filter(|order| *order >= self.last).map(|order| Stamp(order.0 + 1));
         if let Some(resumed) = time.resumed.map(Stamp::at).filter(|&resumed| before < resumed) {
             // All ranges end it within a moment, however long they were idle. The low bits tell apart two starts that slow clocks give one time.
             let end = Stamp(resumed.0 + u64::from(time.run.map_or(time.unix_ms as u16, |run| run | IS_OF_RUN)))

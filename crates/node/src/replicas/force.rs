@@ -156,7 +156,7 @@ fn stamps_after_loss(env: &Env, span: &Span, known: Stamps) -> Result<Stamps> {
     for row in env.store.view().items(span) {
         let (key, record) = row?;
         (last, has_kept) = (last.max(record.item.stamp()), has_kept || key.is_in_history());
-        greatest_order = greatest_order.max(record.item.versioning().order.unwrap_or_default());
+        greatest_order = greatest_order.max(record.item.versioning().order);
     }
     let (kept, last, now_unix_ms) = (last, Stamp(last.0 + 1).max(Stamp::at(env.clock.time())), env.today_unix_ms());
     // An earlier recovery from the same copies had the same era.
@@ -174,7 +174,7 @@ fn stamps_after_loss(env: &Env, span: &Span, known: Stamps) -> Result<Stamps> {
         has_had_expiries: true,
         has_kept,
         histories_from: known.histories_from.map(|_| last),
-        greatest_order: if greatest_order < last { Stamp(0) } else { greatest_order },
+        greatest_order: greatest_order.filter(|order| *order >= last),
         // With any serial, a leader reads the rules before it takes a write.
         rules: match crate::writes::revived_rules::must_stay_noted(known.rules, env) {
             true => known.rules,

@@ -40,6 +40,6 @@ fn staged_rows() {
     let tail = Tail { version: UNIQUE, fingerprint: FINGERPRINT, patches: b"\n"[..].into(), checksum: Some(3) };
     let versioning = Some(VersionInfo { order, staged, ..VersionInfo::default() }.into());
     golden.record(Item { tail: Some(tail.into()), versioning, ..item() });
-    golden.record(Stamps { histories_from: Some(Stamp(1)), greatest_order: Stamp(2), ..Stamps::default() });
+    golden.record(Stamps { histories_from: Some(Stamp(1)), greatest_order: Some(Stamp(2)), ..Stamps::default() });
     insta::assert_snapshot!(golden);
 }
